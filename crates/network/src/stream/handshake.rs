@@ -1,0 +1,79 @@
+//! Both sides of the handshake.
+//!
+//! In TLS 1.3 the client finishes before the server has checked its key. The server therefore
+//! sends one confirmation byte, and a refused client fails in [`connect`] instead of in a later read.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ServerConfig};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use super::socket::SharedSocket;
+use super::{Connection, PROTOCOL};
+use crate::tls::{PinnedKeys, require_alpn};
+use crate::{Identity, NetworkError, PublicKey};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const CONFIRMATION_BYTE: u8 = 1;
+
+/// Connects to `address` (`host:port`) and authenticates both sides, within 10 s.
+///
+/// Fails unless the listener holds `expected_key`, has the same network id and allows `identity`.
+pub async fn connect(
+    address: &str,
+    identity: &Identity,
+    expected_key: &PublicKey,
+) -> Result<Connection, NetworkError> {
+    connect_with_config(address, identity.build_client_config(PROTOCOL, expected_key)?).await
+}
+
+pub(crate) async fn connect_with_config(
+    address: &str,
+    config: Arc<ClientConfig>,
+) -> Result<Connection, NetworkError> {
+    let build_connect_error = |source| NetworkError::Connect { address: address.into(), source };
+    let attempt = async {
+        let stream = TcpStream::connect(address).await.map_err(build_connect_error)?;
+        run_client_handshake(stream, config)
+            .await
+            .map_err(|source| NetworkError::Handshake { address: address.into(), source })
+    };
+    tokio::time::timeout(CONNECT_TIMEOUT, attempt)
+        .await
+        .map_err(|_| build_connect_error(ErrorKind::TimedOut.into()))?
+}
+
+async fn run_client_handshake(
+    stream: TcpStream,
+    config: Arc<ClientConfig>,
+) -> io::Result<Connection> {
+    let remote_address = stream.peer_addr()?;
+    let server_name = ServerName::from(remote_address.ip());
+    let socket = SharedSocket::new(stream)?;
+    let mut stream = TlsConnector::from(config).connect(server_name, socket).await?;
+    require_alpn(stream.get_ref().1).map_err(io::Error::other)?;
+    stream.read_u8().await?;
+    Ok(Connection { stream: stream.into(), remote_address })
+}
+
+/// Returns the client's index in `allowed_keys`, and the connection.
+pub(super) async fn run_server_handshake(
+    stream: TcpStream,
+    remote_address: SocketAddr,
+    config: Arc<ServerConfig>,
+    allowed_keys: Arc<PinnedKeys>,
+) -> io::Result<(usize, Connection)> {
+    let mut stream = TlsAcceptor::from(config).accept(SharedSocket::new(stream)?).await?;
+    let state = stream.get_ref().1;
+    require_alpn(state).map_err(io::Error::other)?;
+    let key_index = allowed_keys.find_peer_index(state).map_err(io::Error::other)?;
+    stream.write_u8(CONFIRMATION_BYTE).await?;
+    stream.flush().await?;
+    Ok((key_index, Connection { stream: stream.into(), remote_address }))
+}

@@ -1,0 +1,175 @@
+//! Accepts authenticated connections within a fixed budget of file descriptors.
+
+use std::io;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::{Resource, getrlimit};
+use rustls::ServerConfig;
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+
+use super::admission::AdmissionTable;
+use super::handshake::run_server_handshake;
+use super::socket::ShutdownHandle;
+use super::{Connection, PROTOCOL};
+use crate::tls::PinnedKeys;
+use crate::{Identity, NetworkError, PublicKey};
+
+const LISTEN_BACKLOG: i32 = 4096;
+/// The pause after a failed `accept`, such as one for lack of file descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// The resources that a [`Listener`] may hold. A new connection is never refused for a limit: it
+/// replaces the oldest one of the key, or before authentication the IP address, that has the most.
+#[derive(Clone, Copy, Debug)]
+pub struct ListenerLimits {
+    /// The time within which a client must authenticate.
+    pub handshake_timeout: Duration,
+    /// The most connections that have not yet authenticated.
+    pub max_pending_handshakes: usize,
+    /// The most authenticated connections of one key.
+    pub max_connections_per_key: usize,
+    /// The most authenticated connections of all keys.
+    pub max_connections: usize,
+}
+
+impl Default for ListenerLimits {
+    /// Uses at most an eighth of the process's file descriptor limit for handshakes and three
+    /// eighths for connections.
+    fn default() -> Self {
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let eighth = (descriptor_limit / 8).clamp(1, 1024) as usize;
+        Self {
+            handshake_timeout: Duration::from_secs(10),
+            max_pending_handshakes: eighth.min(512),
+            max_connections_per_key: 64,
+            max_connections: 3 * eighth,
+        }
+    }
+}
+
+/// A TCP listener that yields only connections from allowed keys.
+pub struct Listener {
+    socket: TcpListener,
+    local_address: SocketAddr,
+    config: Arc<ServerConfig>,
+    allowed_keys: Arc<PinnedKeys>,
+    handshake_timeout: Duration,
+    handshakes: JoinSet<Option<(usize, Connection)>>,
+    pending: AdmissionTable<IpAddr, AbortHandle>,
+    established: AdmissionTable<usize, ShutdownHandle>,
+}
+
+impl Listener {
+    /// Listens on `address` (`host:port`) with the default limits.
+    pub async fn bind(
+        address: &str,
+        identity: &Identity,
+        allowed_keys: Vec<PublicKey>,
+    ) -> Result<Self, NetworkError> {
+        Self::bind_with_limits(address, identity, allowed_keys, ListenerLimits::default()).await
+    }
+
+    /// Listens on `address` (`host:port`).
+    pub async fn bind_with_limits(
+        address: &str,
+        identity: &Identity,
+        allowed_keys: Vec<PublicKey>,
+        limits: ListenerLimits,
+    ) -> Result<Self, NetworkError> {
+        let socket = TcpListener::bind(address)
+            .await
+            .map_err(|source| NetworkError::Bind { address: address.into(), source })?;
+        Self::from_socket(socket, PROTOCOL, identity, allowed_keys, limits)
+    }
+
+    pub(crate) fn from_socket(
+        socket: TcpListener,
+        protocol: &str,
+        identity: &Identity,
+        allowed_keys: Vec<PublicKey>,
+        limits: ListenerLimits,
+    ) -> Result<Self, NetworkError> {
+        SockRef::from(&socket).listen(LISTEN_BACKLOG)?;
+        let allowed_keys = Arc::new(PinnedKeys(allowed_keys));
+        Ok(Self {
+            local_address: socket.local_addr()?,
+            socket,
+            config: identity.build_server_config(protocol, allowed_keys.clone())?,
+            allowed_keys,
+            handshake_timeout: limits.handshake_timeout,
+            handshakes: JoinSet::new(),
+            pending: AdmissionTable::new(usize::MAX, limits.max_pending_handshakes),
+            established: AdmissionTable::new(
+                limits.max_connections_per_key,
+                limits.max_connections,
+            ),
+        })
+    }
+
+    /// Returns the bound address, with the actual port if port 0 was requested.
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Waits for an authenticated connection, and returns it with the first index of its key in
+    /// `allowed_keys`. Handshakes run concurrently, and failed ones are only logged. Cancel-safe.
+    pub async fn accept(&mut self) -> (usize, Connection) {
+        loop {
+            // An evicted handshake holds its descriptor until its task has ended.
+            let is_eviction_complete = self.handshakes.len() <= self.pending.get_total_limit();
+            tokio::select! {
+                biased;
+                Some(finished) = self.handshakes.join_next() => {
+                    if let Ok(Some((key_index, connection))) = finished {
+                        self.admit_connection(key_index, &connection);
+                        return (key_index, connection);
+                    }
+                }
+                accepted = self.socket.accept(), if is_eviction_complete => match accepted {
+                    Ok((stream, remote_address)) => self.start_handshake(stream, remote_address),
+                    Err(error) => {
+                        tracing::debug!(%error, "accept failed");
+                        sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                },
+            }
+        }
+    }
+
+    fn start_handshake(&mut self, stream: TcpStream, remote_address: SocketAddr) {
+        let (config, allowed_keys) = (self.config.clone(), self.allowed_keys.clone());
+        let handshake = run_server_handshake(stream, remote_address, config, allowed_keys);
+        let handshake = timeout(self.handshake_timeout, handshake);
+        let task = self.handshakes.spawn(async move {
+            let result = handshake.await.map_err(io::Error::from).flatten();
+            result
+                .inspect_err(|error| tracing::debug!(%remote_address, %error, "handshake failed"))
+                .ok()
+        });
+        self.pending.retain_entries(|task| !task.is_finished());
+        if let Some(evicted) = self.pending.admit_entry(mask_address(remote_address.ip()), task) {
+            evicted.abort();
+        }
+    }
+
+    fn admit_connection(&mut self, key_index: usize, connection: &Connection) {
+        let handle = connection.stream.get_ref().0.create_shutdown_handle();
+        self.established.retain_entries(ShutdownHandle::is_open);
+        if let Some(evicted) = self.established.admit_entry(key_index, handle) {
+            evicted.shut_down();
+        }
+    }
+}
+
+/// Reduces an IPv6 address to its /64 prefix, because one host can use every address in it.
+fn mask_address(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}

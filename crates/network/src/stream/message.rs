@@ -1,0 +1,123 @@
+//! Message framing: a little-endian `u32` length, then that many bytes.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio_rustls::TlsStream;
+
+use super::socket::SharedSocket;
+use crate::NetworkError;
+
+const LENGTH_BYTES: usize = size_of::<u32>();
+/// The free space that the reader provides for each read: one TLS record.
+const READ_BYTES: usize = 16 << 10;
+/// The buffered length at which the writer flushes by itself.
+const COALESCE_BYTES: usize = 64 << 10;
+
+/// An authenticated connection.
+#[derive(Debug)]
+pub struct Connection {
+    pub(crate) stream: TlsStream<SharedSocket>,
+    pub(crate) remote_address: SocketAddr,
+}
+
+impl Connection {
+    /// Returns the other side's TCP address.
+    pub fn get_remote_address(&self) -> SocketAddr {
+        self.remote_address
+    }
+
+    /// Splits the connection, which closes when both halves are dropped. The reader refuses
+    /// messages longer than `max_message_bytes`.
+    pub fn split(self, max_message_bytes: usize) -> (MessageReader, MessageWriter) {
+        let (input, output) = tokio::io::split(self.stream);
+        let reader = MessageReader { input, buffer: BytesMut::new(), max_message_bytes };
+        (reader, MessageWriter { output, buffer: BytesMut::new() })
+    }
+}
+
+/// The receiving half of a [`Connection`].
+#[derive(Debug)]
+pub struct MessageReader {
+    input: ReadHalf<TlsStream<SharedSocket>>,
+    buffer: BytesMut,
+    max_message_bytes: usize,
+}
+
+impl MessageReader {
+    /// Returns the next message, or `None` if the connection was closed between messages.
+    /// Memory grows with the bytes received, not with the announced length. Cancel-safe.
+    pub async fn read_message(&mut self) -> Result<Option<Bytes>, NetworkError> {
+        loop {
+            if let Some(message) = self.take_message()? {
+                return Ok(Some(message));
+            }
+            self.buffer.reserve(READ_BYTES);
+            match self.input.read_buf(&mut self.buffer).await {
+                Ok(1..) => {}
+                Err(error) if error.kind() != ErrorKind::UnexpectedEof => return Err(error.into()),
+                _ if self.buffer.is_empty() => return Ok(None),
+                _ => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
+            }
+        }
+    }
+
+    fn take_message(&mut self) -> Result<Option<Bytes>, NetworkError> {
+        let Some((length, body)) = self.buffer.split_first_chunk::<LENGTH_BYTES>() else {
+            return Ok(None);
+        };
+        let size_bytes = u32::from_le_bytes(*length) as usize;
+        if size_bytes > self.max_message_bytes {
+            let limit_bytes = self.max_message_bytes;
+            return Err(NetworkError::MessageTooLarge { size_bytes, limit_bytes });
+        }
+        if body.len() < size_bytes {
+            return Ok(None);
+        }
+        self.buffer.advance(LENGTH_BYTES);
+        Ok(Some(self.buffer.split_to(size_bytes).freeze()))
+    }
+}
+
+/// The sending half of a [`Connection`]. Its methods wait for as long as the peer doesn't read,
+/// so the caller bounds its own queue or applies a timeout.
+#[derive(Debug)]
+pub struct MessageWriter {
+    output: WriteHalf<TlsStream<SharedSocket>>,
+    buffer: BytesMut,
+}
+
+impl MessageWriter {
+    /// Sends `message` and all queued messages.
+    pub async fn write_message(&mut self, message: &[u8]) -> Result<(), NetworkError> {
+        self.queue_message(message).await?;
+        self.flush().await
+    }
+
+    /// Buffers `message` until the next [`flush`](Self::flush), or until 64 KiB are buffered.
+    /// If cancelled after its first poll, the whole message stays queued.
+    pub async fn queue_message(&mut self, message: &[u8]) -> Result<(), NetworkError> {
+        let length = u32::try_from(message.len()).map_err(|_| NetworkError::MessageTooLarge {
+            size_bytes: message.len(),
+            limit_bytes: u32::MAX as usize,
+        })?;
+        self.buffer.put_u32_le(length);
+        self.buffer.put_slice(message);
+        if self.buffer.len() >= COALESCE_BYTES {
+            self.flush().await?;
+        }
+        Ok(())
+    }
+
+    /// Sends all queued messages. Cancel-safe.
+    pub async fn flush(&mut self) -> Result<(), NetworkError> {
+        let is_oversized = self.buffer.len() > 2 * COALESCE_BYTES;
+        self.output.write_all_buf(&mut self.buffer).await?;
+        if is_oversized {
+            self.buffer = BytesMut::new();
+        }
+        Ok(self.output.flush().await?)
+    }
+}

@@ -1,0 +1,198 @@
+//! Mutual TLS 1.3 with raw Ed25519 public keys (RFC 7250), pinned to a key list.
+//!
+//! The ALPN protocol name holds the wire format's name and version and the network id. The
+//! handshake transcript covers it, so endpoints of different networks, versions or services never
+//! connect. Session resumption is off: every connection proves possession of its key.
+
+use std::fmt;
+use std::sync::Arc;
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, sign};
+use rustls::crypto::{CryptoProvider, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{
+    CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
+};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::sign::CertifiedKey;
+use rustls::{
+    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
+    PeerIncompatible, ServerConfig, SignatureScheme,
+};
+use zeroize::Zeroizing;
+
+/// An Ed25519 public key.
+pub type PublicKey = [u8; 32];
+
+/// The DER bytes that precede an Ed25519 seed in PKCS #8 (RFC 8410).
+const PRIVATE_KEY_PREFIX: &[u8] =
+    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+/// The DER bytes that precede an Ed25519 public key in a SubjectPublicKeyInfo (RFC 8410).
+const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+
+/// An endpoint's Ed25519 key pair and the id of the network in which it is used. Cheap to clone.
+#[derive(Clone)]
+pub struct Identity {
+    certified_key: Arc<CertifiedKey>,
+    public_key: PublicKey,
+    network_id: [u8; 32],
+}
+
+impl Identity {
+    /// Derives the key pair from an RFC 8032 `seed`.
+    pub fn new(seed: &[u8; 32], network_id: [u8; 32]) -> Self {
+        let document = Zeroizing::new([PRIVATE_KEY_PREFIX, seed].concat());
+        let signing_key = sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(document.as_slice()))
+            .expect("any 32 bytes are an Ed25519 seed");
+        let encoded = signing_key.public_key().expect("Ed25519 keys have a public key").to_vec();
+        let public_key = decode_public_key(&encoded).expect("the public key is Ed25519");
+        let certified_key = Arc::new(CertifiedKey::new(vec![encoded.into()], signing_key));
+        Self { certified_key, public_key, network_id }
+    }
+
+    /// Returns the public key that other endpoints pin.
+    pub fn get_public_key(&self) -> PublicKey {
+        self.public_key
+    }
+
+    pub(crate) fn build_client_config(
+        &self,
+        protocol: &str,
+        expected_key: &PublicKey,
+    ) -> Result<Arc<ClientConfig>, Error> {
+        let resolver = AlwaysResolvesClientRawPublicKeys::new(self.certified_key.clone());
+        let mut config = ClientConfig::builder_with_provider(build_provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(PinnedKeys(vec![*expected_key])))
+            .with_client_cert_resolver(Arc::new(resolver));
+        config.alpn_protocols = vec![self.build_alpn_name(protocol)];
+        config.resumption = Resumption::disabled();
+        Ok(Arc::new(config))
+    }
+
+    pub(crate) fn build_server_config(
+        &self,
+        protocol: &str,
+        allowed_keys: Arc<PinnedKeys>,
+    ) -> Result<Arc<ServerConfig>, Error> {
+        let resolver = AlwaysResolvesServerRawPublicKeys::new(self.certified_key.clone());
+        let mut config = ServerConfig::builder_with_provider(build_provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(allowed_keys)
+            .with_cert_resolver(Arc::new(resolver));
+        config.alpn_protocols = vec![self.build_alpn_name(protocol)];
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Ok(Arc::new(config))
+    }
+
+    fn build_alpn_name(&self, protocol: &str) -> Vec<u8> {
+        [protocol.as_bytes(), b"/", &self.network_id].concat()
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Identity").field("public_key", &self.public_key).finish()
+    }
+}
+
+fn build_provider() -> Arc<CryptoProvider> {
+    let cipher_suites = vec![cipher_suite::TLS13_AES_256_GCM_SHA384];
+    Arc::new(CryptoProvider { cipher_suites, ..default_provider() })
+}
+
+fn decode_public_key(encoded: &[u8]) -> Option<PublicKey> {
+    encoded.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok()
+}
+
+/// Fails if the handshake skipped ALPN, and with it the comparison of network ids.
+pub(crate) fn require_alpn(state: &CommonState) -> Result<(), Error> {
+    state.alpn_protocol().map(drop).ok_or(Error::NoApplicationProtocol)
+}
+
+/// A verifier that accepts exactly the listed keys.
+#[derive(Debug)]
+pub(crate) struct PinnedKeys(pub(crate) Vec<PublicKey>);
+
+impl PinnedKeys {
+    /// Returns the list index of the key that completed the handshake in `state`.
+    pub(crate) fn find_peer_index(&self, state: &CommonState) -> Result<usize, Error> {
+        let presented = state.peer_certificates().and_then(<[_]>::first);
+        self.find_index(presented.ok_or(Error::NoCertificatesPresented)?)
+    }
+
+    fn find_index(&self, encoded: &[u8]) -> Result<usize, Error> {
+        decode_public_key(encoded)
+            .and_then(|key| self.0.iter().position(|pinned| *pinned == key))
+            .ok_or(CertificateError::ApplicationVerificationFailure.into())
+    }
+}
+
+/// Expands to the methods that the client and server verifier traits have in common.
+macro_rules! define_signature_methods {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _message: &[u8],
+            _key: &CertificateDer<'_>,
+            _signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let key = SubjectPublicKeyInfoDer::from(key.as_ref());
+            let algorithms = default_provider().signature_verification_algorithms;
+            verify_tls13_signature_with_raw_key(message, &key, signature, &algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for PinnedKeys {
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _server_name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        _now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.find_index(key).map(|_| ServerCertVerified::assertion())
+    }
+
+    define_signature_methods!();
+}
+
+impl ClientCertVerifier for PinnedKeys {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.find_index(key).map(|_| ClientCertVerified::assertion())
+    }
+
+    define_signature_methods!();
+}

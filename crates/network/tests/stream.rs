@@ -1,0 +1,122 @@
+//! Streams on loopback: authentication, framing and limits.
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use pelham_network::stream::{Listener, ListenerLimits, MessageReader, MessageWriter, connect};
+use pelham_network::{Identity, NetworkError};
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
+const SERVER_SEED: u8 = 9;
+
+fn create_identity(seed: u8) -> Identity {
+    Identity::new(&[seed; 32], [7; 32])
+}
+
+/// Starts a server for the seeds 0 and 1 that echoes each message after the client's key index.
+async fn start_echo_server(limits: ListenerLimits) -> String {
+    let keys = [0, 1].map(|seed| create_identity(seed).get_public_key()).to_vec();
+    let identity = create_identity(SERVER_SEED);
+    let mut listener =
+        Listener::bind_with_limits("127.0.0.1:0", &identity, keys, limits).await.unwrap();
+    let address = listener.get_local_address().to_string();
+    tokio::spawn(async move {
+        loop {
+            let (key_index, connection) = listener.accept().await;
+            let (mut reader, mut writer) = connection.split(MAX_MESSAGE_BYTES);
+            tokio::spawn(async move {
+                while let Ok(Some(message)) = reader.read_message().await {
+                    let reply = [&[key_index as u8], &message[..]].concat();
+                    writer.write_message(&reply).await.unwrap();
+                }
+            });
+        }
+    });
+    address
+}
+
+async fn connect_client(address: &str, seed: u8) -> (MessageReader, MessageWriter) {
+    let server_key = create_identity(SERVER_SEED).get_public_key();
+    connect(address, &create_identity(seed), &server_key).await.unwrap().split(usize::MAX)
+}
+
+async fn is_echoed((reader, writer): &mut (MessageReader, MessageWriter), message: &[u8]) -> bool {
+    writer.write_message(message).await.is_ok()
+        && matches!(reader.read_message().await, Ok(Some(reply)) if reply[1..] == *message)
+}
+
+#[tokio::test]
+async fn delivers_messages_in_order_with_key_index() {
+    let address = start_echo_server(ListenerLimits::default()).await;
+    let (mut reader, mut writer) = connect_client(&address, 1).await;
+    let sizes = [0, 1, 20_000, MAX_MESSAGE_BYTES, 3];
+    for size in sizes {
+        writer.queue_message(&vec![1; size]).await.unwrap();
+    }
+    writer.flush().await.unwrap();
+    for size in sizes {
+        assert_eq!(reader.read_message().await.unwrap().unwrap(), vec![1; size + 1]);
+    }
+}
+
+#[tokio::test]
+async fn refuses_wrong_key_or_network() {
+    let address = start_echo_server(ListenerLimits::default()).await;
+    let cases = [
+        ("unlisted client", create_identity(2), SERVER_SEED),
+        ("unexpected server", create_identity(0), 1),
+        ("other network", Identity::new(&[0; 32], [8; 32]), SERVER_SEED),
+    ];
+    for (name, identity, server_seed) in cases {
+        let result =
+            connect(&address, &identity, &create_identity(server_seed).get_public_key()).await;
+        assert!(matches!(result, Err(NetworkError::Handshake { .. })), "{name}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn closes_connection_on_oversized_message() {
+    let address = start_echo_server(ListenerLimits::default()).await;
+    let mut client = connect_client(&address, 0).await;
+    assert!(!is_echoed(&mut client, &vec![0; MAX_MESSAGE_BYTES + 1]).await);
+}
+
+#[tokio::test]
+async fn evicts_oldest_connection_of_same_key() {
+    let limits = ListenerLimits { max_connections_per_key: 1, ..Default::default() };
+    let address = start_echo_server(limits).await;
+    let mut other_key = connect_client(&address, 1).await;
+    let mut oldest = connect_client(&address, 0).await;
+    let mut newest = connect_client(&address, 0).await;
+    assert!(is_echoed(&mut newest, b"x").await);
+    assert!(is_echoed(&mut other_key, b"x").await);
+    assert!(!is_echoed(&mut oldest, b"x").await);
+}
+
+#[tokio::test]
+async fn idle_sockets_are_evicted_and_do_not_block_clients() {
+    let handshake_timeout = Duration::from_secs(3600);
+    let limits =
+        ListenerLimits { max_pending_handshakes: 4, handshake_timeout, ..Default::default() };
+    let address = start_echo_server(limits).await;
+    let mut established = connect_client(&address, 0).await;
+    let mut idle_sockets = Vec::new();
+    for _ in 0..200 {
+        idle_sockets.push(TcpStream::connect(&address).await.unwrap());
+    }
+    assert!(is_echoed(&mut connect_client(&address, 1).await, b"x").await);
+    assert!(is_echoed(&mut established, b"x").await);
+    for socket in &mut idle_sockets[..196] {
+        assert!(socket.read_u8().await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn closes_socket_after_handshake_timeout() {
+    let handshake_timeout = Duration::from_millis(50);
+    let address =
+        start_echo_server(ListenerLimits { handshake_timeout, ..Default::default() }).await;
+    assert!(TcpStream::connect(&address).await.unwrap().read_u8().await.is_err());
+}
