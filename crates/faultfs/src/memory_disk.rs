@@ -1,0 +1,103 @@
+//! The durable store of the simulated file system: every change takes effect at once.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pelham_storage::{Access, File, FileSystem};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+#[derive(Debug)]
+pub(crate) struct MemoryDisk {
+    pub files: Mutex<BTreeMap<String, Arc<MemoryFile>>>,
+    salt_rng: Mutex<ChaCha8Rng>,
+}
+
+#[derive(Default)]
+pub(crate) struct MemoryFile {
+    pub bytes: Mutex<Vec<u8>>,
+}
+
+impl MemoryDisk {
+    pub fn new(seed: u64) -> Self {
+        Self { files: Mutex::default(), salt_rng: Mutex::new(ChaCha8Rng::seed_from_u64(seed)) }
+    }
+}
+
+impl FileSystem for MemoryDisk {
+    fn create_file(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        self.files.lock().insert(name.to_owned(), Arc::default());
+        self.open_file(name, access)
+    }
+
+    fn open_file(&self, name: &str, _access: Access) -> io::Result<Arc<dyn File>> {
+        Ok(self.files.lock().get(name).ok_or(io::ErrorKind::NotFound)?.clone())
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut files = self.files.lock();
+        let file = files.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        files.insert(to.to_owned(), file);
+        Ok(())
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.files.lock().remove(name);
+        Ok(())
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        Ok(self.files.lock().keys().cloned().collect())
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn get_written_bytes(&self) -> u64 {
+        0
+    }
+
+    fn generate_salt(&self) -> u64 {
+        self.salt_rng.lock().random()
+    }
+}
+
+impl std::fmt::Debug for MemoryFile {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "MemoryFile({} bytes)", self.bytes.lock().len())
+    }
+}
+
+impl File for MemoryFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let range = offset as usize..offset as usize + buffer.len();
+        buffer.copy_from_slice(self.bytes.lock().get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let mut contents = self.bytes.lock();
+        let end = offset as usize + bytes.len();
+        if contents.len() < end {
+            contents.resize(end, 0);
+        }
+        contents[offset as usize..end].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.bytes.lock().len() as u64)
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.bytes.lock().resize(length as usize, 0);
+        Ok(())
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,99 @@
+//! The error type of every storage operation.
+
+use std::io;
+use std::path::PathBuf;
+
+/// The result of a storage operation.
+pub type Result<T> = std::result::Result<T, StorageError>;
+
+/// Why a storage operation failed.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// The log or state file was never created, or was deleted.
+    #[error("{file} is missing from the data directory")]
+    Missing {
+        /// The name of the file.
+        file: String,
+    },
+    /// Data that was synced is absent or fails its checksum.
+    #[error("{file} is damaged: {reason}")]
+    Damaged {
+        /// The name of the file.
+        file: String,
+        /// The check that failed.
+        reason: String,
+    },
+    /// The file is intact, but was written in another format version.
+    #[error("{file} has format version {found}, not {expected}; run the release that wrote it")]
+    UnsupportedVersion {
+        /// The name of the file.
+        file: String,
+        /// The version in the file.
+        found: u32,
+        /// The version that this release reads.
+        expected: u32,
+    },
+    /// Another process holds the lock on the data directory.
+    #[error("data directory {} is in use by another process; stop that process or choose another directory", directory.display())]
+    Locked {
+        /// The data directory.
+        directory: PathBuf,
+    },
+    /// The disk or the quota is exhausted.
+    #[error("the disk is full, so {file} cannot be written; free disk space and restart")]
+    DiskFull {
+        /// The name of the file.
+        file: String,
+    },
+    /// The operating system reported an error.
+    #[error("I/O on {file} failed: {cause}; check the disk and its permissions, then restart")]
+    Io {
+        /// The name of the file.
+        file: String,
+        /// The error of the operating system.
+        cause: io::Error,
+    },
+    /// An earlier write failed, so the state on disk is unknown until it is reopened.
+    #[error("{file} is unusable after an earlier write error; restart to reopen it")]
+    Poisoned {
+        /// The name of the log or index.
+        file: String,
+    },
+    /// The caller broke a precondition or a limit.
+    #[error("invalid request to {file}: {reason}")]
+    InvalidRequest {
+        /// The name of the log or index.
+        file: String,
+        /// The precondition or limit.
+        reason: String,
+    },
+}
+
+impl StorageError {
+    pub(crate) fn damaged(file: &str, reason: impl Into<String>) -> Self {
+        Self::Damaged { file: file.to_owned(), reason: reason.into() }
+    }
+
+    pub(crate) fn invalid_request(file: &str, reason: impl Into<String>) -> Self {
+        Self::InvalidRequest { file: file.to_owned(), reason: reason.into() }
+    }
+}
+
+/// Attaches a file name to an I/O error.
+pub(crate) trait IoContext<T> {
+    /// Converts the error. An absent or short `file` is damage, because other data refers to it.
+    fn for_file(self, file: &str) -> Result<T>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn for_file(self, file: &str) -> Result<T> {
+        self.map_err(|cause| match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                StorageError::DiskFull { file: file.to_owned() }
+            }
+            io::ErrorKind::NotFound => StorageError::damaged(file, "the file does not exist"),
+            io::ErrorKind::UnexpectedEof => StorageError::damaged(file, "the file is truncated"),
+            _ => StorageError::Io { file: file.to_owned(), cause },
+        })
+    }
+}

@@ -1,0 +1,201 @@
+//! The [`FileSystem`] of a real directory.
+
+use std::cell::RefCell;
+use std::fs::{self, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use super::{Access, File, FileSystem, PAGE_BYTES};
+use crate::{Result, StorageError};
+
+/// The largest single direct read or write, which bounds each thread's aligned buffer.
+const MAX_TRANSFER_BYTES: usize = 2 << 20;
+
+/// A data directory, locked against other processes until this value is dropped.
+#[derive(Debug)]
+pub struct DiskFileSystem {
+    path: PathBuf,
+    directory: fs::File,
+    written_bytes: Arc<AtomicU64>,
+}
+
+impl DiskFileSystem {
+    /// Opens and locks the directory at `path`, creating it if necessary.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref().to_owned();
+        let convert_error = |cause| StorageError::Io { file: path.display().to_string(), cause };
+        let directory = open_or_create_directory(&path).map_err(convert_error)?;
+        match directory.try_lock() {
+            Ok(()) => Ok(Self { path, directory, written_bytes: Arc::default() }),
+            Err(TryLockError::WouldBlock) => Err(StorageError::Locked { directory: path }),
+            Err(TryLockError::Error(cause)) => Err(convert_error(cause)),
+        }
+    }
+
+    fn open_handle(&self, name: &str, access: Access, is_new: bool) -> io::Result<Arc<dyn File>> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create_new(is_new).mode(0o600);
+        let file = options.open(self.path.join(name))?;
+        let is_direct = access == Access::Direct && enable_direct_io(&file);
+        Ok(Arc::new(DiskFile { file, is_direct, written_bytes: self.written_bytes.clone() }))
+    }
+}
+
+/// Opens the directory at `path`. Missing directories are created, and their entries synced.
+fn open_or_create_directory(path: &Path) -> io::Result<fs::File> {
+    let path = std::path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(&path)?;
+    for parent in path.ancestors().skip(1).take(missing_count) {
+        fs::File::open(parent)?.sync_all()?;
+    }
+    fs::File::open(path)
+}
+
+/// Returns false if the file system has no direct I/O, in which case `file` stays buffered.
+#[cfg(target_os = "linux")]
+fn enable_direct_io(file: &fs::File) -> bool {
+    rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT).is_ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn enable_direct_io(_file: &fs::File) -> bool {
+    false
+}
+
+impl FileSystem for DiskFileSystem {
+    fn create_file(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        self.remove_file(name)?;
+        self.open_handle(name, access, true)
+    }
+
+    fn open_file(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        self.open_handle(name, access, false)
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        match fs::remove_file(self.path.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+
+    fn get_written_bytes(&self) -> u64 {
+        self.written_bytes.load(Ordering::Relaxed)
+    }
+
+    fn generate_salt(&self) -> u64 {
+        rand::random()
+    }
+}
+
+#[derive(Debug)]
+struct DiskFile {
+    file: fs::File,
+    is_direct: bool,
+    written_bytes: Arc<AtomicU64>,
+}
+
+impl DiskFile {
+    /// Reads the pages that cover the range, and copies the range into `buffer`.
+    fn read_direct(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let skipped_bytes = (offset % PAGE_BYTES as u64) as usize;
+        let required_bytes = skipped_bytes + buffer.len();
+        use_aligned_buffer(required_bytes.next_multiple_of(PAGE_BYTES), |pages| {
+            let mut filled_bytes = 0;
+            while filled_bytes < required_bytes {
+                let position = offset - skipped_bytes as u64 + filled_bytes as u64;
+                let count = rustix::io::retry_on_intr(|| {
+                    rustix::io::pread(&self.file, &mut pages[filled_bytes..], position)
+                })?;
+                filled_bytes += count;
+                let is_at_end = count == 0 || !count.is_multiple_of(PAGE_BYTES);
+                if is_at_end && filled_bytes < required_bytes {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+            }
+            buffer.copy_from_slice(&pages[skipped_bytes..required_bytes]);
+            Ok(())
+        })
+    }
+
+    fn write_direct(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        use_aligned_buffer(bytes.len(), |pages| {
+            pages.copy_from_slice(bytes);
+            self.file.write_all_at(pages, offset)
+        })
+    }
+}
+
+/// Lends `action` a page-aligned buffer of `length` bytes, which each thread reuses.
+fn use_aligned_buffer<T>(length: usize, action: impl FnOnce(&mut [u8]) -> T) -> T {
+    thread_local!(static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+    BUFFER.with_borrow_mut(|buffer| {
+        if buffer.len() < length + PAGE_BYTES {
+            buffer.resize(length + PAGE_BYTES, 0);
+        }
+        let address = buffer.as_ptr().addr();
+        action(&mut buffer[address.next_multiple_of(PAGE_BYTES) - address..][..length])
+    })
+}
+
+impl File for DiskFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if !self.is_direct {
+            return self.file.read_exact_at(buffer, offset);
+        }
+        (buffer.chunks_mut(MAX_TRANSFER_BYTES).zip((offset..).step_by(MAX_TRANSFER_BYTES)))
+            .try_for_each(|(chunk, offset)| self.read_direct(chunk, offset))
+    }
+
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        if !self.is_direct {
+            return self.file.write_all_at(bytes, offset);
+        }
+        (bytes.chunks(MAX_TRANSFER_BYTES).zip((offset..).step_by(MAX_TRANSFER_BYTES)))
+            .try_for_each(|(chunk, offset)| self.write_direct(chunk, offset))
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_len(length)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn reserve_range(&self, offset: u64, length: u64) {
+        // A full disk is reported by the write that needs the space, so the hint may fail.
+        let flags = rustix::fs::FallocateFlags::KEEP_SIZE;
+        let _ = rustix::fs::fallocate(&self.file, flags, offset, length);
+    }
+}

@@ -1,0 +1,120 @@
+//! Concurrent reads of synced records.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::format::{
+    Format, HEADER_BYTES, LogLocation, LogPosition, MAX_GROUP_BYTES, get_segment_name,
+};
+use super::scanner::SegmentScanner;
+use crate::error::IoContext;
+use crate::{Access, File, FileSystem, Result, StorageError};
+
+const MAX_OPEN_SEGMENTS: usize = 16;
+
+/// A cloneable handle that reads synced records from any thread, without blocking the writer.
+#[derive(Clone, Debug)]
+pub struct LogReader {
+    pub(super) segments: Arc<Segments>,
+}
+
+/// The state that the writer and the readers share.
+#[derive(Debug)]
+pub(super) struct Segments {
+    pub file_system: Arc<dyn FileSystem>,
+    pub log_name: String,
+    pub format: Format,
+    /// The position of the last synced end frame.
+    pub synced_position: Mutex<LogPosition>,
+    open_files: Mutex<VecDeque<(u32, Arc<dyn File>)>>,
+}
+
+impl Segments {
+    pub fn new(file_system: Arc<dyn FileSystem>, log_name: &str, format: Format) -> Self {
+        let (synced_position, open_files) = Default::default();
+        Self { file_system, log_name: log_name.to_owned(), format, synced_position, open_files }
+    }
+
+    pub fn get_name(&self, segment: u32) -> String {
+        get_segment_name(&self.log_name, segment)
+    }
+
+    pub fn open_segment(&self, segment: u32) -> Result<Arc<dyn File>> {
+        let mut open_files = self.open_files.lock();
+        if let Some((_, file)) = open_files.iter().find(|(index, _)| *index == segment) {
+            return Ok(file.clone());
+        }
+        let name = self.get_name(segment);
+        let file = self.file_system.open_file(&name, Access::Direct).for_file(&name)?;
+        open_files.truncate(MAX_OPEN_SEGMENTS - 1);
+        open_files.push_front((segment, file.clone()));
+        Ok(file)
+    }
+
+    pub fn open_scanner(&self, segment: u32) -> Result<SegmentScanner> {
+        SegmentScanner::new(self.get_name(segment), self.open_segment(segment)?, self.format)
+    }
+
+    pub fn create_damage_error(&self, position: LogPosition) -> StorageError {
+        let reason =
+            format!("the synced data from offset {} is absent or invalid", position.offset);
+        StorageError::damaged(&self.get_name(position.segment), reason)
+    }
+}
+
+impl LogReader {
+    /// Returns the position after the last synced record.
+    pub fn get_synced_position(&self) -> LogPosition {
+        *self.segments.synced_position.lock()
+    }
+
+    /// Reads one synced record with one disk access, and verifies its checksum.
+    pub fn read(&self, location: LogLocation) -> Result<Bytes> {
+        let LogLocation { position, length } = location;
+        if location.get_end_position() > self.get_synced_position()
+            || length as usize > MAX_GROUP_BYTES
+        {
+            let reason = format!("{location:?} is not a synced record");
+            return Err(StorageError::invalid_request(&self.segments.log_name, reason));
+        }
+        let mut frame = vec![0; HEADER_BYTES + length as usize];
+        let file = self.segments.open_segment(position.segment)?;
+        file.read_exact_at(&mut frame, position.offset.into())
+            .for_file(&self.segments.get_name(position.segment))?;
+        if !self.segments.format.is_valid_frame(position, length, &frame) {
+            return Err(self.segments.create_damage_error(position));
+        }
+        Ok(Bytes::from(frame).slice(HEADER_BYTES..))
+    }
+
+    /// Visits the synced records from `start` in order, until `visit` breaks.
+    ///
+    /// Returns the position after the last visited record, from which a later scan continues.
+    pub fn scan(
+        &self,
+        start: LogPosition,
+        mut visit: impl FnMut(LogLocation, &[u8]) -> ControlFlow<()>,
+    ) -> Result<LogPosition> {
+        let end = self.get_synced_position();
+        let mut position = start;
+        while position < end {
+            let segment = position.segment;
+            let mut scanner = self.segments.open_scanner(segment)?;
+            while position < end && position.segment == segment {
+                let group = scanner.read_group(position)?;
+                let group = group.ok_or_else(|| self.segments.create_damage_error(position))?;
+                for location in group.records {
+                    if visit(location, scanner.get_payload(location)).is_break() {
+                        return Ok(location.get_end_position());
+                    }
+                }
+                position = self.segments.format.get_next_group(group.end_frame);
+            }
+        }
+        Ok(start.max(end))
+    }
+}

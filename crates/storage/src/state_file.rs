@@ -1,0 +1,85 @@
+//! Small files that are replaced atomically.
+//!
+//! The format is the magic `PLHM`, the caller's `u32` version, the payload, and an XXH3-64 checksum
+//! of all that. Integers are little-endian.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use twox_hash::XxHash3_64;
+
+use crate::error::IoContext;
+use crate::{Access, FileSystem, Result, StorageError};
+
+const MAGIC: &[u8; 4] = b"PLHM";
+/// Bounds the allocation for a file whose length is corrupt.
+const MAX_FILE_BYTES: u64 = 1 << 30;
+
+/// Durably replaces the file `name`. After a crash it holds either the old or the new `payload`.
+pub fn write_atomically(
+    file_system: &dyn FileSystem,
+    name: &str,
+    version: u32,
+    payload: &[u8],
+) -> Result<()> {
+    let mut contents = [MAGIC, &version.to_le_bytes(), payload].concat();
+    contents.extend(XxHash3_64::oneshot(&contents).to_le_bytes());
+    if contents.len() as u64 > MAX_FILE_BYTES {
+        return Err(StorageError::invalid_request(name, "the payload exceeds 1 GiB"));
+    }
+    let temporary_name = format!("{name}.tmp");
+    let file = file_system.create_file(&temporary_name, Access::Buffered).for_file(name)?;
+    file.write_all_at(&contents, 0).for_file(name)?;
+    file.sync_data().for_file(name)?;
+    file_system.rename_file(&temporary_name, name).for_file(name)?;
+    file_system.sync_directory().for_file(name)
+}
+
+/// Returns the payload of the file `name`, or `None` if there is no such file.
+///
+/// The payload is durable even if its writer was killed before it synced the directory.
+pub fn read(file_system: &dyn FileSystem, name: &str, version: u32) -> Result<Option<Vec<u8>>> {
+    file_system.sync_directory().for_file(name)?;
+    let file = match file_system.open_file(name, Access::Buffered) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result.for_file(name)?,
+    };
+    let mut contents = vec![0; file.get_length().for_file(name)?.min(MAX_FILE_BYTES) as usize];
+    file.read_exact_at(&mut contents, 0).for_file(name)?;
+    let (found, payload) = decode_contents(&contents)
+        .ok_or_else(|| StorageError::damaged(name, "the checksum does not match"))?;
+    if found != version {
+        let file = name.to_owned();
+        return Err(StorageError::UnsupportedVersion { file, found, expected: version });
+    }
+    Ok(Some(payload.to_vec()))
+}
+
+/// Calls [`write_atomically`] with the Borsh encoding of `value`.
+pub fn write_value(
+    file_system: &dyn FileSystem,
+    name: &str,
+    version: u32,
+    value: &impl BorshSerialize,
+) -> Result<()> {
+    write_atomically(file_system, name, version, &borsh::to_vec(value).for_file(name)?)
+}
+
+/// Calls [`read`] and decodes the payload with Borsh.
+pub fn read_value<T: BorshDeserialize>(
+    file_system: &dyn FileSystem,
+    name: &str,
+    version: u32,
+) -> Result<Option<T>> {
+    read(file_system, name, version)?
+        .map(|payload| borsh::from_slice(&payload))
+        .transpose()
+        .map_err(|error| StorageError::damaged(name, error.to_string()))
+}
+
+fn decode_contents(contents: &[u8]) -> Option<(u32, &[u8])> {
+    let (body, checksum) = contents.split_last_chunk()?;
+    let (version, payload) = body.strip_prefix(MAGIC)?.split_first_chunk()?;
+    (XxHash3_64::oneshot(body) == u64::from_le_bytes(*checksum))
+        .then_some((u32::from_le_bytes(*version), payload))
+}
