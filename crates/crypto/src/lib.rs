@@ -1,1 +1,25 @@
-//! Cryptographic primitives of Pelham.
+//! Cryptographic primitives of Pelham. The crate performs no I/O and reads no clock.
+//!
+//! | module | construction |
+//! | --- | --- |
+//! | [`signature`] | Ed25519 with the ZIP 215 validity rules |
+//! | [`threshold`] | threshold BLS12-381 certificates |
+//! | [`ring`] | a ring VRF built on Triptych, for secret leader election |
+//! | [`merkle`] | BLAKE3 Merkle trees with range proofs |
+//! | [`erasure`] | Reed-Solomon chunks under a Merkle root |
+//!
+//! `docs/cryptography.md` specifies every encoding, equation and domain separator.
+
+#[macro_use]
+mod encoding;
+
+pub mod erasure;
+mod error;
+mod hash;
+pub mod merkle;
+pub mod ring;
+pub mod signature;
+pub mod threshold;
+
+pub use error::CryptoError;
+pub use hash::{Digest, hash_bytes, hash_value};

@@ -1,0 +1,168 @@
+//! A ring VRF for secret leader election, built on Triptych (Noether and Goodell, 2020).
+//!
+//! In each round a member with secret `x` has exactly one [`Tag`], `J = U / x`, where `U` is a hash
+//! of the seed and the round. A [`Ticket`] proves that its tag belongs to some member of the ring,
+//! without revealing which, and binds a one-time signing key.
+//!
+//! The keys form a square matrix `M`, padded by repeating the last key. The prover commits to a
+//! one-hot row selector and a one-hot column selector, and shows that the selected key and the tag
+//! share one secret. `docs/cryptography.md` maps the names in this module to the paper's symbols.
+
+mod keys;
+mod proof;
+mod prover;
+mod transcript;
+mod verifier;
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use rand::CryptoRng;
+
+use self::keys::decode_point;
+pub use self::keys::{PossessionProof, RingPublicKey, RingSecretKey};
+use self::proof::Proof;
+use self::prover::Prover;
+use self::transcript::HashStream;
+use crate::signature::PublicKey;
+use crate::{CryptoError, Digest, hash_value};
+
+const MAX_RING_SIZE: usize = 1024;
+
+define_public_value! {
+    /// A member's VRF output for one round: a compressed Ristretto point.
+    Tag, 32
+}
+
+impl Tag {
+    /// Returns the uniform value by which tags are ordered. The lowest rank wins the election.
+    pub fn get_rank(&self) -> Digest {
+        hash_value("pelham/ring/rank/v1", self)
+    }
+}
+
+/// A tag and the anonymous proof that it belongs to a member.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ticket {
+    /// The VRF output.
+    pub tag: Tag,
+    /// A proof of [`Ring::get_proof_length`] bytes.
+    pub proof: Bytes,
+}
+
+/// The public parameters of an election.
+#[derive(Clone, Debug)]
+pub struct Ring {
+    public_keys: Vec<RingPublicKey>,
+    key_points: Vec<RistrettoPoint>,
+    /// The number of rows, and of columns, of the key matrix.
+    base: usize,
+    /// One commitment generator for each row, then one for each column.
+    generators: Vec<RistrettoPoint>,
+    seed: Digest,
+    /// The hash of the keys and the seed, which every challenge includes.
+    digest: Digest,
+}
+
+/// The public inputs of one proof.
+struct Statement {
+    tag_generator: RistrettoPoint,
+    tag: RistrettoPoint,
+    /// The hash of the ring, the round, the tag and the one-time key.
+    digest: Digest,
+}
+
+impl Ring {
+    /// Builds a ring of 2 to 1024 distinct keys. The caller verifies their proofs of possession.
+    pub fn new(public_keys: &[RingPublicKey], seed: &Digest) -> Result<Self, CryptoError> {
+        let size = public_keys.len();
+        if !(2..=MAX_RING_SIZE).contains(&size) {
+            return Err(CryptoError::InvalidRingSize { size });
+        }
+        let mut distinct_keys = BTreeSet::new();
+        let mut key_points = Vec::with_capacity(size);
+        for (index, key) in public_keys.iter().enumerate() {
+            if !distinct_keys.insert(key) {
+                return Err(CryptoError::DuplicateRingKey { index });
+            }
+            key_points.push(decode_point(&key.0).ok_or(CryptoError::InvalidRingKey { index })?);
+        }
+        let base = (size - 1).isqrt() + 1;
+        let mut stream = HashStream::new("pelham/ring/generators/v1", &());
+        Ok(Self {
+            public_keys: public_keys.to_vec(),
+            key_points,
+            base,
+            generators: (0..2 * base).map(|_| stream.read_point()).collect(),
+            seed: *seed,
+            digest: hash_value("pelham/ring/parameters/v1", &(public_keys, seed)),
+        })
+    }
+
+    /// Returns the length in bytes of every [`Ticket::proof`] of this ring.
+    pub fn get_proof_length(&self) -> usize {
+        Proof::get_encoded_length(self.base)
+    }
+
+    /// Returns the tag of `secret` for `round`.
+    pub fn compute_tag(&self, secret: &RingSecretKey, round: u64) -> Tag {
+        Tag((self.derive_tag_generator(round) * secret.inverse).compress().0)
+    }
+
+    /// Proves the tag of `secret` for `round`, and binds `one_time_key` to it. Neither the running
+    /// time nor the memory access pattern depends on the secret or on its index in the ring.
+    pub fn prove_ticket(
+        &self,
+        secret: &RingSecretKey,
+        round: u64,
+        one_time_key: &PublicKey,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Ticket, CryptoError> {
+        let tag_generator = self.derive_tag_generator(round);
+        let tag_point = tag_generator * secret.inverse;
+        let tag = Tag(tag_point.compress().0);
+        let digest = self.hash_statement(round, &tag, one_time_key);
+        let statement = Statement { tag_generator, tag: tag_point, digest };
+        let prover = Prover::new(self, secret, &mut secret.derive_nonces(&digest, rng))?;
+        let commitments = prover.commit(self, &statement);
+        let responses = prover.respond(commitments.compute_challenge(&statement));
+        Ok(Ticket { tag, proof: Proof { commitments, responses }.encode().into() })
+    }
+
+    /// Returns whether `ticket` proves a member's tag for `round` and binds `one_time_key`.
+    pub fn verify_ticket(&self, round: u64, one_time_key: &PublicKey, ticket: &Ticket) -> bool {
+        let Some(tag) = decode_point(&ticket.tag.0) else { return false };
+        let digest = self.hash_statement(round, &ticket.tag, one_time_key);
+        let statement = Statement { tag_generator: self.derive_tag_generator(round), tag, digest };
+        Proof::decode(&ticket.proof, self.base, &statement)
+            .is_some_and(|proof| verifier::verify_proof(self, &statement, &proof))
+    }
+
+    fn derive_tag_generator(&self, round: u64) -> RistrettoPoint {
+        HashStream::new("pelham/ring/tag-generator/v1", &(self.seed, round)).read_point()
+    }
+
+    fn hash_statement(&self, round: u64, tag: &Tag, one_time_key: &PublicKey) -> Digest {
+        hash_value("pelham/ring/statement/v1", &(self.digest, round, tag, one_time_key))
+    }
+
+    /// Returns the index of the key in a cell of the padded matrix.
+    fn get_key_index(&self, row: usize, column: usize) -> usize {
+        (row * self.base + column).min(self.key_points.len() - 1)
+    }
+
+    /// Returns the coefficient of each key in the sum of `row_factor * column_factor * M[row][column]`.
+    /// `factors` holds the row factors, then the column factors.
+    fn compute_key_coefficients(&self, factors: &[Scalar]) -> Vec<Scalar> {
+        let (row_factors, column_factors) = factors.split_at(self.base);
+        let mut coefficients = vec![Scalar::ZERO; self.key_points.len()];
+        for (row, row_factor) in row_factors.iter().enumerate() {
+            for (column, column_factor) in column_factors.iter().enumerate() {
+                coefficients[self.get_key_index(row, column)] += row_factor * column_factor;
+            }
+        }
+        coefficients
+    }
+}

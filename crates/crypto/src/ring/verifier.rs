@@ -1,0 +1,62 @@
+//! The Triptych verifier for two digits. With challenge `e`, the four equations are:
+//!
+//! | name | equation |
+//! | --- | --- |
+//! | opening | `Com(f; z_A) = A + e B` |
+//! | bit | `Com(f (e - f); z_C) = e C + D` |
+//! | membership | `sum(f[row] f[column] M[row][column]) = X_0 + e X_1 + z G` |
+//! | tag | `e^2 U = Y_0 + e Y_1 + z J` |
+//!
+//! One multiscalar multiplication checks their sum under independent full-width weights.
+
+use std::iter::zip;
+
+use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
+use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
+use curve25519_dalek::{RistrettoPoint, Scalar};
+
+use super::proof::{Proof, Responses};
+use super::transcript::HashStream;
+use super::{Ring, Statement};
+
+pub fn verify_proof(ring: &Ring, statement: &Statement, proof: &Proof) -> bool {
+    // The weights depend on the whole proof, so the prover cannot make two errors cancel.
+    let mut stream = HashStream::new("pelham/ring/weights/v1", &(statement.digest, proof.encode()));
+    let weights = std::array::from_fn(|_| stream.read_scalar());
+    sum_equations(ring, statement, proof, weights).is_identity()
+}
+
+/// Returns the weighted sum, over the four equations, of the left side minus the right side.
+pub fn sum_equations(
+    ring: &Ring,
+    statement: &Statement,
+    proof: &Proof,
+    [opening, bit, membership, tag]: [Scalar; 4],
+) -> RistrettoPoint {
+    let Responses { selectors, opening_blinding, bit_blinding, key } = &proof.responses;
+    let challenge = proof.commitments.compute_challenge(statement);
+    let [a, b, c, d, x0, x1, y0, y1] = &proof.commitments.points;
+    let basepoint_scalar = opening * opening_blinding + bit * bit_blinding - membership * key;
+    let mut terms = vec![
+        (-opening, a),
+        (-opening * challenge, b),
+        (-bit * challenge, c),
+        (-bit, d),
+        (-membership, x0),
+        (-membership * challenge, x1),
+        (-tag, y0),
+        (-tag * challenge, y1),
+        (-tag * key, &statement.tag),
+        (tag * challenge * challenge, &statement.tag_generator),
+        (basepoint_scalar, &RISTRETTO_BASEPOINT_POINT),
+    ];
+    let generator_scalars = selectors.iter().map(|f| f * (opening + bit * (challenge - f)));
+    terms.extend(zip(generator_scalars, &ring.generators));
+    let mut factors = selectors.clone();
+    factors[..ring.base].iter_mut().for_each(|row_factor| *row_factor *= membership);
+    terms.extend(zip(ring.compute_key_coefficients(&factors), &ring.key_points));
+    RistrettoPoint::vartime_multiscalar_mul(
+        terms.iter().map(|(scalar, _)| scalar),
+        terms.iter().map(|(_, point)| *point),
+    )
+}

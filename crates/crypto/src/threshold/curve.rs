@@ -1,0 +1,193 @@
+//! Safe wrappers of the BLS12-381 operations that the high-level `blst` API does not expose.
+//!
+//! Safety of every block in this file: each pointer comes from a reference to an initialized value
+//! of the type and length that `blst.h` declares, and `blst` retains no pointer.
+#![allow(unsafe_code, reason = "foreign calls into blst")]
+
+use std::ops::{Add, Mul, Sub};
+use std::ptr;
+
+use blst::*;
+use rand::CryptoRng;
+use zeroize::{DefaultIsZeroes, Zeroizing};
+
+use crate::Digest;
+
+/// The basic scheme with signatures in G1, from the IETF BLS signature draft.
+pub const CIPHERSUITE: &str = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
+/// The bit length of the group order.
+const SCALAR_BITS: usize = 255;
+
+/// An integer modulo the group order. Arithmetic runs in constant time.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Scalar(blst_fr);
+
+impl DefaultIsZeroes for Scalar {}
+
+impl Scalar {
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        let mut bytes = Zeroizing::new([0; 64]);
+        rng.fill_bytes(&mut bytes[..]);
+        let mut integer = blst_scalar::default();
+        unsafe { blst_scalar_from_le_bytes(&mut integer, bytes.as_ptr(), bytes.len()) };
+        Self::from_integer(&integer)
+    }
+
+    /// Decodes a nonzero big-endian integer below the group order.
+    pub fn from_bytes(bytes: &[u8; 32]) -> Option<Self> {
+        let mut integer = blst_scalar::default();
+        unsafe { blst_scalar_from_bendian(&mut integer, bytes.as_ptr()) };
+        unsafe { blst_sk_check(&integer) }.then(|| Self::from_integer(&integer))
+    }
+
+    pub fn to_bytes(self) -> [u8; 32] {
+        let mut bytes = self.to_integer().b;
+        bytes.reverse();
+        bytes
+    }
+
+    pub fn invert(self) -> Self {
+        let mut inverse = blst_fr::default();
+        unsafe { blst_fr_inverse(&mut inverse, &self.0) };
+        Self(inverse)
+    }
+
+    fn from_integer(integer: &blst_scalar) -> Self {
+        let mut element = blst_fr::default();
+        unsafe { blst_fr_from_scalar(&mut element, integer) };
+        Self(element)
+    }
+
+    fn to_integer(self) -> blst_scalar {
+        let mut integer = blst_scalar::default();
+        unsafe { blst_scalar_from_fr(&mut integer, &self.0) };
+        integer
+    }
+}
+
+impl From<u64> for Scalar {
+    fn from(value: u64) -> Self {
+        let mut element = blst_fr::default();
+        unsafe { blst_fr_from_uint64(&mut element, [value, 0, 0, 0].as_ptr()) };
+        Self(element)
+    }
+}
+
+macro_rules! implement_scalar_operator {
+    ($operator:ident, $method:ident, $function:ident) => {
+        impl $operator for Scalar {
+            type Output = Self;
+
+            fn $method(self, other: Self) -> Self {
+                let mut result = blst_fr::default();
+                unsafe { $function(&mut result, &self.0, &other.0) };
+                Self(result)
+            }
+        }
+    };
+}
+
+implement_scalar_operator!(Add, add, blst_fr_add);
+implement_scalar_operator!(Sub, sub, blst_fr_sub);
+implement_scalar_operator!(Mul, mul, blst_fr_mul);
+
+/// A point on the curve of signatures. It may lie outside the subgroup G1.
+#[derive(Clone, Copy)]
+pub struct SignaturePoint(blst_p1_affine);
+
+impl SignaturePoint {
+    pub fn hash_to_curve(digest: &Digest) -> Self {
+        let mut point = blst_p1::default();
+        let (message, tag) = (&digest.0, CIPHERSUITE);
+        unsafe {
+            blst_hash_to_g1(
+                &mut point,
+                message.as_ptr(),
+                message.len(),
+                tag.as_ptr(),
+                tag.len(),
+                ptr::null(),
+                0,
+            );
+        }
+        Self::from_projective(&point)
+    }
+
+    pub fn decompress(bytes: &[u8; 48]) -> Option<Self> {
+        min_sig::Signature::uncompress(bytes).ok().map(|point| Self(point.into()))
+    }
+
+    pub fn compress(&self) -> [u8; 48] {
+        min_sig::Signature::from(self.0).compress()
+    }
+
+    pub fn deserialize(bytes: &[u8; 96]) -> Option<Self> {
+        min_sig::Signature::deserialize(bytes).ok().map(|point| Self(point.into()))
+    }
+
+    pub fn serialize(&self) -> [u8; 96] {
+        min_sig::Signature::from(self.0).serialize()
+    }
+
+    /// Multiplies a point of G1 in constant time.
+    pub fn multiply(&self, scalar: Scalar) -> Self {
+        let (mut base, mut product) = (blst_p1::default(), blst_p1::default());
+        unsafe { blst_p1_from_affine(&mut base, &self.0) };
+        unsafe { blst_sign_pk_in_g2(&mut product, &base, &scalar.to_integer()) };
+        Self::from_projective(&product)
+    }
+
+    /// Returns the linear combination of at least one term, in variable time.
+    pub fn sum_products(terms: &[(Scalar, Self)]) -> Self {
+        let points: Vec<_> = terms.iter().map(|(_, point)| point.0).collect();
+        let scalars: Vec<_> = terms.iter().flat_map(|(scalar, _)| scalar.to_integer().b).collect();
+        Self::from_projective(&points.mult(&scalars, SCALAR_BITS))
+    }
+
+    fn from_projective(point: &blst_p1) -> Self {
+        let mut affine = blst_p1_affine::default();
+        unsafe { blst_p1_to_affine(&mut affine, point) };
+        Self(affine)
+    }
+}
+
+/// A point of G2.
+#[derive(Clone, Copy, Debug)]
+pub struct KeyPoint(blst_p2_affine);
+
+impl KeyPoint {
+    /// Multiplies the generator in constant time.
+    pub fn from_secret(secret: Scalar) -> Self {
+        let (mut product, mut affine) = (blst_p2::default(), blst_p2_affine::default());
+        unsafe { blst_sk_to_pk_in_g2(&mut product, &secret.to_integer()) };
+        unsafe { blst_p2_to_affine(&mut affine, &product) };
+        Self(affine)
+    }
+
+    /// Rejects the identity and points outside G2.
+    pub fn decompress(bytes: &[u8; 96]) -> Option<Self> {
+        min_sig::PublicKey::key_validate(bytes).ok().map(|point| Self(point.into()))
+    }
+
+    pub fn compress(&self) -> [u8; 96] {
+        min_sig::PublicKey::from(self.0).compress()
+    }
+
+    /// Returns whether the linear combination of at least one term is the identity.
+    pub fn is_zero_sum(terms: &[(Scalar, Self)]) -> bool {
+        let points: Vec<_> = terms.iter().map(|(_, point)| point.0).collect();
+        let scalars: Vec<_> = terms.iter().flat_map(|(scalar, _)| scalar.to_integer().b).collect();
+        unsafe { blst_p2_is_inf(&points.mult(&scalars, SCALAR_BITS)) }
+    }
+
+    /// Returns whether `signature` is in G1 and `e(signature, generator) = e(message, self)`.
+    pub fn verify_signature(&self, message: &SignaturePoint, signature: &SignaturePoint) -> bool {
+        if min_sig::Signature::from(signature.0).validate(true).is_err() {
+            return false;
+        }
+        let negated_generator = unsafe { BLS12_381_NEG_G2 };
+        let product =
+            blst_fp12::miller_loop_n(&[negated_generator, self.0], &[signature.0, message.0]);
+        unsafe { blst_fp12_is_one(&product.final_exp()) }
+    }
+}

@@ -1,0 +1,200 @@
+//! Threshold BLS12-381 signatures, with signatures in G1 and keys in G2.
+//!
+//! The committee's secret is `p(0)` for a polynomial `p` of degree `quorum - 1`, and the validator
+//! at index `i` holds `p(i + 1)`. Any `quorum` shares on a digest combine into the same
+//! [`Certificate`]: an ordinary BLS signature on the 32 digest bytes under [`CIPHERSUITE`].
+
+mod curve;
+mod interpolation;
+
+use std::collections::BTreeSet;
+use std::iter;
+use std::sync::OnceLock;
+
+use rand::CryptoRng;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+pub use self::curve::CIPHERSUITE;
+use self::curve::{KeyPoint, Scalar, SignaturePoint};
+use self::interpolation::{
+    compute_barycentric_weight, compute_lagrange_coefficients, evaluate_polynomial,
+};
+use crate::{CryptoError, Digest};
+
+const MAX_MEMBER_COUNT: usize = 1024;
+
+define_public_value! {
+    /// One validator's signature: a G1 point, uncompressed to save a square root per share.
+    SignatureShare, 96
+}
+
+define_public_value! {
+    /// The committee's signature: a compressed G1 point.
+    Certificate, 48
+}
+
+define_public_value! {
+    /// The public key of certificates: a compressed G2 point.
+    CommitteeKey, 96
+}
+
+define_public_value! {
+    /// The public key of one validator's shares: a compressed G2 point.
+    ShareKey, 96
+}
+
+/// One validator's share of the committee's secret.
+#[derive(Clone, ZeroizeOnDrop)]
+pub struct SecretShare(Scalar);
+
+implement_secret_encoding!(SecretShare, SecretShare::from_bytes);
+
+impl SecretShare {
+    /// Draws a share that belongs to no committee.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        Self(Scalar::generate(rng))
+    }
+
+    /// Decodes a big-endian scalar.
+    pub fn from_bytes(bytes: &[u8; 32]) -> Result<Self, CryptoError> {
+        Scalar::from_bytes(bytes).map(Self).ok_or(CryptoError::InvalidSecretShare)
+    }
+
+    /// Returns the big-endian scalar.
+    pub fn to_bytes(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// Returns the public key of this share.
+    pub fn get_share_key(&self) -> ShareKey {
+        ShareKey(KeyPoint::from_secret(self.0).compress())
+    }
+
+    /// Signs the 32 bytes of `digest`.
+    pub fn sign(&self, digest: &Digest) -> SignatureShare {
+        SignatureShare(SignaturePoint::hash_to_curve(digest).multiply(self.0).serialize())
+    }
+}
+
+/// The public keys of a committee.
+#[derive(Clone, Debug)]
+pub struct Committee {
+    key: KeyPoint,
+    /// Each key is decoded on first use, since most verifiers only check certificates.
+    share_keys: Vec<(ShareKey, OnceLock<Option<KeyPoint>>)>,
+    quorum: usize,
+}
+
+impl Committee {
+    /// Checks `key` and `quorum`. [`Self::check_share_keys`] checks `share_keys`.
+    pub fn new(
+        key: &CommitteeKey,
+        share_keys: &[ShareKey],
+        quorum: usize,
+    ) -> Result<Self, CryptoError> {
+        let member_count = share_keys.len();
+        if !(1..=member_count).contains(&quorum) || member_count > MAX_MEMBER_COUNT {
+            return Err(CryptoError::InvalidQuorum { quorum, member_count });
+        }
+        let key = KeyPoint::decompress(&key.0).ok_or(CryptoError::InvalidCommitteeKey)?;
+        let share_keys = share_keys.iter().map(|key| (*key, OnceLock::new())).collect();
+        Ok(Self { key, share_keys, quorum })
+    }
+
+    /// Returns the number of shares in a certificate.
+    pub fn get_quorum(&self) -> usize {
+        self.quorum
+    }
+
+    /// Returns whether `certificate` is the committee's signature on `digest`.
+    pub fn verify_certificate(&self, digest: &Digest, certificate: &Certificate) -> bool {
+        SignaturePoint::decompress(&certificate.0).is_some_and(|signature| {
+            self.key.verify_signature(&SignaturePoint::hash_to_curve(digest), &signature)
+        })
+    }
+
+    /// Returns whether `share` is the signature on `digest` of the validator at `index`.
+    pub fn verify_share(&self, index: u16, digest: &Digest, share: &SignatureShare) -> bool {
+        let signature = SignaturePoint::deserialize(&share.0);
+        self.get_share_key(index.into()).zip(signature).is_some_and(|(key, signature)| {
+            key.verify_signature(&SignaturePoint::hash_to_curve(digest), &signature)
+        })
+    }
+
+    /// Interpolates the first `quorum` of `shares` and verifies the result once.
+    ///
+    /// Returns `None` if there are fewer shares, an index repeats or is out of range, or the result
+    /// is invalid. In the last case [`Self::verify_share`] rejects at least one of the shares.
+    pub fn combine_shares(
+        &self,
+        digest: &Digest,
+        shares: &[(u16, SignatureShare)],
+    ) -> Option<Certificate> {
+        let shares = shares.get(..self.quorum)?;
+        let points: Vec<u64> = shares.iter().map(|(index, _)| u64::from(*index) + 1).collect();
+        let distinct_points: BTreeSet<u64> = points.iter().copied().collect();
+        if distinct_points.len() < self.quorum
+            || *distinct_points.last()? > self.share_keys.len() as u64
+        {
+            return None;
+        }
+        let terms: Vec<_> = iter::zip(compute_lagrange_coefficients(&points), shares)
+            .map(|(scalar, (_, share))| Some((scalar, SignaturePoint::deserialize(&share.0)?)))
+            .collect::<Option<_>>()?;
+        let signature = SignaturePoint::sum_products(&terms);
+        let is_valid =
+            self.key.verify_signature(&SignaturePoint::hash_to_curve(digest), &signature);
+        is_valid.then(|| Certificate(signature.compress()))
+    }
+
+    /// Checks that the committee key and the share keys lie on one polynomial of degree exactly
+    /// `quorum - 1`, so that every quorum can sign and no smaller set can.
+    pub fn check_share_keys(&self) -> Result<(), CryptoError> {
+        let mut keys = vec![self.key];
+        for index in 0..self.share_keys.len() {
+            keys.push(self.get_share_key(index).ok_or(CryptoError::InvalidShareKey { index })?);
+        }
+        if has_degree_below(&keys, self.quorum) && !has_degree_below(&keys, self.quorum - 1) {
+            Ok(())
+        } else {
+            Err(CryptoError::InconsistentShareKeys)
+        }
+    }
+
+    fn get_share_key(&self, index: usize) -> Option<KeyPoint> {
+        let (key, point) = self.share_keys.get(index)?;
+        *point.get_or_init(|| KeyPoint::decompress(&key.0))
+    }
+}
+
+/// Returns whether `keys`, at the points 0, 1, 2, ..., lie on a polynomial of degree below `bound`.
+///
+/// Such keys form a Reed-Solomon codeword, so they are orthogonal to a random word of the dual code
+/// (the test of SCRAPE, Cascudo and David, 2017). Other keys pass with probability 2^-254.
+fn has_degree_below(keys: &[KeyPoint], bound: usize) -> bool {
+    let points: Vec<u64> = (0..keys.len() as u64).collect();
+    let dual: Vec<_> = (bound..keys.len()).map(|_| Scalar::generate(&mut rand::rng())).collect();
+    let weights = points.iter().map(|&point| {
+        evaluate_polynomial(&dual, point) * compute_barycentric_weight(&points, point)
+    });
+    KeyPoint::is_zero_sum(&weights.zip(keys.iter().copied()).collect::<Vec<_>>())
+}
+
+/// Deals `count` shares of a new key. The caller learns the committee's secret, so production
+/// networks use the key ceremony instead.
+///
+/// # Panics
+/// Unless `1 <= quorum <= count`.
+pub fn deal_for_development(
+    rng: &mut impl CryptoRng,
+    count: usize,
+    quorum: usize,
+) -> (CommitteeKey, Vec<ShareKey>, Vec<SecretShare>) {
+    assert!((1..=count).contains(&quorum), "quorum {quorum} must be between 1 and count {count}");
+    let polynomial = Zeroizing::new((0..quorum).map(|_| Scalar::generate(rng)).collect::<Vec<_>>());
+    let secret_shares: Vec<_> = (1..=count as u64)
+        .map(|point| SecretShare(evaluate_polynomial(&polynomial, point)))
+        .collect();
+    let committee_key = CommitteeKey(KeyPoint::from_secret(polynomial[0]).compress());
+    (committee_key, secret_shares.iter().map(SecretShare::get_share_key).collect(), secret_shares)
+}
