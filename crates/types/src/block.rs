@@ -1,0 +1,200 @@
+//! Blocks, anonymous proposals and notarizations.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use pelham_crypto::{
+    Digest, hash_value,
+    ring::{Tag, Ticket},
+    signature::{PublicKey, Signature, SigningKey, VerifyingKey},
+    threshold::Certificate,
+};
+
+use crate::{BATCH_WINDOW_ROUNDS, BatchId, BatchName, Cryptography, MemberIndex, Round};
+
+/// A block's round and digest. The genesis block's digest is the network id.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct BlockId {
+    /// The round, which is also the height.
+    pub round: Round,
+    /// The digest.
+    pub digest: Digest,
+}
+
+/// A block. All blocks of a network have the same encoded length, and none names a validator as
+/// its proposer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    /// The round, which is also the height.
+    pub round: Round,
+    /// The digest of a notarized block of the previous round.
+    pub parent: Digest,
+    /// The proposer's election tag.
+    pub tag: Tag,
+    /// The proposer's Unix time.
+    pub timestamp_ms: u64,
+    /// Bit `(name.round + 32 - round) * n + name.author` is set for each included batch.
+    pub batch_bitmap: Bytes,
+    /// The hash of the included batches' ids, in ascending order.
+    pub batches_digest: Digest,
+}
+
+/// A block with the digests of its batches.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FullBlock {
+    /// The block.
+    pub block: Block,
+    /// The included batches, in execution order.
+    pub batches: Vec<BatchId>,
+}
+
+/// Proof that q validators voted for a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Notarization {
+    /// The block.
+    pub block: BlockId,
+    /// The threshold signature on [`BlockId::get_vote_message`].
+    pub certificate: Certificate,
+}
+
+/// A block, with proof that some member may propose it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// The block.
+    pub block: Block,
+    /// The certificate of the parent's notarization.
+    pub parent_certificate: Certificate,
+    /// The ring signature that binds `block.tag` and `one_time_key`.
+    pub ticket_proof: Bytes,
+    /// The key that signs this proposal.
+    pub one_time_key: PublicKey,
+    /// The signature on the block's digest.
+    pub signature: Signature,
+}
+
+impl BlockId {
+    /// Returns the message that votes for this block sign.
+    pub fn get_vote_message(&self, network_id: &Digest) -> Digest {
+        hash_value("pelham/vote", &(network_id, self))
+    }
+
+    fn get_proposal_message(&self, network_id: &Digest) -> Digest {
+        hash_value("pelham/proposal", &(network_id, self))
+    }
+}
+
+impl Block {
+    /// Returns the length of `batch_bitmap` for `member_count` members.
+    pub fn get_bitmap_length(member_count: usize) -> usize {
+        BATCH_WINDOW_ROUNDS as usize * member_count / 8
+    }
+
+    /// Returns the value of `batches_digest` for `batches`.
+    pub fn hash_batches(batches: &[BatchId]) -> Digest {
+        hash_value("pelham/block-batches", batches)
+    }
+
+    /// Returns the block's round and digest.
+    pub fn compute_id(&self) -> BlockId {
+        BlockId { round: self.round, digest: hash_value("pelham/block", self) }
+    }
+
+    /// Returns the parent's round and digest.
+    pub fn get_parent_id(&self) -> BlockId {
+        BlockId { round: self.round.saturating_sub(1), digest: self.parent }
+    }
+
+    /// Iterates over the included batches' names, in ascending order. A bit for a round before
+    /// the first yields round 0, in which no batch exists.
+    pub fn iter_batch_names(&self) -> impl Iterator<Item = BatchName> {
+        let member_count = (self.batch_bitmap.len() * 8 / BATCH_WINDOW_ROUNDS as usize).max(1);
+        let bytes = self.batch_bitmap.iter().enumerate().filter(|(_, byte)| **byte != 0);
+        let bits = bytes.flat_map(|(index, byte)| {
+            (0..8).filter(move |bit| byte >> bit & 1 == 1).map(move |bit| index * 8 + bit)
+        });
+        bits.map(move |bit| BatchName {
+            round: (self.round.saturating_add((bit / member_count) as u64))
+                .saturating_sub(BATCH_WINDOW_ROUNDS),
+            author: (bit % member_count) as MemberIndex,
+        })
+    }
+}
+
+impl FullBlock {
+    /// Builds a child of `parent`. `batches` must be ascending and within the inclusion window.
+    pub fn new(
+        member_count: usize,
+        parent: BlockId,
+        tag: Tag,
+        timestamp_ms: u64,
+        batches: Vec<BatchId>,
+    ) -> Self {
+        let round = parent.round + 1;
+        let mut bitmap = vec![0; Block::get_bitmap_length(member_count)];
+        for BatchId { name, .. } in &batches {
+            let row = (name.round + BATCH_WINDOW_ROUNDS - round) as usize;
+            let bit = row * member_count + usize::from(name.author);
+            bitmap[bit / 8] |= 1 << (bit % 8);
+        }
+        let (batch_bitmap, batches_digest) = (bitmap.into(), Block::hash_batches(&batches));
+        let parent = parent.digest;
+        Self {
+            block: Block { round, parent, tag, timestamp_ms, batch_bitmap, batches_digest },
+            batches,
+        }
+    }
+
+    /// Returns whether `batches` is the list that `block` commits to.
+    pub fn is_consistent(&self) -> bool {
+        self.block.iter_batch_names().eq(self.batches.iter().map(|batch| batch.name))
+            && Block::hash_batches(&self.batches) == self.block.batches_digest
+    }
+}
+
+impl Notarization {
+    /// Returns the notarization of the genesis block, which needs no signature.
+    pub fn from_network_id(network_id: Digest) -> Self {
+        Self { block: BlockId { round: 0, digest: network_id }, certificate: Certificate([0; 48]) }
+    }
+
+    /// Verifies the certificate.
+    pub fn verify(&self, network_id: &Digest, cryptography: &dyn Cryptography) -> bool {
+        if self.block.round == 0 {
+            return *self == Self::from_network_id(*network_id);
+        }
+        cryptography.verify_certificate(&self.block.get_vote_message(network_id), &self.certificate)
+    }
+}
+
+impl Proposal {
+    /// Signs `block` with the one-time key that `ticket` binds.
+    pub fn sign(
+        network_id: &Digest,
+        block: Block,
+        parent_certificate: Certificate,
+        ticket: Ticket,
+        one_time_key: &SigningKey,
+    ) -> Self {
+        Self {
+            signature: one_time_key.sign(&block.compute_id().get_proposal_message(network_id)),
+            block,
+            parent_certificate,
+            ticket_proof: ticket.proof,
+            one_time_key: one_time_key.get_public_key(),
+        }
+    }
+
+    /// Returns the parent's notarization, unverified.
+    pub fn get_parent_notarization(&self) -> Notarization {
+        Notarization { block: self.block.get_parent_id(), certificate: self.parent_certificate }
+    }
+
+    /// Verifies the signature and the ticket.
+    pub fn verify_authorship(&self, network_id: &Digest, cryptography: &dyn Cryptography) -> bool {
+        let message = self.block.compute_id().get_proposal_message(network_id);
+        let ticket = Ticket { tag: self.block.tag, proof: self.ticket_proof.clone() };
+        VerifyingKey::new(&self.one_time_key).is_ok_and(|key| key.verify(&message, &self.signature))
+            && cryptography.verify_ticket(self.block.round, &self.one_time_key, &ticket)
+    }
+}

@@ -1,0 +1,160 @@
+//! A debtor's signed group of transfers.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_crypto::{
+    Digest,
+    erasure::EncodedData,
+    hash_value,
+    signature::{Signature, SigningKey},
+};
+
+use crate::{Instruction, MAX_PAYLOAD_BYTES, MemberIndex, Network};
+
+/// Instructions that one debtor signed, with a commitment to the chunks of their payloads.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bundle {
+    /// The signer.
+    pub debtor: MemberIndex,
+    /// Unix time after which the bundle's new transfers are rejected as expired.
+    pub expires_at_ms: u64,
+    /// The instructions, in execution order.
+    pub instructions: Vec<Instruction>,
+    /// The Merkle root of the chunks of the concatenated payloads. The debtor signs it, so that a
+    /// gateway cannot settle a transfer while losing its payload.
+    pub chunk_root: Digest,
+    /// The debtor's signature on [`Bundle::compute_digest`].
+    pub signature: Signature,
+}
+
+/// A bundle that its gateway has checked against its payloads, with every validator's chunk.
+pub struct EncodedBundle {
+    /// The bundle.
+    pub bundle: Bundle,
+    /// The bundle's digest.
+    pub digest: Digest,
+    /// The chunks.
+    pub chunks: EncodedData,
+}
+
+/// A bundle that no honest validator accepts.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum BundleError {
+    #[error("the bundle has {0} instructions; it must have between 1 and 256")]
+    InstructionCount(usize),
+    #[error("a payload has {0} bytes; the limit is 65536")]
+    PayloadTooLarge(usize),
+    #[error("the bundle's payloads have {0} bytes; the limit is 524288")]
+    PayloadsTooLarge(usize),
+    #[error("a currency code is not three upper-case letters")]
+    MalformedCurrency,
+    #[error("debtor {0} is neither a member nor the operator")]
+    UnknownDebtor(MemberIndex),
+    #[error("the signature is not the debtor's for this network")]
+    InvalidSignature,
+    #[error("the payloads do not match the instructions' lengths and hashes")]
+    PayloadMismatch,
+    #[error("chunk_root does not match the payloads")]
+    ChunkRootMismatch,
+}
+
+impl Bundle {
+    /// The most instructions in one bundle.
+    pub const MAX_INSTRUCTIONS: usize = 256;
+    /// The largest total length of one bundle's payloads.
+    pub const MAX_TOTAL_PAYLOAD_BYTES: usize = 512 * 1024;
+    /// The weight of the largest bundle.
+    pub const MAX_WEIGHT: u32 =
+        compute_weight(Self::MAX_INSTRUCTIONS, Self::MAX_TOTAL_PAYLOAD_BYTES);
+
+    /// Encodes `payloads`, the concatenation of the instructions' payloads, and signs the bundle.
+    pub fn sign(
+        network: &Network,
+        debtor: MemberIndex,
+        key: &SigningKey,
+        expires_at_ms: u64,
+        instructions: Vec<Instruction>,
+        payloads: &[u8],
+    ) -> Self {
+        let chunk_root = network.erasure_code.encode(payloads).get_root();
+        let signature = Signature([0; 64]);
+        let mut bundle = Self { debtor, expires_at_ms, instructions, chunk_root, signature };
+        bundle.signature = key.sign(&bundle.compute_digest(&network.id));
+        bundle
+    }
+
+    /// Returns the message that the debtor signs, which also identifies the bundle.
+    pub fn compute_digest(&self, network_id: &Digest) -> Digest {
+        let Self { debtor, expires_at_ms, instructions, chunk_root, signature: _ } = self;
+        hash_value("pelham/bundle", &(network_id, debtor, expires_at_ms, instructions, chunk_root))
+    }
+
+    /// Returns the length of the concatenated payloads.
+    pub fn get_payload_length(&self) -> usize {
+        self.instructions.iter().map(|instruction| instruction.payload_length as usize).sum()
+    }
+
+    /// Iterates over each instruction's range within the concatenated payloads.
+    pub fn iter_payload_ranges(&self) -> impl Iterator<Item = Range<usize>> {
+        self.instructions.iter().scan(0, |end, instruction| {
+            let start = *end;
+            *end += instruction.payload_length as usize;
+            Some(start..*end)
+        })
+    }
+
+    /// Returns the bundle's cost to a validator: 16 for the signature check, 1 for each
+    /// instruction and 1 for each 2 KiB of payload.
+    pub fn get_weight(&self) -> u32 {
+        compute_weight(self.instructions.len(), self.get_payload_length())
+    }
+
+    /// Checks the size limits and the currency codes.
+    pub fn check_structure(&self) -> Result<(), BundleError> {
+        if !(1..=Self::MAX_INSTRUCTIONS).contains(&self.instructions.len()) {
+            return Err(BundleError::InstructionCount(self.instructions.len()));
+        }
+        for instruction in &self.instructions {
+            if instruction.payload_length as usize > MAX_PAYLOAD_BYTES {
+                return Err(BundleError::PayloadTooLarge(instruction.payload_length as usize));
+            }
+            if !instruction.currency.is_well_formed() {
+                return Err(BundleError::MalformedCurrency);
+            }
+        }
+        match self.get_payload_length() {
+            0..=Self::MAX_TOTAL_PAYLOAD_BYTES => Ok(()),
+            length => Err(BundleError::PayloadsTooLarge(length)),
+        }
+    }
+}
+
+impl EncodedBundle {
+    /// Checks `bundle` against its debtor's key and its concatenated `payloads`, and encodes them.
+    pub fn new(network: &Network, bundle: Bundle, payloads: &[u8]) -> Result<Self, BundleError> {
+        bundle.check_structure()?;
+        let digest = bundle.compute_digest(&network.id);
+        let key = network.get_debtor_key(bundle.debtor);
+        if !key.ok_or(BundleError::UnknownDebtor(bundle.debtor))?.verify(&digest, &bundle.signature)
+        {
+            return Err(BundleError::InvalidSignature);
+        }
+        let is_matching = payloads.len() == bundle.get_payload_length()
+            && (bundle.instructions.iter().zip(bundle.iter_payload_ranges()))
+                .all(|(instruction, range)| instruction.matches_payload(&payloads[range]));
+        if !is_matching {
+            return Err(BundleError::PayloadMismatch);
+        }
+        let chunks = network.erasure_code.encode(payloads);
+        if chunks.get_root() != bundle.chunk_root {
+            return Err(BundleError::ChunkRootMismatch);
+        }
+        Ok(Self { bundle, digest, chunks })
+    }
+}
+
+const fn compute_weight(instruction_count: usize, payload_bytes: usize) -> u32 {
+    (16 + instruction_count + payload_bytes / 2048) as u32
+}

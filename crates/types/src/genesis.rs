@@ -1,0 +1,280 @@
+//! The genesis file: the members, their keys, the fault bounds and the currencies.
+
+use borsh::BorshSerialize;
+use pelham_crypto::{
+    CryptoError, Digest, hash_value,
+    ring::{PossessionProof, RingPublicKey},
+    signature::PublicKey,
+    threshold::{Certificate, CommitteeKey, ShareKey},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Bundle, Currency, CurrencyCode, MemberIndex, MemberSet};
+
+/// Everything that the members agree on before the first round.
+///
+/// The network id is the hash of all fields except the addresses and the timing, which may change
+/// later without creating another ledger.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// Must be [`Genesis::FORMAT_VERSION`].
+    pub format_version: u32,
+    /// The network's display name.
+    pub name: String,
+    /// Whether one dealer generated all keys. Such a network is for development only.
+    pub is_development: bool,
+    /// f: the number of Byzantine validators that the network tolerates.
+    pub byzantine_count: u16,
+    /// k: the number of further validators that may be silenced at a time.
+    pub silenced_count: u16,
+    /// The largest total [`Bundle::get_weight`] of one batch.
+    pub max_batch_weight: u32,
+    /// The pace of the protocol.
+    #[borsh(skip)]
+    pub timing: Timing,
+    /// The currencies, in the order that balances use.
+    pub currencies: Vec<Currency>,
+    /// The settlement operator's key.
+    pub operator_key: PublicKey,
+    /// The key that verifies certificates.
+    pub committee_key: CommitteeKey,
+    /// The committee's signature on [`Genesis::hash_members`]. It seeds the election.
+    pub election_seed: Certificate,
+    /// The members, by index.
+    pub members: Vec<Member>,
+}
+
+/// One bank and its validator.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    /// The bank's display name.
+    pub name: String,
+    /// The bank's BIC, with 8 or 11 characters.
+    pub bic: Option<String>,
+    /// The bank's clearing-system member id.
+    pub clearing_id: Option<String>,
+    /// `host:port` on which the validator exchanges frames.
+    #[borsh(skip)]
+    pub mesh_address: String,
+    /// `host:port` on which the validator serves clients and bulk requests.
+    #[borsh(skip)]
+    pub service_address: String,
+    /// The validator's TLS identity, which also signs its vote statements.
+    pub validator_key: PublicKey,
+    /// The bank's TLS identity as a client, which also signs its bundles.
+    pub client_key: PublicKey,
+    /// The validator's key in the election ring.
+    pub ring_key: RingPublicKey,
+    /// Proof of possession of `ring_key`, in the context [`Member::get_possession_context`].
+    pub ring_possession: PossessionProof,
+    /// The key that verifies the validator's signature shares.
+    pub share_key: ShareKey,
+}
+
+/// The pace of the protocol. Safety does not depend on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Timing {
+    /// The round trip of the slowest link between honest validators.
+    pub round_trip_ms: u64,
+    /// The least time between two consensus steps of one validator.
+    pub tick_ms: u64,
+}
+
+/// n, f and k, and the thresholds that follow from them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FaultBounds {
+    /// n: the number of validators.
+    pub validator_count: usize,
+    /// f: the number of Byzantine validators.
+    pub byzantine_count: usize,
+    /// k: the number of validators silenced at a time.
+    pub silenced_count: usize,
+    /// q = floor((n + f) / 2) + 1: any two quorums share an honest validator.
+    pub quorum: usize,
+}
+
+/// A genesis that cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum GenesisError {
+    #[error("genesis format_version is {0}, but this program reads version 1; upgrade it")]
+    UnsupportedVersion(u32),
+    #[error("the member count is {0}; it must be between 3 and 256")]
+    MemberCount(usize),
+    #[error(
+        "the quorum {} exceeds n - f - k for n = {}, f = {}, k = {}; lower byzantine_count or \
+         silenced_count",
+        .0.quorum, .0.validator_count, .0.byzantine_count, .0.silenced_count
+    )]
+    QuorumUnreachable(FaultBounds),
+    #[error("silenced_count is 0; it must be at least 1, because a restarting validator counts")]
+    NoSilencedAllowance,
+    #[error("{name} is {value}; it must be between {min} and {max}")]
+    OutOfRange { name: &'static str, value: u64, min: u64, max: u64 },
+    #[error("{kind} {value} occurs more than once; each must be unique")]
+    Duplicate { kind: &'static str, value: String },
+    #[error("member {0} has an invalid ring_possession proof")]
+    InvalidPossession(usize),
+    #[error("election_seed is not the committee's signature on this member list")]
+    InvalidSeed,
+    #[error("genesis contains an invalid key: {0}")]
+    InvalidKey(#[from] CryptoError),
+}
+
+impl FaultBounds {
+    /// Computes the quorum, and refuses bounds under which it could be unreachable.
+    pub fn new(
+        validator_count: usize,
+        byzantine_count: usize,
+        silenced_count: usize,
+    ) -> Result<Self, GenesisError> {
+        if !(3..=MemberSet::CAPACITY).contains(&validator_count) {
+            return Err(GenesisError::MemberCount(validator_count));
+        }
+        if silenced_count == 0 {
+            return Err(GenesisError::NoSilencedAllowance);
+        }
+        let quorum = (validator_count + byzantine_count) / 2 + 1;
+        let bounds = Self { validator_count, byzantine_count, silenced_count, quorum };
+        if quorum + byzantine_count + silenced_count > validator_count {
+            return Err(GenesisError::QuorumUnreachable(bounds));
+        }
+        Ok(bounds)
+    }
+
+    /// Returns the default bounds for n: k = max(1, n / 12) and f = (n - 1 - 2k) / 3.
+    pub fn from_validator_count(validator_count: usize) -> Result<Self, GenesisError> {
+        let silenced_count = (validator_count / 12).max(1);
+        let byzantine_count = validator_count.saturating_sub(1 + 2 * silenced_count) / 3;
+        Self::new(validator_count, byzantine_count, silenced_count)
+    }
+
+    /// Returns f + 1: any set of this size contains an honest validator.
+    pub fn get_weak_quorum(&self) -> usize {
+        self.byzantine_count + 1
+    }
+
+    /// Returns q - f - k: the number of chunks that reconstruct a bundle's payloads.
+    pub fn get_data_chunk_count(&self) -> usize {
+        self.quorum - self.byzantine_count - self.silenced_count
+    }
+
+    /// Iterates over all member indexes.
+    pub fn iter_members(&self) -> std::ops::Range<MemberIndex> {
+        0..self.validator_count as MemberIndex
+    }
+}
+
+impl Timing {
+    /// Returns the default pace for validators on their own machines.
+    pub fn from_round_trip(round_trip_ms: u64) -> Self {
+        Self { round_trip_ms, tick_ms: 25 }
+    }
+}
+
+impl Member {
+    /// Returns the context that binds a ring key's proof of possession to its validator.
+    pub fn get_possession_context(validator_key: &PublicKey) -> Digest {
+        hash_value("pelham/ring-possession", validator_key)
+    }
+}
+
+impl Genesis {
+    /// The only format version so far.
+    pub const FORMAT_VERSION: u32 = 1;
+    /// The default for `max_batch_weight`: about 4,000 transfers of 2 KB.
+    pub const DEFAULT_MAX_BATCH_WEIGHT: u32 = 8192;
+
+    /// Returns the network id.
+    pub fn compute_network_id(&self) -> Digest {
+        hash_value("pelham/genesis", self)
+    }
+
+    /// Returns the message that `election_seed` signs.
+    pub fn hash_members(members: &[Member]) -> Digest {
+        hash_value("pelham/members", members)
+    }
+
+    /// Returns the index of `code` in `currencies`, and the currency.
+    pub fn find_currency(&self, code: CurrencyCode) -> Option<(usize, Currency)> {
+        self.currencies.iter().copied().enumerate().find(|(_, currency)| currency.code == code)
+    }
+
+    /// Finds a member by BIC or clearing-system id, ignoring letter case.
+    ///
+    /// An 8-character BIC equals the same BIC with the branch code `XXX`.
+    pub fn find_member_by_identifier(&self, identifier: &str) -> Option<MemberIndex> {
+        let expected = normalize_identifier(identifier);
+        let index = self.members.iter().position(|member| {
+            list_identifiers(member).any(|known| known.eq_ignore_ascii_case(expected))
+        })?;
+        Some(index as MemberIndex)
+    }
+
+    /// Finds a member by BIC, clearing-system id or index. A number with leading zeros is no index.
+    pub fn find_member(&self, text: &str) -> Option<MemberIndex> {
+        self.find_member_by_identifier(text).or_else(|| {
+            let index: MemberIndex = text.parse().ok()?;
+            (usize::from(index) < self.members.len() && index.to_string() == text).then_some(index)
+        })
+    }
+
+    /// Checks everything that needs no cryptography, and returns the fault bounds.
+    pub fn check_structure(&self) -> Result<FaultBounds, GenesisError> {
+        if self.format_version != Self::FORMAT_VERSION {
+            return Err(GenesisError::UnsupportedVersion(self.format_version));
+        }
+        let (byzantine_count, silenced_count) = (self.byzantine_count, self.silenced_count);
+        let members = &self.members;
+        let bounds =
+            FaultBounds::new(members.len(), byzantine_count.into(), silenced_count.into())?;
+        let min_weight = Bundle::MAX_WEIGHT.into();
+        check_range("max_batch_weight", self.max_batch_weight.into(), min_weight, 8192)?;
+        check_range("tick_ms", self.timing.tick_ms, 1, 1000)?;
+        check_range("round_trip_ms", self.timing.round_trip_ms, 0, 2000)?;
+        check_range("the currency count", self.currencies.len() as u64, 1, 256)?;
+        for currency in &self.currencies {
+            check_range("exponent", currency.exponent.into(), 0, Currency::MAX_EXPONENT.into())?;
+        }
+        check_unique("currency", self.currencies.iter().map(|currency| currency.code))?;
+        check_unique("ring_key", members.iter().map(|member| member.ring_key))?;
+        let keys = members.iter().flat_map(|member| [member.validator_key, member.client_key]);
+        check_unique("key", keys.chain([self.operator_key]))?;
+        // An identifier that equals an index would make `find_member` ambiguous.
+        let indexes = bounds.iter_members().map(|index| index.to_string());
+        let identifiers = members.iter().flat_map(list_identifiers).map(str::to_ascii_uppercase);
+        check_unique("member index, BIC or clearing_id", identifiers.chain(indexes))?;
+        Ok(bounds)
+    }
+}
+
+fn normalize_identifier(identifier: &str) -> &str {
+    match identifier.split_at_checked(8) {
+        Some((institution, branch)) if branch.eq_ignore_ascii_case("XXX") => institution,
+        _ => identifier,
+    }
+}
+
+fn list_identifiers(member: &Member) -> impl Iterator<Item = &str> {
+    member.bic.iter().chain(&member.clearing_id).map(|text| normalize_identifier(text))
+}
+
+fn check_range(name: &'static str, value: u64, min: u64, max: u64) -> Result<(), GenesisError> {
+    let is_in_range = (min..=max).contains(&value);
+    is_in_range.then_some(()).ok_or(GenesisError::OutOfRange { name, value, min, max })
+}
+
+fn check_unique<T: Ord + ToString>(
+    kind: &'static str,
+    values: impl Iterator<Item = T>,
+) -> Result<(), GenesisError> {
+    let mut values: Vec<T> = values.collect();
+    values.sort_unstable();
+    match values.windows(2).find(|pair| pair[0] == pair[1]) {
+        Some(pair) => Err(GenesisError::Duplicate { kind, value: pair[0].to_string() }),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,50 @@
+//! The data that Pelham's programs exchange and store, with the checks that need no I/O.
+//!
+//! Binary formats are [Borsh](https://borsh.io). Every hashed or signed value includes a domain
+//! string, and every signed value includes the network id.
+
+#![forbid(unsafe_code)]
+
+mod amount;
+mod batch;
+mod block;
+mod bundle;
+pub mod client_protocol;
+pub mod development;
+pub mod frame;
+mod genesis;
+mod header;
+mod keys;
+mod member_set;
+mod network;
+pub mod peer_protocol;
+mod receipt;
+mod statement;
+mod transfer;
+pub mod wire;
+
+pub use amount::{AmountError, Currency, CurrencyCode};
+pub use batch::{BATCH_WINDOW_ROUNDS, Batch, BatchId, BatchName, HashedBatch};
+pub use block::{Block, BlockId, FullBlock, Notarization, Proposal};
+pub use bundle::{Bundle, BundleError, EncodedBundle};
+pub use genesis::{FaultBounds, Genesis, GenesisError, Member, Timing};
+pub use header::{CertifiedHeader, Header, HeaderProof};
+pub use keys::{Cryptography, ValidatorCryptography, ValidatorKeys};
+pub use member_set::MemberSet;
+pub use network::Network;
+pub use pelham_crypto::Digest;
+pub use receipt::{CertifiedBalances, EntryRange, ProofError, Receipt};
+pub use statement::{CastVote, Evidence, SignedVotes, Statement};
+pub use transfer::{Entry, Instruction, MAX_PAYLOAD_BYTES, Outcome, TransferId};
+
+/// A member's index in the genesis file, which is also its validator's index.
+pub type MemberIndex = u16;
+
+/// The debtor index of the settlement operator, who funds and defunds members.
+pub const OPERATOR: MemberIndex = MemberIndex::MAX;
+
+/// A consensus round. The first round is 1; round 0 is the genesis.
+pub type Round = u64;
+
+/// A block's height, which equals its round.
+pub type Height = u64;

@@ -1,0 +1,78 @@
+//! A fixed-size set of member indexes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::MemberIndex;
+
+/// A set of member indexes below [`MemberSet::CAPACITY`].
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct MemberSet([u64; 4]);
+
+impl MemberSet {
+    /// The largest supported number of members.
+    pub const CAPACITY: usize = 256;
+
+    /// Adds `member`, and returns whether it was absent.
+    pub fn insert(&mut self, member: MemberIndex) -> bool {
+        let was_absent = !self.contains(member);
+        self.0[usize::from(member / 64)] |= 1 << (member % 64);
+        was_absent
+    }
+
+    /// Removes `member`.
+    pub fn remove(&mut self, member: MemberIndex) {
+        self.0[usize::from(member / 64)] &= !(1 << (member % 64));
+    }
+
+    /// Returns whether `member` is in the set.
+    pub fn contains(&self, member: MemberIndex) -> bool {
+        self.0.get(usize::from(member / 64)).is_some_and(|word| word >> (member % 64) & 1 == 1)
+    }
+
+    /// Returns the number of members.
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    /// Returns whether the set has no member.
+    pub fn is_empty(&self) -> bool {
+        self.0 == [0; 4]
+    }
+
+    /// Returns the members that are not in `other`.
+    pub fn subtract(&self, other: &Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] & !other.0[index]))
+    }
+
+    /// Returns the members that are also in `other`.
+    pub fn intersect(&self, other: &Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] & other.0[index]))
+    }
+
+    /// Iterates in ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = MemberIndex> + use<> {
+        self.0.into_iter().zip((0..).step_by(64)).flat_map(|(mut word, base): (u64, u16)| {
+            std::iter::from_fn(move || {
+                let bit = (word != 0).then(|| word.trailing_zeros() as u16)?;
+                word &= word - 1;
+                Some(base + bit)
+            })
+        })
+    }
+}
+
+impl FromIterator<MemberIndex> for MemberSet {
+    fn from_iter<I: IntoIterator<Item = MemberIndex>>(members: I) -> Self {
+        let mut set = Self::default();
+        for member in members {
+            set.insert(member);
+        }
+        set
+    }
+}
+
+impl std::fmt::Debug for MemberSet {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_set().entries(self.iter()).finish()
+    }
+}

@@ -1,0 +1,116 @@
+//! Proofs of outcomes and balances that verify offline against the genesis.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_crypto::{
+    Digest,
+    merkle::{MerkleTree, RangeProof, hash_leaf},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, Header, HeaderProof, Height, Network, wire};
+
+/// Proof of one transfer's outcome.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Receipt {
+    /// Must be [`Receipt::FORMAT_VERSION`].
+    pub format_version: u32,
+    /// The transfer and its outcome.
+    pub entry: Entry,
+    /// The entry's index within its block.
+    pub position: u32,
+    /// The Merkle path from the entry to the header's `outcomes_root`.
+    pub merkle_path: RangeProof,
+    /// The block's header and its certificate.
+    pub proof: HeaderProof,
+}
+
+/// Consecutive entries of one block, with one Merkle proof.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EntryRange {
+    /// The first entry's position.
+    pub first_position: u32,
+    /// The entries.
+    pub entries: Vec<Entry>,
+    /// The Merkle proof of the range.
+    pub merkle_proof: RangeProof,
+}
+
+/// All members' balances after a certified block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct CertifiedBalances {
+    /// Minor units, by member and then by the genesis order of the currencies.
+    pub balances: Vec<Vec<i64>>,
+    /// The block's header and its certificate.
+    pub proof: HeaderProof,
+}
+
+/// A proof that does not verify.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum ProofError {
+    #[error("the receipt's format_version is {0}, but this program reads version 1")]
+    UnsupportedVersion(u32),
+    #[error("the entry and its Merkle path do not match the header's outcomes_root")]
+    OutcomesRootMismatch,
+    #[error("the balances do not match the header's balances_root")]
+    BalancesRootMismatch,
+    #[error("the header at height {0} does not follow the header before it")]
+    BrokenHeaderChain(Height),
+    #[error("the certificate is not this network's signature on the header")]
+    InvalidCertificate,
+}
+
+impl Receipt {
+    /// The only format version so far.
+    pub const FORMAT_VERSION: u32 = 1;
+
+    /// Returns the height of the block that holds the entry.
+    pub fn get_height(&self) -> Height {
+        self.proof.header.height
+    }
+
+    /// Verifies the Merkle path, the header chain and the certificate.
+    pub fn verify(&self, network: &Network) -> Result<(), ProofError> {
+        if self.format_version != Self::FORMAT_VERSION {
+            return Err(ProofError::UnsupportedVersion(self.format_version));
+        }
+        verify_entries(&self.proof.header, self.position, &[self.entry], &self.merkle_path)?;
+        self.proof.verify(network)
+    }
+}
+
+impl EntryRange {
+    /// Verifies that the entries are in `header`'s block. The caller verifies `header`.
+    pub fn verify(&self, header: &Header) -> Result<(), ProofError> {
+        verify_entries(header, self.first_position, &self.entries, &self.merkle_proof)
+    }
+}
+
+impl CertifiedBalances {
+    /// Returns the Merkle root with one leaf for each member: the Borsh list of its balances.
+    pub fn compute_root<'a>(balances_by_member: impl Iterator<Item = &'a [i64]>) -> Digest {
+        let leaves = balances_by_member.map(|balances| hash_leaf(&wire::to_bytes(balances)));
+        MerkleTree::new(leaves.collect()).get_root()
+    }
+
+    /// Verifies the Merkle root, the header chain and the certificate.
+    pub fn verify(&self, network: &Network) -> Result<(), ProofError> {
+        let root = Self::compute_root(self.balances.iter().map(Vec::as_slice));
+        if root != self.proof.header.balances_root {
+            return Err(ProofError::BalancesRootMismatch);
+        }
+        self.proof.verify(network)
+    }
+}
+
+fn verify_entries(
+    header: &Header,
+    first_position: u32,
+    entries: &[Entry],
+    proof: &RangeProof,
+) -> Result<(), ProofError> {
+    let leaves: Vec<_> = entries.iter().map(Entry::hash_leaf).collect();
+    let root = proof.compute_root(header.entry_count as usize, first_position as usize, &leaves);
+    (root == Some(header.outcomes_root)).then_some(()).ok_or(ProofError::OutcomesRootMismatch)
+}

@@ -1,0 +1,146 @@
+//! A transfer's instruction and its outcome.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_crypto::{Digest, hash_bytes, merkle::hash_leaf};
+use serde::{Deserialize, Serialize};
+
+use crate::{CurrencyCode, MemberIndex};
+
+/// The 128 bits that, together with the debtor, identify a transfer.
+pub type TransferId = uuid::Uuid;
+
+/// The largest payload of one transfer.
+pub const MAX_PAYLOAD_BYTES: usize = 64 * 1024;
+
+/// The part of a transfer that every validator executes.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Instruction {
+    /// Unique among the debtor's transfers.
+    pub id: TransferId,
+    /// The member who is paid, funded or defunded.
+    pub creditor: MemberIndex,
+    /// The currency.
+    pub currency: CurrencyCode,
+    /// Minor units. Only the operator may use a negative amount, which defunds the creditor.
+    /// JSON has it as a string, because many parsers round integers above 2^53.
+    #[serde(rename = "amount_minor_units", with = "integer_string")]
+    pub amount: i64,
+    /// The payload's length in bytes.
+    pub payload_length: u32,
+    /// The payload's BLAKE3 hash.
+    pub payload_hash: Digest,
+}
+
+/// The first, and therefore final, result of a transfer ID.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The amount was moved.
+    Settled,
+    /// The debited balance was below the amount.
+    InsufficientFunds,
+    /// The block's time was after the bundle's expiry time.
+    Expired,
+    /// The creditor is not a member.
+    UnknownCreditor,
+    /// The genesis does not list the currency.
+    UnknownCurrency,
+    /// The amount is zero, or negative in a member's transfer.
+    InvalidAmount,
+    /// The creditor is the debtor.
+    SelfTransfer,
+    /// The credited balance would exceed 2^63 - 1.
+    BalanceOverflow,
+}
+
+/// One leaf of a block's outcome tree. Repeats of a transfer ID have no entry.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Entry {
+    /// The member, or the operator, who signed the instruction.
+    pub debtor: MemberIndex,
+    /// The instruction.
+    pub instruction: Instruction,
+    /// The outcome.
+    pub outcome: Outcome,
+}
+
+impl Instruction {
+    /// Builds an instruction that commits to `payload`.
+    pub fn new(
+        id: TransferId,
+        creditor: MemberIndex,
+        currency: CurrencyCode,
+        amount: i64,
+        payload: &[u8],
+    ) -> Self {
+        let payload_length = u32::try_from(payload.len()).unwrap_or(u32::MAX);
+        Self { id, creditor, currency, amount, payload_length, payload_hash: hash_bytes(payload) }
+    }
+
+    /// Returns whether this instruction commits to `payload`.
+    pub fn matches_payload(&self, payload: &[u8]) -> bool {
+        payload.len() == self.payload_length as usize && hash_bytes(payload) == self.payload_hash
+    }
+}
+
+impl Outcome {
+    /// Returns the name that JSON and CSV use.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Settled => "settled",
+            Self::InsufficientFunds => "insufficient_funds",
+            Self::Expired => "expired",
+            Self::UnknownCreditor => "unknown_creditor",
+            Self::UnknownCurrency => "unknown_currency",
+            Self::InvalidAmount => "invalid_amount",
+            Self::SelfTransfer => "self_transfer",
+            Self::BalanceOverflow => "balance_overflow",
+        }
+    }
+}
+
+impl Entry {
+    /// The length of an entry's Borsh encoding.
+    pub const ENCODED_BYTES: usize = 68;
+
+    /// Returns the Borsh encoding, which is the content of the Merkle leaf.
+    pub fn encode_leaf(&self) -> [u8; Self::ENCODED_BYTES] {
+        let mut bytes = [0; Self::ENCODED_BYTES];
+        borsh::to_writer(&mut bytes[..], self).expect("an entry has a fixed length");
+        bytes
+    }
+
+    /// Returns the Merkle leaf's hash.
+    pub fn hash_leaf(&self) -> Digest {
+        hash_leaf(&self.encode_leaf())
+    }
+}
+
+mod integer_string {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(value: &i64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(value)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
+    }
+}
