@@ -2,15 +2,18 @@
 //!
 //! - [`FileSystem`] is the only access to the disk, so a simulator can replace it.
 //! - [`Log`] is the append-only, checksummed record of everything that must survive a crash.
+//! - [`IdIndex`] maps every transfer ID to a sequence number, exactly and for ever.
 //! - [`state_file`] replaces small files atomically.
 //!
 //! Nothing here starts a thread, reads a clock or draws entropy except through [`FileSystem`].
 
 mod error;
 mod file_system;
+mod id_index;
 mod log;
 pub mod state_file;
 
 pub use error::{Result, StorageError};
 pub use file_system::{Access, DiskFileSystem, File, FileSystem, PAGE_BYTES};
+pub use id_index::{IdIndex, IdIndexConfig, IdIndexReader, IdIndexStatistics, Job};
 pub use log::{Log, LogLocation, LogPosition, LogReader, Synced};

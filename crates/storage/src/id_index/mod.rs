@@ -1,0 +1,279 @@
+//! An exact on-disk map from a transfer ID, (debtor, 128 bits), to a `u64`.
+//!
+//! It is a log-structured merge tree for keys that are never updated, removed or scanned, and whose
+//! look-ups nearly always miss. An insertion proves absence with the first test that applies:
+//!
+//! 1. The ID is outside its debtor's range of flushed IDs, as a time-ordered ID is (`ranges`).
+//! 2. The filter of each run whose range covers the ID excludes it (`filter`).
+//! 3. The one page of the run that could hold the ID does not (`run`).
+//!
+//! There is no write-ahead log. [`IdIndex::checkpoint`] atomically saves the entries together with
+//! the caller's state, and after a crash the caller replays its own log from that state.
+//!
+//! Results never depend on when jobs run, or on the secret that orders the keys.
+
+mod compactor;
+mod filter;
+mod job;
+mod key;
+mod manifest;
+mod memtable;
+mod merge;
+mod pages;
+mod ranges;
+mod run;
+mod run_set;
+mod view;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+
+use self::compactor::Compactor;
+pub use self::job::Job;
+use self::job::{Scheduler, Task};
+use self::key::{Entry, Key, Permutation};
+use self::manifest::Manifest;
+use self::memtable::{MAX_CAPACITY, Memtable, Probe};
+use self::ranges::IdRanges;
+pub use self::view::IdIndexReader;
+use self::view::{FrozenMemtable, View};
+use crate::{FileSystem, Result, StorageError};
+
+/// Tuning parameters, which may change between restarts.
+#[derive(Clone, Copy, Debug)]
+pub struct IdIndexConfig {
+    /// The number of entries that fill a memtable, from 1 to 1,048,575. Each takes 34 bytes. A
+    /// simulator sets a small number, so that short runs exercise flushes and merges.
+    pub memtable_capacity: usize,
+}
+
+impl Default for IdIndexConfig {
+    fn default() -> Self {
+        Self { memtable_capacity: 1 << 17 }
+    }
+}
+
+/// The current size of an index, for metrics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IdIndexStatistics {
+    /// The number of entries.
+    pub entry_count: u64,
+    /// The number of run files in use.
+    pub run_count: usize,
+    /// The memory that loaded filters occupy.
+    pub filter_bytes: usize,
+    /// The number of flushes and checkpoints that await a job.
+    pub queued_task_count: usize,
+}
+
+/// The single writer of an index.
+pub struct IdIndex {
+    config: IdIndexConfig,
+    view: View,
+    /// The ID ranges of the active memtable.
+    active_ranges: IdRanges,
+    /// The ID ranges of all other entries. The upper bounds are the debtors' high-water marks.
+    older_ranges: IdRanges,
+    /// A flushed memtable to reuse, because first touch of fresh memory is expensive.
+    spare_memtable: Option<Arc<Memtable>>,
+    reader: IdIndexReader,
+    scheduler: Arc<Scheduler>,
+}
+
+impl IdIndex {
+    /// Opens the index at its last durable checkpoint, and returns that checkpoint's user state.
+    /// Without a checkpoint the index is empty and the state is `None`.
+    ///
+    /// After [`StorageError::Damaged`], here or in any later call, the caller can
+    /// [`remove`](Self::remove) the index and rebuild it.
+    pub fn open(file_system: Arc<dyn FileSystem>, name: &str) -> Result<(Self, Option<Vec<u8>>)> {
+        Self::open_with_config(file_system, name, IdIndexConfig::default())
+    }
+
+    /// Like [`IdIndex::open`], with other tuning parameters.
+    pub fn open_with_config(
+        file_system: Arc<dyn FileSystem>,
+        name: &str,
+        config: IdIndexConfig,
+    ) -> Result<(Self, Option<Vec<u8>>)> {
+        if !(1..=MAX_CAPACITY).contains(&config.memtable_capacity) {
+            let reason = format!("memtable_capacity must be from 1 to {MAX_CAPACITY}");
+            return Err(StorageError::invalid_request(name, reason));
+        }
+        let (compactor, user_state) = Compactor::open(file_system, name)?;
+        let permutation = Arc::new(Permutation::new(compactor.secret));
+        let scheduler = Arc::new(Scheduler::new(name, config.memtable_capacity, compactor));
+        let view = View {
+            active: Arc::new(Memtable::new(config.memtable_capacity)),
+            active_count: 0,
+            frozen: VecDeque::new(),
+            runs: scheduler.runs.load_full(),
+        };
+        let index = Self {
+            config,
+            active_ranges: IdRanges::default(),
+            older_ranges: view.runs.get_runs().map(|run| &run.summary.ranges).collect(),
+            spare_memtable: None,
+            reader: IdIndexReader {
+                permutation,
+                view: Arc::new(ArcSwap::from_pointee(view.clone())),
+            },
+            view,
+            scheduler,
+        };
+        Ok((index, user_state))
+    }
+
+    /// Discards the checkpoint of an index that is not open, so that it next opens empty.
+    pub fn remove(file_system: &dyn FileSystem, name: &str) -> Result<()> {
+        Manifest::remove(file_system, name)
+    }
+
+    /// Opens an empty index, **deleting** any existing index `name`.
+    pub fn create(file_system: Arc<dyn FileSystem>, name: &str) -> Result<Self> {
+        Self::remove(&*file_system, name)?;
+        Ok(Self::open(file_system, name)?.0)
+    }
+
+    /// Maps (`debtor`, `id`) to `value` and returns true, or returns false if it is already mapped.
+    pub fn insert_if_absent(&mut self, debtor: u16, id: u128, value: u64) -> Result<bool> {
+        Ok(self.get_or_insert(debtor, id, value)?.is_none())
+    }
+
+    /// Returns the existing value of (`debtor`, `id`), or maps it to `value` and returns `None`.
+    ///
+    /// Writes to disk only if jobs have fallen more than eight tasks behind.
+    pub fn get_or_insert(&mut self, debtor: u16, id: u128, value: u64) -> Result<Option<u64>> {
+        self.scheduler.check_health()?;
+        let key = self.reader.permutation.compute_key(debtor, id);
+        let slot_index = match self.view.active.find_key(&key) {
+            Probe::Found { value, .. } => return Ok(Some(value)),
+            Probe::Vacant { slot_index } => slot_index,
+        };
+        if self.older_ranges.contains_id(debtor, id)
+            && let Some(existing) = self.probe_older_entries(&key, id)?
+        {
+            return Ok(Some(existing));
+        }
+        let is_full = self.view.active.insert_entry(
+            &Entry { key, value },
+            self.view.active_count,
+            slot_index,
+        );
+        self.view.active_count += 1;
+        self.active_ranges.include_id(debtor, id);
+        if is_full {
+            self.freeze_memtable()?;
+        }
+        Ok(None)
+    }
+
+    /// Loads the cache lines that inserting `ids` will read, so that their misses overlap. This is
+    /// optional; pass the IDs of one bundle just before inserting them.
+    pub fn prefetch_ids(&self, debtor: u16, ids: impl IntoIterator<Item = u128>) {
+        for id in ids {
+            self.view.active.prefetch_slot(&self.reader.permutation.compute_key(debtor, id));
+        }
+    }
+
+    /// Returns the value of (`debtor`, `id`), whether or not it has been published.
+    pub fn get(&self, debtor: u16, id: u128) -> Result<Option<u64>> {
+        self.view.get_value(&self.reader.permutation.compute_key(debtor, id), id)
+    }
+
+    /// Makes all entries visible to readers, atomically.
+    pub fn publish(&mut self) {
+        self.adopt_runs();
+        self.reader.view.store(Arc::new(self.view.clone()));
+    }
+
+    /// Returns a handle that reads published entries.
+    pub fn get_reader(&self) -> IdIndexReader {
+        self.reader.clone()
+    }
+
+    /// Queues a checkpoint of the current entries and `user_state`. A [`Job`] makes it durable.
+    ///
+    /// The job first calls `sync_files`, which must make durable whatever `user_state` refers to.
+    pub fn checkpoint(
+        &mut self,
+        user_state: Vec<u8>,
+        sync_files: impl FnOnce() -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        self.scheduler.check_health()?;
+        if self.view.active_count > 0 {
+            self.freeze_memtable()?;
+        }
+        self.scheduler
+            .submit_task(Task::Checkpoint { user_state, sync_files: Box::new(sync_files) })
+    }
+
+    /// Returns the pending disk work, unless there is none or an earlier job has not finished.
+    /// Call it regularly, such as after each [`IdIndex::publish`].
+    pub fn take_job(&mut self) -> Option<Job> {
+        self.scheduler.take_job()
+    }
+
+    /// Returns the current size of the index.
+    pub fn get_statistics(&self) -> IdIndexStatistics {
+        let View { active_count, frozen, runs, .. } = &self.view;
+        let memory_count =
+            active_count + frozen.iter().map(|frozen| frozen.entry_count).sum::<usize>();
+        let filters = runs.get_runs().filter_map(|run| run.filter.get());
+        IdIndexStatistics {
+            entry_count: memory_count as u64
+                + runs.get_runs().map(|run| run.descriptor.entry_count).sum::<u64>(),
+            run_count: runs.get_runs().count(),
+            filter_bytes: filters.map(|filter| size_of_val(&*filter.blocks)).sum(),
+            queued_task_count: self.scheduler.count_tasks(),
+        }
+    }
+
+    fn probe_older_entries(&self, key: &Key, id: u128) -> Result<Option<u64>> {
+        self.view.runs.get_candidates(key, id).try_for_each(|run| run.record_probe())?;
+        self.view.get_older_value(key, id)
+    }
+
+    #[cold]
+    fn freeze_memtable(&mut self) -> Result<()> {
+        self.adopt_runs();
+        let replacement = self.take_empty_memtable();
+        let frozen = Arc::new(FrozenMemtable {
+            memtable: std::mem::replace(&mut self.view.active, replacement),
+            entry_count: std::mem::take(&mut self.view.active_count),
+            ranges: std::mem::take(&mut self.active_ranges),
+        });
+        self.older_ranges.include_ranges(&frozen.ranges);
+        self.view.frozen.push_back(frozen.clone());
+        self.scheduler.submit_task(Task::Flush(frozen))
+    }
+
+    /// Returns the spare memtable if no view uses it any more, and otherwise a new one.
+    fn take_empty_memtable(&mut self) -> Arc<Memtable> {
+        Arc::new(match self.spare_memtable.take().and_then(Arc::into_inner) {
+            Some(mut memtable) => {
+                memtable.clear();
+                memtable
+            }
+            None => Memtable::new(self.config.memtable_capacity),
+        })
+    }
+
+    /// Switches to the compactor's newest runs, and drops the memtables that they now include.
+    fn adopt_runs(&mut self) {
+        let runs = self.scheduler.runs.load_full();
+        let flushed_count = (runs.flushed_count - self.view.runs.flushed_count) as usize;
+        if let Some(frozen) = self.view.frozen.drain(..flushed_count).next() {
+            self.spare_memtable = Some(frozen.memtable.clone());
+        }
+        self.view.runs = runs;
+    }
+}
+
+impl std::fmt::Debug for IdIndex {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("IdIndex").field(&self.get_statistics()).finish()
+    }
+}

@@ -1,0 +1,104 @@
+//! Files of checksummed pages.
+//!
+//! A page is a body and an XXH3-64 checksum of it, seeded with the file's salt plus the page index.
+
+use std::sync::Arc;
+
+use twox_hash::XxHash3_64;
+
+use crate::error::IoContext;
+use crate::{File, PAGE_BYTES, Result, StorageError};
+
+pub(super) const BODY_BYTES: usize = PAGE_BYTES - 8;
+/// The number of pages in one sequential read or write.
+pub(super) const TRANSFER_PAGES: usize = 128;
+
+pub(super) type Page = [u8; PAGE_BYTES];
+
+#[derive(Debug)]
+pub(super) struct PageFile {
+    pub name: String,
+    pub file: Arc<dyn File>,
+    pub salt: u64,
+}
+
+impl PageFile {
+    /// Fills `pages` from page `first_index`, and verifies them.
+    pub fn read_pages(&self, first_index: usize, pages: &mut [Page]) -> Result<()> {
+        let offset = (first_index * PAGE_BYTES) as u64;
+        self.file.read_exact_at(pages.as_flattened_mut(), offset).for_file(&self.name)?;
+        for (page, index) in pages.iter().zip(first_index..) {
+            if page[BODY_BYTES..] != self.compute_checksum(index, page) {
+                return Err(StorageError::damaged(
+                    &self.name,
+                    format!("page {index} fails its checksum"),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Calls `visit` with the body of each of `page_count` pages from page `first_index`.
+    pub fn scan_pages(
+        &self,
+        first_index: usize,
+        page_count: usize,
+        mut visit: impl FnMut(&[u8]),
+    ) -> Result<()> {
+        let mut buffer = vec![[0; PAGE_BYTES]; page_count.min(TRANSFER_PAGES)];
+        for start in (0..page_count).step_by(TRANSFER_PAGES) {
+            let pages = &mut buffer[..TRANSFER_PAGES.min(page_count - start)];
+            self.read_pages(first_index + start, pages)?;
+            pages.iter().for_each(|page| visit(&page[..BODY_BYTES]));
+        }
+        Ok(())
+    }
+
+    fn compute_checksum(&self, index: usize, page: &Page) -> [u8; 8] {
+        XxHash3_64::oneshot_with_seed(self.salt.wrapping_add(index as u64), &page[..BODY_BYTES])
+            .to_le_bytes()
+    }
+}
+
+/// Appends pages to a new file through a reused buffer.
+pub(super) struct PageWriter<'a> {
+    file: PageFile,
+    buffer: &'a mut Vec<Page>,
+    written_count: usize,
+}
+
+impl<'a> PageWriter<'a> {
+    pub fn new(file: PageFile, buffer: &'a mut Vec<Page>) -> Self {
+        buffer.clear();
+        Self { file, buffer, written_count: 0 }
+    }
+
+    /// Appends a zeroed page, and returns its body.
+    pub fn append_page(&mut self) -> Result<&mut [u8]> {
+        if self.buffer.len() == TRANSFER_PAGES {
+            self.write_buffer()?;
+        }
+        Ok(&mut self.buffer.push_mut([0; PAGE_BYTES])[..BODY_BYTES])
+    }
+
+    /// Writes the remaining pages. Does not sync them.
+    pub fn finish(mut self) -> Result<PageFile> {
+        self.write_buffer()?;
+        Ok(self.file)
+    }
+
+    fn write_buffer(&mut self) -> Result<()> {
+        for (page, index) in self.buffer.iter_mut().zip(self.written_count..) {
+            let checksum = self.file.compute_checksum(index, page);
+            page[BODY_BYTES..].copy_from_slice(&checksum);
+        }
+        let offset = (self.written_count * PAGE_BYTES) as u64;
+        self.file
+            .file
+            .write_all_at(self.buffer.as_flattened(), offset)
+            .for_file(&self.file.name)?;
+        self.written_count += self.buffer.len();
+        self.buffer.clear();
+        Ok(())
+    }
+}

@@ -1,0 +1,200 @@
+//! Compares the ID index with a map, under crashes at arbitrary I/O operations.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pelham_faultfs::MemoryFileSystem;
+use pelham_storage::{IdIndex, IdIndexConfig, Result};
+use proptest::prelude::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+type Id = (u16, u128);
+
+#[derive(Clone, Debug)]
+enum Step {
+    Insert { id_count: usize, seed: u64 },
+    Publish,
+    Checkpoint,
+    RunJob,
+    FailAfter { operation_count: u64 },
+    Crash { power_loss_seed: Option<u64> },
+}
+
+fn generate_step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        8 => (1..300_usize, any::<u64>()).prop_map(|(id_count, seed)| Step::Insert { id_count, seed }),
+        3 => Just(Step::Publish),
+        4 => Just(Step::Checkpoint),
+        6 => Just(Step::RunJob),
+        1 => (0..150_u64).prop_map(|operation_count| Step::FailAfter { operation_count }),
+        1 => any::<Option<u64>>().prop_map(|power_loss_seed| Step::Crash { power_loss_seed }),
+    ]
+}
+
+/// The value of each ID is its index in `ids`, and the user state is the length of `ids`.
+struct Model {
+    file_system: Arc<MemoryFileSystem>,
+    config: IdIndexConfig,
+    index: IdIndex,
+    ids: Vec<Id>,
+    values: BTreeMap<Id, u64>,
+    published_count: usize,
+    requested_count: usize,
+    durable_count: usize,
+    is_failure_injected: bool,
+}
+
+impl Model {
+    fn new(memtable_capacity: usize, seed: u64) -> Self {
+        let (file_system, config) =
+            (MemoryFileSystem::new(seed), IdIndexConfig { memtable_capacity });
+        let (index, _) =
+            IdIndex::open_with_config(file_system.clone(), "ids", config).expect("open");
+        let (ids, values) = Default::default();
+        Self {
+            file_system,
+            config,
+            index,
+            ids,
+            values,
+            published_count: 0,
+            requested_count: 0,
+            durable_count: 0,
+            is_failure_injected: false,
+        }
+    }
+
+    /// Draws ordered, late, random, repeated and extreme IDs, and IDs of other debtors.
+    fn generate_id(&self, rng: &mut impl Rng, is_ordered: bool) -> Id {
+        let debtor = [0, 1, 2, 7, u16::MAX][rng.random_range(0..5)];
+        let earlier_id =
+            self.ids.get(rng.random_range(0..=self.ids.len())).copied().unwrap_or_default();
+        match rng.random_range(0..10) {
+            0 => earlier_id,
+            1 => (debtor, earlier_id.1),
+            _ if is_ordered => (debtor, self.ids.len() as u128 + rng.random_range(0..20)),
+            2 => (7, [0, u128::MAX][rng.random_range(0..2)]),
+            _ => (debtor, rng.random()),
+        }
+    }
+
+    fn insert_ids(&mut self, id_count: usize, seed: u64) -> Result<()> {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        for _ in 0..id_count {
+            let (id, value) =
+                (self.generate_id(&mut rng, !seed.is_multiple_of(3)), self.ids.len() as u64);
+            let expected = self.values.get(&id).copied();
+            assert_eq!(
+                self.index.get_or_insert(id.0, id.1, value)?,
+                expected,
+                "insertion of {id:?}"
+            );
+            if expected.is_none() {
+                self.values.insert(id, value);
+                self.ids.push(id);
+            }
+        }
+        Ok(())
+    }
+
+    fn try_step(&mut self, step: &Step) -> Result<()> {
+        match *step {
+            Step::Insert { id_count, seed } => self.insert_ids(id_count, seed)?,
+            Step::Publish => {
+                self.check_reader();
+                self.index.publish();
+                self.published_count = self.ids.len();
+            }
+            Step::Checkpoint => {
+                self.index.checkpoint(self.ids.len().to_le_bytes().to_vec(), || Ok(()))?;
+                self.requested_count = self.ids.len();
+            }
+            Step::RunJob => {
+                self.index.take_job().map_or(Ok(()), |job| job.run())?;
+                self.durable_count = self.requested_count;
+            }
+            Step::FailAfter { operation_count } => {
+                self.file_system.fail_after_operations(Some(operation_count));
+                self.is_failure_injected = true;
+            }
+            Step::Crash { power_loss_seed } => self.restart(power_loss_seed),
+        }
+        Ok(())
+    }
+
+    fn run_steps(&mut self, steps: &[Step], seed: u64) {
+        for step in steps {
+            if let Err(error) = self.try_step(step) {
+                assert!(self.is_failure_injected, "unexpected error: {error}");
+                self.restart((!seed.is_multiple_of(4)).then_some(seed));
+            }
+        }
+        self.restart(Some(seed));
+    }
+
+    fn restart(&mut self, power_loss_seed: Option<u64>) {
+        self.file_system.fail_after_operations(None);
+        self.is_failure_injected = false;
+        power_loss_seed.inspect(|&seed| self.file_system.lose_power(seed));
+        let (index, state) =
+            IdIndex::open_with_config(self.file_system.clone(), "ids", self.config)
+                .expect("reopen");
+        let count =
+            state.map_or(0, |state| usize::from_le_bytes(state.try_into().expect("8 bytes")));
+        assert!(count >= self.durable_count, "a durable checkpoint was lost");
+        assert_eq!(index.get_statistics().entry_count, count as u64);
+        self.index = index;
+        (self.published_count, self.requested_count, self.durable_count) = (count, count, count);
+        self.check_reader();
+        self.ids.truncate(count);
+        self.values.retain(|_, value| *value < count as u64);
+    }
+
+    fn check_reader(&self) {
+        let reader = self.index.get_reader();
+        for (value, &(debtor, id)) in self.ids.iter().enumerate() {
+            let expected = (value < self.published_count).then_some(value as u64);
+            assert_eq!(reader.get(debtor, id).expect("read"), expected);
+        }
+    }
+}
+
+fn create_checkpoint_steps() -> Vec<Step> {
+    (0..4)
+        .flat_map(|seed| [Step::Insert { id_count: 70, seed }, Step::Checkpoint, Step::RunJob])
+        .collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn index_matches_a_map(
+        memtable_capacity in prop::sample::select(vec![1, 7, 40, 400]),
+        steps in prop::collection::vec(generate_step(), 1..50),
+        seed: u64,
+    ) {
+        Model::new(memtable_capacity, seed).run_steps(&steps, seed);
+    }
+}
+
+#[test]
+fn checkpoints_survive_a_crash_at_every_operation() {
+    for operation_count in 0..500 {
+        let mut steps = vec![Step::FailAfter { operation_count }];
+        steps.extend(create_checkpoint_steps());
+        Model::new(8, 1).run_steps(&steps, operation_count);
+    }
+}
+
+#[test]
+#[should_panic(expected = "reopen")]
+fn model_detects_an_ignored_fsync() {
+    for seed in 0..20 {
+        let mut model = Model::new(8, seed);
+        model.run_steps(&create_checkpoint_steps(), seed);
+        model.file_system.set_sync_ignored(true);
+        model.run_steps(&create_checkpoint_steps(), seed);
+    }
+}
