@@ -1,0 +1,25 @@
+//! The ledger as a pure state machine: blocks in, outcomes and headers out.
+//!
+//! A block's bundles execute in order, and so do each bundle's instructions:
+//!
+//! 1. An instruction whose transfer ID, the pair (debtor, id), is already in the
+//!    [`TransferIndex`] is skipped and gets no entry. The first outcome of an ID is therefore
+//!    final, a rejection too, and executing a bundle again changes nothing.
+//! 2. Any other instruction gets one entry. It is `Expired` if the block's time, the later of the
+//!    parent's time and the proposal's timestamp, is after the bundle's expiry time. Otherwise
+//!    [`Balances::apply_instruction`] determines the outcome.
+//!
+//! The header commits to the entries and to the resulting balances. The caller has verified the
+//! bundles' signatures.
+
+#![forbid(unsafe_code)]
+
+mod balances;
+mod index;
+mod ledger;
+mod outcome_tree;
+
+pub use balances::Balances;
+pub use index::{MemoryIndex, TransferIndex};
+pub use ledger::{Execution, Ledger};
+pub use outcome_tree::build_outcome_tree;
