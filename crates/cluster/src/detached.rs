@@ -1,0 +1,93 @@
+//! Validator processes that outlive the program that started them.
+//!
+//! A pid file holds the pid, the process's start time and the boot id, which together identify one
+//! process even after its pid is reused. Signals go through a pidfd, which cannot be redirected.
+
+use std::{fs, os::fd::OwnedFd, path::PathBuf, process::Command, time::Instant};
+
+use pelham_types::MemberIndex;
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal},
+};
+
+use crate::{Cluster, ClusterError, STOP_TIMEOUT};
+
+impl Cluster {
+    /// Starts `command --config FILE` as validator `index`, and leaves it running.
+    pub fn start_detached(
+        &self,
+        index: MemberIndex,
+        mut command: Command,
+    ) -> Result<(), ClusterError> {
+        self.prepare_command(index, &mut command)?;
+        let child =
+            command.spawn().map_err(ClusterError::from_io(format!("start validator {index}")))?;
+        self.write_pid_file(index, child.id())
+    }
+
+    /// Returns the pid of validator `index`, if the process in its pid file is still running.
+    pub fn find_pid(&self, index: MemberIndex) -> Option<u32> {
+        let recorded = fs::read_to_string(self.get_pid_file(index)).ok()?;
+        let pid = recorded.split(' ').next()?.parse().ok()?;
+        (identify_process(pid)? == recorded).then_some(pid)
+    }
+
+    /// Sends SIGTERM to the running validators, kills those that exceed the timeout, and returns
+    /// how many there were.
+    pub fn stop_validators(&self) -> Result<usize, ClusterError> {
+        let indexes = self.get_network().bounds.iter_members();
+        let mut pidfds = Vec::new();
+        for index in indexes {
+            pidfds.extend(self.open_pidfd(index)?);
+        }
+        let running_count = pidfds.len();
+        for signal in [Signal::TERM, Signal::KILL] {
+            for pidfd in &pidfds {
+                // The only possible error is that the process has exited meanwhile.
+                pidfd_send_signal(pidfd, signal).ok();
+                pidfd_send_signal(pidfd, Signal::CONT).ok();
+            }
+            let deadline = Instant::now() + STOP_TIMEOUT;
+            pidfds.retain(|pidfd| !wait_for_exit(pidfd, deadline));
+        }
+        Ok(running_count)
+    }
+
+    pub(crate) fn write_pid_file(&self, index: MemberIndex, pid: u32) -> Result<(), ClusterError> {
+        let path = self.get_pid_file(index);
+        fs::write(&path, identify_process(pid).unwrap_or_default())
+            .map_err(ClusterError::from_io(format!("write {}", path.display())))
+    }
+
+    pub(crate) fn get_pid_file(&self, index: MemberIndex) -> PathBuf {
+        self.get_member_directory(index).join("validator.pid")
+    }
+
+    fn open_pidfd(&self, index: MemberIndex) -> Result<Option<OwnedFd>, ClusterError> {
+        let Some(pid) = self.find_pid(index).and_then(|pid| Pid::from_raw(pid.cast_signed()))
+        else {
+            return Ok(None);
+        };
+        let pidfd = pidfd_open(pid, PidfdFlags::empty());
+        // The second check proves that the pid was not reused before the pidfd was opened.
+        let pidfd = self.find_pid(index).map(|_| pidfd).transpose();
+        pidfd.map_err(ClusterError::from_io(format!("open the process of validator {index}")))
+    }
+}
+
+/// Returns `PID START_TIME BOOT_ID`, or `None` if no such process is running.
+fn identify_process(pid: u32) -> Option<String> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // The state is field 3 and the start time is field 22. Field 2, the name, may contain spaces.
+    let mut fields = stat.rsplit_once(") ")?.1.split(' ');
+    let (state, start_time) = (fields.next()?, fields.nth(18)?);
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    (state != "Z").then(|| format!("{pid} {start_time} {}\n", boot_id.trim()))
+}
+
+fn wait_for_exit(pidfd: &OwnedFd, deadline: Instant) -> bool {
+    let remaining = deadline.saturating_duration_since(Instant::now());
+    let timeout = Timespec::try_from(remaining).unwrap_or_default();
+    poll(&mut [PollFd::new(pidfd, PollFlags::IN)], Some(&timeout)) == Ok(1)
+}

@@ -1,0 +1,76 @@
+//! The parameters of a new cluster, and their defaults.
+
+use std::num::NonZeroUsize;
+
+use pelham_types::{Bundle, Currency, FaultBounds, Genesis, Timing};
+
+use crate::{Addresses, ClusterError};
+
+/// The parameters of a new cluster.
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    /// n, f and k.
+    pub bounds: FaultBounds,
+    /// The currencies; EUR, USD, GBP and JPY if `None`.
+    pub currencies: Option<Vec<Currency>>,
+    /// Where the validators listen.
+    pub addresses: Addresses,
+    /// The pace of the protocol.
+    pub timing: Timing,
+    /// The largest weight of one batch.
+    pub max_batch_weight: u32,
+    /// Each validator's threads for clients and bulk requests; the validator's default if `None`.
+    pub worker_thread_count: Option<NonZeroUsize>,
+}
+
+impl ClusterOptions {
+    /// Returns the defaults for `validator_count` validators that share this machine.
+    pub fn new(validator_count: usize) -> Result<Self, ClusterError> {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        // All validators' full batches together must not exceed what the shared cores can check.
+        let min_weight = 2 * Bundle::MAX_WEIGHT;
+        let batch_weight = min_weight * 120 / validator_count.max(1) as u32;
+        Ok(Self {
+            bounds: FaultBounds::from_validator_count(validator_count)?,
+            currencies: None,
+            addresses: Addresses::Loopback,
+            timing: Timing {
+                round_trip_ms: 1,
+                tick_ms: compute_tick_ms(validator_count, core_count),
+            },
+            max_batch_weight: batch_weight.clamp(min_weight, Genesis::DEFAULT_MAX_BATCH_WEIGHT),
+            worker_thread_count: NonZeroUsize::new((core_count / validator_count).clamp(1, 4)),
+        })
+    }
+
+    /// Returns the defaults for one validator on each of `hosts`.
+    pub fn for_hosts(hosts: Vec<String>, round_trip_ms: u64) -> Result<Self, ClusterError> {
+        Ok(Self {
+            bounds: FaultBounds::from_validator_count(hosts.len())?,
+            currencies: None,
+            addresses: Addresses::Hosts { hosts, base_port: 7400 },
+            timing: Timing::from_round_trip(round_trip_ms),
+            max_batch_weight: Genesis::DEFAULT_MAX_BATCH_WEIGHT,
+            worker_thread_count: None,
+        })
+    }
+}
+
+/// Scales the tick with the CPU time of one step on all validators. A validator's step has a fixed
+/// cost for cryptography, and an equal cost for frames at n = 120.
+fn compute_tick_ms(validator_count: usize, core_count: usize) -> u64 {
+    (validator_count * (validator_count + 120) / (15 * core_count)).clamp(10, 1000) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tick_scales_with_validators_per_core() {
+        let cases = [(6, 32, 10), (6, 2, 25), (120, 32, 60), (240, 32, 180), (240, 1, 1000)];
+        for (validator_count, core_count, expected_ms) in cases {
+            assert_eq!(compute_tick_ms(validator_count, core_count), expected_ms);
+        }
+    }
+}

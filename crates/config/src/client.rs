@@ -1,0 +1,79 @@
+//! `client.toml`, for a member or for the settlement operator.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use pelham_crypto::signature::SigningKey;
+use pelham_types::{MemberIndex, Network, OPERATOR};
+use serde::{Deserialize, Serialize};
+
+use crate::{ConfigError, file, load_network, load_secret};
+
+/// The content of `client.toml`. The key determines the member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    /// The format's version; 1 if omitted.
+    #[serde(default = "file::get_format_version")]
+    pub format_version: u32,
+    /// The genesis file.
+    pub genesis_file: PathBuf,
+    /// The member's client key, or the operator's key.
+    pub key_file: PathBuf,
+}
+
+/// What a client needs to connect and sign.
+#[derive(Clone)]
+pub struct ClientCredentials {
+    /// The checked genesis.
+    pub network: Arc<Network>,
+    /// The member that owns `key`, or [`OPERATOR`].
+    pub member: MemberIndex,
+    /// The TLS identity, which also signs bundles.
+    pub key: SigningKey,
+}
+
+impl ClientConfig {
+    /// Builds a configuration. Relative paths are relative to the file that it is saved to.
+    pub fn new(genesis_file: impl Into<PathBuf>, key_file: impl Into<PathBuf>) -> Self {
+        let (genesis_file, key_file) = (genesis_file.into(), key_file.into());
+        Self { format_version: file::FORMAT_VERSION, genesis_file, key_file }
+    }
+
+    /// Reads the file at `path` and resolves its relative paths.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = file::load_toml(path, "client configuration")?;
+        file::check_version(path, config.format_version)?;
+        file::resolve_paths(path, [&mut config.genesis_file, &mut config.key_file]);
+        Ok(config)
+    }
+
+    /// Writes the file at `path`.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        file::save_toml(path, self)
+    }
+
+    /// Reads the genesis and the key, and finds the key's owner.
+    pub fn load_credentials(&self) -> Result<ClientCredentials, ConfigError> {
+        self.load_credentials_for(load_network(&self.genesis_file)?)
+    }
+
+    /// Like [`Self::load_credentials`], for a caller that has already loaded the genesis.
+    pub fn load_credentials_for(
+        &self,
+        network: Arc<Network>,
+    ) -> Result<ClientCredentials, ConfigError> {
+        let key: SigningKey = load_secret(&self.key_file)?;
+        let (public_key, genesis) = (key.get_public_key(), &network.genesis);
+        let member = (network.bounds.iter_members().zip(&genesis.members))
+            .find_map(|(index, member)| (member.client_key == public_key).then_some(index))
+            .or((genesis.operator_key == public_key).then_some(OPERATOR))
+            .ok_or_else(|| ConfigError::UnknownKey {
+                key_file: self.key_file.clone(),
+                genesis_file: self.genesis_file.clone(),
+            })?;
+        Ok(ClientCredentials { network, member, key })
+    }
+}

@@ -1,0 +1,85 @@
+//! Reading and writing whole files.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, Write},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::ConfigError;
+
+/// The mode of a file that only its owner may access.
+pub const PRIVATE_MODE: u32 = 0o600;
+/// The mode of a file that every user may read.
+pub const PUBLIC_MODE: u32 = 0o644;
+
+/// The version of the configuration and key formats.
+pub(crate) const FORMAT_VERSION: u32 = 1;
+
+/// Replaces `path` atomically and durably with a file of permissions `mode`.
+///
+/// Missing parent directories are created. The content is never visible under a wider mode.
+pub fn write_atomically(path: &Path, content: &[u8], mode: u32) -> Result<(), ConfigError> {
+    let write = || -> io::Result<()> {
+        let directory = get_parent_directory(path);
+        fs::create_dir_all(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(content)?;
+        file.as_file().set_permissions(Permissions::from_mode(mode))?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(directory)?.sync_all()
+    };
+    write().map_err(|cause| ConfigError::Write { path: path.into(), cause })
+}
+
+pub(crate) fn read_text(path: &Path) -> Result<String, ConfigError> {
+    fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })
+}
+
+pub(crate) fn load_toml<T: DeserializeOwned>(
+    path: &Path,
+    kind: &'static str,
+) -> Result<T, ConfigError> {
+    let text = read_text(path)?;
+    // The error's own rendering quotes the line, which could be a key file's secret.
+    toml::from_str(&text).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
+        let reason = format!("line {line}: {}", error.message().trim_end());
+        ConfigError::Malformed { path: path.into(), kind, reason }
+    })
+}
+
+pub(crate) fn save_toml(path: &Path, value: &impl Serialize) -> Result<(), ConfigError> {
+    let text = toml::to_string(value).map_err(|error| ConfigError::Write {
+        path: path.into(),
+        cause: io::Error::other(error),
+    })?;
+    write_atomically(path, text.as_bytes(), PUBLIC_MODE)
+}
+
+pub(crate) fn check_version(path: &Path, version: u32) -> Result<(), ConfigError> {
+    match version {
+        FORMAT_VERSION => Ok(()),
+        _ => Err(ConfigError::UnsupportedVersion { path: path.into(), version }),
+    }
+}
+
+pub(crate) fn get_format_version() -> u32 {
+    FORMAT_VERSION
+}
+
+/// Interprets each of `paths` relative to the directory of `config_file`.
+pub(crate) fn resolve_paths<const N: usize>(config_file: &Path, paths: [&mut PathBuf; N]) {
+    for path in paths {
+        *path = get_parent_directory(config_file).join(&path);
+    }
+}
+
+fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

@@ -1,0 +1,27 @@
+//! The files that an operator edits or safeguards.
+//!
+//! | file | format | type |
+//! | --- | --- | --- |
+//! | `genesis.json` | JSON | [`pelham_types::Genesis`] |
+//! | `validator.toml` | TOML | [`ValidatorConfig`] |
+//! | `client.toml` | TOML | [`ClientConfig`] |
+//! | `*.key` | JSON, mode 0600 | any secret, see [`save_secret`] |
+//!
+//! A relative path in a configuration file is relative to that file. Every write is atomic and
+//! durable.
+
+#![forbid(unsafe_code)]
+
+mod client;
+mod error;
+mod file;
+mod genesis;
+mod secret;
+mod validator;
+
+pub use client::{ClientConfig, ClientCredentials};
+pub use error::ConfigError;
+pub use file::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
+pub use genesis::{load_genesis, load_network, save_genesis};
+pub use secret::{load_secret, read_private_file, save_secret};
+pub use validator::{LogFormat, ValidatorConfig};

@@ -1,0 +1,89 @@
+//! `validator.toml`.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ConfigError, file};
+
+/// The content of `validator.toml`. The key file determines the validator's index.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorConfig {
+    /// The format's version; 1 if omitted.
+    #[serde(default = "file::get_format_version")]
+    pub format_version: u32,
+    /// The genesis file.
+    pub genesis_file: PathBuf,
+    /// The validator's keys.
+    pub key_file: PathBuf,
+    /// The directory of the log and the ledger.
+    pub data_directory: PathBuf,
+    /// The local `host:port` for frames, if it differs from `mesh_address` in the genesis.
+    pub mesh_listen_address: Option<String>,
+    /// The local `host:port` for clients, if it differs from `service_address` in the genesis.
+    pub service_listen_address: Option<String>,
+    /// The address of the unauthenticated health, metrics and status endpoints.
+    #[serde(default = "get_default_status_address")]
+    pub status_address: SocketAddr,
+    /// The number of threads for clients and bulk requests; one per core, up to 8, if omitted.
+    pub worker_thread_count: Option<NonZeroUsize>,
+    /// The format of the log lines on standard error.
+    #[serde(default)]
+    pub log_format: LogFormat,
+}
+
+/// The format of log lines.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    /// A message followed by `key=value` fields.
+    #[default]
+    Text,
+    /// One JSON object per line.
+    Json,
+}
+
+impl ValidatorConfig {
+    /// Builds a configuration with defaults. Relative paths are relative to the file that it is
+    /// saved to.
+    pub fn new(
+        genesis_file: impl Into<PathBuf>,
+        key_file: impl Into<PathBuf>,
+        data_directory: impl Into<PathBuf>,
+    ) -> Self {
+        Self {
+            format_version: file::FORMAT_VERSION,
+            genesis_file: genesis_file.into(),
+            key_file: key_file.into(),
+            data_directory: data_directory.into(),
+            mesh_listen_address: None,
+            service_listen_address: None,
+            status_address: get_default_status_address(),
+            worker_thread_count: None,
+            log_format: LogFormat::default(),
+        }
+    }
+
+    /// Reads the file at `path` and resolves its relative paths.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = file::load_toml(path, "validator configuration")?;
+        file::check_version(path, config.format_version)?;
+        let Self { genesis_file, key_file, data_directory, .. } = &mut config;
+        file::resolve_paths(path, [genesis_file, key_file, data_directory]);
+        Ok(config)
+    }
+
+    /// Writes the file at `path`.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        file::save_toml(path, self)
+    }
+}
+
+fn get_default_status_address() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, 7402).into()
+}
