@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::process::{Resource, getrlimit};
+use nix::sys::resource::{Resource, getrlimit};
 use rustls::ServerConfig;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
@@ -41,7 +41,7 @@ impl Default for ListenerLimits {
     /// Uses at most an eighth of the process's file descriptor limit for handshakes and three
     /// eighths for connections.
     fn default() -> Self {
-        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let descriptor_limit = getrlimit(Resource::RLIMIT_NOFILE).map_or(1024, |(soft, _)| soft);
         let eighth = (descriptor_limit / 8).clamp(1, 1024) as usize;
         Self {
             handshake_timeout: Duration::from_secs(10),

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::time::Instant;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
@@ -21,6 +22,8 @@ const COALESCE_BYTES: usize = 64 << 10;
 pub struct Connection {
     pub(crate) stream: TlsStream<SharedSocket>,
     pub(crate) remote_address: SocketAddr,
+    /// When the TCP connection opened, before the TLS handshake.
+    pub(crate) opened_at: Instant,
 }
 
 impl Connection {

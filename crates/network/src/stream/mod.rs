@@ -11,6 +11,7 @@ mod message;
 mod socket;
 
 pub use handshake::connect;
+pub(crate) use handshake::connect_with_config;
 pub use listener::{Listener, ListenerLimits};
 pub use message::{Connection, MessageReader, MessageWriter};
 

@@ -1,0 +1,333 @@
+//! Reliable, ordered frames to and from one peer over lossy packets. No I/O, clock or cryptography.
+//!
+//! **Streams.** Each direction is a byte stream of length-prefixed frames. A sender that gives up
+//! on its backlog reports `LinkDown` and moves `stream_start` past it, and the receiver then drops
+//! what it has of the old stream. Restarting a stream therefore takes no round trip.
+//!
+//! **Loss.** There is no retransmission timer, and so no backoff. Bytes are sent again only when an
+//! [`Ack`] shows that the peer would have read them. Acknowledgements ride on frames, except when a
+//! gap appears or the peer asks for one.
+//!
+//! **Outages.** A link sends a packet at least every heartbeat interval, and every
+//! [`PROBE_INTERVAL_US`] while the peer is silent. Both sides probe, so each hears the other within
+//! one probe interval and half a round trip of an outage's end. It then at once resends its
+//! backlog or reports `LinkUp`, and those frames arrive half a round trip later.
+//!
+//! **Replay.** Only a packet with a new highest number counts as a sign of life or an
+//! acknowledgement. Older ones can only fill gaps in the stream.
+
+mod packet;
+mod path;
+mod receiver;
+mod sender;
+#[cfg(test)]
+mod tests;
+
+use self::packet::{Ack, Header};
+use self::path::{CongestionWindow, PacketSize};
+use self::receiver::Receiver;
+use self::sender::Sender;
+use super::{MAX_FRAME_BYTES, MeshEvent};
+
+const LENGTH_BYTES: usize = size_of::<u32>();
+/// How far a sender may run ahead of the first missing byte.
+const REORDER_WINDOW_BYTES: u64 = 4 << 20;
+/// The unacknowledged bytes above which the link goes down.
+const MAX_RETAINED_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
+/// The longest outage that loses no frames, and the shortest interval between two `LinkUp` events.
+const RETENTION_US: u64 = 600_000;
+/// The link goes down when a frame stays unacknowledged this much longer than the stall timeout,
+/// however the peer paces its acknowledgements.
+const MAX_LAG_US: u64 = 4_000_000;
+const PROBE_INTERVAL_US: u64 = 20_000;
+
+/// The timeouts that depend on the configuration.
+#[derive(Clone, Copy)]
+pub(super) struct LinkTiming {
+    /// The longest interval between two outgoing packets.
+    heartbeat_us: u64,
+    /// The time without incoming packets after which the peer is silent.
+    silence_us: u64,
+    /// The time without incoming packets, or without progress, after which the link goes down.
+    stall_us: u64,
+    /// The variation in one-way delay that is not taken for loss.
+    jitter_us: u64,
+}
+
+impl LinkTiming {
+    pub(super) fn new(round_trip_ms: u64, tick_ms: u64) -> Self {
+        // A flush may be 30 ms late. The cap starts probes before a 150 ms outage has ended.
+        let heartbeat_us = 1000 * (tick_ms + 30).clamp(85, 120);
+        Self {
+            heartbeat_us,
+            silence_us: heartbeat_us + 15_000,
+            stall_us: RETENTION_US + heartbeat_us + 1000 * round_trip_ms,
+            jitter_us: 15_000 + 1000 * round_trip_ms / 8,
+        }
+    }
+}
+
+/// The two times that a link needs. Timeouts use `drained_at_us`, so that a pause of this process
+/// is never blamed on the peer.
+#[derive(Clone, Copy)]
+pub(super) struct LinkClock {
+    pub(super) now_us: u64,
+    /// All packets that arrived before this time have been handled.
+    pub(super) drained_at_us: u64,
+}
+
+/// The incoming packet with the highest number.
+#[derive(Clone, Copy)]
+struct LatestPacket {
+    number: u64,
+    sent_at_us: u64,
+    received_at_us: u64,
+}
+
+/// Describes a packet that [`Link::poll_transmit`] wrote.
+pub(super) struct Transmit {
+    /// Never repeats within a link.
+    pub(super) number: u64,
+    pub(super) is_retransmission: bool,
+}
+
+pub(super) struct Link {
+    peer_index: usize,
+    timing: LinkTiming,
+    sender: Sender,
+    receiver: Receiver,
+    window: CongestionWindow,
+    packet_size: PacketSize,
+    latest: Option<LatestPacket>,
+    next_number: u64,
+    sent_at_us: u64,
+    /// When the peer last acknowledged new bytes, or had nothing to acknowledge.
+    progress_at_us: u64,
+    is_up: bool,
+    /// The backlog overflowed, and `LinkDown` is yet to be reported.
+    has_overflowed: bool,
+    earliest_up_us: u64,
+    is_ack_due: bool,
+    /// The next packet carries no data, so that it also passes a path that drops large packets.
+    is_probe_reply_due: bool,
+    /// The peer was silent, and has sent no acknowledgement since.
+    is_resuming: bool,
+}
+
+impl Link {
+    pub(super) fn new(peer_index: usize, timing: LinkTiming) -> Self {
+        Self {
+            peer_index,
+            timing,
+            sender: Sender::default(),
+            receiver: Receiver::default(),
+            window: CongestionWindow::new(),
+            packet_size: PacketSize::default(),
+            latest: None,
+            next_number: 0,
+            sent_at_us: 0,
+            progress_at_us: 0,
+            is_up: false,
+            has_overflowed: false,
+            earliest_up_us: 0,
+            is_ack_due: true,
+            is_probe_reply_due: false,
+            is_resuming: false,
+        }
+    }
+
+    /// Starts afresh with a restarted peer. Packet numbers repeat, so the keys must change too.
+    pub(super) fn reset_state(&mut self, handle_event: &mut impl FnMut(MeshEvent<'_>)) {
+        if self.is_up {
+            handle_event(MeshEvent::LinkDown(self.peer_index));
+        }
+        *self =
+            Self { earliest_up_us: self.earliest_up_us, ..Self::new(self.peer_index, self.timing) };
+    }
+
+    pub(super) fn is_up(&self) -> bool {
+        self.is_up
+    }
+
+    pub(super) fn get_retained_bytes(&self) -> u64 {
+        self.sender.get_retained_bytes()
+    }
+
+    /// Retains a frame of `frame_bytes` in total, or drops it if the link is down.
+    pub(super) fn queue_frame(&mut self, now_us: u64, parts: &[&[u8]], frame_bytes: usize) {
+        if !self.is_up || self.has_overflowed {
+            return;
+        }
+        if self.sender.get_retained_bytes() + frame_bytes as u64 > MAX_RETAINED_BYTES {
+            self.has_overflowed = true;
+            return self.sender.abandon_stream();
+        }
+        self.sender.queue_frame(now_us, parts, frame_bytes);
+    }
+
+    /// Permits the transmission of all queued frames.
+    pub(super) fn release_frames(&mut self, now_us: u64) {
+        if !self.sender.has_unacked_data() {
+            self.progress_at_us = now_us;
+        }
+        self.sender.release_frames();
+    }
+
+    /// Handles the plaintext of an authentic packet.
+    pub(super) fn handle_packet(
+        &mut self,
+        clock: LinkClock,
+        number: u64,
+        plaintext: &[u8],
+        handle_event: &mut impl FnMut(MeshEvent<'_>),
+    ) {
+        let Some((header, data)) = Header::decode_packet(plaintext) else { return };
+        if self.latest.is_none_or(|latest| number > latest.number) {
+            self.handle_latest_header(clock, number, &header);
+            self.report_link_up(clock, handle_event);
+        }
+        let (peer_index, had_gap) = (self.peer_index, self.receiver.has_gap());
+        self.receiver.handle_stream_start(header.stream_start);
+        self.receiver.handle_data(header.data_offset, data, &mut |frame| {
+            handle_event(MeshEvent::Frame(peer_index, frame));
+        });
+        self.is_ack_due |= self.receiver.has_gap() && (!had_gap || header.ack.is_some());
+    }
+
+    fn handle_latest_header(&mut self, clock: LinkClock, number: u64, header: &Header) {
+        let now_us = clock.now_us;
+        if self.is_peer_silent(clock) {
+            (self.is_resuming, self.is_ack_due) = (true, true);
+            self.progress_at_us = now_us;
+        }
+        self.latest =
+            Some(LatestPacket { number, sent_at_us: header.sent_at_us, received_at_us: now_us });
+        self.is_ack_due |= header.is_ack_urgent;
+        self.is_probe_reply_due |= header.is_ack_urgent && header.is_receiver_silent;
+        let Some(ack) = &header.ack else { return };
+        let outcome = self.sender.handle_ack(now_us, ack, self.timing.jitter_us);
+        if outcome.has_advanced {
+            self.progress_at_us = now_us;
+        }
+        if self.is_resuming && (outcome.lost_bytes > 0 || header.is_receiver_silent) {
+            // An outage, not congestion. Waiting for proof that it also took the most recent
+            // packets would cost another round trip.
+            self.sender.mark_all_lost();
+        } else if !header.is_receiver_silent {
+            self.window.handle_outcome(&outcome);
+        }
+        self.packet_size.handle_outcome(now_us, ack.largest_number, &outcome);
+        self.is_resuming = false;
+    }
+
+    /// Reports the changes of the link's state that are due.
+    pub(super) fn handle_timeout(
+        &mut self,
+        clock: LinkClock,
+        handle_event: &mut impl FnMut(MeshEvent<'_>),
+    ) {
+        if self.is_up && (self.has_overflowed || self.is_stalled(clock)) {
+            (self.is_up, self.has_overflowed) = (false, false);
+            self.sender.abandon_stream();
+            handle_event(MeshEvent::LinkDown(self.peer_index));
+        }
+        self.report_link_up(clock, handle_event);
+    }
+
+    fn report_link_up(&mut self, clock: LinkClock, handle_event: &mut impl FnMut(MeshEvent<'_>)) {
+        if !self.is_up && !self.is_peer_silent(clock) && clock.now_us >= self.earliest_up_us {
+            self.is_up = true;
+            self.earliest_up_us = clock.now_us + RETENTION_US;
+            handle_event(MeshEvent::LinkUp(self.peer_index));
+        }
+    }
+
+    fn is_peer_silent(&self, clock: LinkClock) -> bool {
+        self.latest.is_none_or(|latest| {
+            clock.drained_at_us >= latest.received_at_us + self.timing.silence_us
+        })
+    }
+
+    fn is_stalled(&self, clock: LinkClock) -> bool {
+        let has_expired = |since_us: u64| clock.drained_at_us > since_us + self.timing.stall_us;
+        self.latest.is_some_and(|latest| has_expired(latest.received_at_us))
+            || (self.sender.has_unacked_data() && has_expired(self.progress_at_us))
+            || self
+                .sender
+                .get_oldest_queue_time_us()
+                .is_some_and(|time_us| has_expired(time_us + MAX_LAG_US))
+    }
+
+    /// Returns when to call [`Self::handle_timeout`] and [`Self::poll_transmit`], unless a packet
+    /// arrives first.
+    pub(super) fn get_deadline_us(&self) -> u64 {
+        if self.has_overflowed { 0 } else { self.get_send_deadline_us() }
+    }
+
+    fn get_send_deadline_us(&self) -> u64 {
+        if self.is_ack_due {
+            return 0;
+        }
+        let silent_at_us =
+            self.latest.map_or(0, |latest| latest.received_at_us + self.timing.silence_us);
+        let probe_at_us = silent_at_us.max(self.sent_at_us + PROBE_INTERVAL_US);
+        probe_at_us.min(self.sent_at_us + self.timing.heartbeat_us)
+    }
+
+    /// Returns the size of a full packet on a route that carries `route_packet_bytes`.
+    pub(super) fn limit_packet_bytes(&self, route_packet_bytes: usize) -> usize {
+        self.packet_size.limit_packet_bytes(route_packet_bytes)
+    }
+
+    /// Appends the plaintext of the next packet, at most `packet_bytes`, to `output`. Returns
+    /// `None` if there is nothing to send. A burst is a series of calls with the same `clock`.
+    pub(super) fn poll_transmit(
+        &mut self,
+        clock: LinkClock,
+        packet_bytes: usize,
+        output: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        let window_bytes = self.window.get_window_bytes();
+        let in_flight_bytes = self.sender.get_in_flight_bytes();
+        let may_send_data =
+            !std::mem::take(&mut self.is_probe_reply_due) && in_flight_bytes < window_bytes;
+        let range = self.sender.find_next_range().filter(|_| may_send_data);
+        if range.is_none() && clock.now_us < self.get_send_deadline_us() {
+            return None;
+        }
+        let is_short =
+            range.as_ref().is_none_or(|range| range.end - range.start < packet_bytes as u64 / 2);
+        let has_ack = is_short || clock.now_us != self.sent_at_us;
+        let is_receiver_silent = self.is_peer_silent(clock);
+        let is_window_filling = in_flight_bytes + packet_bytes as u64 >= window_bytes;
+        let header = Header {
+            sent_at_us: clock.now_us,
+            stream_start: self.sender.get_stream_start(),
+            data_offset: range.as_ref().map_or(0, |range| range.start),
+            is_ack_urgent: is_receiver_silent || (is_window_filling && in_flight_bytes > 0),
+            is_receiver_silent,
+            ack: self.latest.filter(|_| has_ack).map(|latest| self.build_ack(clock, latest)),
+        };
+        let start_index = output.len();
+        header.encode_into(output);
+        let header_bytes = output.len() - start_index;
+        let number = self.next_number;
+        self.next_number += 1;
+        (self.sent_at_us, self.is_ack_due) = (clock.now_us, false);
+        let is_retransmission = range.is_some_and(|range| {
+            let end = range.end.min(range.start + (packet_bytes - header_bytes) as u64);
+            self.sender.write_segment(clock.now_us, number, header_bytes, range.start..end, output)
+        });
+        Some(Transmit { number, is_retransmission })
+    }
+
+    fn build_ack(&self, clock: LinkClock, latest: LatestPacket) -> Ack {
+        Ack {
+            largest_number: latest.number,
+            horizon_us: latest.sent_at_us
+                + clock.drained_at_us.saturating_sub(latest.received_at_us),
+            next_offset: self.receiver.get_next_offset(),
+            ranges: self.receiver.list_ranges(),
+        }
+    }
+}

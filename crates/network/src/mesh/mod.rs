@@ -1,0 +1,302 @@
+//! The all-to-all frame transport between validators. Linux only.
+//!
+//! One thread drives a [`Mesh`]: it calls [`Mesh::poll`] for input and timers, and
+//! [`Mesh::queue_frame`] and [`Mesh::flush`] for output. Only handshakes run on another thread.
+//!
+//! # Guarantees
+//!
+//! - The frames queued for a peer between a [`MeshEvent::LinkUp`] and the next
+//!   [`MeshEvent::LinkDown`] form a *stream*. The peer receives a prefix of each stream, in order
+//!   and once, and all of it if the link stays up. No frame leaves before `flush`.
+//! - An outage or pause of up to 600 ms loses nothing. After a longer one, a restart of the peer or
+//!   a backlog above 16 MiB, the link goes down and drops its backlog. The application answers each
+//!   `LinkUp` by sending its whole current state. `LinkUp` and `LinkDown` alternate, and describe
+//!   only the outgoing direction: frames can arrive from a peer whose link is down.
+//! - However long an outage lasted, frames flow in both directions within one probe interval
+//!   (20 ms), two drain intervals and one round trip of its end. It needs no handshake.
+//! - A peer that floods, lies in its acknowledgements or restarts in a loop uses bounded memory,
+//!   input rate and retransmissions, and causes at most one `LinkUp` every 600 ms.
+//! - Packet sizes and times depend only on frame sizes, flush times and the network.
+
+mod cipher;
+mod config;
+mod handshake;
+mod link;
+mod peer;
+mod poller;
+mod udp;
+
+use std::mem;
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
+
+use rand::seq::SliceRandom;
+
+use self::cipher::Envelope;
+pub use self::config::{MeshConfig, MeshPeer};
+use self::handshake::HandshakeThread;
+use self::link::{Link, LinkClock, LinkTiming};
+use self::peer::Peer;
+pub use self::poller::Waker;
+use self::poller::{InputLimiter, Poller};
+use self::udp::{MAX_BATCH_BYTES, PeerSocket};
+use crate::NetworkError;
+
+/// The largest frame.
+pub const MAX_FRAME_BYTES: usize = 8 << 20;
+
+/// The least that a read, and each frame in it, counts toward a peer's input rate.
+const MIN_INPUT_COST_BYTES: usize = 2048;
+/// The most reads from one socket in one drain, so that no peer can prolong a drain.
+const MAX_READS_PER_DRAIN: usize = 1024;
+/// The time without a drain after which peers are probed before their backlog is read.
+const PAUSE_US: u64 = 100_000;
+
+/// What [`Mesh::poll`] reports. Each variant starts with the peer's validator index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MeshEvent<'a> {
+    /// The peer's next frame.
+    Frame(usize, &'a [u8]),
+    /// A new stream to the peer begins. The peer may have missed any earlier frame.
+    LinkUp(usize),
+    /// The stream to the peer has ended. Frames queued before the next `LinkUp` are dropped.
+    LinkDown(usize),
+}
+
+/// The state of the link to one peer, and its counters since the mesh started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkStatus {
+    /// Whether the latest event for the peer was `LinkUp`.
+    pub is_up: bool,
+    /// The frame bytes that the peer has yet to acknowledge.
+    pub retained_bytes: u64,
+    /// The bytes of all packets sent, without IP and UDP headers.
+    pub sent_bytes: u64,
+    /// The part of `sent_bytes` in retransmissions.
+    pub retransmitted_bytes: u64,
+    /// The number of packets sent.
+    pub sent_packet_count: u64,
+    /// The bytes of all authentic packets received.
+    pub received_bytes: u64,
+    /// The number of completed handshakes.
+    pub handshake_count: u64,
+}
+
+/// This validator's links to all others.
+pub struct Mesh {
+    own_index: u16,
+    /// The entry at `own_index` never has keys. Its socket receives from unknown source addresses.
+    peers: Vec<Peer>,
+    limiters: Vec<InputLimiter>,
+    /// When each peer next needs service. Kept apart from `peers`, because every drain scans it.
+    deadlines_us: Vec<u64>,
+    /// The sockets that exceeded their input rate, each with the time at which to read it again.
+    throttled: Vec<(usize, u64)>,
+    flush_order: Vec<usize>,
+    poller: Poller,
+    handshake_thread: HandshakeThread,
+    started_at: Instant,
+    drained_at_us: u64,
+    drain_interval_us: u64,
+    receive_buffer: Vec<u8>,
+    send_buffer: Vec<u8>,
+}
+
+impl Mesh {
+    /// Binds `config.listen_address` and starts to connect to all peers. All links start down.
+    pub fn start(config: MeshConfig) -> Result<Self, NetworkError> {
+        config.check_values()?;
+        let build_bind_error =
+            |source| NetworkError::Bind { address: config.listen_address.clone(), source };
+        let listener = TcpListener::bind(&config.listen_address).map_err(build_bind_error)?;
+        let local_address = listener.local_addr()?;
+        let peer_count = config.peers.len();
+        let poller = Poller::new(peer_count)?;
+        let timing = LinkTiming::new(config.round_trip_ms, config.tick_ms);
+        let mut peers = Vec::with_capacity(peer_count);
+        for peer_index in 0..peer_count {
+            let socket = PeerSocket::bind(local_address).map_err(build_bind_error)?;
+            poller.register_socket(&socket, peer_index)?;
+            peers.push(Peer::new(Link::new(peer_index, timing), socket));
+        }
+        let bytes_per_second = config.max_input_bytes_per_second / peer_count as u64;
+        Ok(Self {
+            own_index: config.own_index as u16,
+            peers,
+            limiters: (0..peer_count).map(|_| InputLimiter::new(bytes_per_second)).collect(),
+            deadlines_us: vec![u64::MAX; peer_count],
+            throttled: Vec::new(),
+            flush_order: (0..peer_count).collect(),
+            handshake_thread: HandshakeThread::start(&config, listener, poller.get_waker())?,
+            poller,
+            started_at: Instant::now(),
+            drained_at_us: 0,
+            drain_interval_us: 1000 * config.drain_interval_ms,
+            receive_buffer: vec![0; 1 << 16],
+            send_buffer: Vec::with_capacity(MAX_BATCH_BYTES),
+        })
+    }
+
+    /// Returns a handle with which other threads interrupt [`Self::poll`].
+    pub fn get_waker(&self) -> Waker {
+        self.poller.get_waker()
+    }
+
+    /// Returns the state and counters of the link to `peer_index`, which must be a validator index.
+    pub fn get_link_status(&self, peer_index: usize) -> LinkStatus {
+        self.peers[peer_index].get_status()
+    }
+
+    /// Queues the concatenation of `parts` as one frame for `peer_index`, which must be a validator
+    /// index. Drops the frame if that link is down. Fails only above [`MAX_FRAME_BYTES`].
+    pub fn queue_frame(&mut self, peer_index: usize, parts: &[&[u8]]) -> Result<(), NetworkError> {
+        let size_bytes = parts.iter().map(|part| part.len()).sum();
+        if size_bytes > MAX_FRAME_BYTES {
+            return Err(NetworkError::MessageTooLarge { size_bytes, limit_bytes: MAX_FRAME_BYTES });
+        }
+        let now_us = self.read_clock().now_us;
+        self.peers[peer_index].link.queue_frame(now_us, parts, size_bytes);
+        Ok(())
+    }
+
+    /// Sends all queued frames in one burst, to the peers in a fresh random order. Never blocks.
+    pub fn flush(&mut self) {
+        let mut order = mem::take(&mut self.flush_order);
+        order.shuffle(&mut rand::rng());
+        for &peer_index in &order {
+            let now_us = self.read_clock().now_us;
+            self.peers[peer_index].link.release_frames(now_us);
+            self.send_packets(peer_index);
+        }
+        self.flush_order = order;
+    }
+
+    /// Waits for input, a timer, a [`Waker`] or `timeout`, then drains all input and runs the
+    /// links' timers. Input alone ends the wait no sooner than `drain_interval_ms` after the
+    /// previous drain. May return early and without events, so call it in a loop.
+    pub fn poll(
+        &mut self,
+        timeout: Duration,
+        handle_event: &mut impl FnMut(MeshEvent<'_>),
+    ) -> Result<(), NetworkError> {
+        self.wait_for_work(timeout)?;
+        for handshake in self.handshake_thread.take_handshakes() {
+            let peer_index = handshake.peer_index;
+            self.peers[peer_index].handle_handshake(self.own_index, handshake, handle_event);
+            self.deadlines_us[peer_index] = 0;
+        }
+        if self.read_clock().now_us > self.drained_at_us + PAUSE_US {
+            // Peers learn that the pause has ended while the application handles their backlog.
+            (0..self.peers.len()).for_each(|peer_index| self.send_packets(peer_index));
+        }
+        self.drain_sockets(handle_event)?;
+        for peer_index in 0..self.peers.len() {
+            if self.deadlines_us[peer_index] <= self.drained_at_us {
+                let clock = self.read_clock();
+                self.peers[peer_index].link.handle_timeout(clock, handle_event);
+                self.send_packets(peer_index);
+            }
+        }
+        Ok(())
+    }
+
+    fn read_clock(&self) -> LinkClock {
+        let now_us = self.started_at.elapsed().as_micros() as u64;
+        LinkClock { now_us, drained_at_us: self.drained_at_us }
+    }
+
+    fn wait_for_work(&self, timeout: Duration) -> Result<(), NetworkError> {
+        let timeout_us = u64::try_from(timeout.as_micros()).unwrap_or(u64::MAX);
+        let return_at_us = self.read_clock().now_us.saturating_add(timeout_us);
+        let resume_times_us = self.throttled.iter().map(|&(_, resume_at_us)| resume_at_us);
+        let timer_at_us = self.deadlines_us.iter().copied().chain(resume_times_us).min();
+        let phases = [
+            (self.drained_at_us + self.drain_interval_us, false),
+            (timer_at_us.unwrap_or(u64::MAX), true),
+        ];
+        for (end_us, is_input_awaited) in phases {
+            let wait_us = end_us.min(return_at_us).saturating_sub(self.read_clock().now_us);
+            if self.poller.wait_for_event(Duration::from_micros(wait_us), is_input_awaited)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn send_packets(&mut self, peer_index: usize) {
+        let clock = self.read_clock();
+        let peer = &mut self.peers[peer_index];
+        peer.send_packets(clock, &mut self.send_buffer);
+        self.deadlines_us[peer_index] = peer.get_deadline_us();
+    }
+
+    fn drain_sockets(
+        &mut self,
+        handle_event: &mut impl FnMut(MeshEvent<'_>),
+    ) -> Result<(), NetworkError> {
+        let started_at_us = self.read_clock().now_us;
+        for (index, _) in self.throttled.extract_if(.., |(_, time_us)| *time_us <= started_at_us) {
+            self.poller.register_socket(&self.peers[index].socket, index)?;
+        }
+        let mut buffer = mem::take(&mut self.receive_buffer);
+        let result = self.poller.list_readable_tokens().and_then(|indexes| {
+            indexes
+                .into_iter()
+                .try_for_each(|index| self.drain_socket(index, &mut buffer, handle_event))
+        });
+        self.receive_buffer = buffer;
+        self.drained_at_us = started_at_us;
+        Ok(result?)
+    }
+
+    fn drain_socket(
+        &mut self,
+        socket_index: usize,
+        buffer: &mut [u8],
+        handle_event: &mut impl FnMut(MeshEvent<'_>),
+    ) -> std::io::Result<()> {
+        for _ in 0..MAX_READS_PER_DRAIN {
+            let Some(size_bytes) = self.peers[socket_index].socket.receive_batch(buffer) else {
+                break;
+            };
+            let clock = self.read_clock();
+            let mut event_count = 0;
+            self.handle_packets(clock, &mut buffer[..size_bytes], &mut |event| {
+                event_count += 1;
+                handle_event(event);
+            });
+            let cost_bytes = size_bytes.max(MIN_INPUT_COST_BYTES * event_count.max(1));
+            if let Some(resume_at_us) =
+                self.limiters[socket_index].charge_input(clock.now_us, cost_bytes)
+            {
+                self.throttled.push((socket_index, resume_at_us));
+                return self.poller.deregister_socket(&self.peers[socket_index].socket);
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles consecutive packets, up to the first that is not authentic.
+    fn handle_packets(
+        &mut self,
+        clock: LinkClock,
+        mut bytes: &mut [u8],
+        handle_event: &mut impl FnMut(MeshEvent<'_>),
+    ) {
+        while let Some(envelope) = Envelope::decode_prefix(bytes)
+            && let Some((packet, rest)) = bytes.split_at_mut_checked(envelope.get_packet_bytes())
+            && let peer_index = usize::from(envelope.sender_index)
+            && let Some(peer) = self.peers.get_mut(peer_index)
+        {
+            let was_up = peer.link.is_up();
+            if !peer.handle_packet(clock, envelope, packet, handle_event) {
+                return;
+            }
+            if !was_up {
+                self.handshake_thread.stop_dialing(peer_index);
+            }
+            self.deadlines_us[peer_index] = 0;
+            bytes = rest;
+        }
+    }
+}
