@@ -1,0 +1,75 @@
+//! `pelham verify`: checks a receipt against the genesis file, without a network.
+
+use std::{
+    fmt, fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use pelham_types::{Network, Receipt};
+use serde::Serialize;
+
+use crate::{exit::Exit, output::Output, views::TransferView};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The receipt file.
+    receipt: PathBuf,
+    /// The network's genesis file.
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// Also check that this file is the transfer's payload.
+    #[arg(long, value_name = "FILE")]
+    payload: Option<PathBuf>,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+struct Verdict {
+    valid: bool,
+    #[serde(flatten)]
+    transfer: Option<TransferView>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<String>,
+}
+
+pub fn run(arguments: &Arguments) -> anyhow::Result<Exit> {
+    let network = pelham_config::load_network(&arguments.genesis)?;
+    let content = read_file(&arguments.receipt)?;
+    let payload = arguments.payload.as_deref().map(read_file).transpose()?;
+    let verdict = match verify_receipt(&network, &content, payload.as_deref()) {
+        Ok(transfer) => Verdict { valid: true, transfer: Some(transfer), reason: None },
+        Err(error) => Verdict { valid: false, transfer: None, reason: Some(format!("{error:#}")) },
+    };
+    arguments.output.print_value(&verdict)?;
+    Ok(Exit::from_success(verdict.valid))
+}
+
+/// Verifies the JSON receipt in `content`, and that it commits to `payload`.
+pub fn verify_receipt(
+    network: &Network,
+    content: &[u8],
+    payload: Option<&[u8]>,
+) -> anyhow::Result<TransferView> {
+    let receipt: Receipt = serde_json::from_slice(content).context("the file is not a receipt")?;
+    receipt.verify(network)?;
+    ensure!(
+        payload.is_none_or(|payload| receipt.entry.instruction.matches_payload(payload)),
+        "the payload does not match the receipt's payload_length and payload_hash"
+    );
+    Ok(TransferView::from_receipt(&network.genesis, &receipt))
+}
+
+fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
+    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.transfer {
+            Some(transfer) => write!(formatter, "valid receipt\n{transfer}"),
+            None => write!(formatter, "invalid receipt: {}", self.reason.as_deref().unwrap_or("")),
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! `pelham`: the validator, the client commands and the local development cluster.
+
+#![forbid(unsafe_code)]
+
+mod commands;
+mod exit;
+mod output;
+mod views;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// A Byzantine fault-tolerant settlement ledger.
+#[derive(Parser)]
+#[command(
+    name = "pelham",
+    version,
+    after_help = "Exit codes: 0 settled or valid, 1 rejected or invalid, 2 usage error, \
+                  3 outcome unknown."
+)]
+struct Arguments {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    let exit = Arguments::parse().command.run().unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        exit::Exit::from_error(&error)
+    });
+    ExitCode::from(exit as u8)
+}

@@ -1,0 +1,83 @@
+//! Ledger values as users see them: decimal amounts, member names and RFC 3339 times.
+
+use std::fmt;
+
+use pelham_types::{
+    Digest, Entry, Genesis, Header, Height, MemberIndex, OPERATOR, Outcome, Receipt, TransferId,
+};
+use serde::Serialize;
+
+/// A certified transfer.
+#[derive(Serialize)]
+pub struct TransferView {
+    id: TransferId,
+    debtor: MemberIndex,
+    creditor: MemberIndex,
+    amount: String,
+    currency: String,
+    outcome: Outcome,
+    height: Height,
+    position: u32,
+    time: String,
+    payload_length: u32,
+    payload_hash: Digest,
+    #[serde(skip)]
+    parties: String,
+}
+
+impl TransferView {
+    /// Describes the entry at `position` of the block with `header`.
+    pub fn new(genesis: &Genesis, header: &Header, position: u32, entry: &Entry) -> Self {
+        let Entry { debtor, instruction, outcome } = *entry;
+        let amount = match genesis.find_currency(instruction.currency) {
+            Some((_, currency)) => currency.format_amount(instruction.amount),
+            None => instruction.amount.to_string(),
+        };
+        let [from, to] = [debtor, instruction.creditor].map(|party| format_member(genesis, party));
+        Self {
+            id: instruction.id,
+            debtor,
+            creditor: instruction.creditor,
+            amount,
+            currency: instruction.currency.to_string(),
+            outcome,
+            height: header.height,
+            position,
+            time: format_time(header.time_ms),
+            payload_length: instruction.payload_length,
+            payload_hash: instruction.payload_hash,
+            parties: format!("from {from} to {to}"),
+        }
+    }
+
+    /// Describes the transfer that `receipt` proves.
+    pub fn from_receipt(genesis: &Genesis, receipt: &Receipt) -> Self {
+        Self::new(genesis, &receipt.proof.header, receipt.position, &receipt.entry)
+    }
+}
+
+impl fmt::Display for TransferView {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, amount, currency, parties, height, position, .. } = self;
+        let outcome = self.outcome.get_name();
+        write!(
+            formatter,
+            "{outcome}: {amount} {currency} {parties}, id {id}, height {height}, position {position}"
+        )
+    }
+}
+
+/// Returns a member's name and index, or "the operator".
+pub fn format_member(genesis: &Genesis, member: MemberIndex) -> String {
+    match genesis.members.get(usize::from(member)) {
+        Some(known) => format!("{} [{member}]", known.name),
+        None if member == OPERATOR => "the operator".into(),
+        None => format!("unknown member [{member}]"),
+    }
+}
+
+/// Formats a Unix time as RFC 3339, or as a number if it is out of range.
+pub fn format_time(time_ms: u64) -> String {
+    let time = jiff::Timestamp::from_millisecond(time_ms.try_into().unwrap_or(i64::MAX));
+    time.map_or_else(|_| time_ms.to_string(), |time| format!("{time:.3}"))
+}
