@@ -35,7 +35,9 @@ pub use network::Network;
 pub use pelham_crypto::Digest;
 pub use receipt::{CertifiedBalances, EntryRange, ProofError, Receipt};
 pub use statement::{CastVote, Evidence, SignedVotes, Statement};
-pub use transfer::{Entry, Instruction, MAX_PAYLOAD_BYTES, Outcome, TransferId};
+pub use transfer::{
+    Entry, Instruction, MAX_PAYLOAD_BYTES, Outcome, TransferId, derive_transfer_id,
+};
 
 /// A member's index in the genesis file, which is also its validator's index.
 pub type MemberIndex = u16;

@@ -12,6 +12,16 @@ pub type TransferId = uuid::Uuid;
 /// The largest payload of one transfer.
 pub const MAX_PAYLOAD_BYTES: usize = 64 * 1024;
 
+/// The UUID namespace of transfer ids that are derived from other references. Changing it would
+/// make every retry of such a transfer a new payment.
+const REFERENCE_NAMESPACE: TransferId = uuid::uuid!("7c1e5a0e-52b1-4d0b-9f43-70656c68616d");
+
+/// Returns `reference` itself if it is a UUID, and otherwise its name-based (version 5) UUID.
+pub fn derive_transfer_id(reference: &str) -> TransferId {
+    TransferId::try_parse(reference)
+        .unwrap_or_else(|_| TransferId::new_v5(&REFERENCE_NAMESPACE, reference.as_bytes()))
+}
+
 /// The part of a transfer that every validator executes.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,

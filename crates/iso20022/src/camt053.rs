@@ -1,0 +1,176 @@
+//! The statement, camt.053.001.08, with one `Stmt` for each currency.
+
+use std::io::{Result, Write};
+
+use pelham_types::{
+    Currency, Digest, Entry, Genesis, Height, Member, MemberIndex, OPERATOR,
+    client_protocol::Cursor,
+};
+
+use crate::{format_ledger_reference, format_time, writer::XmlWriter};
+
+/// The ledger's state at one end of a statement.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Boundary {
+    /// The balances are those after this block. Height 0 is the empty ledger.
+    pub height: Height,
+    /// The block's Unix time.
+    pub time_ms: u64,
+    /// The digest of the certified header, or the network id at height 0.
+    pub header_digest: Digest,
+    /// The member's balances in minor units, in the genesis order of the currencies.
+    pub balances: Vec<i64>,
+}
+
+/// A settled entry in which the statement's member is debtor or creditor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct Booking {
+    /// The entry's height and position.
+    pub location: Cursor,
+    /// The block's Unix time.
+    pub time_ms: u64,
+    /// The entry.
+    pub entry: Entry,
+}
+
+/// What a statement covers.
+#[derive(Clone, Copy)]
+pub struct Scope<'a> {
+    /// The network's genesis.
+    pub genesis: &'a Genesis,
+    /// The account owner.
+    pub member: MemberIndex,
+    /// The state before the first booking.
+    pub opening: &'a Boundary,
+    /// The state after the last booking.
+    pub closing: &'a Boundary,
+}
+
+impl Booking {
+    /// Returns the change of `member`'s balance in minor units.
+    pub fn get_balance_change(&self, member: MemberIndex) -> i64 {
+        let amount = self.entry.instruction.amount;
+        if self.entry.debtor == member { -amount } else { amount }
+    }
+}
+
+/// Writes the document. `read_bookings` is called once for each currency and returns the bookings
+/// of all currencies in ledger order, so they need not fit in memory.
+pub fn write_statement<I: Iterator<Item = Result<Booking>>>(
+    output: impl Write,
+    scope: Scope,
+    mut read_bookings: impl FnMut() -> Result<I>,
+) -> Result<()> {
+    let Scope { genesis, member, opening, closing } = scope;
+    let id = format!("{member}-{}-{}", opening.height + 1, closing.height);
+    let mut xml = XmlWriter::start_document(output, "camt.053.001.08")?;
+    xml.open_path("BkToCstmrStmt")?;
+    // The closing block's time, not the clock's, makes a range's statement reproducible.
+    xml.write_group_header(&id, closing.time_ms)?;
+    for (index, &currency) in genesis.currencies.iter().enumerate() {
+        xml.open_path("Stmt")?;
+        xml.write_limited("Id", &format!("{id}-{}", currency.code), 35)?;
+        xml.write_nested("FrToDt", |xml| {
+            xml.write_text("FrDtTm", &format_time(opening.time_ms))?;
+            xml.write_text("ToDtTm", &format_time(closing.time_ms))
+        })?;
+        write_account(&mut xml, scope, currency)?;
+        write_balance(&mut xml, "OPBD", currency, opening.balances[index], opening.time_ms)?;
+        write_balance(&mut xml, "CLBD", currency, closing.balances[index], closing.time_ms)?;
+        for booking in read_bookings()? {
+            let booking = booking?;
+            if booking.entry.instruction.currency == currency.code {
+                xml.write_nested("Ntry", |xml| write_entry(xml, scope, currency, &booking))?;
+            }
+        }
+        let note = format!(
+            "Opening: height {}, header {}. Closing: height {}, header {}.",
+            opening.height, opening.header_digest, closing.height, closing.header_digest
+        );
+        xml.write_text("AddtlStmtInf", &note)?;
+        xml.close_path("Stmt")?;
+    }
+    xml.close_path("BkToCstmrStmt")?;
+    xml.finish_document()
+}
+
+fn write_account(xml: &mut XmlWriter<impl Write>, scope: Scope, currency: Currency) -> Result<()> {
+    xml.write_nested("Acct", |xml| {
+        xml.write_text("Id/Othr/Id", &format!("{}-{}", scope.member, currency.code))?;
+        xml.write_text("Ccy", &currency.code.to_string())?;
+        xml.write_limited("Ownr/Nm", &scope.genesis.members[usize::from(scope.member)].name, 140)
+    })
+}
+
+fn write_balance(
+    xml: &mut XmlWriter<impl Write>,
+    type_code: &str,
+    currency: Currency,
+    minor_units: i64,
+    time_ms: u64,
+) -> Result<()> {
+    xml.write_nested("Bal", |xml| {
+        xml.write_text("Tp/CdOrPrtry/Cd", type_code)?;
+        xml.write_amount(currency, minor_units)?;
+        xml.write_text("CdtDbtInd", "CRDT")?;
+        xml.write_text("Dt/DtTm", &format_time(time_ms))
+    })
+}
+
+fn write_entry(
+    xml: &mut XmlWriter<impl Write>,
+    scope: Scope,
+    currency: Currency,
+    booking: &Booking,
+) -> Result<()> {
+    let change = booking.get_balance_change(scope.member);
+    let (indicator, family) = if change < 0 { ("DBIT", "ICDT") } else { ("CRDT", "RCDT") };
+    let time = format_time(booking.time_ms);
+    xml.write_text("NtryRef", &format_ledger_reference(booking.location))?;
+    xml.write_amount(currency, change.abs())?;
+    xml.write_text("CdtDbtInd", indicator)?;
+    xml.write_text("Sts/Cd", "BOOK")?;
+    xml.write_text("BookgDt/DtTm", &time)?;
+    xml.write_text("ValDt/DtTm", &time)?;
+    match booking.entry.debtor {
+        OPERATOR if change < 0 => xml.write_text("BkTxCd/Prtry/Cd", "DEFUNDING")?,
+        OPERATOR => xml.write_text("BkTxCd/Prtry/Cd", "FUNDING")?,
+        _ => xml.write_nested("BkTxCd/Domn", |xml| {
+            xml.write_text("Cd", "PMNT")?;
+            xml.write_nested("Fmly", |xml| {
+                xml.write_text("Cd", family)?;
+                xml.write_text("SubFmlyCd", "FICT")
+            })
+        })?,
+    }
+    xml.write_nested("NtryDtls/TxDtls", |xml| write_details(xml, scope.genesis, booking))
+}
+
+fn write_details(
+    xml: &mut XmlWriter<impl Write>,
+    genesis: &Genesis,
+    booking: &Booking,
+) -> Result<()> {
+    let Entry { debtor, instruction, .. } = booking.entry;
+    xml.write_nested("Refs", |xml| {
+        xml.write_text("AcctSvcrRef", &instruction.id.simple().to_string())?;
+        xml.write_uetr("UETR", instruction.id)?;
+        xml.write_text("ClrSysRef", &format_ledger_reference(booking.location))
+    })?;
+    xml.write_nested("RltdAgts", |xml| {
+        for (path, index) in
+            [("InstgAgt/FinInstnId", debtor), ("InstdAgt/FinInstnId", instruction.creditor)]
+        {
+            if let Some(member) = genesis.members.get(usize::from(index)) {
+                xml.write_nested(path, |xml| write_institution(xml, member))?;
+            }
+        }
+        Ok(())
+    })
+}
+
+fn write_institution(xml: &mut XmlWriter<impl Write>, member: &Member) -> Result<()> {
+    member.bic.iter().try_for_each(|bic| xml.write_text("BICFI", bic))?;
+    member.clearing_id.iter().try_for_each(|id| xml.write_limited("ClrSysMmbId/MmbId", id, 35))?;
+    xml.write_limited("Nm", &member.name, 140)
+}

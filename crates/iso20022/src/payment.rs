@@ -1,0 +1,45 @@
+//! The checks that every input format applies to a payment before it is signed.
+
+use pelham_types::{Currency, Genesis, MemberIndex, TransferId};
+
+use crate::{Reason, Rejection};
+
+/// A payment that the ledger can reject only because of balances, time or an earlier use of its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Payment {
+    /// The transfer id.
+    pub id: TransferId,
+    /// The member who is paid.
+    pub creditor: MemberIndex,
+    /// The currency.
+    pub currency: Currency,
+    /// Minor units, above zero.
+    pub amount: i64,
+}
+
+impl Payment {
+    /// Checks the parties, the currency code and the decimal amount against `genesis`.
+    pub fn new(
+        genesis: &Genesis,
+        id: TransferId,
+        debtor: MemberIndex,
+        creditor: MemberIndex,
+        currency_text: &str,
+        amount_text: &str,
+    ) -> Result<Self, Rejection> {
+        if creditor == debtor {
+            let detail = format!("the creditor is member {debtor}, which is also the debtor");
+            return Err(Rejection::new(Reason::Forbidden, detail));
+        }
+        let code = currency_text.parse()?;
+        let (_, currency) = genesis.find_currency(code).ok_or_else(|| {
+            let codes: Vec<_> = genesis.currencies.iter().map(|c| c.code.to_string()).collect();
+            let detail = format!("currency {code} is not settled; use {}", codes.join(", "));
+            Rejection::new(Reason::UnknownCurrency, detail)
+        })?;
+        match currency.parse_amount(amount_text)? {
+            0 => Err(Rejection::new(Reason::ZeroAmount, "the amount is 0; it must be positive")),
+            amount => Ok(Self { id, creditor, currency, amount }),
+        }
+    }
+}

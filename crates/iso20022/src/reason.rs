@@ -1,0 +1,89 @@
+//! Reasons for rejection, from the ISO 20022 external code set `ExternalStatusReason1Code`.
+
+use pelham_types::{AmountError, Outcome};
+
+/// Why a transaction is rejected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    /// The debtor's balance is below the amount.
+    InsufficientFunds,
+    /// The transfer id is in use by another instruction.
+    ConflictingId,
+    /// The network does not settle the currency.
+    UnknownCurrency,
+    /// The amount has more decimal digits than its currency.
+    TooManyDecimals,
+    /// The amount is zero.
+    ZeroAmount,
+    /// The amount or the resulting balance exceeds 2^63 - 1 minor units.
+    AmountTooLarge,
+    /// The creditor is not a member.
+    UnknownCreditor,
+    /// The debtor is not the signing member, or it is also the creditor.
+    Forbidden,
+    /// The transfer reached a block after its expiry time.
+    Expired,
+    /// The message or the transaction is malformed.
+    Malformed,
+}
+
+/// A reason, with a description for people.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{detail}")]
+pub struct Rejection {
+    /// The reason.
+    pub reason: Reason,
+    /// The offending value and the fix.
+    pub detail: String,
+}
+
+impl Reason {
+    /// Returns the four-character code.
+    pub fn get_code(self) -> &'static str {
+        match self {
+            Self::InsufficientFunds => "AM04",
+            Self::ConflictingId => "AM05",
+            Self::UnknownCurrency => "AM03",
+            Self::TooManyDecimals => "CH20",
+            Self::ZeroAmount => "AM01",
+            Self::AmountTooLarge => "AM02",
+            Self::UnknownCreditor => "CNOR",
+            Self::Forbidden => "AG01",
+            Self::Expired => "AB03",
+            Self::Malformed => "FF01",
+        }
+    }
+
+    /// Returns the reason that a certified outcome implies, or `None` if it settled.
+    pub fn from_outcome(outcome: Outcome) -> Option<Self> {
+        match outcome {
+            Outcome::Settled => None,
+            Outcome::InsufficientFunds => Some(Self::InsufficientFunds),
+            Outcome::Expired => Some(Self::Expired),
+            Outcome::UnknownCreditor => Some(Self::UnknownCreditor),
+            Outcome::UnknownCurrency => Some(Self::UnknownCurrency),
+            Outcome::InvalidAmount => Some(Self::ZeroAmount),
+            Outcome::SelfTransfer => Some(Self::Forbidden),
+            Outcome::BalanceOverflow => Some(Self::AmountTooLarge),
+        }
+    }
+}
+
+impl Rejection {
+    /// Combines `reason` and `detail`.
+    pub fn new(reason: Reason, detail: impl Into<String>) -> Self {
+        Self { reason, detail: detail.into() }
+    }
+}
+
+impl From<AmountError> for Rejection {
+    fn from(error: AmountError) -> Self {
+        let reason = match error {
+            AmountError::MalformedCurrency(_) => Reason::UnknownCurrency,
+            AmountError::Malformed(_) => Reason::Malformed,
+            AmountError::TooManyDecimals { .. } => Reason::TooManyDecimals,
+            AmountError::TooLarge(_) => Reason::AmountTooLarge,
+        };
+        Self::new(reason, error.to_string())
+    }
+}

@@ -1,0 +1,98 @@
+//! Streaming XML output, and the value formats that all outgoing messages share.
+
+use std::io::{Result, Write};
+
+use jiff::Timestamp;
+use pelham_types::{Currency, TransferId, client_protocol::Cursor};
+use quick_xml::events::{BytesDecl, BytesEnd, BytesStart, BytesText, Event};
+use uuid::{Variant, Version};
+
+/// Writes one `Document`.
+pub(crate) struct XmlWriter<W>(quick_xml::Writer<W>);
+
+impl<W: Write> XmlWriter<W> {
+    /// Writes the declaration and opens the `Document` of the message type `name`.
+    pub(crate) fn start_document(output: W, name: &str) -> Result<Self> {
+        let mut writer = quick_xml::Writer::new_with_indent(output, b' ', 2);
+        writer.write_event(Event::Decl(BytesDecl::new("1.0", Some("UTF-8"), None)))?;
+        let namespace = format!("urn:iso:std:iso:20022:tech:xsd:{name}");
+        let document = BytesStart::new("Document").with_attributes([("xmlns", &*namespace)]);
+        writer.write_event(Event::Start(document))?;
+        Ok(Self(writer))
+    }
+
+    pub(crate) fn finish_document(mut self) -> Result<()> {
+        self.close_path("Document")?;
+        self.0.get_mut().write_all(b"\n")
+    }
+
+    /// Opens each element of the slash-separated `path`.
+    pub(crate) fn open_path(&mut self, path: &str) -> Result<()> {
+        path.split('/').try_for_each(|name| self.0.write_event(Event::Start(BytesStart::new(name))))
+    }
+
+    pub(crate) fn close_path(&mut self, path: &str) -> Result<()> {
+        path.rsplit('/').try_for_each(|name| self.0.write_event(Event::End(BytesEnd::new(name))))
+    }
+
+    /// Writes the elements of `path` around whatever `write_content` writes.
+    pub(crate) fn write_nested(
+        &mut self,
+        path: &str,
+        write_content: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        self.open_path(path)?;
+        write_content(self)?;
+        self.close_path(path)
+    }
+
+    /// Writes `text` at `path`, cut to the schema's `max_length` and without control characters.
+    pub(crate) fn write_limited(
+        &mut self,
+        path: &str,
+        text: &str,
+        max_length: usize,
+    ) -> Result<()> {
+        let characters = text.chars().filter(|character| !character.is_control());
+        self.write_text(path, &characters.take(max_length).collect::<String>())
+    }
+
+    pub(crate) fn write_text(&mut self, path: &str, text: &str) -> Result<()> {
+        let escaped = BytesText::from_escaped(quick_xml::escape::partial_escape(text));
+        self.write_nested(path, |xml| xml.0.write_event(Event::Text(escaped)))
+    }
+
+    pub(crate) fn write_amount(&mut self, currency: Currency, minor_units: i64) -> Result<()> {
+        (self.0.create_element("Amt"))
+            .with_attribute(("Ccy", &*currency.code.to_string()))
+            .write_text_content(BytesText::new(&currency.format_amount(minor_units)))
+            .map(drop)
+    }
+
+    /// Writes `id` only if it is a version 4 UUID, as the schema requires of a UETR.
+    pub(crate) fn write_uetr(&mut self, path: &str, id: TransferId) -> Result<()> {
+        match (id.get_version(), id.get_variant()) {
+            (Some(Version::Random), Variant::RFC4122) => self.write_text(path, &id.to_string()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Writes a `GrpHdr`.
+    pub(crate) fn write_group_header(&mut self, id: &str, created_at_ms: u64) -> Result<()> {
+        self.write_nested("GrpHdr", |xml| {
+            xml.write_limited("MsgId", id, 35)?;
+            xml.write_text("CreDtTm", &format_time(created_at_ms))
+        })
+    }
+}
+
+/// Formats Unix time as RFC 3339 in UTC, with milliseconds.
+pub fn format_time(unix_ms: u64) -> String {
+    let timestamp = i64::try_from(unix_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
+    format!("{:.3}", timestamp.unwrap_or(Timestamp::MAX))
+}
+
+/// Formats an entry's location as `HEIGHT-POSITION`.
+pub fn format_ledger_reference(location: Cursor) -> String {
+    format!("{}-{}", location.height, location.position)
+}
