@@ -59,11 +59,19 @@ impl Permutation {
     }
 
     pub fn compute_key(&self, debtor: u16, id: u128) -> Key {
-        let mut block = id.to_le_bytes().into();
-        self.0.encrypt_block(&mut block);
-        let key = u128::from_le_bytes(block.into())
-            .wrapping_add(DEBTOR_STRIDE.wrapping_mul(debtor.into()));
-        Key { high: (key >> 64) as u64, low: key as u64, debtor }
+        let [key] = self.compute_keys(debtor, &[id]);
+        key
+    }
+
+    /// Encrypts `ids` in one call, which pipelines the AES rounds.
+    pub fn compute_keys<const N: usize>(&self, debtor: u16, ids: &[u128; N]) -> [Key; N] {
+        let mut blocks = ids.map(|id| id.to_le_bytes().into());
+        self.0.encrypt_blocks(&mut blocks);
+        let offset = DEBTOR_STRIDE.wrapping_mul(debtor.into());
+        blocks.map(|block| {
+            let key = u128::from_le_bytes(block.into()).wrapping_add(offset);
+            Key { high: (key >> 64) as u64, low: key as u64, debtor }
+        })
     }
 }
 

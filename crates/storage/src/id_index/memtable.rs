@@ -8,6 +8,8 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU16, AtomicU32, AtomicU64};
 
+use prefetch_index::prefetch_index;
+
 use super::key::{Entry, Key, scale_position};
 
 /// The low bits of a slot hold the entry's index plus one, and the high bits hold the tag.
@@ -83,9 +85,9 @@ impl Memtable {
         entry_index + 1 == self.words.len() || slot_index + 2 == self.slots.len()
     }
 
-    /// Loads the home slot of `key` into the CPU cache.
-    pub fn prefetch_slot(&self, key: &Key) {
-        std::hint::black_box(self.slots[self.get_home_slot(key.high)].load(Relaxed));
+    /// Returns the address at which a search for `key` starts.
+    pub fn get_first_slot(&self, key: &Key) -> &AtomicU32 {
+        &self.slots[self.get_home_slot(key.high)]
     }
 
     /// Appends the entries whose `high` is in `range` to `output`, in no particular order.
@@ -101,6 +103,10 @@ impl Memtable {
             for slot in slots {
                 numbers[count] = slot.load(Relaxed) & NUMBER_MASK;
                 count += usize::from(numbers[count] != 0);
+            }
+            for &number in &numbers[..count] {
+                prefetch_index(&self.words, number as usize - 1);
+                prefetch_index(&self.debtors, number as usize - 1);
             }
             let entries =
                 numbers[..count].iter().map(|&number| self.get_entry(number as usize - 1));
