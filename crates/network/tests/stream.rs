@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use pelham_network::stream::{Listener, ListenerLimits, MessageReader, MessageWriter, connect};
+use pelham_network::stream::{
+    Listener, ListenerLimits, MessageReader, MessageWriter, connect, connect_from,
+};
 use pelham_network::{Identity, NetworkError};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -59,6 +61,18 @@ async fn delivers_messages_in_order_with_key_index() {
     for size in sizes {
         assert_eq!(reader.read_message().await.unwrap().unwrap(), vec![1; size + 1]);
     }
+}
+
+#[tokio::test]
+async fn connects_from_requested_source_address() {
+    let (identity, source_ip) = (create_identity(0), "127.0.0.2".parse().unwrap());
+    let key = identity.get_public_key();
+    let mut listener = Listener::bind("127.0.0.1:0", &identity, vec![key]).await.unwrap();
+    let address = listener.get_local_address().to_string();
+    let (client, (_, server)) =
+        tokio::join!(connect_from(Some(source_ip), &address, &identity, &key), listener.accept());
+    assert_eq!(client.unwrap().get_remote_address().to_string(), address);
+    assert_eq!(server.get_remote_address().ip(), source_ip);
 }
 
 #[tokio::test]

@@ -154,7 +154,9 @@ impl Context {
         while *is_dial_needed.borrow() {
             let attempt = async {
                 let address = &self.addresses[peer_index];
-                let connection = connect_with_config(address, tls_config.clone()).await?;
+                let connection =
+                    connect_with_config(Some(self.local_address.ip()), address, tls_config.clone())
+                        .await?;
                 self.finish_handshake(peer_index, connection).await
             };
             let Err(error) = attempt.await else { return };

@@ -4,7 +4,7 @@
 //! sends one confirmation byte, and a refused client fails in [`connect`] instead of in a later read.
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::socket::SharedSocket;
+use super::socket::{SharedSocket, open_socket};
 use super::{Connection, PROTOCOL};
 use crate::tls::{PinnedKeys, require_alpn};
 use crate::{Identity, NetworkError, PublicKey};
@@ -30,16 +30,29 @@ pub async fn connect(
     identity: &Identity,
     expected_key: &PublicKey,
 ) -> Result<Connection, NetworkError> {
-    connect_with_config(address, identity.build_client_config(PROTOCOL, expected_key)?).await
+    connect_from(None, address, identity, expected_key).await
+}
+
+/// Like [`connect`], but sends from `source_ip` unless that is `None` or the wildcard address.
+/// A validator passes the address that it listens on, so that firewall rules can identify it.
+pub async fn connect_from(
+    source_ip: Option<IpAddr>,
+    address: &str,
+    identity: &Identity,
+    expected_key: &PublicKey,
+) -> Result<Connection, NetworkError> {
+    connect_with_config(source_ip, address, identity.build_client_config(PROTOCOL, expected_key)?)
+        .await
 }
 
 pub(crate) async fn connect_with_config(
+    source_ip: Option<IpAddr>,
     address: &str,
     config: Arc<ClientConfig>,
 ) -> Result<Connection, NetworkError> {
     let build_connect_error = |source| NetworkError::Connect { address: address.into(), source };
     let attempt = async {
-        let stream = TcpStream::connect(address).await.map_err(build_connect_error)?;
+        let stream = open_socket(source_ip, address).await.map_err(build_connect_error)?;
         run_client_handshake(stream, config)
             .await
             .map_err(|source| NetworkError::Handshake { address: address.into(), source })

@@ -10,8 +10,8 @@ mod listener;
 mod message;
 mod socket;
 
-pub use handshake::connect;
 pub(crate) use handshake::connect_with_config;
+pub use handshake::{connect, connect_from};
 pub use listener::{Listener, ListenerLimits};
 pub use message::{Connection, MessageReader, MessageWriter};
 

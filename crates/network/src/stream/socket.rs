@@ -1,18 +1,39 @@
 //! A TCP socket that the listener can shut down after handing it to the application.
 
 use std::io::{self, ErrorKind, IoSlice};
-use std::net::Shutdown;
+use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 
 /// The idle time before, and the interval between, TCP keepalive probes.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+
+/// Opens a TCP connection to the first of `address`'s IP addresses that accepts one.
+pub(super) async fn open_socket(source_ip: Option<IpAddr>, address: &str) -> io::Result<TcpStream> {
+    let Some(source_ip) = source_ip.filter(|ip| !ip.is_unspecified()) else {
+        return TcpStream::connect(address).await;
+    };
+    let mut result = Err(io::Error::other(format!("no address of the same family as {source_ip}")));
+    for remote in
+        lookup_host(address).await?.filter(|remote| remote.is_ipv4() == source_ip.is_ipv4())
+    {
+        let socket = if remote.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+        socket.bind(SocketAddr::new(source_ip, 0))?;
+        result = socket.connect(remote).await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
 
 #[derive(Debug)]
 pub(crate) struct SharedSocket(Arc<TcpStream>);
