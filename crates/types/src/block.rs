@@ -168,6 +168,9 @@ impl Notarization {
 }
 
 impl Proposal {
+    /// Bounds the memory of an unverified proposal. A proof for 256 members is shorter.
+    pub const MAX_TICKET_PROOF_BYTES: usize = 2048;
+
     /// Signs `block` with the one-time key that `ticket` binds.
     pub fn sign(
         network_id: &Digest,

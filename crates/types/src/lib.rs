@@ -20,6 +20,7 @@ mod network;
 pub mod peer_protocol;
 mod receipt;
 mod statement;
+mod tally;
 mod transfer;
 pub mod wire;
 
@@ -35,6 +36,7 @@ pub use network::Network;
 pub use pelham_crypto::Digest;
 pub use receipt::{CertifiedBalances, EntryRange, ProofError, Receipt};
 pub use statement::{CastVote, Evidence, SignedVotes, Statement};
+pub use tally::Tally;
 pub use transfer::{
     Entry, Instruction, MAX_PAYLOAD_BYTES, Outcome, TransferId, derive_transfer_id,
 };

@@ -1,0 +1,362 @@
+//! The ACK and READY state machine.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use pelham_types::{
+    BATCH_WINDOW_ROUNDS, Batch, BatchId, BatchName, Digest, EncodedBundle, FaultBounds,
+    HashedBatch, MemberIndex, MemberSet, Network, Round, frame::AvailabilityMessage,
+};
+
+use crate::{
+    AcceptedBatch,
+    inbox::Inbox,
+    slots::{Slot, Slots},
+};
+
+/// An author stops sealing while its unsettled batches weigh this many full batches.
+const MAX_UNSETTLED_OWN_BATCHES: u32 = 6;
+
+/// An available batch that this validator has not received, and must fetch for execution.
+#[derive(Debug)]
+pub struct MissingBatch {
+    /// The batch.
+    pub id: BatchId,
+    /// The validators that have ACKed it.
+    pub holders: MemberSet,
+}
+
+/// This validator's own batch, with every peer's chunks.
+struct OwnBatch {
+    batch: Arc<Batch>,
+    bundles: Vec<Arc<EncodedBundle>>,
+}
+
+impl OwnBatch {
+    fn build_message(&self, peer: MemberIndex) -> AvailabilityMessage {
+        let chunks = self.bundles.iter().map(|encoded| encoded.chunks.get_chunk(peer));
+        AvailabilityMessage::Batch(self.batch.clone(), chunks.collect())
+    }
+}
+
+/// The consequences of ACKs and READYs, kept apart from the slots so that both can be borrowed.
+struct Progress {
+    bounds: FaultBounds,
+    unsent_acks: BTreeSet<BatchId>,
+    unsent_readies: BTreeSet<BatchId>,
+    /// The open names that are stored or available, and not settled.
+    unsettled: BTreeSet<BatchName>,
+    missing: Vec<MissingBatch>,
+}
+
+impl Progress {
+    fn add_ack(&mut self, slot: &mut Slot, sender: MemberIndex, id: BatchId) {
+        if slot.acks.add(sender, &id.digest) == Some(self.bounds.quorum) {
+            self.mark_available(slot, id);
+        }
+    }
+
+    fn add_ready(&mut self, slot: &mut Slot, sender: MemberIndex, id: BatchId) {
+        let Some(count) = slot.readies.add(sender, &id.digest) else { return };
+        if count == self.bounds.get_weak_quorum() {
+            self.mark_available(slot, id);
+        }
+        slot.is_proposable |= count == self.bounds.quorum;
+    }
+
+    fn mark_available(&mut self, slot: &mut Slot, id: BatchId) {
+        if slot.available.is_some() {
+            return;
+        }
+        slot.available = Some(id.digest);
+        self.unsent_readies.insert(id);
+        self.unsettled.insert(id.name);
+        if slot.stored != Some(id.digest) {
+            self.missing.push(MissingBatch { id, holders: slot.acks.get_senders(&id.digest) });
+        }
+    }
+}
+
+/// One validator's view of the dissemination protocol.
+pub struct Availability {
+    network: Arc<Network>,
+    own_index: MemberIndex,
+    slots: Slots,
+    inbox: Inbox,
+    progress: Progress,
+    own_batches: BTreeMap<Round, OwnBatch>,
+    last_sealed_round: Round,
+    /// The first round whose batches this validator may seal or ACK. `None` until it knows that
+    /// its log is current.
+    first_signing_round: Option<Round>,
+}
+
+impl Availability {
+    /// Starts in round 1. It stores batches but sends nothing until [`Self::start_signing`].
+    pub fn new(network: Arc<Network>, own_index: MemberIndex) -> Self {
+        let bounds = network.bounds;
+        let (unsent_acks, unsent_readies, unsettled, missing) = Default::default();
+        Self {
+            own_index,
+            slots: Slots::new(bounds.validator_count),
+            inbox: Inbox::new(network.clone(), own_index),
+            progress: Progress { bounds, unsent_acks, unsent_readies, unsettled, missing },
+            own_batches: BTreeMap::new(),
+            last_sealed_round: 0,
+            first_signing_round: None,
+            network,
+        }
+    }
+
+    /// Applies a batch that this validator's log holds with its chunks.
+    pub fn restore_batch(&mut self, id: BatchId) {
+        self.advance_round(id.name.round);
+        self.mark_stored(id);
+    }
+
+    /// Allows sealing and ACKs for batches of `first_round` and later rounds.
+    pub fn start_signing(&mut self, first_round: Round) {
+        self.first_signing_round = Some(first_round);
+    }
+
+    /// Follows the round of consensus. Messages about later rounds are dropped: an honest peer
+    /// first sends the notarization that opens their round.
+    pub fn advance_round(&mut self, round: Round) {
+        if !self.slots.advance_round(round) {
+            return;
+        }
+        let (slots, progress) = (&self.slots, &mut self.progress);
+        progress.unsettled.retain(|name| slots.is_open(name.round));
+        progress.unsent_acks.retain(|id| slots.is_open(id.name.round));
+        progress.unsent_readies.retain(|id| slots.is_open(id.name.round));
+        self.own_batches.retain(|round, _| slots.is_open(*round));
+    }
+
+    /// Handles a peer's message.
+    pub fn handle_message(&mut self, peer: MemberIndex, message: AvailabilityMessage) {
+        match message {
+            AvailabilityMessage::Batch(batch, chunks) => {
+                let is_expected = batch.name.author == peer && !self.inbox.faulty.contains(peer);
+                if let Some(slot) = self.slots.get_mut(batch.name).filter(|_| is_expected)
+                    && !std::mem::replace(&mut slot.is_received, true)
+                {
+                    self.inbox.push(batch, chunks);
+                }
+            }
+            AvailabilityMessage::Acks { round, digests } => {
+                let row = self.slots.get_row_mut(round);
+                for (author, digest) in digests {
+                    if let Some(slot) = row.get_mut(usize::from(author)) {
+                        self.progress.add_ack(
+                            slot,
+                            peer,
+                            BatchId { name: BatchName { round, author }, digest },
+                        );
+                    }
+                }
+            }
+            AvailabilityMessage::Readies { round, acked_authors, digests } => {
+                let row = self.slots.get_row_mut(round);
+                let implicit = acked_authors.iter().map(|author| (author, None));
+                let explicit = digests.iter().map(|&(author, digest)| (author, Some(digest)));
+                for (author, digest) in implicit.chain(explicit) {
+                    if let Some(slot) =
+                        row.get_mut(usize::from(author)).filter(|slot| !slot.is_proposable)
+                        && let Some(digest) = digest.or_else(|| slot.acks.get_digest(peer))
+                    {
+                        self.progress.add_ready(
+                            slot,
+                            peer,
+                            BatchId { name: BatchName { round, author }, digest },
+                        );
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the number of bundles that wait for [`Self::accept_batches`].
+    pub fn get_unverified_bundle_count(&self) -> usize {
+        self.inbox.get_bundle_count()
+    }
+
+    /// Verifies the received batches. The caller must fsync the result before it sends the next
+    /// result of [`Self::take_messages`].
+    pub fn accept_batches(&mut self) -> Vec<AcceptedBatch> {
+        let batches = self.inbox.verify_signatures();
+        batches.iter().for_each(|accepted| self.mark_stored(accepted.batch.id));
+        batches
+    }
+
+    fn mark_stored(&mut self, id: BatchId) {
+        if id.name.author == self.own_index {
+            self.last_sealed_round = self.last_sealed_round.max(id.name.round);
+        }
+        let Some(slot) = self.slots.get_mut(id.name) else { return };
+        (slot.is_received, slot.stored) = (true, Some(id.digest));
+        if !slot.is_settled {
+            self.progress.unsent_acks.insert(id);
+            self.progress.unsettled.insert(id.name);
+        }
+    }
+
+    /// Returns whether this validator may author a batch of `round`.
+    pub fn can_seal(&self, round: Round) -> bool {
+        let bundles = self.own_batches.values().flat_map(|own| &own.batch.bundles);
+        let unsettled_weight: u32 = bundles.map(|bundle| bundle.get_weight()).sum();
+        self.first_signing_round.is_some_and(|first_round| round >= first_round)
+            && round > self.last_sealed_round
+            && self.slots.is_open(round)
+            && unsettled_weight < MAX_UNSETTLED_OWN_BATCHES * self.network.genesis.max_batch_weight
+    }
+
+    /// Authors the batch of `round`. The caller must fsync the result, and then send
+    /// [`Self::build_batch_message`] to each peer.
+    ///
+    /// # Panics
+    /// If [`Self::can_seal`] is false.
+    pub fn seal_batch(&mut self, round: Round, bundles: Vec<Arc<EncodedBundle>>) -> AcceptedBatch {
+        assert!(self.can_seal(round), "round {round} is closed for this author");
+        let batch = Arc::new(Batch {
+            name: BatchName { round, author: self.own_index },
+            bundles: bundles.iter().map(|encoded| encoded.bundle.clone()).collect(),
+        });
+        let chunks =
+            bundles.iter().map(|encoded| encoded.chunks.get_chunk(self.own_index)).collect();
+        let hashed = Arc::new(HashedBatch::new(&self.network.id, batch.clone()));
+        self.own_batches.insert(round, OwnBatch { batch, bundles });
+        self.mark_stored(hashed.id);
+        AcceptedBatch { batch: hashed, chunks }
+    }
+
+    /// Returns this validator's unsettled batch of `round`, with `peer`'s chunks.
+    pub fn build_batch_message(
+        &self,
+        round: Round,
+        peer: MemberIndex,
+    ) -> Option<AvailabilityMessage> {
+        self.own_batches.get(&round).map(|own| own.build_message(peer))
+    }
+
+    /// Returns this validator's unsettled batches that `peer` has not ACKed.
+    pub fn list_unacked_batches(&self, peer: MemberIndex) -> Vec<AvailabilityMessage> {
+        let is_unacked = |own: &&OwnBatch| {
+            self.slots.get(own.batch.name).is_some_and(|slot| slot.acks.get_digest(peer).is_none())
+        };
+        self.own_batches.values().filter(is_unacked).map(|own| own.build_message(peer)).collect()
+    }
+
+    /// Returns whether [`Self::take_messages`] would return anything after [`Self::accept_batches`].
+    pub fn has_unsent_messages(&self) -> bool {
+        let Progress { unsent_acks, unsent_readies, .. } = &self.progress;
+        self.inbox.get_bundle_count() > 0
+            || (self.first_signing_round.is_some()
+                && !(unsent_acks.is_empty() && unsent_readies.is_empty()))
+    }
+
+    /// Returns the new ACKs and READYs, to broadcast once the accepted batches are durable.
+    pub fn take_messages(&mut self) -> Vec<AvailabilityMessage> {
+        let Some(first_round) = self.first_signing_round else { return Vec::new() };
+        let acks = std::mem::take(&mut self.progress.unsent_acks);
+        let mut messages = encode_acks(acks.into_iter().filter(|id| id.name.round >= first_round));
+        messages.iter().for_each(|message| self.handle_message(self.own_index, message.clone()));
+        let readies = std::mem::take(&mut self.progress.unsent_readies);
+        for &id in &readies {
+            if let Some(slot) = self.slots.get_mut(id.name) {
+                self.progress.add_ready(slot, self.own_index, id);
+            }
+        }
+        messages.extend(self.encode_readies(readies.into_iter()));
+        messages
+    }
+
+    /// Returns the ACKs and READYs that were sent for unsettled batches, for a reconnected peer.
+    pub fn list_current_messages(&self) -> Vec<AvailabilityMessage> {
+        let list_own = |get_digest: fn(&Slot, MemberIndex) -> Option<Digest>| {
+            self.progress.unsettled.iter().filter_map(move |&name| {
+                Some(BatchId { name, digest: get_digest(self.slots.get(name)?, self.own_index)? })
+            })
+        };
+        let mut messages = encode_acks(list_own(|slot, own| slot.acks.get_digest(own)));
+        messages.extend(self.encode_readies(list_own(|slot, own| slot.readies.get_digest(own))));
+        messages
+    }
+
+    /// Encodes READYs for ascending `ids`. A READY for the digest that was ACKed takes one bit.
+    fn encode_readies(&self, ids: impl Iterator<Item = BatchId>) -> Vec<AvailabilityMessage> {
+        let encode_round = |(round, mut digests): (Round, Vec<(MemberIndex, Digest)>)| {
+            let mut acked_authors = MemberSet::default();
+            digests.retain(|&(author, digest)| {
+                let slot = self.slots.get(BatchName { round, author });
+                let is_acked = slot.is_some_and(|slot| {
+                    !slot.is_settled && slot.acks.get_digest(self.own_index) == Some(digest)
+                });
+                !(is_acked && acked_authors.insert(author))
+            });
+            AvailabilityMessage::Readies { round, acked_authors, digests }
+        };
+        group_by_round(ids).into_iter().map(encode_round).collect()
+    }
+
+    /// Returns the batches that became available since the last call and were not stored then.
+    pub fn take_missing_batches(&mut self) -> Vec<MissingBatch> {
+        std::mem::take(&mut self.progress.missing)
+    }
+
+    /// Records that a finalized block includes `batches`.
+    pub fn settle_batches(&mut self, batches: &[BatchId]) {
+        for id in batches {
+            if let Some(slot) = self.slots.get_mut(id.name) {
+                (slot.is_settled, slot.available) = (true, Some(id.digest));
+            }
+            self.progress.unsettled.remove(&id.name);
+            if id.name.author == self.own_index {
+                self.own_batches.remove(&id.name.round);
+            }
+        }
+    }
+
+    /// Returns whether any batch may still enter a block.
+    pub fn has_unsettled_batches(&self) -> bool {
+        !self.progress.unsettled.is_empty() || self.inbox.get_bundle_count() > 0
+    }
+
+    /// Returns, in ascending order, the unsettled batches that have q READYs and that a block of
+    /// `round` may include.
+    pub fn list_proposable(&self, round: Round) -> Vec<BatchId> {
+        let window = round.saturating_sub(BATCH_WINDOW_ROUNDS)..round;
+        let names = self.progress.unsettled.iter().filter(|name| window.contains(&name.round));
+        let find_proposable = |&name: &BatchName| {
+            let slot = self.slots.get(name).filter(|slot| slot.is_proposable)?;
+            Some(BatchId { name, digest: slot.available? })
+        };
+        names.filter_map(find_proposable).collect()
+    }
+
+    /// Returns the digest that q validators have stored under `name`, if that is known.
+    pub fn get_available_digest(&self, name: BatchName) -> Option<Digest> {
+        self.slots.get(name)?.available
+    }
+
+    /// Returns the authors that have sent an invalid batch.
+    pub fn get_faulty(&self) -> MemberSet {
+        self.inbox.faulty
+    }
+}
+
+fn encode_acks(ids: impl Iterator<Item = BatchId>) -> Vec<AvailabilityMessage> {
+    let rounds = group_by_round(ids).into_iter();
+    rounds.map(|(round, digests)| AvailabilityMessage::Acks { round, digests }).collect()
+}
+
+fn group_by_round(
+    ids: impl Iterator<Item = BatchId>,
+) -> BTreeMap<Round, Vec<(MemberIndex, Digest)>> {
+    let mut rounds: BTreeMap<Round, Vec<_>> = BTreeMap::new();
+    for BatchId { name, digest } in ids {
+        rounds.entry(name.round).or_default().push((name.author, digest));
+    }
+    rounds
+}

@@ -1,0 +1,86 @@
+//! The gateway's bundles that wait for its next batch.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use pelham_types::{Bundle, EncodedBundle, MemberIndex};
+
+#[derive(Default)]
+struct DebtorQueue {
+    bundles: VecDeque<Arc<EncodedBundle>>,
+    weight: u32,
+}
+
+/// A bounded queue that gives each debtor a fair share of every batch.
+///
+/// It admits about one batch's weight, so overload is refused instead of adding delay. Even when
+/// it is full it admits a debtor that is below its equal share, so small banks get through.
+pub struct BundleQueue {
+    max_batch_weight: u32,
+    total_weight: u32,
+    debtors: BTreeMap<MemberIndex, DebtorQueue>,
+    /// The debtors that have bundles, in the order in which they are served.
+    rotation: VecDeque<MemberIndex>,
+}
+
+impl BundleQueue {
+    /// Creates a queue for batches of at most `max_batch_weight`.
+    pub fn new(max_batch_weight: u32) -> Self {
+        let (debtors, rotation) = Default::default();
+        Self { max_batch_weight, total_weight: 0, debtors, rotation }
+    }
+
+    /// Returns whether no bundle is waiting.
+    pub fn is_empty(&self) -> bool {
+        self.rotation.is_empty()
+    }
+
+    /// Returns whether [`BundleQueue::push`] would admit a bundle of `weight` from `debtor`.
+    pub fn has_capacity(&self, debtor: MemberIndex, weight: u32) -> bool {
+        let limit = self.max_batch_weight;
+        let own_weight = self.debtors.get(&debtor).map_or(0, |queue| queue.weight);
+        let equal_share = limit / (self.rotation.len() as u32 + 1);
+        let is_below_share = own_weight == 0 || own_weight + weight <= equal_share;
+        self.total_weight + weight <= limit
+            || (is_below_share && self.total_weight < 2 * limit + Bundle::MAX_WEIGHT)
+    }
+
+    /// Queues `encoded`, or returns false if the gateway must refuse it as overload.
+    pub fn push(&mut self, encoded: Arc<EncodedBundle>) -> bool {
+        let (debtor, weight) = (encoded.bundle.debtor, encoded.bundle.get_weight());
+        if !self.has_capacity(debtor, weight) {
+            return false;
+        }
+        let queue = self.debtors.entry(debtor).or_default();
+        if queue.bundles.is_empty() {
+            self.rotation.push_back(debtor);
+        }
+        queue.bundles.push_back(encoded);
+        queue.weight += weight;
+        self.total_weight += weight;
+        true
+    }
+
+    /// Removes the bundles of one batch, taking one from each debtor in turn.
+    pub fn take_batch(&mut self) -> Vec<Arc<EncodedBundle>> {
+        let (mut bundles, mut remaining_weight) = (Vec::new(), self.max_batch_weight);
+        while let Some(&debtor) = self.rotation.front()
+            && let Some(queue) = self.debtors.get_mut(&debtor)
+            && let Some(encoded) =
+                queue.bundles.pop_front_if(|next| next.bundle.get_weight() <= remaining_weight)
+        {
+            let weight = encoded.bundle.get_weight();
+            remaining_weight -= weight;
+            queue.weight -= weight;
+            self.total_weight -= weight;
+            bundles.push(encoded);
+            self.rotation.pop_front();
+            if !queue.bundles.is_empty() {
+                self.rotation.push_back(debtor);
+            }
+        }
+        bundles
+    }
+}

@@ -1,0 +1,70 @@
+//! The state of each batch name in the recent rounds.
+
+use std::collections::BTreeMap;
+
+use pelham_types::{BATCH_WINDOW_ROUNDS, BatchName, Digest, Round, Tally};
+
+/// Digests stay this long after their inclusion window, for blocks that are finalized late.
+const RETAINED_ROUNDS: u64 = BATCH_WINDOW_ROUNDS + 8;
+
+/// What a validator knows about one batch name.
+#[derive(Clone, Default)]
+pub(crate) struct Slot {
+    /// Whether a batch has arrived from the author. Any second one is ignored.
+    pub is_received: bool,
+    /// The digest of the valid batch that this validator stores with its chunks.
+    pub stored: Option<Digest>,
+    /// The digest that q validators are known to have stored.
+    pub available: Option<Digest>,
+    /// Whether `available` has q READYs.
+    pub is_proposable: bool,
+    /// Whether a finalized block includes the batch.
+    pub is_settled: bool,
+    pub acks: Tally,
+    pub readies: Tally,
+}
+
+/// One row of slots for each round from [`RETAINED_ROUNDS`] before the current one.
+pub(crate) struct Slots {
+    member_count: usize,
+    current_round: Round,
+    rows: BTreeMap<Round, Vec<Slot>>,
+}
+
+impl Slots {
+    pub fn new(member_count: usize) -> Self {
+        Self { member_count, current_round: 1, rows: BTreeMap::new() }
+    }
+
+    /// Returns whether `round` is above the previous current round.
+    pub fn advance_round(&mut self, round: Round) -> bool {
+        let is_later = round > self.current_round;
+        if is_later {
+            self.current_round = round;
+            self.rows = self.rows.split_off(&round.saturating_sub(RETAINED_ROUNDS));
+        }
+        is_later
+    }
+
+    /// Returns whether a block of the current or a later round may include a batch of `round`.
+    pub fn is_open(&self, round: Round) -> bool {
+        (1..=self.current_round).contains(&round)
+            && round + BATCH_WINDOW_ROUNDS >= self.current_round
+    }
+
+    /// Returns the slots of `round` by author, or none if the round is not open.
+    pub fn get_row_mut(&mut self, round: Round) -> &mut [Slot] {
+        if !self.is_open(round) {
+            return &mut [];
+        }
+        self.rows.entry(round).or_insert_with(|| vec![Slot::default(); self.member_count])
+    }
+
+    pub fn get_mut(&mut self, name: BatchName) -> Option<&mut Slot> {
+        self.get_row_mut(name.round).get_mut(usize::from(name.author))
+    }
+
+    pub fn get(&self, name: BatchName) -> Option<&Slot> {
+        self.rows.get(&name.round)?.get(usize::from(name.author))
+    }
+}

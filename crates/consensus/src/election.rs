@@ -1,0 +1,200 @@
+//! The proposals and votes that a validator has received in its current round.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use pelham_crypto::threshold::SignatureShare;
+use pelham_types::{
+    Block, BlockId, Cryptography, Digest, FaultBounds, MemberIndex, MemberSet, Network,
+    Notarization, Proposal,
+};
+
+use crate::ShareSet;
+
+/// Orders candidates by election rank, lowest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CandidateKey {
+    pub rank: Digest,
+    pub id: BlockId,
+}
+
+impl CandidateKey {
+    pub fn new(block: &Block) -> Self {
+        Self { rank: block.tag.get_rank(), id: block.compute_id() }
+    }
+}
+
+/// One block, with each distinct proposal that carried it.
+///
+/// A Byzantine peer can attach an invalid proof to an honest block, so the copies are kept apart.
+#[derive(Default)]
+struct Candidate {
+    copies: Vec<(Arc<Proposal>, MemberSet)>,
+    senders: MemberSet,
+    verified: Option<Arc<Proposal>>,
+    votes: ShareSet,
+}
+
+/// Verifies proposals and certificates, and remembers who sent invalid ones.
+pub(crate) struct Verifier {
+    pub network: Arc<Network>,
+    pub cryptography: Arc<dyn Cryptography>,
+    /// Validators that sent something that no honest validator sends. They are ignored.
+    pub faulty: MemberSet,
+}
+
+/// One round's input. Each peer contributes one proposal and at most 2n votes.
+pub(crate) struct Election {
+    bounds: FaultBounds,
+    /// The verified notarizations of the previous round. The first one opened this round.
+    parents: Vec<Notarization>,
+    candidates: BTreeMap<CandidateKey, Candidate>,
+    /// The candidates that have f + 1 votes, in the order in which they reached that count.
+    supported: Vec<CandidateKey>,
+    vote_counts: Vec<usize>,
+    pub proposers: MemberSet,
+    pub voters: MemberSet,
+    /// When the q-th proposal arrived.
+    pub quorum_proposed_at_us: Option<u64>,
+}
+
+impl Election {
+    pub fn new(bounds: FaultBounds, parent: Notarization) -> Self {
+        Self {
+            bounds,
+            parents: vec![parent],
+            candidates: BTreeMap::new(),
+            supported: Vec::new(),
+            vote_counts: vec![0; bounds.validator_count],
+            proposers: MemberSet::default(),
+            voters: MemberSet::default(),
+            quorum_proposed_at_us: None,
+        }
+    }
+
+    pub fn get_parent(&self) -> Notarization {
+        self.parents[0]
+    }
+
+    pub fn add_proposal(&mut self, now_us: u64, sender: MemberIndex, proposal: Arc<Proposal>) {
+        if !self.proposers.insert(sender) {
+            return;
+        }
+        if self.proposers.len() == self.bounds.quorum {
+            self.quorum_proposed_at_us = Some(now_us);
+        }
+        self.add_copy(CandidateKey::new(&proposal.block), sender, proposal);
+    }
+
+    pub fn add_vote(
+        &mut self,
+        sender: MemberIndex,
+        proposal: Arc<Proposal>,
+        share: SignatureShare,
+    ) {
+        if self.vote_counts[usize::from(sender)] == 2 * self.bounds.validator_count {
+            return;
+        }
+        let (key, weak_quorum) =
+            (CandidateKey::new(&proposal.block), self.bounds.get_weak_quorum());
+        let votes = &mut self.add_copy(key, sender, proposal).votes;
+        if !votes.insert(sender, share) {
+            return;
+        }
+        if votes.get_signers().len() == weak_quorum {
+            self.supported.push(key);
+        }
+        self.vote_counts[usize::from(sender)] += 1;
+        self.voters.insert(sender);
+    }
+
+    fn add_copy(
+        &mut self,
+        key: CandidateKey,
+        sender: MemberIndex,
+        proposal: Arc<Proposal>,
+    ) -> &mut Candidate {
+        let candidate = self.candidates.entry(key).or_default();
+        if candidate.senders.insert(sender) && candidate.verified.is_none() {
+            match candidate.copies.iter_mut().find(|(known, _)| *known == proposal) {
+                Some((_, senders)) => _ = senders.insert(sender),
+                None => candidate.copies.push((proposal, MemberSet::from_iter([sender]))),
+            }
+        }
+        candidate
+    }
+
+    pub fn list_supported(&self) -> &[CandidateKey] {
+        &self.supported
+    }
+
+    /// Returns the lowest candidate above `previous`.
+    pub fn get_next_key(&self, previous: Option<CandidateKey>) -> Option<CandidateKey> {
+        use std::ops::Bound::{Excluded, Unbounded};
+        let start = previous.map_or(Unbounded, Excluded);
+        self.candidates.range((start, Unbounded)).next().map(|(key, _)| *key)
+    }
+
+    pub fn get_voters(&self, key: &CandidateKey) -> MemberSet {
+        self.candidates.get(key).map(|candidate| candidate.votes.get_signers()).unwrap_or_default()
+    }
+
+    pub fn find_block(&self, id: BlockId) -> Option<&Block> {
+        let (_, candidate) = self.candidates.iter().find(|(key, _)| key.id == id)?;
+        candidate.copies.first().map(|(proposal, _)| &proposal.block)
+    }
+
+    /// Returns the candidate's proposal if it has been verified.
+    pub fn get_verified(&self, key: &CandidateKey) -> Option<Arc<Proposal>> {
+        self.candidates.get(key)?.verified.clone()
+    }
+
+    /// Returns a copy of the candidate whose parent notarization, signature and ticket are valid.
+    /// The senders of invalid copies become faulty, and their other copies are never verified.
+    pub fn verify_candidate(
+        &mut self,
+        key: &CandidateKey,
+        verifier: &mut Verifier,
+    ) -> Option<Arc<Proposal>> {
+        let candidate = self.candidates.get_mut(key)?;
+        for (proposal, senders) in &candidate.copies {
+            if candidate.verified.is_some() || senders.subtract(&verifier.faulty).is_empty() {
+                continue;
+            }
+            if verifier.verify_proposal(proposal, &mut self.parents) {
+                candidate.verified = Some(proposal.clone());
+            } else {
+                senders.iter().for_each(|sender| _ = verifier.faulty.insert(sender));
+            }
+        }
+        candidate.verified.clone()
+    }
+
+    /// Combines q valid votes for one block, if there are that many.
+    pub fn combine_votes(&mut self, verifier: &mut Verifier) -> Option<Notarization> {
+        let Verifier { network, cryptography, faulty } = verifier;
+        self.supported.iter().find_map(|key| {
+            let votes = &mut self.candidates.get_mut(key)?.votes;
+            let message = key.id.get_vote_message(&network.id);
+            let certificate =
+                votes.combine(&**cryptography, &message, self.bounds.quorum, faulty)?;
+            Some(Notarization { block: key.id, certificate })
+        })
+    }
+}
+
+impl Verifier {
+    pub fn verify_notarization(&self, notarization: &Notarization) -> bool {
+        notarization.verify(&self.network.id, &*self.cryptography)
+    }
+
+    fn verify_proposal(&self, proposal: &Proposal, parents: &mut Vec<Notarization>) -> bool {
+        let parent = proposal.get_parent_notarization();
+        if !parents.contains(&parent) {
+            if !self.verify_notarization(&parent) {
+                return false;
+            }
+            parents.push(parent);
+        }
+        proposal.verify_authorship(&self.network.id, &*self.cryptography)
+    }
+}

@@ -1,0 +1,381 @@
+//! The state machine that moves from round to round.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_types::{
+    Block, BlockId, Cryptography, FullBlock, MemberIndex, MemberSet, Network, Notarization,
+    Proposal, Round, Tally, frame::ConsensusMessage,
+};
+
+use crate::{
+    BatchView, Chain, Timeouts,
+    election::{CandidateKey, Election, Verifier},
+    voter::{Choice, Inputs, Voter},
+};
+
+/// Finalize votes for older rounds are dropped: a later finalization covers them.
+const FINALIZE_WINDOW_ROUNDS: u64 = 16;
+/// A finer timestamp could be matched with a packet capture to identify a block's proposer.
+const TIMESTAMP_RESOLUTION_MS: u64 = 1000;
+
+/// State that must be durable before the messages of its [`Step`] are sent.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// The validator left the notarization's round and never votes in it again. Whether it sends
+    /// a finalize vote follows from the `Vote` records before this one.
+    Notarization(Notarization),
+    /// A vote, with everything that peers may need to fetch for it.
+    Vote(Arc<Proposal>, Arc<FullBlock>),
+}
+
+/// The environment of one step.
+pub struct StepContext<'a> {
+    /// Monotonic time.
+    pub now_us: u64,
+    /// Wall-clock time.
+    pub unix_ms: u64,
+    /// The state of dissemination.
+    pub batches: &'a dyn BatchView,
+    /// The peers whose links are up.
+    pub reachable: MemberSet,
+    /// Whether there is nothing to settle, so that rounds may be slow.
+    pub is_idle: bool,
+}
+
+/// The output of one step: persist `records`, then broadcast `messages`.
+#[derive(Debug, Default)]
+pub struct Step {
+    /// What to fsync.
+    pub records: Vec<Record>,
+    /// What to send to every peer.
+    pub messages: Vec<ConsensusMessage>,
+    /// The highest round in which this step cast the first vote, or that it left without one.
+    pub voted_round: Option<Round>,
+}
+
+/// One validator's view of the agreement protocol.
+pub struct Consensus {
+    own_index: MemberIndex,
+    timeouts: Timeouts,
+    verifier: Verifier,
+    election: Election,
+    voter: Voter,
+    chain: Chain,
+    /// The first round in which this validator may sign. `None` until it knows its log is current.
+    first_signing_round: Option<Round>,
+    unlogged_notarizations: Vec<Notarization>,
+    /// Votes of the current round that were read from the log, and are sent again.
+    restored_votes: Vec<Arc<Proposal>>,
+    /// The blocks that this validator may send a finalize vote for, and whether it has.
+    own_finalize_votes: Vec<(BlockId, bool)>,
+    finalize_tallies: BTreeMap<Round, Tally>,
+    proposed_round: Round,
+    /// The proposal and the votes that were sent in `proposed_round`.
+    sent_messages: Vec<ConsensusMessage>,
+}
+
+impl Consensus {
+    /// Starts in round 1, with `executed` as the last delivered block. It follows its peers but
+    /// signs nothing until [`Consensus::start_signing`].
+    pub fn new(
+        network: Arc<Network>,
+        own_index: MemberIndex,
+        cryptography: Arc<dyn Cryptography>,
+        timeouts: Timeouts,
+        executed: BlockId,
+    ) -> Self {
+        Self {
+            own_index,
+            timeouts,
+            election: Election::new(network.bounds, Notarization::from_network_id(network.id)),
+            voter: Voter::new(timeouts, 0),
+            verifier: Verifier { network, cryptography, faulty: MemberSet::default() },
+            chain: Chain::new(executed),
+            first_signing_round: None,
+            unlogged_notarizations: Vec::new(),
+            restored_votes: Vec::new(),
+            own_finalize_votes: Vec::new(),
+            finalize_tallies: BTreeMap::new(),
+            proposed_round: 0,
+            sent_messages: Vec::new(),
+        }
+    }
+
+    /// Applies a record of this validator's log. Records must be applied in log order.
+    pub fn restore_record(&mut self, record: Record) {
+        match record {
+            Record::Notarization(notarization) if notarization.block.round >= self.get_round() => {
+                self.enter_next_round(0, notarization);
+                self.unlogged_notarizations.clear();
+            }
+            Record::Notarization(_) => {}
+            Record::Vote(proposal, block) => {
+                let key = CandidateKey::new(&proposal.block);
+                self.chain.add_full_block(key.id, block);
+                if key.id.round == self.get_round() {
+                    self.voter.record_vote(0, key);
+                    self.restored_votes.push(proposal);
+                }
+            }
+        }
+    }
+
+    /// Allows proposals, votes and finalize votes in `first_round` and later rounds.
+    pub fn start_signing(&mut self, first_round: Round) {
+        self.first_signing_round = Some(first_round);
+    }
+
+    /// Returns the current round.
+    pub fn get_round(&self) -> Round {
+        self.election.get_parent().block.round + 1
+    }
+
+    /// Returns the highest notarization.
+    pub fn get_notarization(&self) -> Notarization {
+        self.election.get_parent()
+    }
+
+    /// Returns the validators that have sent an invalid share, ticket or notarization.
+    pub fn get_faulty(&self) -> MemberSet {
+        self.verifier.faulty
+    }
+
+    /// Returns the finalized chain.
+    pub fn get_chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// Returns the finalized chain, to add finalizations to it or take blocks from it.
+    pub fn get_chain_mut(&mut self) -> &mut Chain {
+        &mut self.chain
+    }
+
+    /// Handles a peer's message.
+    ///
+    /// Proposals and votes carry the notarization that opens their round, so nothing is ever
+    /// buffered for a future round: the validator verifies the notarization and skips ahead.
+    pub fn handle_message(&mut self, now_us: u64, peer: MemberIndex, message: ConsensusMessage) {
+        match message {
+            ConsensusMessage::Proposal(proposal) => {
+                if self.admit_proposal(now_us, peer, &proposal) {
+                    self.election.add_proposal(now_us, peer, proposal);
+                }
+            }
+            ConsensusMessage::Vote(proposal, share) => {
+                if self.admit_proposal(now_us, peer, &proposal) {
+                    self.election.add_vote(peer, proposal, share);
+                }
+            }
+            ConsensusMessage::Finalize(block) => self.add_finalize_vote(peer, block),
+            ConsensusMessage::Notarization(notarization) => {
+                self.handle_notarization(now_us, peer, notarization);
+            }
+        }
+    }
+
+    /// Skips past `notarization`'s round if it is valid. Returns whether the validator now holds a
+    /// notarization that is at least as high.
+    pub fn handle_notarization(
+        &mut self,
+        now_us: u64,
+        peer: MemberIndex,
+        notarization: Notarization,
+    ) -> bool {
+        if notarization.block.round < self.get_round() {
+            return true;
+        }
+        if self.verifier.faulty.contains(peer) || !self.verifier.verify_notarization(&notarization)
+        {
+            self.verifier.faulty.insert(peer);
+            return false;
+        }
+        self.enter_next_round(now_us, notarization);
+        true
+    }
+
+    /// Returns whether `proposal` has the fixed size and belongs to the round that is now current.
+    fn admit_proposal(&mut self, now_us: u64, peer: MemberIndex, proposal: &Proposal) -> bool {
+        let bitmap_length = Block::get_bitmap_length(self.verifier.network.bounds.validator_count);
+        proposal.block.batch_bitmap.len() == bitmap_length
+            && proposal.ticket_proof.len() <= Proposal::MAX_TICKET_PROOF_BYTES
+            && !self.verifier.faulty.contains(peer)
+            && self.handle_notarization(now_us, peer, proposal.get_parent_notarization())
+            && proposal.block.round == self.get_round()
+    }
+
+    fn add_finalize_vote(&mut self, sender: MemberIndex, block: BlockId) {
+        if block.round >= self.get_round() || !self.is_finalize_vote_useful(block.round) {
+            return;
+        }
+        let count =
+            self.finalize_tallies.entry(block.round).or_default().add(sender, &block.digest);
+        if count == Some(self.verifier.network.bounds.quorum) {
+            self.chain.add_finalized(block);
+        }
+    }
+
+    fn is_finalize_vote_useful(&self, round: Round) -> bool {
+        round > self.chain.get_finalized_round()
+            && round + FINALIZE_WINDOW_ROUNDS >= self.get_round()
+    }
+
+    fn enter_next_round(&mut self, now_us: u64, notarization: Notarization) {
+        let block = notarization.block;
+        if block.round > self.get_round() || self.voter.may_finalize(block) {
+            self.own_finalize_votes.push((block, false));
+        }
+        if let Some(body) = self.election.find_block(block) {
+            self.chain.add_notarized_block(block, body);
+        }
+        self.election = Election::new(self.verifier.network.bounds, notarization);
+        self.voter = Voter::new(self.timeouts, now_us);
+        self.restored_votes.clear();
+        self.unlogged_notarizations.push(notarization);
+        let oldest_round = self.get_round().saturating_sub(FINALIZE_WINDOW_ROUNDS);
+        self.own_finalize_votes.retain(|(block, _)| block.round >= oldest_round);
+        self.finalize_tallies.retain(|round, _| *round >= oldest_round);
+        self.chain.prune_gap(self.get_round());
+    }
+
+    /// Adds blocks that a peer returned, newest first. Returns the number that were needed.
+    pub fn add_fetched_blocks(&mut self, blocks: Vec<Arc<FullBlock>>) -> usize {
+        let mut needed_count = 0;
+        for block in blocks {
+            let id = block.block.compute_id();
+            let is_supported = self.election.list_supported().iter().any(|key| key.id == id);
+            if !((is_supported || self.chain.is_finalized(id)) && block.is_consistent()) {
+                break;
+            }
+            needed_count += usize::from(!self.chain.has_full_block(id));
+            self.chain.add_full_block(id, block);
+        }
+        needed_count
+    }
+
+    /// Returns a block with f + 1 votes whose batch digests must be fetched, and its voters.
+    pub fn find_missing_supported_block(
+        &self,
+        batches: &dyn BatchView,
+    ) -> Option<(BlockId, MemberSet)> {
+        let mut unvoted =
+            self.election.list_supported().iter().filter(|key| !self.voter.has_voted_for(key));
+        let key = unvoted.find(|key| {
+            let proposal = self.election.get_verified(key);
+            proposal.is_some_and(|proposal| {
+                self.chain.complete_block(key.id, &proposal.block, batches).is_none()
+            })
+        })?;
+        Some((key.id, self.election.get_voters(key)))
+    }
+
+    /// Does everything that the rules allow now.
+    ///
+    /// The caller must make the records durable before it sends the messages, and before it acts
+    /// on any later result of this object.
+    pub fn take_step(&mut self, context: &StepContext) -> Step {
+        let mut step = Step::default();
+        self.notarize_round(context.now_us);
+        self.open_round(context, &mut step);
+        if self.proposed_round == self.get_round() {
+            self.cast_votes(context, &mut step);
+            if self.notarize_round(context.now_us) {
+                self.open_round(context, &mut step);
+            }
+        }
+        step
+    }
+
+    fn notarize_round(&mut self, now_us: u64) -> bool {
+        let notarization = self.election.combine_votes(&mut self.verifier);
+        notarization.map(|notarization| self.enter_next_round(now_us, notarization)).is_some()
+    }
+
+    /// Logs the entry into the current round, proposes, and sends the pending finalize votes.
+    fn open_round(&mut self, context: &StepContext, step: &mut Step) {
+        step.records.extend(self.unlogged_notarizations.drain(..).map(Record::Notarization));
+        let round = self.get_round();
+        let Some(first_round) = self.first_signing_round.filter(|first| *first <= round) else {
+            return;
+        };
+        if self.proposed_round == round {
+            return;
+        }
+        let had_voted = self.proposed_round + 1 == round && self.sent_messages.len() > 1;
+        if !had_voted && round > first_round {
+            step.voted_round = Some(round - 1);
+        }
+        self.proposed_round = round;
+        self.sent_messages.clear();
+        let proposal = Arc::new(self.build_proposal(context));
+        self.send_message(context.now_us, step, ConsensusMessage::Proposal(proposal));
+        for proposal in std::mem::take(&mut self.restored_votes) {
+            self.send_vote(context.now_us, step, proposal);
+        }
+        for (block, is_sent) in std::mem::take(&mut self.own_finalize_votes) {
+            if block.round >= first_round && self.is_finalize_vote_useful(block.round) {
+                self.own_finalize_votes.push((block, true));
+                if !is_sent {
+                    step.messages.push(ConsensusMessage::Finalize(block));
+                    self.add_finalize_vote(self.own_index, block);
+                }
+            }
+        }
+    }
+
+    fn build_proposal(&self, context: &StepContext) -> Proposal {
+        let (network, parent, round) =
+            (&self.verifier.network, self.get_notarization(), self.get_round());
+        let mut batches = context.batches.list_proposable(round);
+        self.chain.remove_included(parent.block, &mut batches);
+        let (ticket, one_time_key) = self.verifier.cryptography.create_ticket(round);
+        let member_count = network.bounds.validator_count;
+        let timestamp_ms = context.unix_ms - context.unix_ms % TIMESTAMP_RESOLUTION_MS;
+        let full = FullBlock::new(member_count, parent.block, ticket.tag, timestamp_ms, batches);
+        Proposal::sign(&network.id, full.block, parent.certificate, ticket, &one_time_key)
+    }
+
+    fn cast_votes(&mut self, context: &StepContext, step: &mut Step) {
+        let Self { election, verifier, chain, .. } = self;
+        let choices = self.voter.choose_votes(&mut Inputs { context, election, verifier, chain });
+        for Choice { key, proposal, block } in choices {
+            if !self.voter.has_voted() {
+                step.voted_round = Some(key.id.round);
+            }
+            self.voter.record_vote(context.now_us, key);
+            self.chain.add_full_block(key.id, block.clone());
+            step.records.push(Record::Vote(proposal.clone(), block));
+            self.send_vote(context.now_us, step, proposal);
+        }
+    }
+
+    fn send_vote(&mut self, now_us: u64, step: &mut Step, proposal: Arc<Proposal>) {
+        let message = proposal.block.compute_id().get_vote_message(&self.verifier.network.id);
+        let share = self.verifier.cryptography.sign_share(&message);
+        self.send_message(now_us, step, ConsensusMessage::Vote(proposal, share));
+    }
+
+    /// Broadcasts `message`, and receives it like a peer's.
+    fn send_message(&mut self, now_us: u64, step: &mut Step, message: ConsensusMessage) {
+        step.messages.push(message.clone());
+        self.sent_messages.push(message.clone());
+        self.handle_message(now_us, self.own_index, message);
+    }
+
+    /// Returns what a peer with no earlier messages from this validator needs. It repeats only
+    /// messages that a step has returned.
+    pub fn list_current_messages(&self) -> Vec<ConsensusMessage> {
+        let mut messages = self.sent_messages.clone();
+        if self.proposed_round < self.get_round() {
+            messages.push(ConsensusMessage::Notarization(self.get_notarization()));
+        }
+        let finalize_votes = self.own_finalize_votes.iter().filter(|(_, is_sent)| *is_sent);
+        messages.extend(finalize_votes.map(|(block, _)| ConsensusMessage::Finalize(*block)));
+        messages
+    }
+
+    /// Returns the times at which a step may have output even if no input arrives.
+    pub fn iter_timers_us(&self) -> impl Iterator<Item = u64> + use<> {
+        self.voter.list_timers_us(&self.election).into_iter().flatten()
+    }
+}

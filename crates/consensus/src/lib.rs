@@ -1,0 +1,47 @@
+//! Agreement on one block a round, with a hidden proposer and no view change.
+//!
+//! Every validator proposes anonymously in every round, and the lowest valid election tag wins.
+//! A validator in round r:
+//!
+//! 1. entered r on a notarization for r - 1, and proposes at once;
+//! 2. collects proposals until every reachable validator has sent one, or until a grace period
+//!    after q have;
+//! 3. casts its first vote: for a proposal that has f + 1 votes, even during collection, and
+//!    otherwise for the lowest valid tag;
+//! 4. also votes for every other proposal that has f + 1 votes;
+//! 5. while the round is *split*, votes at each step under the three lowest tags that it has not
+//!    voted under. The round is split when f + 1 validators have voted but not for this
+//!    validator's first choice, or after the stall timeout;
+//! 6. on a notarization (q votes) of B, enters r + 1, and sends a finalize vote for B if it voted
+//!    for nothing else in r.
+//!
+//! q finalize votes finalize B and its ancestors. They include q - f honest validators that never
+//! vote for another block of r, so no other block of r can be notarized.
+//!
+//! No code path tests whether a tag is the validator's own: its proposal is received, ranked,
+//! verified and relayed like any other.
+
+#![forbid(unsafe_code)]
+
+mod chain;
+mod election;
+mod engine;
+mod shares;
+mod voter;
+
+pub use chain::Chain;
+pub use engine::{Consensus, Record, Step, StepContext};
+pub use shares::ShareSet;
+pub use voter::Timeouts;
+
+use pelham_types::{BatchId, BatchName, Digest, Round};
+
+/// What consensus needs to know about the dissemination of batches.
+pub trait BatchView {
+    /// Returns, in ascending order, the unsettled batches that have q READYs and that a block of
+    /// `round` may include.
+    fn list_proposable(&self, round: Round) -> Vec<BatchId>;
+
+    /// Returns the digest that q validators have stored under `name`, if that is known.
+    fn get_available_digest(&self, name: BatchName) -> Option<Digest>;
+}

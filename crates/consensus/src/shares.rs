@@ -1,0 +1,67 @@
+//! Collection of signature shares into a certificate.
+
+use pelham_crypto::threshold::{Certificate, SignatureShare};
+use pelham_types::{Cryptography, Digest, MemberIndex, MemberSet};
+
+/// Unverified signature shares on one message, at most one per validator.
+#[derive(Debug, Default)]
+pub struct ShareSet {
+    signers: MemberSet,
+    verified_signers: MemberSet,
+    shares: Vec<(MemberIndex, SignatureShare)>,
+}
+
+impl ShareSet {
+    /// Adds `signer`'s share, and returns whether it is that signer's first.
+    pub fn insert(&mut self, signer: MemberIndex, share: SignatureShare) -> bool {
+        let is_new = self.signers.insert(signer);
+        if is_new {
+            self.shares.push((signer, share));
+        }
+        is_new
+    }
+
+    /// Removes `signer`'s share.
+    pub fn remove(&mut self, signer: MemberIndex) {
+        self.signers.remove(signer);
+        self.verified_signers.remove(signer);
+        self.shares.retain(|(known, _)| *known != signer);
+    }
+
+    /// Returns the validators that sent a share, valid or not.
+    pub fn get_signers(&self) -> MemberSet {
+        self.signers
+    }
+
+    /// Returns the certificate if `quorum` shares of validators outside `faulty` are valid.
+    ///
+    /// Shares are verified only if their combination is invalid. The signers of invalid shares are
+    /// added to `faulty`, so each Byzantine validator can cause that cost at most once.
+    pub fn combine(
+        &mut self,
+        cryptography: &dyn Cryptography,
+        message: &Digest,
+        quorum: usize,
+        faulty: &mut MemberSet,
+    ) -> Option<Certificate> {
+        loop {
+            if self.signers.subtract(faulty).len() < quorum {
+                return None;
+            }
+            let mut shares = self.shares.clone();
+            shares.retain(|(signer, _)| !faulty.contains(*signer));
+            if let Some(certificate) = cryptography.combine_shares(message, &shares) {
+                return Some(certificate);
+            }
+            shares.retain(|(signer, _)| self.verified_signers.insert(*signer));
+            if shares.is_empty() {
+                return None;
+            }
+            for (signer, share) in &shares {
+                if !cryptography.verify_share(*signer, message, share) {
+                    faulty.insert(*signer);
+                }
+            }
+        }
+    }
+}
