@@ -151,3 +151,89 @@ fn commit_to_vector(
         generators.iter().chain(once(&RISTRETTO_BASEPOINT_POINT)),
     )
 }
+
+/// Cheating provers. Each violates exactly one verification equation.
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha20Rng;
+
+    use super::super::proof::Proof;
+    use super::super::verifier::sum_equations;
+    use super::super::{Tag, Ticket};
+    use super::*;
+    use crate::Digest;
+    use crate::signature::PublicKey;
+
+    const ROUND: u64 = 7;
+    const ONE_TIME_KEY: PublicKey = PublicKey([1; 32]);
+
+    /// Runs the prover of member 5 with `key_offset` added to its secret in the proof and
+    /// `tag_offset` in the tag, then applies `change_responses`. Returns whether the
+    /// ticket verifies, and which of the opening, bit, membership and tag equations hold.
+    fn check_forgery(
+        [key_offset, tag_offset]: [u8; 2],
+        change_responses: impl Fn(&mut Responses),
+    ) -> (bool, [bool; 4]) {
+        let mut rng = ChaCha20Rng::seed_from_u64(1);
+        let secrets: Vec<_> = (0..14).map(|_| RingSecretKey::generate(&mut rng)).collect();
+        let keys: Vec<_> = secrets.iter().map(RingSecretKey::get_public_key).collect();
+        let ring = Ring::new(&keys, &Digest::ZERO).unwrap();
+        let tag_generator = ring.derive_tag_generator(ROUND);
+        let tag_point = tag_generator * (secrets[5].scalar + Scalar::from(tag_offset)).invert();
+        let tag = Tag(tag_point.compress().0);
+        let digest = ring.hash_statement(ROUND, &tag, &ONE_TIME_KEY);
+        let statement = Statement { tag_generator, tag: tag_point, digest };
+
+        let mut nonces = secrets[5].derive_nonces(&digest, &mut rng);
+        let mut prover = Prover::new(&ring, &secrets[5], &mut nonces).unwrap();
+        prover.secret += Scalar::from(key_offset);
+        let commitments = prover.commit(&ring, &statement);
+        let mut responses = prover.respond(commitments.compute_challenge(&statement));
+        change_responses(&mut responses);
+        let proof = Proof { commitments, responses };
+
+        let equations = std::array::from_fn(|equation| {
+            let weights = std::array::from_fn(|index| Scalar::from(u8::from(index == equation)));
+            sum_equations(&ring, &statement, &proof, weights) == RistrettoPoint::identity()
+        });
+        let ticket = Ticket { tag, proof: proof.encode().into() };
+        (ring.verify_ticket(ROUND, &ONE_TIME_KEY, &ticket), equations)
+    }
+
+    #[test]
+    fn honest_proof_satisfies_every_equation() {
+        assert_eq!(check_forgery([0, 0], |_| ()), (true, [true; 4]));
+    }
+
+    #[test]
+    fn only_opening_equation_rejects_wrong_opening() {
+        let verdict = check_forgery([0, 0], |responses| responses.opening_blinding += Scalar::ONE);
+        assert_eq!(verdict, (false, [false, true, true, true]));
+    }
+
+    #[test]
+    fn only_bit_equation_rejects_wrong_bit_proof() {
+        let verdict = check_forgery([0, 0], |responses| responses.bit_blinding += Scalar::ONE);
+        assert_eq!(verdict, (false, [true, false, true, true]));
+    }
+
+    #[test]
+    fn only_membership_equation_rejects_key_outside_ring() {
+        assert_eq!(check_forgery([1, 1], |_| ()), (false, [true, true, false, true]));
+    }
+
+    #[test]
+    fn only_tag_equation_rejects_second_tag() {
+        assert_eq!(check_forgery([0, 1], |_| ()), (false, [true, true, true, false]));
+    }
+
+    #[test]
+    fn opposite_errors_in_two_equations_do_not_cancel() {
+        let verdict = check_forgery([0, 0], |responses| {
+            responses.opening_blinding += Scalar::ONE;
+            responses.bit_blinding -= Scalar::ONE;
+        });
+        assert_eq!(verdict, (false, [false, false, true, true]));
+    }
+}

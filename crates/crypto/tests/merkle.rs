@@ -1,0 +1,82 @@
+//! Merkle trees against a direct implementation of their specification.
+
+use pelham_crypto::merkle::{MerkleTree, PartialTree, hash_leaf, hash_leaves};
+use pelham_crypto::{Digest, hash_value};
+
+fn hash_keyed(role: &str, parts: &[&[u8]]) -> Digest {
+    let key = format!("pelham merkle tree v1 {role} key..").into_bytes();
+    Digest(blake3::keyed_hash(&key.try_into().expect("32 bytes"), &parts.concat()).into())
+}
+
+fn compute_top_node(leaves: &[Digest]) -> Digest {
+    if leaves.len() < 2 {
+        return leaves.first().copied().unwrap_or_default();
+    }
+    let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
+    hash_keyed("node", &[&compute_top_node(left).0, &compute_top_node(right).0])
+}
+
+fn create_leaves(count: usize) -> Vec<Digest> {
+    (0..count).map(|index| hash_value("test", &index)).collect()
+}
+
+#[test]
+fn leaf_hashes_match_specification() {
+    for leaf_length in (1..=260).chain([1023, 1024, 5000]) {
+        let bytes: Vec<u8> = (0..37 * leaf_length).map(|offset| (offset % 251) as u8).collect();
+        let zeros = vec![0; 63 - leaf_length % 64];
+        let leaves = bytes.chunks(leaf_length);
+        let expected: Vec<_> =
+            leaves.clone().map(|leaf| hash_keyed("leaf", &[leaf, &[0x80], &zeros])).collect();
+        assert_eq!(leaves.map(hash_leaf).collect::<Vec<_>>(), expected);
+        assert_eq!(hash_leaves(&bytes, leaf_length), expected);
+    }
+}
+
+#[test]
+fn roots_match_specification() {
+    for count in (0..70).chain([1000]) {
+        let leaves = create_leaves(count);
+        let top_node = compute_top_node(&leaves);
+        let expected = hash_keyed("root", &[&top_node.0, &(count as u64).to_le_bytes()]);
+        assert_eq!(MerkleTree::new(leaves).get_root(), expected);
+    }
+}
+
+#[test]
+fn every_range_verifies_and_yields_its_leaf_proofs() {
+    for count in 1..20 {
+        let leaves = create_leaves(count);
+        let tree = MerkleTree::new(leaves.clone());
+        for range in (0..count).flat_map(|start| (start + 1..=count).map(move |end| start..end)) {
+            let proof = tree.prove_range(range.clone());
+            let part =
+                PartialTree::new(&proof, count, range.start, &leaves[range.clone()]).unwrap();
+            assert_eq!(part.get_root(), tree.get_root());
+            for index in 0..=count {
+                let expected = range.contains(&index).then(|| tree.prove_range(index..index + 1));
+                assert_eq!(part.prove_leaf(index), expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn proof_is_bound_to_count_index_leaves_and_siblings() {
+    let leaves = create_leaves(13);
+    let tree = MerkleTree::new(leaves.clone());
+    let (root, proof) = (Some(tree.get_root()), tree.prove_range(3..6));
+    for count in (0..20).chain([usize::MAX]) {
+        for index in (0..20).chain([usize::MAX - 3, usize::MAX]) {
+            let is_valid = proof.compute_root(count, index, &leaves[3..6]) == root;
+            assert_eq!(is_valid, (count, index) == (13, 3));
+        }
+    }
+    assert_ne!(proof.compute_root(13, 3, &leaves[4..7]), root);
+    assert_eq!(proof.compute_root(13, 3, &[]), None);
+    for sibling_count in [proof.siblings.len() - 1, proof.siblings.len() + 1] {
+        let mut proof = proof.clone();
+        proof.siblings.resize(sibling_count, Digest::ZERO);
+        assert_eq!(proof.compute_root(13, 3, &leaves[3..6]), None);
+    }
+}

@@ -1,0 +1,132 @@
+//! Shares, certificates and committee keys through the public API.
+
+use blst::{BLST_ERROR, min_sig};
+use pelham_crypto::threshold::{
+    CIPHERSUITE, Certificate, Committee, CommitteeKey, SecretShare, ShareKey, SignatureShare,
+    deal_for_development,
+};
+use pelham_crypto::{CryptoError, Digest};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha20Rng;
+
+const DIGEST: Digest = Digest([1; 32]);
+const OTHER_DIGEST: Digest = Digest([2; 32]);
+
+struct Fixture {
+    key: CommitteeKey,
+    share_keys: Vec<ShareKey>,
+    secrets: Vec<SecretShare>,
+    committee: Committee,
+    shares: Vec<(u16, SignatureShare)>,
+}
+
+fn create_fixture(count: usize, quorum: usize) -> Fixture {
+    let (key, share_keys, secrets) =
+        deal_for_development(&mut ChaCha20Rng::seed_from_u64(1), count, quorum);
+    let committee = Committee::new(&key, &share_keys, quorum).expect("dealt keys are valid");
+    let shares = (0..).zip(secrets.iter().map(|secret| secret.sign(&DIGEST))).collect();
+    Fixture { key, share_keys, secrets, committee, shares }
+}
+
+/// Returns the encoding of the identity, whose first byte is `flags`.
+fn encode_identity<const LENGTH: usize>(flags: u8) -> [u8; LENGTH] {
+    std::array::from_fn(|offset| if offset == 0 { flags } else { 0 })
+}
+
+#[test]
+fn every_quorum_yields_the_same_standard_signature() {
+    let mut rng = ChaCha20Rng::seed_from_u64(2);
+    for (count, quorum) in [(1, 1), (3, 1), (3, 3), (6, 4), (120, 77), (240, 154), (1024, 655)] {
+        let Fixture { key, committee, mut shares, .. } = create_fixture(count, quorum);
+        let certificate = committee.combine_shares(&DIGEST, &shares).unwrap();
+        assert!(committee.verify_certificate(&DIGEST, &certificate));
+        assert!(!committee.verify_certificate(&OTHER_DIGEST, &certificate));
+        for _ in 0..(2000 / count).min(20) {
+            shares.reverse();
+            assert_eq!(committee.combine_shares(&DIGEST, &shares), Some(certificate));
+            shares.shuffle(&mut rng);
+        }
+        let key = min_sig::PublicKey::uncompress(&key.0).unwrap();
+        let signature = min_sig::Signature::uncompress(&certificate.0).unwrap();
+        let verdict = signature.verify(true, &DIGEST.0, CIPHERSUITE.as_bytes(), &[], &key, true);
+        assert_eq!(verdict, BLST_ERROR::BLST_SUCCESS);
+    }
+}
+
+#[test]
+fn seventy_six_shares_yield_no_certificate() {
+    let Fixture { key, share_keys, committee, mut shares, .. } = create_fixture(120, 77);
+    assert_eq!(committee.combine_shares(&DIGEST, &shares[..76]), None);
+    // Interpolating anyway gives a point that the committee key rejects.
+    let lower_quorum = Committee::new(&key, &share_keys, 76).unwrap();
+    assert_eq!(lower_quorum.combine_shares(&DIGEST, &shares[..76]), None);
+    shares[76] = shares[0];
+    assert_eq!(committee.combine_shares(&DIGEST, &shares[..77]), None);
+    shares[76].0 = 120;
+    assert_eq!(committee.combine_shares(&DIGEST, &shares[..77]), None);
+}
+
+#[test]
+fn invalid_share_fails_combination_and_is_identified() {
+    let Fixture { committee, secrets, shares, .. } = create_fixture(6, 4);
+    // (0, 2) is on the curve but has order 3, so it is outside G1.
+    let mut small_order_point = [0; 96];
+    small_order_point[95] = 2;
+    let invalid_shares = [
+        secrets[2].sign(&OTHER_DIGEST),
+        shares[5].1,
+        SignatureShare([0x11; 96]),
+        SignatureShare(encode_identity(0x40)),
+        SignatureShare(small_order_point),
+    ];
+    for invalid_share in invalid_shares {
+        let mut shares = shares.clone();
+        shares[2].1 = invalid_share;
+        assert_eq!(committee.combine_shares(&DIGEST, &shares), None);
+        for (index, share) in &shares {
+            assert_eq!(committee.verify_share(*index, &DIGEST, share), *index != 2);
+        }
+    }
+    assert!(!committee.verify_share(6, &DIGEST, &shares[0].1));
+}
+
+#[test]
+fn malformed_certificates_are_rejected() {
+    let committee = create_fixture(6, 4).committee;
+    for bytes in [[0; 48], [0xff; 48], encode_identity(0xc0), encode_identity(0x80)] {
+        assert!(!committee.verify_certificate(&DIGEST, &Certificate(bytes)));
+    }
+}
+
+#[test]
+fn share_keys_must_lie_on_one_polynomial_of_exact_degree() {
+    let Fixture { key, mut share_keys, .. } = create_fixture(13, 9);
+    let check_keys = |key, share_keys: &[ShareKey], quorum| {
+        Committee::new(&key, share_keys, quorum)?.check_share_keys()
+    };
+    let inconsistent = Err(CryptoError::InconsistentShareKeys);
+    assert_eq!(check_keys(key, &share_keys, 9), Ok(()));
+    assert_eq!(check_keys(key, &share_keys[..9], 9), Ok(()));
+    assert_eq!(check_keys(key, &share_keys, 8), inconsistent);
+    assert_eq!(check_keys(key, &share_keys, 10), inconsistent);
+    assert_eq!(check_keys(CommitteeKey(share_keys[0].0), &share_keys, 9), inconsistent);
+    let identity_key = CommitteeKey(encode_identity(0xc0));
+    assert_eq!(check_keys(identity_key, &share_keys, 9), Err(CryptoError::InvalidCommitteeKey));
+    let invalid_quorum = CryptoError::InvalidQuorum { quorum: 14, member_count: 13 };
+    assert_eq!(check_keys(key, &share_keys, 14), Err(invalid_quorum));
+    share_keys.swap(11, 12);
+    assert_eq!(check_keys(key, &share_keys, 9), inconsistent);
+    share_keys[3] = ShareKey([0; 96]);
+    assert_eq!(check_keys(key, &share_keys, 9), Err(CryptoError::InvalidShareKey { index: 3 }));
+}
+
+#[test]
+fn secret_share_round_trips_and_is_redacted() {
+    let Fixture { secrets, share_keys, .. } = create_fixture(6, 4);
+    let json = serde_json::to_string(&secrets[0]).unwrap();
+    assert_eq!(serde_json::from_str::<SecretShare>(&json).unwrap().get_share_key(), share_keys[0]);
+    assert_eq!(format!("{:?}", secrets[0]), "SecretShare(<redacted>)");
+    assert!(SecretShare::from_bytes(&[0; 32]).is_err());
+    assert!(SecretShare::from_bytes(&[0xff; 32]).is_err());
+}
