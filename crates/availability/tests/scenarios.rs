@@ -1,0 +1,178 @@
+//! ACK and READY at validator 0 of six (f = 1, q = 4), and the fairness of the bundle queue.
+#![allow(clippy::unwrap_used)]
+
+use std::sync::Arc;
+
+use pelham_availability::{Availability, BundleQueue};
+use pelham_crypto::signature::SigningKey;
+use pelham_types::{
+    BatchId, BatchName, Bundle, EncodedBundle, FaultBounds, Instruction, MemberIndex, MemberSet,
+    Network, TransferId, development::DevelopmentNetwork, frame::AvailabilityMessage,
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
+
+const AUTHOR: MemberIndex = 5;
+
+struct Scenario {
+    network: Arc<Network>,
+    client_keys: Vec<SigningKey>,
+    availability: Availability,
+}
+
+impl Scenario {
+    fn new() -> Self {
+        let bounds = FaultBounds::from_validator_count(6).unwrap();
+        let dealt = DevelopmentNetwork::generate(bounds, &mut ChaCha12Rng::seed_from_u64(3));
+        let network = Arc::new(Network::new(dealt.genesis).unwrap());
+        let mut availability = Availability::new(network.clone(), 0);
+        availability.start_signing(1);
+        Self { network, client_keys: dealt.client_keys, availability }
+    }
+
+    fn build_bundle(&self, debtor: MemberIndex, transfer_count: usize) -> EncodedBundle {
+        let instruction =
+            Instruction::new(TransferId::nil(), 4, "EUR".parse().unwrap(), 1, b"payload");
+        let (key, payloads) =
+            (&self.client_keys[usize::from(debtor)], b"payload".repeat(transfer_count));
+        let bundle = Bundle::sign(
+            &self.network,
+            debtor,
+            key,
+            0,
+            vec![instruction; transfer_count],
+            &payloads,
+        );
+        EncodedBundle::new(&self.network, bundle, &payloads).unwrap()
+    }
+
+    /// Returns the id of a batch by `AUTHOR`, and its message for `recipient`.
+    fn build_batch(
+        &self,
+        round: u64,
+        bundle: EncodedBundle,
+        recipient: MemberIndex,
+    ) -> (BatchId, AvailabilityMessage) {
+        let mut author = Availability::new(self.network.clone(), AUTHOR);
+        author.start_signing(1);
+        author.advance_round(round);
+        let id = author.seal_batch(round, vec![Arc::new(bundle)]).batch.id;
+        (id, author.build_batch_message(round, recipient).unwrap())
+    }
+
+    fn receive_message(
+        &mut self,
+        peers: std::ops::Range<MemberIndex>,
+        message: &AvailabilityMessage,
+    ) -> Vec<AvailabilityMessage> {
+        peers.for_each(|peer| self.availability.handle_message(peer, message.clone()));
+        self.availability.accept_batches();
+        self.availability.take_messages()
+    }
+}
+
+fn build_ack(id: BatchId) -> AvailabilityMessage {
+    AvailabilityMessage::Acks { round: id.name.round, digests: vec![(id.name.author, id.digest)] }
+}
+
+fn build_explicit_ready(id: BatchId) -> AvailabilityMessage {
+    let BatchName { round, author } = id.name;
+    AvailabilityMessage::Readies {
+        round,
+        acked_authors: MemberSet::default(),
+        digests: vec![(author, id.digest)],
+    }
+}
+
+#[test]
+fn batch_becomes_available_on_q_acks_and_proposable_on_q_readies() {
+    let mut scenario = Scenario::new();
+    let (id, batch) = scenario.build_batch(1, scenario.build_bundle(1, 1), 0);
+    let ready = AvailabilityMessage::Readies {
+        round: 1,
+        acked_authors: [AUTHOR].into_iter().collect(),
+        digests: vec![],
+    };
+    assert_eq!(scenario.receive_message(5..6, &batch), [build_ack(id)]);
+    assert_eq!(scenario.receive_message(1..3, &build_ack(id)), []);
+    assert_eq!(scenario.receive_message(2..4, &build_ack(id)), std::slice::from_ref(&ready));
+    scenario.receive_message(1..3, &ready);
+    assert_eq!(scenario.availability.list_proposable(2), []);
+    scenario.receive_message(3..4, &ready);
+    assert_eq!(scenario.availability.list_proposable(33), [id]);
+    assert_eq!(scenario.availability.list_proposable(34), [], "the inclusion window has passed");
+    assert_eq!(scenario.availability.list_current_messages(), [build_ack(id), ready]);
+
+    scenario.availability.settle_batches(&[id]);
+    assert_eq!(scenario.availability.list_proposable(2), []);
+    assert_eq!(scenario.availability.list_current_messages(), []);
+}
+
+#[test]
+fn weak_quorum_of_readies_is_amplified_and_starts_a_fetch() {
+    let mut scenario = Scenario::new();
+    let (id, _) = scenario.build_batch(1, scenario.build_bundle(1, 1), 0);
+    assert_eq!(scenario.receive_message(1..2, &build_explicit_ready(id)), []);
+    assert_eq!(
+        scenario.receive_message(1..3, &build_explicit_ready(id)),
+        [build_explicit_ready(id)]
+    );
+    assert_eq!(scenario.availability.take_missing_batches()[0].id, id);
+}
+
+#[test]
+fn second_batch_under_one_name_gets_no_ack_even_after_a_restart() {
+    let mut scenario = Scenario::new();
+    let (first_id, first) = scenario.build_batch(1, scenario.build_bundle(1, 1), 0);
+    let (_, second) = scenario.build_batch(1, scenario.build_bundle(1, 2), 0);
+    scenario.receive_message(5..6, &first);
+    assert_eq!(scenario.receive_message(5..6, &second), []);
+
+    let mut restarted = Scenario::new();
+    restarted.availability.restore_batch(first_id);
+    assert_eq!(restarted.receive_message(5..6, &second), [build_ack(first_id)]);
+}
+
+#[test]
+fn invalid_batches_get_no_ack() {
+    let scenario = Scenario::new();
+    let mut forged = scenario.build_bundle(1, 1);
+    forged.bundle.instructions[0].amount = 2;
+    let cases = [
+        ("forged bundle", AUTHOR, scenario.build_batch(1, forged, 0)),
+        (
+            "another validator's chunk",
+            AUTHOR,
+            scenario.build_batch(1, scenario.build_bundle(1, 1), 1),
+        ),
+        ("future round", AUTHOR, scenario.build_batch(2, scenario.build_bundle(1, 1), 0)),
+        ("another author's name", 4, scenario.build_batch(1, scenario.build_bundle(1, 1), 0)),
+    ];
+    for (case, sender, (_, batch)) in cases {
+        assert_eq!(Scenario::new().receive_message(sender..sender + 1, &batch), [], "{case}");
+    }
+}
+
+#[test]
+fn recovering_validator_neither_acks_nor_seals_up_to_its_bound() {
+    let mut scenario = Scenario::new();
+    scenario.availability.start_signing(3);
+    scenario.availability.advance_round(3);
+    let (_, old) = scenario.build_batch(2, scenario.build_bundle(1, 1), 0);
+    let (id, new) = scenario.build_batch(3, scenario.build_bundle(1, 1), 0);
+    assert_eq!(scenario.receive_message(5..6, &old), []);
+    assert_eq!(scenario.receive_message(5..6, &new), [build_ack(id)]);
+    assert_eq!([2, 3].map(|round| scenario.availability.can_seal(round)), [false, true]);
+}
+
+#[test]
+fn full_queue_refuses_the_heavy_debtor_but_serves_a_small_one() {
+    let scenario = Scenario::new();
+    let mut queue = BundleQueue::new(600);
+    let heavy = Arc::new(scenario.build_bundle(1, 184));
+    assert_eq!([(); 4].map(|()| queue.push(heavy.clone())), [true, true, true, false]);
+    assert!(queue.push(Arc::new(scenario.build_bundle(2, 1))));
+    let mut take_debtors =
+        || Vec::from_iter(queue.take_batch().iter().map(|encoded| encoded.bundle.debtor));
+    assert_eq!([take_debtors(), take_debtors(), take_debtors()], [vec![1, 2, 1], vec![1], vec![]]);
+}

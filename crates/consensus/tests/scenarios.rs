@@ -1,0 +1,200 @@
+//! The voting rule, one scripted round at a time. Peer 0 has the lowest tag of round 1.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::sync::Arc;
+
+use pelham_types::{
+    BatchId, BatchName, BlockId, Cryptography, Digest, FullBlock, Proposal, frame::ConsensusMessage,
+};
+use support::{Scenario, Sent, TIMEOUTS, UNIX_MS};
+
+const BATCH: BatchId = BatchId { name: BatchName { round: 1, author: 2 }, digest: Digest([9; 32]) };
+
+/// Returns a scenario in which the validator has voted for the lowest tag, and all proposals.
+fn vote_for_lowest_tag() -> (Scenario, Vec<Arc<Proposal>>) {
+    let mut scenario = Scenario::new();
+    let proposals = scenario.receive_proposals(0..5);
+    assert_eq!(scenario.take_step(0).votes, proposals[..1]);
+    (scenario, proposals)
+}
+
+#[test]
+fn uncontested_round_is_notarized_and_finalized() {
+    let (mut scenario, proposals) = vote_for_lowest_tag();
+    let id = proposals[0].block.compute_id();
+    scenario.receive_votes(0..2, &proposals[0]);
+    assert_eq!(scenario.take_step(1), Sent::default(), "q - 1 votes notarize nothing");
+    scenario.receive_votes(2..3, &proposals[0]);
+    let sent = scenario.take_step(1);
+    assert_eq!((sent.proposals[0].block.get_parent_id(), sent.finalize_votes), (id, vec![id]));
+    assert_eq!(sent.proposals[0].block.timestamp_ms % 1000, 0);
+
+    (0..2).for_each(|peer| scenario.receive_message(peer, ConsensusMessage::Finalize(id)));
+    scenario.receive_message(1, ConsensusMessage::Finalize(id));
+    assert_eq!(scenario.consensus.get_chain().get_finalized_round(), 0);
+    scenario.receive_message(2, ConsensusMessage::Finalize(id));
+    let block = scenario.consensus.get_chain_mut().pop_finalized(&scenario.batches).unwrap();
+    assert_eq!(block.block, proposals[0].block);
+}
+
+#[test]
+fn first_vote_waits_for_the_grace_period_after_a_quorum() {
+    let mut scenario = Scenario::new();
+    scenario.receive_proposals(2..4);
+    assert_eq!(scenario.take_step(TIMEOUTS.stall_us).votes, []);
+    let lowest = scenario.receive_proposals(1..2);
+    assert_eq!(scenario.take_step(TIMEOUTS.grace_us - 1).votes, []);
+    assert_eq!(scenario.take_step(1).votes, lowest);
+}
+
+#[test]
+fn idle_round_waits_until_there_is_work() {
+    let mut scenario = Scenario::new();
+    let proposals = scenario.receive_proposals(0..5);
+    scenario.is_idle = true;
+    assert_eq!(scenario.take_step(TIMEOUTS.idle_round_us - 1).votes, []);
+    scenario.is_idle = false;
+    assert_eq!(scenario.take_step(0).votes, proposals[..1]);
+}
+
+#[test]
+fn second_vote_follows_a_weak_quorum_and_forbids_finalizing() {
+    let (mut scenario, proposals) = vote_for_lowest_tag();
+    scenario.receive_votes(0..1, &proposals[3]);
+    assert_eq!(scenario.take_step(TIMEOUTS.split_interval_us).votes, []);
+    scenario.receive_votes(1..3, &proposals[3]);
+    let sent = scenario.take_step(1);
+    assert_eq!(sent.votes, proposals[3..4]);
+    assert_eq!((sent.proposals[0].block.round, sent.finalize_votes), (2, vec![]));
+}
+
+#[test]
+fn split_or_stalled_round_adds_the_three_lowest_tags() {
+    let (mut split, proposals) = vote_for_lowest_tag();
+    split.receive_votes(1..2, &proposals[1]);
+    split.receive_votes(2..3, &proposals[2]);
+    assert_eq!(split.take_step(TIMEOUTS.split_interval_us).votes, proposals[1..4]);
+
+    let (mut stalled, proposals) = vote_for_lowest_tag();
+    assert_eq!(stalled.take_step(TIMEOUTS.stall_us - 1).votes, []);
+    assert_eq!(stalled.take_step(1).votes, proposals[1..4]);
+}
+
+#[test]
+fn invalid_lowest_proposals_are_passed_over() {
+    let mut scenario = Scenario::new();
+    let mut forged = Proposal::clone(&scenario.build_first_proposal(0));
+    forged.ticket_proof = scenario.build_first_proposal(1).ticket_proof.clone();
+    let early = scenario.build_proposal(1, scenario.get_genesis(), UNIX_MS + 5001, &[]);
+    scenario.receive_message(0, ConsensusMessage::Proposal(Arc::new(forged)));
+    scenario.receive_message(1, ConsensusMessage::Proposal(early.clone()));
+    let valid = scenario.receive_proposals(2..5);
+    assert_eq!(scenario.take_step(0).votes, valid[..1]);
+    assert!(scenario.consensus.get_faulty().iter().eq([scenario.peers[0]]));
+
+    scenario.receive_votes(1..3, &early);
+    assert_eq!(scenario.take_step(1).votes, [], "f + 1 votes do not waive the clock check");
+}
+
+#[test]
+fn forged_copy_does_not_displace_an_honest_proposal() {
+    let mut scenario = Scenario::new();
+    let honest = scenario.build_first_proposal(0);
+    let forged = Proposal {
+        signature: scenario.build_first_proposal(4).signature,
+        ..Proposal::clone(&honest)
+    };
+    scenario.receive_message(4, ConsensusMessage::Proposal(Arc::new(forged)));
+    scenario.receive_message(0, ConsensusMessage::Proposal(honest.clone()));
+    scenario.receive_proposals(1..4);
+    assert_eq!(scenario.take_step(0).votes, [honest]);
+}
+
+#[test]
+fn supported_block_with_unknown_batches_is_fetched_before_the_vote() {
+    let mut scenario = Scenario::new();
+    let parent = scenario.build_notarization(scenario.build_first_proposal(0).block.compute_id());
+    let proposal = scenario.build_proposal(0, parent, UNIX_MS, &[BATCH]);
+    scenario.receive_votes(0..2, &proposal);
+    assert_eq!(scenario.take_step(0).votes, []);
+    let (missing, _) = scenario.consensus.find_missing_supported_block(&scenario.batches).unwrap();
+    assert_eq!(missing, proposal.block.compute_id());
+
+    let build =
+        |batch| vec![Arc::new(FullBlock { block: proposal.block.clone(), batches: vec![batch] })];
+    assert_eq!(
+        scenario.consensus.add_fetched_blocks(build(BatchId { digest: Digest::ZERO, ..BATCH })),
+        0
+    );
+    assert_eq!(scenario.consensus.add_fetched_blocks(build(BATCH)), 1);
+    assert_eq!(scenario.take_step(0).votes, [proposal]);
+}
+
+#[test]
+fn invalid_share_is_excluded_from_the_notarization() {
+    let (mut scenario, proposals) = vote_for_lowest_tag();
+    let share = scenario.signers[usize::from(scenario.peers[0])].sign_share(&Digest::ZERO);
+    scenario.receive_message(0, ConsensusMessage::Vote(proposals[0].clone(), share));
+    scenario.receive_votes(1..3, &proposals[0]);
+    assert_eq!(scenario.take_step(1), Sent::default());
+    scenario.receive_votes(3..4, &proposals[0]);
+    assert_eq!(scenario.take_step(1).proposals[0].block.round, 2);
+}
+
+#[test]
+fn only_a_valid_notarization_skips_rounds() {
+    let mut scenario = Scenario::new();
+    let valid = scenario.build_notarization(BlockId { round: 50, digest: Digest([1; 32]) });
+    let mut forged = valid;
+    forged.block.round = 60;
+    scenario.receive_message(0, ConsensusMessage::Notarization(forged));
+    scenario.receive_message(1, ConsensusMessage::Notarization(valid));
+    let sent = scenario.take_step(0);
+    assert_eq!((sent.proposals.len(), sent.proposals[0].block.round), (1, 51));
+}
+
+#[test]
+fn restart_remembers_a_vote_that_forbids_finalizing() {
+    let (mut scenario, proposals) = vote_for_lowest_tag();
+    scenario.restart(1);
+    assert_eq!(scenario.take_step(0).votes, proposals[..1], "the logged vote is sent again");
+    let other = scenario.build_notarization(proposals[1].block.compute_id());
+    scenario.receive_message(1, ConsensusMessage::Notarization(other));
+    assert_eq!(scenario.take_step(0).finalize_votes, []);
+}
+
+#[test]
+fn restart_never_votes_in_a_round_that_it_left() {
+    let (mut scenario, proposals) = vote_for_lowest_tag();
+    scenario.receive_votes(0..3, &proposals[0]);
+    let finalize_votes = scenario.take_step(1).finalize_votes;
+    scenario.restart(1);
+    scenario.receive_votes(3..5, &proposals[1]);
+    let sent = scenario.take_step(TIMEOUTS.stall_us);
+    assert_eq!((sent.votes, sent.finalize_votes), (vec![], finalize_votes));
+}
+
+#[test]
+fn recovering_validator_signs_nothing_up_to_its_bound() {
+    let mut scenario = Scenario::new();
+    scenario.restart(2);
+    let proposals = scenario.receive_proposals(0..5);
+    scenario.receive_votes(0..3, &proposals[0]);
+    assert_eq!(scenario.take_step(TIMEOUTS.stall_us), Sent::default());
+    scenario.receive_votes(3..4, &proposals[0]);
+    let sent = scenario.take_step(1);
+    assert_eq!((sent.proposals[0].block.round, sent.finalize_votes), (2, vec![]));
+}
+
+#[test]
+fn proposal_omits_the_batches_of_its_ancestors() {
+    let mut scenario = Scenario::new();
+    let other = BatchId { name: BatchName { round: 1, author: 3 }, ..BATCH };
+    scenario.batches.0.extend([BATCH, other].map(|batch| (batch.name, batch.digest)));
+    let parent = scenario.build_notarization(scenario.build_first_proposal(0).block.compute_id());
+    scenario.receive_votes(0..4, &scenario.build_proposal(0, parent, UNIX_MS, &[BATCH]));
+    let sent = scenario.take_step(0);
+    assert!(sent.proposals[0].block.iter_batch_names().eq([other.name]));
+}

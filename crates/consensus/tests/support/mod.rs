@@ -1,0 +1,181 @@
+//! Drives one validator's consensus with scripted messages from five peers (f = 1, q = 4).
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use pelham_consensus::{BatchView, Consensus, Record, StepContext, Timeouts};
+use pelham_types::{
+    BatchId, BatchName, BlockId, Cryptography, Digest, FaultBounds, FullBlock, MemberIndex,
+    MemberSet, Network, Notarization, Proposal, Round, ValidatorCryptography,
+    development::DevelopmentNetwork, frame::ConsensusMessage,
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
+
+pub const TIMEOUTS: Timeouts =
+    Timeouts { grace_us: 100, stall_us: 10_000, split_interval_us: 200, idle_round_us: 5000 };
+pub const UNIX_MS: u64 = 1_800_000_000_123;
+
+#[derive(Default)]
+pub struct AvailableBatches(pub BTreeMap<BatchName, Digest>);
+
+impl BatchView for AvailableBatches {
+    fn list_proposable(&self, _: Round) -> Vec<BatchId> {
+        self.0.iter().map(|(&name, &digest)| BatchId { name, digest }).collect()
+    }
+
+    fn get_available_digest(&self, name: BatchName) -> Option<Digest> {
+        self.0.get(&name).copied()
+    }
+}
+
+pub struct Scenario {
+    pub network: Arc<Network>,
+    pub signers: Vec<Arc<ValidatorCryptography>>,
+    /// The validator under test has the highest tag of round 1.
+    pub own_index: MemberIndex,
+    /// The other validators, from the lowest tag of round 1.
+    pub peers: Vec<MemberIndex>,
+    pub consensus: Consensus,
+    pub batches: AvailableBatches,
+    pub log: Vec<Record>,
+    pub now_us: u64,
+    pub is_idle: bool,
+}
+
+impl Scenario {
+    pub fn new() -> Self {
+        let bounds = FaultBounds::from_validator_count(6).unwrap();
+        let dealt = DevelopmentNetwork::generate(bounds, &mut ChaCha12Rng::seed_from_u64(7));
+        let network = Arc::new(Network::new(dealt.genesis).unwrap());
+        let create =
+            |keys| Arc::new(ValidatorCryptography::new(network.clone(), keys).unwrap().unwrap());
+        let signers: Vec<_> = dealt.validator_keys.into_iter().map(create).collect();
+        let mut peers: Vec<_> = bounds.iter_members().collect();
+        peers.sort_by_cached_key(|&peer| {
+            signers[usize::from(peer)].create_ticket(1).0.tag.get_rank()
+        });
+        let own_index = peers.pop().unwrap();
+        let mut consensus = create_consensus(&network, own_index, &signers);
+        consensus.start_signing(1);
+        let (batches, log) = Default::default();
+        Self {
+            network,
+            signers,
+            own_index,
+            peers,
+            consensus,
+            batches,
+            log,
+            now_us: 0,
+            is_idle: false,
+        }
+    }
+
+    /// Replaces the validator with one that has only the log, and signs from `first_round`.
+    pub fn restart(&mut self, first_round: Round) {
+        self.consensus = create_consensus(&self.network, self.own_index, &self.signers);
+        self.log.iter().for_each(|record| self.consensus.restore_record(record.clone()));
+        self.consensus.start_signing(first_round);
+    }
+
+    pub fn get_genesis(&self) -> Notarization {
+        Notarization::from_network_id(self.network.id)
+    }
+
+    pub fn build_proposal(
+        &self,
+        peer: usize,
+        parent: Notarization,
+        timestamp_ms: u64,
+        batches: &[BatchId],
+    ) -> Arc<Proposal> {
+        let (ticket, key) =
+            self.signers[usize::from(self.peers[peer])].create_ticket(parent.block.round + 1);
+        let block =
+            FullBlock::new(6, parent.block, ticket.tag, timestamp_ms, batches.to_vec()).block;
+        Arc::new(Proposal::sign(&self.network.id, block, parent.certificate, ticket, &key))
+    }
+
+    pub fn build_first_proposal(&self, peer: usize) -> Arc<Proposal> {
+        self.build_proposal(peer, self.get_genesis(), UNIX_MS, &[])
+    }
+
+    pub fn build_notarization(&self, block: BlockId) -> Notarization {
+        let message = block.get_vote_message(&self.network.id);
+        let shares: Vec<_> =
+            (0..).zip(self.signers.iter().map(|signer| signer.sign_share(&message))).collect();
+        Notarization {
+            block,
+            certificate: self.signers[0].combine_shares(&message, &shares).unwrap(),
+        }
+    }
+
+    pub fn receive_message(&mut self, peer: usize, message: ConsensusMessage) {
+        self.consensus.handle_message(self.now_us, self.peers[peer], message);
+    }
+
+    /// Delivers a valid round 1 proposal from each of `peers`, and returns them.
+    pub fn receive_proposals(&mut self, peers: std::ops::Range<usize>) -> Vec<Arc<Proposal>> {
+        let receive = |peer| {
+            let proposal = self.build_first_proposal(peer);
+            self.receive_message(peer, ConsensusMessage::Proposal(proposal.clone()));
+            proposal
+        };
+        peers.map(receive).collect()
+    }
+
+    pub fn receive_votes(&mut self, peers: std::ops::Range<usize>, proposal: &Arc<Proposal>) {
+        let message = proposal.block.compute_id().get_vote_message(&self.network.id);
+        for peer in peers {
+            let share = self.signers[usize::from(self.peers[peer])].sign_share(&message);
+            self.receive_message(peer, ConsensusMessage::Vote(proposal.clone(), share));
+        }
+    }
+
+    /// Takes a step after `elapsed_us`, and returns its messages.
+    pub fn take_step(&mut self, elapsed_us: u64) -> Sent {
+        self.now_us += elapsed_us;
+        let step = self.consensus.take_step(&StepContext {
+            now_us: self.now_us,
+            unix_ms: UNIX_MS,
+            batches: &self.batches,
+            reachable: self.peers.iter().copied().collect::<MemberSet>(),
+            is_idle: self.is_idle,
+        });
+        self.log.extend(step.records);
+        let mut sent = Sent::default();
+        for message in step.messages {
+            match message {
+                ConsensusMessage::Proposal(proposal) => sent.proposals.push(proposal),
+                ConsensusMessage::Vote(proposal, _) => sent.votes.push(proposal),
+                ConsensusMessage::Finalize(block) => sent.finalize_votes.push(block),
+                ConsensusMessage::Notarization(_) => {
+                    unreachable!("a step sends no bare notarization")
+                }
+            }
+        }
+        sent
+    }
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Sent {
+    pub proposals: Vec<Arc<Proposal>>,
+    pub votes: Vec<Arc<Proposal>>,
+    pub finalize_votes: Vec<BlockId>,
+}
+
+fn create_consensus(
+    network: &Arc<Network>,
+    own_index: MemberIndex,
+    signers: &[Arc<ValidatorCryptography>],
+) -> Consensus {
+    let genesis = Notarization::from_network_id(network.id).block;
+    Consensus::new(
+        network.clone(),
+        own_index,
+        signers[usize::from(own_index)].clone(),
+        TIMEOUTS,
+        genesis,
+    )
+}
