@@ -84,6 +84,10 @@ impl Model {
         for _ in 0..id_count {
             let (id, value) =
                 (self.generate_id(&mut rng, !seed.is_multiple_of(3)), self.ids.len() as u64);
+            if rng.random_ratio(1, 4) {
+                // An announcement is a hint, so a wrong debtor or ID must not change any result.
+                self.index.prefetch_ids(id.0 ^ rng.random_range(0..2), [id.1, id.1 ^ 1]);
+            }
             let expected = self.values.get(&id).copied();
             assert_eq!(
                 self.index.get_or_insert(id.0, id.1, value)?,

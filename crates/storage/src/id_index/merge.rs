@@ -75,7 +75,9 @@ impl Cursor<'_> {
             let page = &self.buffer[page_index % self.buffer.len()];
             let entries =
                 &self.run.get_page_entries(page_index, page)[self.entry_index % ENTRIES_PER_PAGE..];
-            let count = entries.partition_point(|entry| Entry::decode(entry).key.high <= last_high);
+            // A linear search lets the CPU prefetch these lines, which a binary search does not.
+            let is_in_range = |entry: &&[u8; _]| Entry::decode(entry).key.high <= last_high;
+            let count = entries.iter().take_while(is_in_range).count();
             output.extend(entries[..count].iter().map(Entry::decode));
             self.entry_index += count;
             if count < entries.len() {
