@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use pelham_network::mesh::{MAX_FRAME_BYTES, Mesh, MeshConfig, MeshEvent, MeshPeer};
+use pelham_network::mesh::{MAX_FRAME_BYTES, Mesh, MeshConfig, MeshEvent, MeshPeer, Transport};
 use pelham_network::{Identity, NetworkError};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -21,7 +21,7 @@ fn create_identity(index: usize) -> Identity {
 }
 
 /// Gives each node a random loopback IP address, so that its ephemeral port stays free.
-fn create_configs(node_count: usize) -> Vec<MeshConfig> {
+fn create_configs(node_count: usize, transport: Transport) -> Vec<MeshConfig> {
     let create_peer = |index| {
         let ip_address = Ipv4Addr::new(127, rand::random_range(100..200), rand::random(), 1);
         let address = TcpListener::bind((ip_address, 0)).unwrap().local_addr().unwrap().to_string();
@@ -37,6 +37,7 @@ fn create_configs(node_count: usize) -> Vec<MeshConfig> {
                 peers.clone(),
             )
         })
+        .map(|config| MeshConfig { transport, ..config })
         .collect()
 }
 
@@ -85,8 +86,17 @@ fn assert_frame_delivered(nodes: &mut [Node], sender_index: usize, receiver_inde
 }
 
 #[test]
-fn delivers_frames_of_all_sizes_in_order_and_only_after_flush() {
-    let mut nodes = start_connected_nodes(&create_configs(4));
+fn delivers_flushed_frames_in_order_over_udp() {
+    check_delivery(Transport::Udp);
+}
+
+#[test]
+fn delivers_flushed_frames_in_order_over_tcp() {
+    check_delivery(Transport::Tcp);
+}
+
+fn check_delivery(transport: Transport) {
+    let mut nodes = start_connected_nodes(&create_configs(4, transport));
     let frames = [0, 1, 6000, 300_000, MAX_FRAME_BYTES, 5]
         .map(|size| (0..size).map(|index| (index % 251) as u8).collect::<Vec<_>>());
     for (frame, peer_index) in
@@ -104,8 +114,17 @@ fn delivers_frames_of_all_sizes_in_order_and_only_after_flush() {
 }
 
 #[test]
-fn reconnects_after_either_side_restarts() {
-    let configs = create_configs(2);
+fn reconnects_after_restart_over_udp() {
+    check_restart(Transport::Udp);
+}
+
+#[test]
+fn reconnects_after_restart_over_tcp() {
+    check_restart(Transport::Tcp);
+}
+
+fn check_restart(transport: Transport) {
+    let configs = create_configs(2, transport);
     let mut nodes = start_connected_nodes(&configs);
     for index in [0, 1, 1] {
         drop(nodes.remove(index));
@@ -121,8 +140,17 @@ fn reconnects_after_either_side_restarts() {
 }
 
 #[test]
-fn link_goes_down_during_long_pause_and_up_after_it() {
-    let mut nodes = start_connected_nodes(&create_configs(2));
+fn restarts_stream_after_long_pause_over_udp() {
+    check_long_pause(Transport::Udp);
+}
+
+#[test]
+fn restarts_stream_after_long_pause_over_tcp() {
+    check_long_pause(Transport::Tcp);
+}
+
+fn check_long_pause(transport: Transport) {
+    let mut nodes = start_connected_nodes(&create_configs(2, transport));
     poll_until(&mut nodes[..1], |nodes| !nodes[0].mesh.get_link_status(1).is_up);
     nodes[0].mesh.queue_frame(1, &[b"dropped"]).unwrap();
     poll_until(&mut nodes, |nodes| nodes[0].mesh.get_link_status(1).is_up);
@@ -133,7 +161,7 @@ fn link_goes_down_during_long_pause_and_up_after_it() {
 
 #[test]
 fn invalid_datagrams_do_not_displace_frames() {
-    let configs = create_configs(2);
+    let configs = create_configs(2, Transport::Udp);
     let mut nodes = start_connected_nodes(&configs);
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     let mut datagram = vec![0; 8000];
@@ -149,7 +177,7 @@ fn invalid_datagrams_do_not_displace_frames() {
 
 #[test]
 fn throttles_flooding_peer_and_serves_others() {
-    let mut configs = create_configs(3);
+    let mut configs = create_configs(3, Transport::Udp);
     configs[0].max_input_bytes_per_second = 3 << 20;
     let started_at = Instant::now();
     let mut nodes = start_connected_nodes(&configs);
@@ -164,7 +192,7 @@ fn throttles_flooding_peer_and_serves_others() {
 
 #[test]
 fn other_network_never_connects() {
-    let mut configs = create_configs(3);
+    let mut configs = create_configs(3, Transport::Udp);
     configs[2].identity = Identity::new(&[2; 32], [8; 32]);
     let mut nodes: Vec<_> = configs.iter().map(start_node).collect();
     poll_until(&mut nodes, |nodes| count_up_links(&nodes[0], 3) == 1);
@@ -175,7 +203,7 @@ fn other_network_never_connects() {
 
 #[test]
 fn waker_ends_poll() {
-    let mut node = start_node(&create_configs(1)[0]);
+    let mut node = start_node(&create_configs(1, Transport::Udp)[0]);
     let (waker, started_at) = (node.mesh.get_waker(), Instant::now());
     thread::spawn(move || waker.wake());
     node.mesh.poll(TEST_TIMEOUT, &mut |_| {}).unwrap();
@@ -184,7 +212,7 @@ fn waker_ends_poll() {
 
 #[test]
 fn refuses_wrong_index_used_port_and_oversized_frame() {
-    let config = create_configs(2).remove(0);
+    let config = create_configs(2, Transport::Udp).remove(0);
     let result = Mesh::start(MeshConfig { own_index: 1, ..config.clone() });
     assert!(matches!(result, Err(NetworkError::InvalidConfig(_))));
     let mut node = start_node(&config);

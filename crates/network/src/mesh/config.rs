@@ -11,6 +11,19 @@ pub struct MeshPeer {
     pub public_key: PublicKey,
 }
 
+/// What carries the mesh's frames. All validators of a network must use the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Transport {
+    /// Encrypted UDP datagrams.
+    #[default]
+    Udp,
+    /// TCP with a standby connection; only probes and bare acknowledgements use UDP. It suits
+    /// networks that rate-limit UDP or require TCP's congestion control. It is off because every
+    /// outage uses up a connection, so that repeated outages delay rejoining by a handshake. See
+    /// `journal/transport.md`.
+    Tcp,
+}
+
 /// The parameters of [`Mesh::start`](super::Mesh::start).
 #[derive(Clone, Debug)]
 pub struct MeshConfig {
@@ -22,6 +35,8 @@ pub struct MeshConfig {
     pub listen_address: String,
     /// All validators, this one included.
     pub peers: Vec<MeshPeer>,
+    /// Default [`Transport::Udp`].
+    pub transport: Transport,
     /// The longest round trip between two validators. Default 80.
     pub round_trip_ms: u64,
     /// The longest usual interval between two flushes. Acknowledgements wait this long for a frame
@@ -48,6 +63,7 @@ impl MeshConfig {
             identity,
             listen_address,
             peers,
+            transport: Transport::default(),
             round_trip_ms: 80,
             tick_ms: 50,
             drain_interval_ms: 4,

@@ -1,35 +1,48 @@
-//! The thread that runs the mesh's TLS handshakes and hands their keys to the frame thread.
+//! The thread that runs the mesh's TLS handshakes and hands their results to the frame thread.
 //!
-//! A process dials each peer until one dial succeeds or the peer's packets arrive. An outage never
-//! causes a handshake: only a restart does. After TLS, the dialer sends its *incarnation*, a random
-//! number that identifies its process, and the listener answers with its own.
+//! A process dials each peer for keys until one dial succeeds or the peer's packets arrive. An
+//! outage never makes keys stale: only a restart does. After TLS, the dialer sends the connection's
+//! purpose and its *incarnation*, a random number that identifies its process. The listener answers
+//! with its own incarnation.
 
-use std::net::{SocketAddr, TcpListener};
+use std::io;
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use rustls::ClientConfig;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Builder;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsStream;
 
 use super::cipher::Secret;
-use super::{MeshConfig, Waker};
+use super::{MeshConfig, Transport, Waker};
 use crate::NetworkError;
 use crate::stream::{Connection, Listener, ListenerLimits, connect_with_config};
 
-const PROTOCOL: &str = "pelham-mesh/1";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-pelham-mesh/1";
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Keys = 0,
+    Connection = 1,
+}
+
 /// The result of one handshake.
-pub(super) struct Handshake {
-    pub(super) peer_index: usize,
+pub(super) enum Handshake {
+    Keys(SessionKeys),
+    /// A non-blocking connection for [`Transport::Tcp`].
+    Connection(TcpStream),
+}
+
+pub(super) struct SessionKeys {
     pub(super) peer_incarnation: u128,
     pub(super) peer_address: SocketAddr,
     pub(super) is_dialer: bool,
@@ -40,8 +53,8 @@ pub(super) struct Handshake {
 
 /// The frame thread's handle. Dropping it stops the thread and closes its sockets.
 pub(super) struct HandshakeThread {
-    handshakes: mpsc::Receiver<Handshake>,
-    is_dial_needed: Vec<watch::Sender<bool>>,
+    context: Arc<Context>,
+    handshakes: mpsc::Receiver<(usize, Handshake)>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -52,23 +65,13 @@ impl HandshakeThread {
         waker: Waker,
     ) -> Result<Self, NetworkError> {
         let (sender, handshakes) = mpsc::channel(2 * config.peers.len());
-        let context = Arc::new(Context {
-            own_index: config.own_index,
-            incarnation: rand::random(),
-            local_address: socket.local_addr()?,
-            addresses: config.peers.iter().map(|peer| peer.address.clone()).collect(),
-            sender,
-            waker,
-        });
-        let tls_configs = (config.peers.iter())
-            .map(|peer| config.identity.build_client_config(PROTOCOL, &peer.public_key))
-            .collect::<Result<Vec<_>, _>>()?;
+        let context = Arc::new(Context::new(config, socket.local_addr()?, sender, waker)?);
         let runtime = Builder::new_current_thread().enable_all().max_blocking_threads(4).build()?;
         let listener = {
             let _guard = runtime.enter();
             create_listener(config, socket)
         };
-        // Dropping a runtime panics in an asynchronous caller, and waits for DNS lookups.
+        // Dropping a runtime would wait for DNS lookups, and panic in an asynchronous caller.
         let listener = match listener {
             Ok(listener) => listener,
             Err(error) => {
@@ -76,26 +79,34 @@ impl HandshakeThread {
                 return Err(error);
             }
         };
-        let mut is_dial_needed = Vec::new();
-        for (peer_index, tls_config) in tls_configs.into_iter().enumerate() {
-            let flag = watch::Sender::new(peer_index != config.own_index);
-            runtime.spawn(context.clone().run_dialer(peer_index, tls_config, flag.clone()));
-            is_dial_needed.push(flag);
+        for peer_index in (0..config.peers.len()).filter(|&index| index != config.own_index) {
+            runtime.spawn(context.clone().dial_until_success(peer_index, Purpose::Keys));
+            if config.transport == Transport::Tcp && peer_index > config.own_index {
+                runtime.spawn(context.clone().serve_connection_requests(peer_index));
+            }
         }
+        let listening = context.clone().run_listener(listener);
         let thread = thread::Builder::new().name("mesh-handshake".into()).spawn(move || {
-            runtime.block_on(context.run_listener(listener));
+            runtime.block_on(listening);
             runtime.shutdown_background();
         })?;
-        Ok(Self { handshakes, is_dial_needed, thread: Some(thread) })
+        Ok(Self { context, handshakes, thread: Some(thread) })
     }
 
-    /// Returns the handshakes that have finished since the previous call.
-    pub(super) fn take_handshakes(&mut self) -> Vec<Handshake> {
+    /// Returns the handshakes that have finished since the previous call, with their peers' indexes.
+    pub(super) fn take_handshakes(&mut self) -> Vec<(usize, Handshake)> {
         (0..self.handshakes.len()).map_while(|_| self.handshakes.try_recv().ok()).collect()
     }
 
-    pub(super) fn stop_dialing(&self, peer_index: usize) {
-        self.is_dial_needed[peer_index].send_replace(false);
+    /// Stops dialing `peer_index` for keys, because its packets can be decrypted.
+    pub(super) fn confirm_keys(&self, peer_index: usize) {
+        self.context.targets[peer_index].has_keys.store(true, Ordering::Relaxed);
+    }
+
+    /// Starts a dial for one connection, in place of a dial that an outage may have stalled. Of two
+    /// peers, only the one with the lower index dials.
+    pub(super) fn request_connection(&self, peer_index: usize) {
+        self.context.targets[peer_index].connection_request.notify_one();
     }
 }
 
@@ -108,11 +119,31 @@ impl Drop for HandshakeThread {
     }
 }
 
+fn get_protocol(transport: Transport) -> &'static str {
+    match transport {
+        Transport::Udp => "pelham-mesh-udp/1",
+        Transport::Tcp => "pelham-mesh-tcp/1",
+    }
+}
+
 fn create_listener(config: &MeshConfig, socket: TcpListener) -> Result<Listener, NetworkError> {
     socket.set_nonblocking(true)?;
     let keys = config.peers.iter().map(|peer| peer.public_key).collect();
     let limits = ListenerLimits { max_connections_per_key: 2, ..ListenerLimits::default() };
-    Listener::from_socket(socket.try_into()?, PROTOCOL, &config.identity, keys, limits)
+    Listener::from_socket(
+        socket.try_into()?,
+        get_protocol(config.transport),
+        &config.identity,
+        keys,
+        limits,
+    )
+}
+
+struct DialTarget {
+    address: String,
+    tls_config: Arc<ClientConfig>,
+    has_keys: AtomicBool,
+    connection_request: Notify,
 }
 
 /// What the thread's tasks share.
@@ -120,12 +151,33 @@ struct Context {
     own_index: usize,
     incarnation: u128,
     local_address: SocketAddr,
-    addresses: Vec<String>,
-    sender: mpsc::Sender<Handshake>,
+    targets: Vec<DialTarget>,
+    sender: mpsc::Sender<(usize, Handshake)>,
     waker: Waker,
 }
 
 impl Context {
+    fn new(
+        config: &MeshConfig,
+        local_address: SocketAddr,
+        sender: mpsc::Sender<(usize, Handshake)>,
+        waker: Waker,
+    ) -> Result<Self, NetworkError> {
+        let mut targets = Vec::new();
+        for peer in &config.peers {
+            targets.push(DialTarget {
+                address: peer.address.clone(),
+                tls_config: config
+                    .identity
+                    .build_client_config(get_protocol(config.transport), &peer.public_key)?,
+                has_keys: AtomicBool::new(false),
+                connection_request: Notify::new(),
+            });
+        }
+        let incarnation = rand::random();
+        Ok(Self { own_index: config.own_index, incarnation, local_address, targets, sender, waker })
+    }
+
     /// Returns when the mesh is dropped.
     async fn run_listener(self: Arc<Self>, mut listener: Listener) {
         loop {
@@ -136,70 +188,119 @@ impl Context {
             if peer_index != self.own_index {
                 let context = self.clone();
                 tokio::spawn(async move {
-                    if let Err(error) = context.finish_handshake(peer_index, connection).await {
-                        tracing::debug!(peer_index, %error, "incoming mesh handshake failed");
-                    }
+                    let answer = context.answer_dial(peer_index, connection);
+                    context.complete_handshake(peer_index, answer).await
                 });
             }
         }
     }
 
-    async fn run_dialer(
-        self: Arc<Self>,
-        peer_index: usize,
-        tls_config: Arc<ClientConfig>,
-        is_dial_needed: watch::Sender<bool>,
-    ) {
+    async fn serve_connection_requests(self: Arc<Self>, peer_index: usize) {
+        let request = &self.targets[peer_index].connection_request;
+        loop {
+            tokio::select! {
+                () = self.clone().dial_until_success(peer_index, Purpose::Connection) => request.notified().await,
+                () = request.notified() => {}
+            }
+        }
+    }
+
+    async fn dial_until_success(self: Arc<Self>, peer_index: usize, purpose: Purpose) {
+        let has_keys = &self.targets[peer_index].has_keys;
         let mut retry_delay = MIN_RETRY_DELAY;
-        while *is_dial_needed.borrow() {
-            let attempt = async {
-                let address = &self.addresses[peer_index];
-                let connection =
-                    connect_with_config(Some(self.local_address.ip()), address, tls_config.clone())
-                        .await?;
-                self.finish_handshake(peer_index, connection).await
-            };
-            let Err(error) = attempt.await else { return };
-            tracing::debug!(peer_index, %error, "outgoing mesh handshake failed");
+        while purpose == Purpose::Connection || !has_keys.load(Ordering::Relaxed) {
+            if self.complete_handshake(peer_index, self.dial_peer(peer_index, purpose)).await {
+                return;
+            }
             sleep(retry_delay).await;
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
     }
 
-    /// Exchanges incarnations and passes on the keys. The listener answers only when nothing can
-    /// keep it from using the keys, so a dialer's keys are always known to both sides.
-    async fn finish_handshake(
+    /// Runs `handshake` under a timeout and passes on its result. Returns whether it succeeded.
+    async fn complete_handshake(
+        &self,
+        peer_index: usize,
+        handshake: impl Future<Output = Result<Handshake, NetworkError>>,
+    ) -> bool {
+        let result = timeout(EXCHANGE_TIMEOUT, handshake).await;
+        match result.unwrap_or_else(|elapsed| Err(io::Error::from(elapsed).into())) {
+            Ok(handshake) => {
+                let is_delivered = self.sender.send((peer_index, handshake)).await.is_ok();
+                self.waker.wake();
+                is_delivered
+            }
+            Err(error) => {
+                tracing::debug!(peer_index, %error, "mesh handshake failed");
+                false
+            }
+        }
+    }
+
+    async fn dial_peer(
+        &self,
+        peer_index: usize,
+        purpose: Purpose,
+    ) -> Result<Handshake, NetworkError> {
+        let DialTarget { address, tls_config, .. } = &self.targets[peer_index];
+        let source_ip = Some(self.local_address.ip());
+        let mut connection = connect_with_config(source_ip, address, tls_config.clone()).await?;
+        let greeting = [&[purpose as u8][..], &self.incarnation.to_be_bytes()].concat();
+        connection.stream.write_all(&greeting).await?;
+        connection.stream.flush().await?;
+        let peer_incarnation = connection.stream.read_u128().await?;
+        if purpose == Purpose::Keys {
+            return self.export_keys(peer_index, peer_incarnation, &connection).await;
+        }
+        // This byte tells the listener that TLS no longer reads from the socket.
+        let mut socket = connection.into_socket();
+        socket.write_u8(0).await?;
+        Ok(Handshake::Connection(socket.into_std()?))
+    }
+
+    /// Answers only after the keys are exported, so a dialer's keys are always known to both sides.
+    async fn answer_dial(
         &self,
         peer_index: usize,
         mut connection: Connection,
-    ) -> Result<(), NetworkError> {
-        let exchange = async {
-            let is_dialer = matches!(connection.stream, TlsStream::Client(_));
-            if is_dialer {
-                self.send_incarnation(&mut connection).await?;
-            }
-            let handshake = Handshake {
-                peer_index,
-                peer_incarnation: connection.stream.read_u128().await?,
-                peer_address: self.resolve_address(peer_index, connection.remote_address).await?,
-                is_dialer,
-                opened_at: connection.opened_at,
-                secret: export_secret(&connection)?,
-            };
-            let Ok(permit) = self.sender.reserve().await else { return Ok(()) };
-            if !is_dialer {
-                self.send_incarnation(&mut connection).await?;
-            }
-            permit.send(handshake);
-            self.waker.wake();
-            Ok(())
-        };
-        timeout(EXCHANGE_TIMEOUT, exchange).await.map_err(std::io::Error::from)?
+    ) -> Result<Handshake, NetworkError> {
+        let purpose = connection.stream.read_u8().await?;
+        let peer_incarnation = connection.stream.read_u128().await?;
+        let keys = self.export_keys(peer_index, peer_incarnation, &connection).await?;
+        connection.stream.write_u128(self.incarnation).await?;
+        connection.stream.flush().await?;
+        if purpose == Purpose::Keys as u8 {
+            return Ok(keys);
+        }
+        let mut socket = connection.into_socket();
+        socket.read_u8().await?;
+        Ok(Handshake::Connection(socket.into_std()?))
     }
 
-    async fn send_incarnation(&self, connection: &mut Connection) -> std::io::Result<()> {
-        connection.stream.write_u128(self.incarnation).await?;
-        connection.stream.flush().await
+    async fn export_keys(
+        &self,
+        peer_index: usize,
+        peer_incarnation: u128,
+        connection: &Connection,
+    ) -> Result<Handshake, NetworkError> {
+        let output = Secret::default();
+        let (is_dialer, secret) = match &connection.stream {
+            TlsStream::Client(stream) => {
+                (true, stream.get_ref().1.export_keying_material(output, EXPORTER_LABEL, None)?)
+            }
+            TlsStream::Server(stream) => {
+                (false, stream.get_ref().1.export_keying_material(output, EXPORTER_LABEL, None)?)
+            }
+        };
+        let peer_address = self.resolve_address(peer_index, connection.remote_address).await?;
+        let opened_at = connection.opened_at;
+        Ok(Handshake::Keys(SessionKeys {
+            peer_incarnation,
+            peer_address,
+            is_dialer,
+            opened_at,
+            secret,
+        }))
     }
 
     /// Resolves the peer's configured address, preferring the IP address of `remote_address`.
@@ -208,27 +309,15 @@ impl Context {
         peer_index: usize,
         remote_address: SocketAddr,
     ) -> Result<SocketAddr, NetworkError> {
-        let address = &self.addresses[peer_index];
+        let address = &self.targets[peer_index].address;
         tokio::net::lookup_host(address)
             .await?
-            .filter(|candidate| candidate.is_ipv4() || self.local_address.is_ipv6())
+            .filter(|candidate| candidate.is_ipv4() == remote_address.ip().to_canonical().is_ipv4())
             .min_by_key(|candidate| candidate.ip() != remote_address.ip().to_canonical())
             .ok_or_else(|| {
                 NetworkError::InvalidConfig(format!(
-                    "{address} has no IPv4 address, and listen_address is IPv4"
+                    "{address} has no address of the same IP version as {remote_address}"
                 ))
             })
-    }
-}
-
-fn export_secret(connection: &Connection) -> Result<Secret, rustls::Error> {
-    let output = Secret::default();
-    match &connection.stream {
-        TlsStream::Client(stream) => {
-            stream.get_ref().1.export_keying_material(output, EXPORTER_LABEL, None)
-        }
-        TlsStream::Server(stream) => {
-            stream.get_ref().1.export_keying_material(output, EXPORTER_LABEL, None)
-        }
     }
 }

@@ -14,6 +14,7 @@
 //!   only the outgoing direction: frames can arrive from a peer whose link is down.
 //! - However long an outage lasted, frames flow in both directions within one probe interval
 //!   (20 ms), two drain intervals and one round trip of its end. It needs no handshake.
+//!   [`Transport::Tcp`] meets this only while it has a standby connection.
 //! - A peer that floods, lies in its acknowledgements or restarts in a loop uses bounded memory,
 //!   input rate and retransmissions, and causes at most one `LinkUp` every 600 ms.
 //! - Packet sizes and times depend only on frame sizes, flush times and the network.
@@ -24,21 +25,23 @@ mod handshake;
 mod link;
 mod peer;
 mod poller;
+mod tcp;
 mod udp;
 
-use std::mem;
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
+use std::{io, mem};
 
 use rand::seq::SliceRandom;
 
 use self::cipher::Envelope;
-pub use self::config::{MeshConfig, MeshPeer};
-use self::handshake::HandshakeThread;
+pub use self::config::{MeshConfig, MeshPeer, Transport};
+use self::handshake::{Handshake, HandshakeThread};
 use self::link::{Link, LinkClock, LinkTiming};
 use self::peer::Peer;
 pub use self::poller::Waker;
-use self::poller::{InputLimiter, Poller};
+use self::poller::{InputLimiter, Poller, SocketId};
+use self::tcp::{ConnectionSet, MAX_CONNECTION_COUNT};
 use self::udp::{MAX_BATCH_BYTES, PeerSocket};
 use crate::NetworkError;
 
@@ -91,7 +94,7 @@ pub struct Mesh {
     /// When each peer next needs service. Kept apart from `peers`, because every drain scans it.
     deadlines_us: Vec<u64>,
     /// The sockets that exceeded their input rate, each with the time at which to read it again.
-    throttled: Vec<(usize, u64)>,
+    throttled: Vec<(SocketId, u64)>,
     flush_order: Vec<usize>,
     poller: Poller,
     handshake_thread: HandshakeThread,
@@ -111,13 +114,13 @@ impl Mesh {
         let listener = TcpListener::bind(&config.listen_address).map_err(build_bind_error)?;
         let local_address = listener.local_addr()?;
         let peer_count = config.peers.len();
-        let poller = Poller::new(peer_count)?;
+        let poller = Poller::new(peer_count * (1 + MAX_CONNECTION_COUNT))?;
         let timing = LinkTiming::new(config.round_trip_ms, config.tick_ms);
         let mut peers = Vec::with_capacity(peer_count);
         for peer_index in 0..peer_count {
             let socket = PeerSocket::bind(local_address).map_err(build_bind_error)?;
-            poller.register_socket(&socket, peer_index)?;
-            peers.push(Peer::new(Link::new(peer_index, timing), socket));
+            poller.register_socket(&socket, SocketId { peer_index, connection_id: None })?;
+            peers.push(Peer::new(Link::new(peer_index, timing), socket, config.transport));
         }
         let bytes_per_second = config.max_input_bytes_per_second / peer_count as u64;
         Ok(Self {
@@ -132,7 +135,7 @@ impl Mesh {
             started_at: Instant::now(),
             drained_at_us: 0,
             drain_interval_us: 1000 * config.drain_interval_ms,
-            receive_buffer: vec![0; 1 << 16],
+            receive_buffer: vec![0; 2 << 16],
             send_buffer: Vec::with_capacity(MAX_BATCH_BYTES),
         })
     }
@@ -180,10 +183,8 @@ impl Mesh {
         handle_event: &mut impl FnMut(MeshEvent<'_>),
     ) -> Result<(), NetworkError> {
         self.wait_for_work(timeout)?;
-        for handshake in self.handshake_thread.take_handshakes() {
-            let peer_index = handshake.peer_index;
-            self.peers[peer_index].handle_handshake(self.own_index, handshake, handle_event);
-            self.deadlines_us[peer_index] = 0;
+        for (peer_index, handshake) in self.handshake_thread.take_handshakes() {
+            self.handle_handshake(peer_index, handshake, handle_event)?;
         }
         if self.read_clock().now_us > self.drained_at_us + PAUSE_US {
             // Peers learn that the pause has ended while the application handles their backlog.
@@ -223,40 +224,71 @@ impl Mesh {
         Ok(())
     }
 
+    fn handle_handshake(
+        &mut self,
+        peer_index: usize,
+        handshake: Handshake,
+        handle_event: &mut impl FnMut(MeshEvent<'_>),
+    ) -> io::Result<()> {
+        let now_us = self.read_clock().now_us;
+        let peer = &mut self.peers[peer_index];
+        peer.count_handshake();
+        self.deadlines_us[peer_index] = 0;
+        match (handshake, &mut peer.connections) {
+            (Handshake::Keys(keys), _) => peer.install_keys(self.own_index, keys, handle_event),
+            (Handshake::Connection(stream), Some(connections)) => {
+                let connection_id = Some(connections.add_connection(now_us, stream));
+                self.watch_socket(SocketId { peer_index, connection_id })?;
+            }
+            (Handshake::Connection(_), None) => {}
+        }
+        Ok(())
+    }
+
+    fn watch_socket(&self, id: SocketId) -> io::Result<()> {
+        let socket = self.peers[id.peer_index].find_socket(id.connection_id);
+        socket.map_or(Ok(()), |socket| self.poller.register_socket(socket, id))
+    }
+
     fn send_packets(&mut self, peer_index: usize) {
         let clock = self.read_clock();
         let peer = &mut self.peers[peer_index];
         peer.send_packets(clock, &mut self.send_buffer);
         self.deadlines_us[peer_index] = peer.get_deadline_us();
+        if peer.connections.as_mut().is_some_and(ConnectionSet::take_dial_request) {
+            self.handshake_thread.request_connection(peer_index);
+        }
     }
 
-    fn drain_sockets(
-        &mut self,
-        handle_event: &mut impl FnMut(MeshEvent<'_>),
-    ) -> Result<(), NetworkError> {
+    fn drain_sockets(&mut self, handle_event: &mut impl FnMut(MeshEvent<'_>)) -> io::Result<()> {
         let started_at_us = self.read_clock().now_us;
-        for (index, _) in self.throttled.extract_if(.., |(_, time_us)| *time_us <= started_at_us) {
-            self.poller.register_socket(&self.peers[index].socket, index)?;
+        while let Some(index) =
+            self.throttled.iter().position(|&(_, time_us)| time_us <= started_at_us)
+        {
+            let (id, _) = self.throttled.swap_remove(index);
+            self.watch_socket(id)?;
         }
+        let ids = self.poller.list_readable_sockets()?;
         let mut buffer = mem::take(&mut self.receive_buffer);
-        let result = self.poller.list_readable_tokens().and_then(|indexes| {
-            indexes
-                .into_iter()
-                .try_for_each(|index| self.drain_socket(index, &mut buffer, handle_event))
-        });
+        let result =
+            ids.into_iter().try_for_each(|id| self.drain_socket(id, &mut buffer, handle_event));
         self.receive_buffer = buffer;
         self.drained_at_us = started_at_us;
-        Ok(result?)
+        result
     }
 
     fn drain_socket(
         &mut self,
-        socket_index: usize,
+        id: SocketId,
         buffer: &mut [u8],
         handle_event: &mut impl FnMut(MeshEvent<'_>),
-    ) -> std::io::Result<()> {
+    ) -> io::Result<()> {
+        let SocketId { peer_index, connection_id } = id;
+        self.deadlines_us[peer_index] = 0;
         for _ in 0..MAX_READS_PER_DRAIN {
-            let Some(size_bytes) = self.peers[socket_index].socket.receive_batch(buffer) else {
+            let peer = &mut self.peers[peer_index];
+            let Some(size_bytes) = peer.receive_packets(self.drained_at_us, connection_id, buffer)
+            else {
                 break;
             };
             let clock = self.read_clock();
@@ -267,10 +299,11 @@ impl Mesh {
             });
             let cost_bytes = size_bytes.max(MIN_INPUT_COST_BYTES * event_count.max(1));
             if let Some(resume_at_us) =
-                self.limiters[socket_index].charge_input(clock.now_us, cost_bytes)
+                self.limiters[peer_index].charge_input(clock.now_us, cost_bytes)
+                && let Some(socket) = self.peers[peer_index].find_socket(connection_id)
             {
-                self.throttled.push((socket_index, resume_at_us));
-                return self.poller.deregister_socket(&self.peers[socket_index].socket);
+                self.throttled.push((id, resume_at_us));
+                return self.poller.deregister_socket(socket);
             }
         }
         Ok(())
@@ -293,7 +326,7 @@ impl Mesh {
                 return;
             }
             if !was_up {
-                self.handshake_thread.stop_dialing(peer_index);
+                self.handshake_thread.confirm_keys(peer_index);
             }
             self.deadlines_us[peer_index] = 0;
             bytes = rest;

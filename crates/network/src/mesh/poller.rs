@@ -1,6 +1,7 @@
 //! Waits for input, and limits the rate at which each socket is read.
 
 use std::io;
+use std::num::NonZeroU32;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +28,15 @@ impl Waker {
     }
 }
 
-/// A level-triggered epoll set.
+/// Names one of a peer's sockets.
+#[derive(Clone, Copy)]
+pub(super) struct SocketId {
+    pub(super) peer_index: usize,
+    /// `None` for the UDP socket.
+    pub(super) connection_id: Option<NonZeroU32>,
+}
+
+/// A level-triggered epoll set. Closing a socket removes it.
 pub(super) struct Poller {
     epoll: Epoll,
     waker: Waker,
@@ -48,8 +57,10 @@ impl Poller {
         self.waker.clone()
     }
 
-    pub(super) fn register_socket(&self, socket: impl AsFd, token: usize) -> io::Result<()> {
-        Ok(self.epoll.add(socket, EpollEvent::new(EpollFlags::EPOLLIN, token as u64))?)
+    pub(super) fn register_socket(&self, socket: impl AsFd, id: SocketId) -> io::Result<()> {
+        let token =
+            (id.peer_index as u64) << 32 | u64::from(id.connection_id.map_or(0, NonZeroU32::get));
+        Ok(self.epoll.add(socket, EpollEvent::new(EpollFlags::EPOLLIN, token))?)
     }
 
     pub(super) fn deregister_socket(&self, socket: impl AsFd) -> io::Result<()> {
@@ -73,10 +84,14 @@ impl Poller {
         }
     }
 
-    /// Returns the tokens of all readable sockets, without waiting.
-    pub(super) fn list_readable_tokens(&mut self) -> io::Result<Vec<usize>> {
+    /// Returns all readable sockets, without waiting.
+    pub(super) fn list_readable_sockets(&mut self) -> io::Result<Vec<SocketId>> {
         let event_count = self.epoll.wait(&mut self.events, EpollTimeout::ZERO)?;
-        Ok(self.events[..event_count].iter().map(|event| event.data() as usize).collect())
+        let decode_token = |token: u64| SocketId {
+            peer_index: (token >> 32) as usize,
+            connection_id: NonZeroU32::new(token as u32),
+        };
+        Ok(self.events[..event_count].iter().map(|event| decode_token(event.data())).collect())
     }
 }
 

@@ -32,6 +32,14 @@ impl Connection {
         self.remote_address
     }
 
+    /// Discards the TLS state, with any bytes that it has buffered.
+    pub(crate) fn into_socket(self) -> SharedSocket {
+        match self.stream {
+            TlsStream::Client(stream) => stream.into_inner().0,
+            TlsStream::Server(stream) => stream.into_inner().0,
+        }
+    }
+
     /// Splits the connection, which closes when both halves are dropped. The reader refuses
     /// messages longer than `max_message_bytes`.
     pub fn split(self, max_message_bytes: usize) -> (MessageReader, MessageWriter) {

@@ -88,6 +88,7 @@ struct LatestPacket {
 pub(super) struct Transmit {
     /// Never repeats within a link.
     pub(super) number: u64,
+    pub(super) has_data: bool,
     pub(super) is_retransmission: bool,
 }
 
@@ -112,6 +113,7 @@ pub(super) struct Link {
     is_probe_reply_due: bool,
     /// The peer was silent, and has sent no acknowledgement since.
     is_resuming: bool,
+    has_outage_ended: bool,
 }
 
 impl Link {
@@ -133,6 +135,7 @@ impl Link {
             is_ack_due: true,
             is_probe_reply_due: false,
             is_resuming: false,
+            has_outage_ended: false,
         }
     }
 
@@ -151,6 +154,11 @@ impl Link {
 
     pub(super) fn get_retained_bytes(&self) -> u64 {
         self.sender.get_retained_bytes()
+    }
+
+    /// Returns whether, since the previous call, the peer has reported packets lost to an outage.
+    pub(super) fn take_outage_report(&mut self) -> bool {
+        std::mem::take(&mut self.has_outage_ended)
     }
 
     /// Retains a frame of `frame_bytes` in total, or drops it if the link is down.
@@ -217,6 +225,8 @@ impl Link {
             self.window.handle_outcome(&outcome);
         }
         self.packet_size.handle_outcome(now_us, ack.largest_number, &outcome);
+        self.has_outage_ended |=
+            header.is_receiver_silent || (self.is_resuming && outcome.lost_bytes > 0);
         self.is_resuming = false;
     }
 
@@ -314,11 +324,12 @@ impl Link {
         let number = self.next_number;
         self.next_number += 1;
         (self.sent_at_us, self.is_ack_due) = (clock.now_us, false);
+        let has_data = range.is_some();
         let is_retransmission = range.is_some_and(|range| {
             let end = range.end.min(range.start + (packet_bytes - header_bytes) as u64);
             self.sender.write_segment(clock.now_us, number, header_bytes, range.start..end, output)
         });
-        Some(Transmit { number, is_retransmission })
+        Some(Transmit { number, has_data, is_retransmission })
     }
 
     fn build_ack(&self, clock: LinkClock, latest: LatestPacket) -> Ack {

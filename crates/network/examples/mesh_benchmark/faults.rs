@@ -1,0 +1,111 @@
+//! Sets up the network namespace and silences validators in it.
+
+use std::ops::Range;
+use std::process::{Child, Command};
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use nix::sched::{CloneFlags, unshare};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::{Arguments, Fault, get_ip_address, read_clock_us};
+
+/// The end of one group's outage.
+pub struct Outage {
+    pub group: Range<u8>,
+    /// When the command that ended it was started, so rejoin times include that command.
+    pub ended_at_us: u64,
+}
+
+fn run_command(line: &str) -> Result<()> {
+    let mut words = line.split_whitespace();
+    let program = words.next().context("the command is empty")?;
+    let status = Command::new(program)
+        .args(words)
+        .status()
+        .with_context(|| format!("cannot run {program}"))?;
+    ensure!(status.success(), "`{line}` failed");
+    Ok(())
+}
+
+pub fn enter_namespace(arguments: &Arguments) -> Result<()> {
+    unshare(CloneFlags::CLONE_NEWNET)
+        .context("cannot create a network namespace; run under `unshare -r`")?;
+    run_command(&format!("ip link set lo up mtu {}", arguments.mtu))?;
+    if arguments.loss_percent > 0.0 {
+        // Without offload, single packets are lost rather than whole batches.
+        run_command("ip link set lo gso_max_segs 1")?;
+    }
+    if arguments.round_trip_ms > 0 || arguments.loss_percent > 0.0 {
+        let (delay_us, loss_percent) = (500 * arguments.round_trip_ms, arguments.loss_percent);
+        run_command(&format!(
+            "tc qdisc add dev lo root netem limit 1000000 delay {delay_us}us loss {loss_percent}%"
+        ))?;
+    }
+    if matches!(arguments.fault, Some(Fault::Cut)) {
+        run_command(
+            "nft add table ip mesh ; add set ip mesh cut { type ipv4_addr ; } ; \
+             add chain ip mesh input { type filter hook input priority 0 ; } ; \
+             add rule ip mesh input ip saddr @cut drop ; add rule ip mesh input ip daddr @cut drop",
+        )?;
+    }
+    Ok(())
+}
+
+/// Silences two groups in turn for the benchmark's duration.
+pub fn run_faults(arguments: &Arguments, children: &[Child]) -> Result<Vec<Outage>> {
+    let Some(fault) = arguments.fault else {
+        sleep(Duration::from_secs(arguments.duration_s));
+        return Ok(Vec::new());
+    };
+    ensure!(
+        arguments.silenced <= arguments.validators / 2,
+        "--silenced exceeds half of --validators"
+    );
+    let groups = [0..arguments.silenced, arguments.silenced..2 * arguments.silenced];
+    let outage_count =
+        (1000 * arguments.duration_s / (arguments.outage_ms + arguments.gap_ms)).max(1);
+    let (mut outages, mut silenced) = (Vec::new(), 0..0);
+    let mut switch_group = |group: Range<u8>, duration_ms| -> Result<()> {
+        let ended_at_us = read_clock_us();
+        silence_group(fault, children, &silenced, &group)?;
+        outages.push(Outage { group: std::mem::replace(&mut silenced, group), ended_at_us });
+        sleep(Duration::from_millis(duration_ms));
+        Ok(())
+    };
+    for group in groups.into_iter().cycle().take(outage_count as usize) {
+        switch_group(group, arguments.outage_ms)?;
+        if arguments.gap_ms > 0 {
+            switch_group(0..0, arguments.gap_ms)?;
+        }
+    }
+    switch_group(0..0, 0)?;
+    Ok(outages)
+}
+
+/// Silences `next` in place of `previous`.
+fn silence_group(
+    fault: Fault,
+    children: &[Child],
+    previous: &Range<u8>,
+    next: &Range<u8>,
+) -> Result<()> {
+    match fault {
+        Fault::Cut => {
+            let additions = next
+                .clone()
+                .map(|index| format!("add element ip mesh cut {{ {} }} ;", get_ip_address(index)));
+            run_command(&format!("nft flush set ip mesh cut ; {}", additions.collect::<String>()))?;
+        }
+        Fault::Pause => {
+            for (group, signal) in [(previous, Signal::SIGCONT), (next, Signal::SIGSTOP)] {
+                for index in group.clone() {
+                    kill(Pid::from_raw(children[usize::from(index)].id() as i32), signal)?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
