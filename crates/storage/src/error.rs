@@ -70,7 +70,8 @@ pub enum StorageError {
 }
 
 impl StorageError {
-    pub(crate) fn damaged(file: &str, reason: impl Into<String>) -> Self {
+    /// Returns [`StorageError::Damaged`].
+    pub fn damaged(file: &str, reason: impl Into<String>) -> Self {
         Self::Damaged { file: file.to_owned(), reason: reason.into() }
     }
 
@@ -80,7 +81,7 @@ impl StorageError {
 }
 
 /// Attaches a file name to an I/O error.
-pub(crate) trait IoContext<T> {
+pub trait IoContext<T> {
     /// Converts the error. An absent or short `file` is damage, because other data refers to it.
     fn for_file(self, file: &str) -> Result<T>;
 }

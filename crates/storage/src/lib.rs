@@ -13,7 +13,7 @@ mod id_index;
 mod log;
 pub mod state_file;
 
-pub use error::{Result, StorageError};
+pub use error::{IoContext, Result, StorageError};
 pub use file_system::{Access, DiskFileSystem, File, FileSystem, PAGE_BYTES};
 pub use id_index::{IdIndex, IdIndexConfig, IdIndexReader, IdIndexStatistics, Job};
 pub use log::{Log, LogLocation, LogPosition, LogReader, Synced};

@@ -15,6 +15,8 @@ use crate::error::IoContext;
 use crate::{Access, File, FileSystem, Result, StorageError};
 
 const MAX_OPEN_SEGMENTS: usize = 16;
+/// Reading through a gap of this size costs less than a second disk access.
+const MAX_SPAN_GAP_BYTES: usize = 32 << 10;
 
 /// A cloneable handle that reads synced records from any thread, without blocking the writer.
 #[derive(Clone, Debug)]
@@ -74,21 +76,49 @@ impl LogReader {
 
     /// Reads one synced record with one disk access, and verifies its checksum.
     pub fn read(&self, location: LogLocation) -> Result<Bytes> {
-        let LogLocation { position, length } = location;
-        if location.get_end_position() > self.get_synced_position()
-            || length as usize > MAX_GROUP_BYTES
-        {
-            let reason = format!("{location:?} is not a synced record");
-            return Err(StorageError::invalid_request(&self.segments.log_name, reason));
+        Ok(self.read_span(&[location])?.remove(0))
+    }
+
+    /// Like [`LogReader::read`] for each of `locations`, with one disk access for nearby records.
+    pub fn read_many(&self, locations: &[LogLocation]) -> Result<Vec<Bytes>> {
+        let mut sorted = locations.to_vec();
+        sorted.sort_unstable();
+        let mut records = Vec::with_capacity(sorted.len());
+        for span in sorted.chunk_by(|previous, next| {
+            previous.position.segment == next.position.segment
+                && next.position <= previous.get_end_position().add_bytes(MAX_SPAN_GAP_BYTES)
+        }) {
+            records.extend(self.read_span(span)?);
         }
-        let mut frame = vec![0; HEADER_BYTES + length as usize];
-        let file = self.segments.open_segment(position.segment)?;
-        file.read_exact_at(&mut frame, position.offset.into())
-            .for_file(&self.segments.get_name(position.segment))?;
-        if !self.segments.format.is_valid_frame(position, length, &frame) {
-            return Err(self.segments.create_damage_error(position));
+        let find_record = |location| records[sorted.partition_point(|x| x < location)].clone();
+        Ok(locations.iter().map(find_record).collect())
+    }
+
+    /// Reads one or more ascending records of one segment, and the gaps between them.
+    fn read_span(&self, span: &[LogLocation]) -> Result<Vec<Bytes>> {
+        let (start, synced_position) = (span[0].position, self.get_synced_position());
+        let mut end = start;
+        for location in span {
+            end = end.max(location.get_end_position());
+            if end > synced_position || location.get_length() > MAX_GROUP_BYTES {
+                let reason = format!("{location:?} is not a synced record");
+                return Err(StorageError::invalid_request(&self.segments.log_name, reason));
+            }
         }
-        Ok(Bytes::from(frame).slice(HEADER_BYTES..))
+        let mut frames = vec![0; (end.offset - start.offset) as usize];
+        let file = self.segments.open_segment(start.segment)?;
+        file.read_exact_at(&mut frames, start.offset.into())
+            .for_file(&self.segments.get_name(start.segment))?;
+        let frames = Bytes::from(frames);
+        let extract_record = |&LogLocation { position, length }| {
+            let offset = (position.offset - start.offset) as usize;
+            let frame = frames.slice(offset..offset + HEADER_BYTES + length as usize);
+            match self.segments.format.is_valid_frame(position, length, &frame) {
+                true => Ok(frame.slice(HEADER_BYTES..)),
+                false => Err(self.segments.create_damage_error(position)),
+            }
+        };
+        span.iter().map(extract_record).collect()
     }
 
     /// Visits the synced records from `start` in order, until `visit` breaks.

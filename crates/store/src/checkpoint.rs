@@ -1,0 +1,65 @@
+//! The state that is saved atomically with the ID index.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_ledger::Ledger;
+use pelham_storage::{LogPosition, StorageError};
+use pelham_types::{BlockId, Height, MemberIndex, Network, wire};
+
+use crate::{StoreError, error::Result};
+
+/// The name of the ID index, whose checkpoint is the store's.
+pub const INDEX_NAME: &str = "store.ids";
+/// The version of the checkpoint and of the history files.
+const FORMAT_VERSION: u32 = 1;
+
+/// The point from which a restarted validator continues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    /// The last executed block, or the genesis block.
+    pub block: BlockId,
+    /// The log position that came with that block.
+    pub replay_position: LogPosition,
+}
+
+/// The executor's state. The history files are durable up to the ledger's last block.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub struct SavedState {
+    pub own_index: MemberIndex,
+    pub ledger: Ledger,
+    pub certified_height: Height,
+    pub replay_position: LogPosition,
+}
+
+impl SavedState {
+    pub fn new(network: &Network, own_index: MemberIndex) -> Self {
+        let replay_position = LogPosition::START;
+        Self { own_index, ledger: Ledger::new(network), certified_height: 0, replay_position }
+    }
+
+    pub fn get_executed_height(&self) -> Height {
+        self.ledger.get_last_block().round
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        wire::to_bytes(&(FORMAT_VERSION, self))
+    }
+
+    pub fn decode(network: &Network, own_index: MemberIndex, mut bytes: &[u8]) -> Result<Self> {
+        let convert_error = |_| StorageError::damaged(INDEX_NAME, "the checkpoint is malformed");
+        let found = u32::deserialize(&mut bytes).map_err(convert_error)?;
+        if found != FORMAT_VERSION {
+            let (file, expected) = (INDEX_NAME.into(), FORMAT_VERSION);
+            return Err(StorageError::UnsupportedVersion { file, found, expected }.into());
+        }
+        let state: Self = borsh::from_slice(bytes).map_err(convert_error)?;
+        match (state.ledger.get_network_id(), state.own_index) {
+            (found, _) if found != network.id => {
+                Err(StoreError::WrongNetwork { found, expected: network.id })
+            }
+            (_, found) if found != own_index => {
+                Err(StoreError::WrongValidator { found, expected: own_index })
+            }
+            _ => Ok(state),
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! The crate's error type.
+
+use pelham_storage::StorageError;
+use pelham_types::{BlockId, Digest, Height, MemberIndex};
+
+pub(crate) type Result<T> = std::result::Result<T, StoreError>;
+
+/// A failure to execute a block or to read the history.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum StoreError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(
+        "the header executed at height {height} has digest {own_digest}, but the network \
+         certified {certified_digest}; keep the data directory for diagnosis, and restart with an \
+         empty one"
+    )]
+    Diverged { height: Height, own_digest: Digest, certified_digest: Digest },
+    #[error(
+        "the data directory belongs to network {found}, but the genesis file is of network \
+         {expected}; correct the data directory or the genesis file in the configuration"
+    )]
+    WrongNetwork { found: Digest, expected: Digest },
+    #[error(
+        "the data directory belongs to validator {found}, not {expected}; use this validator's own \
+         directory or an empty one"
+    )]
+    WrongValidator { found: MemberIndex, expected: MemberIndex },
+    #[error(
+        "the task for height {height} does not extend the last executed block {last_block:?} with \
+         the batches that its block lists"
+    )]
+    InvalidTask { height: Height, last_block: BlockId },
+    #[error(
+        "no certificate is stored within {distance} heights of {height}; use another validator"
+    )]
+    CertificateTooDistant { height: Height, distance: u64 },
+    #[error("the validator has not finished replaying its log; retry later")]
+    LogNotAttached,
+}

@@ -1,0 +1,165 @@
+//! An executed block in memory, ready to prove its entries.
+
+use std::{ops::Range, sync::Arc};
+
+use pelham_crypto::merkle::MerkleTree;
+use pelham_ledger::{Balances, Execution, build_outcome_tree};
+use pelham_types::{
+    Bundle, Digest, Entry, EntryRange, HashedBatch, Header, Height, MemberIndex, Outcome,
+    peer_protocol::BundleAddress,
+};
+
+/// A block's header and entries.
+#[derive(Debug)]
+pub struct ExecutedBlock {
+    /// The header.
+    pub header: Header,
+    /// The entries, by position.
+    pub entries: Vec<Entry>,
+    /// All bundles in execution order, including those without an entry.
+    pub bundles: Vec<ExecutedBundle>,
+    /// The balances after the block, unless it was rebuilt from the history.
+    pub(crate) balances: Option<Arc<Balances>>,
+    tree: MerkleTree,
+    /// For each entry, the offset of its payload within its bundle's payloads.
+    payload_offsets: Vec<u32>,
+}
+
+/// One bundle of an executed block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ExecutedBundle {
+    /// The bundle's digest.
+    pub digest: Digest,
+    /// The bundle's location in the ledger.
+    pub address: BundleAddress,
+    /// The signer.
+    pub debtor: MemberIndex,
+    /// The positions of the bundle's entries. Repeated IDs have none.
+    pub positions: Range<u32>,
+    /// The number of instructions, repeats included.
+    pub instruction_count: u32,
+    chunk_root: Digest,
+    payload_length: u32,
+}
+
+/// What is needed to fetch and verify a bundle's concatenated payloads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PayloadCommitment {
+    /// The bundle's digest.
+    pub digest: Digest,
+    /// The bundle's location in the ledger.
+    pub address: BundleAddress,
+    /// The Merkle root of the chunks.
+    pub chunk_root: Digest,
+    /// The length of the concatenated payloads.
+    pub payload_length: usize,
+}
+
+impl PayloadCommitment {
+    /// Iterates over the bundles of `batch`, which the block at `height` includes.
+    pub(crate) fn iter_bundles(
+        height: Height,
+        batch: &HashedBatch,
+    ) -> impl Iterator<Item = (Self, &Bundle)> {
+        let bundles = batch.batch.bundles.iter().zip(&batch.bundle_digests);
+        (0..).zip(bundles).map(move |(bundle_index, (bundle, &digest))| {
+            let address = BundleAddress { height, batch: batch.id, bundle_index };
+            let (chunk_root, payload_length) = (bundle.chunk_root, bundle.get_payload_length());
+            (Self { digest, address, chunk_root, payload_length }, bundle)
+        })
+    }
+}
+
+impl ExecutedBlock {
+    /// Combines `execution` with the `batches` that it executed.
+    pub(crate) fn new(
+        execution: Execution,
+        batches: &[Arc<HashedBatch>],
+        balances: Option<Arc<Balances>>,
+    ) -> Self {
+        let Execution { header, entries, tree, outcomes } = execution;
+        let mut outcomes = outcomes.iter();
+        let mut payload_offsets = Vec::with_capacity(entries.len());
+        let mut bundles = Vec::new();
+        for (commitment, bundle) in
+            batches.iter().flat_map(|batch| PayloadCommitment::iter_bundles(header.height, batch))
+        {
+            let first_position = payload_offsets.len() as u32;
+            let ranges = bundle.iter_payload_ranges().zip(&mut outcomes);
+            payload_offsets
+                .extend(ranges.filter_map(|(range, outcome)| outcome.map(|_| range.start as u32)));
+            bundles.push(ExecutedBundle {
+                digest: commitment.digest,
+                address: commitment.address,
+                debtor: bundle.debtor,
+                positions: first_position..payload_offsets.len() as u32,
+                instruction_count: bundle.instructions.len() as u32,
+                chunk_root: commitment.chunk_root,
+                payload_length: commitment.payload_length as u32,
+            });
+        }
+        Self { header, entries, bundles, balances, tree, payload_offsets }
+    }
+
+    /// Rebuilds a block from its `batches` and each instruction's outcome. Returns `None` if the
+    /// entries do not match `header`.
+    pub(crate) fn rebuild(
+        header: Header,
+        batches: &[Arc<HashedBatch>],
+        outcomes: Vec<Option<Outcome>>,
+    ) -> Option<Self> {
+        let instructions = iter_bundles(batches).flat_map(|bundle| {
+            bundle.instructions.iter().map(|instruction| (bundle.debtor, *instruction))
+        });
+        let mut entries = Vec::with_capacity(header.entry_count as usize);
+        entries.extend(instructions.zip(&outcomes).filter_map(
+            |((debtor, instruction), outcome)| {
+                outcome.map(|outcome| Entry { debtor, instruction, outcome })
+            },
+        ));
+        let tree = build_outcome_tree(&entries);
+        (tree.get_root() == header.outcomes_root)
+            .then(|| Self::new(Execution { header, entries, tree, outcomes }, batches, None))
+    }
+
+    /// Returns the entries at `positions` with their Merkle proof.
+    ///
+    /// # Panics
+    /// If `positions` exceeds the entries, or is empty in a block that has entries.
+    pub fn prove_range(&self, positions: Range<u32>) -> EntryRange {
+        let range = positions.start as usize..positions.end as usize;
+        EntryRange {
+            first_position: positions.start,
+            entries: self.entries[range.clone()].to_vec(),
+            merkle_proof: self.tree.prove_range(range),
+        }
+    }
+
+    /// Returns the bundle of the entry at `position`, and the range of the entry's payload within
+    /// the bundle's concatenated payloads.
+    pub fn locate_payload(&self, position: u32) -> Option<(PayloadCommitment, Range<usize>)> {
+        let length = self.entries.get(position as usize)?.instruction.payload_length as usize;
+        let offset = self.payload_offsets[position as usize] as usize;
+        let index = self.bundles.partition_point(|bundle| bundle.positions.end <= position);
+        let ExecutedBundle { digest, address, chunk_root, payload_length, .. } =
+            self.bundles[index];
+        let payload_length = payload_length as usize;
+        let commitment = PayloadCommitment { digest, address, chunk_root, payload_length };
+        Some((commitment, offset..offset + length))
+    }
+
+    /// Returns the approximate memory use.
+    pub(crate) fn count_bytes(&self) -> usize {
+        let entry_bytes = size_of::<Entry>() + 2 * size_of::<Digest>() + size_of::<u32>();
+        let account_count = self.balances.as_ref().map_or(0, |all| all.get_account_count());
+        size_of::<Self>()
+            + self.entries.capacity() * entry_bytes
+            + self.bundles.capacity() * size_of::<ExecutedBundle>()
+            + account_count * size_of::<i64>()
+    }
+}
+
+/// Iterates over the bundles of `batches` in execution order.
+pub(crate) fn iter_bundles(batches: &[Arc<HashedBatch>]) -> impl Iterator<Item = &Bundle> + Clone {
+    batches.iter().flat_map(|batch| &batch.batch.bundles)
+}

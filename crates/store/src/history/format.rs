@@ -1,0 +1,108 @@
+//! What the history files hold for each height.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_crypto::threshold::Certificate;
+use pelham_ledger::Balances;
+use pelham_storage::LogLocation;
+use pelham_types::{BatchId, Block, FullBlock, Header, Height, Outcome};
+
+use crate::{StoredBatch, slot_file::SlotValue};
+
+/// The outcome code of an instruction whose transfer ID is a repeat.
+const REPEAT_CODE: u8 = u8::MAX;
+
+/// Counters over all blocks up to some height. All are zero at height 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Totals {
+    pub entry_count: u64,
+    pub batch_count: u64,
+    /// The batches that were executed without this validator's chunks.
+    pub chunkless_batch_count: u64,
+    /// The length of the records.
+    pub record_bytes: u64,
+    /// The last height whose record has the balances, or 0.
+    pub snapshot_height: Height,
+    /// The value of `entry_count` at `snapshot_height`.
+    pub snapshot_entry_count: u64,
+}
+
+/// The fixed-length part of a height.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BlockSummary {
+    pub header: Header,
+    /// Includes this height, so its record ends at `totals.record_bytes`.
+    pub totals: Totals,
+    pub record_length: u32,
+    pub record_checksum: u64,
+}
+
+/// The variable-length part of a height.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub struct BlockRecord {
+    pub block: Block,
+    pub batches: Vec<BatchReference>,
+    /// One byte for each instruction of the batches.
+    pub outcome_codes: Vec<u8>,
+    /// The balances after the block, if it is a snapshot height.
+    pub balances: Option<Balances>,
+}
+
+/// The log record of one of a block's batches.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BatchReference {
+    pub id: BatchId,
+    pub location: LogLocation,
+    pub has_chunks: bool,
+}
+
+impl SlotValue for BlockSummary {
+    const ENCODED_BYTES: usize = 148 + 48 + 4 + 8;
+}
+
+impl SlotValue for Certificate {
+    const ENCODED_BYTES: usize = 48;
+}
+
+impl BlockSummary {
+    /// Returns the sequence number of the block's first entry.
+    pub fn get_first_sequence(&self) -> u64 {
+        self.totals.entry_count - u64::from(self.header.entry_count)
+    }
+}
+
+impl BlockRecord {
+    pub fn encode_outcome(outcome: Option<Outcome>) -> u8 {
+        outcome.map_or(REPEAT_CODE, |outcome| outcome as u8)
+    }
+
+    /// Iterates over each instruction's outcome, which is `None` for a repeated ID.
+    pub fn iter_outcomes(&self) -> impl Iterator<Item = Option<Outcome>> {
+        self.outcome_codes.iter().map(|code| match *code {
+            REPEAT_CODE => None,
+            code => borsh::from_slice(&[code]).ok(),
+        })
+    }
+
+    pub fn list_batches(&self) -> Vec<StoredBatch> {
+        self.batches.iter().map(StoredBatch::from).collect()
+    }
+
+    pub fn into_full_block(self) -> FullBlock {
+        FullBlock {
+            block: self.block,
+            batches: self.batches.iter().map(|batch| batch.id).collect(),
+        }
+    }
+}
+
+impl From<&StoredBatch> for BatchReference {
+    fn from(&StoredBatch { id, location, has_chunks, .. }: &StoredBatch) -> Self {
+        Self { id, location, has_chunks }
+    }
+}
+
+impl From<&BatchReference> for StoredBatch {
+    fn from(&BatchReference { id, location, has_chunks }: &BatchReference) -> Self {
+        Self { id, location, has_chunks, cached: None }
+    }
+}

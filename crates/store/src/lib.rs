@@ -1,0 +1,47 @@
+//! A validator's executed ledger: its files, its checkpoints and everything that reads them.
+//!
+//! [`open_store`] returns the single writer, [`Executor`], and the shared reader, [`Store`].
+//!
+//! - Batches are written once, to the validator's log. The history files hold, for each height,
+//!   the block, its batches' log locations, one byte for each instruction's outcome, the header
+//!   and the certificate. An old block's entries are rebuilt from those and checked against the
+//!   header, so a damaged file gives an error and never a wrong answer.
+//! - The files are synced only by checkpoints. After a crash the store reopens at its last
+//!   checkpoint, and the validator feeds it the later blocks again. Opening reads a constant
+//!   amount of data, and all caches have a size limit.
+//! - A *certified* height has been executed here, and it or a later executed height has a
+//!   certificate. Reads for clients never go above it.
+//!
+//! The crate starts no thread and reads no clock, so it is deterministic on a simulated disk.
+
+#![forbid(unsafe_code)]
+
+mod audit;
+mod batch_record;
+mod cache;
+mod checkpoint;
+mod error;
+mod executed_block;
+mod executor;
+mod history;
+mod open;
+mod peer_requests;
+mod pending;
+mod reads;
+mod repair;
+mod slot_file;
+mod store;
+
+pub use audit::{AuditError, AuditReport, audit_directory};
+pub use batch_record::{
+    BATCH_RECORD_TAG, LOG_NAME, StoredBatch, decode_batch_record_id, encode_batch_record,
+};
+pub use cache::BoundedCache;
+pub use checkpoint::Checkpoint;
+pub use error::StoreError;
+pub use executed_block::{ExecutedBlock, ExecutedBundle, PayloadCommitment};
+pub use executor::{ExecutionTask, Executor, StoreJob};
+pub use open::{StoreConfig, discard_store, open_store, open_store_with_config};
+pub use peer_requests::{MAX_RESPONSE_BYTES, ResponseBudget};
+pub use repair::{MissingBatch, RepairedBatch};
+pub use store::Store;

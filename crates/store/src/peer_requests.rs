@@ -1,0 +1,218 @@
+//! Answers to other validators' requests, from pending data and from the history.
+//!
+//! Peers verify every answer, so heights that are executed but not certified are served too.
+
+use std::sync::Arc;
+
+use pelham_crypto::erasure::Chunk;
+use pelham_types::{
+    Batch, BatchId, BlockId, CertifiedHeader, Digest, FullBlock, Height,
+    peer_protocol::{
+        BundleAddress, MAX_REQUEST_ITEMS, MAX_RESPONSE_BLOCKS, PeerRequest, PeerResponse,
+    },
+};
+
+use crate::{Store, StoreError, StoredBatch, error::Result};
+
+/// A response takes no further item once it has reached this size.
+pub const MAX_RESPONSE_BYTES: usize = 2 << 20;
+/// A request reads no further record once it has read this much.
+const MAX_READ_BYTES: usize = 8 << 20;
+
+/// Counts the bytes that one request may still use. The first item is always allowed.
+#[derive(Debug)]
+pub struct ResponseBudget {
+    remaining_bytes: usize,
+}
+
+impl ResponseBudget {
+    /// Returns a budget of `limit_bytes`.
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { remaining_bytes: limit_bytes }
+    }
+
+    /// Deducts an item of `size_bytes`, and returns whether any budget remained before it.
+    pub fn try_spend(&mut self, size_bytes: usize) -> bool {
+        let has_remainder = self.remaining_bytes > 0;
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(size_bytes);
+        has_remainder
+    }
+
+    fn try_spend_value(&mut self, value: &impl borsh::BorshSerialize) -> bool {
+        self.try_spend(borsh::object_length(value).unwrap_or(usize::MAX))
+    }
+}
+
+/// Finds batches by id, and remembers the last height that it read.
+struct BatchFinder<'a> {
+    store: &'a Store,
+    read_budget: ResponseBudget,
+    height: Height,
+    /// The batches of `height`, in ascending order.
+    batches: Vec<StoredBatch>,
+    first_sequence: u64,
+}
+
+impl<'a> BatchFinder<'a> {
+    fn new(store: &'a Store) -> Self {
+        let read_budget = ResponseBudget::new(MAX_READ_BYTES);
+        Self { store, read_budget, height: 0, batches: Vec::new(), first_sequence: 0 }
+    }
+
+    fn find_pending(&self, id: &BatchId) -> Option<StoredBatch> {
+        self.store.pending.lock().get_batch(id).cloned()
+    }
+
+    /// Returns the batch `id` of the block at `height`, and its sequence number.
+    fn find_executed(
+        &mut self,
+        height: Height,
+        id: &BatchId,
+    ) -> Result<Option<(StoredBatch, u64)>> {
+        if !(1..=self.store.get_executed_height()).contains(&height) {
+            return Ok(None);
+        }
+        if height != self.height {
+            let summary = self.store.history.read_summary(height)?;
+            if !self.read_budget.try_spend(summary.record_length as usize) {
+                return Ok(None);
+            }
+            self.batches = self.store.history.read_record(&summary)?.list_batches();
+            self.first_sequence = summary.totals.batch_count - self.batches.len() as u64;
+            self.height = height;
+        }
+        let index = self.batches.binary_search_by_key(id, |batch| batch.id).ok();
+        Ok(index.map(|index| (self.batches[index].clone(), self.first_sequence + index as u64)))
+    }
+
+    /// Returns the batch `id` if the budget allows reading it.
+    fn find_batch(&mut self, height: Height, id: &BatchId) -> Result<Option<StoredBatch>> {
+        let batch = match self.find_pending(id) {
+            Some(batch) => Some(batch),
+            None => self.find_executed(height, id)?.map(|(batch, _)| batch),
+        };
+        Ok(batch.filter(|batch| self.read_budget.try_spend(batch.location.get_length())))
+    }
+
+    /// Returns this validator's chunks of the batch `id`, by bundle.
+    fn read_chunks(&mut self, height: Height, id: &BatchId) -> Result<Vec<Option<Chunk>>> {
+        let batch = match self.find_pending(id).filter(|batch| batch.has_chunks) {
+            Some(batch) => batch,
+            None => match self.find_executed(height, id)? {
+                Some((batch, _)) if batch.has_chunks => batch,
+                Some((_, sequence)) => {
+                    return self.store.repair.read_chunks(height, sequence, &mut self.read_budget);
+                }
+                None => return Ok(Vec::new()),
+            },
+        };
+        if !self.read_budget.try_spend(batch.location.get_length()) {
+            return Ok(Vec::new());
+        }
+        let record = self.store.get_log()?.read(batch.location)?;
+        Ok(batch.decode_chunks(&record)?.into_iter().map(Some).collect())
+    }
+}
+
+impl Store {
+    /// Answers any request except `Payloads`, with bounded work. Any error gives `Unavailable`.
+    pub fn handle_peer_request(&self, request: &PeerRequest) -> PeerResponse {
+        let response = self.detect_damage(|| match request {
+            PeerRequest::Certificate(height) => self.serve_certificate((*height).max(1)),
+            PeerRequest::Blocks { newest, count } => self.serve_blocks(*newest, (*count).into()),
+            PeerRequest::Batches { height, ids } if ids.len() <= MAX_REQUEST_ITEMS => {
+                self.serve_batches(height.unwrap_or(0), ids)
+            }
+            PeerRequest::Chunks(addresses) if addresses.len() <= MAX_REQUEST_ITEMS => {
+                self.read_chunks(addresses).map(PeerResponse::Chunks)
+            }
+            _ => Ok(PeerResponse::Unavailable),
+        });
+        response.unwrap_or_else(|error| {
+            if !matches!(error, StoreError::LogNotAttached) {
+                tracing::warn!("cannot answer a peer's request: {error}");
+            }
+            PeerResponse::Unavailable
+        })
+    }
+
+    /// Returns the digest of the bundle at each of `addresses`, as far as the read limit allows.
+    pub fn find_bundle_digests(&self, addresses: &[BundleAddress]) -> Result<Vec<Option<Digest>>> {
+        let mut finder = BatchFinder::new(self);
+        let mut digests = Vec::with_capacity(addresses.len());
+        for group in addresses.chunk_by(|left, right| left.batch == right.batch) {
+            let stored = finder.find_batch(group[0].height, &group[0].batch)?;
+            let batch = self.load_batches(stored.as_slice())?.pop();
+            digests.extend(group.iter().map(|address| {
+                batch.as_ref()?.bundle_digests.get(usize::from(address.bundle_index)).copied()
+            }));
+        }
+        Ok(digests)
+    }
+
+    fn serve_certificate(&self, height: Height) -> Result<PeerResponse> {
+        if !self.is_certified(height) {
+            return Ok(PeerResponse::Unavailable);
+        }
+        let (height, certificate) = self.find_certificate(height)?;
+        let header = self.history.read_summary(height)?.header;
+        Ok(PeerResponse::Certificate(Box::new(CertifiedHeader { header, certificate })))
+    }
+
+    fn serve_blocks(&self, mut id: BlockId, count: usize) -> Result<PeerResponse> {
+        let mut budget = ResponseBudget::new(MAX_RESPONSE_BYTES);
+        let mut blocks = Vec::new();
+        while blocks.len() < count.min(MAX_RESPONSE_BLOCKS)
+            && let Some(block) = self.find_full_block(id)?
+            && budget.try_spend_value(&block)
+        {
+            id = block.block.get_parent_id();
+            blocks.push(block);
+        }
+        Ok(if blocks.is_empty() { PeerResponse::Unavailable } else { PeerResponse::Blocks(blocks) })
+    }
+
+    fn find_full_block(&self, id: BlockId) -> Result<Option<Arc<FullBlock>>> {
+        // A block is pruned after its height is published, so this order cannot miss it.
+        let pending_block = self.pending.lock().get_block(&id);
+        if pending_block.is_some() || !(1..=self.get_executed_height()).contains(&id.round) {
+            return Ok(pending_block);
+        }
+        let summary = self.history.read_summary(id.round)?;
+        if summary.header.get_block_id() != id {
+            return Ok(None);
+        }
+        Ok(Some(Arc::new(self.history.read_record(&summary)?.into_full_block())))
+    }
+
+    fn serve_batches(&self, height: Height, ids: &[BatchId]) -> Result<PeerResponse> {
+        let mut finder = BatchFinder::new(self);
+        let mut stored = Vec::with_capacity(ids.len());
+        for id in ids {
+            stored.extend(finder.find_batch(height, id)?);
+        }
+        let mut budget = ResponseBudget::new(MAX_RESPONSE_BYTES);
+        let batches: Vec<Arc<Batch>> = (self.load_batches(&stored)?.iter())
+            .map(|hashed| hashed.batch.clone())
+            .take_while(|batch| budget.try_spend_value(batch))
+            .collect();
+        Ok(match batches.is_empty() {
+            true => PeerResponse::Unavailable,
+            false => PeerResponse::Batches(batches),
+        })
+    }
+
+    fn read_chunks(&self, addresses: &[BundleAddress]) -> Result<Vec<Option<Chunk>>> {
+        let mut finder = BatchFinder::new(self);
+        let mut budget = ResponseBudget::new(MAX_RESPONSE_BYTES);
+        let mut response = Vec::with_capacity(addresses.len());
+        for group in addresses.chunk_by(|left, right| left.batch == right.batch) {
+            let chunks = finder.read_chunks(group[0].height, &group[0].batch)?;
+            response.extend(group.iter().map(|address| {
+                let chunk = chunks.get(usize::from(address.bundle_index))?.as_ref()?;
+                budget.try_spend_value(chunk).then(|| chunk.clone())
+            }));
+        }
+        Ok(response)
+    }
+}

@@ -1,0 +1,198 @@
+//! Certified reads. None returns anything from above the certified height.
+
+use std::sync::Arc;
+
+use pelham_crypto::threshold::Certificate;
+use pelham_ledger::Balances;
+use pelham_types::{
+    CertifiedBalances, Header, HeaderProof, Height, MemberIndex, Outcome, Receipt, TransferId,
+    client_protocol::Cursor,
+};
+
+use crate::{
+    ExecutedBlock, Store, StoreError,
+    error::Result,
+    history::{
+        BlockSummary, CERTIFICATES_NAME, RECORDS_NAME, SNAPSHOT_INTERVAL_HEIGHTS,
+        create_damage_error,
+    },
+};
+
+/// The most headers between a proved header and its certificate. They fit in a client message.
+const MAX_CERTIFICATE_DISTANCE: u64 = 16_384;
+
+impl Store {
+    /// Returns the certified block at `height` if it is in memory. Never waits for the disk.
+    pub fn get_cached_block(&self, height: Height) -> Option<Arc<ExecutedBlock>> {
+        if !self.is_certified(height) {
+            return None;
+        }
+        let recent_block = self.recent_blocks.lock().get(&height);
+        recent_block.or_else(|| self.rebuilt_blocks.lock().get(&height))
+    }
+
+    /// Returns the block at `height`, or `None` if that is 0 or not certified.
+    pub fn get_block(&self, height: Height) -> Result<Option<Arc<ExecutedBlock>>> {
+        self.read_if_certified(height, || self.load_block(height))
+    }
+
+    /// Returns the header at `height` and the chain to the next header that has a certificate.
+    pub fn get_header_proof(&self, height: Height) -> Result<Option<HeaderProof>> {
+        self.read_if_certified(height, || self.load_header_proof(height))
+    }
+
+    /// Returns the balances after `height`, or after the certified height.
+    pub fn get_balances(&self, height: Option<Height>) -> Result<Option<CertifiedBalances>> {
+        let height = height.unwrap_or_else(|| self.get_certified_height());
+        self.read_if_certified(height, || {
+            let balances = match self.get_cached_block(height).and_then(|x| x.balances.clone()) {
+                Some(balances) => balances,
+                None => Arc::new(self.replay_balances(height)?),
+            };
+            let balances = balances.iter_members().map(<[i64]>::to_vec).collect();
+            Ok(CertifiedBalances { balances, proof: self.load_header_proof(height)? })
+        })
+    }
+
+    /// Returns the location of the certified entry of (`debtor`, `id`). `None` holds for the
+    /// certified height from before the call.
+    pub fn find_transfer(&self, debtor: MemberIndex, id: TransferId) -> Result<Option<Cursor>> {
+        Ok(self.find_transfers(debtor, &[id])?.pop().flatten())
+    }
+
+    /// Like [`Self::find_transfer`] for each of `ids`, and faster if they share a block.
+    pub fn find_transfers(
+        &self,
+        debtor: MemberIndex,
+        ids: &[TransferId],
+    ) -> Result<Vec<Option<Cursor>>> {
+        let heights = 1..self.get_certified_height() + 1;
+        let mut last_summary: Option<BlockSummary> = None;
+        let find_cursor = |id: &TransferId| {
+            let Some(sequence) = self.index.get(debtor, id.as_u128())? else { return Ok(None) };
+            let is_reached = |summary: &BlockSummary| summary.totals.entry_count > sequence;
+            if !last_summary.is_some_and(|x| is_reached(&x) && x.get_first_sequence() <= sequence) {
+                last_summary = self.history.find_first_summary(heights.clone(), is_reached)?;
+            }
+            Ok(last_summary.map(|summary| Cursor {
+                height: summary.header.height,
+                position: (sequence - summary.get_first_sequence()) as u32,
+            }))
+        };
+        self.detect_damage(|| ids.iter().map(find_cursor).collect())
+    }
+
+    /// Returns the receipt of (`debtor`, `id`) if it has a certified entry.
+    pub fn get_receipt(&self, debtor: MemberIndex, id: TransferId) -> Result<Option<Receipt>> {
+        let Some(Cursor { height, position }) = self.find_transfer(debtor, id)? else {
+            return Ok(None);
+        };
+        self.read_if_certified(height, || {
+            let range = self.load_block(height)?.prove_range(position..position + 1);
+            Ok(Receipt {
+                format_version: Receipt::FORMAT_VERSION,
+                entry: range.entries[0],
+                position,
+                merkle_path: range.merkle_proof,
+                proof: self.load_header_proof(height)?,
+            })
+        })
+    }
+
+    /// Returns the first certified height whose time is at or after `time_ms`.
+    pub fn find_height_by_time(&self, time_ms: u64) -> Result<Option<Height>> {
+        self.detect_damage(|| self.find_first_height(1, |x| x.header.time_ms >= time_ms))
+    }
+
+    /// Returns the first certified height at or above `from` that has an entry.
+    pub fn find_nonempty_height(&self, from: Height) -> Result<Option<Height>> {
+        let from = from.max(1);
+        let height = self.read_if_certified(from, || {
+            let summary = self.history.read_summary(from)?;
+            if summary.header.entry_count > 0 {
+                return Ok(Some(from));
+            }
+            self.find_first_height(from, |x| x.totals.entry_count > summary.totals.entry_count)
+        });
+        Ok(height?.flatten())
+    }
+
+    pub(crate) fn is_certified(&self, height: Height) -> bool {
+        (1..=self.get_certified_height()).contains(&height)
+    }
+
+    /// Returns the first stored certificate at or above the certified `height`.
+    pub(crate) fn find_certificate(&self, height: Height) -> Result<(Height, Certificate)> {
+        let (certified_height, distance) = (self.get_certified_height(), MAX_CERTIFICATE_DISTANCE);
+        for candidate in height..=certified_height.min(height + distance) {
+            if let Some(certificate) = self.history.certificates.read_slot(candidate)? {
+                return Ok((candidate, certificate));
+            }
+        }
+        Err(match certified_height > height + distance {
+            true => StoreError::CertificateTooDistant { height, distance },
+            false => create_damage_error(CERTIFICATES_NAME, certified_height).into(),
+        })
+    }
+
+    fn read_if_certified<T>(
+        &self,
+        height: Height,
+        read: impl FnOnce() -> Result<T>,
+    ) -> Result<Option<T>> {
+        self.is_certified(height).then(|| self.detect_damage(read)).transpose()
+    }
+
+    fn find_first_height(
+        &self,
+        from: Height,
+        is_reached: impl Fn(&BlockSummary) -> bool,
+    ) -> Result<Option<Height>> {
+        let heights = from..self.get_certified_height() + 1;
+        Ok(self.history.find_first_summary(heights, is_reached)?.map(|x| x.header.height))
+    }
+
+    fn load_header_proof(&self, height: Height) -> Result<HeaderProof> {
+        let (last_height, certificate) = self.find_certificate(height)?;
+        let read_header = |height| Ok(self.history.read_summary(height)?.header);
+        let later_headers: Result<Vec<Header>> =
+            (height + 1..=last_height).map(read_header).collect();
+        Ok(HeaderProof { header: read_header(height)?, later_headers: later_headers?, certificate })
+    }
+
+    fn load_block(&self, height: Height) -> Result<Arc<ExecutedBlock>> {
+        if let Some(block) = self.get_cached_block(height) {
+            return Ok(block);
+        }
+        let summary = self.history.read_summary(height)?;
+        let record = self.history.read_record(&summary)?;
+        let batches = self.load_batches(&record.list_batches())?;
+        let block =
+            ExecutedBlock::rebuild(summary.header, &batches, record.iter_outcomes().collect());
+        let block = Arc::new(block.ok_or_else(|| create_damage_error(RECORDS_NAME, height))?);
+        self.rebuilt_blocks.lock().insert(height, block.clone(), block.count_bytes());
+        Ok(block)
+    }
+
+    /// Applies the settled entries between the last snapshot and `height`.
+    fn replay_balances(&self, height: Height) -> Result<Balances> {
+        let BlockSummary { header, totals, .. } = self.history.read_summary(height)?;
+        let create_error = || create_damage_error(RECORDS_NAME, height);
+        let mut balances = match totals.snapshot_height {
+            0 => Balances::new(&self.network.genesis),
+            snapshot_height => {
+                let summary = self.history.read_summary(snapshot_height)?;
+                self.history.read_record(&summary)?.balances.ok_or_else(create_error)?
+            }
+        };
+        let base_height = totals.snapshot_height.max(height - height % SNAPSHOT_INTERVAL_HEIGHTS);
+        for replayed_height in base_height + 1..=height {
+            let block = self.load_block(replayed_height)?;
+            for entry in block.entries.iter().filter(|entry| entry.outcome == Outcome::Settled) {
+                balances.apply_instruction(entry.debtor, &entry.instruction);
+            }
+        }
+        let is_valid = balances.compute_root() == header.balances_root;
+        Ok(is_valid.then_some(balances).ok_or_else(create_error)?)
+    }
+}

@@ -1,0 +1,104 @@
+//! Choosing the next batches to repair, newest first. One task at a time calls these methods.
+
+use std::ops::Range;
+
+use pelham_types::Height;
+
+use super::{MissingBatch, RepairedBatch};
+use crate::{PayloadCommitment, Store, error::Result, history::BlockSummary};
+
+/// The most heights that one call examines.
+const MAX_PLANNED_HEIGHTS: usize = 256;
+
+impl Store {
+    /// Returns the number of executed batches that await chunk repair. A height counts in full
+    /// until all of its batches are repaired.
+    pub fn get_unrepaired_batch_count(&self) -> Result<u64> {
+        let queue = self.repair.queue.lock().clone();
+        let count_batches = |heights: Range<Height>| {
+            let before = self.history.read_totals(heights.start - 1)?.chunkless_batch_count;
+            Ok(self.history.read_totals(heights.end - 1)?.chunkless_batch_count - before)
+        };
+        queue.iter_ranges(self.get_executed_height()).map(count_batches).sum()
+    }
+
+    /// Returns the next batches to repair, until their bundles' total weight reaches
+    /// `weight_limit`. The list may be empty even though other batches await repair.
+    pub fn plan_repair(&self, weight_limit: u32) -> Result<Vec<MissingBatch>> {
+        let mut queue = self.repair.queue.lock();
+        queue.extend_to(self.get_executed_height());
+        let mut plan = Plan { batches: Vec::new(), remaining_weight: weight_limit };
+        let mut heights = 0..0;
+        for _ in 0..MAX_PLANNED_HEIGHTS {
+            if plan.batches.is_empty() {
+                let Some(range) = queue.get_current_range() else { break };
+                heights = range;
+            }
+            let summary = self.detect_damage(|| self.find_last_chunkless(heights.clone()))?;
+            heights.end = summary.map_or(heights.start, |summary| summary.header.height);
+            if let Some(summary) = summary
+                && let Err(error) = self.detect_damage(|| self.plan_height(&summary, &mut plan))
+            {
+                queue.postpone_from(heights.end);
+                return Err(error);
+            }
+            if plan.batches.is_empty() {
+                queue.finish_from(heights.end);
+            } else if heights.is_empty() || plan.remaining_weight == 0 {
+                break;
+            }
+        }
+        Ok(plan.batches)
+    }
+
+    /// Durably stores chunks that the caller has recomputed and checked against their roots.
+    pub fn write_repaired_chunks(&self, batches: &[RepairedBatch]) -> Result<()> {
+        if batches.is_empty() { Ok(()) } else { self.repair.write_chunks(batches) }
+    }
+
+    /// Moves the last plan's heights at or above `height` behind all other repairs.
+    pub fn postpone_repair(&self, height: Height) {
+        self.repair.queue.lock().postpone_from(height);
+    }
+
+    /// Saves which heights are finished, so that a restart does not examine them again.
+    pub fn save_repair_progress(&self) -> Result<()> {
+        self.repair.save_progress()
+    }
+
+    /// Returns the last of `heights` that executed a batch without its chunks.
+    fn find_last_chunkless(&self, heights: Range<Height>) -> Result<Option<BlockSummary>> {
+        let count = self.history.read_totals(heights.end - 1)?.chunkless_batch_count;
+        if self.history.read_totals(heights.start - 1)?.chunkless_batch_count == count {
+            return Ok(None);
+        }
+        Ok(self.history.find_first_summary(heights, |x| x.totals.chunkless_batch_count == count)?)
+    }
+
+    fn plan_height(&self, summary: &BlockSummary, plan: &mut Plan) -> Result<()> {
+        let height = summary.header.height;
+        let batches = self.history.read_record(summary)?.list_batches();
+        let first_sequence = summary.totals.batch_count - batches.len() as u64;
+        for (sequence, batch) in (first_sequence..).zip(batches) {
+            if plan.remaining_weight == 0
+                || batch.has_chunks
+                || self.repair.locations.read_slot(sequence)?.is_some()
+            {
+                continue;
+            }
+            let content = self.load_batches(&[batch])?.remove(0);
+            let mut bundles = Vec::with_capacity(content.bundle_digests.len());
+            for (commitment, bundle) in PayloadCommitment::iter_bundles(height, &content) {
+                plan.remaining_weight = plan.remaining_weight.saturating_sub(bundle.get_weight());
+                bundles.push(commitment);
+            }
+            plan.batches.push(MissingBatch { height, sequence, bundles });
+        }
+        Ok(())
+    }
+}
+
+struct Plan {
+    batches: Vec<MissingBatch>,
+    remaining_weight: u32,
+}

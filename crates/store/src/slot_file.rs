@@ -1,0 +1,76 @@
+//! An array on disk whose elements have a fixed length and their own checksums.
+
+use std::{io::ErrorKind, marker::PhantomData, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_storage::{Access, File, FileSystem, IoContext, Result};
+use pelham_types::wire;
+use twox_hash::XxHash3_64;
+
+const CHECKSUM_BYTES: usize = size_of::<u64>();
+
+/// A value whose Borsh encoding has a fixed length.
+pub trait SlotValue: BorshSerialize + BorshDeserialize {
+    /// The length of the encoding.
+    const ENCODED_BYTES: usize;
+}
+
+/// A sparse array. A slot is a value and its XXH3-64 checksum, seeded with the slot's index.
+#[derive(Debug)]
+pub struct SlotFile<Value> {
+    name: &'static str,
+    file: Arc<dyn File>,
+    value_type: PhantomData<Value>,
+}
+
+/// Opens the file `name`, or creates it if it does not exist.
+pub fn open_or_create_file(file_system: &dyn FileSystem, name: &str) -> Result<Arc<dyn File>> {
+    match file_system.open_file(name, Access::Buffered) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            let file = file_system.create_file(name, Access::Buffered).for_file(name)?;
+            file_system.sync_directory().for_file(name)?;
+            Ok(file)
+        }
+        result => result.for_file(name),
+    }
+}
+
+impl<Value: SlotValue> SlotFile<Value> {
+    const SLOT_BYTES: u64 = (Value::ENCODED_BYTES + CHECKSUM_BYTES) as u64;
+
+    pub fn open(file_system: &dyn FileSystem, name: &'static str) -> Result<Self> {
+        Ok(Self { name, file: open_or_create_file(file_system, name)?, value_type: PhantomData })
+    }
+
+    /// Returns `None` for a slot that was never written, is torn or is damaged.
+    pub fn read_slot(&self, index: u64) -> Result<Option<Value>> {
+        let mut slot = vec![0; Self::SLOT_BYTES as usize];
+        match self.file.read_exact_at(&mut slot, index * Self::SLOT_BYTES) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
+            result => result.for_file(self.name)?,
+        }
+        let (value, checksum) = slot.split_at(Value::ENCODED_BYTES);
+        let is_valid = checksum == XxHash3_64::oneshot_with_seed(index, value).to_le_bytes();
+        Ok(is_valid.then(|| borsh::from_slice(value).ok()).flatten())
+    }
+
+    pub fn write_slot(&self, index: u64, value: &Value) -> Result<()> {
+        let mut slot = wire::to_bytes(value);
+        assert_eq!(slot.len(), Value::ENCODED_BYTES, "a slot value has a fixed length");
+        slot.extend(XxHash3_64::oneshot_with_seed(index, &slot).to_le_bytes());
+        self.file.write_all_at(&slot, index * Self::SLOT_BYTES).for_file(self.name)
+    }
+
+    pub fn clear_slot(&self, index: u64) -> Result<()> {
+        let zeros = vec![0; Self::SLOT_BYTES as usize];
+        self.file.write_all_at(&zeros, index * Self::SLOT_BYTES).for_file(self.name)
+    }
+
+    pub fn set_slot_count(&self, slot_count: u64) -> Result<()> {
+        self.file.set_length(slot_count * Self::SLOT_BYTES).for_file(self.name)
+    }
+
+    pub fn sync_data(&self) -> Result<()> {
+        self.file.sync_data().for_file(self.name)
+    }
+}

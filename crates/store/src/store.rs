@@ -1,0 +1,167 @@
+//! The state that the executor shares with readers on other threads.
+
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, AtomicU64, Ordering},
+};
+
+use parking_lot::{Mutex, RwLock};
+use pelham_storage::{FileSystem, IdIndexReader, LogReader, StorageError, state_file};
+use pelham_types::{BatchId, BlockId, FullBlock, HashedBatch, Height, Network};
+
+use crate::{
+    BoundedCache, ExecutedBlock, StoreConfig, StoreError, StoredBatch,
+    checkpoint::SavedState,
+    error::Result,
+    history::History,
+    open::{DAMAGE_MARKER_NAME, STORE_PREFIX},
+    pending::Pending,
+    repair::Repair,
+};
+
+type CertifiedListener = Box<dyn Fn(Height) + Send + Sync>;
+type BlockCache = Mutex<BoundedCache<Height, Arc<ExecutedBlock>>>;
+
+/// Reads of the ledger, from any thread. A method that returns a `Result` may wait for the disk.
+pub struct Store {
+    pub(crate) network: Arc<Network>,
+    pub(crate) history: History,
+    pub(crate) index: IdIndexReader,
+    pub(crate) repair: Repair,
+    pub(crate) pending: Mutex<Pending>,
+    pub(crate) recent_blocks: BlockCache,
+    /// Separate from `recent_blocks`, so that reads of old heights never evict those.
+    pub(crate) rebuilt_blocks: BlockCache,
+    file_system: Arc<dyn FileSystem>,
+    log: OnceLock<LogReader>,
+    executed_height: AtomicU64,
+    executed_entry_count: AtomicU64,
+    certified_height: AtomicU64,
+    certified_listener: RwLock<Option<CertifiedListener>>,
+    is_marked_damaged: AtomicBool,
+}
+
+impl Store {
+    pub(crate) fn open(
+        file_system: Arc<dyn FileSystem>,
+        network: Arc<Network>,
+        state: &SavedState,
+        index: IdIndexReader,
+        config: StoreConfig,
+    ) -> Result<Self> {
+        Ok(Self {
+            network,
+            history: History::open(&*file_system)?,
+            index,
+            repair: Repair::open(file_system.clone(), state.get_executed_height())?,
+            pending: Mutex::new(Pending::new(config.pending_cache_bytes)),
+            recent_blocks: Mutex::new(BoundedCache::new(config.block_cache_bytes)),
+            rebuilt_blocks: Mutex::new(BoundedCache::new(config.block_cache_bytes)),
+            file_system,
+            log: OnceLock::new(),
+            executed_height: state.get_executed_height().into(),
+            executed_entry_count: state.ledger.get_entry_count().into(),
+            certified_height: state.certified_height.into(),
+            certified_listener: RwLock::default(),
+            is_marked_damaged: AtomicBool::new(false),
+        })
+    }
+
+    /// Provides the validator's log once it has been replayed. Later calls have no effect.
+    pub fn attach_log(&self, reader: LogReader) {
+        self.log.get_or_init(|| reader);
+    }
+
+    /// Adds batches whose records are synced. One with chunks replaces one without.
+    pub fn insert_batches(&self, batches: impl IntoIterator<Item = StoredBatch>) {
+        let mut pending = self.pending.lock();
+        batches.into_iter().for_each(|batch| pending.insert_batch(batch));
+    }
+
+    /// Returns the inserted batches with `ids`. Each is retained at least until the executed
+    /// height has passed its inclusion window.
+    pub fn get_batches(&self, ids: &[BatchId]) -> Vec<Option<StoredBatch>> {
+        let pending = self.pending.lock();
+        ids.iter().map(|id| pending.get_batch(id).cloned()).collect()
+    }
+
+    /// Adds a block that is served to peers until its height has been executed.
+    pub fn insert_block(&self, id: BlockId, block: Arc<FullBlock>) {
+        self.pending.lock().insert_block(id, block);
+    }
+
+    /// Returns the highest executed height, which may lack a certificate.
+    pub fn get_executed_height(&self) -> Height {
+        self.executed_height.load(Ordering::Acquire)
+    }
+
+    /// Returns the number of entries in all executed blocks.
+    pub fn get_executed_entry_count(&self) -> u64 {
+        self.executed_entry_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the highest height that is executed here and has a certificate, or 0.
+    pub fn get_certified_height(&self) -> Height {
+        self.certified_height.load(Ordering::Acquire)
+    }
+
+    /// Sets the function that the executor's thread calls when the certified height has risen.
+    pub fn set_certified_listener(&self, listener: Box<dyn Fn(Height) + Send + Sync>) {
+        *self.certified_listener.write() = Some(listener);
+    }
+
+    /// Makes a block visible whose history and index entries have been written.
+    pub(crate) fn publish_block(&self, block: ExecutedBlock) {
+        let (header, size_bytes) = (block.header, block.count_bytes());
+        self.recent_blocks.lock().insert(header.height, Arc::new(block), size_bytes);
+        self.executed_entry_count.fetch_add(header.entry_count.into(), Ordering::Relaxed);
+        self.executed_height.store(header.height, Ordering::Release);
+        let pruned_batches = self.pending.lock().prune(header.height);
+        drop(pruned_batches);
+    }
+
+    pub(crate) fn publish_certified_height(&self, height: Height) {
+        self.certified_height.store(height, Ordering::Release);
+        if let Some(listener) = &*self.certified_listener.read() {
+            listener(height);
+        }
+    }
+
+    pub(crate) fn get_log(&self) -> Result<&LogReader> {
+        self.log.get().ok_or(StoreError::LogNotAttached)
+    }
+
+    /// Returns the content of `batches`, and reads from the log those that are not cached.
+    pub(crate) fn load_batches(&self, batches: &[StoredBatch]) -> Result<Vec<Arc<HashedBatch>>> {
+        let uncached = batches.iter().filter(|batch| batch.cached.is_none());
+        let locations: Vec<_> = uncached.map(|batch| batch.location).collect();
+        let records = match locations.is_empty() {
+            true => Vec::new(),
+            false => self.get_log()?.read_many(&locations)?,
+        };
+        let mut records = records.into_iter();
+        let load_batch = |batch: &StoredBatch| match &batch.cached {
+            Some(cached) => Ok(cached.clone()),
+            None => Ok(Arc::new(batch.decode_batch(&records.next().unwrap_or_default())?)),
+        };
+        batches.iter().map(load_batch).collect()
+    }
+
+    /// Runs `operation`. If that finds one of the store's own files damaged, the next start
+    /// rebuilds them.
+    pub(crate) fn detect_damage<T>(&self, operation: impl FnOnce() -> Result<T>) -> Result<T> {
+        operation().inspect_err(|error| {
+            if let StoreError::Storage(StorageError::Damaged { file, .. }) = error
+                && file.starts_with(STORE_PREFIX)
+                && !self.is_marked_damaged.swap(true, Ordering::Relaxed)
+            {
+                let reason = error.to_string();
+                let file_system = &*self.file_system;
+                match state_file::write_value(file_system, DAMAGE_MARKER_NAME, 1, &reason) {
+                    Ok(()) => tracing::error!("{reason}; restart the validator to rebuild it"),
+                    Err(write_error) => tracing::error!("{reason}, and {write_error}"),
+                }
+            }
+        })
+    }
+}
