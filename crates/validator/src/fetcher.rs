@@ -1,0 +1,268 @@
+//! Requests missing blocks, batches and certificates from peers.
+//!
+//! One mechanism serves a single withheld batch and a rebuild from an empty disk. Trust always
+//! flows from a finalized digest: to its block, the block's parent, and the blocks' batches. A
+//! validator that is far behind first fetches a certificate a little above its own height, so that
+//! it can work forwards in bounded memory.
+
+use std::collections::BTreeMap;
+
+use pelham_types::{
+    BATCH_WINDOW_ROUNDS, BatchId, BatchName, BlockId, Digest, Height, MemberIndex, MemberSet,
+    Round,
+    peer_protocol::{MAX_REQUEST_ITEMS, MAX_RESPONSE_BLOCKS, PeerRequest},
+};
+
+use crate::{RequestId, Settings, peer_selector::PeerSelector};
+
+/// The distance above the delivered height at which a certificate is requested.
+const ANCHOR_DISTANCE: u64 = 96;
+/// After this many failures any peer is asked, because the known holders may all be Byzantine.
+const MAX_HOLDER_FAILURES: u32 = 2;
+const MAX_REQUESTS_IN_FLIGHT: usize = 64;
+/// Catch-up responses are large and not urgent, so their timeout is this many times longer.
+const CATCH_UP_TIMEOUT_FACTOR: u64 = 4;
+
+/// When to ask for one missing item, and whom.
+#[derive(Clone, Copy, Default)]
+struct Need {
+    /// `None` while a request is in flight.
+    due_us: Option<u64>,
+    holders: MemberSet,
+    failure_count: u32,
+}
+
+impl Need {
+    fn is_due(&self, now_us: u64) -> bool {
+        self.due_us.is_some_and(|due_us| due_us <= now_us)
+    }
+
+    fn retry(&mut self, due_us: u64) {
+        self.due_us = Some(due_us);
+        self.failure_count += 1;
+        if self.failure_count >= MAX_HOLDER_FAILURES {
+            self.holders = MemberSet::default();
+        }
+    }
+}
+
+/// Why a block is needed. At most one block is fetched for each purpose.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum BlockPurpose {
+    /// It is finalized.
+    Execution,
+    /// It has f + 1 votes in the current round.
+    Vote,
+}
+
+enum Subject {
+    Block(BlockPurpose),
+    Batches(Vec<BatchId>),
+}
+
+struct Request {
+    peer: MemberIndex,
+    subject: Subject,
+    deadline_us: u64,
+}
+
+/// What [`Fetcher::poll_requests`] reads.
+pub(crate) struct FetchContext {
+    pub now_us: u64,
+    pub links: MemberSet,
+    pub delivered_round: Round,
+    pub is_catching_up: bool,
+}
+
+/// The missing items and the requests in flight.
+pub(crate) struct Fetcher {
+    settings: Settings,
+    selector: PeerSelector,
+    blocks: BTreeMap<BlockPurpose, (BlockId, Need)>,
+    /// Each missing batch, with the height of a finalized block that includes it.
+    batches: BTreeMap<BatchId, (Option<Height>, Need)>,
+    requests: BTreeMap<RequestId, Request>,
+    request_count: u64,
+}
+
+impl Fetcher {
+    pub fn new(settings: Settings, selector: PeerSelector) -> Self {
+        let (blocks, batches, requests) = Default::default();
+        Self { settings, selector, blocks, batches, requests, request_count: 0 }
+    }
+
+    pub fn get_request_count(&self) -> u64 {
+        self.request_count
+    }
+
+    /// Sets or clears the block that is missing for `purpose`, with the peers that hold it.
+    pub fn set_missing_block(
+        &mut self,
+        now_us: u64,
+        purpose: BlockPurpose,
+        missing: Option<(BlockId, MemberSet)>,
+    ) {
+        let Some((id, holders)) = missing else {
+            self.blocks.remove(&purpose);
+            return;
+        };
+        let need = self.create_need(now_us, holders);
+        self.blocks.entry(purpose).or_insert((id, need)).0 = id;
+    }
+
+    pub fn add_missing_batch(
+        &mut self,
+        now_us: u64,
+        id: BatchId,
+        height: Option<Height>,
+        holders: MemberSet,
+    ) {
+        let need = self.create_need(now_us, holders);
+        let (known_height, _) = self.batches.entry(id).or_insert((height, need));
+        *known_height = known_height.or(height);
+    }
+
+    fn create_need(&self, now_us: u64, holders: MemberSet) -> Need {
+        Need { due_us: Some(now_us + self.settings.fetch_delay_us), holders, failure_count: 0 }
+    }
+
+    pub fn is_batch_missing(&self, name: BatchName) -> bool {
+        let mut later = self.batches.range(BatchId { name, digest: Digest::ZERO }..);
+        later.next().is_some_and(|(id, _)| id.name == name)
+    }
+
+    /// Stops fetching the batch, and returns whether it was missing.
+    pub fn remove_batch(&mut self, id: &BatchId) -> bool {
+        self.batches.remove(id).is_some()
+    }
+
+    /// Returns whether a batch would be requested now.
+    pub fn is_batch_due(&self, now_us: u64) -> bool {
+        self.batches.values().any(|(_, need)| need.is_due(now_us))
+    }
+
+    /// Ends a request, unless it has timed out. Whatever is still missing is requested again.
+    /// `is_useful` says whether the response to a request for blocks brought progress.
+    pub fn finish_request(&mut self, now_us: u64, id: RequestId, is_useful: bool) {
+        let Some(Request { peer, subject, deadline_us }) = self.requests.remove(&id) else {
+            return;
+        };
+        // A peer that refuses at once must not cause a busy loop.
+        let retry_us = deadline_us.min(now_us + self.settings.fetch_delay_us / 4);
+        let mut is_success = is_useful;
+        match subject {
+            Subject::Block(purpose) => match self.blocks.get_mut(&purpose) {
+                Some((_, need)) if is_useful => {
+                    *need = Need { due_us: Some(now_us), ..Need::default() }
+                }
+                Some((_, need)) => need.retry(retry_us),
+                None => {}
+            },
+            Subject::Batches(ids) => {
+                is_success = true;
+                for id in ids {
+                    if let Some((_, need)) = self.batches.get_mut(&id) {
+                        need.retry(retry_us);
+                        is_success = false;
+                    }
+                }
+            }
+        }
+        self.selector.finish_request(peer, is_success);
+    }
+
+    /// Returns the requests that are due.
+    pub fn poll_requests(
+        &mut self,
+        context: &FetchContext,
+    ) -> Vec<(RequestId, MemberIndex, PeerRequest)> {
+        let expired =
+            self.requests.iter().filter(|(_, request)| request.deadline_us <= context.now_us);
+        for id in expired.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.finish_request(context.now_us, id, false);
+        }
+        // A batch that the finalized chain passed without including has expired.
+        self.batches.retain(|id, (height, _)| {
+            height.is_some() || id.name.round + BATCH_WINDOW_ROUNDS >= context.delivered_round
+        });
+        let mut started = self.start_block_requests(context);
+        started.extend(self.start_batch_requests(context));
+        let factor = if context.is_catching_up { CATCH_UP_TIMEOUT_FACTOR } else { 1 };
+        let deadline_us = context.now_us + factor * self.settings.fetch_timeout_us;
+        let register = |(peer, subject, request)| {
+            self.request_count += 1;
+            self.requests.insert(self.request_count, Request { peer, subject, deadline_us });
+            (self.request_count, peer, request)
+        };
+        started.into_iter().map(register).collect()
+    }
+
+    fn start_block_requests(
+        &mut self,
+        context: &FetchContext,
+    ) -> Vec<(MemberIndex, Subject, PeerRequest)> {
+        let due = self.blocks.iter_mut().filter(|(_, (_, need))| need.is_due(context.now_us));
+        let start = |(&purpose, (newest, need)): (&BlockPurpose, &mut (BlockId, Need))| {
+            let peer = self.selector.start_request(need.holders, context.links)?;
+            need.due_us = None;
+            let distance = match purpose {
+                BlockPurpose::Execution => newest.round - context.delivered_round,
+                BlockPurpose::Vote => 1,
+            };
+            // There may be no certificate nearby, so every fourth attempt walks backwards.
+            let request = if distance > MAX_RESPONSE_BLOCKS as u64 && need.failure_count % 4 != 3 {
+                PeerRequest::Certificate(context.delivered_round + ANCHOR_DISTANCE)
+            } else {
+                PeerRequest::Blocks {
+                    newest: *newest,
+                    count: distance.min(MAX_RESPONSE_BLOCKS as u64) as u16,
+                }
+            };
+            Some((peer, Subject::Block(purpose), request))
+        };
+        due.filter_map(start).collect()
+    }
+
+    /// Groups the due batches into one request for each height and peer.
+    fn start_batch_requests(
+        &mut self,
+        context: &FetchContext,
+    ) -> Vec<(MemberIndex, Subject, PeerRequest)> {
+        let mut groups: Vec<(MemberIndex, Option<Height>, Vec<BatchId>)> = Vec::new();
+        for (id, (height, need)) in
+            self.batches.iter_mut().filter(|(_, (_, need))| need.is_due(context.now_us))
+        {
+            let existing = groups.iter_mut().find(|(peer, group_height, ids)| {
+                group_height == height
+                    && ids.len() < MAX_REQUEST_ITEMS
+                    && (need.holders.is_empty() || need.holders.contains(*peer))
+            });
+            if let Some((_, _, ids)) = existing {
+                ids.push(*id);
+            } else if self.requests.len() + groups.len() < MAX_REQUESTS_IN_FLIGHT
+                && let Some(peer) = self.selector.start_request(need.holders, context.links)
+            {
+                groups.push((peer, *height, vec![*id]));
+            } else {
+                continue;
+            }
+            need.due_us = None;
+        }
+        let build = |(peer, height, ids): (_, _, Vec<_>)| {
+            (peer, Subject::Batches(ids.clone()), PeerRequest::Batches { height, ids })
+        };
+        groups.into_iter().map(build).collect()
+    }
+
+    /// Returns the times at which a request is due or times out.
+    pub fn iter_timers_us(&self) -> impl Iterator<Item = u64> {
+        let needs = self
+            .blocks
+            .values()
+            .map(|(_, need)| need)
+            .chain(self.batches.values().map(|(_, need)| need));
+        needs
+            .filter_map(|need| need.due_us)
+            .chain(self.requests.values().map(|request| request.deadline_us))
+    }
+}

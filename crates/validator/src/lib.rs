@@ -1,0 +1,32 @@
+//! One validator as a deterministic state machine.
+//!
+//! It joins consensus, dissemination and execution, and adds the log, restart, catch-up and
+//! settlement certificates. It has no sockets, threads or clock, and reaches its disk only through
+//! [`pelham_storage::FileSystem`], so the simulator runs the same code as a real process.
+//!
+//! A validator sends one frame to each peer when a consensus step completes, and at most one step
+//! per tick. Batches, ACKs, READYs and header shares travel in those frames.
+
+#![forbid(unsafe_code)]
+
+mod certifier;
+mod error;
+mod execution;
+mod fetcher;
+mod log;
+mod node;
+mod outbox;
+mod peer_selector;
+mod restart;
+mod settings;
+mod startup;
+mod statements;
+mod validator;
+
+pub use error::ValidatorError;
+pub use node::{Counters, Input, Node, Now, Output, Phase, RequestId, Status, Transmission};
+pub use pelham_availability::BundleQueue;
+pub use pelham_consensus::Timeouts;
+pub use settings::Settings;
+pub use startup::{ValidatorSetup, create_first_log};
+pub use validator::Validator;

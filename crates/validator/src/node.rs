@@ -1,0 +1,129 @@
+//! The interface between a validator and its driver: the process runtime or the simulator.
+
+use pelham_store::ExecutionTask;
+use pelham_types::{
+    Evidence, Header, Height, MemberIndex, MemberSet, Round,
+    frame::Message,
+    peer_protocol::{PeerRequest, PeerResponse},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::ValidatorError;
+
+/// Matches a bulk response with its request.
+pub type RequestId = u64;
+
+/// The time of a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Now {
+    /// Time since an arbitrary origin. It drives all timeouts.
+    pub monotonic_us: u64,
+    /// Wall-clock time. It is used only for block timestamps.
+    pub unix_ms: u64,
+}
+
+/// An event for a validator.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// A peer's frame.
+    Frame(MemberIndex, Vec<Message>),
+    /// A new session with a peer began. Frames of earlier sessions may have been lost.
+    LinkUp(MemberIndex),
+    /// A peer is unreachable until the next `LinkUp`.
+    LinkDown(MemberIndex),
+    /// The executor finished a block.
+    Executed(Header),
+    /// A peer answered a bulk request.
+    Response(RequestId, PeerResponse),
+}
+
+/// One frame for each recipient: the `shared` messages, then the recipient's `direct` messages.
+#[derive(Clone, Debug, Default)]
+pub struct Transmission {
+    /// The peers that get a frame.
+    pub recipients: MemberSet,
+    /// The messages for every recipient.
+    pub shared: Vec<Message>,
+    /// The messages for one recipient, in ascending order of recipients.
+    pub direct: Vec<(MemberIndex, Message)>,
+}
+
+/// What the driver must do. Everything that it depends on is already durable.
+#[derive(Default)]
+pub struct Output {
+    /// Frames to send, in order.
+    pub transmissions: Vec<Transmission>,
+    /// Bulk requests to send. The validator handles their timeouts.
+    pub requests: Vec<(RequestId, MemberIndex, PeerRequest)>,
+    /// Work for the executor, in order.
+    pub tasks: Vec<ExecutionTask>,
+    /// Proofs of misbehavior to store.
+    pub evidence: Vec<Evidence>,
+}
+
+/// A validator's stage since its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// It is asking its peers whether its disk is current, and signs nothing.
+    #[default]
+    Asking,
+    /// Its disk was old or empty. It signs nothing until it has caught up.
+    Recovering,
+    /// It votes, but its ledger is too far behind to serve clients.
+    CatchingUp,
+    /// It votes and serves clients.
+    Ready,
+}
+
+/// Totals since the validator's start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Consensus steps that sent a frame.
+    pub step_count: u64,
+    /// Sessions with peers that began.
+    pub link_up_count: u64,
+    /// Bulk requests for missing blocks, batches and certificates.
+    pub fetch_count: u64,
+    /// Batches that this validator authored.
+    pub sealed_batch_count: u64,
+}
+
+/// A summary for operators. Nothing in it depends on which tag is whose.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// The stage.
+    pub phase: Phase,
+    /// The current round.
+    pub round: Round,
+    /// The highest height that is known to be finalized.
+    pub finalized_height: Height,
+    /// The highest height that this validator has executed.
+    pub executed_height: Height,
+    /// The highest height whose certificate this validator has seen.
+    pub certified_height: Height,
+    /// The highest round in which each validator has sent a proposal.
+    pub peer_rounds: Vec<Round>,
+    /// The peers whose links are up.
+    pub links: MemberSet,
+    /// The peers that have sent an invalid share, ticket, certificate or batch.
+    pub faulty: MemberSet,
+    /// Totals.
+    pub counters: Counters,
+}
+
+/// A participant in the protocol.
+pub trait Node {
+    /// Records an event. The work that it causes happens in [`Node::poll_output`].
+    fn handle_input(&mut self, now: Now, input: Input);
+
+    /// Advances the protocol, fsyncs, and returns what to do. Call it after each group of inputs,
+    /// after queuing a bundle, and at the deadline. After an error the node must be dropped.
+    fn poll_output(&mut self, now: Now) -> Result<Output, ValidatorError>;
+
+    /// Returns the monotonic time at which to call [`Node::poll_output`] if no input arrives.
+    fn get_deadline_us(&self) -> u64;
+
+    /// Returns a summary for operators.
+    fn get_status(&self) -> Status;
+}

@@ -1,0 +1,39 @@
+//! The validator's fixed timeouts.
+
+use pelham_consensus::Timeouts;
+use pelham_types::Timing;
+
+/// Timeouts, all derived from the genesis timing. Safety depends on none of them.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// The least time between two consensus steps.
+    pub tick_us: u64,
+    /// The longest time that ACKs, READYs and header shares wait for a consensus step.
+    pub flush_interval_us: u64,
+    /// The timeouts of a round.
+    pub timeouts: Timeouts,
+    /// How long missing data may still arrive in a frame before it is fetched.
+    pub fetch_delay_us: u64,
+    /// How long a peer has to answer a fetch before another one is asked.
+    pub fetch_timeout_us: u64,
+}
+
+impl Settings {
+    /// Returns the default settings for `timing`.
+    pub fn from_timing(timing: Timing) -> Self {
+        let (tick_us, round_trip_us) = (timing.tick_ms * 1000, timing.round_trip_ms * 1000);
+        let step_us = tick_us + round_trip_us / 2;
+        Self {
+            tick_us,
+            flush_interval_us: 2 * step_us,
+            timeouts: Timeouts {
+                grace_us: tick_us / 2 + round_trip_us / 2,
+                stall_us: 8 * step_us,
+                split_interval_us: step_us,
+                idle_round_us: 1_000_000,
+            },
+            fetch_delay_us: tick_us / 2,
+            fetch_timeout_us: 2 * tick_us + 3 * round_trip_us + 30_000,
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Vote statements: this validator's own, and the latest one of each peer.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use pelham_crypto::signature::SigningKey;
+use pelham_types::{
+    CastVote, Evidence, MemberIndex, MemberSet, Network, Round, SignedVotes, Statement,
+    frame::Message,
+};
+
+/// The number of each peer's recent statements that are compared for conflicting votes.
+const COMPARED_STATEMENT_COUNT: usize = 6;
+/// A statement with more votes is stored but not compared.
+const MAX_COMPARED_VOTES: usize = 32;
+/// A round's sequence numbers start at `round << SEQUENCE_ROUND_SHIFT`, so that a validator that
+/// lost its log continues above all of its earlier statements.
+const SEQUENCE_ROUND_SHIFT: u32 = 20;
+
+/// Signs statements, and keeps peers' statements for their restart queries and for evidence.
+///
+/// A peer's statement is verified only when it is used. Its link is authenticated, so an invalid
+/// one harms only its sender.
+pub(crate) struct Statements {
+    network: Arc<Network>,
+    identity: SigningKey,
+    sequence: u64,
+    latest: Vec<Option<Statement>>,
+    unlogged: MemberSet,
+    recent: Vec<VecDeque<SignedVotes>>,
+    /// The peers whose statements have conflicted. Each is examined once.
+    examined: MemberSet,
+    evidence: Vec<Evidence>,
+}
+
+impl Statements {
+    pub fn new(network: Arc<Network>, identity: SigningKey) -> Self {
+        let member_count = network.bounds.validator_count;
+        Self {
+            network,
+            identity,
+            sequence: 0,
+            latest: vec![None; member_count],
+            unlogged: MemberSet::default(),
+            recent: vec![VecDeque::new(); member_count],
+            examined: MemberSet::default(),
+            evidence: Vec::new(),
+        }
+    }
+
+    pub fn get_sequence(&self) -> u64 {
+        self.sequence
+    }
+
+    pub fn restore_sequence(&mut self, sequence: u64) {
+        self.sequence = sequence;
+    }
+
+    pub fn restore_statements(&mut self, statements: Vec<(MemberIndex, Statement)>) {
+        for (peer, statement) in statements {
+            self.latest[usize::from(peer)] = Some(statement);
+        }
+    }
+
+    /// Returns the next sequence number, which the caller must log.
+    pub fn advance_sequence(&mut self, round: Round) -> u64 {
+        self.sequence = (self.sequence + 1).max(round << SEQUENCE_ROUND_SHIFT);
+        self.sequence
+    }
+
+    /// Appends a statement on the votes in `messages`.
+    pub fn append_statement(&self, messages: &mut Vec<Message>) {
+        let votes: Vec<_> = messages.iter().filter_map(Message::get_cast_vote).collect();
+        let statement = Statement::sign(&self.network.id, &self.identity, self.sequence, &votes);
+        messages.push(Message::Statement(statement));
+    }
+
+    /// Returns whether `statement` proves that `own_index` signed something that its log lacks.
+    pub fn is_newer_than_log(&self, own_index: MemberIndex, statement: &Statement) -> bool {
+        statement.sequence > self.sequence && statement.verify(&self.network, own_index)
+    }
+
+    pub fn get_latest(&self, peer: MemberIndex) -> Option<Statement> {
+        self.latest[usize::from(peer)]
+    }
+
+    /// Handles `peer`'s statement on `votes`.
+    pub fn add_statement(&mut self, peer: MemberIndex, statement: Statement, votes: Vec<CastVote>) {
+        if self.get_latest(peer).is_none_or(|latest| statement.sequence > latest.sequence) {
+            self.latest[usize::from(peer)] = Some(statement);
+            self.unlogged.insert(peer);
+        }
+        if (1..=MAX_COMPARED_VOTES).contains(&votes.len()) && !self.examined.contains(peer) {
+            self.compare_votes(peer, SignedVotes { statement, votes });
+        }
+    }
+
+    fn compare_votes(&mut self, peer: MemberIndex, signed: SignedVotes) {
+        let recent = &mut self.recent[usize::from(peer)];
+        if let Some(other) =
+            recent.iter().chain([&signed]).find(|other| other.conflicts_with(&signed))
+        {
+            self.examined.insert(peer);
+            let evidence = Evidence { signer: peer, statements: [other.clone(), signed.clone()] };
+            self.evidence.extend(Some(evidence).filter(|evidence| evidence.verify(&self.network)));
+        }
+        if recent.len() == COMPARED_STATEMENT_COUNT {
+            recent.pop_front();
+        }
+        recent.push_back(signed);
+    }
+
+    pub fn has_unlogged(&self) -> bool {
+        !self.unlogged.is_empty()
+    }
+
+    pub fn take_unlogged(&mut self) -> Vec<(MemberIndex, Statement)> {
+        let peers = std::mem::take(&mut self.unlogged);
+        self.list_statements(peers.iter())
+    }
+
+    pub fn list_all(&self) -> Vec<(MemberIndex, Statement)> {
+        self.list_statements(self.network.bounds.iter_members())
+    }
+
+    fn list_statements(
+        &self,
+        peers: impl Iterator<Item = MemberIndex>,
+    ) -> Vec<(MemberIndex, Statement)> {
+        peers.filter_map(|peer| Some((peer, self.get_latest(peer)?))).collect()
+    }
+
+    pub fn take_evidence(&mut self) -> Vec<Evidence> {
+        std::mem::take(&mut self.evidence)
+    }
+}

@@ -1,0 +1,110 @@
+//! Moves finalized blocks to the executor, and fetches what they lack.
+
+use std::sync::Arc;
+
+use pelham_availability::MissingBatch;
+use pelham_store::ExecutionTask;
+use pelham_types::{
+    Batch, CertifiedHeader, HashedBatch, MemberIndex, MemberSet,
+    peer_protocol::{MAX_RESPONSE_BLOCKS, PeerRequest, PeerResponse},
+};
+
+use super::{Batches, MAX_READY_LAG_BLOCKS, Validator};
+use crate::{
+    RequestId,
+    fetcher::{BlockPurpose, FetchContext},
+};
+
+impl Validator {
+    pub(super) fn add_certificate(&mut self, certified: CertifiedHeader) {
+        self.consensus.get_chain_mut().add_finalized(certified.header.get_block_id());
+        self.tasks.push(ExecutionTask::Certificate(certified));
+    }
+
+    pub(super) fn deliver_finalized_blocks(&mut self) {
+        while !self.execution.is_full()
+            && let Some(block) =
+                self.consensus.get_chain_mut().pop_finalized(&Batches(&self.availability))
+        {
+            self.availability.settle_batches(&block.batches);
+            self.execution.push(block);
+        }
+        self.follow_round();
+    }
+
+    pub(super) fn poll_requests(
+        &mut self,
+        now_us: u64,
+    ) -> Vec<(RequestId, MemberIndex, PeerRequest)> {
+        let (chain, anyone) = (self.consensus.get_chain(), MemberSet::default());
+        let finalized = chain.find_missing_block().filter(|_| !self.execution.is_full());
+        self.fetcher.set_missing_block(
+            now_us,
+            BlockPurpose::Execution,
+            finalized.map(|id| (id, anyone)),
+        );
+        let supported = self.consensus.find_missing_supported_block(&Batches(&self.availability));
+        self.fetcher.set_missing_block(now_us, BlockPurpose::Vote, supported);
+        for MissingBatch { id, holders } in self.availability.take_missing_batches() {
+            if !self.execution.has_batch(id) && !self.log.has_unsynced_batch(id) {
+                self.fetcher.add_missing_batch(now_us, id, None, holders);
+            }
+        }
+        for (height, id) in self.execution.take_missing_batches() {
+            if self.log.has_unsynced_batch(id) {
+                self.is_sync_required = true;
+            } else {
+                self.fetcher.add_missing_batch(now_us, id, Some(height), anyone);
+            }
+        }
+        self.fetcher.poll_requests(&FetchContext {
+            now_us,
+            links: self.links,
+            delivered_round: chain.get_delivered_round(),
+            is_catching_up: self.get_execution_lag() > MAX_READY_LAG_BLOCKS,
+        })
+    }
+
+    /// Uses whatever in `response` matches a trusted digest or certificate, even if it is late.
+    pub(super) fn handle_response(&mut self, now_us: u64, id: RequestId, response: PeerResponse) {
+        let is_useful = match response {
+            PeerResponse::Certificate(certified) => self.add_anchor(*certified),
+            PeerResponse::Blocks(blocks) => self.consensus.add_fetched_blocks(blocks) > 0,
+            PeerResponse::Batches(batches) => self.add_fetched_batches(batches),
+            PeerResponse::Chunks(_) | PeerResponse::Payloads(_) | PeerResponse::Unavailable => {
+                false
+            }
+        };
+        self.fetcher.finish_request(now_us, id, is_useful);
+    }
+
+    /// Accepts a certificate that one response of blocks can connect to the delivered block.
+    fn add_anchor(&mut self, certified: CertifiedHeader) -> bool {
+        let delivered_round = self.consensus.get_chain().get_delivered_round();
+        let reach = delivered_round + 1..=delivered_round + MAX_RESPONSE_BLOCKS as u64;
+        let is_useful = reach.contains(&certified.header.height)
+            && self.certifier.verify_certificate(&certified);
+        if is_useful {
+            self.add_certificate(certified);
+        }
+        is_useful
+    }
+
+    /// The digests are those of available batches, whose signatures honest validators have checked.
+    fn add_fetched_batches(&mut self, batches: Vec<Arc<Batch>>) -> bool {
+        let mut is_useful = false;
+        for batch in batches {
+            if !self.fetcher.is_batch_missing(batch.name) {
+                continue;
+            }
+            let batch = HashedBatch::new(&self.network.id, batch);
+            if !self.fetcher.remove_batch(&batch.id) {
+                break;
+            }
+            self.log.append_batch(Arc::new(batch), &[]);
+            is_useful = true;
+        }
+        self.is_sync_required |= is_useful;
+        is_useful
+    }
+}

@@ -1,0 +1,278 @@
+//! The state machine that joins the protocol's parts.
+
+mod inputs;
+mod ledger;
+mod sending;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pelham_availability::{Availability, BundleQueue};
+use pelham_consensus::{BatchView, Consensus};
+use pelham_store::ExecutionTask;
+use pelham_types::{BatchId, BatchName, Digest, Height, MemberIndex, MemberSet, Network, Round};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use crate::{
+    Counters, Input, Node, Now, Output, Phase, Settings, Status, ValidatorError, ValidatorSetup,
+    certifier::Certifier,
+    execution::ExecutionQueue,
+    fetcher::Fetcher,
+    log::{Record, Summary, ValidatorLog},
+    outbox::Outbox,
+    peer_selector::PeerSelector,
+    restart::{Progress, Restart},
+    startup::Replay,
+    statements::Statements,
+};
+
+/// A validator whose execution is further behind the finalized height does not serve clients.
+const MAX_READY_LAG_BLOCKS: u64 = 24;
+
+/// One honest validator.
+pub struct Validator {
+    network: Arc<Network>,
+    own_index: MemberIndex,
+    settings: Settings,
+    consensus: Consensus,
+    availability: Availability,
+    certifier: Certifier,
+    statements: Statements,
+    restart: Restart,
+    execution: ExecutionQueue,
+    fetcher: Fetcher,
+    log: ValidatorLog,
+    bundle_queue: Arc<Mutex<BundleQueue>>,
+    links: MemberSet,
+    /// The peers whose session began since the last poll. They need the current state.
+    new_links: MemberSet,
+    /// The restart queries to answer, with their nonces.
+    queries: Vec<(MemberIndex, u128)>,
+    tasks: Vec<ExecutionTask>,
+    /// Whether the log holds something that must not wait for the next frame.
+    is_sync_required: bool,
+    /// The highest round that may name this validator's next batch.
+    sealable_round: Round,
+    next_step_us: u64,
+    next_flush_us: u64,
+    /// Rounds stay fast until this time, for a peer that has just started.
+    busy_until_us: u64,
+    deadline_us: u64,
+    /// The height whose execution shows that the store has every certificate from before the start.
+    ready_height: Option<Height>,
+    peer_rounds: Vec<Round>,
+    counters: Counters,
+}
+
+/// Presents dissemination to consensus. The two crates do not depend on each other.
+struct Batches<'a>(&'a Availability);
+
+impl BatchView for Batches<'_> {
+    fn list_proposable(&self, round: Round) -> Vec<BatchId> {
+        self.0.list_proposable(round)
+    }
+
+    fn get_available_digest(&self, name: BatchName) -> Option<Digest> {
+        self.0.get_available_digest(name)
+    }
+}
+
+impl Validator {
+    pub(crate) fn new(setup: ValidatorSetup, replay: Replay, log: ValidatorLog) -> Self {
+        let ValidatorSetup { network, own_index, cryptography, settings, .. } = setup;
+        let (bounds, mut rng) = (network.bounds, ChaCha12Rng::from_seed(setup.seed));
+        let mut validator = Self {
+            own_index,
+            settings,
+            consensus: replay.consensus,
+            availability: replay.availability,
+            certifier: Certifier::new(network.clone(), own_index, cryptography),
+            statements: replay.statements,
+            restart: Restart::new(
+                bounds.quorum,
+                rng.random(),
+                replay.restart,
+                setup.is_recovery_requested,
+            ),
+            execution: ExecutionQueue::new(replay.store, replay.executed_height),
+            fetcher: Fetcher::new(settings, PeerSelector::new(bounds.validator_count, rng)),
+            log,
+            bundle_queue: Arc::new(Mutex::new(BundleQueue::new(network.genesis.max_batch_weight))),
+            links: MemberSet::default(),
+            new_links: MemberSet::default(),
+            queries: Vec::new(),
+            tasks: Vec::new(),
+            is_sync_required: false,
+            sealable_round: 0,
+            next_step_us: 0,
+            next_flush_us: 0,
+            busy_until_us: 0,
+            deadline_us: 0,
+            ready_height: None,
+            peer_rounds: vec![0; bounds.validator_count],
+            counters: Counters::default(),
+            network,
+        };
+        validator.follow_round();
+        validator
+    }
+
+    /// Returns the queue from which this validator fills its batches.
+    pub fn get_bundle_queue(&self) -> Arc<Mutex<BundleQueue>> {
+        self.bundle_queue.clone()
+    }
+
+    /// Returns the highest round that the validator knows to have begun.
+    fn get_highest_round(&self) -> Round {
+        self.consensus.get_round().max(self.consensus.get_chain().get_delivered_round() + 1)
+    }
+
+    fn follow_round(&mut self) {
+        self.availability.advance_round(self.get_highest_round());
+    }
+
+    /// Returns the number of finalized blocks that have not been executed.
+    fn get_execution_lag(&self) -> u64 {
+        self.consensus
+            .get_chain()
+            .get_finalized_round()
+            .saturating_sub(self.execution.executed_height)
+    }
+
+    fn get_phase(&self) -> Phase {
+        let has_reached_start =
+            self.ready_height.is_some_and(|height| self.execution.executed_height >= height);
+        if self.restart.get_state().is_recovering {
+            Phase::Recovering
+        } else if !self.restart.is_signing() {
+            Phase::Asking
+        } else if has_reached_start && self.get_execution_lag() <= MAX_READY_LAG_BLOCKS {
+            Phase::Ready
+        } else {
+            Phase::CatchingUp
+        }
+    }
+
+    fn advance_restart(&mut self) {
+        let is_current = self.get_execution_lag() <= MAX_READY_LAG_BLOCKS;
+        let progress = Progress {
+            notarized_round: self.consensus.get_round() - 1,
+            current_height: is_current.then_some(self.execution.executed_height),
+        };
+        if let Some(first_round) = self.restart.advance_stage(&progress) {
+            self.consensus.start_signing(first_round);
+            self.availability.start_signing(first_round);
+        }
+        if self.restart.take_state_change() {
+            self.append_summary();
+        }
+        let certified_height = self.certifier.get_certified_height();
+        if self.ready_height.is_none()
+            && self.restart.get_answered_round().is_some_and(|round| certified_height >= round)
+        {
+            self.ready_height = Some(certified_height.max(self.execution.dispatched_height) + 1);
+        }
+    }
+
+    fn append_summary(&mut self) {
+        self.is_sync_required = true;
+        self.log.append_record(Record::Summary(Summary {
+            round: self.get_highest_round(),
+            notarization: self.consensus.get_notarization(),
+            restart: self.restart.get_state(),
+            sequence: self.statements.get_sequence(),
+            statements: self.statements.list_all(),
+        }));
+    }
+
+    fn compute_deadline_us(&self, now_us: u64) -> u64 {
+        if self.is_sync_required || self.certifier.has_work() {
+            return now_us;
+        }
+        let timers = [self.next_step_us, self.next_flush_us].into_iter();
+        let timers =
+            timers.chain(self.consensus.iter_timers_us()).chain(self.fetcher.iter_timers_us());
+        timers
+            .filter(|at_us| *at_us > now_us)
+            .fold(now_us + self.settings.flush_interval_us, u64::min)
+    }
+}
+
+impl Node for Validator {
+    fn handle_input(&mut self, now: Now, input: Input) {
+        match input {
+            Input::Frame(peer, messages) => self.handle_frame(now.monotonic_us, peer, messages),
+            Input::LinkUp(peer) => {
+                self.links.insert(peer);
+                self.new_links.insert(peer);
+                self.counters.link_up_count += 1;
+            }
+            Input::LinkDown(peer) => {
+                self.links.remove(peer);
+                self.new_links.remove(peer);
+            }
+            Input::Executed(header) => {
+                self.execution.executed_height = header.height;
+                self.certifier.add_known_header(header);
+            }
+            Input::Response(id, response) => self.handle_response(now.monotonic_us, id, response),
+        }
+    }
+
+    fn poll_output(&mut self, now: Now) -> Result<Output, ValidatorError> {
+        let now_us = now.monotonic_us;
+        self.certifier.check_divergence()?;
+        self.advance_restart();
+        self.deliver_finalized_blocks();
+        let mut outbox = Outbox::default();
+        self.send_next_frame(now, &mut outbox);
+        self.send_restart_messages(now_us, &mut outbox);
+        self.send_current_state(&mut outbox);
+        if self.fetcher.is_batch_due(now_us) {
+            // The batch may have arrived in a frame meanwhile.
+            self.accept_batches();
+        }
+        let mut output = Output { evidence: self.statements.take_evidence(), ..Output::default() };
+        if std::mem::take(&mut self.is_sync_required) || !outbox.is_empty() {
+            output.transmissions = outbox.release(self.log.sync()?);
+        }
+        // Frames are urgent, so a poll that has any leaves certificates to the next one.
+        if output.transmissions.is_empty()
+            && let Some(certified) = self.certifier.poll_certificate()
+        {
+            self.add_certificate(certified);
+        }
+        self.deliver_finalized_blocks();
+        self.execution.dispatch_blocks(&mut self.log, &mut self.tasks);
+        output.tasks = std::mem::take(&mut self.tasks);
+        output.requests = self.poll_requests(now_us);
+        self.deadline_us = self.compute_deadline_us(now_us);
+        Ok(output)
+    }
+
+    fn get_deadline_us(&self) -> u64 {
+        self.deadline_us
+    }
+
+    fn get_status(&self) -> Status {
+        let faulty = [
+            self.consensus.get_faulty(),
+            self.availability.get_faulty(),
+            self.certifier.get_faulty(),
+        ];
+        let mut peer_rounds = self.peer_rounds.clone();
+        peer_rounds[usize::from(self.own_index)] = self.consensus.get_round();
+        Status {
+            phase: self.get_phase(),
+            round: self.consensus.get_round(),
+            finalized_height: self.consensus.get_chain().get_finalized_round(),
+            executed_height: self.execution.executed_height,
+            certified_height: self.certifier.get_certified_height(),
+            peer_rounds,
+            links: self.links,
+            faulty: faulty.iter().flat_map(MemberSet::iter).collect(),
+            counters: Counters { fetch_count: self.fetcher.get_request_count(), ..self.counters },
+        }
+    }
+}

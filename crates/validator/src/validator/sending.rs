@@ -1,0 +1,172 @@
+//! Decides when frames are sent, and what they hold.
+
+use pelham_availability::AcceptedBatch;
+use pelham_consensus::{Step, StepContext};
+use pelham_types::{
+    Round,
+    frame::{Message, RestartAnswer},
+};
+
+use super::{Batches, Validator};
+use crate::{Now, Phase, Transmission, log::Record, outbox::Outbox};
+
+/// Bundles are verified between steps once this many wait, which keeps most of that work off the
+/// critical path while each signature check still covers many bundles.
+const EAGER_VERIFICATION_BUNDLES: usize = 64;
+/// A validator whose execution is further behind seals no batch, so its gateway refuses load.
+const MAX_SEALING_LAG_BLOCKS: u64 = 6;
+
+impl Validator {
+    /// Takes a consensus step if a tick has passed, and broadcasts a frame if the step has
+    /// messages or if other messages have waited for the flush interval.
+    pub(super) fn send_next_frame(&mut self, now: Now, outbox: &mut Outbox) {
+        let now_us = now.monotonic_us;
+        let Step { records, messages, voted_round } =
+            if now_us >= self.next_step_us { self.take_step(now) } else { Step::default() };
+        records.into_iter().for_each(|record| self.log.append_record(Record::Consensus(record)));
+        self.sealable_round = voted_round.unwrap_or(self.sealable_round);
+        if !messages.is_empty() {
+            self.next_step_us = now_us + self.settings.tick_us;
+            self.counters.step_count += 1;
+        } else if now_us < self.next_flush_us || !self.has_pending_output() {
+            if self.availability.get_unverified_bundle_count() >= EAGER_VERIFICATION_BUNDLES {
+                self.accept_batches();
+            }
+            return;
+        }
+        self.next_flush_us = now_us + self.settings.flush_interval_us;
+        self.flush_frame(messages.into_iter().map(Message::Consensus).collect(), outbox);
+    }
+
+    fn take_step(&mut self, now: Now) -> Step {
+        let context = StepContext {
+            now_us: now.monotonic_us,
+            unix_ms: now.unix_ms,
+            batches: &Batches(&self.availability),
+            reachable: self.links,
+            is_idle: self.is_idle(now.monotonic_us),
+        };
+        let step = self.consensus.take_step(&context);
+        self.follow_round();
+        step
+    }
+
+    fn is_idle(&self, now_us: u64) -> bool {
+        !self.availability.has_unsettled_batches()
+            && self.execution.last_nonempty_height <= self.certifier.get_certified_height()
+            && now_us >= self.busy_until_us
+            && self.get_phase() == Phase::Ready
+            && self.bundle_queue.lock().is_empty()
+    }
+
+    fn has_pending_output(&self) -> bool {
+        self.availability.has_unsent_messages()
+            || self.statements.has_unlogged()
+            || self.log.has_unsynced_records()
+            || (self.restart.is_signing() && self.certifier.has_unsent_messages())
+            || self.can_seal()
+    }
+
+    /// Logs everything that is pending, and broadcasts it after the consensus messages in `shared`.
+    /// That order lets a peer enter the sender's round before it reads the rest.
+    fn flush_frame(&mut self, mut shared: Vec<Message>, outbox: &mut Outbox) {
+        self.is_sync_required = true;
+        self.accept_batches();
+        if self.statements.has_unlogged() {
+            self.log.append_record(Record::Statements(self.statements.take_unlogged()));
+        }
+        if self.log.is_summary_due(self.get_highest_round()) {
+            self.append_summary();
+        }
+        if !self.restart.is_signing() {
+            return;
+        }
+        let sealed_round = self.seal_batch();
+        shared.extend(self.availability.take_messages().into_iter().map(Message::Availability));
+        if !shared.is_empty() {
+            let sequence = self.statements.advance_sequence(self.get_highest_round());
+            self.log.append_record(Record::Sequence(sequence));
+            self.statements.append_statement(&mut shared);
+        }
+        shared.extend(self.certifier.take_messages());
+        // The peers with a new session get the same content as part of the current state.
+        let recipients = self.links.subtract(&self.new_links);
+        let build_batch = |peer| {
+            let message = self.availability.build_batch_message(sealed_round?, peer)?;
+            Some((peer, Message::Availability(message)))
+        };
+        if !shared.is_empty() {
+            let direct = recipients.iter().filter_map(build_batch).collect();
+            outbox.push(Transmission { recipients, shared, direct });
+        }
+    }
+
+    /// Verifies the received batches and appends them to the log.
+    pub(super) fn accept_batches(&mut self) {
+        for AcceptedBatch { batch, chunks } in self.availability.accept_batches() {
+            self.is_sync_required |= self.fetcher.remove_batch(&batch.id);
+            self.log.append_batch(batch, &chunks);
+        }
+    }
+
+    fn can_seal(&self) -> bool {
+        self.availability.can_seal(self.sealable_round)
+            && self.get_execution_lag() <= MAX_SEALING_LAG_BLOCKS
+            && !self.bundle_queue.lock().is_empty()
+    }
+
+    /// Seals a batch, normally with the round's first vote: its ACKs then travel with the next
+    /// proposals and its READYs with the next votes, just before the proposals that include it.
+    fn seal_batch(&mut self) -> Option<Round> {
+        if !self.can_seal() {
+            return None;
+        }
+        let bundles = self.bundle_queue.lock().take_batch();
+        let AcceptedBatch { batch, chunks } =
+            self.availability.seal_batch(self.sealable_round, bundles);
+        self.log.append_batch(batch, &chunks);
+        self.counters.sealed_batch_count += 1;
+        Some(self.sealable_round)
+    }
+
+    /// Sends the current state, rather than history, to each peer with a new session.
+    pub(super) fn send_current_state(&mut self, outbox: &mut Outbox) {
+        let recipients = std::mem::take(&mut self.new_links);
+        if recipients.is_empty() {
+            return;
+        }
+        let mut shared: Vec<_> =
+            self.consensus.list_current_messages().into_iter().map(Message::Consensus).collect();
+        shared.extend(
+            self.availability.list_current_messages().into_iter().map(Message::Availability),
+        );
+        if self.restart.is_signing() {
+            self.statements.append_statement(&mut shared);
+        }
+        shared.extend(self.certifier.list_current_messages());
+        shared.extend(self.restart.get_query_nonce().map(Message::RestartQuery));
+        outbox.push_shared(recipients, shared);
+        for peer in recipients.iter() {
+            for batch in self.availability.list_unacked_batches(peer) {
+                outbox.push_direct(peer, Message::Availability(batch));
+            }
+        }
+    }
+
+    /// Repeats this validator's restart query, and answers those of its peers.
+    pub(super) fn send_restart_messages(&mut self, now_us: u64, outbox: &mut Outbox) {
+        if let Some((nonce, peers)) = self.restart.poll_query(now_us, self.links) {
+            outbox.push_shared(peers.subtract(&self.new_links), vec![Message::RestartQuery(nonce)]);
+        }
+        let queries = std::mem::take(&mut self.queries);
+        if self.restart.get_state().is_recovering {
+            return;
+        }
+        let notarization = self.consensus.get_notarization();
+        for (peer, nonce) in queries.into_iter().filter(|(peer, _)| self.links.contains(*peer)) {
+            let answer =
+                RestartAnswer { nonce, notarization, statement: self.statements.get_latest(peer) };
+            outbox.push_direct(peer, Message::RestartAnswer(Box::new(answer)));
+        }
+    }
+}
