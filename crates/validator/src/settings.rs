@@ -1,6 +1,7 @@
 //! The validator's fixed timeouts.
 
 use pelham_consensus::Timeouts;
+use pelham_store::StoreConfig;
 use pelham_types::Timing;
 
 /// Timeouts, all derived from the genesis timing. Safety depends on none of them.
@@ -16,6 +17,8 @@ pub struct Settings {
     pub fetch_delay_us: u64,
     /// How long a peer has to answer a fetch before another one is asked.
     pub fetch_timeout_us: u64,
+    /// The store's cache sizes and checkpoint intervals.
+    pub store: StoreConfig,
 }
 
 impl Settings {
@@ -34,6 +37,7 @@ impl Settings {
             },
             fetch_delay_us: tick_us / 2,
             fetch_timeout_us: 2 * tick_us + 3 * round_trip_us + 30_000,
+            store: StoreConfig::default(),
         }
     }
 }

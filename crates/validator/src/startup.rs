@@ -7,7 +7,8 @@ use pelham_consensus::Consensus;
 use pelham_crypto::signature::SigningKey;
 use pelham_storage::{FileSystem, Log, LogLocation, LogPosition, StorageError};
 use pelham_store::{
-    Executor, LOG_NAME, Store, StoredBatch, decode_batch_record_id, discard_store, open_store,
+    Executor, LOG_NAME, Store, StoredBatch, decode_batch_record_id, discard_store,
+    open_store_with_config,
 };
 use pelham_types::{
     BATCH_WINDOW_ROUNDS, Cryptography, Digest, Height, MemberIndex, Network, Notarization, Round,
@@ -128,7 +129,8 @@ impl Validator {
 
 fn replay_log(setup: &ValidatorSetup) -> Result<(Replay, ValidatorLog, Executor), ValidatorError> {
     let ValidatorSetup { network, own_index, cryptography, file_system, settings, .. } = setup;
-    let (store, executor) = open_store(file_system.clone(), network.clone(), *own_index)?;
+    let (store, executor) =
+        open_store_with_config(file_system.clone(), network.clone(), *own_index, settings.store)?;
     let checkpoint = executor.get_checkpoint();
     let (executed, timeouts) = (checkpoint.block, settings.timeouts);
     let mut replay = Replay {
