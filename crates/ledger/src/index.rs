@@ -19,7 +19,7 @@ pub trait TransferIndex {
     ) -> Result<bool, Self::Error>;
 
     /// Hints that the IDs of `bundle` are inserted next, so that cache misses can overlap.
-    fn prefetch_bundle(&self, _bundle: &Bundle) {}
+    fn prefetch_bundle(&mut self, _bundle: &Bundle) {}
 }
 
 /// An index in memory, for checkers and tests.

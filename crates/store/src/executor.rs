@@ -196,7 +196,7 @@ impl TransferIndex for DiskIndex {
         self.0.insert_if_absent(debtor, id.as_u128(), sequence)
     }
 
-    fn prefetch_bundle(&self, bundle: &Bundle) {
+    fn prefetch_bundle(&mut self, bundle: &Bundle) {
         let ids = bundle.instructions.iter().map(|instruction| instruction.id.as_u128());
         self.0.prefetch_ids(bundle.debtor, ids);
     }
