@@ -68,6 +68,9 @@ fn time_certificates() -> Result<(), CryptoError> {
     time_operation("threshold: verify certificate", |_| {
         assert!(committee.verify_certificate(&digest, &certificate));
     });
+    time_operation("threshold: verify share", |_| {
+        assert!(committee.verify_share(0, &digest, &shares[0].1));
+    });
     time_operation("threshold: combine first 77 and verify", |_| {
         assert!(committee.combine_shares(&digest, &shares).is_some());
     });
@@ -89,7 +92,7 @@ fn time_signatures() -> Result<(), CryptoError> {
     };
     let items: Vec<_> = (0..SAMPLE_COUNT).map(create_item).collect();
     time_operation("ed25519: sign", |_| secrets[0].sign(&Digest::ZERO));
-    for count in [1, 8, 32, 90, 200] {
+    for count in [1, 2, 8, 32, 90, 200] {
         time_operation(&format!("ed25519: verify batch of {count}"), |_| {
             assert!(verify_batch(&items[..count]));
         });

@@ -17,6 +17,7 @@ pub mod erasure;
 mod error;
 mod hash;
 pub mod merkle;
+mod multiscalar;
 pub mod ring;
 pub mod signature;
 pub mod threshold;

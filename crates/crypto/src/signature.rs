@@ -5,15 +5,18 @@
 
 use std::collections::BTreeMap;
 
-use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+use curve25519_dalek::Scalar;
+use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
-use curve25519_dalek::{EdwardsPoint, Scalar};
 use rand::{CryptoRng, Rng};
 use sha2::{Digest as _, Sha512};
 use zeroize::{Zeroize, Zeroizing};
 
+use crate::multiscalar::{Term, is_small_order_sum};
 use crate::{CryptoError, Digest};
+
+/// Below this count, single checks cost less than the doublings of a batch.
+const MIN_BATCH_COUNT: usize = 2;
 
 define_public_value! {
     /// A compressed Ed25519 public key.
@@ -66,67 +69,58 @@ impl SigningKey {
 
 /// A decompressed public key.
 #[derive(Clone, Debug)]
-pub struct VerifyingKey {
-    key: ed25519_zebra::VerificationKey,
-    point: EdwardsPoint,
-}
+pub struct VerifyingKey(ed25519_zebra::VerificationKey);
 
 impl VerifyingKey {
     /// Decompresses `public_key`. Rejects points of small order, for which anyone can sign.
     pub fn new(public_key: &PublicKey) -> Result<Self, CryptoError> {
         let point = CompressedEdwardsY(public_key.0).decompress();
         match (point, public_key.0.try_into()) {
-            (Some(point), Ok(key)) if !point.is_small_order() => Ok(Self { key, point }),
+            (Some(point), Ok(key)) if !point.is_small_order() => Ok(Self(key)),
             _ => Err(CryptoError::InvalidPublicKey),
         }
     }
 
     /// Returns the compressed key.
     pub fn get_public_key(&self) -> PublicKey {
-        PublicKey(self.key.into())
+        PublicKey(self.0.into())
     }
 
     /// Returns whether `signature` is valid for `digest`.
     pub fn verify(&self, digest: &Digest, signature: &Signature) -> bool {
-        self.key.verify(&signature.0.into(), &digest.0).is_ok()
+        self.0.verify(&signature.0.into(), &digest.0).is_ok()
     }
 }
 
-/// Returns whether [`VerifyingKey::verify`] accepts every item, with error probability 2^-128.
+/// Returns whether [`VerifyingKey::verify`] accepts every item, with error probability 2^-127.
 ///
-/// This is the batch equation of `ed25519-zebra`, whose own verifier decompresses every public key
-/// on each call.
+/// This is the batch equation of `ed25519-zebra`, with a faster multiscalar multiplication.
 pub fn verify_batch(items: &[(&VerifyingKey, Digest, Signature)]) -> bool {
-    match items {
-        [] => true,
-        [(key, digest, signature)] => key.verify(digest, signature),
-        _ => sum_batch_equations(items).is_some_and(|sum| sum.mul_by_cofactor().is_identity()),
+    if items.len() < MIN_BATCH_COUNT {
+        return items.iter().all(|(key, digest, signature)| key.verify(digest, signature));
     }
+    build_batch_equation(items).is_some_and(|terms| is_small_order_sum(&terms))
 }
 
-/// Returns the sum of `weight * (R + k * A - s * B)` with random 128-bit weights, or `None` if a
-/// signature is malformed.
-fn sum_batch_equations(items: &[(&VerifyingKey, Digest, Signature)]) -> Option<EdwardsPoint> {
+/// Returns the terms of the sum of `weight * (R + k * A - s * B)` with random 127-bit weights, or
+/// `None` if some `s` is not canonical.
+fn build_batch_equation(items: &[(&VerifyingKey, Digest, Signature)]) -> Option<Vec<Term>> {
     let mut rng = rand::rng();
     let mut terms = Vec::with_capacity(2 * items.len() + 1);
-    let mut key_terms = BTreeMap::new();
+    let mut key_scalars: BTreeMap<PublicKey, Scalar> = BTreeMap::new();
     let mut basepoint_scalar = Scalar::ZERO;
     for (key, digest, signature) in items {
         let public_key = key.get_public_key();
-        let commitment = CompressedEdwardsY(*signature.0.first_chunk()?);
+        let commitment = *signature.0.first_chunk()?;
         let response = Scalar::from_canonical_bytes(*signature.0.last_chunk()?).into_option()?;
-        let hasher = Sha512::new_with_prefix(commitment.0).chain_update(public_key.0);
-        let hash = hasher.chain_update(digest.0).finalize();
+        let hash = Sha512::digest([commitment, public_key.0, digest.0].as_flattened());
         let challenge = Scalar::from_bytes_mod_order_wide(&hash.into());
-        let weight = Scalar::from(rng.random::<u128>());
-        terms.push((weight, commitment.decompress()?));
-        key_terms.entry(public_key).or_insert((Scalar::ZERO, key.point)).0 += weight * challenge;
+        let weight = Scalar::from(rng.random::<u128>() >> 1);
+        terms.push((weight, commitment));
+        *key_scalars.entry(public_key).or_default() += weight * challenge;
         basepoint_scalar -= weight * response;
     }
-    terms.extend(key_terms.into_values());
-    terms.push((basepoint_scalar, ED25519_BASEPOINT_POINT));
-    Some(EdwardsPoint::vartime_multiscalar_mul(
-        terms.iter().map(|(scalar, _)| scalar),
-        terms.iter().map(|(_, point)| point),
-    ))
+    terms.extend(key_scalars.into_iter().map(|(key, scalar)| (scalar, key.0)));
+    terms.push((basepoint_scalar, ED25519_BASEPOINT_COMPRESSED.0));
+    Some(terms)
 }

@@ -22,7 +22,9 @@ fn create_leaves(count: usize) -> Vec<Digest> {
 
 #[test]
 fn leaf_hashes_match_specification() {
-    for leaf_length in (1..=260).chain([1023, 1024, 5000]) {
+    for leaf_length in
+        (1..=260).chain((261..5000).step_by(61)).chain([1023, 1024, 2047, 2048, 16_383, 16_384])
+    {
         let bytes: Vec<u8> = (0..37 * leaf_length).map(|offset| (offset % 251) as u8).collect();
         let zeros = vec![0; 63 - leaf_length % 64];
         let leaves = bytes.chunks(leaf_length);

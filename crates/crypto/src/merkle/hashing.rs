@@ -2,8 +2,11 @@
 //!
 //! Leaves and nodes are whole 64-byte blocks, so that one SIMD call hashes up to 16 of them.
 
+use std::iter::zip;
+use std::ops::Range;
+
 use blake3::platform::{Platform, words_from_le_bytes_32};
-use blake3::{BLOCK_LEN, IncrementCounter, OUT_LEN};
+use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter, OUT_LEN};
 
 use crate::Digest;
 
@@ -19,6 +22,7 @@ const LANE_COUNT: usize = 16;
 // Flags of the compression function, from table 3 of the BLAKE3 specification.
 const CHUNK_START: u8 = 1;
 const CHUNK_END: u8 = 2;
+const PARENT: u8 = 4;
 const ROOT: u8 = 8;
 const KEYED_HASH: u8 = 16;
 
@@ -31,27 +35,28 @@ pub fn hash_leaf(leaf: &[u8]) -> Digest {
     Digest(hasher.finalize().into())
 }
 
-/// Returns [`hash_leaf`] of each `leaf_length` bytes of `leaves`, using SIMD across leaves shorter
-/// than 256 bytes.
+/// Returns [`hash_leaf`] of each `leaf_length` bytes of `leaves`, using SIMD across leaves.
 ///
 /// # Panics
 /// If `leaf_length` is zero or does not divide the length of `leaves`.
 pub fn hash_leaves(leaves: &[u8], leaf_length: usize) -> Vec<Digest> {
     assert!(leaves.len().is_multiple_of(leaf_length), "leaf_length must divide the input length");
     let leaves = leaves.chunks_exact(leaf_length);
-    match leaf_length / BLOCK_LEN {
-        0 => hash_in_lanes::<64, _>(LEAF_KEY, leaves, write_padded_leaf),
-        1 => hash_in_lanes::<128, _>(LEAF_KEY, leaves, write_padded_leaf),
-        2 => hash_in_lanes::<192, _>(LEAF_KEY, leaves, write_padded_leaf),
-        3 => hash_in_lanes::<256, _>(LEAF_KEY, leaves, write_padded_leaf),
-        _ => leaves.map(hash_leaf).collect(),
+    if leaf_length >= LANE_COUNT * CHUNK_LEN {
+        // Such a leaf fills the lanes with its own chunks.
+        return leaves.map(hash_leaf).collect();
     }
+    // All leaves have one length, so the bytes after the marker remain zero.
+    hash_in_lanes(LEAF_KEY, (leaf_length + 1).next_multiple_of(BLOCK_LEN), leaves, |leaf, input| {
+        input[..leaf_length].copy_from_slice(leaf);
+        input[leaf_length] = PADDING_MARKER;
+    })
 }
 
 /// Returns the level above `nodes`: the hash of each pair, then an unpaired last node unchanged.
 pub(super) fn hash_level(nodes: &[Digest]) -> Vec<Digest> {
     let (pairs, unpaired) = nodes.as_chunks::<2>();
-    let mut parents = hash_in_lanes::<64, _>(NODE_KEY, pairs.iter(), |[left, right], input| {
+    let mut parents = hash_in_lanes(NODE_KEY, BLOCK_LEN, pairs.iter(), |[left, right], input| {
         input[..OUT_LEN].copy_from_slice(&left.0);
         input[OUT_LEN..].copy_from_slice(&right.0);
     });
@@ -66,37 +71,88 @@ pub(super) fn hash_root(top_node: &Digest, leaf_count: usize) -> Digest {
     Digest(hasher.finalize().into())
 }
 
-/// All leaves of a call have one length, so the bytes after the marker remain zero.
-fn write_padded_leaf(leaf: &[u8], input: &mut [u8]) {
-    input[..leaf.len()].copy_from_slice(leaf);
-    input[leaf.len()] = PADDING_MARKER;
-}
-
-/// Returns `blake3::keyed_hash(key, input)` for the `LENGTH`-byte input of each item.
-fn hash_in_lanes<const LENGTH: usize, Item>(
+/// Returns `blake3::keyed_hash(key, input)` for the input of each item. `input_length` is a
+/// multiple of the block length.
+fn hash_in_lanes<Item>(
     key: &[u8; 32],
+    input_length: usize,
     mut items: impl ExactSizeIterator<Item = Item>,
     write_input: impl Fn(Item, &mut [u8]),
 ) -> Vec<Digest> {
-    let platform = Platform::detect();
-    let key_words = words_from_le_bytes_32(key);
+    let key = words_from_le_bytes_32(key);
     let mut digests = Vec::with_capacity(items.len() + 1);
-    let mut inputs = [[0; LENGTH]; LANE_COUNT];
-    let mut outputs = [[0; OUT_LEN]; LANE_COUNT];
+    let mut inputs = vec![0; items.len().min(LANE_COUNT) * input_length];
     while items.len() > 0 {
         let input_count = items.len().min(LANE_COUNT);
-        inputs.iter_mut().zip(&mut items).for_each(|(input, item)| write_input(item, input));
-        platform.hash_many(
-            &inputs.each_ref()[..input_count],
-            &key_words,
-            0,
-            IncrementCounter::No,
-            KEYED_HASH,
-            CHUNK_START,
-            CHUNK_END | ROOT,
-            outputs.as_flattened_mut(),
-        );
+        let inputs = &mut inputs[..input_count * input_length];
+        zip(inputs.chunks_exact_mut(input_length), &mut items)
+            .for_each(|(input, item)| write_input(item, input));
+        let outputs = Lanes { key, inputs, input_length }.hash_subtree(0..input_length, ROOT);
         digests.extend(outputs[..input_count].iter().copied().map(Digest));
     }
     digests
+}
+
+/// Up to [`LANE_COUNT`] consecutive inputs of one length.
+struct Lanes<'a> {
+    key: [u32; 8],
+    inputs: &'a [u8],
+    input_length: usize,
+}
+
+type Outputs = [[u8; OUT_LEN]; LANE_COUNT];
+
+impl Lanes<'_> {
+    /// Returns, for each input, the node of the BLAKE3 tree that covers the bytes in `range`.
+    fn hash_subtree(&self, range: Range<usize>, root_flag: u8) -> Outputs {
+        if range.len() <= CHUNK_LEN {
+            return self.hash_chunk(range, root_flag);
+        }
+        let middle = range.start + range.len().next_power_of_two() / 2;
+        let (left, right) =
+            (self.hash_subtree(range.start..middle, 0), self.hash_subtree(middle..range.end, 0));
+        let blocks: [_; LANE_COUNT] = std::array::from_fn(|lane| [left[lane], right[lane]]);
+        let input_count = self.inputs.len() / self.input_length;
+        let inputs = blocks[..input_count].as_flattened().as_flattened();
+        let parents = Lanes { key: self.key, inputs, input_length: BLOCK_LEN };
+        parents.compress_blocks::<BLOCK_LEN>(0, 0, PARENT | root_flag)
+    }
+
+    fn hash_chunk(&self, range: Range<usize>, root_flag: u8) -> Outputs {
+        // `hash_many` takes the length as a const parameter.
+        macro_rules! match_block_count {
+            ($($count:literal)*) => {
+                match range.len() / BLOCK_LEN {
+                    $($count => self.compress_blocks::<{ $count * BLOCK_LEN }>(range.start, CHUNK_START, CHUNK_END | root_flag),)*
+                    count => unreachable!("a chunk has 1 to 16 blocks, not {count}"),
+                }
+            };
+        }
+        match_block_count!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16)
+    }
+
+    /// Compresses `LENGTH` bytes at `offset` of each input, with flags for the first and last block.
+    fn compress_blocks<const LENGTH: usize>(
+        &self,
+        offset: usize,
+        first_flags: u8,
+        last_flags: u8,
+    ) -> Outputs {
+        let mut blocks = [&[0; LENGTH]; LANE_COUNT];
+        for (block, input) in zip(&mut blocks, self.inputs.chunks_exact(self.input_length)) {
+            *block = input[offset..].first_chunk().expect("the blocks lie within the input");
+        }
+        let mut outputs = Outputs::default();
+        Platform::detect().hash_many(
+            &blocks[..self.inputs.len() / self.input_length],
+            &self.key,
+            (offset / CHUNK_LEN) as u64,
+            IncrementCounter::No,
+            KEYED_HASH,
+            first_flags,
+            last_flags,
+            outputs.as_flattened_mut(),
+        );
+        outputs
+    }
 }

@@ -18,6 +18,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use curve25519_dalek::constants::RISTRETTO_BASEPOINT_COMPRESSED;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::CryptoRng;
 
@@ -26,10 +27,13 @@ pub use self::keys::{PossessionProof, RingPublicKey, RingSecretKey};
 use self::proof::Proof;
 use self::prover::Prover;
 use self::transcript::HashStream;
+use crate::multiscalar::{EncodedPoint, RISTRETTO_IDENTITY};
 use crate::signature::PublicKey;
 use crate::{CryptoError, Digest, hash_value};
 
 const MAX_RING_SIZE: usize = 1024;
+/// `G`: the generator of keys and of blinding factors.
+const BASEPOINT: EncodedPoint = RISTRETTO_BASEPOINT_COMPRESSED.0;
 
 define_public_value! {
     /// A member's VRF output for one round: a compressed Ristretto point.
@@ -56,11 +60,10 @@ pub struct Ticket {
 #[derive(Clone, Debug)]
 pub struct Ring {
     public_keys: Vec<RingPublicKey>,
-    key_points: Vec<RistrettoPoint>,
     /// The number of rows, and of columns, of the key matrix.
     base: usize,
     /// One commitment generator for each row, then one for each column.
-    generators: Vec<RistrettoPoint>,
+    generators: Vec<EncodedPoint>,
     seed: Digest,
     /// The hash of the keys and the seed, which every challenge includes.
     digest: Digest,
@@ -68,8 +71,8 @@ pub struct Ring {
 
 /// The public inputs of one proof.
 struct Statement {
-    tag_generator: RistrettoPoint,
-    tag: RistrettoPoint,
+    tag_generator: EncodedPoint,
+    tag: Tag,
     /// The hash of the ring, the round, the tag and the one-time key.
     digest: Digest,
 }
@@ -82,20 +85,18 @@ impl Ring {
             return Err(CryptoError::InvalidRingSize { size });
         }
         let mut distinct_keys = BTreeSet::new();
-        let mut key_points = Vec::with_capacity(size);
         for (index, key) in public_keys.iter().enumerate() {
             if !distinct_keys.insert(key) {
                 return Err(CryptoError::DuplicateRingKey { index });
             }
-            key_points.push(decode_point(&key.0).ok_or(CryptoError::InvalidRingKey { index })?);
+            decode_point(&key.0).ok_or(CryptoError::InvalidRingKey { index })?;
         }
         let base = (size - 1).isqrt() + 1;
         let mut stream = HashStream::new("pelham/ring/generators/v1", &());
         Ok(Self {
             public_keys: public_keys.to_vec(),
-            key_points,
             base,
-            generators: (0..2 * base).map(|_| stream.read_point()).collect(),
+            generators: (0..2 * base).map(|_| stream.read_point().compress().0).collect(),
             seed: *seed,
             digest: hash_value("pelham/ring/parameters/v1", &(public_keys, seed)),
         })
@@ -120,22 +121,20 @@ impl Ring {
         one_time_key: &PublicKey,
         rng: &mut impl CryptoRng,
     ) -> Result<Ticket, CryptoError> {
-        let tag_generator = self.derive_tag_generator(round);
-        let tag_point = tag_generator * secret.inverse;
-        let tag = Tag(tag_point.compress().0);
-        let digest = self.hash_statement(round, &tag, one_time_key);
-        let statement = Statement { tag_generator, tag: tag_point, digest };
-        let prover = Prover::new(self, secret, &mut secret.derive_nonces(&digest, rng))?;
+        let statement = self.create_statement(round, self.compute_tag(secret, round), one_time_key);
+        let prover = Prover::new(self, secret, &mut secret.derive_nonces(&statement.digest, rng))?;
         let commitments = prover.commit(self, &statement);
         let responses = prover.respond(commitments.compute_challenge(&statement));
-        Ok(Ticket { tag, proof: Proof { commitments, responses }.encode().into() })
+        let proof = Proof { commitments, responses }.encode().into();
+        Ok(Ticket { tag: statement.tag, proof })
     }
 
     /// Returns whether `ticket` proves a member's tag for `round` and binds `one_time_key`.
     pub fn verify_ticket(&self, round: u64, one_time_key: &PublicKey, ticket: &Ticket) -> bool {
-        let Some(tag) = decode_point(&ticket.tag.0) else { return false };
-        let digest = self.hash_statement(round, &ticket.tag, one_time_key);
-        let statement = Statement { tag_generator: self.derive_tag_generator(round), tag, digest };
+        if ticket.tag.0 == RISTRETTO_IDENTITY {
+            return false;
+        }
+        let statement = self.create_statement(round, ticket.tag, one_time_key);
         Proof::decode(&ticket.proof, self.base, &statement)
             .is_some_and(|proof| verifier::verify_proof(self, &statement, &proof))
     }
@@ -144,20 +143,22 @@ impl Ring {
         HashStream::new("pelham/ring/tag-generator/v1", &(self.seed, round)).read_point()
     }
 
-    fn hash_statement(&self, round: u64, tag: &Tag, one_time_key: &PublicKey) -> Digest {
-        hash_value("pelham/ring/statement/v1", &(self.digest, round, tag, one_time_key))
+    fn create_statement(&self, round: u64, tag: Tag, one_time_key: &PublicKey) -> Statement {
+        let digest =
+            hash_value("pelham/ring/statement/v1", &(self.digest, round, tag, one_time_key));
+        Statement { tag_generator: self.derive_tag_generator(round).compress().0, tag, digest }
     }
 
     /// Returns the index of the key in a cell of the padded matrix.
     fn get_key_index(&self, row: usize, column: usize) -> usize {
-        (row * self.base + column).min(self.key_points.len() - 1)
+        (row * self.base + column).min(self.public_keys.len() - 1)
     }
 
     /// Returns the coefficient of each key in the sum of `row_factor * column_factor * M[row][column]`.
     /// `factors` holds the row factors, then the column factors.
     fn compute_key_coefficients(&self, factors: &[Scalar]) -> Vec<Scalar> {
         let (row_factors, column_factors) = factors.split_at(self.base);
-        let mut coefficients = vec![Scalar::ZERO; self.key_points.len()];
+        let mut coefficients = vec![Scalar::ZERO; self.public_keys.len()];
         for (row, row_factor) in row_factors.iter().enumerate() {
             for (column, column_factor) in column_factors.iter().enumerate() {
                 coefficients[self.get_key_index(row, column)] += row_factor * column_factor;

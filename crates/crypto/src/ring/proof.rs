@@ -1,29 +1,22 @@
 //! The messages of a Triptych proof with two digits, and their encoding.
 
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::Scalar;
 
 use super::Statement;
-use super::keys::{decode_point, decode_scalar};
+use super::keys::decode_scalar;
 use super::transcript::HashStream;
+use crate::multiscalar::EncodedPoint;
 
 const ELEMENT_BYTES: usize = 32;
 const COMMITMENT_COUNT: usize = 8;
 
 /// The prover's first message: the paper's `A, B, C, D, X_0, X_1, Y_0, Y_1`, in that order.
-pub struct Commitments {
-    pub points: [RistrettoPoint; COMMITMENT_COUNT],
-    encodings: [[u8; ELEMENT_BYTES]; COMMITMENT_COUNT],
-}
+pub struct Commitments(pub [EncodedPoint; COMMITMENT_COUNT]);
 
 impl Commitments {
-    pub fn new(points: [RistrettoPoint; COMMITMENT_COUNT]) -> Self {
-        Self { points, encodings: points.map(|point| point.compress().0) }
-    }
-
     /// Returns the Fiat-Shamir challenge.
     pub fn compute_challenge(&self, statement: &Statement) -> Scalar {
-        HashStream::new("pelham/ring/challenge/v1", &(statement.digest, self.encodings))
-            .read_scalar()
+        HashStream::new("pelham/ring/challenge/v1", &(statement.digest, self.0)).read_scalar()
     }
 }
 
@@ -54,22 +47,16 @@ impl Proof {
         let Responses { selectors, opening_blinding, bit_blinding, key } = &self.responses;
         let selectors = selectors.chunks(selectors.len() / 2).flat_map(|selector| &selector[1..]);
         let scalars = [opening_blinding, bit_blinding, key].into_iter().chain(selectors);
-        self.commitments
-            .encodings
-            .into_iter()
-            .chain(scalars.map(Scalar::to_bytes))
-            .flatten()
-            .collect()
+        self.commitments.0.into_iter().chain(scalars.map(Scalar::to_bytes)).flatten().collect()
     }
 
-    /// Accepts only the canonical encoding.
+    /// Accepts only canonical scalars. The verifier checks the points when it sums them.
     pub fn decode(bytes: &[u8], base: usize, statement: &Statement) -> Option<Self> {
         if bytes.len() != Self::get_encoded_length(base) {
             return None;
         }
         let (&encodings, scalars) = bytes.as_chunks().0.split_first_chunk()?;
-        let points: Vec<_> = encodings.iter().map(decode_point).collect::<Option<_>>()?;
-        let commitments = Commitments { points: points.try_into().ok()?, encodings };
+        let commitments = Commitments(encodings);
         let challenge = commitments.compute_challenge(statement);
         let scalars: Vec<_> =
             scalars.iter().map(|bytes| decode_scalar(bytes)).collect::<Option<_>>()?;

@@ -2,18 +2,20 @@
 //!
 //! No branch and no memory address depends on the secret key, the selectors or the masks.
 
-use std::iter::{once, zip};
+use std::iter::zip;
 
-use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
-use curve25519_dalek::traits::{Identity, MultiscalarMul};
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::Scalar;
 use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use super::proof::{Commitments, Responses, complete_selectors};
 use super::transcript::HashStream;
-use super::{Ring, RingSecretKey, Statement};
+use super::{BASEPOINT, Ring, RingSecretKey, Statement};
 use crate::CryptoError;
+use crate::multiscalar::{EncodedPoint, Term, sum_secret_products};
+
+/// The terms of one commitment.
+type Terms = Zeroizing<Vec<Term>>;
 
 /// The witness and the randomness of one proof.
 #[derive(ZeroizeOnDrop)]
@@ -50,19 +52,12 @@ impl Prover {
     }
 
     pub fn commit(&self, ring: &Ring, statement: &Statement) -> Commitments {
-        let [a, b, c, d] = self.commit_to_selectors(ring);
-        let [x0, x1] = self.commit_to_keys(ring);
-        let [.., x0_blinding, x1_blinding] = &self.blindings;
-        Commitments::new([
-            a,
-            b,
-            c,
-            d,
-            x0,
-            x1,
-            statement.tag * x0_blinding,
-            statement.tag * x1_blinding,
-        ])
+        let [a, b, c, d] = self.list_selector_terms(ring);
+        let [x0, x1] = self.list_key_terms(ring);
+        let [y0, y1] =
+            [4, 5].map(|index| Zeroizing::new([(self.blindings[index], statement.tag.0)]));
+        let points = sum_secret_products(&[&a, &b, &c, &d, &x0, &x1, &*y0, &*y1]);
+        Commitments(points.and_then(|points| points.try_into().ok()).expect("all points are valid"))
     }
 
     pub fn respond(self, challenge: Scalar) -> Responses {
@@ -78,78 +73,65 @@ impl Prover {
         }
     }
 
-    /// Returns commitments to `a`, `sigma`, `a * (1 - 2 * sigma)` and `-a^2`.
-    ///
-    /// `sigma` has two nonzero elements, so `B` and `C - A` involve only two generators.
-    fn commit_to_selectors(&self, ring: &Ring) -> [RistrettoPoint; 4] {
+    /// Returns the terms of `A, B, C, D`, which commit to `a`, `sigma`, `a (1 - 2 sigma)` and `-a^2`.
+    fn list_selector_terms(&self, ring: &Ring) -> [Terms; 4] {
         let [a_blinding, b_blinding, c_blinding, d_blinding, ..] = &self.blindings;
-        let (row_selector, column_selector) = self.selectors.split_at(ring.base);
-        let (row_generators, column_generators) = ring.generators.split_at(ring.base);
-        let (row_masks, column_masks) = self.masks.split_at(ring.base);
-        let own_generators = [
-            select_element(row_selector, RistrettoPoint::identity(), |row| row_generators[row]),
-            select_element(column_selector, RistrettoPoint::identity(), |column| {
-                column_generators[column]
-            }),
-        ];
-        let own_masks = [
-            select_element(row_selector, Scalar::ZERO, |row| row_masks[row]),
-            select_element(column_selector, Scalar::ZERO, |column| column_masks[column]),
-        ];
-        let corrections = Zeroizing::new(own_masks.map(|mask| -(mask + mask)));
-        let squares =
-            Zeroizing::new(self.masks.iter().map(|mask| -(mask * mask)).collect::<Vec<_>>());
-
-        let a = commit_to_vector(&self.masks, &ring.generators, a_blinding);
-        let b = own_generators[0] + own_generators[1] + RistrettoPoint::mul_base(b_blinding);
-        let c = a + commit_to_vector(&*corrections, &own_generators, &(c_blinding - a_blinding));
-        [a, b, c, commit_to_vector(&squares, &ring.generators, d_blinding)]
+        let generators = || ring.generators.iter().copied();
+        let own_generators =
+            zip(self.selectors.chunks(ring.base), ring.generators.chunks(ring.base))
+                .map(|(selector, generators)| select_point(selector, |index| generators[index]));
+        let signed_masks = zip(&self.masks, &self.selectors)
+            .map(|(mask, &bit)| Scalar::conditional_select(mask, &-mask, Choice::from(bit)));
+        [
+            list_terms(self.masks.iter().copied(), generators(), a_blinding),
+            list_terms([Scalar::ONE; 2].into_iter(), own_generators, b_blinding),
+            list_terms(signed_masks, generators(), c_blinding),
+            list_terms(self.masks.iter().map(|mask| -(mask * mask)), generators(), d_blinding),
+        ]
     }
 
-    /// Returns the blinded constant and linear terms, in the challenge, of the sum of
-    /// `f[row] * f[column] * M[row][column]`.
+    /// Returns the terms of `X_0` and `X_1`: the blinded constant and linear coefficients, in the
+    /// challenge, of the sum of `f[row] f[column] M[row][column]`.
     ///
-    /// The linear term involves only the prover's own column and own row of `M`.
-    fn commit_to_keys(&self, ring: &Ring) -> [RistrettoPoint; 2] {
+    /// The linear coefficient involves only the prover's own column and own row of `M`.
+    fn list_key_terms(&self, ring: &Ring) -> [Terms; 2] {
         let [.., x0_blinding, x1_blinding] = &self.blindings;
         let (row_selector, column_selector) = self.selectors.split_at(ring.base);
-        let get_key = |row, column| ring.key_points[ring.get_key_index(row, column)];
-        let identity = RistrettoPoint::identity();
-        let own_column = (0..ring.base)
-            .map(|row| select_element(column_selector, identity, |column| get_key(row, column)));
-        let own_row = (0..ring.base)
-            .map(|column| select_element(row_selector, identity, |row| get_key(row, column)));
-        let own_keys = Zeroizing::new(own_column.chain(own_row).collect::<Vec<_>>());
+        let get_key = |row, column| ring.public_keys[ring.get_key_index(row, column)].0;
+        let own_column =
+            (0..ring.base).map(|row| select_point(column_selector, |column| get_key(row, column)));
+        let own_row =
+            (0..ring.base).map(|column| select_point(row_selector, |row| get_key(row, column)));
         let coefficients = Zeroizing::new(ring.compute_key_coefficients(&self.masks));
         [
-            commit_to_vector(&coefficients, &ring.key_points, x0_blinding),
-            commit_to_vector(&self.masks, &own_keys, x1_blinding),
+            list_terms(
+                coefficients.iter().copied(),
+                ring.public_keys.iter().map(|key| key.0),
+                x0_blinding,
+            ),
+            list_terms(self.masks.iter().copied(), own_column.chain(own_row), x1_blinding),
         ]
     }
 }
 
-/// Returns the element at which `selector` is 1, and reads every element.
-fn select_element<Element: ConditionallySelectable>(
-    selector: &[u8],
-    mut selected: Element,
-    get_element: impl Fn(usize) -> Element,
-) -> Element {
+/// Returns the point at which `selector` is 1, and reads every point.
+fn select_point(selector: &[u8], get_point: impl Fn(usize) -> EncodedPoint) -> EncodedPoint {
+    let mut selected = EncodedPoint::default();
     for (index, &bit) in selector.iter().enumerate() {
-        selected.conditional_assign(&get_element(index), Choice::from(bit));
+        let choice = Choice::from(bit);
+        zip(&mut selected, get_point(index))
+            .for_each(|(byte, other)| byte.conditional_assign(&other, choice));
     }
     selected
 }
 
-/// Returns the Pedersen commitment `sum(value * generator) + blinding * G`.
-fn commit_to_vector(
-    values: &[Scalar],
-    generators: &[RistrettoPoint],
+/// Returns the terms of the Pedersen commitment `sum(value * generator) + blinding * G`.
+fn list_terms(
+    values: impl Iterator<Item = Scalar>,
+    generators: impl Iterator<Item = EncodedPoint>,
     blinding: &Scalar,
-) -> RistrettoPoint {
-    RistrettoPoint::multiscalar_mul(
-        values.iter().chain(once(blinding)),
-        generators.iter().chain(once(&RISTRETTO_BASEPOINT_POINT)),
-    )
+) -> Terms {
+    Zeroizing::new(zip(values, generators).chain([(*blinding, BASEPOINT)]).collect())
 }
 
 /// Cheating provers. Each violates exactly one verification equation.
@@ -159,7 +141,7 @@ mod tests {
     use rand_chacha::ChaCha20Rng;
 
     use super::super::proof::Proof;
-    use super::super::verifier::sum_equations;
+    use super::super::verifier::check_equations;
     use super::super::{Tag, Ticket};
     use super::*;
     use crate::Digest;
@@ -182,10 +164,9 @@ mod tests {
         let tag_generator = ring.derive_tag_generator(ROUND);
         let tag_point = tag_generator * (secrets[5].scalar + Scalar::from(tag_offset)).invert();
         let tag = Tag(tag_point.compress().0);
-        let digest = ring.hash_statement(ROUND, &tag, &ONE_TIME_KEY);
-        let statement = Statement { tag_generator, tag: tag_point, digest };
+        let statement = ring.create_statement(ROUND, tag, &ONE_TIME_KEY);
 
-        let mut nonces = secrets[5].derive_nonces(&digest, &mut rng);
+        let mut nonces = secrets[5].derive_nonces(&statement.digest, &mut rng);
         let mut prover = Prover::new(&ring, &secrets[5], &mut nonces).unwrap();
         prover.secret += Scalar::from(key_offset);
         let commitments = prover.commit(&ring, &statement);
@@ -195,7 +176,7 @@ mod tests {
 
         let equations = std::array::from_fn(|equation| {
             let weights = std::array::from_fn(|index| Scalar::from(u8::from(index == equation)));
-            sum_equations(&ring, &statement, &proof, weights) == RistrettoPoint::identity()
+            check_equations(&ring, &statement, &proof, weights)
         });
         let ticket = Ticket { tag, proof: proof.encode().into() };
         (ring.verify_ticket(ROUND, &ONE_TIME_KEY, &ticket), equations)

@@ -11,31 +11,30 @@
 
 use std::iter::zip;
 
-use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
-use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::Scalar;
 
 use super::proof::{Proof, Responses};
 use super::transcript::HashStream;
-use super::{Ring, Statement};
+use super::{BASEPOINT, Ring, Statement};
+use crate::multiscalar::is_identity_sum;
 
 pub fn verify_proof(ring: &Ring, statement: &Statement, proof: &Proof) -> bool {
     // The weights depend on the whole proof, so the prover cannot make two errors cancel.
     let mut stream = HashStream::new("pelham/ring/weights/v1", &(statement.digest, proof.encode()));
     let weights = std::array::from_fn(|_| stream.read_scalar());
-    sum_equations(ring, statement, proof, weights).is_identity()
+    check_equations(ring, statement, proof, weights)
 }
 
-/// Returns the weighted sum, over the four equations, of the left side minus the right side.
-pub fn sum_equations(
+/// Returns whether the left sides minus the right sides, under the four weights, sum to zero.
+pub fn check_equations(
     ring: &Ring,
     statement: &Statement,
     proof: &Proof,
     [opening, bit, membership, tag]: [Scalar; 4],
-) -> RistrettoPoint {
+) -> bool {
     let Responses { selectors, opening_blinding, bit_blinding, key } = &proof.responses;
     let challenge = proof.commitments.compute_challenge(statement);
-    let [a, b, c, d, x0, x1, y0, y1] = &proof.commitments.points;
+    let [a, b, c, d, x0, x1, y0, y1] = proof.commitments.0;
     let basepoint_scalar = opening * opening_blinding + bit * bit_blinding - membership * key;
     let mut terms = vec![
         (-opening, a),
@@ -46,17 +45,17 @@ pub fn sum_equations(
         (-membership * challenge, x1),
         (-tag, y0),
         (-tag * challenge, y1),
-        (-tag * key, &statement.tag),
-        (tag * challenge * challenge, &statement.tag_generator),
-        (basepoint_scalar, &RISTRETTO_BASEPOINT_POINT),
+        (-tag * key, statement.tag.0),
+        (tag * challenge * challenge, statement.tag_generator),
+        (basepoint_scalar, BASEPOINT),
     ];
     let generator_scalars = selectors.iter().map(|f| f * (opening + bit * (challenge - f)));
-    terms.extend(zip(generator_scalars, &ring.generators));
+    terms.extend(zip(generator_scalars, ring.generators.iter().copied()));
     let mut factors = selectors.clone();
     factors[..ring.base].iter_mut().for_each(|row_factor| *row_factor *= membership);
-    terms.extend(zip(ring.compute_key_coefficients(&factors), &ring.key_points));
-    RistrettoPoint::vartime_multiscalar_mul(
-        terms.iter().map(|(scalar, _)| scalar),
-        terms.iter().map(|(_, point)| *point),
-    )
+    terms.extend(zip(
+        ring.compute_key_coefficients(&factors),
+        ring.public_keys.iter().map(|key| key.0),
+    ));
+    is_identity_sum(&terms)
 }

@@ -6,17 +6,23 @@
 
 use std::ops::{Add, Mul, Sub};
 use std::ptr;
+use std::sync::LazyLock;
 
 use blst::*;
+use pelham_ifma::PairingLines;
 use rand::CryptoRng;
 use zeroize::{DefaultIsZeroes, Zeroizing};
 
 use crate::Digest;
+use crate::multiscalar::{detect_kernels, trim_scalar};
 
 /// The basic scheme with signatures in G1, from the IETF BLS signature draft.
 pub const CIPHERSUITE: &str = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 /// The bit length of the group order.
 const SCALAR_BITS: usize = 255;
+
+static NEGATED_GENERATOR: LazyLock<PreparedKey> =
+    LazyLock::new(|| PreparedKey::new(KeyPoint(unsafe { BLS12_381_NEG_G2 })));
 
 /// An integer modulo the group order. Arithmetic runs in constant time.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -129,7 +135,7 @@ impl SignaturePoint {
         min_sig::Signature::from(self.0).serialize()
     }
 
-    /// Multiplies a point of G1 in constant time.
+    /// Multiplies in constant time. The result is unspecified for a point outside G1.
     pub fn multiply(&self, scalar: Scalar) -> Self {
         let (mut base, mut product) = (blst_p1::default(), blst_p1::default());
         unsafe { blst_p1_from_affine(&mut base, &self.0) };
@@ -137,11 +143,27 @@ impl SignaturePoint {
         Self::from_projective(&product)
     }
 
-    /// Returns the linear combination of at least one term, in variable time.
+    pub fn negate_if(mut self, is_negated: bool) -> Self {
+        let y = self.0.y;
+        unsafe { blst_fp_cneg(&mut self.0.y, &y, is_negated) };
+        self
+    }
+
+    /// Returns the linear combination of at least one term, in a time that depends on the length
+    /// of the scalars.
     pub fn sum_products(terms: &[(Scalar, Self)]) -> Self {
         let points: Vec<_> = terms.iter().map(|(_, point)| point.0).collect();
-        let scalars: Vec<_> = terms.iter().flat_map(|(scalar, _)| scalar.to_integer().b).collect();
-        Self::from_projective(&points.mult(&scalars, SCALAR_BITS))
+        let integers: Vec<_> = terms.iter().map(|(scalar, _)| scalar.to_integer().b).collect();
+        let scalars = integers.iter().map(trim_scalar);
+        let sum = if let Some(ifma) = detect_kernels() {
+            ifma.sum_g1_products(&scalars.zip(&points).collect::<Vec<_>>())
+        } else {
+            let length = scalars.map(<[u8]>::len).max().unwrap_or(0);
+            let bytes: Vec<_> =
+                integers.iter().flat_map(|bytes| &bytes[..length]).copied().collect();
+            points.mult(&bytes, 8 * length)
+        };
+        Self::from_projective(&sum)
     }
 
     fn from_projective(point: &blst_p1) -> Self {
@@ -179,15 +201,37 @@ impl KeyPoint {
         let scalars: Vec<_> = terms.iter().flat_map(|(scalar, _)| scalar.to_integer().b).collect();
         unsafe { blst_p2_is_inf(&points.mult(&scalars, SCALAR_BITS)) }
     }
+}
 
-    /// Returns whether `signature` is in G1 and `e(signature, generator) = e(message, self)`.
-    pub fn verify_signature(&self, message: &SignaturePoint, signature: &SignaturePoint) -> bool {
+/// A point of G2 with the lines of its Miller loop, which take 19 KiB.
+#[derive(Clone, Debug)]
+pub struct PreparedKey {
+    pub point: KeyPoint,
+    lines: Box<PairingLines>,
+}
+
+impl PreparedKey {
+    pub fn new(point: KeyPoint) -> Self {
+        let mut lines: Box<PairingLines> = Box::new([blst_fp6::default(); _]);
+        unsafe { blst_precompute_lines(lines.as_mut_ptr(), &point.0) };
+        Self { point, lines }
+    }
+
+    /// Returns whether `signature` is in G1 and `e(signature, generator) = e(hash(digest), key)`.
+    pub fn verify_signature(&self, digest: &Digest, signature: &SignaturePoint) -> bool {
         if min_sig::Signature::from(signature.0).validate(true).is_err() {
             return false;
         }
-        let negated_generator = unsafe { BLS12_381_NEG_G2 };
-        let product =
-            blst_fp12::miller_loop_n(&[negated_generator, self.0], &[signature.0, message.0]);
-        unsafe { blst_fp12_is_one(&product.final_exp()) }
+        let message = SignaturePoint::hash_to_curve(digest);
+        let pairs = [(&signature.0, &*NEGATED_GENERATOR.lines), (&message.0, &*self.lines)];
+        if let Some(ifma) = detect_kernels() {
+            return ifma.is_pairing_product_one(pairs);
+        }
+        let [left, right] = pairs.map(|(point, lines)| {
+            let mut value = blst_fp12::default();
+            unsafe { blst_miller_loop_lines(&mut value, lines.as_ptr(), point) };
+            value
+        });
+        unsafe { blst_fp12_is_one(&(left * right).final_exp()) }
     }
 }

@@ -7,18 +7,15 @@
 mod curve;
 mod interpolation;
 
-use std::collections::BTreeSet;
-use std::iter;
+use std::iter::{once, zip};
 use std::sync::OnceLock;
 
 use rand::CryptoRng;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 pub use self::curve::CIPHERSUITE;
-use self::curve::{KeyPoint, Scalar, SignaturePoint};
-use self::interpolation::{
-    compute_barycentric_weight, compute_lagrange_coefficients, evaluate_polynomial,
-};
+use self::curve::{KeyPoint, PreparedKey, Scalar, SignaturePoint};
+use self::interpolation::{compute_barycentric_weights, evaluate_polynomial};
 use crate::{CryptoError, Digest};
 
 const MAX_MEMBER_COUNT: usize = 1024;
@@ -79,7 +76,7 @@ impl SecretShare {
 /// The public keys of a committee.
 #[derive(Clone, Debug)]
 pub struct Committee {
-    key: KeyPoint,
+    key: PreparedKey,
     /// Each key is decoded on first use, since most verifiers only check certificates.
     share_keys: Vec<(ShareKey, OnceLock<Option<KeyPoint>>)>,
     quorum: usize,
@@ -98,7 +95,7 @@ impl Committee {
         }
         let key = KeyPoint::decompress(&key.0).ok_or(CryptoError::InvalidCommitteeKey)?;
         let share_keys = share_keys.iter().map(|key| (*key, OnceLock::new())).collect();
-        Ok(Self { key, share_keys, quorum })
+        Ok(Self { key: PreparedKey::new(key), share_keys, quorum })
     }
 
     /// Returns the number of shares in a certificate.
@@ -108,16 +105,15 @@ impl Committee {
 
     /// Returns whether `certificate` is the committee's signature on `digest`.
     pub fn verify_certificate(&self, digest: &Digest, certificate: &Certificate) -> bool {
-        SignaturePoint::decompress(&certificate.0).is_some_and(|signature| {
-            self.key.verify_signature(&SignaturePoint::hash_to_curve(digest), &signature)
-        })
+        SignaturePoint::decompress(&certificate.0)
+            .is_some_and(|signature| self.key.verify_signature(digest, &signature))
     }
 
     /// Returns whether `share` is the signature on `digest` of the validator at `index`.
     pub fn verify_share(&self, index: u16, digest: &Digest, share: &SignatureShare) -> bool {
         let signature = SignaturePoint::deserialize(&share.0);
         self.get_share_key(index.into()).zip(signature).is_some_and(|(key, signature)| {
-            key.verify_signature(&SignaturePoint::hash_to_curve(digest), &signature)
+            PreparedKey::new(key).verify_signature(digest, &signature)
         })
     }
 
@@ -130,27 +126,29 @@ impl Committee {
         digest: &Digest,
         shares: &[(u16, SignatureShare)],
     ) -> Option<Certificate> {
-        let shares = shares.get(..self.quorum)?;
-        let points: Vec<u64> = shares.iter().map(|(index, _)| u64::from(*index) + 1).collect();
-        let distinct_points: BTreeSet<u64> = points.iter().copied().collect();
-        if distinct_points.len() < self.quorum
-            || *distinct_points.last()? > self.share_keys.len() as u64
-        {
+        let mut shares: Vec<_> = shares.get(..self.quorum)?.iter().collect();
+        shares.sort_unstable_by_key(|(index, _)| index);
+        let share_points = shares.iter().map(|(index, _)| usize::from(*index) + 1);
+        let points: Vec<_> = once(0).chain(share_points).collect();
+        if !points.is_sorted_by(|left, right| left < right && *right <= self.share_keys.len()) {
             return None;
         }
-        let terms: Vec<_> = iter::zip(compute_lagrange_coefficients(&points), shares)
-            .map(|(scalar, (_, share))| Some((scalar, SignaturePoint::deserialize(&share.0)?)))
-            .collect::<Option<_>>()?;
-        let signature = SignaturePoint::sum_products(&terms);
-        let is_valid =
-            self.key.verify_signature(&SignaturePoint::hash_to_curve(digest), &signature);
-        is_valid.then(|| Certificate(signature.compress()))
+        // weights[0] * certificate + sum(weight * share) = 0.
+        let weights = compute_barycentric_weights(&points);
+        let mut terms = Vec::with_capacity(self.quorum);
+        for (weight, (_, share)) in zip(&weights[1..], shares) {
+            let share = SignaturePoint::deserialize(&share.0)?;
+            terms.push((weight.magnitude, share.negate_if(!weight.is_negative)));
+        }
+        let signature =
+            SignaturePoint::sum_products(&terms).multiply(weights[0].to_scalar().invert());
+        self.key.verify_signature(digest, &signature).then(|| Certificate(signature.compress()))
     }
 
     /// Checks that the committee key and the share keys lie on one polynomial of degree exactly
     /// `quorum - 1`, so that every quorum can sign and no smaller set can.
     pub fn check_share_keys(&self) -> Result<(), CryptoError> {
-        let mut keys = vec![self.key];
+        let mut keys = vec![self.key.point];
         for index in 0..self.share_keys.len() {
             keys.push(self.get_share_key(index).ok_or(CryptoError::InvalidShareKey { index })?);
         }
@@ -172,11 +170,10 @@ impl Committee {
 /// Such keys form a Reed-Solomon codeword, so they are orthogonal to a random word of the dual code
 /// (the test of SCRAPE, Cascudo and David, 2017). Other keys pass with probability 2^-254.
 fn has_degree_below(keys: &[KeyPoint], bound: usize) -> bool {
-    let points: Vec<u64> = (0..keys.len() as u64).collect();
+    let points: Vec<_> = (0..keys.len()).collect();
     let dual: Vec<_> = (bound..keys.len()).map(|_| Scalar::generate(&mut rand::rng())).collect();
-    let weights = points.iter().map(|&point| {
-        evaluate_polynomial(&dual, point) * compute_barycentric_weight(&points, point)
-    });
+    let weights = zip(&points, compute_barycentric_weights(&points))
+        .map(|(&point, weight)| evaluate_polynomial(&dual, point) * weight.to_scalar());
     KeyPoint::is_zero_sum(&weights.zip(keys.iter().copied()).collect::<Vec<_>>())
 }
 
@@ -192,9 +189,8 @@ pub fn deal_for_development(
 ) -> (CommitteeKey, Vec<ShareKey>, Vec<SecretShare>) {
     assert!((1..=count).contains(&quorum), "quorum {quorum} must be between 1 and count {count}");
     let polynomial = Zeroizing::new((0..quorum).map(|_| Scalar::generate(rng)).collect::<Vec<_>>());
-    let secret_shares: Vec<_> = (1..=count as u64)
-        .map(|point| SecretShare(evaluate_polynomial(&polynomial, point)))
-        .collect();
+    let secret_shares: Vec<_> =
+        (1..=count).map(|point| SecretShare(evaluate_polynomial(&polynomial, point))).collect();
     let committee_key = CommitteeKey(KeyPoint::from_secret(polynomial[0]).compress());
     (committee_key, secret_shares.iter().map(SecretShare::get_share_key).collect(), secret_shares)
 }
