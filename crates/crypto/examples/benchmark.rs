@@ -15,7 +15,7 @@ use rand::seq::SliceRandom;
 
 const MEMBER_COUNT: usize = 120;
 const QUORUM: usize = 77;
-const SAMPLE_COUNT: usize = 200;
+const SAMPLE_COUNT: usize = 1000;
 
 fn main() -> Result<(), CryptoError> {
     println!("{:<44}{:>12}{:>12}", "operation", "p10 us", "median us");
@@ -92,7 +92,7 @@ fn time_signatures() -> Result<(), CryptoError> {
     };
     let items: Vec<_> = (0..SAMPLE_COUNT).map(create_item).collect();
     time_operation("ed25519: sign", |_| secrets[0].sign(&Digest::ZERO));
-    for count in [1, 2, 8, 32, 90, 200] {
+    for count in [1, 4, 8, 32, 90, 200] {
         time_operation(&format!("ed25519: verify batch of {count}"), |_| {
             assert!(verify_batch(&items[..count]));
         });

@@ -16,7 +16,7 @@ use crate::multiscalar::{Term, is_small_order_sum};
 use crate::{CryptoError, Digest};
 
 /// Below this count, single checks cost less than the doublings of a batch.
-const MIN_BATCH_COUNT: usize = 2;
+const MIN_BATCH_COUNT: usize = 4;
 
 define_public_value! {
     /// A compressed Ed25519 public key.

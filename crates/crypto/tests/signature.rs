@@ -39,7 +39,7 @@ fn batch_fails_if_any_signature_fails() {
     let keys: Vec<_> =
         secrets.iter().map(|secret| VerifyingKey::new(&secret.get_public_key()).unwrap()).collect();
     assert!(verify_batch(&[]));
-    for count in [1, 2, 7, 250] {
+    for count in [1, 3, 4, 7, 250] {
         let create_item = |index: usize| {
             let digest = hash_value("test", &index);
             (&keys[index % 5], digest, secrets[index % 5].sign(&digest))
@@ -68,7 +68,7 @@ fn single_and_batch_verification_agree_on_torsion_components() {
             let (public_key, signature) = sign_with_torsion(key_torsion, torsion);
             let key = VerifyingKey::new(&public_key).unwrap();
             assert!(key.verify(&DIGEST, &signature));
-            assert!(verify_batch(&[(&key, DIGEST, signature); 2]));
+            assert!(verify_batch(&[(&key, DIGEST, signature); 8]));
         }
     }
 }

@@ -2,11 +2,11 @@
 //!
 //! Lane `k` holds the coefficient of `w^k`. Lanes 6 and 7 hold bounded values without meaning.
 //! Every operation is a sum of lane-wise `Fp2` products of permuted operands, so its results are
-//! below `2 p`.
+//! below `4 p`.
 
 use blst::{blst_fp2, blst_fp6, blst_fp12};
 
-use super::field::Field;
+use super::field::{Field, Unreduced};
 use crate::LANE_COUNT;
 use crate::limbs::load_vector;
 
@@ -69,7 +69,7 @@ impl Extension {
                 .map(|k| if k >= power { k - power } else { XI + k + 6 - power })
         };
         let terms = monomials.map(|(lane, power)| ([lane; LANE_COUNT], rotate_lanes(power)));
-        sum_permuted_products(coefficients, self, terms, None)
+        sum_permuted_products(coefficients, self, &terms, None)
     }
 
     /// Squares an element of the cyclotomic subgroup (Granger and Scott, 2010):
@@ -87,42 +87,38 @@ impl Extension {
             ([0, 2, 1, 0, 2, 1, 0, 0], [0, XI + 5, 1, 3, 2, 4, 0, 0]),
             ([3, 2, 4, 0, 5, 1, 0, 0], [XI + 3, XI + 5, XI + 4, 3, XI + 5, 4, 0, 0]),
         ];
-        sum_permuted_products(&tripled, self, terms, Some(&two.blend(0b01_0101, &two.negate())))
+        sum_permuted_products(&tripled, self, &terms, Some(&two.blend(0b01_0101, &two.negate())))
     }
 }
 
 /// Returns `linear_factor * right` plus the sum of `left[sources.0] * right[sources.1]` over `terms`.
-#[inline]
 #[target_feature(enable = "avx512ifma")]
-fn sum_permuted_products<const TERMS: usize>(
+fn sum_permuted_products(
     left: &Extension,
     right: &Extension,
-    terms: [(Sources, Sources); TERMS],
+    terms: &[(Sources, Sources)],
     linear_factor: Option<&Field>,
 ) -> Extension {
     let (xi_real, xi_imaginary) =
         (right.real.subtract(&right.imaginary), right.real.add(&right.imaginary));
-    let negated_imaginary = left.imaginary.negate();
-    let factors = terms.map(|(left_sources, right_sources)| {
-        let (left_sources, right_sources) = (load_vector(left_sources), load_vector(right_sources));
-        [
-            left.real.permute(left_sources, &left.real),
-            left.imaginary.permute(left_sources, &left.imaginary),
-            negated_imaginary.permute(left_sources, &negated_imaginary),
-            right.real.permute(right_sources, &xi_real),
-            right.imaginary.permute(right_sources, &xi_imaginary),
-        ]
-    });
-    let mut real = [[linear_factor.unwrap_or(&Field::ZERO), &right.real]; 2 * DEGREE + 1];
-    let mut imaginary = [[linear_factor.unwrap_or(&Field::ZERO), &right.imaginary]; 2 * DEGREE + 1];
-    // (a + b u) (c + d u) = (a c - b d) + (a d + b c) u
-    for (index, [a, b, negated_b, c, d]) in factors.iter().enumerate() {
-        (real[2 * index], real[2 * index + 1]) = ([a, c], [negated_b, d]);
-        (imaginary[2 * index], imaginary[2 * index + 1]) = ([a, d], [b, c]);
+    // Karatsuba: (a + b u) (c + d u) = (a c - b d) + ((a + b) (c + d) - a c - b d) u.
+    let (mut ac, mut bd, mut cross) = (Unreduced::ZERO, Unreduced::ZERO, Unreduced::ZERO);
+    let (left_sum, xi_sum) = (left.real.add(&left.imaginary), right.real.add(&right.real));
+    for &(left_sources, right_sources) in terms {
+        let select_left = |part: &Field| part.permute(load_vector(left_sources), part);
+        let select_right =
+            |part: &Field, xi_part| part.permute(load_vector(right_sources), xi_part);
+        ac.add_product(&select_left(&left.real), &select_right(&right.real, &xi_real));
+        bd.add_product(
+            &select_left(&left.imaginary),
+            &select_right(&right.imaginary, &xi_imaginary),
+        );
+        cross.add_product(&select_left(&left_sum), &select_right(&xi_imaginary, &xi_sum));
     }
-    let product_count = 2 * TERMS + usize::from(linear_factor.is_some());
-    Extension {
-        real: Field::sum_products(&real[..product_count]),
-        imaginary: Field::sum_products(&imaginary[..product_count]),
+    let (mut real, mut imaginary) = (ac.subtract(&bd), cross.subtract(&ac).subtract(&bd));
+    if let Some(factor) = linear_factor {
+        real.add_product(factor, &right.real);
+        imaginary.add_product(factor, &right.imaginary);
     }
+    Extension { real: real.reduce(), imaginary: imaginary.reduce() }
 }

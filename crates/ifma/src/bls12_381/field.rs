@@ -121,23 +121,14 @@ impl Field {
         Self::sum_products(&[[self, other]])
     }
 
-    /// Returns the sum of at most 64 products, with one Montgomery reduction. A product adds less
-    /// than `2^56` to a column, and so does the reduction.
+    /// Returns the sum of `products`, with one Montgomery reduction.
     #[target_feature(enable = "avx512ifma")]
     pub fn sum_products(products: &[[&Self; 2]]) -> Self {
-        let mut columns = [_mm512_setzero_si512(); 16];
-        // A macro, because a loop index would move the columns from registers to memory.
-        macro_rules! accumulate_rows {
-            ($($row:literal)*) => {
-                for [left, right] in products {
-                    debug_assert!(left.is_below_multiple(1 << 13) && right.is_below_multiple(1 << 13));
-                    $(accumulate_row::<$row>(&mut columns, left.0[$row], right);)*
-                }
-                $(reduce_row::<$row>(&mut columns);)*
-            };
+        let mut sum = Unreduced::ZERO;
+        for [left, right] in products {
+            sum.add_product(left, right);
         }
-        accumulate_rows!(0 1 2 3 4 5 6 7);
-        Self::from_fn(|index| columns[8 + index]).carry()
+        sum.reduce()
     }
 
     /// Propagates signed carries through a nonnegative value.
@@ -158,22 +149,64 @@ impl Field {
     }
 }
 
-/// Adds `limb * factor` to the columns from `ROW` upward.
-#[inline]
-#[target_feature(enable = "avx512ifma")]
-fn accumulate_row<const ROW: usize>(columns: &mut [__m512i; 16], limb: __m512i, factor: &Field) {
-    for index in 0..8 {
-        columns[ROW + index] = _mm512_madd52lo_epu64(columns[ROW + index], limb, factor.0[index]);
-        columns[ROW + index + 1] =
-            _mm512_madd52hi_epu64(columns[ROW + index + 1], limb, factor.0[index]);
+/// A double-width value in 16 signed columns. A product adds less than `2^56` to a column, and so
+/// does the reduction, so a value may hold 64 products.
+pub type Unreduced = Limbs<16>;
+
+impl Unreduced {
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn add_product(&mut self, left: &Field, right: &Field) {
+        debug_assert!(left.is_below_multiple(1 << 13) && right.is_below_multiple(1 << 13));
+        unroll_rows(|row| self.add_row(row, left.0[row], right));
+    }
+
+    /// Returns `self + p R - other`. Its reduction exceeds that of `self` by at most `p`.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn subtract(&self, other: &Self) -> Self {
+        Self::from_fn(|index| {
+            let difference = _mm512_sub_epi64(self.0[index], other.0[index]);
+            if index < 8 { difference } else { _mm512_add_epi64(difference, MODULUS.0[index - 8]) }
+        })
+    }
+
+    /// Divides by `R` modulo `p`. Each row adds the multiple of `p` that clears its column.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn reduce(mut self) -> Field {
+        unroll_rows(|row| {
+            let quotient =
+                _mm512_madd52lo_epu64(_mm512_setzero_si512(), self.0[row], MONTGOMERY_FACTOR);
+            self.add_row(row, quotient, &MODULUS);
+            self.0[row + 1] =
+                _mm512_add_epi64(self.0[row + 1], _mm512_srai_epi64::<52>(self.0[row]));
+        });
+        Field::from_fn(|index| self.0[8 + index]).carry()
+    }
+
+    /// Adds `limb * factor` to the columns from `row` upward.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    fn add_row(&mut self, row: usize, limb: __m512i, factor: &Field) {
+        for (index, &factor_limb) in factor.0.iter().enumerate() {
+            let column = row + index;
+            self.0[column] = _mm512_madd52lo_epu64(self.0[column], limb, factor_limb);
+            self.0[column + 1] = _mm512_madd52hi_epu64(self.0[column + 1], limb, factor_limb);
+        }
     }
 }
 
-/// Adds the multiple of `p` that clears the low 52 bits of column `ROW`, and carries the rest.
+/// Visits rows 0 to 7 without a loop, whose variable index would force the columns into memory.
 #[inline]
 #[target_feature(enable = "avx512ifma")]
-fn reduce_row<const ROW: usize>(columns: &mut [__m512i; 16]) {
-    let quotient = _mm512_madd52lo_epu64(_mm512_setzero_si512(), columns[ROW], MONTGOMERY_FACTOR);
-    accumulate_row::<ROW>(columns, quotient, &MODULUS);
-    columns[ROW + 1] = _mm512_add_epi64(columns[ROW + 1], _mm512_srli_epi64::<52>(columns[ROW]));
+fn unroll_rows(mut visit_row: impl FnMut(usize)) {
+    visit_row(0);
+    visit_row(1);
+    visit_row(2);
+    visit_row(3);
+    visit_row(4);
+    visit_row(5);
+    visit_row(6);
+    visit_row(7);
 }
