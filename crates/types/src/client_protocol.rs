@@ -1,18 +1,35 @@
 //! Messages between a member's client and a validator.
 //!
 //! A client sends `(request_id: u64, ClientRequest)`. A validator sends
-//! `(request_id: u64, ServerMessage)`, with id 0 for heartbeats. Clients trust only certificates.
+//! `(request_id: u64, ServerMessage)`, in any order of requests. Clients trust only certificates;
+//! every other message is a hint that affects the choice of validator and nothing else.
+
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Bundle, CertifiedBalances, Digest, Entry, EntryRange, HeaderProof, Height, MemberIndex,
+    Bundle, CertifiedBalances, Digest, EntryRange, HeaderProof, Height, MemberIndex, MemberSet,
     Receipt, TransferId,
 };
 
-/// The largest message in either direction.
+/// The largest request: a full bundle with its payloads.
+pub const MAX_REQUEST_BYTES: usize = Bundle::MAX_TOTAL_PAYLOAD_BYTES + 32 * 1024;
+/// The largest message from a validator.
 pub const MAX_MESSAGE_BYTES: usize = 8 * 1024 * 1024;
+/// The time between two heartbeats.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+/// The longest time for which a read waits for a height before it is refused.
+pub const HEIGHT_WAIT: Duration = Duration::from_secs(2);
+/// The most blocks in one answer to [`ClientRequest::Entries`].
+pub const MAX_PAGE_BLOCKS: usize = 256;
+/// The most entries in one answer to [`ClientRequest::Entries`].
+pub const MAX_PAGE_ENTRIES: usize = 16 * 1024;
+/// The most cursors in one [`ClientRequest::Payloads`].
+pub const MAX_PAGE_PAYLOADS: usize = 512;
+/// The largest total payload length of one [`ClientRequest::Payloads`].
+pub const MAX_PAGE_PAYLOAD_BYTES: usize = 1024 * 1024;
 
 /// A point in the ledger's order.
 #[derive(
@@ -25,14 +42,24 @@ pub struct Cursor {
     pub position: u32,
 }
 
-/// A client's request. A read waits until the validator has certified `min_height`.
+impl Cursor {
+    /// Returns the cursor that resumes a stream after the entry at this one.
+    pub fn get_next(self) -> Self {
+        Self { height: self.height, position: self.position.saturating_add(1) }
+    }
+}
+
+/// A client's request. A read waits up to [`HEIGHT_WAIT`] for the heights that it names.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the variants document their fields")]
 pub enum ClientRequest {
-    /// Disseminates `bundle` with its concatenated `payloads`. Answered by `Accepted`, then by
-    /// `Outcomes` until every id has one, or by `Refused`.
+    /// Asks for a `Heartbeat` now and then every [`HEARTBEAT_INTERVAL`].
+    Subscribe,
+    /// Disseminates `bundle` with its concatenated `payloads`, unless all its ids have outcomes.
+    /// Answered like `Await`.
     Submit { bundle: Bundle, payloads: Bytes },
-    /// Waits for the outcomes of a bundle that was submitted to another validator.
+    /// Waits for the outcomes of the member's bundle. Answered by at most one `Disseminated` and by
+    /// `Outcomes` until every id has one.
     Await { bundle_digest: Digest, ids: Vec<TransferId> },
     /// Returns a transfer's receipt.
     Lookup { debtor: MemberIndex, id: TransferId, min_height: Height },
@@ -40,13 +67,10 @@ pub enum ClientRequest {
     Balances { height: Option<Height>, min_height: Height },
     /// Returns the header at `height`, or at the highest certified height.
     Header { height: Option<Height>, min_height: Height },
-    /// Returns one page of a block's entries.
-    Entries { from: Cursor },
-    /// Returns the next certified entries in which the client's member is creditor, or debtor too
-    /// if `include_outgoing`. Waits briefly if there is none yet.
-    Transfers { from: Cursor, include_outgoing: bool, include_payloads: bool },
-    /// Returns the payload of an entry in which the client's member is debtor or creditor.
-    Payload { at: Cursor },
+    /// Returns all entries from `from` on, in up to `block_count` consecutive blocks.
+    Entries { from: Cursor, block_count: u16, min_height: Height },
+    /// Returns the payloads of entries in which the client's member is debtor or creditor.
+    Payloads { cursors: Vec<Cursor> },
 }
 
 /// Some of one block's entries, with their proofs.
@@ -54,7 +78,7 @@ pub enum ClientRequest {
 pub struct BlockEntries {
     /// The block's header and its certificate.
     pub proof: HeaderProof,
-    /// Ranges of entries, in ascending order.
+    /// Ranges of entries, in ascending order. None is empty.
     pub ranges: Vec<EntryRange>,
 }
 
@@ -62,25 +86,23 @@ pub struct BlockEntries {
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the variants document their fields")]
 pub enum ServerMessage {
-    /// Sent periodically. `is_ready` is false while the validator is starting or catching up.
+    /// Answers `Subscribe`. `is_ready` is false while the validator is starting or catching up.
     Heartbeat { certified_height: Height, is_ready: bool },
-    /// The bundle is queued for the validator's next batch.
-    Accepted,
+    /// The validator has stored another validator's batch that contains the bundle.
+    Disseminated,
     /// The first outcomes of some of a bundle's ids. An entry whose instruction differs from the
-    /// submitted one proves a conflict.
-    Outcomes(Box<BlockEntries>),
+    /// submitted one proves a conflict. `carriers` authored the block's batches with the bundle.
+    Outcomes { entries: Box<BlockEntries>, carriers: MemberSet },
     /// The receipt, or none if the id has no outcome up to `certified_height`.
     Lookup { receipt: Option<Box<Receipt>>, certified_height: Height },
     /// Answers `Balances`.
     Balances(Box<CertifiedBalances>),
     /// Answers `Header`.
     Header(Box<HeaderProof>),
-    /// Answers `Entries`, with one range.
-    Entries(Box<BlockEntries>),
-    /// Answers `Transfers`. `payloads` has one item for each entry if they were requested.
-    Transfers { blocks: Vec<BlockEntries>, payloads: Vec<PayloadResult>, next: Cursor },
-    /// Answers `Payload`.
-    Payload { entry: Entry, payload: PayloadResult },
+    /// Answers `Entries` with at least one block. Only the last may lack its later entries.
+    Entries(Vec<BlockEntries>),
+    /// Answers `Payloads`, in request order.
+    Payloads(Vec<PayloadResult>),
     /// The request was not carried out.
     Refused(Refusal),
 }

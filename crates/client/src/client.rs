@@ -1,0 +1,228 @@
+//! The client's public interface.
+
+use std::{slice, sync::Arc, time::Duration};
+
+use pelham_crypto::signature::SigningKey;
+use pelham_types::{
+    Bundle, CertifiedBalances, HeaderProof, Height, MemberIndex, Network, TransferId,
+};
+use tokio::sync::oneshot;
+
+use crate::{
+    CertifiedBlock, CertifiedEntry, HeaderCache, KeyError, Lookup, PayloadResult, PendingTransfer,
+    ReadError, ReadOptions, ResultHandler, Statistics, StreamOptions, SubmitError, Transfer,
+    TransferResult, TransferStream,
+    endpoint::Endpoint,
+    read::Reader,
+    submission::{Responder, Submitter},
+};
+
+/// A client's limits and timeouts.
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// The most memory that unanswered transfers may hold: their payloads and 256 bytes each.
+    /// Default: 256 MiB. At least one transfer always fits.
+    pub max_pending_bytes: usize,
+    /// The time after which a transfer's result is [`TransferResult::Unknown`]. Default: 60 s.
+    pub receipt_timeout: Duration,
+    /// The lifetime of a transfer that has no `expires_at_ms`. Default: 10 minutes.
+    pub expiry: Duration,
+    /// The time after which a read fails. Default: 10 s.
+    pub read_timeout: Duration,
+    /// The most transfers under one signature, from 1 to 256. Default: 256.
+    pub max_bundle_transfers: usize,
+    /// The verified certificates. Clients in one process should share it.
+    pub header_cache: Arc<HeaderCache>,
+}
+
+/// One member's connection to the network. Clones share everything.
+///
+/// Transfers that are in flight at the same time may execute in any order. When the last clone is
+/// dropped, the background tasks deliver the outstanding results and then end.
+#[derive(Clone)]
+pub struct Client {
+    endpoint: Arc<Endpoint>,
+    submitter: Arc<Submitter>,
+    reader: Arc<Reader>,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            max_pending_bytes: 256 << 20,
+            receipt_timeout: Duration::from_secs(60),
+            expiry: Duration::from_secs(600),
+            read_timeout: Duration::from_secs(10),
+            max_bundle_transfers: Bundle::MAX_INSTRUCTIONS,
+            header_cache: Arc::default(),
+        }
+    }
+}
+
+impl Client {
+    /// Creates the client of `member`, which may be [`OPERATOR`](pelham_types::OPERATOR). It opens
+    /// connections on first use.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    pub fn new(
+        network: Arc<Network>,
+        member: MemberIndex,
+        key: SigningKey,
+        options: ClientOptions,
+    ) -> Result<Self, KeyError> {
+        let endpoint = Arc::new(Endpoint::new(network, member, key, options)?);
+        let submitter = Arc::new(Submitter::start(&endpoint));
+        let reader = Arc::new(Reader::new(Arc::clone(&endpoint)));
+        Ok(Self { endpoint, submitter, reader })
+    }
+
+    /// Returns the network.
+    pub fn get_network(&self) -> &Arc<Network> {
+        &self.endpoint.network
+    }
+
+    /// Returns the member whose transfers this client signs.
+    pub fn get_member(&self) -> MemberIndex {
+        self.endpoint.member
+    }
+
+    /// Returns the counters of bundles and of their extra copies.
+    pub fn get_statistics(&self) -> Statistics {
+        self.submitter.get_statistics()
+    }
+
+    /// Connects to gateways ahead of the first transfer, and waits until one of them is ready.
+    pub async fn wait_until_connected(&self) {
+        self.submitter.wait_until_connected().await;
+    }
+
+    /// Submits `transfer` and waits for its result.
+    pub async fn transfer(&self, transfer: Transfer) -> Result<TransferResult, SubmitError> {
+        Ok(self.submit(transfer).await?.await)
+    }
+
+    /// Queues `transfer`, first waiting until it fits in `max_pending_bytes`. Cancel-safe.
+    pub async fn submit(&self, transfer: Transfer) -> Result<PendingTransfer, SubmitError> {
+        let (sender, receiver) = oneshot::channel();
+        self.submitter.submit(transfer, Responder::Future(sender)).await?;
+        Ok(PendingTransfer(receiver))
+    }
+
+    /// Like [`Self::submit`], but fails with [`SubmitError::Overloaded`] instead of waiting.
+    pub fn try_submit(&self, transfer: Transfer) -> Result<PendingTransfer, SubmitError> {
+        let (sender, receiver) = oneshot::channel();
+        self.submitter.try_submit(transfer, Responder::Future(sender))?;
+        Ok(PendingTransfer(receiver))
+    }
+
+    /// Like [`Self::submit`], but passes `tag` and the result to `handler`.
+    pub async fn submit_with(
+        &self,
+        transfer: Transfer,
+        tag: u64,
+        handler: &Arc<dyn ResultHandler>,
+    ) -> Result<(), SubmitError> {
+        self.submitter.submit(transfer, Responder::Handler(tag, Arc::clone(handler))).await
+    }
+
+    /// Like [`Self::try_submit`], but passes `tag` and the result to `handler`.
+    pub fn try_submit_with(
+        &self,
+        transfer: Transfer,
+        tag: u64,
+        handler: &Arc<dyn ResultHandler>,
+    ) -> Result<(), SubmitError> {
+        self.submitter.try_submit(transfer, Responder::Handler(tag, Arc::clone(handler)))
+    }
+
+    /// Returns the outcome of a transfer ID. [`Lookup::Absent`] needs f + 1 validators to agree,
+    /// so it involves others even if `options` names one.
+    pub async fn lookup_transfer(
+        &self,
+        debtor: MemberIndex,
+        id: TransferId,
+        options: ReadOptions,
+    ) -> Result<Lookup, ReadError> {
+        self.reader.lookup_transfer(debtor, id, self.apply_known_height(options)).await
+    }
+
+    /// Returns all balances after the block at `height`, or after the newest block.
+    pub async fn get_balances(
+        &self,
+        height: Option<Height>,
+        options: ReadOptions,
+    ) -> Result<CertifiedBalances, ReadError> {
+        self.reader.get_balances(height, self.apply_known_height(options)).await
+    }
+
+    /// Returns the header at `height`, or the newest header.
+    pub async fn get_header(
+        &self,
+        height: Option<Height>,
+        options: ReadOptions,
+    ) -> Result<HeaderProof, ReadError> {
+        self.reader.get_header(height, self.apply_known_height(options)).await
+    }
+
+    /// Returns the header and all entries of the block at `height`.
+    pub async fn get_block(
+        &self,
+        height: Height,
+        options: ReadOptions,
+    ) -> Result<CertifiedBlock, ReadError> {
+        self.reader.get_block(height, options).await
+    }
+
+    /// Returns the payload of an entry in which this member is the debtor or the creditor.
+    pub async fn get_payload(
+        &self,
+        entry: &CertifiedEntry,
+        options: ReadOptions,
+    ) -> Result<PayloadResult, ReadError> {
+        Ok(self.get_payloads(slice::from_ref(entry), options).await?.swap_remove(0))
+    }
+
+    /// Like [`Self::get_payload`], with one result for each of `entries`.
+    pub async fn get_payloads(
+        &self,
+        entries: &[CertifiedEntry],
+        options: ReadOptions,
+    ) -> Result<Vec<PayloadResult>, ReadError> {
+        self.reader.get_payloads(entries, options).await
+    }
+
+    /// Returns the stream of this member's transfers, in ledger order.
+    pub fn stream_transfers(&self, options: StreamOptions) -> TransferStream {
+        TransferStream::new(Arc::clone(&self.reader), options)
+    }
+
+    /// Makes a read reflect every result that this client has delivered, unless the caller asks
+    /// for one validator's view.
+    fn apply_known_height(&self, mut options: ReadOptions) -> ReadOptions {
+        if options.validator.is_none() {
+            options.min_height = options.min_height.max(self.submitter.get_result_height());
+        }
+        options
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Callers spawn these futures, and `Query`'s async methods do not declare `Send`.
+    #[test]
+    fn read_futures_are_send() {
+        fn require_send<F: Future + Send>(_: impl FnOnce(Client) -> F) {}
+        require_send(async |client: Client| {
+            let options = ReadOptions::default();
+            let block = client.get_block(1, options).await?;
+            client.get_payloads(&block.entries, options).await?;
+            client.lookup_transfer(0, TransferId::nil(), options).await?;
+            client.get_balances(None, options).await?;
+            client.get_header(None, options).await?;
+            client.stream_transfers(StreamOptions::default()).next_page().await
+        });
+    }
+}

@@ -1,0 +1,38 @@
+//! The crate's error types.
+
+use std::time::Duration;
+
+use pelham_types::MemberIndex;
+
+/// The signing key is not the one that the genesis lists for the member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the key is not member {0}'s client key in this genesis; check the key and genesis files")]
+pub struct KeyError(pub MemberIndex);
+
+/// A transfer that was not sent to any validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum SubmitError {
+    #[error("the client holds max_pending_bytes of unanswered transfers; retry later")]
+    Overloaded,
+    #[error("the payload has {0} bytes; the limit is 65536")]
+    PayloadTooLarge(usize),
+    #[error("the currency code is not three upper-case letters")]
+    MalformedCurrency,
+    #[error("the tokio runtime in which the client was created has shut down")]
+    Stopped,
+}
+
+/// A read that produced no verified answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum ReadError {
+    #[error("no verified answer within {timeout:?}: {cause}")]
+    Timeout { timeout: Duration, cause: String },
+    #[error("the request is invalid: {reason}")]
+    InvalidRequest { reason: String },
+    #[error("validator {validator} sent an invalid answer: {reason}; use another validator")]
+    InvalidResponse { validator: MemberIndex, reason: String },
+    #[error("the genesis has no validator with index {0}")]
+    UnknownValidator(MemberIndex),
+}

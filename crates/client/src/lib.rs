@@ -1,0 +1,50 @@
+//! The library with which a bank submits transfers and reads the ledger.
+//!
+//! A [`Client`] trusts nothing but certificates: every [`CertifiedEntry`] that it returns has been
+//! verified against the genesis. It bundles transfers, chooses gateways, and resubmits through
+//! others when one fails. It needs a tokio runtime and performs no file I/O.
+//!
+//! ```no_run
+//! # use std::sync::Arc;
+//! # use pelham_client::{Client, ClientOptions, Transfer, TransferResult};
+//! # use pelham_crypto::signature::SigningKey;
+//! # use pelham_types::{CurrencyCode, Network};
+//! # async fn pay(network: Arc<Network>, key: SigningKey) -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::new(network, 0, key, ClientOptions::default())?;
+//! let transfer = Transfer::new(1, CurrencyCode(*b"EUR"), 12_550).with_payload("invoice 4711");
+//! match client.transfer(transfer).await? {
+//!     TransferResult::Certified(entry) => println!("{:?}", entry.to_receipt()),
+//!     TransferResult::Conflict(original) => println!("the id was used by {original:?}"),
+//!     TransferResult::Unknown => println!("submit the same transfer again"),
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `submission` | backpressure, bundling, and the connections to gateways |
+//! | `routing` | the choice of gateways and hedging, as a state machine without I/O |
+//! | `read` | verified reads with failover, and the stream of transfers |
+//! | `proof` | verification of certificates and Merkle proofs |
+
+#![forbid(unsafe_code)]
+
+mod client;
+mod endpoint;
+mod error;
+mod proof;
+mod read;
+mod routing;
+mod submission;
+mod transfer;
+
+pub use client::{Client, ClientOptions};
+pub use error::{KeyError, ReadError, SubmitError};
+pub use pelham_types::client_protocol::{Cursor, PayloadResult};
+pub use proof::{CertifiedEntry, HeaderCache};
+pub use read::{
+    CertifiedBlock, Lookup, ReadOptions, StreamOptions, StreamedTransfer, TransferStream,
+};
+pub use routing::Statistics;
+pub use transfer::{PendingTransfer, ResultHandler, Transfer, TransferResult};

@@ -1,0 +1,149 @@
+//! Verified entries, and the cache that verifies each certificate once.
+
+use std::{collections::BTreeMap, fmt, sync::Arc};
+
+use parking_lot::Mutex;
+use pelham_crypto::{
+    Digest,
+    merkle::{PartialTree, hash_leaves},
+    threshold::Certificate,
+};
+use pelham_types::{
+    Entry, EntryRange, Header, HeaderProof, Height, Network, Outcome, ProofError, Receipt,
+    client_protocol::Cursor,
+};
+use tokio::sync::OnceCell;
+
+/// The most certificates that a [`HeaderCache`] remembers. It evicts the lowest heights.
+const CACHE_CAPACITY: usize = 4096;
+
+/// A header's height and digest, which covers the network id, and its certificate.
+type CacheKey = (Height, Digest, Certificate);
+
+/// The certificates that have been verified. A pairing check takes about 1 ms, so the clients of
+/// one process should share one cache.
+#[derive(Debug, Default)]
+pub struct HeaderCache {
+    verdicts: Mutex<BTreeMap<CacheKey, Arc<OnceCell<bool>>>>,
+}
+
+/// An entry of a certified block. The client has verified its Merkle proof and its certificate.
+///
+/// It shares the proof of the range in which it arrived, and keeps that range in memory.
+#[derive(Clone)]
+pub struct CertifiedEntry {
+    range: Arc<ProvedRange>,
+    index: usize,
+}
+
+/// Consecutive entries whose Merkle proof matches the header in `proof`.
+pub(crate) struct ProvedRange {
+    proof: HeaderProof,
+    first_position: u32,
+    entries: Vec<Entry>,
+    tree: PartialTree,
+}
+
+impl HeaderCache {
+    /// Verifies `proof`'s chain and certificate. Concurrent calls share one pairing check.
+    pub(crate) async fn verify_proof(
+        &self,
+        network: &Arc<Network>,
+        proof: &HeaderProof,
+    ) -> Result<(), ProofError> {
+        let certified = proof.follow_chain(&network.id)?;
+        let digest = certified.header.compute_digest(&network.id);
+        let key = (certified.header.height, digest, certified.certificate);
+        let verdict = self.get_verdict_cell(key);
+        let check_certificate = || async {
+            let network = Arc::clone(network);
+            let check = tokio::task::spawn_blocking(move || certified.verify(&network).is_ok());
+            check.await.unwrap_or(false)
+        };
+        if *verdict.get_or_init(check_certificate).await {
+            return Ok(());
+        }
+        self.verdicts.lock().remove(&key);
+        Err(ProofError::InvalidCertificate)
+    }
+
+    fn get_verdict_cell(&self, key: CacheKey) -> Arc<OnceCell<bool>> {
+        let mut verdicts = self.verdicts.lock();
+        let verdict = Arc::clone(verdicts.entry(key).or_default());
+        if verdicts.len() > CACHE_CAPACITY {
+            verdicts.pop_first();
+        }
+        verdict
+    }
+}
+
+impl ProvedRange {
+    /// Checks `range` against `proof.header`. The caller verifies `proof` before it hands out any
+    /// entry.
+    pub fn new(proof: &HeaderProof, range: EntryRange) -> Result<Arc<Self>, ProofError> {
+        let EntryRange { first_position, entries, merkle_proof } = range;
+        let encodings: Vec<_> = entries.iter().map(Entry::encode_leaf).collect();
+        let leaves = hash_leaves(encodings.as_flattened(), Entry::ENCODED_BYTES);
+        let leaf_count = proof.header.entry_count as usize;
+        let tree = PartialTree::new(&merkle_proof, leaf_count, first_position as usize, &leaves)
+            .filter(|tree| tree.get_root() == proof.header.outcomes_root)
+            .ok_or(ProofError::OutcomesRootMismatch)?;
+        Ok(Arc::new(Self { proof: proof.clone(), first_position, entries, tree }))
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.proof.header.height
+    }
+
+    pub fn select_entries(
+        self: &Arc<Self>,
+        is_selected: impl Fn(&Entry) -> bool,
+    ) -> impl Iterator<Item = CertifiedEntry> {
+        (0..self.entries.len())
+            .filter(move |&index| is_selected(&self.entries[index]))
+            .map(|index| CertifiedEntry { range: Arc::clone(self), index })
+    }
+}
+
+impl CertifiedEntry {
+    /// Returns the debtor, the instruction and the outcome.
+    pub fn get_entry(&self) -> &Entry {
+        &self.range.entries[self.index]
+    }
+
+    /// Returns whether the transfer settled, or why it was rejected.
+    pub fn get_outcome(&self) -> Outcome {
+        self.get_entry().outcome
+    }
+
+    /// Returns the entry's height and position.
+    pub fn get_cursor(&self) -> Cursor {
+        let position = self.range.first_position + self.index as u32;
+        Cursor { height: self.get_header().height, position }
+    }
+
+    /// Returns the header of the entry's block.
+    pub fn get_header(&self) -> &Header {
+        &self.range.proof.header
+    }
+
+    /// Builds the receipt that verifies offline. It needs no hashing.
+    pub fn to_receipt(&self) -> Receipt {
+        let position = self.get_cursor().position;
+        let merkle_path = self.range.tree.prove_leaf(position as usize);
+        Receipt {
+            format_version: Receipt::FORMAT_VERSION,
+            entry: *self.get_entry(),
+            position,
+            merkle_path: merkle_path.expect("the tree was built from the range's entries"),
+            proof: self.range.proof.clone(),
+        }
+    }
+}
+
+impl fmt::Debug for CertifiedEntry {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut tuple = formatter.debug_tuple("CertifiedEntry");
+        tuple.field(&self.get_cursor()).field(self.get_entry()).finish()
+    }
+}

@@ -1,0 +1,183 @@
+//! The requests for receipts, headers, balances and payloads, and the checks of their responses.
+
+use std::time::Duration;
+
+use pelham_types::{
+    CertifiedBalances, EntryRange, Header, HeaderProof, Height, MemberIndex, ProofError, Receipt,
+    TransferId,
+    client_protocol::{ClientRequest, PayloadResult, ServerMessage},
+};
+
+use super::{
+    Lookup, Reader,
+    failover::{Answer, InvalidResponse, Query},
+    is_stale,
+};
+use crate::{CertifiedEntry, proof::ProvedRange};
+
+pub(super) struct LookupQuery {
+    pub debtor: MemberIndex,
+    pub id: TransferId,
+    pub min_height: Height,
+}
+
+/// The height that a read asks for: exactly `height`, or else the newest from `min_height` on.
+#[derive(Clone, Copy)]
+pub(super) struct HeightSelector {
+    pub height: Option<Height>,
+    pub min_height: Height,
+}
+
+pub(super) struct HeaderQuery(pub HeightSelector);
+
+pub(super) struct BalancesQuery(pub HeightSelector);
+
+pub(super) struct PayloadsQuery<'a>(pub &'a [CertifiedEntry]);
+
+impl Query for LookupQuery {
+    type Output = Lookup;
+
+    fn get_request(&self) -> ClientRequest {
+        ClientRequest::Lookup { debtor: self.debtor, id: self.id, min_height: self.min_height }
+    }
+
+    async fn verify_response(
+        &self,
+        reader: &Reader,
+        response: ServerMessage,
+    ) -> Result<Answer<Lookup>, InvalidResponse> {
+        match response {
+            ServerMessage::Lookup { receipt: Some(receipt), .. } => {
+                let Receipt { entry, position, merkle_path, proof, .. } = *receipt;
+                reader.endpoint.verify_header(&proof).await?;
+                let entries = vec![entry];
+                let range =
+                    EntryRange { first_position: position, entries, merkle_proof: merkle_path };
+                let entry = ProvedRange::new(&proof, range)?
+                    .select_entries(|entry| {
+                        (entry.debtor, entry.instruction.id) == (self.debtor, self.id)
+                    })
+                    .next();
+                Ok(Answer::Proof(Lookup::Found(entry.ok_or(InvalidResponse::Mismatch)?)))
+            }
+            ServerMessage::Lookup { certified_height: height, .. } if height >= self.min_height => {
+                Ok(Answer::Claim(Lookup::Absent { height }))
+            }
+            _ => Err(InvalidResponse::Mismatch),
+        }
+    }
+
+    fn merge_claims(first: Lookup, second: Lookup) -> Lookup {
+        std::cmp::min_by_key(first, second, |lookup| match lookup {
+            Lookup::Absent { height } => *height,
+            Lookup::Found(_) => 0,
+        })
+    }
+}
+
+impl HeightSelector {
+    /// A certificate cannot show that a header is the newest, so an old one counts as a claim.
+    fn classify_answer<T>(self, header: &Header, output: T) -> Result<Answer<T>, InvalidResponse> {
+        match self.height {
+            Some(height) if header.height == height => Ok(Answer::Proof(output)),
+            None if header.height >= self.min_height && is_stale(header) => {
+                Ok(Answer::Claim(output))
+            }
+            None if header.height >= self.min_height => Ok(Answer::Proof(output)),
+            _ => Err(InvalidResponse::Mismatch),
+        }
+    }
+}
+
+impl Query for HeaderQuery {
+    type Output = HeaderProof;
+
+    fn get_request(&self) -> ClientRequest {
+        ClientRequest::Header { height: self.0.height, min_height: self.0.min_height }
+    }
+
+    async fn verify_response(
+        &self,
+        reader: &Reader,
+        response: ServerMessage,
+    ) -> Result<Answer<HeaderProof>, InvalidResponse> {
+        let ServerMessage::Header(proof) = response else { return Err(InvalidResponse::Mismatch) };
+        reader.endpoint.verify_header(&proof).await?;
+        let header = proof.header;
+        self.0.classify_answer(&header, *proof)
+    }
+
+    fn merge_claims(first: HeaderProof, second: HeaderProof) -> HeaderProof {
+        std::cmp::max_by_key(first, second, |proof| proof.header.height)
+    }
+}
+
+impl Query for BalancesQuery {
+    type Output = CertifiedBalances;
+
+    fn get_request(&self) -> ClientRequest {
+        ClientRequest::Balances { height: self.0.height, min_height: self.0.min_height }
+    }
+
+    async fn verify_response(
+        &self,
+        reader: &Reader,
+        response: ServerMessage,
+    ) -> Result<Answer<CertifiedBalances>, InvalidResponse> {
+        let ServerMessage::Balances(state) = response else {
+            return Err(InvalidResponse::Mismatch);
+        };
+        let header = state.proof.header;
+        let root = CertifiedBalances::compute_root(state.balances.iter().map(Vec::as_slice));
+        if root != header.balances_root {
+            return Err(ProofError::BalancesRootMismatch.into());
+        }
+        reader.endpoint.verify_header(&state.proof).await?;
+        self.0.classify_answer(&header, *state)
+    }
+
+    fn merge_claims(first: CertifiedBalances, second: CertifiedBalances) -> CertifiedBalances {
+        std::cmp::max_by_key(first, second, |state| state.proof.header.height)
+    }
+}
+
+impl Query for PayloadsQuery<'_> {
+    type Output = Vec<PayloadResult>;
+
+    fn get_request(&self) -> ClientRequest {
+        ClientRequest::Payloads { cursors: self.0.iter().map(CertifiedEntry::get_cursor).collect() }
+    }
+
+    /// The validator may have to reconstruct the payloads from its peers' chunks.
+    fn get_hedge_delay(&self) -> Duration {
+        Duration::from_secs(1)
+    }
+
+    async fn verify_response(
+        &self,
+        _reader: &Reader,
+        response: ServerMessage,
+    ) -> Result<Answer<Vec<PayloadResult>>, InvalidResponse> {
+        let ServerMessage::Payloads(payloads) = response else {
+            return Err(InvalidResponse::Mismatch);
+        };
+        let is_matching = |(entry, payload): (&CertifiedEntry, &PayloadResult)| match payload {
+            PayloadResult::Available(bytes) => entry.get_entry().instruction.matches_payload(bytes),
+            PayloadResult::BadEncoding => true,
+        };
+        if payloads.len() != self.0.len() || !self.0.iter().zip(&payloads).all(is_matching) {
+            return Err(InvalidResponse::Mismatch);
+        }
+        let is_claim = payloads.contains(&PayloadResult::BadEncoding);
+        Ok(if is_claim { Answer::Claim(payloads) } else { Answer::Proof(payloads) })
+    }
+
+    /// Keeps `BadEncoding` only where both validators claim it.
+    fn merge_claims(first: Vec<PayloadResult>, second: Vec<PayloadResult>) -> Vec<PayloadResult> {
+        let select_available = |(first, second)| match first {
+            PayloadResult::BadEncoding => second,
+            available => available,
+        };
+        first.into_iter().zip(second).map(select_available).collect()
+    }
+}

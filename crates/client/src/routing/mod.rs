@@ -1,0 +1,364 @@
+//! The choice of gateways, and hedging. A state machine without I/O: time is an argument.
+//!
+//! A gateway may be silenced at any moment, or Byzantine: it may send heartbeats, accept a bundle
+//! and then drop or delay it. Copies of a bundle are harmless, because an id executes once, but
+//! each costs every validator work. The router therefore sends copies only on evidence.
+//!
+//! - A **carrier** of a bundle is a gateway that was asked to disseminate it.
+//! - Its **witness** is another gateway that was only asked to await it. The witness reports when
+//!   the bundle arrives in a batch, returns the receipts too, and names the batches' authors.
+//! - A gateway is **trusted** once it has delivered a bundle, as the sole carrier or according to
+//!   another gateway, until it is blamed for a late one.
+//!
+//! | condition | action |
+//! | --- | --- |
+//! | a bundle is new, or its carriers are silent, closed or refusing before dissemination | submit it to the best usable gateway |
+//! | no carrier is trusted | add carriers, up to 3 for a light bundle and 2 for a heavy one |
+//! | too few standby gateways are trusted | add one as a carrier, on trial, once a second |
+//! | the witness is silent | await the bundle at another gateway |
+//! | the witness has not seen the bundle after about 3 rounds, or there is no receipt after about 8 | blame the carriers, and submit to 1, 2, then 4 others |
+//!
+//! Every copy beyond the first is charged to a [`CopyBudget`], so a stall or an overload cannot
+//! multiply the load. Reports from gateways affect only this routing, never a result.
+
+mod budget;
+mod gateway;
+mod pool;
+mod route;
+#[cfg(test)]
+mod tests;
+mod timeouts;
+
+use std::collections::BTreeMap;
+
+use pelham_types::{Height, MemberIndex, MemberSet, Timing};
+
+use self::{
+    budget::{CopyBudget, CopyKind},
+    gateway::Fault,
+    pool::GatewayPool,
+    route::Route,
+    timeouts::Timeouts,
+};
+
+/// The longest time between two calls of [`Router::poll_actions`].
+pub(crate) const POLL_INTERVAL_MS: u64 = 20;
+/// The weight up to which a bundle without a trusted carrier gets three carriers instead of two.
+const LIGHT_BUNDLE_WEIGHT: u32 = 64;
+/// The most carriers that one hedge adds.
+const MAX_HEDGE_CARRIERS: usize = 4;
+
+pub(crate) type BundleId = u64;
+
+pub(crate) struct RouterConfig {
+    pub member: MemberIndex,
+    /// All gateways, in order of preference among equals.
+    pub gateway_order: Vec<MemberIndex>,
+    pub timing: Timing,
+    pub max_batch_weight: u32,
+}
+
+/// Something that arrived on a gateway's connection, or the connection's end.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum GatewayEvent {
+    Heartbeat {
+        certified_height: Height,
+        is_ready: bool,
+    },
+    Disseminated(BundleId),
+    Outcomes {
+        bundle: BundleId,
+        carriers: MemberSet,
+    },
+    Refused {
+        bundle: BundleId,
+        retry_after_ms: u64,
+    },
+    Closed,
+    /// The connection was closed because of an invalid message.
+    Misbehaved,
+}
+
+/// `Submit` and `Await` name only unfinished bundles and connected gateways.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    Connect(MemberIndex),
+    Disconnect(MemberIndex),
+    Submit { bundle: BundleId, gateway: MemberIndex },
+    Await { bundle: BundleId, gateway: MemberIndex },
+}
+
+/// A client's counters since its creation, and the state of its connections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// Bundles signed.
+    pub bundle_count: u64,
+    /// Copies sent because a gateway had not yet delivered a bundle.
+    pub speculative_count: u64,
+    /// Copies sent because the earlier gateways were silent, closed or refusing.
+    pub failover_count: u64,
+    /// Copies sent because dissemination or the receipt was late.
+    pub hedge_count: u64,
+    /// Refusals by overloaded or starting gateways.
+    pub refusal_count: u64,
+    /// Gateways that are connected, ready and accepting bundles now.
+    pub usable_gateway_count: usize,
+    /// The number of gateways over which the current load is spread.
+    pub target_gateway_count: usize,
+}
+
+pub(crate) struct Router {
+    timeouts: Timeouts,
+    pool: GatewayPool,
+    budget: CopyBudget,
+    routes: BTreeMap<BundleId, Route>,
+    /// Answered bundles with the time of the answer, kept until the carriers have been reported.
+    finished_routes: BTreeMap<BundleId, (u64, Route)>,
+    actions: Vec<Action>,
+    statistics: Statistics,
+    now_ms: u64,
+}
+
+impl Router {
+    pub fn new(config: RouterConfig) -> Self {
+        let timeouts = Timeouts::new(config.timing);
+        Self {
+            timeouts,
+            pool: GatewayPool::new(config, timeouts),
+            budget: CopyBudget::default(),
+            routes: BTreeMap::new(),
+            finished_routes: BTreeMap::new(),
+            actions: Vec::new(),
+            statistics: Statistics::default(),
+            now_ms: 0,
+        }
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        Statistics {
+            usable_gateway_count: self.pool.get_usable_count(),
+            target_gateway_count: self.pool.get_spread(),
+            ..self.statistics
+        }
+    }
+
+    pub fn handle_bundle(&mut self, id: BundleId, weight: u32) {
+        self.statistics.bundle_count += 1;
+        self.pool.record_demand(weight);
+        self.routes.insert(id, Route::new(id, weight));
+    }
+
+    /// Records that every transfer of the bundle has a verified result.
+    pub fn handle_completion(&mut self, now_ms: u64, id: BundleId) {
+        let Some(mut route) = self.routes.remove(&id) else { return };
+        self.budget.record_completion(now_ms, route.weight);
+        if route.all_carriers.len() == 1 {
+            route.confirmed_carriers = route.all_carriers;
+            self.pool.confirm_delivery(route.all_carriers);
+        }
+        self.finished_routes.insert(id, (now_ms, route));
+    }
+
+    /// Abandons a bundle.
+    pub fn handle_timeout(&mut self, id: BundleId) {
+        self.routes.remove(&id);
+    }
+
+    /// Returns whether the event may cause actions that should not wait for the next poll.
+    pub fn handle_event(&mut self, now_ms: u64, gateway: MemberIndex, event: GatewayEvent) -> bool {
+        match event {
+            GatewayEvent::Heartbeat { certified_height, is_ready } => {
+                return self.pool[gateway].handle_heartbeat(now_ms, certified_height, is_ready);
+            }
+            GatewayEvent::Disseminated(bundle) => {
+                if let Some(route) = self.routes.get_mut(&bundle) {
+                    route.record_dissemination(gateway);
+                }
+            }
+            GatewayEvent::Outcomes { bundle, carriers } => {
+                let finished = self.finished_routes.get_mut(&bundle).map(|(_, route)| route);
+                if let Some(route) = finished.or(self.routes.get_mut(&bundle)) {
+                    self.pool.confirm_delivery(route.record_carriers(gateway, carriers));
+                }
+            }
+            GatewayEvent::Refused { bundle, retry_after_ms } => {
+                self.statistics.refusal_count += 1;
+                self.budget.record_refusal(now_ms);
+                self.pool[gateway].handle_refusal(now_ms, retry_after_ms);
+                if let Some(route) = self.routes.get_mut(&bundle) {
+                    route.record_refusal(gateway);
+                }
+            }
+            GatewayEvent::Closed | GatewayEvent::Misbehaved => {
+                if matches!(event, GatewayEvent::Misbehaved) {
+                    self.pool[gateway].record_fault(Fault::InvalidMessage);
+                }
+                self.pool[gateway].handle_failure(now_ms + self.timeouts.reconnect_ms);
+                self.forget_requests(gateway);
+                return true;
+            }
+        }
+        false
+    }
+
+    pub fn poll_actions(&mut self, now_ms: u64) -> Vec<Action> {
+        self.now_ms = now_ms;
+        self.judge_finished_routes();
+        for action in self.pool.poll_connections(now_ms) {
+            if let Action::Disconnect(gateway) = action {
+                self.forget_requests(gateway);
+            }
+            self.actions.push(action);
+        }
+        let mut routes = std::mem::take(&mut self.routes);
+        self.pool.count_loads(routes.values());
+        let pending_weight = routes.values().map(|route| u64::from(route.weight)).sum();
+        self.budget.update_limit(now_ms, pending_weight, self.pool.get_spread());
+        for route in routes.values_mut() {
+            self.ensure_progress(route);
+            if !route.all_carriers.is_empty() {
+                self.add_speculative_carriers(route);
+                self.ensure_witness(route);
+            }
+        }
+        self.routes = routes;
+        std::mem::take(&mut self.actions)
+    }
+
+    fn forget_requests(&mut self, gateway: MemberIndex) {
+        self.routes.values_mut().for_each(|route| route.forget_request(gateway));
+    }
+
+    /// Starts the first attempt, a failover or a hedge, if one is due.
+    fn ensure_progress(&mut self, route: &mut Route) {
+        let has_live_carrier = !route.carriers.intersect(&self.pool.get_responsive()).is_empty();
+        if !route.is_disseminated && !has_live_carrier {
+            let is_first = !route.has_started;
+            if self.start_attempt(route) && !is_first {
+                self.statistics.failover_count += 1;
+            }
+        } else if self.is_late(route) {
+            self.hedge_route(route);
+        }
+    }
+
+    fn is_late(&self, route: &Route) -> bool {
+        let attempt = &route.attempt;
+        let block_count = self.pool.get_height().saturating_sub(attempt.height);
+        let is_overdue = |time_ms: u64| {
+            let elapsed_ms = time_ms.saturating_sub(attempt.time_ms);
+            self.timeouts.is_overdue(
+                route.is_disseminated,
+                route.hedge_count,
+                elapsed_ms,
+                block_count,
+            )
+        };
+        if route.is_disseminated {
+            return is_overdue(self.now_ms);
+        }
+        // A witness's silence about the bundle is evidence only up to its latest heartbeat.
+        match route.witness {
+            Some(witness) => {
+                let heard_at_ms = self.pool[witness.gateway].get_heard_at_ms();
+                heard_at_ms > witness.since_ms + self.timeouts.report_ms && is_overdue(heard_at_ms)
+            }
+            None => is_overdue(self.now_ms),
+        }
+    }
+
+    fn hedge_route(&mut self, route: &mut Route) {
+        let (suspects, witness) = (route.carriers, route.witness);
+        if !self.start_attempt(route) {
+            return;
+        }
+        let carrier_count = MAX_HEDGE_CARRIERS.min(1 << route.hedge_count.min(8));
+        while route.carriers.len() < carrier_count && self.add_carrier(route, CopyKind::Hedge) {}
+        self.statistics.hedge_count += route.carriers.len() as u64;
+        route.hedge_count += 1;
+        if !route.is_disseminated {
+            route.blamed_witness = route.blamed_witness.or(witness.map(|witness| witness.gateway));
+        }
+        for gateway in suspects.iter() {
+            route.blamed_carriers.insert(gateway);
+            self.pool[gateway].record_fault(Fault::Late);
+        }
+    }
+
+    /// Replaces the route's carriers with the best other gateway. Returns false if there is none,
+    /// or no budget.
+    fn start_attempt(&mut self, route: &mut Route) -> bool {
+        let open_carriers = route.all_carriers.intersect(&route.watchers);
+        let is_expired =
+            self.timeouts.is_expired(route.attempt, self.now_ms, self.pool.get_height());
+        let gateway = (self.pool.select_carrier(route.weight, route.all_carriers))
+            .or_else(|| self.pool.select_carrier(route.weight, route.carriers));
+        let Some(gateway) = gateway else { return false };
+        // Where every earlier copy is probably lost, the new one does not add to the load.
+        let is_free = open_carriers.is_empty() || is_expired;
+        if !is_free && !self.budget.try_spend(CopyKind::Hedge, route.weight) {
+            return false;
+        }
+        route.start_attempt(self.now_ms, self.pool.get_height());
+        self.submit_bundle(route, gateway);
+        true
+    }
+
+    fn add_speculative_carriers(&mut self, route: &mut Route) {
+        if self.now_ms > route.attempt.time_ms + self.timeouts.connect_ms {
+            return;
+        }
+        let carrier_count = if route.weight <= LIGHT_BUNDLE_WEIGHT { 3 } else { 2 };
+        while route.carriers.len() < carrier_count
+            && !route.carriers.iter().any(|gateway| self.pool[gateway].is_trusted())
+            && self.add_carrier(route, CopyKind::Speculative)
+        {
+            self.statistics.speculative_count += 1;
+        }
+        if route.attempt.time_ms == self.now_ms
+            && route.all_carriers.len() == 1
+            && let Some(gateway) = self.pool.select_trial(route.weight, route.all_carriers)
+            && self.budget.try_spend(CopyKind::Speculative, route.weight)
+        {
+            self.statistics.speculative_count += 1;
+            self.submit_bundle(route, gateway);
+        }
+    }
+
+    fn add_carrier(&mut self, route: &mut Route, kind: CopyKind) -> bool {
+        let gateway = (self.pool.select_carrier(route.weight, route.all_carriers))
+            .filter(|_| self.budget.try_spend(kind, route.weight));
+        gateway.inspect(|&gateway| self.submit_bundle(route, gateway)).is_some()
+    }
+
+    fn submit_bundle(&mut self, route: &mut Route, gateway: MemberIndex) {
+        route.add_carrier(gateway);
+        self.pool.record_submission(gateway, route.weight);
+        self.actions.push(Action::Submit { bundle: route.id, gateway });
+    }
+
+    fn ensure_witness(&mut self, route: &mut Route) {
+        let responsive = self.pool.get_responsive();
+        if route.witness.is_some_and(|witness| responsive.contains(witness.gateway)) {
+            return;
+        }
+        let gateway = (self.pool.select_witness(route.all_carriers))
+            .or_else(|| self.pool.select_witness(route.carriers));
+        if let Some(gateway) = gateway
+            && route.set_witness(gateway, self.now_ms)
+        {
+            self.actions.push(Action::Await { bundle: route.id, gateway });
+        }
+    }
+
+    /// Penalizes the gateways that no report has cleared by the end of the reporting period.
+    fn judge_finished_routes(&mut self) {
+        let (now_ms, verdict_ms) = (self.now_ms, self.timeouts.verdict_ms);
+        let is_due = |_: &BundleId, item: &mut (u64, Route)| now_ms >= item.0 + verdict_ms;
+        for (_, (_, route)) in self.finished_routes.extract_if(.., is_due) {
+            for (gateway, fault) in route.list_faults() {
+                self.pool[gateway].record_fault(fault);
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The router's timeouts, derived from the network's timing.
+//!
+//! Lateness is measured in certified blocks where possible. Blocks slow down when the whole network
+//! does, and no single gateway can change their pace. Wall-clock limits remain as a fallback,
+//! because an idle network produces blocks slowly and a dropped bundle does not wake it.
+
+use pelham_types::{BATCH_WINDOW_ROUNDS, Height, Timing, client_protocol::HEARTBEAT_INTERVAL};
+
+use super::route::Attempt;
+
+const HEARTBEAT_MS: u64 = HEARTBEAT_INTERVAL.as_millis() as u64;
+/// The longest wall-clock wait between two hedges of one bundle.
+const MAX_HEDGE_DELAY_MS: u64 = 8000;
+
+#[derive(Clone, Copy)]
+pub(super) struct Timeouts {
+    /// The gap between heartbeats after which a gateway is not used.
+    pub silence_ms: u64,
+    /// The time after which an unfinished connection attempt gets a substitute.
+    pub connect_ms: u64,
+    /// The time after which an unusable connection is closed, because TCP has backed off.
+    pub close_ms: u64,
+    /// The time before a failed connection is opened again.
+    pub reconnect_ms: u64,
+    /// The time within which a witness reports a bundle that it already has.
+    pub report_ms: u64,
+    /// The time for which reports about a finished bundle are collected.
+    pub verdict_ms: u64,
+    dissemination: Deadline,
+    receipt: Deadline,
+}
+
+/// Passes after both `block_count` and `min_ms`, or after `max_ms`.
+#[derive(Clone, Copy)]
+struct Deadline {
+    block_count: u64,
+    min_ms: u64,
+    max_ms: u64,
+}
+
+impl Timeouts {
+    pub fn new(Timing { round_trip_ms, tick_ms }: Timing) -> Self {
+        // A round is two steps, and a step takes a tick or a one-way trip.
+        let round_ms = (2 * tick_ms).max(round_trip_ms);
+        Self {
+            silence_ms: 3 * HEARTBEAT_MS,
+            connect_ms: 100 + 4 * round_trip_ms,
+            close_ms: 1000 + 4 * round_trip_ms,
+            reconnect_ms: 500,
+            report_ms: HEARTBEAT_MS + round_trip_ms,
+            verdict_ms: 2 * round_ms + 200,
+            dissemination: Deadline {
+                block_count: 3,
+                min_ms: 2 * round_ms + 2 * round_trip_ms + HEARTBEAT_MS,
+                max_ms: (4 * round_ms + 2 * round_trip_ms).max(500),
+            },
+            receipt: Deadline {
+                block_count: 9,
+                min_ms: 8 * round_ms + round_trip_ms + HEARTBEAT_MS,
+                max_ms: (12 * round_ms + round_trip_ms).max(1500),
+            },
+        }
+    }
+
+    /// Returns whether the next hedge is due. From the third on, each waits twice as long.
+    pub fn is_overdue(
+        &self,
+        is_disseminated: bool,
+        hedge_count: u32,
+        elapsed_ms: u64,
+        block_count: u64,
+    ) -> bool {
+        let deadline = if is_disseminated { self.receipt } else { self.dissemination };
+        let factor = 1 << hedge_count.saturating_sub(1).min(8);
+        (block_count >= deadline.block_count * factor && elapsed_ms >= deadline.min_ms * factor)
+            || elapsed_ms >= (deadline.max_ms * factor).min(MAX_HEDGE_DELAY_MS.max(deadline.max_ms))
+    }
+
+    /// Returns whether a batch sealed at the time of `attempt` can no longer enter a block.
+    pub fn is_expired(&self, attempt: Attempt, now_ms: u64, height: Height) -> bool {
+        height.saturating_sub(attempt.height) > BATCH_WINDOW_ROUNDS + self.receipt.block_count
+            && now_ms > attempt.time_ms + 2 * self.receipt.max_ms
+    }
+}

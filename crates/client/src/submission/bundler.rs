@@ -1,0 +1,92 @@
+//! Groups transfers into bundles.
+//!
+//! Every validator checks every bundle's signature, and a gateway seals one batch a round. The
+//! bundler therefore emits one bundle per round for each gateway in use, evenly spaced, plus any
+//! that the size limits force. A transfer that arrives after a longer gap is sent at once.
+
+use std::{num::NonZero, sync::Arc, thread, time::Duration};
+
+use pelham_types::Bundle;
+use tokio::{
+    sync::{Semaphore, mpsc, watch},
+    time::{Instant, sleep_until},
+};
+
+use super::{Responder, pending_bundle::PendingBundle};
+use crate::{Statistics, Transfer, endpoint::Endpoint, routing::BundleId};
+
+pub(super) async fn run_bundler(
+    endpoint: Arc<Endpoint>,
+    statistics: watch::Receiver<Statistics>,
+    mut transfers: mpsc::UnboundedReceiver<(Transfer, Responder)>,
+    bundles: mpsc::Sender<PendingBundle>,
+) {
+    let round = Duration::from_millis(2 * endpoint.network.genesis.timing.tick_ms);
+    let max_transfers = endpoint.options.max_bundle_transfers.clamp(1, Bundle::MAX_INSTRUCTIONS);
+    let workers = Arc::new(Semaphore::new(thread::available_parallelism().map_or(1, NonZero::get)));
+    let mut next_id: BundleId = 1;
+    let mut queue = Vec::new();
+    while transfers.recv_many(&mut queue, usize::MAX).await > 0 {
+        let started_at = Instant::now();
+        for group in split_into_groups(queue.drain(..), max_transfers) {
+            let Ok(worker) = Arc::clone(&workers).acquire_owned().await else { return };
+            let Ok(slot) = bundles.clone().reserve_owned().await else { return };
+            let (endpoint, id) = (Arc::clone(&endpoint), next_id);
+            next_id += 1;
+            tokio::task::spawn_blocking(move || {
+                slot.send(PendingBundle::sign(&endpoint, id, group));
+                drop(worker);
+            });
+        }
+        let spread = statistics.borrow().target_gateway_count.max(1);
+        sleep_until(started_at + round / spread as u32).await;
+    }
+}
+
+/// Splits `items`, in order, into the fewest groups that each make a valid bundle.
+fn split_into_groups<T>(
+    items: impl Iterator<Item = (Transfer, T)>,
+    max_transfers: usize,
+) -> Vec<Vec<(Transfer, T)>> {
+    let mut groups: Vec<Vec<(Transfer, T)>> = Vec::new();
+    let mut payload_bytes = 0;
+    for item in items {
+        payload_bytes += item.0.payload.len();
+        match groups.last_mut() {
+            Some(group)
+                if group.len() < max_transfers
+                    && payload_bytes <= Bundle::MAX_TOTAL_PAYLOAD_BYTES
+                    && group[0].0.expires_at_ms == item.0.expires_at_ms =>
+            {
+                group.push(item);
+            }
+            _ => {
+                payload_bytes = item.0.payload.len();
+                groups.push(vec![item]);
+            }
+        }
+    }
+    groups
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_types::{CurrencyCode, MAX_PAYLOAD_BYTES};
+
+    use super::*;
+
+    fn get_group_lengths(transfers: Vec<Transfer>) -> Vec<usize> {
+        let items = transfers.into_iter().map(|transfer| (transfer, ()));
+        split_into_groups(items, Bundle::MAX_INSTRUCTIONS).iter().map(Vec::len).collect()
+    }
+
+    #[test]
+    fn groups_respect_count_size_and_expiry() {
+        let small = Transfer::new(1, CurrencyCode(*b"EUR"), 1);
+        let large = small.clone().with_payload(vec![0; MAX_PAYLOAD_BYTES]);
+        let expiring = Transfer { expires_at_ms: Some(5), ..small.clone() };
+        assert_eq!(get_group_lengths(vec![small.clone(); 600]), [256, 256, 88]);
+        assert_eq!(get_group_lengths(vec![large; 17]), [8, 8, 1]);
+        assert_eq!(get_group_lengths(vec![expiring.clone(), expiring, small]), [2, 1]);
+    }
+}

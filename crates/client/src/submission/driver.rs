@@ -1,0 +1,170 @@
+//! Connects the router to the clock, the links and the callers.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use pelham_types::MemberIndex;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, MissedTickBehavior, interval},
+};
+
+use super::{
+    SharedState,
+    link::{Link, LinkEvent},
+    pending_bundle::PendingBundle,
+};
+use crate::{
+    endpoint::Endpoint,
+    proof::ProvedRange,
+    routing::{Action, BundleId, GatewayEvent, POLL_INTERVAL_MS, Router, RouterConfig},
+};
+
+/// The most link events that wait for the driver. A full queue stops the links from reading.
+const EVENT_QUEUE_LENGTH: usize = 1024;
+
+struct Driver {
+    endpoint: Arc<Endpoint>,
+    shared: Arc<SharedState>,
+    router: Router,
+    started_at: Instant,
+    bundles: BTreeMap<BundleId, PendingBundle>,
+    links: BTreeMap<MemberIndex, Link>,
+    link_count: u64,
+    event_sender: mpsc::Sender<LinkEvent>,
+}
+
+/// Runs until `bundles` is closed and every bundle is finished.
+pub(super) async fn run_driver(
+    endpoint: Arc<Endpoint>,
+    shared: Arc<SharedState>,
+    mut bundles: mpsc::Receiver<PendingBundle>,
+) {
+    // A client that only reads opens no gateway connections.
+    let first_bundle = tokio::select! {
+        bundle = bundles.recv() => match bundle {
+            None => return,
+            bundle => bundle,
+        },
+        () = shared.start_signal.notified() => None,
+    };
+    let (event_sender, mut events) = mpsc::channel(EVENT_QUEUE_LENGTH);
+    let mut driver = Driver::new(endpoint, shared, event_sender);
+    first_bundle.into_iter().for_each(|bundle| driver.add_bundle(bundle));
+    let mut ticker = interval(Duration::from_millis(POLL_INTERVAL_MS));
+    ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut is_open = true;
+    while is_open || !driver.bundles.is_empty() {
+        let is_poll_due = tokio::select! {
+            Some(event) = events.recv() => driver.handle_event(event),
+            bundle = bundles.recv(), if is_open => {
+                is_open = bundle.is_some();
+                bundle.into_iter().for_each(|bundle| driver.add_bundle(bundle));
+                bundles.is_empty()
+            }
+            _ = ticker.tick() => true,
+        };
+        if is_poll_due {
+            // The router must not take a queued heartbeat for a missing one.
+            for _ in 0..events.len() {
+                events.try_recv().into_iter().for_each(|event| _ = driver.handle_event(event));
+            }
+            driver.expire_bundles();
+            driver.apply_actions();
+        }
+    }
+}
+
+impl Driver {
+    fn new(
+        endpoint: Arc<Endpoint>,
+        shared: Arc<SharedState>,
+        event_sender: mpsc::Sender<LinkEvent>,
+    ) -> Self {
+        let router = Router::new(RouterConfig {
+            member: endpoint.member,
+            gateway_order: endpoint.validator_order.clone(),
+            timing: endpoint.network.genesis.timing,
+            max_batch_weight: endpoint.network.genesis.max_batch_weight,
+        });
+        let (started_at, bundles, links) = (Instant::now(), BTreeMap::new(), BTreeMap::new());
+        Self { endpoint, shared, router, started_at, bundles, links, link_count: 0, event_sender }
+    }
+
+    fn get_time_ms(&self) -> u64 {
+        self.started_at.elapsed().as_millis() as u64
+    }
+
+    fn add_bundle(&mut self, bundle: PendingBundle) {
+        self.router.handle_bundle(bundle.id, bundle.weight);
+        self.bundles.insert(bundle.id, bundle);
+    }
+
+    /// Returns whether the router should be polled before the next tick.
+    fn handle_event(&mut self, LinkEvent { gateway, serial, event, ranges }: LinkEvent) -> bool {
+        if self.links.get(&gateway).is_none_or(|link| link.serial != serial) {
+            return false;
+        }
+        match event {
+            GatewayEvent::Outcomes { bundle, .. } => self.deliver_results(bundle, &ranges),
+            GatewayEvent::Closed | GatewayEvent::Misbehaved => drop(self.links.remove(&gateway)),
+            _ => {}
+        }
+        self.router.handle_event(self.get_time_ms(), gateway, event)
+    }
+
+    fn deliver_results(&mut self, id: BundleId, ranges: &[Arc<ProvedRange>]) {
+        let Some(bundle) = self.bundles.get_mut(&id) else { return };
+        let member = self.endpoint.member;
+        for range in ranges {
+            self.shared.result_height.fetch_max(range.get_height(), Ordering::Release);
+            for entry in range.select_entries(|entry| entry.debtor == member) {
+                bundle.answer_transfers(&entry);
+            }
+        }
+        if bundle.is_answered() {
+            self.router.handle_completion(self.get_time_ms(), id);
+            self.remove_bundle(id);
+        }
+    }
+
+    fn expire_bundles(&mut self) {
+        while let Some((&id, bundle)) = self.bundles.first_key_value()
+            && bundle.signed_at.elapsed() >= self.endpoint.options.receipt_timeout
+        {
+            self.router.handle_timeout(id);
+            self.remove_bundle(id);
+        }
+    }
+
+    /// Frees the bundle's memory. Its unanswered transfers get the result `Unknown`.
+    fn remove_bundle(&mut self, id: BundleId) {
+        if let Some(bundle) = self.bundles.remove(&id) {
+            self.shared.free_bytes.add_permits(bundle.reserved_bytes);
+        }
+    }
+
+    fn apply_actions(&mut self) {
+        for action in self.router.poll_actions(self.get_time_ms()) {
+            match action {
+                Action::Connect(gateway) => {
+                    self.link_count += 1;
+                    let (endpoint, events) = (self.endpoint.clone(), self.event_sender.clone());
+                    let link = Link::open(endpoint, gateway, self.link_count, events);
+                    self.links.insert(gateway, link);
+                }
+                Action::Disconnect(gateway) => drop(self.links.remove(&gateway)),
+                Action::Submit { bundle, gateway } => {
+                    self.links[&gateway].send_message(self.bundles[&bundle].submit_message.clone());
+                }
+                Action::Await { bundle, gateway } => {
+                    self.links[&gateway].send_message(self.bundles[&bundle].await_message.clone());
+                }
+            }
+        }
+        self.shared.statistics.send_replace(self.router.get_statistics());
+    }
+}

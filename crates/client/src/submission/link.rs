@@ -1,0 +1,174 @@
+//! One connection to a gateway. Its task verifies what arrives, so the driver sees only proofs.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use pelham_network::{
+    NetworkError,
+    stream::{MessageReader, MessageWriter},
+};
+use pelham_types::{
+    MemberIndex, ProofError,
+    client_protocol::{BlockEntries, ClientRequest, Refusal, ServerMessage},
+    wire::{self, WireError},
+};
+use tokio::{sync::mpsc, task::AbortHandle, time::timeout};
+
+use crate::{
+    endpoint::Endpoint,
+    proof::ProvedRange,
+    routing::{BundleId, GatewayEvent},
+};
+
+/// The time within which a gateway must accept one message's bytes.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The driver's handle of a connection. Dropping it closes the connection.
+pub(super) struct Link {
+    /// Distinguishes this connection's events from those of earlier ones to the same gateway.
+    pub serial: u64,
+    /// Bounded by the router's window and by `WRITE_TIMEOUT`.
+    messages: mpsc::UnboundedSender<Bytes>,
+    task: AbortHandle,
+}
+
+pub(super) struct LinkEvent {
+    pub gateway: MemberIndex,
+    pub serial: u64,
+    pub event: GatewayEvent,
+    /// Verified entries, if `event` is [`GatewayEvent::Outcomes`].
+    pub ranges: Vec<Arc<ProvedRange>>,
+}
+
+struct LinkTask {
+    endpoint: Arc<Endpoint>,
+    gateway: MemberIndex,
+    serial: u64,
+    events: mpsc::Sender<LinkEvent>,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum LinkError {
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    #[error("the gateway stopped reading")]
+    WriteTimeout,
+    #[error(transparent)]
+    Wire(#[from] WireError),
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+    #[error("the gateway refused a valid request: {0}")]
+    Refused(Refusal),
+    #[error("the gateway answered a read that was not requested")]
+    UnexpectedMessage,
+}
+
+impl Link {
+    pub fn open(
+        endpoint: Arc<Endpoint>,
+        gateway: MemberIndex,
+        serial: u64,
+        events: mpsc::Sender<LinkEvent>,
+    ) -> Self {
+        let (messages, receiver) = mpsc::unbounded_channel();
+        let task = tokio::spawn(LinkTask { endpoint, gateway, serial, events }.run(receiver));
+        let link = Self { serial, messages, task: task.abort_handle() };
+        link.send_message(wire::encode_message(&(0u64, ClientRequest::Subscribe)).into());
+        link
+    }
+
+    pub fn send_message(&self, message: Bytes) {
+        // If the task has ended, its last event is on the way to the driver.
+        self.messages.send(message).ok();
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl LinkTask {
+    async fn run(self, messages: mpsc::UnboundedReceiver<Bytes>) {
+        let gateway = self.gateway;
+        let event = match self.exchange_messages(messages).await {
+            Ok(()) => GatewayEvent::Closed,
+            Err(error @ (LinkError::Network(_) | LinkError::WriteTimeout)) => {
+                tracing::debug!(gateway, %error, "the connection to a gateway failed");
+                GatewayEvent::Closed
+            }
+            Err(error) => {
+                tracing::warn!(gateway, %error, "a gateway violated the protocol");
+                GatewayEvent::Misbehaved
+            }
+        };
+        self.send_event(event, Vec::new()).await;
+    }
+
+    async fn exchange_messages(
+        &self,
+        messages: mpsc::UnboundedReceiver<Bytes>,
+    ) -> Result<(), LinkError> {
+        let (reader, writer) = self.endpoint.connect(self.gateway).await?;
+        tokio::select! {
+            result = self.read_messages(reader) => result,
+            result = write_messages(writer, messages) => result,
+        }
+    }
+
+    async fn read_messages(&self, mut reader: MessageReader) -> Result<(), LinkError> {
+        while let Some(bytes) = reader.read_message().await? {
+            let (bundle, message): (BundleId, ServerMessage) = wire::decode_message(&bytes)?;
+            let mut ranges = Vec::new();
+            let event = match message {
+                ServerMessage::Heartbeat { certified_height, is_ready } => {
+                    GatewayEvent::Heartbeat { certified_height, is_ready }
+                }
+                ServerMessage::Disseminated => GatewayEvent::Disseminated(bundle),
+                ServerMessage::Outcomes { entries, carriers } => {
+                    ranges = self.verify_entries(*entries).await?;
+                    GatewayEvent::Outcomes { bundle, carriers }
+                }
+                ServerMessage::Refused(Refusal::Overloaded { retry_after_ms }) => {
+                    GatewayEvent::Refused { bundle, retry_after_ms: retry_after_ms.into() }
+                }
+                ServerMessage::Refused(Refusal::NotReady) => {
+                    GatewayEvent::Refused { bundle, retry_after_ms: u64::MAX }
+                }
+                ServerMessage::Refused(refusal) => return Err(LinkError::Refused(refusal)),
+                _ => return Err(LinkError::UnexpectedMessage),
+            };
+            self.send_event(event, ranges).await;
+        }
+        Ok(())
+    }
+
+    async fn verify_entries(
+        &self,
+        BlockEntries { proof, ranges }: BlockEntries,
+    ) -> Result<Vec<Arc<ProvedRange>>, ProofError> {
+        self.endpoint.verify_header(&proof).await?;
+        ranges.into_iter().map(|range| ProvedRange::new(&proof, range)).collect()
+    }
+
+    async fn send_event(&self, event: GatewayEvent, ranges: Vec<Arc<ProvedRange>>) {
+        let event = LinkEvent { gateway: self.gateway, serial: self.serial, event, ranges };
+        // A driver that has ended aborts this task.
+        self.events.send(event).await.ok();
+    }
+}
+
+async fn write_messages(
+    mut writer: MessageWriter,
+    mut messages: mpsc::UnboundedReceiver<Bytes>,
+) -> Result<(), LinkError> {
+    while let Some(message) = messages.recv().await {
+        let write = async {
+            writer.queue_message(&message).await?;
+            if messages.is_empty() { writer.flush().await } else { Ok(()) }
+        };
+        timeout(WRITE_TIMEOUT, write).await.map_err(|_| LinkError::WriteTimeout)??;
+    }
+    Ok(())
+}
