@@ -101,7 +101,7 @@ fn queue_and_runs_stay_bounded_if_no_job_is_taken() {
         index.insert_if_absent(3, get_random_id(sequence), sequence).unwrap();
     }
     let statistics = index.get_statistics();
-    assert!(statistics.queued_task_count <= 8 && statistics.run_count <= 17 * 33, "{statistics:?}");
+    assert!(statistics.queued_task_count <= 8 && statistics.run_count <= 17 * 41, "{statistics:?}");
 }
 
 #[test]

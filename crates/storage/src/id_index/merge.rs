@@ -6,7 +6,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::filter::{BLOCK_BYTES, Filter};
+use super::filter::{Filter, count_blocks};
 use super::key::{Entry, SHARD_BITS};
 use super::memtable::Memtable;
 use super::pages::{BODY_BYTES, Page, PageFile, PageWriter, TRANSFER_PAGES};
@@ -17,7 +17,7 @@ use crate::{PAGE_BYTES, Result};
 
 /// The upper bound on the expected number of entries in a slice.
 const SLICE_ENTRIES: u64 = 1024;
-const BUCKET_BITS: u32 = 12;
+const BUCKET_BITS: u32 = 11;
 /// The read buffer that the input runs of a merge share.
 const READ_BUFFER_PAGES: usize = 512;
 
@@ -117,8 +117,8 @@ pub(super) fn write_run(
 ) -> Result<Run> {
     let RunSpecification { number, file, shard, entry_count, ranges, is_filter_retained } =
         specification;
-    let filter = Filter::new(entry_count);
-    let filter_block_count = filter.blocks.len() as u64;
+    let filter = Filter::new(count_blocks(entry_count)).for_file(&file.name)?;
+    let filter_block_count = filter.get_blocks().len() as u64;
     file.file.reserve_range(0, entry_count * Entry::ENCODED_BYTES as u64);
     let mut builder = RunBuilder {
         descriptor: Descriptor {
@@ -199,18 +199,14 @@ impl RunBuilder<'_> {
     }
 
     fn finish(mut self, is_filter_retained: bool) -> Result<Run> {
-        for blocks in self.filter.blocks.chunks(BLOCKS_PER_PAGE) {
-            for (block, bytes) in
-                blocks.iter().zip(self.writer.append_page()?.chunks_exact_mut(BLOCK_BYTES))
-            {
-                bytes.copy_from_slice(block.encode().as_flattened());
-            }
+        for blocks in self.filter.get_blocks().chunks(BLOCKS_PER_PAGE) {
+            self.writer.append_body(blocks.as_flattened())?;
         }
         self.summary.fences.shrink_to_fit();
         let summary = borsh::to_vec(&self.summary).for_file("run summary")?;
         self.descriptor.summary_bytes = summary.len() as u64;
         for chunk in summary.chunks(BODY_BYTES) {
-            self.writer.append_page()?[..chunk.len()].copy_from_slice(chunk);
+            self.writer.append_body(chunk)?;
         }
         let filter = is_filter_retained.then_some(self.filter);
         Ok(Run::new(self.descriptor, self.summary, self.writer.finish()?, filter))

@@ -232,7 +232,7 @@ impl IdIndex {
             entry_count: memory_count as u64
                 + runs.get_runs().map(|run| run.descriptor.entry_count).sum::<u64>(),
             run_count: runs.get_runs().count(),
-            filter_bytes: filters.map(|filter| size_of_val(&*filter.blocks)).sum(),
+            filter_bytes: filters.map(|filter| size_of_val(filter.get_blocks())).sum(),
             queued_task_count: self.scheduler.count_tasks(),
         }
     }

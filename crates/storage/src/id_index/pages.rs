@@ -81,6 +81,11 @@ impl<'a> PageWriter<'a> {
         Ok(&mut self.buffer.push_mut([0; PAGE_BYTES])[..BODY_BYTES])
     }
 
+    /// Appends a page whose body starts with `bytes`.
+    pub fn append_body(&mut self, bytes: &[u8]) -> Result<()> {
+        self.append_page().map(|body| body[..bytes.len()].copy_from_slice(bytes))
+    }
+
     /// Writes the remaining pages. Does not sync them.
     pub fn finish(mut self) -> Result<PageFile> {
         self.write_buffer()?;

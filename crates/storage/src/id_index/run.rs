@@ -158,18 +158,20 @@ impl Run {
     #[cold]
     fn load_filter(&self) -> Result<()> {
         let descriptor = &self.descriptor;
-        let block_count = descriptor.filter_block_count as usize;
-        let mut blocks = Vec::with_capacity(block_count);
+        let mut filter =
+            Filter::new(descriptor.filter_block_count as usize).for_file(&self.pages.name)?;
+        let mut chunks =
+            filter.get_blocks_mut().chunks_mut(BLOCKS_PER_PAGE).map(<[Block]>::as_flattened_mut);
         self.pages.scan_pages(
             descriptor.get_entry_page_count(),
             descriptor.get_filter_page_count(),
             |body| {
-                blocks.extend(
-                    body.as_chunks().0.iter().take(block_count - blocks.len()).map(Block::decode),
-                );
+                if let Some(chunk) = chunks.next() {
+                    chunk.copy_from_slice(&body[..chunk.len()]);
+                }
             },
         )?;
-        self.filter.get_or_init(|| Filter { blocks });
+        self.filter.get_or_init(|| filter);
         Ok(())
     }
 }

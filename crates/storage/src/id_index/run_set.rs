@@ -12,7 +12,7 @@ use super::key::{Key, SHARD_COUNT};
 use super::run::Run;
 
 /// A partition with more runs is merged before any further flush.
-const MAX_PARTITION_RUNS: usize = 32;
+const MAX_PARTITION_RUNS: usize = 40;
 /// The root is split at this multiple of the memtable capacity.
 const SPLIT_MEMTABLE_COUNT: u64 = 16;
 /// A run is merged when newer runs hold this multiple of its entries.
@@ -77,7 +77,8 @@ impl RunSet {
     pub fn plan_merge(&self, memtable_capacity: usize) -> Option<MergePlan> {
         // The newest run stays in the root, because slightly late IDs still probe it.
         let older_runs = &self.root[..self.root.len().saturating_sub(1)];
-        if count_entries(older_runs) >= SPLIT_MEMTABLE_COUNT * memtable_capacity as u64 {
+        let split_count = SPLIT_MEMTABLE_COUNT * memtable_capacity as u64;
+        if count_entries(older_runs) >= split_count {
             let output_shards = (0..SHARD_COUNT as u8).map(Some).collect();
             return Some(MergePlan {
                 inputs: older_runs.to_vec(),
@@ -86,7 +87,7 @@ impl RunSet {
             });
         }
         self.get_partitions().find_map(|(shard, runs)| {
-            let inputs = &runs[find_merge_start(shard, runs)?..];
+            let inputs = &runs[find_merge_start(shard, runs, split_count)?..];
             Some(MergePlan {
                 inputs: inputs.to_vec(),
                 output_shards: vec![shard],
@@ -101,10 +102,12 @@ impl RunSet {
 }
 
 /// Returns the index of the oldest run that is due to be merged with all newer ones.
-fn find_merge_start(shard: Option<u8>, runs: &[Arc<Run>]) -> Option<usize> {
+fn find_merge_start(shard: Option<u8>, runs: &[Arc<Run>], split_count: u64) -> Option<usize> {
     let is_due = |&index: &usize| {
         let entry_count = runs[index].descriptor.entry_count;
         let threshold = match (is_probed(&runs[index..]), index, shard) {
+            // The coming split would rewrite these entries again.
+            (false, _, None) if count_entries(&runs[index..]) > split_count / 8 => return false,
             (false, _, _) => entry_count * UNPROBED_MERGE_RATIO,
             // Most entries belong in the oldest run, whose filter is the most compact. Its ratio is
             // between 1/6 and 1/3, and differs by shard so that the shards do not merge at once.

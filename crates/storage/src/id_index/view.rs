@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 
-use super::filter::Block;
+use super::filter::KeyBits;
 use super::key::{Key, Permutation};
 use super::memtable::Memtable;
 use super::ranges::IdRanges;
@@ -48,9 +48,9 @@ impl View {
         {
             return Ok(Some(value));
         }
-        let bits = Block::from_hash(key.low);
+        let bits = KeyBits::from_hash(key.low);
         for run in self.runs.get_candidates(key, id) {
-            if run.get_filter_block(key).is_none_or(|block| block.contains_bits(&bits))
+            if run.get_filter_block(key).is_none_or(|block| bits.is_subset_of(block))
                 && let Some(value) = run.read_value(key)?
             {
                 return Ok(Some(value));
