@@ -59,7 +59,7 @@ impl Booking {
 pub fn write_statement<I: Iterator<Item = Result<Booking>>>(
     output: impl Write,
     scope: Scope,
-    mut read_bookings: impl FnMut() -> Result<I>,
+    read_bookings: impl Fn() -> I,
 ) -> Result<()> {
     let Scope { genesis, member, opening, closing } = scope;
     let id = format!("{member}-{}-{}", opening.height + 1, closing.height);
@@ -77,7 +77,7 @@ pub fn write_statement<I: Iterator<Item = Result<Booking>>>(
         write_account(&mut xml, scope, currency)?;
         write_balance(&mut xml, "OPBD", currency, opening.balances[index], opening.time_ms)?;
         write_balance(&mut xml, "CLBD", currency, closing.balances[index], closing.time_ms)?;
-        for booking in read_bookings()? {
+        for booking in read_bookings() {
             let booking = booking?;
             if booking.entry.instruction.currency == currency.code {
                 xml.write_nested("Ntry", |xml| write_entry(xml, scope, currency, &booking))?;

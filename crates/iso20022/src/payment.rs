@@ -5,7 +5,7 @@ use pelham_types::{Currency, Genesis, MemberIndex, TransferId};
 use crate::{Reason, Rejection};
 
 /// A payment that the ledger can reject only because of balances, time or an earlier use of its id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Payment {
     /// The transfer id.
     pub id: TransferId,

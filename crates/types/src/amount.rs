@@ -23,7 +23,9 @@ use serde::{Deserialize, Serialize};
 pub struct CurrencyCode(pub [u8; 3]);
 
 /// A currency that the ledger settles.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Currency {
     /// The ISO 4217 code.
@@ -68,9 +70,10 @@ impl Currency {
     }
 
     /// Formats minor units as a decimal string with all of the currency's decimal digits.
-    pub fn format_amount(&self, minor_units: i64) -> String {
+    pub fn format_amount(&self, minor_units: impl Into<i128>) -> String {
+        let minor_units = minor_units.into();
         let sign = if minor_units < 0 { "-" } else { "" };
-        let (magnitude, scale) = (minor_units.unsigned_abs(), 10u64.pow(self.exponent.into()));
+        let (magnitude, scale) = (minor_units.unsigned_abs(), 10u128.pow(self.exponent.into()));
         match usize::from(self.exponent) {
             0 => format!("{sign}{magnitude}"),
             width => format!("{sign}{}.{:0width$}", magnitude / scale, magnitude % scale),

@@ -1,0 +1,127 @@
+//! Bounds on the memory that requests hold. What exceeds a bound gets 429 and is never queued.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    body::{Body, HttpBody},
+    extract::Request,
+    http::{StatusCode, header},
+};
+use bytes::Bytes;
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use pelham_client::Transfer;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
+
+use super::error::ApiError;
+
+/// Two seconds of the ledger's rated throughput.
+pub const DEFAULT_MAX_PENDING_TRANSFERS: u32 = 60_000;
+
+const MAX_BODY_BYTES: usize = pelham_iso20022::MAX_MESSAGE_BYTES;
+const MAX_PENDING_BODY_BYTES: usize = 256 * 1024 * 1024;
+/// Each holds up to one block or one page of payloads.
+const MAX_BULK_READ_COUNT: usize = 64;
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The remaining capacity. A permit returns its share when it is dropped.
+pub(super) struct Admission {
+    body_bytes: Arc<Semaphore>,
+    transfers: Arc<Semaphore>,
+    bulk_reads: Arc<Semaphore>,
+    max_pending_transfers: u32,
+}
+
+impl Admission {
+    pub(super) fn new(max_pending_transfers: u32) -> Self {
+        Self {
+            body_bytes: Arc::new(Semaphore::new(MAX_PENDING_BODY_BYTES)),
+            transfers: Arc::new(Semaphore::new(max_pending_transfers as usize)),
+            bulk_reads: Arc::new(Semaphore::new(MAX_BULK_READ_COUNT)),
+            max_pending_transfers,
+        }
+    }
+
+    /// Reserves `transfers`, and the bytes by which their payloads exceed the request's body.
+    /// A request with more transfers than the limit is admitted when nothing else is pending.
+    pub(super) fn reserve_transfers(
+        &self,
+        transfers: &[Transfer],
+        body_permit: OwnedSemaphorePermit,
+    ) -> Result<[OwnedSemaphorePermit; 3], ApiError> {
+        let count = transfers.len().min(self.max_pending_transfers as usize);
+        let payload_bytes: usize = transfers.iter().map(|transfer| transfer.payload.len()).sum();
+        let excess_bytes = payload_bytes.saturating_sub(body_permit.num_permits());
+        Ok([
+            acquire_permits(&self.transfers, count, "pending transfers")?,
+            acquire_permits(&self.body_bytes, excess_bytes, "pending request bytes")?,
+            body_permit,
+        ])
+    }
+
+    pub(super) fn reserve_bulk_read(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+        acquire_permits(&self.bulk_reads, 1, "open streams and block reads")
+    }
+
+    /// Reserves the body's length, or the largest one if it is not declared, and then reads it.
+    pub(super) async fn read_body(
+        &self,
+        request: Request,
+    ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
+        let length = request.body().size_hint().upper().unwrap_or(MAX_BODY_BYTES as u64);
+        let reservation = match usize::try_from(length) {
+            Ok(length @ ..=MAX_BODY_BYTES) => {
+                acquire_permits(&self.body_bytes, length, "pending request bytes")
+            }
+            _ => Err(build_size_error()),
+        };
+        let mut permit = match reservation {
+            Ok(permit) => permit,
+            Err(error) => {
+                if !request.headers().contains_key(header::EXPECT) {
+                    discard_body(request.into_body()).await;
+                }
+                return Err(error);
+            }
+        };
+        let body = collect_body(request.into_body()).await?;
+        drop(permit.split(permit.num_permits() - body.len()));
+        Ok((body, permit))
+    }
+}
+
+fn acquire_permits(
+    semaphore: &Arc<Semaphore>,
+    count: usize,
+    resource: &str,
+) -> Result<OwnedSemaphorePermit, ApiError> {
+    let permit = Arc::clone(semaphore).try_acquire_many_owned(count as u32);
+    permit.map_err(|_| ApiError::from_overload(resource))
+}
+
+async fn collect_body(body: Body) -> Result<Bytes, ApiError> {
+    match timeout(BODY_TIMEOUT, Limited::new(body, MAX_BODY_BYTES).collect()).await {
+        Ok(Ok(collected)) => Ok(collected.to_bytes()),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(build_size_error()),
+        Ok(Err(error)) => Err(ApiError::from_invalid_request(format!("broken body: {error}"))),
+        Err(_) => {
+            let message = format!("the body did not arrive within {BODY_TIMEOUT:?}");
+            Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", message))
+        }
+    }
+}
+
+/// Closing a socket with unread data resets it, and the sender would never see the refusal.
+async fn discard_body(mut body: Body) {
+    let drain = async { while let Some(Ok(_)) = body.frame().await {} };
+    timeout(DISCARD_TIMEOUT, drain).await.ok();
+}
+
+fn build_size_error() -> ApiError {
+    let message =
+        format!("the body exceeds {MAX_BODY_BYTES} bytes; split it into several requests");
+    ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
+}

@@ -1,0 +1,68 @@
+//! Error responses.
+
+use axum::{
+    Json,
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use pelham_client::ReadError;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::settlement::shorten_message;
+
+/// A request that was not carried out.
+#[derive(Debug, Serialize, ToSchema)]
+#[schema(as = Error)]
+pub(super) struct ApiError {
+    #[serde(skip)]
+    status: StatusCode,
+    /// A stable name for programs.
+    #[schema(example = "invalid_request")]
+    error: &'static str,
+    /// The cause and the fix, for people.
+    message: String,
+}
+
+impl ApiError {
+    pub(super) fn new(status: StatusCode, error: &'static str, message: impl Into<String>) -> Self {
+        Self { status, error, message: shorten_message(message.into()) }
+    }
+
+    pub(super) fn from_invalid_request(message: impl Into<String>) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
+    }
+
+    /// `resource` names what is exhausted.
+    pub(super) fn from_overload(resource: &str) -> Self {
+        let message = format!("too many {resource}; send the same request again after Retry-After");
+        Self::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", message)
+    }
+}
+
+impl From<ReadError> for ApiError {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::InvalidRequest { .. } | ReadError::UnknownValidator(_) => {
+                Self::from_invalid_request(error.to_string())
+            }
+            _ => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", error.to_string()),
+        }
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status = self.status;
+        let mut response = (status, Json(self)).into_response();
+        let (name, value) = match status {
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                (header::RETRY_AFTER, "1")
+            }
+            StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
+            _ => return response,
+        };
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        response
+    }
+}

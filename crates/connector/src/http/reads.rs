@@ -1,0 +1,290 @@
+//! The routes that read certified state.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use axum::{Json, extract::State, http::StatusCode};
+use bytes::Bytes;
+use pelham_client::{CertifiedEntry, Lookup, ReadOptions};
+use pelham_iso20022::format_time;
+use pelham_types::{
+    Digest, Header, HeaderProof, OPERATOR, Receipt, client_protocol::PayloadResult,
+    derive_transfer_id,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{
+    Service,
+    error::ApiError,
+    extract::{MemberName, Path, Query},
+    views::TransferView,
+};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct LookupQuery {
+    /// The paying member, or `operator`. The default is the connector's member.
+    #[param(value_type = Option<String>)]
+    debtor: Option<MemberName>,
+    /// Answer from this certified height or a later one.
+    #[serde(default)]
+    min_height: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct BalancesQuery {
+    /// The default is the connector's member.
+    #[param(value_type = Option<String>)]
+    member: Option<MemberName>,
+    /// The block after which the balances held. The default is the latest certified one.
+    #[param(minimum = 1)]
+    height: Option<u64>,
+    /// Answer from this certified height or a later one.
+    #[serde(default)]
+    min_height: u64,
+}
+
+/// A certified block's height and time.
+#[derive(Serialize, ToSchema)]
+pub(super) struct BlockTime {
+    height: u64,
+    #[schema(format = DateTime)]
+    time: String,
+}
+
+/// One member's certified balances.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Balances {
+    member: u16,
+    #[serde(flatten)]
+    block: BlockTime,
+    /// Decimal strings by currency code.
+    #[schema(example = json!({"EUR": "1250.50", "JPY": "0"}))]
+    balances: BTreeMap<String, String>,
+}
+
+/// A certified block.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Block {
+    #[serde(flatten)]
+    block: BlockTime,
+    /// The header and its certificate, as in a receipt.
+    #[schema(value_type = Object)]
+    proof: HeaderProof,
+    /// All members' transfers, by position.
+    transfers: Vec<TransferView>,
+}
+
+/// What the genesis fixes.
+#[derive(Serialize, ToSchema)]
+pub(super) struct NetworkInfo {
+    name: String,
+    #[schema(value_type = String)]
+    network_id: Digest,
+    /// The index of the connector's member.
+    member: u16,
+    /// The number of decimal digits by currency code.
+    currencies: BTreeMap<String, u8>,
+    members: Vec<MemberInfo>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct MemberInfo {
+    index: u16,
+    name: String,
+    bic: Option<String>,
+    clearing_id: Option<String>,
+}
+
+impl From<&Header> for BlockTime {
+    fn from(header: &Header) -> Self {
+        Self { height: header.height, time: format_time(header.time_ms) }
+    }
+}
+
+/// Look up a transfer
+#[utoipa::path(
+    get, path = "/v1/transfers/{id}", tag = "read",
+    params(("id" = String, Path, description = "A UUID or reference"), LookupQuery),
+    responses(
+        (status = 200, description = "The certified outcome", body = TransferView),
+        (status = 404, description = "No outcome so far; it may still settle", body = ApiError),
+        (status = 503, description = "No validator answered", body = ApiError),
+    )
+)]
+pub(super) async fn get_transfer(
+    State(service): State<Arc<Service>>,
+    Path(id): Path<String>,
+    Query(query): Query<LookupQuery>,
+) -> Result<Json<TransferView>, ApiError> {
+    Ok(Json(TransferView::new(service.get_genesis(), &find_entry(&service, &id, &query).await?)))
+}
+
+/// Get a transfer's receipt, which verifies offline
+#[utoipa::path(
+    get, path = "/v1/transfers/{id}/receipt", tag = "read",
+    params(("id" = String, Path, description = "A UUID or reference"), LookupQuery),
+    responses(
+        (status = 200, description = "The receipt", body = Object),
+        (status = 404, description = "No outcome so far", body = ApiError),
+        (status = 503, description = "No validator answered", body = ApiError),
+    )
+)]
+pub(super) async fn get_receipt(
+    State(service): State<Arc<Service>>,
+    Path(id): Path<String>,
+    Query(query): Query<LookupQuery>,
+) -> Result<Json<Receipt>, ApiError> {
+    Ok(Json(find_entry(&service, &id, &query).await?.to_receipt()))
+}
+
+/// Get a transfer's payload, byte for byte
+#[utoipa::path(
+    get, path = "/v1/transfers/{id}/payload", tag = "read",
+    params(("id" = String, Path, description = "A UUID or reference"), LookupQuery),
+    responses(
+        (status = 200, description = "The payload", content_type = "application/octet-stream"),
+        (status = 403, description = "The member is neither debtor nor creditor", body = ApiError),
+        (status = 404, description = "No outcome so far", body = ApiError),
+        (status = 410, description = "The debtor encoded the payload wrongly", body = ApiError),
+        (status = 503, description = "No validator answered", body = ApiError),
+    )
+)]
+pub(super) async fn get_payload(
+    State(service): State<Arc<Service>>,
+    Path(id): Path<String>,
+    Query(query): Query<LookupQuery>,
+) -> Result<Bytes, ApiError> {
+    let certified = find_entry(&service, &id, &query).await?;
+    let entry = certified.get_entry();
+    if ![entry.debtor, entry.instruction.creditor].contains(&service.client.get_member()) {
+        let message = "only the debtor and the creditor can read a payload";
+        return Err(ApiError::new(StatusCode::FORBIDDEN, "forbidden", message));
+    }
+    match service.client.get_payload(&certified, ReadOptions::default()).await? {
+        PayloadResult::Available(payload) => Ok(payload),
+        PayloadResult::BadEncoding => {
+            let message = "the debtor signed chunks that do not encode the payload; ask the debtor";
+            Err(ApiError::new(StatusCode::GONE, "bad_encoding", message))
+        }
+    }
+}
+
+/// Get a member's balances
+#[utoipa::path(
+    get, path = "/v1/balances", tag = "read", params(BalancesQuery),
+    responses(
+        (status = 200, description = "The certified balances", body = Balances),
+        (status = 503, description = "No validator has certified the height", body = ApiError),
+    )
+)]
+pub(super) async fn get_balances(
+    State(service): State<Arc<Service>>,
+    Query(query): Query<BalancesQuery>,
+) -> Result<Json<Balances>, ApiError> {
+    let member = resolve_member(&service, query.member.as_ref(), "member")?;
+    let options = ReadOptions { min_height: query.min_height, ..ReadOptions::default() };
+    let certified = service.client.get_balances(query.height, options).await?;
+    let amounts = (certified.balances.get(usize::from(member)))
+        .ok_or_else(|| ApiError::from_invalid_request("the operator has no balances"))?;
+    let balances = (service.get_genesis().currencies.iter().zip(amounts))
+        .map(|(currency, &amount)| (currency.code.to_string(), currency.format_amount(amount)));
+    let block = BlockTime::from(&certified.proof.header);
+    Ok(Json(Balances { member, block, balances: balances.collect() }))
+}
+
+/// Get a block
+#[utoipa::path(
+    get, path = "/v1/blocks/{height}", tag = "read", params(("height" = u64, Path, minimum = 1)),
+    responses(
+        (status = 200, description = "The certified block", body = Block),
+        (status = 503, description = "No validator has certified the height", body = ApiError),
+    )
+)]
+pub(super) async fn get_block(
+    State(service): State<Arc<Service>>,
+    Path(height): Path<u64>,
+) -> Result<Json<Block>, ApiError> {
+    let _permit = service.admission.reserve_bulk_read()?;
+    let block = service.client.get_block(height, ReadOptions::default()).await?;
+    let transfers =
+        block.entries.iter().map(|entry| TransferView::new(service.get_genesis(), entry));
+    let transfers = transfers.collect();
+    Ok(Json(Block { block: (&block.proof.header).into(), proof: block.proof, transfers }))
+}
+
+/// Get the latest certified height, which also shows that a validator is reachable
+#[utoipa::path(
+    get, path = "/v1/status", tag = "read",
+    responses(
+        (status = 200, description = "The latest certified block", body = BlockTime),
+        (status = 503, description = "No validator answered", body = ApiError),
+    )
+)]
+pub(super) async fn get_status(
+    State(service): State<Arc<Service>>,
+) -> Result<Json<BlockTime>, ApiError> {
+    let proof = service.client.get_header(None, ReadOptions::default()).await?;
+    Ok(Json((&proof.header).into()))
+}
+
+/// List the members and the currencies
+#[utoipa::path(
+    get, path = "/v1/network", tag = "read",
+    responses((status = 200, description = "From the genesis file", body = NetworkInfo))
+)]
+pub(super) async fn get_network(State(service): State<Arc<Service>>) -> Json<NetworkInfo> {
+    let genesis = service.get_genesis();
+    let members = (0..).zip(&genesis.members).map(|(index, member)| MemberInfo {
+        index,
+        name: member.name.clone(),
+        bic: member.bic.clone(),
+        clearing_id: member.clearing_id.clone(),
+    });
+    Json(NetworkInfo {
+        name: genesis.name.clone(),
+        network_id: service.client.get_network().id,
+        member: service.client.get_member(),
+        currencies: genesis.currencies.iter().map(|c| (c.code.to_string(), c.exponent)).collect(),
+        members: members.collect(),
+    })
+}
+
+fn resolve_member(
+    service: &Service,
+    name: Option<&MemberName>,
+    role: &str,
+) -> Result<u16, ApiError> {
+    match name {
+        None => Ok(service.client.get_member()),
+        Some(MemberName(name)) if name == "operator" || name.parse() == Ok(OPERATOR) => {
+            Ok(OPERATOR)
+        }
+        Some(name) => {
+            name.find_member(service.get_genesis(), role).map_err(ApiError::from_invalid_request)
+        }
+    }
+}
+
+async fn find_entry(
+    service: &Service,
+    reference: &str,
+    query: &LookupQuery,
+) -> Result<CertifiedEntry, ApiError> {
+    let debtor = resolve_member(service, query.debtor.as_ref(), "debtor")?;
+    let id = derive_transfer_id(reference);
+    let options = ReadOptions { min_height: query.min_height, ..ReadOptions::default() };
+    match service.client.lookup_transfer(debtor, id, options).await? {
+        Lookup::Found(entry) => Ok(entry),
+        Lookup::Absent { height } => {
+            let message = format!(
+                "debtor {debtor} has no transfer {id} up to height {height}, but it may still \
+                 settle; for an incoming transfer, add ?debtor=MEMBER"
+            );
+            Err(ApiError::new(StatusCode::NOT_FOUND, "not_found", message))
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! The listener: HTTP/1.1, with TLS unless the address is loopback.
+
+use std::{io, net::SocketAddr, path::PathBuf, pin::pin, sync::Arc, time::Duration};
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    server::graceful::{GracefulShutdown, Watcher},
+    service::TowerToHyperService,
+};
+use pelham_client::Client;
+use pelham_config::{ConfigError, read_private_file};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{sleep, timeout},
+};
+use tokio_rustls::{
+    TlsAcceptor,
+    rustls::{
+        ServerConfig,
+        crypto::aws_lc_rs,
+        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    },
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{Service, Token, admission::Admission, build_router};
+
+/// Each pending single transfer occupies a connection.
+const MAX_CONNECTION_COUNT: usize = 20_000;
+const BACKLOG_LENGTH: u32 = 4096;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Also the time after which an idle connection is closed.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(75);
+const MAX_READ_BUFFER_BYTES: usize = 64 * 1024;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How the server listens.
+pub struct ServerOptions {
+    /// The address. Port 0 picks a free port.
+    pub listen_address: SocketAddr,
+    /// The token's file, which is generated if it does not exist.
+    pub token_file: PathBuf,
+    /// Required unless `listen_address` is loopback.
+    pub tls: Option<TlsFiles>,
+    /// The number of transfers without an outcome above which submissions get 429.
+    pub max_pending_transfers: u32,
+}
+
+/// PEM files.
+pub struct TlsFiles {
+    /// The certificate chain, leaf first.
+    pub certificate_file: PathBuf,
+    /// The private key, with mode 0600.
+    pub key_file: PathBuf,
+}
+
+/// A server that cannot start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum ServerError {
+    #[error("{0} is not a loopback address, so it needs --tls-certificate and --tls-key")]
+    TlsRequired(SocketAddr),
+    #[error("cannot use {path} for TLS: {reason}")]
+    InvalidTlsFile { path: PathBuf, reason: String },
+    #[error(
+        "the token in {0} must have at least 32 printable characters without spaces; delete the \
+         file to generate one"
+    )]
+    WeakToken(PathBuf),
+    #[error("cannot listen on {address}: {cause}; choose another address with --listen")]
+    Listen { address: SocketAddr, cause: io::Error },
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+}
+
+/// A bound listener.
+pub struct Server {
+    listener: TcpListener,
+    url: String,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    shutdown: CancellationToken,
+}
+
+impl Server {
+    /// Checks `options` and binds the address. Must be called inside a Tokio runtime.
+    pub fn bind(client: Client, options: &ServerOptions) -> Result<Self, ServerError> {
+        let address = options.listen_address;
+        if options.tls.is_none() && !address.ip().to_canonical().is_loopback() {
+            return Err(ServerError::TlsRequired(address));
+        }
+        let tls = options.tls.as_ref().map(TlsFiles::load_acceptor).transpose()?;
+        let token = Token::load_or_generate(&options.token_file)?;
+        let (listener, bound_address) =
+            bind_listener(address).map_err(|cause| ServerError::Listen { address, cause })?;
+        let url = format!("{}://{bound_address}", if tls.is_some() { "https" } else { "http" });
+        let (admission, shutdown) =
+            (Admission::new(options.max_pending_transfers), CancellationToken::new());
+        let router = build_router(Service { client, admission, shutdown: shutdown.clone() }, token);
+        Ok(Self { listener, url, tls, router, shutdown })
+    }
+
+    /// Returns the scheme and the bound address.
+    pub fn get_url(&self) -> &str {
+        &self.url
+    }
+
+    /// Serves until `stop` completes, and then lets pending requests finish for up to 10 seconds.
+    pub async fn serve_until(self, stop: impl Future<Output = ()>) {
+        let (slots, graceful) =
+            (Arc::new(Semaphore::new(MAX_CONNECTION_COUNT)), GracefulShutdown::new());
+        let mut stop = pin!(stop);
+        loop {
+            let (socket, slot) = tokio::select! {
+                () = &mut stop => break,
+                accepted = self.accept_connection(&slots) => accepted,
+            };
+            let (tls, router, watcher) =
+                (self.tls.clone(), self.router.clone(), graceful.watcher());
+            tokio::spawn(async move {
+                if let Err(error) = serve_socket(socket, tls, router, watcher).await {
+                    tracing::debug!(%error, "connection failed");
+                }
+                drop(slot);
+            });
+        }
+        drop(self.listener);
+        self.shutdown.cancel();
+        if timeout(SHUTDOWN_TIMEOUT, graceful.shutdown()).await.is_err() {
+            tracing::warn!("stopping with pending requests; their callers must send them again");
+        }
+    }
+
+    async fn accept_connection(&self, slots: &Arc<Semaphore>) -> (TcpStream, OwnedSemaphorePermit) {
+        let slot = Arc::clone(slots).acquire_owned().await.expect("the semaphore is never closed");
+        loop {
+            match self.listener.accept().await {
+                Ok((socket, _)) => return (socket, slot),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection; check `ulimit -n`");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+}
+
+impl TlsFiles {
+    fn load_acceptor(&self) -> Result<TlsAcceptor, ServerError> {
+        let build_error =
+            |path: &PathBuf, reason| ServerError::InvalidTlsFile { path: path.clone(), reason };
+        let chain = CertificateDer::pem_file_iter(&self.certificate_file)
+            .and_then(Iterator::collect)
+            .map_err(|error| build_error(&self.certificate_file, error.to_string()))?;
+        let key = PrivateKeyDer::from_pem_slice(&read_private_file(&self.key_file)?)
+            .map_err(|_| build_error(&self.key_file, "it holds no PEM private key".into()))?;
+        let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+            .map_err(|error| build_error(&self.certificate_file, error.to_string()))?;
+        Ok(Arc::new(config).into())
+    }
+}
+
+fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    let bound_address = socket.local_addr()?;
+    Ok((socket.listen(BACKLOG_LENGTH)?, bound_address))
+}
+
+async fn serve_socket(
+    socket: TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    watcher: Watcher,
+) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    match tls {
+        Some(tls) => {
+            let stream = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
+            serve_http(stream, router, watcher).await
+        }
+        None => serve_http(socket, router, watcher).await,
+    }
+}
+
+async fn serve_http(
+    stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+    router: Router,
+    watcher: Watcher,
+) -> io::Result<()> {
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_READ_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+    watcher.watch(connection).await.map_err(io::Error::other)
+}

@@ -1,0 +1,234 @@
+//! The routes that submit transfers and wait for their certified outcomes.
+
+use std::{borrow::Cow, collections::HashMap, sync::Arc};
+
+use axum::{
+    Json,
+    extract::{Request, State},
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use pelham_client::{Transfer, TransferResult};
+use pelham_iso20022::Payment;
+use pelham_types::{MAX_PAYLOAD_BYTES, Outcome, derive_transfer_id};
+use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
+use utoipa::{IntoParams, ToSchema};
+
+use super::{
+    Service,
+    error::ApiError,
+    extract::{MemberName, Query, parse_json},
+    views::ResultView,
+};
+use crate::{
+    message::{Delivery, PreparedMessage, render_report},
+    settlement::{build_transfer, check_reference, settle_transfers},
+};
+
+const MAX_BATCH_TRANSFERS: usize = 10_000;
+
+/// A payment by the connector's member.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, expecting = "an object with id, creditor, amount and currency")]
+struct TransferRequest<'a> {
+    /// A UUID or any other unique reference. Use the same one for every retry.
+    #[schema(example = "INV-2027-001", min_length = 1, max_length = 140)]
+    id: String,
+    /// A BIC, a clearing id or a member index.
+    #[schema(value_type = String, example = "BKABZZ00")]
+    creditor: MemberName,
+    /// Major units as a decimal string. A JSON number is refused.
+    #[schema(example = "125.50", pattern = r"^[0-9]+(\.[0-9]+)?$")]
+    amount: String,
+    #[schema(example = "EUR")]
+    currency: String,
+    /// Up to 65,536 bytes for the creditor, in standard Base64.
+    #[serde(default, borrow)]
+    #[schema(value_type = String, required = false)]
+    payload_base64: Cow<'a, str>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, expecting = "an object with a list of transfers")]
+struct BatchRequest<'a> {
+    /// Up to 10,000 transfers with distinct ids. Each settles or is rejected by itself.
+    #[serde(borrow)]
+    transfers: Vec<TransferRequest<'a>>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct BatchResponse {
+    /// One result for each transfer, in the request's order.
+    results: Vec<ResultView>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SubmitQuery {
+    /// Whether each result includes its receipt.
+    #[serde(default)]
+    receipt: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct MessageQuery {
+    /// Whether each creditor gets only its own transaction instead of the whole message.
+    #[serde(default)]
+    split: bool,
+}
+
+/// Submit one transfer and wait for its outcome
+#[utoipa::path(
+    post, path = "/v1/transfers", tag = "submit", params(SubmitQuery),
+    request_body = TransferRequest,
+    responses(
+        (status = 200, description = "Settled", body = ResultView),
+        (status = 400, description = "Invalid; nothing was sent", body = ApiError),
+        (status = 409, description = "The id belongs to another transfer", body = ResultView),
+        (status = 422, description = "Rejected by the ledger, for good", body = ResultView),
+        (status = 429, description = "Overloaded; nothing was sent", body = ApiError),
+        (status = 504, description = "Outcome unknown; send it again", body = ResultView),
+    )
+)]
+pub(super) async fn submit_transfer(
+    State(service): State<Arc<Service>>,
+    Query(query): Query<SubmitQuery>,
+    request: Request,
+) -> Result<(StatusCode, Json<ResultView>), ApiError> {
+    let (body, permit) = service.admission.read_body(request).await?;
+    let transfer = parse_json::<TransferRequest>(&body)?
+        .to_transfer(&service)
+        .map_err(ApiError::from_invalid_request)?;
+    let id = transfer.id;
+    let result = settle_admitted(&service, vec![transfer], permit).await?.remove(0);
+    let status = match &result {
+        TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Settled => {
+            StatusCode::OK
+        }
+        TransferResult::Certified(_) => StatusCode::UNPROCESSABLE_ENTITY,
+        TransferResult::Conflict(_) => StatusCode::CONFLICT,
+        TransferResult::Unknown => StatusCode::GATEWAY_TIMEOUT,
+    };
+    Ok((status, Json(ResultView::new(service.get_genesis(), id, &result, query.receipt))))
+}
+
+/// Submit many transfers and wait for all of their outcomes
+#[utoipa::path(
+    post, path = "/v1/batches", tag = "submit", params(SubmitQuery), request_body = BatchRequest,
+    responses(
+        (status = 200, description = "Check each result's outcome", body = BatchResponse),
+        (status = 400, description = "A transfer is invalid; nothing was sent", body = ApiError),
+        (status = 413, description = "The body exceeds 8 MiB", body = ApiError),
+        (status = 429, description = "Overloaded; nothing was sent", body = ApiError),
+    )
+)]
+pub(super) async fn submit_batch(
+    State(service): State<Arc<Service>>,
+    Query(query): Query<SubmitQuery>,
+    request: Request,
+) -> Result<Json<BatchResponse>, ApiError> {
+    let (body, permit) = service.admission.read_body(request).await?;
+    let transfers = parse_json::<BatchRequest>(&body)?
+        .to_transfers(&service)
+        .map_err(ApiError::from_invalid_request)?;
+    drop(body);
+    let ids: Vec<_> = transfers.iter().map(|transfer| transfer.id).collect();
+    let results = settle_admitted(&service, transfers, permit).await?;
+    let results = (ids.into_iter().zip(&results))
+        .map(|(id, result)| ResultView::new(service.get_genesis(), id, result, query.receipt));
+    Ok(Json(BatchResponse { results: results.collect() }))
+}
+
+/// Submit a pacs.008 or pacs.009 and wait for its pacs.002
+#[utoipa::path(
+    post, path = "/v1/iso20022", tag = "submit", params(MessageQuery),
+    request_body(content = String, content_type = "application/xml"),
+    responses(
+        (status = 200, description = "A pacs.002 with ACSC, RJCT or PDNG for each transaction",
+            body = String, content_type = "application/xml"),
+        (status = 400, description = "A pacs.002 that rejects the whole message with FF01",
+            body = String, content_type = "application/xml"),
+        (status = 413, description = "The body exceeds 8 MiB", body = ApiError),
+        (status = 429, description = "Overloaded; nothing was sent", body = ApiError),
+    )
+)]
+pub(super) async fn submit_message(
+    State(service): State<Arc<Service>>,
+    Query(query): Query<MessageQuery>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let (body, permit) = service.admission.read_body(request).await?;
+    let (signer, delivery) = (service.client.get_member(), Delivery::from_split(query.split));
+    let (status, report) =
+        match PreparedMessage::new(service.get_genesis(), signer, &body, delivery) {
+            Ok(message) => {
+                let results = settle_admitted(&service, message.list_transfers(), permit).await?;
+                (StatusCode::OK, message.into_report(&results))
+            }
+            Err(error) => (StatusCode::BAD_REQUEST, error.into()),
+        };
+    Ok((status, [(header::CONTENT_TYPE, "application/xml")], render_report(&report))
+        .into_response())
+}
+
+/// Settles `transfers` in a task of their own, so that a caller's disconnection neither submits
+/// half of them nor releases their capacity while they are pending.
+async fn settle_admitted(
+    service: &Service,
+    transfers: Vec<Transfer>,
+    body_permit: OwnedSemaphorePermit,
+) -> Result<Vec<TransferResult>, ApiError> {
+    let transfer_count = transfers.len();
+    let permits = service.admission.reserve_transfers(&transfers, body_permit)?;
+    let client = service.client.clone();
+    let task = tokio::spawn(async move {
+        let _permits = permits;
+        settle_transfers(&client, transfers).await
+    });
+    Ok(task.await.unwrap_or_else(|_| vec![TransferResult::Unknown; transfer_count]))
+}
+
+impl TransferRequest<'_> {
+    fn to_transfer(&self, service: &Service) -> Result<Transfer, String> {
+        let (genesis, debtor) = (service.get_genesis(), service.client.get_member());
+        check_reference(&self.id)?;
+        let (id, creditor) =
+            (derive_transfer_id(&self.id), self.creditor.find_member(genesis, "creditor")?);
+        let payment = Payment::new(genesis, id, debtor, creditor, &self.currency, &self.amount)
+            .map_err(|rejection| rejection.detail)?;
+        let payload = (BASE64_STANDARD.decode(self.payload_base64.as_bytes()))
+            .map_err(|error| format!("payload_base64 is not standard Base64: {error}"))?;
+        if payload.len() > MAX_PAYLOAD_BYTES {
+            return Err(format!("the payload has {} bytes; the limit is 65536", payload.len()));
+        }
+        Ok(build_transfer(payment, payload.into()))
+    }
+}
+
+impl BatchRequest<'_> {
+    fn to_transfers(&self, service: &Service) -> Result<Vec<Transfer>, String> {
+        let count = self.transfers.len();
+        if count > MAX_BATCH_TRANSFERS {
+            return Err(format!(
+                "the batch has {count} transfers; the limit is {MAX_BATCH_TRANSFERS}"
+            ));
+        }
+        let mut indexes = HashMap::with_capacity(count);
+        let convert = |(index, request): (usize, &TransferRequest)| {
+            let transfer = (request.to_transfer(service))
+                .map_err(|message| format!("transfers[{index}]: {message}"))?;
+            match indexes.insert(transfer.id, index) {
+                Some(first) => {
+                    Err(format!("transfers[{index}] repeats the id of transfers[{first}]"))
+                }
+                None => Ok(transfer),
+            }
+        };
+        self.transfers.iter().enumerate().map(convert).collect()
+    }
+}

@@ -1,0 +1,111 @@
+//! The JSON forms of transfers and their results. Amounts are decimal strings.
+
+use pelham_client::{CertifiedEntry, TransferResult};
+use pelham_iso20022::{format_time, pacs002::Status};
+use pelham_types::{Digest, Entry, Genesis, Receipt, TransferId};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::settlement::{get_result_name, get_status};
+
+/// A transfer whose outcome the connector has verified against a certificate.
+#[derive(Serialize, ToSchema)]
+#[schema(as = Transfer)]
+pub(super) struct TransferView {
+    /// The transfer id, unique for its debtor.
+    #[schema(value_type = uuid::Uuid)]
+    id: TransferId,
+    /// The paying member's index, or 65535 for the operator.
+    debtor: u16,
+    /// The paid member's index.
+    creditor: u16,
+    /// Major units. Negative only when the operator defunds the creditor.
+    #[schema(example = "125.50")]
+    amount: String,
+    #[schema(example = "EUR")]
+    currency: String,
+    /// `settled`, or the ledger's reason for rejection, such as `insufficient_funds`.
+    #[schema(example = "settled")]
+    outcome: &'static str,
+    height: u64,
+    /// The index within the block.
+    position: u32,
+    /// The block's time.
+    #[schema(format = DateTime)]
+    time: String,
+    payload_length: u32,
+    /// The payload's BLAKE3 hash, in hexadecimal.
+    #[schema(value_type = String)]
+    payload_hash: Digest,
+}
+
+/// The answer to one submitted transfer.
+#[derive(Serialize, ToSchema)]
+#[schema(as = SubmissionResult)]
+pub(super) struct ResultView {
+    /// The transfer id: the request's id if that is a UUID, and otherwise derived from it.
+    #[schema(value_type = uuid::Uuid)]
+    id: TransferId,
+    /// `settled`, a rejection such as `insufficient_funds`, `conflict`, or `unknown`.
+    #[schema(example = "settled")]
+    outcome: &'static str,
+    /// The explanation of any other outcome than `settled`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    message: Option<String>,
+    /// The ledger's entry for the id. For a conflict, that is the earlier transfer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    transfer: Option<TransferView>,
+    /// The entry's receipt, if it was requested.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    receipt: Option<Receipt>,
+}
+
+impl TransferView {
+    pub(super) fn new(genesis: &Genesis, certified: &CertifiedEntry) -> Self {
+        let Entry { debtor, instruction, outcome } = *certified.get_entry();
+        let amount = match genesis.find_currency(instruction.currency) {
+            Some((_, currency)) => currency.format_amount(instruction.amount),
+            None => instruction.amount.to_string(),
+        };
+        Self {
+            id: instruction.id,
+            debtor,
+            creditor: instruction.creditor,
+            amount,
+            currency: instruction.currency.to_string(),
+            outcome: outcome.get_name(),
+            height: certified.get_cursor().height,
+            position: certified.get_cursor().position,
+            time: format_time(certified.get_header().time_ms),
+            payload_length: instruction.payload_length,
+            payload_hash: instruction.payload_hash,
+        }
+    }
+}
+
+impl ResultView {
+    pub(super) fn new(
+        genesis: &Genesis,
+        id: TransferId,
+        result: &TransferResult,
+        include_receipt: bool,
+    ) -> Self {
+        let entry = match result {
+            TransferResult::Certified(entry) | TransferResult::Conflict(entry) => Some(entry),
+            TransferResult::Unknown => None,
+        };
+        let message = match get_status(result) {
+            Status::Settled { .. } => None,
+            Status::Pending => Some("the transfer may still settle; send it again".into()),
+            Status::Rejected(rejection) => Some(rejection.detail),
+        };
+        Self {
+            id,
+            outcome: get_result_name(result),
+            message,
+            transfer: entry.map(|entry| TransferView::new(genesis, entry)),
+            receipt: entry.filter(|_| include_receipt).map(CertifiedEntry::to_receipt),
+        }
+    }
+}

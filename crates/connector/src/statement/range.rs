@@ -1,0 +1,88 @@
+//! Translates a range of heights or times into the two blocks that bound it.
+
+use std::time::Duration;
+
+use pelham_client::{Client, ReadOptions};
+use pelham_types::{Header, Height};
+use tokio::time::{Instant, sleep};
+
+use super::StatementError;
+
+/// How long to wait for a block at or after the end time, so that the current time is a valid end.
+const END_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// One end of a statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bound {
+    /// A height, which the statement includes at either end.
+    Height(Height),
+    /// Unix time in milliseconds: inclusive at the start and exclusive at the end, so that
+    /// consecutive periods share no block.
+    TimeMs(u64),
+}
+
+/// Returns the heights whose balances open and close the statement.
+pub(super) async fn resolve_range(
+    client: &Client,
+    (start, end): (Option<Bound>, Option<Bound>),
+    read: ReadOptions,
+) -> Result<(Height, Height), StatementError> {
+    let latest = fetch_latest_header(client, end, read).await?;
+    let closing = match end {
+        None => latest.height,
+        Some(Bound::Height(height)) => height,
+        Some(Bound::TimeMs(time_ms)) => find_height_before(client, time_ms, &latest, read).await?,
+    };
+    let opening = match start {
+        None => 0,
+        Some(Bound::Height(height)) => height.saturating_sub(1),
+        Some(Bound::TimeMs(time_ms)) => find_height_before(client, time_ms, &latest, read).await?,
+    };
+    if opening > closing {
+        return Err(StatementError::ReversedRange { first: opening + 1, last: closing });
+    }
+    Ok((opening, closing))
+}
+
+/// Returns a header at or after `end`. Before there is one, the range could still gain entries.
+async fn fetch_latest_header(
+    client: &Client,
+    end: Option<Bound>,
+    read: ReadOptions,
+) -> Result<Header, StatementError> {
+    let deadline = Instant::now() + END_TIMEOUT;
+    loop {
+        let header = client.get_header(None, read).await?.header;
+        match end {
+            Some(Bound::Height(height)) if header.height < height => {}
+            Some(Bound::TimeMs(time_ms)) if header.time_ms < time_ms => {}
+            _ => return Ok(header),
+        }
+        if Instant::now() >= deadline {
+            let Header { height, time_ms, .. } = header;
+            return Err(StatementError::EndNotReached { height, time_ms });
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the last height before `time_ms`, or 0. Block times never decrease, and every header of
+/// the binary search is certified, so a validator cannot shift the result.
+async fn find_height_before(
+    client: &Client,
+    time_ms: u64,
+    latest: &Header,
+    read: ReadOptions,
+) -> Result<Height, StatementError> {
+    let (mut low, mut high) = (0, latest.height);
+    while low < high {
+        let middle = high - (high - low) / 2;
+        if client.get_header(Some(middle), read).await?.header.time_ms < time_ms {
+            low = middle;
+        } else {
+            high = middle - 1;
+        }
+    }
+    Ok(low)
+}
