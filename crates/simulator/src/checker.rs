@@ -1,0 +1,166 @@
+//! The safety invariants, checked against what validators send and execute.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pelham_store::ExecutionTask;
+use pelham_types::{
+    BatchName, BlockId, Digest, Header, Height, MemberIndex, MemberSet, Round, TransferId,
+    frame::{AvailabilityMessage, ConsensusMessage, Message},
+};
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum Violation {
+    #[error("two different headers exist at height {0}")]
+    Fork(Height),
+    #[error("validator {0} sent a finalize vote and voted for another block of round {1}")]
+    ConflictingVotes(MemberIndex, Round),
+    #[error("validator {0} ACKed two digests for {1:?}")]
+    ConflictingAcks(MemberIndex, BatchName),
+    #[error("a block of round {0} was notarized with fewer than q votes")]
+    NotarizedWithoutQuorum(Round),
+    #[error("height {0} was certified with fewer than q shares")]
+    CertifiedWithoutQuorum(Height),
+    #[error("{0:?} was executed with fewer than q ACKs")]
+    ExecutedWithoutQuorum(BatchName),
+    #[error("transfer {1} of member {0} has two entries")]
+    DuplicateTransfer(MemberIndex, TransferId),
+    #[error("validator {0} has an intact disk, but lost something that it had signed")]
+    LostSyncedState(MemberIndex),
+    #[error("validator {0} is ready, but lacks height {1}, which was certified before its start")]
+    ForgottenReceipt(MemberIndex, Height),
+    #[error("validator {0} stopped without a disk fault: {1}")]
+    UnexpectedStop(MemberIndex, String),
+    #[error("no progress after the faults ended: {0}")]
+    NoProgress(String),
+}
+
+/// Everything that validators have sent, across all of their restarts.
+pub(crate) struct Checker {
+    quorum: usize,
+    headers: BTreeMap<Height, Header>,
+    voters: BTreeMap<BlockId, MemberSet>,
+    finalize_votes: BTreeMap<(Round, MemberIndex), Digest>,
+    ackers: BTreeMap<BatchName, BTreeMap<Digest, MemberSet>>,
+    header_signers: BTreeMap<Header, MemberSet>,
+    /// Notarizations that a validator used, checked once all of that poll's messages are recorded.
+    unchecked_parents: BTreeSet<BlockId>,
+    pub certified_height: Height,
+}
+
+impl Checker {
+    pub fn new(quorum: usize) -> Self {
+        let (headers, voters, finalize_votes, ackers, header_signers, unchecked_parents) =
+            Default::default();
+        Self {
+            quorum,
+            headers,
+            voters,
+            finalize_votes,
+            ackers,
+            header_signers,
+            unchecked_parents,
+            certified_height: 0,
+        }
+    }
+
+    pub fn check_header(&mut self, header: Header) -> Result<(), Violation> {
+        let known = self.headers.entry(header.height).or_insert(header);
+        (*known == header).then_some(()).ok_or(Violation::Fork(header.height))
+    }
+
+    pub fn check_message(
+        &mut self,
+        sender: MemberIndex,
+        message: &Message,
+    ) -> Result<(), Violation> {
+        match message {
+            Message::Consensus(ConsensusMessage::Proposal(proposal)) => {
+                self.unchecked_parents.insert(proposal.block.get_parent_id());
+            }
+            Message::Consensus(ConsensusMessage::Vote(proposal, _)) => {
+                let block = proposal.block.compute_id();
+                self.voters.entry(block).or_default().insert(sender);
+                return self.check_votes(sender, block.round);
+            }
+            Message::Consensus(ConsensusMessage::Finalize(block)) => {
+                let previous = self.finalize_votes.insert((block.round, sender), block.digest);
+                if previous.is_some_and(|digest| digest != block.digest) {
+                    return Err(Violation::ConflictingVotes(sender, block.round));
+                }
+                return self.check_votes(sender, block.round);
+            }
+            Message::Availability(AvailabilityMessage::Acks { round, digests }) => {
+                for &(author, digest) in digests {
+                    self.check_ack(sender, BatchName { round: *round, author }, digest)?;
+                }
+            }
+            Message::HeaderShare(header, _) => {
+                self.header_signers.entry(**header).or_default().insert(sender);
+                return self.check_header(**header);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_votes(&self, sender: MemberIndex, round: Round) -> Result<(), Violation> {
+        let Some(digest) = self.finalize_votes.get(&(round, sender)) else { return Ok(()) };
+        let blocks = self.voters.range(BlockId { round, digest: Digest::ZERO }..);
+        let mut blocks = blocks.take_while(|(block, _)| block.round == round);
+        let has_conflict =
+            blocks.any(|(block, voters)| block.digest != *digest && voters.contains(sender));
+        (!has_conflict).then_some(()).ok_or(Violation::ConflictingVotes(sender, round))
+    }
+
+    fn check_ack(
+        &mut self,
+        sender: MemberIndex,
+        name: BatchName,
+        digest: Digest,
+    ) -> Result<(), Violation> {
+        let ackers = self.ackers.entry(name).or_default();
+        ackers.entry(digest).or_default().insert(sender);
+        let digest_count = ackers.values().filter(|senders| senders.contains(sender)).count();
+        (digest_count == 1).then_some(()).ok_or(Violation::ConflictingAcks(sender, name))
+    }
+
+    /// Checks that each notarization, certificate and executed batch has its quorum. The members
+    /// of `presumed` count toward every quorum, because their messages are not recorded.
+    pub fn check_quorums(
+        &mut self,
+        tasks: &[ExecutionTask],
+        presumed: MemberSet,
+    ) -> Result<(), Violation> {
+        let quorum = self.quorum;
+        let lacks_quorum = |senders: Option<&MemberSet>| {
+            senders.map_or(0, |senders| senders.subtract(&presumed).len()) + presumed.len() < quorum
+        };
+        for parent in std::mem::take(&mut self.unchecked_parents) {
+            if parent.round > 0 && lacks_quorum(self.voters.get(&parent)) {
+                return Err(Violation::NotarizedWithoutQuorum(parent.round));
+            }
+        }
+        for task in tasks {
+            match task {
+                ExecutionTask::Certificate(certified) => {
+                    if lacks_quorum(self.header_signers.get(&certified.header)) {
+                        return Err(Violation::CertifiedWithoutQuorum(certified.header.height));
+                    }
+                    self.certified_height = self.certified_height.max(certified.header.height);
+                }
+                ExecutionTask::Block { block, .. } => {
+                    for id in &block.batches {
+                        if lacks_quorum(
+                            self.ackers.get(&id.name).and_then(|ackers| ackers.get(&id.digest)),
+                        ) {
+                            return Err(Violation::ExecutedWithoutQuorum(id.name));
+                        }
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
