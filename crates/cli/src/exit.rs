@@ -12,7 +12,6 @@ pub enum Exit {
     /// A wrong argument or an unusable file. Nothing was submitted.
     Usage = 2,
     /// No certified answer arrived. A transfer may still settle.
-    #[allow(dead_code)]
     Unknown = 3,
 }
 

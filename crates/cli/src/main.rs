@@ -4,7 +4,11 @@
 
 mod commands;
 mod exit;
+mod files;
 mod output;
+mod payment;
+mod session;
+mod signals;
 mod views;
 
 use std::process::ExitCode;

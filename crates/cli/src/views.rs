@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use pelham_client::CertifiedEntry;
 use pelham_types::{
     Digest, Entry, Genesis, Header, Height, MemberIndex, OPERATOR, Outcome, Receipt, TransferId,
 };
@@ -27,7 +28,7 @@ pub struct TransferView {
 
 impl TransferView {
     /// Describes the entry at `position` of the block with `header`.
-    pub fn new(genesis: &Genesis, header: &Header, position: u32, entry: &Entry) -> Self {
+    fn new(genesis: &Genesis, header: &Header, position: u32, entry: &Entry) -> Self {
         let Entry { debtor, instruction, outcome } = *entry;
         let amount = match genesis.find_currency(instruction.currency) {
             Some((_, currency)) => currency.format_amount(instruction.amount),
@@ -50,6 +51,11 @@ impl TransferView {
         }
     }
 
+    /// Describes a transfer that the client has verified.
+    pub fn from_entry(genesis: &Genesis, entry: &CertifiedEntry) -> Self {
+        Self::new(genesis, entry.get_header(), entry.get_cursor().position, entry.get_entry())
+    }
+
     /// Describes the transfer that `receipt` proves.
     pub fn from_receipt(genesis: &Genesis, receipt: &Receipt) -> Self {
         Self::new(genesis, &receipt.proof.header, receipt.position, &receipt.entry)
@@ -67,6 +73,12 @@ impl fmt::Display for TransferView {
     }
 }
 
+/// Parses a UUID, or derives one from any other non-empty reference.
+pub fn parse_transfer_id(text: &str) -> Result<TransferId, &'static str> {
+    let id = (!text.is_empty()).then(|| pelham_types::derive_transfer_id(text));
+    id.ok_or("the id is empty; give a UUID or a unique reference")
+}
+
 /// Returns a member's name and index, or "the operator".
 pub fn format_member(genesis: &Genesis, member: MemberIndex) -> String {
     match genesis.members.get(usize::from(member)) {
@@ -79,5 +91,5 @@ pub fn format_member(genesis: &Genesis, member: MemberIndex) -> String {
 /// Formats a Unix time as RFC 3339, or as a number if it is out of range.
 pub fn format_time(time_ms: u64) -> String {
     let time = jiff::Timestamp::from_millisecond(time_ms.try_into().unwrap_or(i64::MAX));
-    time.map_or_else(|_| time_ms.to_string(), |time| format!("{time:.3}"))
+    time.map_or_else(|_| time_ms.to_string(), |time| format!("{time:.0}"))
 }

@@ -11,7 +11,9 @@ use std::{
 use pelham_config::{
     ClientConfig, ClientCredentials, ValidatorConfig, load_network, save_genesis, save_secret,
 };
+use pelham_storage::DiskFileSystem;
 use pelham_types::{MemberIndex, Network, OPERATOR, development::DevelopmentNetwork};
+use pelham_validator::{ValidatorError, create_first_log};
 
 use crate::{ClusterError, ClusterOptions};
 
@@ -56,6 +58,7 @@ impl Cluster {
                 ..ValidatorConfig::new("../../genesis.json", "validator.key", "data")
             };
             config.save(&cluster.get_validator_config_file(keys.index))?;
+            create_data_directory(&cluster.get_data_directory(keys.index))?;
         }
         save_secret(&cluster.get_member_directory(OPERATOR).join("operator.key"), &operator_key)?;
         ClientConfig::new("../genesis.json", "operator.key")
@@ -145,4 +148,8 @@ impl Cluster {
         std::os::unix::process::CommandExt::process_group(command, 0);
         Ok(())
     }
+}
+
+fn create_data_directory(path: &Path) -> Result<(), ValidatorError> {
+    create_first_log(Arc::new(DiskFileSystem::open(path)?))
 }

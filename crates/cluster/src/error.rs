@@ -2,8 +2,10 @@
 
 use std::{io, path::PathBuf};
 
+use pelham_client::SubmitError;
 use pelham_config::ConfigError;
-use pelham_types::{GenesisError, MemberIndex};
+use pelham_types::{CurrencyCode, GenesisError, MemberIndex};
+use pelham_validator::ValidatorError;
 
 /// A cluster that cannot be created, started or stopped.
 #[derive(Debug, thiserror::Error)]
@@ -13,6 +15,12 @@ pub enum ClusterError {
     Config(#[from] ConfigError),
     #[error(transparent)]
     Genesis(#[from] GenesisError),
+    #[error(transparent)]
+    Validator(#[from] ValidatorError),
+    #[error(transparent)]
+    Submit(#[from] SubmitError),
+    #[error("the outcome of funding member {member} in {currency} is {outcome}")]
+    NotFunded { member: MemberIndex, currency: CurrencyCode, outcome: &'static str },
     #[error("cannot {action}: {cause}")]
     Io { action: String, cause: io::Error },
     #[error("{0} is not empty and holds no cluster; choose a new or empty directory")]

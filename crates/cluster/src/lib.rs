@@ -14,6 +14,7 @@ mod child;
 mod detached;
 mod directory;
 mod error;
+mod funding;
 mod options;
 mod status;
 
@@ -21,6 +22,7 @@ pub use addresses::Addresses;
 pub use child::{ChildProcess, stop_children};
 pub use directory::Cluster;
 pub use error::ClusterError;
+pub use funding::Funding;
 pub use options::ClusterOptions;
 pub use rustix::process::Signal;
 pub use status::ValidatorStatus;

@@ -8,12 +8,24 @@ use pelham_crypto::{
     signature::{PublicKey, Signature, SigningKey, VerifyingKey},
     threshold::Certificate,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::{BATCH_WINDOW_ROUNDS, BatchId, BatchName, Cryptography, MemberIndex, Round};
 
 /// A block's round and digest. The genesis block's digest is the network id.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
 )]
 pub struct BlockId {
     /// The round, which is also the height.

@@ -8,11 +8,14 @@ use pelham_crypto::{
     Digest, hash_value,
     signature::{Signature, SigningKey, VerifyingKey},
 };
+use serde::{Deserialize, Serialize};
 
 use crate::{BlockId, MemberIndex, Network};
 
 /// A vote or a finalize vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct CastVote {
     /// The block.
     pub block: BlockId,
@@ -21,7 +24,9 @@ pub struct CastVote {
 }
 
 /// A validator's signed claim that its log has reached `sequence`, with the votes of one frame.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct Statement {
     /// Increases whenever the signer's log gains a vote, a batch or an ACK.
     pub sequence: u64,
@@ -32,7 +37,7 @@ pub struct Statement {
 }
 
 /// A statement and the votes that it covers.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct SignedVotes {
     /// The statement.
     pub statement: Statement,
@@ -41,7 +46,7 @@ pub struct SignedVotes {
 }
 
 /// Proof that a validator sent a finalize vote for one block and voted for another of its round.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Evidence {
     /// The validator.
     pub signer: MemberIndex,

@@ -19,6 +19,8 @@ use crate::{
 
 /// The smallest network that tolerates one Byzantine and one silenced validator.
 pub const DEFAULT_VALIDATOR_COUNT: usize = 6;
+/// Each member's opening balance in each currency, in major units.
+pub const OPENING_BALANCE: i64 = 1_000_000_000;
 /// Enough for 120 validators to start on two cores.
 pub const START_TIMEOUT: Duration = Duration::from_secs(180);
 
@@ -127,6 +129,7 @@ async fn start_validators(cluster: &Cluster) -> anyhow::Result<()> {
     }
     let hint = "the cluster did not start, and `pelham cluster stop` ends its other validators";
     cluster.wait_until_ready(indexes, START_TIMEOUT).context(hint)?;
+    cluster.fund_members(OPENING_BALANCE).await.context(hint)?;
     Ok(())
 }
 

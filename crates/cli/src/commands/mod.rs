@@ -1,23 +1,62 @@
 //! The commands, one per file.
 
+mod audit;
+mod balance;
+mod block;
 mod cluster;
+mod demo;
+mod evidence;
+mod fund;
+mod lookup;
+mod transfer;
 mod verify;
+mod watch;
 
 use crate::exit::Exit;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Settle transfers on a temporary local cluster, and verify a receipt offline.
+    Demo(demo::Arguments),
     /// Start, stop or inspect a local development cluster.
     Cluster(cluster::Arguments),
+    /// Pay another member, and wait for the certified outcome.
+    Transfer(transfer::Arguments),
+    /// Show certified balances.
+    Balance(balance::Arguments),
+    /// Show a transfer's certified outcome, and save its receipt or payload.
+    Lookup(lookup::Arguments),
+    /// Show a certified block.
+    Block(block::Arguments),
+    /// Follow one's incoming and outgoing transfers.
+    Watch(watch::Arguments),
     /// Check a receipt offline.
     Verify(verify::Arguments),
+    /// Add to a member's balance, as the settlement operator.
+    Fund(fund::Arguments),
+    /// Take from a member's balance, as the settlement operator.
+    Defund(fund::Arguments),
+    /// Replay a stopped validator's data directory, and check every certificate and total.
+    Audit(audit::Arguments),
+    /// Check evidence of conflicting votes offline.
+    Evidence(evidence::Arguments),
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<Exit> {
         match self {
             Self::Cluster(arguments) => block_on(cluster::run(arguments)),
+            Self::Demo(arguments) => block_on(demo::run(arguments)),
+            Self::Transfer(arguments) => block_on(transfer::run(arguments)),
+            Self::Balance(arguments) => block_on(balance::run(arguments)),
+            Self::Lookup(arguments) => block_on(lookup::run(arguments)),
+            Self::Block(arguments) => block_on(block::run(arguments)),
+            Self::Watch(arguments) => block_on(watch::run(arguments)),
             Self::Verify(arguments) => verify::run(&arguments),
+            Self::Fund(arguments) => block_on(fund::run(arguments, fund::Direction::Fund)),
+            Self::Defund(arguments) => block_on(fund::run(arguments, fund::Direction::Defund)),
+            Self::Audit(arguments) => audit::run(arguments),
+            Self::Evidence(arguments) => evidence::run(&arguments),
         }
     }
 }

@@ -1,15 +1,12 @@
 //! `pelham verify`: checks a receipt against the genesis file, without a network.
 
-use std::{
-    fmt, fs,
-    path::{Path, PathBuf},
-};
+use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use pelham_types::{Network, Receipt};
 use serde::Serialize;
 
-use crate::{exit::Exit, output::Output, views::TransferView};
+use crate::{exit::Exit, files, output::Output, views::TransferView};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -36,8 +33,8 @@ struct Verdict {
 
 pub fn run(arguments: &Arguments) -> anyhow::Result<Exit> {
     let network = pelham_config::load_network(&arguments.genesis)?;
-    let content = read_file(&arguments.receipt)?;
-    let payload = arguments.payload.as_deref().map(read_file).transpose()?;
+    let content = files::read_file(&arguments.receipt, files::MAX_PROOF_BYTES)?;
+    let payload = arguments.payload.as_deref().map(files::read_payload).transpose()?;
     let verdict = match verify_receipt(&network, &content, payload.as_deref()) {
         Ok(transfer) => Verdict { valid: true, transfer: Some(transfer), reason: None },
         Err(error) => Verdict { valid: false, transfer: None, reason: Some(format!("{error:#}")) },
@@ -59,10 +56,6 @@ pub fn verify_receipt(
         "the payload does not match the receipt's payload_length and payload_hash"
     );
     Ok(TransferView::from_receipt(&network.genesis, &receipt))
-}
-
-fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
-    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 impl fmt::Display for Verdict {

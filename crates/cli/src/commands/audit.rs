@@ -1,0 +1,114 @@
+//! `pelham audit`: replays a stopped validator's data directory from the genesis.
+
+use std::{collections::BTreeMap, fmt, path::PathBuf, sync::Arc};
+
+use anyhow::ensure;
+use indicatif::{ProgressBar, ProgressFinish};
+use pelham_config::{ValidatorConfig, load_network, load_secret};
+use pelham_storage::DiskFileSystem;
+use pelham_store::{AuditError, AuditReport, StoreError, audit_directory};
+use pelham_types::{CurrencyCode, Genesis, MemberIndex, ValidatorKeys};
+use serde::Serialize;
+
+use crate::{exit::Exit, output::Output};
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(group = clap::ArgGroup::new("source").required(true))]
+pub struct Arguments {
+    /// Audit the data directory that this validator.toml names.
+    #[arg(long, value_name = "FILE", group = "source")]
+    config: Option<PathBuf>,
+    /// Audit this data directory, such as a backup. Needs no keys.
+    #[arg(long, value_name = "DIR", group = "source", requires_all = ["genesis", "validator"])]
+    directory: Option<PathBuf>,
+    /// The network's genesis file, with --directory.
+    #[arg(long, value_name = "FILE", conflicts_with = "config")]
+    genesis: Option<PathBuf>,
+    /// The validator that wrote the directory, with --directory.
+    #[arg(long, value_name = "INDEX", conflicts_with = "config")]
+    validator: Option<MemberIndex>,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+struct Verdict {
+    valid: bool,
+    #[serde(flatten)]
+    detail: Detail,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Detail {
+    Passed { verified: AuditReport, totals: BTreeMap<CurrencyCode, String> },
+    Failed { reason: String },
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    let (directory, genesis_file, index) = match arguments {
+        Arguments { config: Some(path), .. } => {
+            let config = ValidatorConfig::load(&path)?;
+            let keys: ValidatorKeys = load_secret(&config.key_file)?;
+            (config.data_directory, config.genesis_file, keys.index)
+        }
+        Arguments {
+            directory: Some(path), genesis: Some(genesis), validator: Some(index), ..
+        } => (path, genesis, index),
+        _ => unreachable!("clap requires one complete source"),
+    };
+    let network = load_network(&genesis_file)?;
+    ensure!(directory.is_dir(), "{} is not a directory", directory.display());
+    let file_system = Arc::new(DiskFileSystem::open(&directory)?);
+    let progress = ProgressBar::no_length().with_finish(ProgressFinish::AndClear);
+    let result =
+        audit_directory(file_system, network.clone(), index, move |height, last_height| {
+            progress.set_length(last_height);
+            progress.set_position(height);
+        });
+    let detail = match result {
+        Ok(report) => {
+            Detail::Passed { totals: format_totals(&network.genesis, &report), verified: report }
+        }
+        Err(
+            error @ (AuditError::NoCheckpoint
+            | AuditError::Store(
+                StoreError::WrongNetwork { .. } | StoreError::WrongValidator { .. },
+            )),
+        ) => return Err(error.into()),
+        Err(error) => Detail::Failed { reason: error.to_string() },
+    };
+    let valid = matches!(detail, Detail::Passed { .. });
+    arguments.output.print_value(&Verdict { valid, detail })?;
+    Ok(Exit::from_success(valid))
+}
+
+fn format_totals(genesis: &Genesis, report: &AuditReport) -> BTreeMap<CurrencyCode, String> {
+    let totals = genesis.currencies.iter().zip(&report.totals);
+    totals.map(|(currency, (code, total))| (*code, currency.format_amount(*total))).collect()
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (report, totals) = match &self.detail {
+            Detail::Passed { verified, totals } => (verified, totals),
+            Detail::Failed { reason } => return write!(formatter, "invalid ledger: {reason}"),
+        };
+        writeln!(formatter, "valid ledger")?;
+        let counts = [
+            ("replayed height", report.executed_height),
+            ("certified height", report.certified_height),
+            ("certificates", report.certificate_count),
+            ("batches", report.batch_count),
+            ("bundle signatures", report.bundle_count),
+            ("payload chunks", report.chunk_count),
+            ("transfers", report.entry_count),
+            ("settled transfers", report.settled_count),
+        ];
+        for (name, count) in counts {
+            writeln!(formatter, "{name:<18}{count:>24}")?;
+        }
+        totals.iter().try_for_each(|(code, total)| writeln!(formatter, "total {code}{total:>33}"))
+    }
+}

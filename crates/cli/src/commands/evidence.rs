@@ -1,0 +1,47 @@
+//! `pelham evidence`: checks a proof that a validator signed conflicting votes, without a network.
+
+use std::{fmt, path::PathBuf};
+
+use pelham_types::{Evidence, MemberIndex};
+use serde::Serialize;
+
+use crate::{exit::Exit, files, output::Output};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// An evidence-INDEX.json file from a validator's data directory.
+    evidence: PathBuf,
+    /// The network's genesis file.
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+struct Verdict {
+    valid: bool,
+    signer: Option<MemberIndex>,
+}
+
+pub fn run(arguments: &Arguments) -> anyhow::Result<Exit> {
+    let network = pelham_config::load_network(&arguments.genesis)?;
+    let content = files::read_file(&arguments.evidence, files::MAX_PROOF_BYTES)?;
+    let evidence = serde_json::from_slice::<Evidence>(&content).ok();
+    let signer = evidence.filter(|evidence| evidence.verify(&network)).map(|proof| proof.signer);
+    arguments.output.print_value(&Verdict { valid: signer.is_some(), signer })?;
+    Ok(Exit::from_success(signer.is_some()))
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.signer {
+            Some(signer) => {
+                write!(formatter, "valid evidence: validator {signer} signed conflicting votes")
+            }
+            None => {
+                write!(formatter, "invalid evidence: the file proves no conflict in this network")
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! `pelham lookup`: the certified outcome of a transfer ID, with its receipt and payload.
+
+use std::{fmt, path::PathBuf};
+
+use anyhow::anyhow;
+use pelham_client::Lookup;
+use pelham_types::{Height, OPERATOR, Outcome, TransferId, client_protocol::PayloadResult};
+use serde::Serialize;
+
+use crate::{
+    exit::Exit,
+    files,
+    session::{ClientArguments, ReadArguments, convert_read_error},
+    views::{TransferView, parse_transfer_id},
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The transfer's UUID or reference.
+    #[arg(value_parser = parse_transfer_id)]
+    id: TransferId,
+    #[command(flatten)]
+    client: ClientArguments,
+    #[command(flatten)]
+    read: ReadArguments,
+    /// The member who sent the transfer, or `operator` [default: oneself].
+    #[arg(long, value_name = "MEMBER")]
+    debtor: Option<String>,
+    /// Save the receipt in this file.
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+    /// Save the payload in this file. Only the debtor and the creditor may read it.
+    #[arg(long, value_name = "FILE")]
+    payload: Option<PathBuf>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "outcome", rename = "unknown")]
+struct Absent {
+    id: TransferId,
+    certified_height: Height,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    let (session, id) = (arguments.client.open_session()?, arguments.id);
+    let debtor = match arguments.debtor.as_deref() {
+        None => session.member,
+        Some("operator") => OPERATOR,
+        Some(text) => session.find_member(text)?,
+    };
+    let options = arguments.read.to_options();
+    let lookup = session.client.lookup_transfer(debtor, id, options).await;
+    let entry = match lookup.map_err(convert_read_error)? {
+        Lookup::Found(entry) => entry,
+        Lookup::Absent { height } => {
+            session.output.print_value(&Absent { id, certified_height: height })?;
+            return Ok(Exit::Unknown);
+        }
+    };
+    if let Some(path) = &arguments.receipt {
+        files::write_receipt(path, &entry)?;
+    }
+    if let Some(path) = &arguments.payload {
+        match session.client.get_payload(&entry, options).await.map_err(convert_read_error)? {
+            PayloadResult::Available(payload) => files::write_file(path, &payload)?,
+            PayloadResult::BadEncoding => {
+                let error = anyhow!("the debtor encoded the payload wrongly; ask it for a copy");
+                return Err(Exit::Unknown.wrap_error(error));
+            }
+        }
+    }
+    session.output.print_value(&TransferView::from_entry(session.get_genesis(), &entry))?;
+    Ok(Exit::from_success(entry.get_outcome() == Outcome::Settled))
+}
+
+impl fmt::Display for Absent {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, certified_height } = self;
+        write!(
+            formatter,
+            "unknown: id {id} has no outcome up to height {certified_height}; for an incoming \
+             transfer, name its sender with --debtor"
+        )
+    }
+}

@@ -1,0 +1,117 @@
+//! `pelham watch`: follows a member's certified transfers.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::Context;
+use pelham_client::{ReadError, StreamOptions, StreamedTransfer};
+use pelham_types::{
+    Height,
+    client_protocol::{Cursor, PayloadResult},
+};
+
+use crate::{
+    exit::Exit,
+    files,
+    session::{ClientArguments, ReadArguments, Session, convert_read_error},
+    signals::wait_for_termination,
+    views::TransferView,
+};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    #[command(flatten)]
+    read: ReadArguments,
+    /// Start at this point of the ledger [default: after the latest certified block].
+    #[arg(long, value_name = "HEIGHT[:POSITION]", value_parser = parse_cursor)]
+    from: Option<Cursor>,
+    /// Omit outgoing transfers.
+    #[arg(long)]
+    incoming: bool,
+    /// Save each payload in this directory, as HEIGHT-POSITION.
+    #[arg(long, value_name = "DIR")]
+    payload_directory: Option<PathBuf>,
+    /// Exit after this many transfers.
+    #[arg(long, value_name = "N")]
+    count: Option<usize>,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    let (session, read) = (arguments.client.open_session()?, arguments.read.to_options());
+    if let Some(path) = &arguments.payload_directory {
+        fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
+    }
+    let mut cursor = match arguments.from {
+        Some(cursor) => cursor,
+        None => {
+            let latest = session.client.get_header(None, read).await.map_err(convert_read_error)?;
+            Cursor { height: latest.header.height + 1, position: 0 }
+        }
+    };
+    eprintln!("watching from height {}; press Ctrl-C to stop", cursor.height);
+    let result = tokio::select! {
+        result = print_transfers(&session, &arguments, &mut cursor) => result,
+        () = wait_for_termination() => Ok(()),
+    };
+    eprintln!("resume with --from {}:{}", cursor.height, cursor.position);
+    result.map(|()| Exit::Success)
+}
+
+/// Prints the transfers from `cursor` on, and keeps `cursor` at the first one not yet printed.
+async fn print_transfers(
+    session: &Session,
+    arguments: &Arguments,
+    cursor: &mut Cursor,
+) -> anyhow::Result<()> {
+    let mut stream = session.client.stream_transfers(StreamOptions {
+        from: *cursor,
+        include_outgoing: !arguments.incoming,
+        include_payloads: arguments.payload_directory.is_some(),
+        read: arguments.read.to_options(),
+    });
+    let mut remaining_count = arguments.count.unwrap_or(usize::MAX);
+    while remaining_count > 0 {
+        *cursor = stream.get_cursor();
+        let page = match stream.next_page().await {
+            Ok(page) => page,
+            Err(error @ (ReadError::Timeout { .. } | ReadError::InvalidResponse { .. })) => {
+                eprintln!("retrying: {error}");
+                tokio::time::sleep(RETRY_DELAY).await;
+                continue;
+            }
+            Err(error) => return Err(convert_read_error(error)),
+        };
+        for transfer in page.iter().take(remaining_count) {
+            if let Some(directory) = &arguments.payload_directory {
+                save_payload(directory, transfer)?;
+            }
+            let view = TransferView::from_entry(session.get_genesis(), &transfer.entry);
+            session.output.print_value(&view)?;
+            *cursor = transfer.entry.get_cursor().get_next();
+            remaining_count -= 1;
+        }
+    }
+    Ok(())
+}
+
+fn save_payload(directory: &Path, transfer: &StreamedTransfer) -> anyhow::Result<()> {
+    let Cursor { height, position } = transfer.entry.get_cursor();
+    let Some(PayloadResult::Available(payload)) = &transfer.payload else {
+        eprintln!("warning: the debtor encoded the payload at {height}:{position} wrongly");
+        return Ok(());
+    };
+    files::write_file(&directory.join(format!("{height}-{position}")), payload)
+}
+
+fn parse_cursor(text: &str) -> Result<Cursor, std::num::ParseIntError> {
+    let (height, position) = text.split_once(':').unwrap_or((text, "0"));
+    let (height, position): (Height, u32) = (height.parse()?, position.parse()?);
+    Ok(Cursor { height, position }.max(Cursor { height: 1, position: 0 }))
+}

@@ -1,0 +1,97 @@
+//! What all client commands share: their options, and a client built from `client.toml`.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Context, anyhow};
+use pelham_client::{Client, ClientOptions, ReadError, ReadOptions};
+use pelham_config::{ClientConfig, ClientCredentials};
+use pelham_types::{Currency, CurrencyCode, Genesis, Height, MemberIndex, Network};
+
+use crate::{exit::Exit, output::Output};
+
+/// The options of every client command.
+#[derive(clap::Args)]
+pub struct ClientArguments {
+    /// The member's client.toml.
+    #[arg(long, value_name = "FILE", env = "PELHAM_CONFIG")]
+    pub config: PathBuf,
+    /// Give up after this long [default: 60 for an outcome, 10 for a read].
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    pub timeout: Option<u64>,
+    #[command(flatten)]
+    pub output: Output,
+}
+
+/// The options of every certified read.
+#[derive(clap::Args)]
+pub struct ReadArguments {
+    /// Ask only this validator.
+    #[arg(long, value_name = "INDEX")]
+    validator: Option<MemberIndex>,
+    /// Accept no answer from below this height.
+    #[arg(long, value_name = "HEIGHT", default_value_t = 0)]
+    min_height: Height,
+}
+
+/// A client, and the network that it belongs to.
+pub struct Session {
+    pub client: Client,
+    pub network: Arc<Network>,
+    pub member: MemberIndex,
+    pub output: Output,
+}
+
+impl ReadArguments {
+    pub fn to_options(&self) -> ReadOptions {
+        ReadOptions { validator: self.validator, min_height: self.min_height }
+    }
+}
+
+impl ClientArguments {
+    /// Loads the configuration. The client connects when it is first used.
+    pub fn open_session(&self) -> anyhow::Result<Session> {
+        let ClientCredentials { network, member, key } =
+            ClientConfig::load(&self.config)?.load_credentials()?;
+        let mut options = ClientOptions::default();
+        if let Some(timeout) = self.timeout.map(Duration::from_secs) {
+            (options.receipt_timeout, options.read_timeout) = (timeout, timeout);
+        }
+        let client = Client::new(network.clone(), member, key, options)?;
+        Ok(Session { client, network, member, output: self.output })
+    }
+}
+
+impl Session {
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.network.genesis
+    }
+
+    /// Finds a member by index, BIC or clearing-system id.
+    pub fn find_member(&self, text: &str) -> anyhow::Result<MemberIndex> {
+        let last_index = self.network.bounds.validator_count - 1;
+        self.get_genesis().find_member(text).with_context(|| {
+            format!(
+                "{text:?} is not a member; give an index from 0 to {last_index}, or a BIC or \
+                 clearing-system id from the genesis file"
+            )
+        })
+    }
+
+    /// Finds a currency of the genesis.
+    pub fn find_currency(&self, code: CurrencyCode) -> anyhow::Result<Currency> {
+        let genesis = self.get_genesis();
+        let (_, currency) = genesis.find_currency(code).ok_or_else(|| {
+            let codes: Vec<_> = genesis.currencies.iter().map(|known| known.code).collect();
+            anyhow!("the network does not settle {code}; its currencies are {codes:?}")
+        })?;
+        Ok(currency)
+    }
+}
+
+/// Gives a failed read its exit code.
+pub fn convert_read_error(error: ReadError) -> anyhow::Error {
+    match error {
+        ReadError::InvalidRequest { .. } | ReadError::UnknownValidator(_) => error.into(),
+        _ => Exit::Unknown.wrap_error(error),
+    }
+}

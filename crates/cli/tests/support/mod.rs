@@ -1,0 +1,181 @@
+//! Runs the `pelham` program against a real cluster of validator processes.
+
+#![allow(dead_code, reason = "each test program uses a part of this module")]
+#![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, Output},
+    thread,
+    time::{Duration, Instant},
+};
+
+use pelham_cluster::{ChildProcess, Cluster, ClusterOptions};
+use pelham_types::MemberIndex;
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Generous, because tests share a small machine.
+pub const TIMEOUT: Duration = Duration::from_secs(90);
+/// Each member's opening balance in each currency, in major units.
+pub const OPENING_BALANCE: i64 = 1_000_000;
+
+/// Six funded validators (f = 1, k = 1, q = 4) that are killed when the value is dropped.
+pub struct TestCluster {
+    /// By index; `None` while a validator is stopped.
+    pub validators: Vec<Option<ChildProcess>>,
+    pub cluster: Cluster,
+    directory: TempDir,
+}
+
+/// What a finished command printed.
+#[derive(Debug)]
+pub struct CommandResult {
+    pub exit_code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl TestCluster {
+    /// Creates the files, and starts no validator.
+    pub fn create() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let options = ClusterOptions::new(6).unwrap();
+        let cluster = Cluster::create(&directory.path().join("cluster"), &options).unwrap();
+        Self { validators: (0..6).map(|_| None).collect(), cluster, directory }
+    }
+
+    /// Starts all validators and funds all members. Must be called outside a tokio runtime.
+    pub fn start() -> Self {
+        let mut test = Self::create();
+        test.start_validators(0..6);
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(test.cluster.fund_members(OPENING_BALANCE)).unwrap();
+        test
+    }
+
+    /// Starts `pelham validator run` with further `arguments`, without waiting.
+    pub fn spawn_validator(&mut self, index: MemberIndex, arguments: &[&str]) {
+        let mut command = build_command(&["validator", "run"]);
+        command.args(arguments);
+        self.validators[usize::from(index)] = Some(self.cluster.start_child(index, command).unwrap());
+    }
+
+    /// Starts validators and waits until they are ready.
+    pub fn start_validators(&mut self, indexes: impl IntoIterator<Item = MemberIndex> + Clone) {
+        indexes.clone().into_iter().for_each(|index| self.spawn_validator(index, &[]));
+        self.cluster.wait_until_ready(indexes, TIMEOUT).unwrap();
+    }
+
+    /// Removes a running validator's process from the cluster. Dropping it sends SIGKILL.
+    pub fn take_validator(&mut self, index: MemberIndex) -> ChildProcess {
+        self.validators[usize::from(index)].take().unwrap()
+    }
+
+    /// Sends SIGKILL to validators and waits for their exit.
+    pub fn kill_validators(&mut self, indexes: impl IntoIterator<Item = MemberIndex>) {
+        let mut killed: Vec<_> = indexes.into_iter().map(|index| self.take_validator(index)).collect();
+        killed.iter_mut().for_each(|child| child.send_signal(pelham_cluster::Signal::KILL));
+    }
+
+    /// Returns the path of a scratch file. Commands run in its directory.
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    /// Returns `pelham ARGUMENTS --config FILE` for a member or the operator.
+    pub fn build_client_command(&self, member: MemberIndex, arguments: &str) -> Command {
+        let mut command = self.build_scratch_command(arguments);
+        command.arg("--config").arg(self.cluster.get_client_config_file(member));
+        command
+    }
+
+    /// Runs `pelham ARGUMENTS --config FILE`, with `arguments` split at spaces.
+    pub fn run_as(&self, member: MemberIndex, arguments: &str) -> CommandResult {
+        self.build_client_command(member, arguments).output().unwrap().into()
+    }
+
+    /// Runs `pelham ARGUMENTS` in the scratch directory, where the cluster is `cluster/`.
+    pub fn run_command(&self, arguments: &str) -> CommandResult {
+        self.build_scratch_command(arguments).output().unwrap().into()
+    }
+
+    /// Returns the status code and body of a validator's status endpoint, if it answers.
+    pub fn fetch_page(&self, index: MemberIndex, path: &str) -> Option<(u16, String)> {
+        let request = ureq::get(self.cluster.get_status_url(index).unwrap() + path).config();
+        let request = request.proxy(None).http_status_as_error(false).timeout_global(Some(TIMEOUT));
+        let mut response = request.build().call().ok()?;
+        Some((response.status().as_u16(), response.body_mut().read_to_string().ok()?))
+    }
+
+    fn build_scratch_command(&self, arguments: &str) -> Command {
+        build_command_in(self.directory.path(), arguments)
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        for index in (0..6).filter(|_| thread::panicking()) {
+            let log = fs::read_to_string(self.cluster.get_log_file(index)).unwrap_or_default();
+            eprintln!("--- log of validator {index}\n{log}");
+        }
+    }
+}
+
+impl CommandResult {
+    /// Asserts the exit code.
+    #[track_caller]
+    pub fn expect_exit(self, expected: i32) -> Self {
+        assert_eq!(self.exit_code, Some(expected), "{self:#?}");
+        self
+    }
+
+    /// Asserts the exit code, and parses standard output.
+    #[track_caller]
+    pub fn expect_json(self, expected_exit_code: i32) -> Value {
+        serde_json::from_str(&self.expect_exit(expected_exit_code).stdout).unwrap()
+    }
+
+    /// Asserts the exit code, and that standard error contains `text`.
+    #[track_caller]
+    pub fn expect_error(self, expected_exit_code: i32, text: &str) {
+        assert!(self.stderr.contains(text), "expected {text:?} in {self:#?}");
+        self.expect_exit(expected_exit_code);
+    }
+}
+
+impl From<Output> for CommandResult {
+    fn from(output: Output) -> Self {
+        let [stdout, stderr] =
+            [output.stdout, output.stderr].map(|bytes| String::from_utf8_lossy(&bytes).into());
+        Self { exit_code: output.status.code(), stdout, stderr }
+    }
+}
+
+/// Returns `pelham ARGUMENTS`.
+pub fn build_command(arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_pelham"));
+    command.args(arguments).env_remove("PELHAM_CONFIG").env_remove("PELHAM_LOG");
+    command
+}
+
+/// Returns `pelham ARGUMENTS` in `directory`, with `arguments` split at spaces.
+pub fn build_command_in(directory: &Path, arguments: &str) -> Command {
+    let mut command = build_command(&arguments.split_whitespace().collect::<Vec<_>>());
+    command.current_dir(directory);
+    command
+}
+
+/// Polls until `poll` returns a value, and panics with `description` after [`TIMEOUT`].
+#[track_caller]
+pub fn wait_until<T>(description: &str, mut poll: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        if let Some(value) = poll() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        thread::sleep(Duration::from_millis(25));
+    }
+}

@@ -1,0 +1,63 @@
+//! Clients of a cluster, and opening balances.
+
+use pelham_client::{Client, ClientOptions, Transfer, TransferResult};
+use pelham_config::ClientCredentials;
+use pelham_types::{CurrencyCode, MemberIndex, OPERATOR, Outcome, derive_transfer_id};
+
+use crate::{Cluster, ClusterError};
+
+/// An opening balance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Funding {
+    /// The member.
+    pub member: MemberIndex,
+    /// The currency.
+    pub currency: CurrencyCode,
+    /// Minor units, above zero.
+    pub amount: i64,
+}
+
+impl Cluster {
+    /// Returns a client for a member or for [`OPERATOR`]. Must be called inside a tokio runtime.
+    pub fn create_client(&self, member: MemberIndex) -> Result<Client, ClusterError> {
+        let ClientCredentials { network, member, key } = self.load_credentials(member)?;
+        let client = Client::new(network, member, key, ClientOptions::default());
+        Ok(client.expect("load_credentials found the member by its key"))
+    }
+
+    /// Gives every member an opening balance of `major_units` in every currency.
+    pub async fn fund_members(&self, major_units: i64) -> Result<(), ClusterError> {
+        let network = self.get_network();
+        let fundings = network.bounds.iter_members().flat_map(|member| {
+            network.genesis.currencies.iter().map(move |currency| {
+                let amount = major_units.saturating_mul(10_i64.pow(currency.exponent.into()));
+                Funding { member, currency: currency.code, amount }
+            })
+        });
+        self.fund_accounts(&fundings.collect::<Vec<_>>()).await
+    }
+
+    /// Settles `fundings` as the operator. An account's opening balance has a fixed transfer ID, so
+    /// repeating the call changes nothing.
+    pub async fn fund_accounts(&self, fundings: &[Funding]) -> Result<(), ClusterError> {
+        let operator = self.create_client(OPERATOR)?;
+        let mut pending = Vec::new();
+        for &Funding { member, currency, amount } in fundings {
+            let id = derive_transfer_id(&format!("opening-balance-{member}-{currency}"));
+            pending
+                .push(operator.submit(Transfer::new(member, currency, amount).with_id(id)).await?);
+        }
+        for (&Funding { member, currency, .. }, result) in fundings.iter().zip(pending) {
+            let outcome = match result.await {
+                TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Settled => {
+                    continue;
+                }
+                TransferResult::Certified(entry) => entry.get_outcome().get_name(),
+                TransferResult::Conflict(_) => "a conflict with an earlier opening balance",
+                TransferResult::Unknown => "unknown; check that a quorum of validators is running",
+            };
+            return Err(ClusterError::NotFunded { member, currency, outcome });
+        }
+        Ok(())
+    }
+}
