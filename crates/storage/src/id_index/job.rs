@@ -24,7 +24,7 @@ pub(super) enum Task {
 /// The state that the writer shares with jobs.
 pub(super) struct Scheduler {
     name: String,
-    memtable_capacity: usize,
+    split_count: u64,
     /// Locked for a whole step, so tasks complete in order whichever thread runs them.
     compactor: Mutex<Compactor>,
     tasks: Mutex<VecDeque<Task>>,
@@ -63,10 +63,10 @@ impl std::fmt::Debug for Job {
 }
 
 impl Scheduler {
-    pub fn new(name: &str, memtable_capacity: usize, compactor: Compactor) -> Self {
+    pub fn new(name: &str, split_count: u64, compactor: Compactor) -> Self {
         Self {
             name: name.to_owned(),
-            memtable_capacity,
+            split_count,
             runs: ArcSwap::from_pointee(compactor.runs.clone()),
             compactor: Mutex::new(compactor),
             tasks: Mutex::default(),
@@ -122,7 +122,7 @@ impl Scheduler {
                 sync_files()?;
                 compactor.write_checkpoint(user_state)?;
             }
-            None => match compactor.runs.plan_merge(self.memtable_capacity) {
+            None => match compactor.runs.plan_merge(self.split_count) {
                 Some(plan) => compactor.merge_runs(plan)?,
                 None => return Ok(false),
             },

@@ -105,9 +105,11 @@ impl IdIndex {
             let reason = format!("memtable_capacity must be from 1 to {MAX_CAPACITY}");
             return Err(StorageError::invalid_request(name, reason));
         }
+        let split_count =
+            run_set::choose_split_count(config.memtable_capacity, file_system.generate_salt());
         let (compactor, user_state) = Compactor::open(file_system, name)?;
         let permutation = Arc::new(Permutation::new(compactor.secret));
-        let scheduler = Arc::new(Scheduler::new(name, config.memtable_capacity, compactor));
+        let scheduler = Arc::new(Scheduler::new(name, split_count, compactor));
         let view = View {
             active: Arc::new(Memtable::new(config.memtable_capacity)),
             active_count: 0,

@@ -5,6 +5,7 @@
 //! a shard, a run is merged with all newer ones once they are large enough relative to it. How
 //! large depends on whether the writer probes the run: merging saves nothing for time-ordered IDs.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -13,8 +14,8 @@ use super::run::Run;
 
 /// A partition with more runs is merged before any further flush.
 const MAX_PARTITION_RUNS: usize = 40;
-/// The root is split at this multiple of the memtable capacity.
-const SPLIT_MEMTABLE_COUNT: u64 = 16;
+/// The root is split at a multiple of the memtable capacity in this range.
+const SPLIT_MEMTABLE_COUNTS: Range<u64> = 10..26;
 /// A run is merged when newer runs hold this multiple of its entries.
 const PROBED_MERGE_RATIO: u64 = 3;
 const UNPROBED_MERGE_RATIO: u64 = 20;
@@ -34,6 +35,15 @@ pub(super) struct MergePlan {
     /// The shard of each output run.
     pub output_shards: Vec<Option<u8>>,
     pub is_probed: bool,
+}
+
+/// Returns the number of root entries that triggers a split, as a function of `random`.
+///
+/// All validators insert the same IDs. With one threshold they would all merge at the same time,
+/// and their log syncs would slow down together.
+pub(super) fn choose_split_count(memtable_capacity: usize, random: u64) -> u64 {
+    let Range { start, end } = SPLIT_MEMTABLE_COUNTS;
+    start * memtable_capacity as u64 + random % ((end - start) * memtable_capacity as u64)
 }
 
 pub(super) fn count_entries(runs: &[Arc<Run>]) -> u64 {
@@ -74,10 +84,9 @@ impl RunSet {
     }
 
     /// Returns the next merge, or `None` if none is due.
-    pub fn plan_merge(&self, memtable_capacity: usize) -> Option<MergePlan> {
+    pub fn plan_merge(&self, split_count: u64) -> Option<MergePlan> {
         // The newest run stays in the root, because slightly late IDs still probe it.
         let older_runs = &self.root[..self.root.len().saturating_sub(1)];
-        let split_count = SPLIT_MEMTABLE_COUNT * memtable_capacity as u64;
         if count_entries(older_runs) >= split_count {
             let output_shards = (0..SHARD_COUNT as u8).map(Some).collect();
             return Some(MergePlan {
