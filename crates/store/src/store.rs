@@ -20,6 +20,7 @@ use crate::{
 };
 
 type CertifiedListener = Box<dyn Fn(Height) + Send + Sync>;
+type BatchListener = Box<dyn Fn(&HashedBatch) + Send + Sync>;
 type BlockCache = Mutex<BoundedCache<Height, Arc<ExecutedBlock>>>;
 
 /// Reads of the ledger, from any thread. A method that returns a `Result` may wait for the disk.
@@ -38,6 +39,7 @@ pub struct Store {
     executed_entry_count: AtomicU64,
     certified_height: AtomicU64,
     certified_listener: RwLock<Option<CertifiedListener>>,
+    batch_listener: RwLock<Option<BatchListener>>,
     is_marked_damaged: AtomicBool,
 }
 
@@ -63,6 +65,7 @@ impl Store {
             executed_entry_count: state.ledger.get_entry_count().into(),
             certified_height: state.certified_height.into(),
             certified_listener: RwLock::default(),
+            batch_listener: RwLock::default(),
             is_marked_damaged: AtomicBool::new(false),
         })
     }
@@ -74,8 +77,19 @@ impl Store {
 
     /// Adds batches whose records are synced. One with chunks replaces one without.
     pub fn insert_batches(&self, batches: impl IntoIterator<Item = StoredBatch>) {
-        let mut pending = self.pending.lock();
-        batches.into_iter().for_each(|batch| pending.insert_batch(batch));
+        let listener = self.batch_listener.read();
+        for batch in batches {
+            if let (Some(listener), Some(cached)) = (&*listener, &batch.cached) {
+                listener(cached);
+            }
+            self.pending.lock().insert_batch(batch);
+        }
+    }
+
+    /// Sets the function that [`Self::insert_batches`] calls with each cached batch. It runs on
+    /// the thread that handles frames, so it must not block.
+    pub fn set_batch_listener(&self, listener: Box<dyn Fn(&HashedBatch) + Send + Sync>) {
+        *self.batch_listener.write() = Some(listener);
     }
 
     /// Returns the inserted batches with `ids`. Each is retained at least until the executed

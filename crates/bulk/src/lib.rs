@@ -1,0 +1,106 @@
+//! Requests between validators that use their own connections, so they never delay frames.
+//!
+//! - [`Bulk::send_request`] and [`Bulk::serve_connection`] exchange
+//!   [`PeerRequest`]s and [`PeerResponse`]s. A connection carries one request at a time.
+//! - [`Bulk::read_payloads`] returns any certified transfer's payload: from a cache, from the
+//!   batch's author, or by reconstruction from chunks. It trusts only the debtor's chunk root.
+//! - [`Bulk::run_repair`] recomputes the chunks that this validator missed.
+//!
+//! All of it needs a tokio runtime. Disk reads and erasure coding run on its blocking threads.
+
+#![forbid(unsafe_code)]
+
+mod blocking;
+mod chunk_collector;
+mod client;
+mod fetch;
+mod payloads;
+mod rate_limiter;
+mod repair;
+mod server;
+
+use std::{net::IpAddr, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use pelham_network::Identity;
+use pelham_store::{BoundedCache, Store};
+use pelham_types::{
+    Digest, MemberIndex, Network,
+    peer_protocol::{PeerRequest, PeerResponse},
+};
+use tokio::sync::Semaphore;
+
+pub use self::payloads::PayloadError;
+use self::{client::Client, server::Server};
+
+/// The size limit of the payloads that this validator keeps as their gateway.
+const AUTHORED_CACHE_BYTES: usize = 32 << 20;
+/// The size limit of the payloads that this validator has fetched for its clients.
+const FETCHED_CACHE_BYTES: usize = 16 << 20;
+/// The most groups of bundles that are fetched at a time.
+const MAX_CONCURRENT_FETCHES: usize = 16;
+
+/// Replaces the response to a peer's request, or returns `None` to send nothing. For fault tests.
+pub type ResponseFilter =
+    Arc<dyn Fn(MemberIndex, &PeerRequest, PeerResponse) -> Option<PeerResponse> + Send + Sync>;
+
+type PayloadCache = Mutex<BoundedCache<Digest, Bytes>>;
+
+/// The arguments of [`Bulk::new`].
+pub struct BulkSetup {
+    /// The network, whose genesis has the peers' service addresses.
+    pub network: Arc<Network>,
+    /// This validator's index.
+    pub own_index: MemberIndex,
+    /// This validator's TLS identity.
+    pub identity: Identity,
+    /// The local address of outgoing connections, or `None` to let the operating system choose.
+    pub source_ip: Option<IpAddr>,
+    /// This validator's store.
+    pub store: Arc<Store>,
+    /// `None` for an honest validator.
+    pub response_filter: Option<ResponseFilter>,
+}
+
+/// One validator's client and server for bulk requests.
+pub struct Bulk {
+    network: Arc<Network>,
+    own_index: MemberIndex,
+    store: Arc<Store>,
+    client: Arc<Client>,
+    server: Server,
+    authored_payloads: Arc<PayloadCache>,
+    fetched_payloads: PayloadCache,
+    fetch_permits: Semaphore,
+}
+
+impl Bulk {
+    /// Creates the client and the server. Connections are opened on first use.
+    pub fn new(setup: BulkSetup) -> Arc<Self> {
+        let BulkSetup { network, own_index, identity, source_ip, store, response_filter } = setup;
+        Arc::new(Self {
+            client: Arc::new(Client::new(network.clone(), identity, source_ip)),
+            server: Server::new(network.bounds, response_filter),
+            network,
+            own_index,
+            store,
+            authored_payloads: Arc::new(Mutex::new(BoundedCache::new(AUTHORED_CACHE_BYTES))),
+            fetched_payloads: Mutex::new(BoundedCache::new(FETCHED_CACHE_BYTES)),
+            fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
+        })
+    }
+
+    /// Sends `request` to `peer`, and returns its unverified response, or `Unavailable` after a
+    /// failure or a timeout.
+    pub async fn send_request(&self, peer: MemberIndex, request: PeerRequest) -> PeerResponse {
+        self.client.send_request(peer, &request).await
+    }
+
+    /// Keeps the concatenated `payloads` of a bundle that this validator has checked as its
+    /// gateway, so that readers need no reconstruction while the bundle is recent.
+    pub fn cache_payloads(&self, bundle_digest: Digest, payloads: Bytes) {
+        let size_bytes = payloads.len();
+        self.authored_payloads.lock().insert(bundle_digest, payloads, size_bytes);
+    }
+}

@@ -1,0 +1,151 @@
+//! Background repair of the chunks that this validator missed.
+//!
+//! The store chooses the batches, newest first. Each step fetches their payloads, encodes them and
+//! stores this validator's chunks. The steps are paced by their estimated CPU time, peers'
+//! included, to a share of a core that falls as the ledger's load rises.
+
+use std::time::Duration;
+
+use pelham_crypto::erasure::ErasureCode;
+use pelham_store::{MissingBatch, RepairedBatch, Store, StoreError};
+use pelham_types::{Height, MemberIndex, client_protocol::PayloadResult};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Bulk,
+    blocking::run_blocking,
+    fetch::{FetchedBundle, split_into_groups},
+};
+
+/// The share of a core up to [`LIGHT_LOAD_PER_SECOND`].
+const MAX_CPU_SHARE: f64 = 0.5;
+/// Above this rate of entries, the share is inversely proportional to the rate.
+const LIGHT_LOAD_PER_SECOND: f64 = 400.0;
+const MIN_CPU_SHARE: f64 = 0.01;
+/// The total bundle weight of one step at the largest share: about 4 MB of 2 KB payloads.
+const MAX_STEP_WEIGHT: f64 = 4096.0;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const SAVE_INTERVAL: Duration = Duration::from_secs(10);
+
+// The CPU time of a step, on this validator and its peers together.
+const STEP_CPU_TIME: Duration = Duration::from_micros(500);
+const BUNDLE_CPU_TIME: Duration = Duration::from_micros(150);
+const CHUNK_CPU_TIME: Duration = Duration::from_micros(80);
+const BYTE_CPU_TIME: Duration = Duration::from_nanos(6);
+
+/// Estimates the ledger's load. The estimate rises at once and halves with each sample.
+struct LoadMeter {
+    sampled_at: Instant,
+    height: Height,
+    entry_count: u64,
+    entries_per_second: f64,
+}
+
+impl LoadMeter {
+    fn new(store: &Store) -> Self {
+        Self {
+            sampled_at: Instant::now(),
+            height: store.get_executed_height(),
+            entry_count: store.get_executed_entry_count(),
+            entries_per_second: 0.0,
+        }
+    }
+
+    /// Returns the share of a core that repair may use. A stalled ledger does not count as idle.
+    fn sample_cpu_share(&mut self, store: &Store) -> f64 {
+        let (sample, elapsed) = (Self::new(store), self.sampled_at.elapsed());
+        if elapsed >= LOAD_SAMPLE_INTERVAL && sample.height > self.height {
+            let rate = (sample.entry_count - self.entry_count) as f64 / elapsed.as_secs_f64();
+            *self = Self { entries_per_second: rate.max(self.entries_per_second / 2.0), ..sample };
+        }
+        (MAX_CPU_SHARE * LIGHT_LOAD_PER_SECOND / self.entries_per_second)
+            .clamp(MIN_CPU_SHARE, MAX_CPU_SHARE)
+    }
+}
+
+impl Bulk {
+    /// Repairs chunks for as long as the validator runs. Returns only if a write fails.
+    /// [`Store::get_unrepaired_batch_count`] reports the remaining work.
+    pub async fn run_repair(&self) -> StoreError {
+        let mut load_meter = LoadMeter::new(&self.store);
+        let mut saved_at = Instant::now();
+        // The first sample shows whether the validator has started under load.
+        sleep(LOAD_SAMPLE_INTERVAL).await;
+        loop {
+            let cpu_share = load_meter.sample_cpu_share(&self.store);
+            let weight_limit = (MAX_STEP_WEIGHT * (cpu_share / MAX_CPU_SHARE).sqrt()) as u32;
+            let started_at = Instant::now();
+            match self.run_repair_step(weight_limit).await {
+                Ok(Some(cpu_time)) => {
+                    sleep(cpu_time.div_f64(cpu_share).saturating_sub(started_at.elapsed())).await;
+                }
+                Ok(None) => sleep(POLL_INTERVAL).await,
+                Err(error) => return error,
+            }
+            if saved_at.elapsed() >= SAVE_INTERVAL {
+                saved_at = Instant::now();
+                let store = self.store.clone();
+                if let Err(error) = run_blocking(move || store.save_repair_progress()).await {
+                    return error;
+                }
+            }
+        }
+    }
+
+    /// Returns the step's estimated CPU time, or `None` if there was nothing to repair.
+    async fn run_repair_step(&self, weight_limit: u32) -> Result<Option<Duration>, StoreError> {
+        let store = self.store.clone();
+        let batches = match run_blocking(move || store.plan_repair(weight_limit)).await {
+            Ok(batches) if !batches.is_empty() => batches,
+            Ok(_) | Err(StoreError::LogNotAttached) => return Ok(None),
+            Err(error) => {
+                tracing::warn!("cannot plan a chunk repair: {error}");
+                return Ok(None);
+            }
+        };
+        let bundles: Vec<_> = batches.iter().flat_map(|batch| &batch.bundles).copied().collect();
+        let mut fetched = Vec::with_capacity(bundles.len());
+        for group in split_into_groups(&bundles) {
+            fetched.extend(self.fetch_group(group).await);
+        }
+        let (store, code, own_index) =
+            (self.store.clone(), self.network.erasure_code, self.own_index);
+        let byte_count: usize = bundles.iter().map(|bundle| bundle.payload_length).sum();
+        let chunk_count =
+            fetched.iter().filter(|x| x.has_used_chunks).count() * code.get_data_chunk_count();
+        run_blocking(move || store_chunks(&store, code, own_index, &batches, &fetched)).await?;
+        Ok(Some(
+            STEP_CPU_TIME
+                + BUNDLE_CPU_TIME * bundles.len() as u32
+                + CHUNK_CPU_TIME * chunk_count as u32
+                + BYTE_CPU_TIME * byte_count as u32,
+        ))
+    }
+}
+
+/// Stores the chunks of the batches whose bundles were all fetched, and postpones the others.
+fn store_chunks(
+    store: &Store,
+    code: ErasureCode,
+    own_index: MemberIndex,
+    batches: &[MissingBatch],
+    mut fetched: &[FetchedBundle],
+) -> Result<(), StoreError> {
+    let compute_chunk = |bundle: &FetchedBundle| match bundle.payloads.as_ref()? {
+        PayloadResult::Available(data) => Some(Some(code.encode(data).get_chunk(own_index))),
+        PayloadResult::BadEncoding => Some(None),
+    };
+    let (mut repaired, mut lowest_failed_height) = (Vec::new(), None);
+    for MissingBatch { height, sequence, bundles } in batches {
+        let fetched_bundles = fetched.split_off(..bundles.len()).unwrap_or_default();
+        match fetched_bundles.iter().map(compute_chunk).collect() {
+            Some(chunks) => repaired.push(RepairedBatch { sequence: *sequence, chunks }),
+            None => lowest_failed_height = Some(*height),
+        }
+    }
+    if let Some(height) = lowest_failed_height {
+        store.postpone_repair(height);
+    }
+    store.write_repaired_chunks(&repaired)
+}
