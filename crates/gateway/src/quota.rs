@@ -1,0 +1,110 @@
+//! Each member's share of the gateway's memory and CPU time, over all its connections.
+//!
+//! A member that exceeds a time share is slowed down, by no longer reading its requests. One that
+//! does not read its responses is disconnected. Neither affects another member's submissions.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep_until},
+};
+
+/// The most bytes that wait to be written to a member.
+const MAX_OUTGOING_BYTES: usize = 8 << 20;
+/// The most transfer ids that a member awaits. Each request counts at least 16.
+const MAX_AWAITED_IDS: usize = 128 * 1024;
+/// The most reads of a member that have been received and not answered.
+const MAX_QUEUED_READS: usize = 256;
+/// The most reads of a member that are executing or being written.
+const MAX_ACTIVE_READS: usize = 4;
+/// The most reads of all members that are executing.
+const MAX_SHARED_READS: usize = 2;
+/// The cost of receiving and answering any request, beyond its measured time.
+const REQUEST_COST: Duration = Duration::from_micros(20);
+/// The time by which a [`Pacer`]'s user may run ahead of its share.
+const BURST_TIME: Duration = Duration::from_millis(500);
+
+pub(crate) struct MemberQuota {
+    pub outgoing_bytes: Arc<Semaphore>,
+    pub awaited_ids: Arc<Semaphore>,
+    pub queued_reads: Arc<Semaphore>,
+    pub active_reads: Arc<Semaphore>,
+    /// Admits one search for the receipts of repeated ids at a time.
+    pub active_repeats: Semaphore,
+    pub read_pacer: Arc<Pacer>,
+    /// Charged for every `Submit` and `Await` that does not add a bundle to the sink.
+    pub submission_pacer: Pacer,
+}
+
+/// The limit on all members' reads together, which protects the validator's own work.
+pub(crate) struct SharedReadQuota {
+    pub active_reads: Arc<Semaphore>,
+    pub pacer: Pacer,
+}
+
+/// Limits work to a fraction of one thread's time.
+pub(crate) struct Pacer {
+    share_percent: u32,
+    /// The time at which the work charged so far is paid for.
+    paid_at: Mutex<Instant>,
+}
+
+impl MemberQuota {
+    pub fn new() -> Self {
+        Self {
+            outgoing_bytes: Arc::new(Semaphore::new(MAX_OUTGOING_BYTES)),
+            awaited_ids: Arc::new(Semaphore::new(MAX_AWAITED_IDS)),
+            queued_reads: Arc::new(Semaphore::new(MAX_QUEUED_READS)),
+            active_reads: Arc::new(Semaphore::new(MAX_ACTIVE_READS)),
+            active_repeats: Semaphore::new(1),
+            read_pacer: Arc::new(Pacer::new(20)),
+            submission_pacer: Pacer::new(10),
+        }
+    }
+}
+
+impl SharedReadQuota {
+    pub fn new() -> Self {
+        Self { active_reads: Arc::new(Semaphore::new(MAX_SHARED_READS)), pacer: Pacer::new(30) }
+    }
+}
+
+impl Pacer {
+    fn new(share_percent: u32) -> Self {
+        Self { share_percent, paid_at: Mutex::new(Instant::now()) }
+    }
+
+    /// Waits until at most `BURST_TIME` of earlier work is unpaid.
+    pub async fn wait_for_turn(&self) {
+        let paid_at = *self.paid_at.lock();
+        if paid_at > Instant::now() + BURST_TIME {
+            sleep_until(paid_at - BURST_TIME).await;
+        }
+    }
+
+    /// Charges one request that ran for `cost`.
+    pub fn charge_request(&self, cost: Duration) {
+        let mut paid_at = self.paid_at.lock();
+        *paid_at = Instant::now().max(*paid_at) + (cost + REQUEST_COST) * 100 / self.share_percent;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn pacer_allows_a_burst_and_then_its_share() {
+        let (pacer, started_at) = (Pacer::new(20), Instant::now());
+        let mut elapsed_ms = Vec::new();
+        for _ in 0..=100 {
+            pacer.wait_for_turn().await;
+            elapsed_ms.push(started_at.elapsed().as_millis());
+            pacer.charge_request(Duration::from_millis(10) - REQUEST_COST);
+        }
+        assert_eq!(elapsed_ms[10], 0);
+        assert_eq!(elapsed_ms[100], 100 * 50 - BURST_TIME.as_millis());
+    }
+}

@@ -1,0 +1,170 @@
+//! Admission of `Submit` and `Await`.
+//!
+//! A request is registered as a waiter first and checked against the ID index second. Its bundle
+//! is therefore found either in the index or in a block that is certified later.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use pelham_types::{
+    Bundle, BundleError, Digest, EncodedBundle, MemberIndex, MemberSet, TransferId,
+    client_protocol::{Refusal, ServerMessage},
+};
+use tokio::time::Instant;
+
+use crate::{Gateway, report_store_error, session::Requester, waiters::Waiter};
+
+/// The least number of ids that a waiter is charged for.
+const MIN_CHARGED_IDS: usize = 16;
+/// The delay that a member who awaits too many ids is asked to observe.
+const RETRY_AFTER_MS: u32 = 250;
+/// The cost of receiving one payload byte.
+const RECEIVE_COST_PER_BYTE: Duration = Duration::from_nanos(1);
+
+enum Admission {
+    /// The bundle is now in the sink.
+    Queued,
+    /// The waiter is answered when the bundle is certified.
+    Waiting,
+    /// All ids already have certified outcomes.
+    Executed(Digest),
+}
+
+impl Gateway {
+    pub(crate) async fn handle_submit(
+        self: &Arc<Self>,
+        requester: Requester,
+        bundle: Bundle,
+        payloads: Bytes,
+    ) {
+        let pacer = &requester.session.quota.submission_pacer;
+        pacer.wait_for_turn().await;
+        let transfer_count = bundle.instructions.len() as u64;
+        let receive_cost = RECEIVE_COST_PER_BYTE * payloads.len() as u32;
+        let (result, cost) = match self.check_submission(requester.session.member, &bundle) {
+            Ok(()) => {
+                let requester = requester.clone();
+                self.run_blocking(move |gateway| gateway.admit_bundle(&requester, bundle, payloads))
+                    .await
+            }
+            Err(refusal) => (Err(refusal), Duration::ZERO),
+        };
+        {
+            let mut metrics = self.metrics.lock();
+            match result {
+                Ok(Admission::Queued) => {
+                    metrics.accepted_bundle_count += 1;
+                    metrics.accepted_transfer_count += transfer_count;
+                    return;
+                }
+                Ok(_) => metrics.repeated_bundle_count += 1,
+                Err(Refusal::Invalid(_)) => metrics.invalid_bundle_count += 1,
+                Err(_) => metrics.refused_bundle_count += 1,
+            }
+        }
+        pacer.charge_request(cost + receive_cost);
+        self.finish_request(&requester, result);
+    }
+
+    pub(crate) async fn handle_await(
+        self: &Arc<Self>,
+        requester: Requester,
+        digest: Digest,
+        ids: Vec<TransferId>,
+    ) {
+        let pacer = &requester.session.quota.submission_pacer;
+        pacer.wait_for_turn().await;
+        let job_requester = requester.clone();
+        let job = self.run_blocking(move |gateway| {
+            gateway.check_ready()?;
+            if !(1..=Bundle::MAX_INSTRUCTIONS).contains(&ids.len()) {
+                return Err(refuse_bundle(BundleError::InstructionCount(ids.len())));
+            }
+            gateway.register_waiter(&job_requester, digest, ids.into())
+        });
+        let (result, cost) = job.await;
+        pacer.charge_request(cost);
+        self.finish_request(&requester, result);
+    }
+
+    /// Runs the checks that need no hashing.
+    fn check_submission(&self, member: MemberIndex, bundle: &Bundle) -> Result<(), Refusal> {
+        if bundle.debtor != member {
+            let debtor = bundle.debtor;
+            let reason = format!("the bundle's debtor is {debtor}, but member {member} sent it");
+            return Err(Refusal::Invalid(reason));
+        }
+        bundle.check_structure().map_err(refuse_bundle)?;
+        self.check_ready()?;
+        self.sink.check_capacity(member, bundle.get_weight())
+    }
+
+    /// Verifies and encodes the bundle, and queues it unless that is unnecessary. Blocks.
+    fn admit_bundle(
+        &self,
+        requester: &Requester,
+        bundle: Bundle,
+        payloads: Bytes,
+    ) -> Result<Admission, Refusal> {
+        let encoded =
+            EncodedBundle::new(&self.network, bundle, &payloads).map_err(refuse_bundle)?;
+        let digest = encoded.digest;
+        let ids = encoded.bundle.instructions.iter().map(|instruction| instruction.id).collect();
+        let admission = self.register_waiter(requester, digest, ids)?;
+        if matches!(admission, Admission::Executed(_)) || self.waiters.lock().is_queued(&digest) {
+            return Ok(admission);
+        }
+        if let Err(refusal) = self.sink.submit_bundle(Arc::new(encoded)) {
+            self.waiters.lock().remove_waiter(digest, requester);
+            return Err(refusal);
+        }
+        self.waiters.lock().record_queuing(&digest);
+        self.bulk.cache_payloads(digest, payloads);
+        Ok(Admission::Queued)
+    }
+
+    /// Adds a waiter for `ids`, which must not be empty, and checks whether they are executed.
+    /// Blocks.
+    fn register_waiter(
+        &self,
+        requester: &Requester,
+        digest: Digest,
+        ids: Arc<[TransferId]>,
+    ) -> Result<Admission, Refusal> {
+        let (member, quota) = (requester.session.member, &requester.session.quota);
+        let permit = Arc::clone(&quota.awaited_ids)
+            .try_acquire_many_owned(ids.len().max(MIN_CHARGED_IDS) as u32)
+            .map_err(|_| Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS })?;
+        let waiter = Waiter {
+            requester: requester.clone(),
+            ids: Arc::clone(&ids),
+            registered_at: Instant::now(),
+            _permit: permit,
+        };
+        self.waiters.lock().insert_waiter(digest, waiter);
+        // A new bundle costs one look-up, because its first id is absent.
+        for part in [&ids[..1], &ids[1..]] {
+            if self.store.find_transfers(member, part).map_err(report_store_error)?.contains(&None)
+            {
+                return Ok(Admission::Waiting);
+            }
+        }
+        Ok(Admission::Executed(digest))
+    }
+
+    fn finish_request(self: &Arc<Self>, requester: &Requester, result: Result<Admission, Refusal>) {
+        match result {
+            Ok(Admission::Queued | Admission::Waiting) => {}
+            Ok(Admission::Executed(digest)) => {
+                if let Some(waiter) = self.waiters.lock().remove_waiter(digest, requester) {
+                    tokio::spawn(Arc::clone(self).answer_from_index(waiter, MemberSet::default()));
+                }
+            }
+            Err(refusal) => requester.send_message(&ServerMessage::Refused(refusal)),
+        }
+    }
+}
+
+fn refuse_bundle(error: BundleError) -> Refusal {
+    Refusal::Invalid(error.to_string())
+}
