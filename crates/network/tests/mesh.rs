@@ -160,19 +160,25 @@ fn check_long_pause(transport: Transport) {
 }
 
 #[test]
-fn invalid_datagrams_do_not_displace_frames() {
+fn invalid_datagrams_displace_no_frames_after_first_drain() {
     let configs = create_configs(2, Transport::Udp);
     let mut nodes = start_connected_nodes(&configs);
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     let mut datagram = vec![0; 8000];
-    for _ in 0..2000 {
-        rand::fill(&mut datagram[..100]);
-        datagram[..6].copy_from_slice(&[1, 1, 0, 0, 100, 0]);
-        socket.send_to(&datagram, &configs[1].listen_address).unwrap();
-    }
+    let mut send_flood = || {
+        for _ in 0..2000 {
+            rand::fill(&mut datagram[..100]);
+            datagram[..6].copy_from_slice(&[1, 1, 0, 0, 100, 0]);
+            socket.send_to(&datagram, &configs[1].listen_address).unwrap();
+        }
+    };
+    send_flood();
     assert_frame_delivered(&mut nodes, 0, 1);
-    assert_eq!(nodes[1].frames.len(), 1);
-    assert_eq!(nodes[0].mesh.get_link_status(1).retransmitted_bytes, 0);
+    let retransmitted_bytes = nodes[0].mesh.get_link_status(1).retransmitted_bytes;
+    send_flood();
+    assert_frame_delivered(&mut nodes, 0, 1);
+    assert_eq!(nodes[1].frames.len(), 2);
+    assert_eq!(nodes[0].mesh.get_link_status(1).retransmitted_bytes, retransmitted_bytes);
 }
 
 #[test]
@@ -188,6 +194,7 @@ fn throttles_flooding_peer_and_serves_others() {
     }
     let allowed_bytes = f64::from(1 << 20) * (started_at.elapsed().as_secs_f64() + 0.6);
     assert!((nodes[0].mesh.get_link_status(1).received_bytes as f64) < allowed_bytes);
+    assert!(nodes[0].mesh.get_link_status(1).is_isolated);
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub struct Sample {
     pub retransmitted_bytes: u64,
     pub sent_packet_count: u64,
     pub handshake_count: u64,
+    /// The current number, not a total.
+    pub isolated_count: u64,
 }
 
 #[derive(BorshSerialize, BorshDeserialize, Default)]
@@ -151,6 +153,7 @@ impl Node {
             sample.retransmitted_bytes += status.retransmitted_bytes;
             sample.sent_packet_count += status.sent_packet_count;
             sample.handshake_count += status.handshake_count;
+            sample.isolated_count += u64::from(status.is_isolated);
         }
         self.log.samples.push(sample);
         Ok(())

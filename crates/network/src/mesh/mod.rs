@@ -22,9 +22,12 @@
 mod cipher;
 mod config;
 mod handshake;
+mod input;
+mod limiter;
 mod link;
 mod peer;
 mod poller;
+mod session;
 mod tcp;
 mod udp;
 
@@ -34,24 +37,21 @@ use std::{io, mem};
 
 use rand::seq::SliceRandom;
 
-use self::cipher::Envelope;
 pub use self::config::{MeshConfig, MeshPeer, Transport};
 use self::handshake::{Handshake, HandshakeThread};
-use self::link::{Link, LinkClock, LinkTiming};
+use self::input::{PeerLimits, create_stray_limiter};
+use self::limiter::RateLimiter;
+use self::link::LinkClock;
 use self::peer::Peer;
 pub use self::poller::Waker;
-use self::poller::{InputLimiter, Poller, SocketId};
+use self::poller::{Poller, SocketId};
 use self::tcp::{ConnectionSet, MAX_CONNECTION_COUNT};
-use self::udp::{MAX_BATCH_BYTES, PeerSocket};
+use self::udp::{MAX_BATCH_BYTES, UdpPort};
 use crate::NetworkError;
 
 /// The largest frame.
 pub const MAX_FRAME_BYTES: usize = 8 << 20;
 
-/// The least that a read, and each frame in it, counts toward a peer's input rate.
-const MIN_INPUT_COST_BYTES: usize = 2048;
-/// The most reads from one socket in one drain, so that no peer can prolong a drain.
-const MAX_READS_PER_DRAIN: usize = 1024;
 /// The time without a drain after which peers are probed before their backlog is read.
 const PAUSE_US: u64 = 100_000;
 
@@ -71,6 +71,8 @@ pub enum MeshEvent<'a> {
 pub struct LinkStatus {
     /// Whether the latest event for the peer was `LinkUp`.
     pub is_up: bool,
+    /// Whether the peer has a UDP socket of its own, because of its volume or a flood.
+    pub is_isolated: bool,
     /// The frame bytes that the peer has yet to acknowledge.
     pub retained_bytes: u64,
     /// The bytes of all packets sent, without IP and UDP headers.
@@ -87,10 +89,10 @@ pub struct LinkStatus {
 
 /// This validator's links to all others.
 pub struct Mesh {
-    own_index: u16,
-    /// The entry at `own_index` never has keys. Its socket receives from unknown source addresses.
+    /// This validator's own entry never has keys.
     peers: Vec<Peer>,
-    limiters: Vec<InputLimiter>,
+    port: UdpPort,
+    stray_limiter: RateLimiter,
     /// When each peer next needs service. Kept apart from `peers`, because every drain scans it.
     deadlines_us: Vec<u64>,
     /// The sockets that exceeded their input rate, each with the time at which to read it again.
@@ -112,21 +114,18 @@ impl Mesh {
         let build_bind_error =
             |source| NetworkError::Bind { address: config.listen_address.clone(), source };
         let listener = TcpListener::bind(&config.listen_address).map_err(build_bind_error)?;
-        let local_address = listener.local_addr()?;
         let peer_count = config.peers.len();
         let poller = Poller::new(peer_count * (1 + MAX_CONNECTION_COUNT))?;
-        let timing = LinkTiming::new(config.round_trip_ms, config.tick_ms);
-        let mut peers = Vec::with_capacity(peer_count);
-        for peer_index in 0..peer_count {
-            let socket = PeerSocket::bind(local_address).map_err(build_bind_error)?;
-            poller.register_socket(&socket, SocketId { peer_index, connection_id: None })?;
-            peers.push(Peer::new(Link::new(peer_index, timing), socket, config.transport));
-        }
-        let bytes_per_second = config.max_input_bytes_per_second / peer_count as u64;
+        let port = UdpPort::bind(listener.local_addr()?, poller.registry.clone())
+            .map_err(build_bind_error)?;
+        let buffer_bytes = port.get_buffer_bytes()?;
+        let peers = (0..peer_count)
+            .map(|index| Peer::new(&config, index, PeerLimits::new(&config, buffer_bytes)))
+            .collect();
         Ok(Self {
-            own_index: config.own_index as u16,
             peers,
-            limiters: (0..peer_count).map(|_| InputLimiter::new(bytes_per_second)).collect(),
+            port,
+            stray_limiter: create_stray_limiter(buffer_bytes),
             deadlines_us: vec![u64::MAX; peer_count],
             throttled: Vec::new(),
             flush_order: (0..peer_count).collect(),
@@ -194,7 +193,7 @@ impl Mesh {
         for peer_index in 0..self.peers.len() {
             if self.deadlines_us[peer_index] <= self.drained_at_us {
                 let clock = self.read_clock();
-                self.peers[peer_index].link.handle_timeout(clock, handle_event);
+                self.peers[peer_index].handle_timeout(clock, handle_event);
                 self.send_packets(peer_index);
             }
         }
@@ -235,101 +234,23 @@ impl Mesh {
         peer.count_handshake();
         self.deadlines_us[peer_index] = 0;
         match (handshake, &mut peer.connections) {
-            (Handshake::Keys(keys), _) => peer.install_keys(self.own_index, keys, handle_event),
+            (Handshake::Keys(keys), _) => peer.install_keys(&self.port, keys, handle_event),
             (Handshake::Connection(stream), Some(connections)) => {
-                let connection_id = Some(connections.add_connection(now_us, stream));
-                self.watch_socket(SocketId { peer_index, connection_id })?;
+                let connection_id = connections.add_connection(now_us, stream);
+                self.watch_socket(SocketId::Connection(peer_index, connection_id))?;
             }
             (Handshake::Connection(_), None) => {}
         }
         Ok(())
     }
 
-    fn watch_socket(&self, id: SocketId) -> io::Result<()> {
-        let socket = self.peers[id.peer_index].find_socket(id.connection_id);
-        socket.map_or(Ok(()), |socket| self.poller.register_socket(socket, id))
-    }
-
     fn send_packets(&mut self, peer_index: usize) {
         let clock = self.read_clock();
         let peer = &mut self.peers[peer_index];
-        peer.send_packets(clock, &mut self.send_buffer);
+        peer.send_packets(&self.port, clock, &mut self.send_buffer);
         self.deadlines_us[peer_index] = peer.get_deadline_us();
         if peer.connections.as_mut().is_some_and(ConnectionSet::take_dial_request) {
             self.handshake_thread.request_connection(peer_index);
-        }
-    }
-
-    fn drain_sockets(&mut self, handle_event: &mut impl FnMut(MeshEvent<'_>)) -> io::Result<()> {
-        let started_at_us = self.read_clock().now_us;
-        while let Some(index) =
-            self.throttled.iter().position(|&(_, time_us)| time_us <= started_at_us)
-        {
-            let (id, _) = self.throttled.swap_remove(index);
-            self.watch_socket(id)?;
-        }
-        let ids = self.poller.list_readable_sockets()?;
-        let mut buffer = mem::take(&mut self.receive_buffer);
-        let result =
-            ids.into_iter().try_for_each(|id| self.drain_socket(id, &mut buffer, handle_event));
-        self.receive_buffer = buffer;
-        self.drained_at_us = started_at_us;
-        result
-    }
-
-    fn drain_socket(
-        &mut self,
-        id: SocketId,
-        buffer: &mut [u8],
-        handle_event: &mut impl FnMut(MeshEvent<'_>),
-    ) -> io::Result<()> {
-        let SocketId { peer_index, connection_id } = id;
-        self.deadlines_us[peer_index] = 0;
-        for _ in 0..MAX_READS_PER_DRAIN {
-            let peer = &mut self.peers[peer_index];
-            let Some(size_bytes) = peer.receive_packets(self.drained_at_us, connection_id, buffer)
-            else {
-                break;
-            };
-            let clock = self.read_clock();
-            let mut event_count = 0;
-            self.handle_packets(clock, &mut buffer[..size_bytes], &mut |event| {
-                event_count += 1;
-                handle_event(event);
-            });
-            let cost_bytes = size_bytes.max(MIN_INPUT_COST_BYTES * event_count.max(1));
-            if let Some(resume_at_us) =
-                self.limiters[peer_index].charge_input(clock.now_us, cost_bytes)
-                && let Some(socket) = self.peers[peer_index].find_socket(connection_id)
-            {
-                self.throttled.push((id, resume_at_us));
-                return self.poller.deregister_socket(socket);
-            }
-        }
-        Ok(())
-    }
-
-    /// Handles consecutive packets, up to the first that is not authentic.
-    fn handle_packets(
-        &mut self,
-        clock: LinkClock,
-        mut bytes: &mut [u8],
-        handle_event: &mut impl FnMut(MeshEvent<'_>),
-    ) {
-        while let Some(envelope) = Envelope::decode_prefix(bytes)
-            && let Some((packet, rest)) = bytes.split_at_mut_checked(envelope.get_packet_bytes())
-            && let peer_index = usize::from(envelope.sender_index)
-            && let Some(peer) = self.peers.get_mut(peer_index)
-        {
-            let was_up = peer.link.is_up();
-            if !peer.handle_packet(clock, envelope, packet, handle_event) {
-                return;
-            }
-            if !was_up {
-                self.handshake_thread.confirm_keys(peer_index);
-            }
-            self.deadlines_us[peer_index] = 0;
-            bytes = rest;
         }
     }
 }

@@ -1,42 +1,37 @@
 //! Joins one peer's link, keys and sockets.
 
-use std::num::NonZeroU32;
-use std::os::fd::{AsFd, BorrowedFd};
-use std::time::Instant;
+use std::net::{SocketAddr, UdpSocket};
 
-use super::cipher::{ENVELOPE_BYTES, Envelope, OVERHEAD_BYTES, PacketCipher};
+use super::cipher::{ENVELOPE_BYTES, Envelope, OVERHEAD_BYTES};
 use super::handshake::SessionKeys;
-use super::link::{Link, LinkClock, Transmit};
+use super::input::PeerLimits;
+use super::link::{Link, LinkClock, LinkTiming, Transmit};
+use super::session::Session;
 use super::tcp::ConnectionSet;
-use super::udp::{MAX_BATCH_BYTES, PeerSocket};
-use super::{LinkStatus, MeshEvent, Transport};
-
-/// The keys shared with one incarnation of the peer. When both sides dial at once there are two
-/// sets; each side sends with the one that it dialed, and accepts both.
-#[derive(Default)]
-struct Session {
-    incarnation: u128,
-    /// Indexed by whether this side dialed. Each with its handshake's `opened_at`.
-    ciphers: [Option<(PacketCipher, Instant)>; 2],
-}
+use super::udp::{MAX_BATCH_BYTES, UdpPort, UdpRoute};
+use super::{LinkStatus, MeshConfig, MeshEvent, Transport};
 
 pub(super) struct Peer {
+    peer_index: usize,
+    own_index: u16,
     pub(super) link: Link,
-    socket: PeerSocket,
+    /// `None` until the first handshake.
+    session: Option<Session>,
     /// `Some` under [`Transport::Tcp`].
     pub(super) connections: Option<ConnectionSet>,
-    session: Session,
+    pub(super) limits: PeerLimits,
     counters: LinkStatus,
 }
 
 impl Peer {
-    pub(super) fn new(link: Link, socket: PeerSocket, transport: Transport) -> Self {
-        let connections = (transport == Transport::Tcp).then(ConnectionSet::default);
+    pub(super) fn new(config: &MeshConfig, peer_index: usize, limits: PeerLimits) -> Self {
         Self {
-            link,
-            socket,
-            connections,
-            session: Session::default(),
+            peer_index,
+            own_index: config.own_index as u16,
+            link: Link::new(peer_index, LinkTiming::new(config.round_trip_ms, config.tick_ms)),
+            session: None,
+            connections: (config.transport == Transport::Tcp).then(ConnectionSet::default),
+            limits,
             counters: LinkStatus::default(),
         }
     }
@@ -44,65 +39,62 @@ impl Peer {
     pub(super) fn get_status(&self) -> LinkStatus {
         LinkStatus {
             is_up: self.link.is_up(),
+            is_isolated: self.get_dedicated_socket().is_some(),
             retained_bytes: self.link.get_retained_bytes(),
             ..self.counters
         }
     }
 
     pub(super) fn get_deadline_us(&self) -> u64 {
-        let has_keys = self.session.ciphers.iter().any(Option::is_some);
-        if has_keys { self.link.get_deadline_us() } else { u64::MAX }
+        if self.session.is_some() { self.link.get_deadline_us() } else { u64::MAX }
     }
 
-    /// Installs `keys`, unless a more recent handshake has superseded them.
-    pub(super) fn install_keys(
-        &mut self,
-        own_index: u16,
-        keys: SessionKeys,
-        handle_event: &mut impl FnMut(MeshEvent<'_>),
-    ) {
-        let slot_index = usize::from(keys.is_dialer);
-        let has_restarted = keys.peer_incarnation != self.session.incarnation;
-        let ciphers = &self.session.ciphers;
-        let replaced = if has_restarted { &ciphers[..] } else { &ciphers[slot_index..=slot_index] };
-        if replaced.iter().flatten().any(|(_, opened_at)| *opened_at > keys.opened_at) {
-            return;
-        }
-        if has_restarted {
-            self.session = Session { incarnation: keys.peer_incarnation, ..Session::default() };
-            self.link.reset_state(handle_event);
-        }
-        let cipher = PacketCipher::new(&keys.secret, own_index, keys.is_dialer);
-        self.session.ciphers[slot_index] = Some((cipher, keys.opened_at));
-
-        if let Err(error) = self.socket.connect_to_peer(keys.peer_address) {
-            tracing::warn!(address = %keys.peer_address, %error, "no UDP route to a peer");
-        }
+    pub(super) fn get_dedicated_socket(&self) -> Option<&UdpSocket> {
+        self.session.as_ref()?.route.get_dedicated_socket()
     }
 
     pub(super) fn count_handshake(&mut self) {
         self.counters.handshake_count += 1;
     }
 
-    /// Returns a TCP connection if it is still open, or for `None` the UDP socket.
-    pub(super) fn find_socket(&self, connection_id: Option<NonZeroU32>) -> Option<BorrowedFd<'_>> {
-        match connection_id {
-            None => Some(self.socket.as_fd()),
-            Some(id) => self.connections.as_ref()?.find_stream(id).map(AsFd::as_fd),
+    /// Installs `keys`, unless a more recent handshake has superseded them.
+    pub(super) fn install_keys(
+        &mut self,
+        port: &UdpPort,
+        keys: SessionKeys,
+        handle_event: &mut impl FnMut(MeshEvent<'_>),
+    ) {
+        match &mut self.session {
+            Some(session) if session.supersedes_keys(&keys) => {}
+            Some(session) if session.incarnation == keys.peer_incarnation => {
+                session.add_keys(self.own_index, &keys)
+            }
+            _ => {
+                self.link.reset_state(handle_event);
+                let route = UdpRoute::new(port, self.peer_index, keys.peer_address);
+                self.session
+                    .insert(Session::new(keys.peer_incarnation, route))
+                    .add_keys(self.own_index, &keys);
+            }
         }
     }
 
-    /// Reads whole packets from a socket and returns their length, or `None` if it has no input.
-    pub(super) fn receive_packets(
-        &mut self,
-        now_us: u64,
-        connection_id: Option<NonZeroU32>,
-        buffer: &mut [u8],
-    ) -> Option<usize> {
-        match connection_id {
-            None => self.socket.receive_batch(buffer),
-            Some(id) => self.connections.as_mut()?.receive_packets(now_us, id, buffer),
+    pub(super) fn isolate_peer(&mut self, port: &UdpPort, now_us: u64) {
+        if let Some(session) = &mut self.session {
+            session.route.isolate_peer(port, now_us);
         }
+    }
+
+    /// Records the source of a fresh packet on the shared socket. Returns `false` if the peer is
+    /// isolated and has avoided its dedicated socket by changing its address.
+    pub(super) fn record_shared_source(&mut self, source: Option<SocketAddr>) -> bool {
+        let (Some(Session { route, .. }), Some(source)) = (&mut self.session, source) else {
+            return false;
+        };
+        if route.get_dedicated_socket().is_none() {
+            route.source = source;
+        }
+        route.source == source
     }
 
     /// Handles a packet that names this peer as its sender. Returns whether it is authentic.
@@ -114,77 +106,108 @@ impl Peer {
         handle_event: &mut impl FnMut(MeshEvent<'_>),
     ) -> bool {
         let packet_bytes = packet.len() as u64;
-        let slot = self.session.ciphers[usize::from(!envelope.is_sender_dialer)].as_mut();
-        let plaintext = slot.and_then(|(cipher, _)| cipher.open_packet(envelope.number, packet));
+        let plaintext =
+            self.session.as_mut().and_then(|session| session.open_packet(envelope, packet));
         let Some(plaintext) = plaintext else { return false };
         self.counters.received_bytes += packet_bytes;
         self.link.handle_packet(clock, envelope.number, plaintext, handle_event);
         true
     }
 
-    /// Sends all packets that the link has ready, using `batch` as scratch space.
-    pub(super) fn send_packets(&mut self, clock: LinkClock, batch: &mut Vec<u8>) {
-        batch.clear();
-        match self.connections.take() {
-            None => self.send_over_udp(clock, batch),
-            Some(mut connections) => {
-                self.send_over_tcp(clock, &mut connections, batch);
-                self.connections = Some(connections);
-            }
-        }
-    }
-
-    fn send_over_tcp(
+    /// Runs the timers. Call it just after a drain.
+    pub(super) fn handle_timeout(
         &mut self,
         clock: LinkClock,
-        connections: &mut ConnectionSet,
-        packet: &mut Vec<u8>,
+        handle_event: &mut impl FnMut(MeshEvent<'_>),
     ) {
-        if self.link.take_outage_report() {
-            connections.switch_to_standby(clock.now_us);
-        }
-        connections.send_packets(&[]);
-        while let Some(transmit) = self.append_packet(clock, MAX_BATCH_BYTES, packet) {
-            if transmit.has_data {
-                connections.send_packets(packet);
-            } else {
-                self.socket.send_batch(packet, packet.len());
-            }
-            packet.clear();
+        self.link.handle_timeout(clock, handle_event);
+        if let Some(session) = &mut self.session {
+            session.route.expire_isolation(clock.now_us);
         }
     }
 
-    fn send_over_udp(&mut self, clock: LinkClock, batch: &mut Vec<u8>) {
-        let route_bytes = self.socket.get_max_datagram_bytes() - OVERHEAD_BYTES;
+    /// Sends all packets that the link has ready, using `buffer` as scratch space.
+    pub(super) fn send_packets(&mut self, port: &UdpPort, clock: LinkClock, buffer: &mut Vec<u8>) {
+        let Some(session) = &mut self.session else { return };
+        buffer.clear();
+        let mut burst = Burst {
+            link: &mut self.link,
+            session,
+            counters: &mut self.counters,
+            port,
+            clock,
+            buffer,
+        };
+        match &mut self.connections {
+            None => burst.send_over_udp(),
+            Some(connections) => burst.send_over_tcp(connections),
+        }
+    }
+}
+
+/// The state of one call of [`Peer::send_packets`].
+struct Burst<'a> {
+    link: &'a mut Link,
+    session: &'a mut Session,
+    counters: &'a mut LinkStatus,
+    port: &'a UdpPort,
+    clock: LinkClock,
+    buffer: &'a mut Vec<u8>,
+}
+
+impl Burst<'_> {
+    fn send_over_udp(&mut self) {
+        let route_bytes = self.session.route.get_max_datagram_bytes() - OVERHEAD_BYTES;
         let datagram_bytes = self.link.limit_packet_bytes(route_bytes) + OVERHEAD_BYTES;
-        while self.append_packet(clock, datagram_bytes, batch).is_some() {
+        while self.append_packet(datagram_bytes).is_some() {
             // Only the last datagram of a batch may be short.
-            let is_short = !batch.len().is_multiple_of(datagram_bytes);
-            if is_short || batch.len() + datagram_bytes > MAX_BATCH_BYTES {
-                self.socket.send_batch(batch, datagram_bytes);
-                batch.clear();
+            let is_short = !self.buffer.len().is_multiple_of(datagram_bytes);
+            if is_short || self.buffer.len() + datagram_bytes > MAX_BATCH_BYTES {
+                self.send_datagrams(datagram_bytes);
             }
         }
-        self.socket.send_batch(batch, datagram_bytes);
+        self.send_datagrams(datagram_bytes);
+    }
+
+    fn send_over_tcp(&mut self, connections: &mut ConnectionSet) {
+        if self.link.take_outage_report() {
+            connections.switch_to_standby(self.clock.now_us);
+        }
+        connections.send_packets(&[]);
+        while let Some(transmit) = self.append_packet(MAX_BATCH_BYTES) {
+            if transmit.has_data {
+                connections.send_packets(self.buffer);
+                self.buffer.clear();
+            }
+            self.send_datagrams(MAX_BATCH_BYTES);
+        }
+    }
+
+    fn send_datagrams(&mut self, datagram_bytes: usize) {
+        if !self.buffer.is_empty() {
+            self.session.route.send_batch(
+                self.port,
+                self.clock.now_us,
+                self.buffer,
+                datagram_bytes,
+            );
+            self.buffer.clear();
+        }
     }
 
     /// Appends the link's next packet, at most `packet_bytes`, if it has one.
-    fn append_packet(
-        &mut self,
-        clock: LinkClock,
-        packet_bytes: usize,
-        output: &mut Vec<u8>,
-    ) -> Option<Transmit> {
-        let (cipher, _) = self.session.ciphers.iter_mut().flatten().last()?;
-        let start_index = output.len();
-        output.resize(start_index + ENVELOPE_BYTES, 0);
-        let Some(transmit) = self.link.poll_transmit(clock, packet_bytes - OVERHEAD_BYTES, output)
+    fn append_packet(&mut self, packet_bytes: usize) -> Option<Transmit> {
+        let cipher = self.session.get_sending_cipher()?;
+        let start_index = self.buffer.len();
+        self.buffer.resize(start_index + ENVELOPE_BYTES, 0);
+        let Some(transmit) =
+            self.link.poll_transmit(self.clock, packet_bytes - OVERHEAD_BYTES, self.buffer)
         else {
-            output.truncate(start_index);
+            self.buffer.truncate(start_index);
             return None;
         };
-        cipher.seal_packet(transmit.number, output, start_index);
-        let size_bytes = (output.len() - start_index) as u64;
+        cipher.seal_packet(transmit.number, self.buffer, start_index);
+        let size_bytes = (self.buffer.len() - start_index) as u64;
         self.counters.sent_packet_count += 1;
         self.counters.sent_bytes += size_bytes;
         if transmit.is_retransmission {

@@ -1,4 +1,4 @@
-//! Waits for input, and limits the rate at which each socket is read.
+//! Waits for input and for wake-ups from other threads.
 
 use std::io;
 use std::num::NonZeroU32;
@@ -10,11 +10,6 @@ use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use nix::sys::eventfd::{EfdFlags, EventFd};
-
-/// A socket may use this much of its rate at once, such as after a pause of this process.
-const BURST_US: u64 = 500_000;
-/// A throttled socket is read again once it has earned this much of its rate.
-const RESUME_US: u64 = 10_000;
 
 /// Makes [`Mesh::poll`](super::Mesh::poll) return early, from any thread.
 #[derive(Clone, Debug)]
@@ -28,17 +23,53 @@ impl Waker {
     }
 }
 
-/// Names one of a peer's sockets.
-#[derive(Clone, Copy)]
-pub(super) struct SocketId {
-    pub(super) peer_index: usize,
-    /// `None` for the UDP socket.
-    pub(super) connection_id: Option<NonZeroU32>,
+/// Names a socket. The first field is a peer's index.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum SocketId {
+    Shared,
+    Dedicated(usize),
+    Connection(usize, NonZeroU32),
+}
+
+impl SocketId {
+    fn encode_token(self) -> u64 {
+        match self {
+            Self::Shared => u64::MAX,
+            Self::Dedicated(index) => (index as u64) << 32,
+            Self::Connection(index, id) => (index as u64) << 32 | u64::from(id.get()),
+        }
+    }
+
+    fn decode_token(token: u64) -> Self {
+        let index = (token >> 32) as usize;
+        match NonZeroU32::new(token as u32) {
+            _ if token == u64::MAX => Self::Shared,
+            None => Self::Dedicated(index),
+            Some(id) => Self::Connection(index, id),
+        }
+    }
 }
 
 /// A level-triggered epoll set. Closing a socket removes it.
+#[derive(Clone)]
+pub(super) struct Registry(Arc<Epoll>);
+
+impl Registry {
+    /// Adds `socket`, unless it is already in the set.
+    pub(super) fn register_socket(&self, socket: impl AsFd, id: SocketId) -> io::Result<()> {
+        match self.0.add(socket, EpollEvent::new(EpollFlags::EPOLLIN, id.encode_token())) {
+            Err(Errno::EEXIST) => Ok(()),
+            result => Ok(result?),
+        }
+    }
+
+    pub(super) fn deregister_socket(&self, socket: impl AsFd) -> io::Result<()> {
+        Ok(self.0.delete(socket)?)
+    }
+}
+
 pub(super) struct Poller {
-    epoll: Epoll,
+    pub(super) registry: Registry,
     waker: Waker,
     events: Vec<EpollEvent>,
 }
@@ -47,7 +78,7 @@ impl Poller {
     pub(super) fn new(socket_count: usize) -> io::Result<Self> {
         let event_fd = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?;
         Ok(Self {
-            epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
+            registry: Registry(Arc::new(Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?)),
             waker: Waker(Arc::new(event_fd)),
             events: vec![EpollEvent::empty(); socket_count],
         })
@@ -57,16 +88,6 @@ impl Poller {
         self.waker.clone()
     }
 
-    pub(super) fn register_socket(&self, socket: impl AsFd, id: SocketId) -> io::Result<()> {
-        let token =
-            (id.peer_index as u64) << 32 | u64::from(id.connection_id.map_or(0, NonZeroU32::get));
-        Ok(self.epoll.add(socket, EpollEvent::new(EpollFlags::EPOLLIN, token))?)
-    }
-
-    pub(super) fn deregister_socket(&self, socket: impl AsFd) -> io::Result<()> {
-        Ok(self.epoll.delete(socket)?)
-    }
-
     /// Waits for a wake-up, for `timeout` or, if `is_input_awaited`, for a readable socket.
     /// Returns whether it consumed a wake-up.
     pub(super) fn wait_for_event(
@@ -74,7 +95,7 @@ impl Poller {
         timeout: Duration,
         is_input_awaited: bool,
     ) -> io::Result<bool> {
-        let mut descriptors = [self.waker.0.as_fd(), self.epoll.0.as_fd()]
+        let mut descriptors = [self.waker.0.as_fd(), self.registry.0.0.as_fd()]
             .map(|descriptor| PollFd::new(descriptor, PollFlags::POLLIN));
         let descriptor_count = 1 + usize::from(is_input_awaited);
         match ppoll(&mut descriptors[..descriptor_count], Some(timeout.into()), None) {
@@ -86,47 +107,10 @@ impl Poller {
 
     /// Returns all readable sockets, without waiting.
     pub(super) fn list_readable_sockets(&mut self) -> io::Result<Vec<SocketId>> {
-        let event_count = self.epoll.wait(&mut self.events, EpollTimeout::ZERO)?;
-        let decode_token = |token: u64| SocketId {
-            peer_index: (token >> 32) as usize,
-            connection_id: NonZeroU32::new(token as u32),
-        };
-        Ok(self.events[..event_count].iter().map(|event| decode_token(event.data())).collect())
-    }
-}
-
-/// A token bucket for one peer's input.
-pub(super) struct InputLimiter {
-    bytes_per_second: u64,
-    /// When the bucket is, or was, full again.
-    full_at_us: u64,
-}
-
-impl InputLimiter {
-    pub(super) fn new(bytes_per_second: u64) -> Self {
-        Self { bytes_per_second, full_at_us: 0 }
-    }
-
-    /// Records input. If the bucket is now empty, returns when to read again.
-    pub(super) fn charge_input(&mut self, now_us: u64, cost_bytes: usize) -> Option<u64> {
-        let cost_us = (cost_bytes as u64 * 1_000_000).div_ceil(self.bytes_per_second);
-        self.full_at_us = self.full_at_us.max(now_us) + cost_us;
-        (self.full_at_us > now_us + BURST_US).then(|| self.full_at_us - BURST_US + RESUME_US)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn limiter_admits_one_burst_and_then_its_rate() {
-        let mut limiter = InputLimiter::new(1_000_000);
-        let (mut now_us, mut admitted_bytes) = (0, 0);
-        while now_us < 10_000_000 {
-            admitted_bytes += 1000;
-            now_us = limiter.charge_input(now_us, 1000).unwrap_or(now_us);
-        }
-        assert!((10_400_000..10_600_000).contains(&admitted_bytes), "{admitted_bytes}");
+        let event_count = self.registry.0.wait(&mut self.events, EpollTimeout::ZERO)?;
+        Ok(self.events[..event_count]
+            .iter()
+            .map(|event| SocketId::decode_token(event.data()))
+            .collect())
     }
 }

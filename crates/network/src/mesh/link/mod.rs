@@ -152,6 +152,11 @@ impl Link {
         self.is_up
     }
 
+    /// Returns the highest packet number received.
+    pub(super) fn get_largest_number(&self) -> Option<u64> {
+        self.latest.map(|latest| latest.number)
+    }
+
     pub(super) fn get_retained_bytes(&self) -> u64 {
         self.sender.get_retained_bytes()
     }
