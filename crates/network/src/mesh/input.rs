@@ -19,6 +19,7 @@ use std::{io, mem};
 use super::cipher::Envelope;
 use super::limiter::RateLimiter;
 use super::link::LinkClock;
+use super::peer::Peer;
 use super::poller::SocketId;
 use super::udp::receive_batch;
 use super::{Mesh, MeshConfig, MeshEvent};
@@ -27,6 +28,8 @@ use super::{Mesh, MeshConfig, MeshEvent};
 const MIN_COST_BYTES: usize = 2048;
 /// The most reads from one socket in one drain.
 const MAX_READS_PER_DRAIN: usize = 4096;
+/// More than the smallest datagrams that fit in a socket buffer.
+const MAX_DISCARDS_PER_SOCKET: usize = 16_384;
 const THROTTLE_BURST_US: u64 = 500_000;
 /// A peer may use its share of the shared buffer once in this time.
 const SHARE_PERIOD_US: u64 = 100_000;
@@ -62,6 +65,14 @@ pub(super) fn create_stray_limiter(shared_buffer_bytes: usize) -> RateLimiter {
 }
 
 impl Mesh {
+    /// Empties the UDP sockets without copying or decrypting their datagrams.
+    pub(super) fn discard_datagrams(&self) {
+        let dedicated_sockets = self.peers.iter().filter_map(Peer::get_dedicated_socket);
+        for socket in dedicated_sockets.chain([&self.port.socket]) {
+            (0..MAX_DISCARDS_PER_SOCKET).find(|_| receive_batch(socket, &mut []).is_none());
+        }
+    }
+
     pub(super) fn drain_sockets(
         &mut self,
         handle_event: &mut impl FnMut(MeshEvent<'_>),

@@ -21,6 +21,7 @@
 
 mod cipher;
 mod config;
+mod frame;
 mod handshake;
 mod input;
 mod limiter;
@@ -38,10 +39,11 @@ use std::{io, mem};
 use rand::seq::SliceRandom;
 
 pub use self::config::{MeshConfig, MeshPeer, Transport};
+use self::frame::FrameEncoder;
 use self::handshake::{Handshake, HandshakeThread};
 use self::input::{PeerLimits, create_stray_limiter};
 use self::limiter::RateLimiter;
-use self::link::LinkClock;
+use self::link::{LinkClock, LinkTiming};
 use self::peer::Peer;
 pub use self::poller::Waker;
 use self::poller::{Poller, SocketId};
@@ -51,9 +53,6 @@ use crate::NetworkError;
 
 /// The largest frame.
 pub const MAX_FRAME_BYTES: usize = 8 << 20;
-
-/// The time without a drain after which peers are probed before their backlog is read.
-const PAUSE_US: u64 = 100_000;
 
 /// What [`Mesh::poll`] reports. Each variant starts with the peer's validator index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,6 +102,9 @@ pub struct Mesh {
     started_at: Instant,
     drained_at_us: u64,
     drain_interval_us: u64,
+    timing: LinkTiming,
+    has_discarded_backlog: bool,
+    encoder: FrameEncoder,
     receive_buffer: Vec<u8>,
     send_buffer: Vec<u8>,
 }
@@ -119,8 +121,9 @@ impl Mesh {
         let port = UdpPort::bind(listener.local_addr()?, poller.registry.clone())
             .map_err(build_bind_error)?;
         let buffer_bytes = port.get_buffer_bytes()?;
+        let timing = LinkTiming::new(config.round_trip_ms, config.tick_ms);
         let peers = (0..peer_count)
-            .map(|index| Peer::new(&config, index, PeerLimits::new(&config, buffer_bytes)))
+            .map(|index| Peer::new(&config, index, timing, PeerLimits::new(&config, buffer_bytes)))
             .collect();
         Ok(Self {
             peers,
@@ -134,6 +137,9 @@ impl Mesh {
             started_at: Instant::now(),
             drained_at_us: 0,
             drain_interval_us: 1000 * config.drain_interval_ms,
+            timing,
+            has_discarded_backlog: false,
+            encoder: FrameEncoder::default(),
             receive_buffer: vec![0; 2 << 16],
             send_buffer: Vec::with_capacity(MAX_BATCH_BYTES),
         })
@@ -151,13 +157,15 @@ impl Mesh {
 
     /// Queues the concatenation of `parts` as one frame for `peer_index`, which must be a validator
     /// index. Drops the frame if that link is down. Fails only above [`MAX_FRAME_BYTES`].
+    ///
+    /// A large part that equals the previous call's part at the same index is stored only once.
     pub fn queue_frame(&mut self, peer_index: usize, parts: &[&[u8]]) -> Result<(), NetworkError> {
         let size_bytes = parts.iter().map(|part| part.len()).sum();
         if size_bytes > MAX_FRAME_BYTES {
             return Err(NetworkError::MessageTooLarge { size_bytes, limit_bytes: MAX_FRAME_BYTES });
         }
         let now_us = self.read_clock().now_us;
-        self.peers[peer_index].link.queue_frame(now_us, parts, size_bytes);
+        self.peers[peer_index].link.queue_frame(now_us, parts, &mut self.encoder);
         Ok(())
     }
 
@@ -185,11 +193,18 @@ impl Mesh {
         for (peer_index, handshake) in self.handshake_thread.take_handshakes() {
             self.handle_handshake(peer_index, handshake, handle_event)?;
         }
-        if self.read_clock().now_us > self.drained_at_us + PAUSE_US {
-            // Peers learn that the pause has ended while the application handles their backlog.
-            (0..self.peers.len()).for_each(|peer_index| self.send_packets(peer_index));
+        let pause_us = self.read_clock().now_us - self.drained_at_us;
+        // After a pause this long, all peers have abandoned the streams that the sockets hold. A
+        // process that is always this slow must still receive something, hence not twice in a row.
+        self.has_discarded_backlog = pause_us > self.timing.stall_us && !self.has_discarded_backlog;
+        if self.has_discarded_backlog {
+            self.discard_datagrams();
         }
         self.drain_sockets(handle_event)?;
+        if pause_us > self.timing.silence_us {
+            self.peers.iter_mut().for_each(|peer| peer.link.report_pause());
+            self.deadlines_us.fill(0);
+        }
         for peer_index in 0..self.peers.len() {
             if self.deadlines_us[peer_index] <= self.drained_at_us {
                 let clock = self.read_clock();

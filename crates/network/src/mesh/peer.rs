@@ -24,11 +24,16 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub(super) fn new(config: &MeshConfig, peer_index: usize, limits: PeerLimits) -> Self {
+    pub(super) fn new(
+        config: &MeshConfig,
+        peer_index: usize,
+        timing: LinkTiming,
+        limits: PeerLimits,
+    ) -> Self {
         Self {
             peer_index,
             own_index: config.own_index as u16,
-            link: Link::new(peer_index, LinkTiming::new(config.round_trip_ms, config.tick_ms)),
+            link: Link::new(peer_index, timing),
             session: None,
             connections: (config.transport == Transport::Tcp).then(ConnectionSet::default),
             limits,

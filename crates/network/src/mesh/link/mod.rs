@@ -27,9 +27,9 @@ use self::packet::{Ack, Header};
 use self::path::{CongestionWindow, PacketSize};
 use self::receiver::Receiver;
 use self::sender::Sender;
+use super::frame::FrameEncoder;
 use super::{MAX_FRAME_BYTES, MeshEvent};
 
-const LENGTH_BYTES: usize = size_of::<u32>();
 /// How far a sender may run ahead of the first missing byte.
 const REORDER_WINDOW_BYTES: u64 = 4 << 20;
 /// The unacknowledged bytes above which the link goes down.
@@ -47,9 +47,9 @@ pub(super) struct LinkTiming {
     /// The longest interval between two outgoing packets.
     heartbeat_us: u64,
     /// The time without incoming packets after which the peer is silent.
-    silence_us: u64,
+    pub(super) silence_us: u64,
     /// The time without incoming packets, or without progress, after which the link goes down.
-    stall_us: u64,
+    pub(super) stall_us: u64,
     /// The variation in one-way delay that is not taken for loss.
     jitter_us: u64,
 }
@@ -114,6 +114,8 @@ pub(super) struct Link {
     /// The peer was silent, and has sent no acknowledgement since.
     is_resuming: bool,
     has_outage_ended: bool,
+    /// The next packet reports a pause of this process.
+    has_paused: bool,
 }
 
 impl Link {
@@ -136,6 +138,7 @@ impl Link {
             is_probe_reply_due: false,
             is_resuming: false,
             has_outage_ended: false,
+            has_paused: false,
         }
     }
 
@@ -166,8 +169,9 @@ impl Link {
         std::mem::take(&mut self.has_outage_ended)
     }
 
-    /// Retains a frame of `frame_bytes` in total, or drops it if the link is down.
-    pub(super) fn queue_frame(&mut self, now_us: u64, parts: &[&[u8]], frame_bytes: usize) {
+    /// Retains the frame made of `parts`, or drops it if the link is down.
+    pub(super) fn queue_frame(&mut self, now_us: u64, parts: &[&[u8]], encoder: &mut FrameEncoder) {
+        let frame_bytes: usize = parts.iter().map(|part| part.len()).sum();
         if !self.is_up || self.has_overflowed {
             return;
         }
@@ -175,7 +179,7 @@ impl Link {
             self.has_overflowed = true;
             return self.sender.abandon_stream();
         }
-        self.sender.queue_frame(now_us, parts, frame_bytes);
+        encoder.encode_frame(parts, |piece| self.sender.queue_piece(now_us, piece));
     }
 
     /// Permits the transmission of all queued frames.
@@ -222,7 +226,9 @@ impl Link {
         if outcome.has_advanced {
             self.progress_at_us = now_us;
         }
-        if self.is_resuming && (outcome.lost_bytes > 0 || header.is_receiver_silent) {
+        if header.has_sender_paused
+            || (self.is_resuming && (outcome.lost_bytes > 0 || header.is_receiver_silent))
+        {
             // An outage, not congestion. Waiting for proof that it also took the most recent
             // packets would cost another round trip.
             self.sender.mark_all_lost();
@@ -233,6 +239,11 @@ impl Link {
         self.has_outage_ended |=
             header.is_receiver_silent || (self.is_resuming && outcome.lost_bytes > 0);
         self.is_resuming = false;
+    }
+
+    /// Asks the peer to resend what is still missing after the backlog of a pause has been read.
+    pub(super) fn report_pause(&mut self) {
+        (self.has_paused, self.is_ack_due) = (true, true);
     }
 
     /// Reports the changes of the link's state that are due.
@@ -321,6 +332,7 @@ impl Link {
             data_offset: range.as_ref().map_or(0, |range| range.start),
             is_ack_urgent: is_receiver_silent || (is_window_filling && in_flight_bytes > 0),
             is_receiver_silent,
+            has_sender_paused: std::mem::take(&mut self.has_paused),
             ack: self.latest.filter(|_| has_ack).map(|latest| self.build_ack(clock, latest)),
         };
         let start_index = output.len();

@@ -21,6 +21,8 @@ pub(super) struct Header {
     pub(super) is_ack_urgent: bool,
     /// The sender has stopped receiving packets from the receiver.
     pub(super) is_receiver_silent: bool,
+    /// The sender has just read the backlog of a pause, during which its socket may have overflowed.
+    pub(super) has_sender_paused: bool,
     /// Present in the first packet of a burst and in short packets, once there is a packet to
     /// acknowledge.
     pub(super) ack: Option<Ack>,

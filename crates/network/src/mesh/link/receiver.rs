@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::ops::Range;
 
+use super::REORDER_WINDOW_BYTES;
 use super::packet::MAX_ACK_RANGES;
-use super::{LENGTH_BYTES, REORDER_WINDOW_BYTES};
 use crate::mesh::MAX_FRAME_BYTES;
+use crate::mesh::frame::LENGTH_BYTES;
 
 /// The least that a buffered segment counts toward the reorder window, to bound their number.
 const MIN_SEGMENT_COST_BYTES: usize = 1024;

@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
+use super::REORDER_WINDOW_BYTES;
 use super::packet::Ack;
-use super::{LENGTH_BYTES, REORDER_WINDOW_BYTES};
 
 /// Each queued byte permits this many retransmitted bytes. With [`RETRANSMIT_BYTES_PER_MS`], this
 /// bounds the traffic that a peer can cause with false reports of loss.
@@ -12,14 +13,14 @@ const RETRANSMIT_FACTOR: u64 = 3;
 const RETRANSMIT_BYTES_PER_MS: u64 = 256;
 const MAX_RETRANSMIT_CREDIT_BYTES: i64 = 32 << 20;
 
-struct RetainedFrame {
+/// Consecutive bytes of the stream, which other links may share.
+struct Piece {
     offset: u64,
     queued_at_us: u64,
-    /// The length prefix and the frame.
-    bytes: Vec<u8>,
+    bytes: Arc<[u8]>,
 }
 
-impl RetainedFrame {
+impl Piece {
     fn get_end_offset(&self) -> u64 {
         self.offset + self.bytes.len() as u64
     }
@@ -50,7 +51,7 @@ pub(super) struct Sender {
     sent_offset: u64,
     flushed_offset: u64,
     queued_offset: u64,
-    frames: VecDeque<RetainedFrame>,
+    pieces: VecDeque<Piece>,
     /// In order of transmission.
     in_flight: VecDeque<SentSegment>,
     in_flight_bytes: u64,
@@ -78,17 +79,14 @@ impl Sender {
     }
 
     pub(super) fn get_oldest_queue_time_us(&self) -> Option<u64> {
-        self.frames.front().map(|frame| frame.queued_at_us)
+        self.pieces.front().map(|piece| piece.queued_at_us)
     }
 
-    pub(super) fn queue_frame(&mut self, now_us: u64, parts: &[&[u8]], frame_bytes: usize) {
-        let mut bytes = Vec::with_capacity(LENGTH_BYTES + frame_bytes);
-        bytes.extend_from_slice(&(frame_bytes as u32).to_le_bytes());
-        parts.iter().for_each(|part| bytes.extend_from_slice(part));
+    pub(super) fn queue_piece(&mut self, now_us: u64, bytes: Arc<[u8]>) {
         self.add_credit(RETRANSMIT_FACTOR * bytes.len() as u64);
-        let frame = RetainedFrame { offset: self.queued_offset, queued_at_us: now_us, bytes };
-        self.queued_offset = frame.get_end_offset();
-        self.frames.push_back(frame);
+        let piece = Piece { offset: self.queued_offset, queued_at_us: now_us, bytes };
+        self.queued_offset = piece.get_end_offset();
+        self.pieces.push_back(piece);
     }
 
     pub(super) fn release_frames(&mut self) {
@@ -117,7 +115,7 @@ impl Sender {
         let mut outcome =
             AckOutcome { has_advanced: acked_offset > self.acked_offset, ..Default::default() };
         self.acked_offset = acked_offset;
-        while self.frames.pop_front_if(|frame| frame.get_end_offset() <= acked_offset).is_some() {}
+        while self.pieces.pop_front_if(|piece| piece.get_end_offset() <= acked_offset).is_some() {}
         let is_acked = |range: &Range<u64>| range.end <= acked_offset || ack.covers_range(range);
         self.lost.retain(|range| !is_acked(range));
         while let Some(SentSegment { range, packet_bytes, .. }) =
@@ -191,11 +189,11 @@ impl Sender {
         output: &mut Vec<u8>,
     ) -> bool {
         let first_index =
-            self.frames.partition_point(|frame| frame.get_end_offset() <= range.start);
-        for frame in self.frames.range(first_index..).take_while(|frame| frame.offset < range.end) {
-            let start = range.start.saturating_sub(frame.offset) as usize;
-            let end = frame.bytes.len().min((range.end - frame.offset) as usize);
-            output.extend_from_slice(&frame.bytes[start..end]);
+            self.pieces.partition_point(|piece| piece.get_end_offset() <= range.start);
+        for piece in self.pieces.range(first_index..).take_while(|piece| piece.offset < range.end) {
+            let start = range.start.saturating_sub(piece.offset) as usize;
+            let end = piece.bytes.len().min((range.end - piece.offset) as usize);
+            output.extend_from_slice(&piece.bytes[start..end]);
         }
         let size_bytes = range.end - range.start;
         let is_retransmission = range.start < self.sent_offset;

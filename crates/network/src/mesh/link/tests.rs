@@ -99,6 +99,8 @@ struct Scenario {
     jitter_ms: u64,
     /// The longest time between a tick's last drain and its flush.
     busy_ms: u64,
+    /// The packets that a paused node holds before it drops further ones.
+    paused_inbox_limit: usize,
 }
 
 const DEFAULT: Scenario = Scenario {
@@ -111,6 +113,7 @@ const DEFAULT: Scenario = Scenario {
     duplication_rate: 0.0,
     jitter_ms: 0,
     busy_ms: 0,
+    paused_inbox_limit: usize::MAX,
 };
 
 struct Simulation {
@@ -189,6 +192,9 @@ impl Simulation {
             let (number, plaintext) = entry.remove();
             node.link.handle_packet(clock, number, &plaintext, &mut handle_event);
         }
+        if clock.now_us > clock.drained_at_us + node.link.timing.silence_us {
+            node.link.report_pause();
+        }
         (clock.drained_at_us, node.drained_at_us) = (clock.now_us, clock.now_us);
         node.link.handle_timeout(clock, &mut handle_event);
         node.next_drain_ms = now_ms + DRAIN_INTERVAL_MS;
@@ -201,7 +207,7 @@ impl Simulation {
         let frame =
             build_frame(Stamp { queued_at_ms: self.now_ms, ..node.application.next }, frame_bytes);
         node.application.next.frame_index += 1;
-        node.link.queue_frame(now_us, &[&frame[..5], &frame[5..]], frame.len());
+        node.link.queue_frame(now_us, &[&frame[..5], &frame[5..]], &mut FrameEncoder::default());
         node.link.release_frames(now_us);
         self.send_packets(index);
     }
@@ -224,7 +230,9 @@ impl Simulation {
                 let delay_ms =
                     scenario.round_trip_ms / 2 + self.random.random_range(0..=scenario.jitter_ms);
                 let key = (self.now_ms + delay_ms + 300 * copy_index, transmit.number);
-                peer.inbox.insert(key, (transmit.number, packet.clone()));
+                if !peer.is_paused || peer.inbox.len() < scenario.paused_inbox_limit {
+                    peer.inbox.insert(key, (transmit.number, packet.clone()));
+                }
             }
             packet.clear();
         }
@@ -303,6 +311,21 @@ fn rejoins_within_50_ms_and_one_round_trip() {
                 simulation.run_for(1000);
                 assert!(duration_ms > 600 || simulation.count_link_downs() == 0, "{label}");
             }
+        }
+    }
+}
+
+#[test]
+fn rejoins_after_pause_that_overflows_the_socket() {
+    for (seed, scenario) in list_timing_scenarios() {
+        for duration_ms in [150, 400, 2000] {
+            let mut simulation =
+                Simulation::start(seed, Scenario { paused_inbox_limit: 8, ..scenario });
+            simulation.pause_for(duration_ms);
+            simulation.assert_caught_up_within(
+                50 + scenario.round_trip_ms,
+                &format!("seed {seed}, {duration_ms} ms"),
+            );
         }
     }
 }
