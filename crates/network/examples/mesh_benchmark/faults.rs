@@ -1,8 +1,11 @@
 //! Sets up the network namespace and silences validators in it.
 
+use std::net::UdpSocket;
 use std::ops::Range;
 use std::process::{Child, Command};
-use std::thread::sleep;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -15,7 +18,7 @@ use crate::{Arguments, Fault, get_ip_address, read_clock_us};
 /// The end of one group's outage.
 pub struct Outage {
     pub group: Range<u8>,
-    /// When the command that ended it was started, so rejoin times include that command.
+    /// The latest time at which the outage is known to have been in effect.
     pub ended_at_us: u64,
 }
 
@@ -67,6 +70,11 @@ pub fn run_faults(arguments: &Arguments, children: &[Child]) -> Result<Vec<Outag
     let groups = [0..arguments.silenced, arguments.silenced..2 * arguments.silenced];
     let outage_count =
         (1000 * arguments.duration_s / (arguments.outage_ms + arguments.gap_ms)).max(1);
+    let is_finished = Arc::new(AtomicBool::new(false));
+    let monitors = groups.clone().map(|group| {
+        let is_finished = is_finished.clone();
+        (group.clone(), thread::spawn(move || monitor_address(group.start, &is_finished)))
+    });
     let (mut outages, mut silenced) = (Vec::new(), 0..0);
     let mut switch_group = |group: Range<u8>, duration_ms| -> Result<()> {
         let ended_at_us = read_clock_us();
@@ -81,8 +89,36 @@ pub fn run_faults(arguments: &Arguments, children: &[Child]) -> Result<Vec<Outag
             switch_group(0..0, arguments.gap_ms)?;
         }
     }
-    switch_group(0..0, 0)?;
+    switch_group(0..0, 100)?;
+    is_finished.store(true, Ordering::Relaxed);
+    for (group, monitor) in monitors {
+        let checks = monitor.join().ok().context("the monitor thread panicked")??;
+        for outage in
+            outages.iter_mut().filter(|outage| outage.group == group && matches!(fault, Fault::Cut))
+        {
+            let later_checks = checks.iter().filter(|(time_us, _)| *time_us > outage.ended_at_us);
+            let last_failure = later_checks.take_while(|(_, is_reachable)| !is_reachable).last();
+            outage.ended_at_us = last_failure.map_or(outage.ended_at_us, |(time_us, _)| *time_us);
+        }
+    }
     Ok(outages)
+}
+
+/// Records each millisecond whether packets reach validator `index`'s IP address, because `nft`
+/// applies a change at an unknown time between its start and its exit.
+fn monitor_address(index: u8, is_finished: &AtomicBool) -> Result<Vec<(u64, bool)>> {
+    let socket = UdpSocket::bind((get_ip_address(index), 0))?;
+    socket.connect(socket.local_addr()?)?;
+    socket.set_nonblocking(true)?;
+    let mut checks = Vec::new();
+    while !is_finished.load(Ordering::Relaxed) {
+        let time_us = read_clock_us();
+        socket.send(&[0])?;
+        let received_count = std::iter::from_fn(|| socket.recv(&mut [0]).ok()).count();
+        checks.push((time_us, received_count > 0));
+        sleep(Duration::from_millis(1));
+    }
+    Ok(checks)
 }
 
 /// Silences `next` in place of `previous`.
