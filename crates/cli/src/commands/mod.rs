@@ -9,6 +9,7 @@ mod evidence;
 mod fund;
 mod lookup;
 mod transfer;
+mod validator;
 mod verify;
 mod watch;
 
@@ -20,6 +21,9 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Start, stop or inspect a local development cluster.
     Cluster(cluster::Arguments),
+    /// Run a validator.
+    #[command(subcommand)]
+    Validator(validator::Action),
     /// Pay another member, and wait for the certified outcome.
     Transfer(transfer::Arguments),
     /// Show certified balances.
@@ -47,6 +51,7 @@ impl Command {
         match self {
             Self::Cluster(arguments) => block_on(cluster::run(arguments)),
             Self::Demo(arguments) => block_on(demo::run(arguments)),
+            Self::Validator(action) => validator::run(action),
             Self::Transfer(arguments) => block_on(transfer::run(arguments)),
             Self::Balance(arguments) => block_on(balance::run(arguments)),
             Self::Lookup(arguments) => block_on(lookup::run(arguments)),

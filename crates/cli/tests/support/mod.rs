@@ -59,7 +59,8 @@ impl TestCluster {
     pub fn spawn_validator(&mut self, index: MemberIndex, arguments: &[&str]) {
         let mut command = build_command(&["validator", "run"]);
         command.args(arguments);
-        self.validators[usize::from(index)] = Some(self.cluster.start_child(index, command).unwrap());
+        self.validators[usize::from(index)] =
+            Some(self.cluster.start_child(index, command).unwrap());
     }
 
     /// Starts validators and waits until they are ready.
@@ -75,7 +76,8 @@ impl TestCluster {
 
     /// Sends SIGKILL to validators and waits for their exit.
     pub fn kill_validators(&mut self, indexes: impl IntoIterator<Item = MemberIndex>) {
-        let mut killed: Vec<_> = indexes.into_iter().map(|index| self.take_validator(index)).collect();
+        let mut killed: Vec<_> =
+            indexes.into_iter().map(|index| self.take_validator(index)).collect();
         killed.iter_mut().for_each(|child| child.send_signal(pelham_cluster::Signal::KILL));
     }
 

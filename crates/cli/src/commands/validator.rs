@@ -1,0 +1,32 @@
+//! `pelham validator`: runs one validator in the foreground.
+
+use std::path::PathBuf;
+
+use anyhow::anyhow;
+use pelham_config::ValidatorConfig;
+use pelham_runtime::{Hooks, RunOptions, RuntimeError, run_validator};
+
+use crate::exit::Exit;
+
+#[derive(clap::Subcommand)]
+pub enum Action {
+    /// Run until SIGTERM or SIGINT. Exits with 2 on a configuration error and 1 on a failure.
+    Run {
+        /// The validator's validator.toml.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Catch up before voting. Required once after restoring the data directory from a backup.
+        #[arg(long)]
+        recover: bool,
+    },
+}
+
+pub fn run(Action::Run { config, recover }: Action) -> anyhow::Result<Exit> {
+    let options = RunOptions { is_recovery_requested: recover };
+    match run_validator(ValidatorConfig::load(&config)?, options, Hooks::default()) {
+        Ok(()) => Ok(Exit::Success),
+        Err(RuntimeError::Config(error)) => Err(error.into()),
+        // The message already includes its cause.
+        Err(error) => Err(Exit::Rejected.wrap_error(anyhow!("{error}"))),
+    }
+}

@@ -1,0 +1,80 @@
+//! `pelham demo` and `pelham cluster`, and the lifetime of the processes that they start.
+
+mod support;
+
+use std::{fs, path::Path};
+
+use pelham_cluster::{ChildProcess, Cluster, Signal};
+use support::{CommandResult, TIMEOUT, build_command_in, wait_until};
+
+/// Stops detached validators even if the test fails.
+struct StopGuard<'a>(&'a Path);
+
+impl Drop for StopGuard<'_> {
+    fn drop(&mut self) {
+        Cluster::open(self.0).and_then(|cluster| cluster.stop_validators()).ok();
+    }
+}
+
+fn is_running(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+#[test]
+fn demo_settles_and_cleans_up() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = build_command_in(directory.path(), "demo --transfers 300 --json");
+    let result = CommandResult::from(command.env("TMPDIR", directory.path()).output().unwrap());
+    let report = result.expect_json(0);
+    assert_eq!(report["settled_count"], 300);
+    assert_eq!(report["verified_receipt"]["payload_length"], 2048);
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn no_validator_outlives_the_demo() {
+    for signal in [Signal::INT, Signal::KILL] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = build_command_in(directory.path(), "demo --transfers 1000 --rate 1");
+        command.env("TMPDIR", directory.path()).stderr(std::process::Stdio::null());
+        let mut demo = ChildProcess::spawn(command).unwrap();
+        let pids: Vec<u32> = wait_until("all validators run", || {
+            let entry = fs::read_dir(directory.path()).ok()?.next()?.ok()?;
+            let cluster = Cluster::open(&entry.path()).ok()?;
+            (0..6).map(|index| cluster.find_pid(index)).collect()
+        });
+        demo.send_signal(signal);
+        assert!(!demo.wait_for_exit(TIMEOUT).unwrap().success());
+        wait_until("no validator runs", || (!pids.iter().copied().any(is_running)).then_some(()));
+        if signal == Signal::INT {
+            assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+        }
+    }
+}
+
+#[test]
+fn cluster_keeps_its_ledger_across_stop_and_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let _guard = StopGuard(&directory.path().join("net"));
+    let run = |arguments: &str| -> CommandResult {
+        build_command_in(directory.path(), arguments).output().unwrap().into()
+    };
+    run("cluster status --directory net").expect_error(2, "pelham cluster start");
+    run("cluster start --directory net --validators 2").expect_error(2, "between 3 and 256");
+    let started = run("cluster start --directory net --validators 7 --json").expect_json(0);
+    assert_eq!(started["ready_count"], 7);
+    run("cluster start --directory .").expect_error(2, "is not empty");
+    run("cluster start --directory net --validators 6").expect_error(2, "of 7 validators");
+    let repeated = run("cluster start --directory net --json").expect_json(0);
+    assert_eq!(repeated["validators"][3]["pid"], started["validators"][3]["pid"]);
+
+    let member = "--config net/members/6/client.toml --json";
+    run(&format!("transfer {member} --to 0 --amount 0.01 --currency GBP")).expect_exit(0);
+    assert_eq!(run("cluster stop --directory net --json").expect_json(0)["stopped_count"], 7);
+    assert!(!is_running(started["validators"][0]["pid"].as_u64().unwrap() as u32));
+    assert_eq!(run("cluster status --directory net --json").expect_json(1)["ready_count"], 0);
+    assert_eq!(run("cluster stop --directory net --json").expect_json(0)["stopped_count"], 0);
+
+    run("cluster start --directory net").expect_exit(0);
+    assert_eq!(run(&format!("balance {member}")).expect_json(0)["balances"]["GBP"], "999999999.99");
+}

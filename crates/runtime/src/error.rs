@@ -1,0 +1,29 @@
+//! The crate's error type.
+
+use std::io;
+
+use pelham_config::ConfigError;
+use pelham_network::NetworkError;
+use pelham_storage::StorageError;
+use pelham_store::StoreError;
+use pelham_validator::ValidatorError;
+
+/// Why a validator did not start, or stopped.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum RuntimeError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Validator(#[from] ValidatorError),
+    #[error("cannot listen on status_address {address}: {cause}; set a free one in validator.toml")]
+    StatusAddress { address: std::net::SocketAddr, cause: io::Error },
+    #[error("cannot start a thread or a signal handler: {0}; check the process's resource limits")]
+    Resources(io::Error),
+}

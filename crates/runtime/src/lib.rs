@@ -1,0 +1,34 @@
+//! The validator process: threads, sockets, a clock and a disk around the deterministic core.
+//!
+//! | thread | job |
+//! | --- | --- |
+//! | the caller's | drains the mesh into the core, lets it fsync, and sends its frames in one burst |
+//! | `executor` | executes finalized blocks |
+//! | `background` | writes checkpoints and merges the ID index |
+//! | `prover` | proves election tickets a few rounds ahead |
+//! | `service` (tokio) | serves clients, bulk requests and the status endpoints |
+//!
+//! The frame thread never waits for another thread. The first error on any thread stops the
+//! process, and a panic aborts it, so a validator never runs with a part missing.
+
+#![forbid(unsafe_code)]
+
+mod bundle_sink;
+mod clock;
+mod error;
+mod evidence;
+mod execution;
+mod frame_encoder;
+mod frame_loop;
+mod hooks;
+mod inbox;
+mod process;
+mod prover;
+mod service;
+mod startup;
+mod status;
+
+pub use error::RuntimeError;
+pub use hooks::{HookContext, Hooks};
+pub use process::raise_descriptor_limit;
+pub use startup::{RunOptions, run_validator};

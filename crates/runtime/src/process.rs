@@ -1,0 +1,69 @@
+//! Process-wide settings: logging, panics, signals and resource limits.
+
+use std::{io, sync::Arc, thread};
+
+use pelham_config::LogFormat;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::{filter::Targets, fmt, prelude::*};
+
+use crate::{RuntimeError, inbox::Inbox};
+
+/// Every program that can run a validator gets this allocator. See `journal/runtime.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Raises the soft limit on open files to the hard limit.
+pub fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// Logs to standard error, filtered by `PELHAM_LOG`, unless the program has its own subscriber.
+pub(crate) fn start_logging(format: LogFormat) {
+    let filter = std::env::var("PELHAM_LOG").ok().and_then(|text| text.parse().ok());
+    let filter = filter.unwrap_or_else(|| Targets::new().with_default(tracing::Level::INFO));
+    // A log on a full disk must not stop the validator before it can report its own error.
+    let layer = fmt::layer().with_writer(io::stderr).with_ansi(false).log_internal_errors(false);
+    let layer = match format {
+        LogFormat::Text => layer.boxed(),
+        LogFormat::Json => layer.json().flatten_event(true).boxed(),
+    };
+    tracing_subscriber::registry().with(layer).with(filter).try_init().ok();
+}
+
+/// Makes a panic on any thread or task abort the process, whatever the build's panic strategy.
+pub(crate) fn abort_on_panic() {
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |information| {
+        report_panic(information);
+        tracing::error!("a thread has panicked; the validator aborts and is safe to restart");
+        std::process::abort();
+    }));
+}
+
+/// Stops the validator on SIGTERM or SIGINT. Must be called inside the tokio runtime.
+pub(crate) fn stop_on_signal(inbox: &Arc<Inbox>) -> Result<(), RuntimeError> {
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, inbox) = (signal(kind).map_err(RuntimeError::Resources)?, inbox.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            tracing::info!(signal = kind.as_raw_value(), "stopping");
+            inbox.request_stop(Ok(()));
+        });
+    }
+    Ok(())
+}
+
+/// Starts a thread whose error stops the validator.
+pub(crate) fn spawn_thread(
+    name: &str,
+    inbox: &Arc<Inbox>,
+    run: impl FnOnce() -> Result<(), RuntimeError> + Send + 'static,
+) -> Result<thread::JoinHandle<()>, RuntimeError> {
+    let inbox = inbox.clone();
+    let run = move || run().unwrap_or_else(|error| inbox.request_stop(Err(error)));
+    thread::Builder::new().name(name.into()).spawn(run).map_err(RuntimeError::Resources)
+}

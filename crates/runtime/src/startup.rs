@@ -1,0 +1,243 @@
+//! Start-up and shutdown of a validator process.
+
+use std::{num::NonZeroUsize, path::Path, sync::Arc};
+
+use pelham_bulk::{Bulk, BulkSetup};
+use pelham_config::{ConfigError, ValidatorConfig, load_network, load_secret};
+use pelham_gateway::{BundleSink, Gateway};
+use pelham_network::{
+    Identity, NetworkError,
+    mesh::{Mesh, MeshConfig, MeshPeer},
+};
+use pelham_storage::{DiskFileSystem, FileSystem, StorageError};
+use pelham_store::Store;
+use pelham_types::{Cryptography, Member, Network, Timing, ValidatorCryptography, ValidatorKeys};
+use pelham_validator::{Node, Settings, Validator, ValidatorSetup};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::{
+    HookContext, Hooks, RuntimeError,
+    bundle_sink::QueueSink,
+    clock::Clock,
+    evidence::EvidenceStore,
+    execution::Execution,
+    frame_loop::FrameLoop,
+    inbox::Inbox,
+    process,
+    prover::TicketProver,
+    service::Service,
+    status::{self, StatusBoard},
+};
+
+const MAX_DEFAULT_WORKER_THREADS: usize = 8;
+/// The threads that read the disk for clients and peers.
+const MAX_BLOCKING_THREADS: usize = 16;
+
+/// The command-line options of one run.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RunOptions {
+    /// The data directory was restored from a backup, so its log may lack votes that were sent.
+    pub is_recovery_requested: bool,
+}
+
+/// A validator's checked configuration.
+struct Setup {
+    config: ValidatorConfig,
+    network: Arc<Network>,
+    keys: ValidatorKeys,
+    identity: Identity,
+    cryptography: Arc<dyn Cryptography>,
+    inbox: Arc<Inbox>,
+}
+
+/// Runs a validator on the calling thread, until SIGTERM, SIGINT or a fatal error.
+///
+/// It takes over the process: it installs a logger, signal handlers and a panic hook. After a
+/// signal it writes a checkpoint. The caller must exit afterwards, because threads may remain.
+pub fn run_validator(
+    config: ValidatorConfig,
+    options: RunOptions,
+    hooks: Hooks,
+) -> Result<(), RuntimeError> {
+    process::start_logging(config.log_format);
+    process::abort_on_panic();
+    process::raise_descriptor_limit();
+    let setup = Setup::load(config)?;
+    let runtime = build_runtime(setup.config.worker_thread_count)?;
+    let result = {
+        let _context = runtime.enter();
+        setup.run(options, hooks)
+    };
+    runtime.shutdown_background();
+    result
+}
+
+impl Setup {
+    fn load(config: ValidatorConfig) -> Result<Self, RuntimeError> {
+        let (genesis_file, key_file) = (config.genesis_file.clone(), config.key_file.clone());
+        let network = load_network(&genesis_file)?;
+        let keys: ValidatorKeys = load_secret(&key_file)?;
+        let cryptography = ValidatorCryptography::new(network.clone(), keys.clone())
+            .map_err(|cause| ConfigError::InvalidGenesis { path: genesis_file.clone(), cause })?
+            .ok_or(ConfigError::UnknownKey { key_file, genesis_file })?;
+        let identity = Identity::new(&keys.identity.to_bytes(), network.id.0);
+        let (cryptography, inbox) = (Arc::new(cryptography), Arc::default());
+        Ok(Self { config, network, keys, identity, cryptography, inbox })
+    }
+
+    fn run(&self, options: RunOptions, mut hooks: Hooks) -> Result<(), RuntimeError> {
+        let Self { config, network, keys, inbox, .. } = self;
+        let open_directory = hooks.open_file_system.take().unwrap_or(Box::new(open_disk));
+        let file_system = open_directory(&config.data_directory)?;
+        let evidence = Arc::new(EvidenceStore::open(&config.data_directory, network.bounds));
+        let board = Arc::new(StatusBoard::new(network, keys.index, &file_system, &evidence));
+        status::start_server(config.status_address, board.clone())?;
+        process::stop_on_signal(inbox)?;
+        self.log_start();
+
+        let prover = Arc::new(TicketProver::new(self.cryptography.clone()));
+        let (validator, store, executor) = Validator::open(ValidatorSetup {
+            network: network.clone(),
+            own_index: keys.index,
+            identity: keys.identity.clone(),
+            cryptography: prover.clone(),
+            file_system,
+            is_recovery_requested: options.is_recovery_requested,
+            seed: rand::random(),
+            settings: Settings::from_timing(network.genesis.timing),
+        })?;
+        let bulk = self.start_services(&validator, &store, &board, &mut hooks)?;
+        let execution = Execution::start(executor, inbox)?;
+        let shared_prover = prover.clone();
+        process::spawn_thread("prover", inbox, move || {
+            shared_prover.run();
+            Ok(())
+        })?;
+
+        let frame_loop = FrameLoop {
+            mesh: self.start_mesh()?,
+            clock: Clock::new(hooks.clock_offset_ms),
+            node: self.wrap_node(validator, store, hooks),
+            inbox,
+            prover: &prover,
+            execution: &execution,
+            bulk: &bulk,
+            evidence: &evidence,
+            board: &board,
+        };
+        let result = frame_loop.run();
+        prover.stop_proving();
+        // After an error, the disk or the ledger is suspect, so no checkpoint may be written.
+        if result.is_err() {
+            std::mem::forget(execution);
+            return result;
+        }
+        execution.finish_tasks();
+        inbox.take_stop_result().unwrap_or(Ok(()))?;
+        tracing::info!("stopped after a checkpoint");
+        Ok(())
+    }
+
+    fn get_member(&self) -> &Member {
+        &self.network.genesis.members[usize::from(self.keys.index)]
+    }
+
+    fn log_start(&self) {
+        tracing::info!(
+            version = env!("CARGO_PKG_VERSION"),
+            index = self.keys.index,
+            network_id = %self.network.id,
+            data_directory = %self.config.data_directory.display(),
+            status_page = %format_args!("http://{}", self.config.status_address),
+            "starting"
+        );
+        if self.network.genesis.is_development {
+            tracing::warn!("one dealer generated all keys; this network is for development only");
+        }
+    }
+
+    /// Starts the gateway, the bulk service and chunk repair.
+    fn start_services(
+        &self,
+        validator: &Validator,
+        store: &Arc<Store>,
+        board: &Arc<StatusBoard>,
+        hooks: &mut Hooks,
+    ) -> Result<Arc<Bulk>, RuntimeError> {
+        let Self { config, network, identity, inbox, .. } = self;
+        let address = config.service_listen_address.as_ref();
+        let address = address.unwrap_or(&self.get_member().service_address);
+        let service = Service::bind(address, identity, &network.genesis);
+        let service = Handle::current().block_on(service)?;
+        let bulk = Bulk::new(BulkSetup {
+            network: network.clone(),
+            own_index: self.keys.index,
+            identity: identity.clone(),
+            source_ip: Some(service.get_local_ip()),
+            store: store.clone(),
+            response_filter: hooks.response_filter.take(),
+        });
+        let Timing { tick_ms, round_trip_ms } = network.genesis.timing;
+        let mut sink: Arc<dyn BundleSink> = Arc::new(QueueSink {
+            queue: validator.get_bundle_queue(),
+            inbox: inbox.clone(),
+            board: board.clone(),
+            retry_after_ms: (2 * tick_ms).max(round_trip_ms) as u32,
+        });
+        if let Some(wrap_sink) = hooks.wrap_bundle_sink.take() {
+            sink = wrap_sink(sink);
+        }
+        let gateway =
+            Gateway::new(network.clone(), self.keys.index, store.clone(), bulk.clone(), sink);
+        board.attach_services(store.clone(), gateway.clone());
+        tokio::spawn(service.serve_connections(bulk.clone(), gateway));
+        let (repairer, inbox) = (bulk.clone(), inbox.clone());
+        tokio::spawn(async move { inbox.request_stop(Err(repairer.run_repair().await.into())) });
+        Ok(bulk)
+    }
+
+    fn start_mesh(&self) -> Result<Mesh, NetworkError> {
+        let genesis = &self.network.genesis;
+        let peers = genesis.members.iter().map(|member| MeshPeer {
+            address: member.mesh_address.clone(),
+            public_key: member.validator_key.0,
+        });
+        let address = self.config.mesh_listen_address.as_ref();
+        let address = address.unwrap_or(&self.get_member().mesh_address).clone();
+        let Timing { tick_ms, round_trip_ms } = genesis.timing;
+        Mesh::start(MeshConfig {
+            round_trip_ms,
+            tick_ms,
+            drain_interval_ms: (tick_ms / 8).clamp(1, 10),
+            ..MeshConfig::new(
+                self.keys.index.into(),
+                self.identity.clone(),
+                address,
+                peers.collect(),
+            )
+        })
+    }
+
+    fn wrap_node(&self, validator: Validator, store: Arc<Store>, hooks: Hooks) -> Box<dyn Node> {
+        let Some(wrap_node) = hooks.wrap_node else { return Box::new(validator) };
+        let (network, keys) = (self.network.clone(), self.keys.clone());
+        let cryptography = self.cryptography.clone();
+        wrap_node(validator, HookContext { network, keys, cryptography, store })
+    }
+}
+
+fn open_disk(directory: &Path) -> Result<Arc<dyn FileSystem>, StorageError> {
+    Ok(Arc::new(DiskFileSystem::open(directory)?))
+}
+
+fn build_runtime(worker_thread_count: Option<NonZeroUsize>) -> Result<Runtime, RuntimeError> {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let default_count = core_count.min(MAX_DEFAULT_WORKER_THREADS);
+    Builder::new_multi_thread()
+        .worker_threads(worker_thread_count.map_or(default_count, NonZeroUsize::get))
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .thread_name("service")
+        .enable_all()
+        .build()
+        .map_err(RuntimeError::Resources)
+}

@@ -1,0 +1,162 @@
+//! The state that the frame thread publishes, and the health checks on it.
+
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use pelham_gateway::Gateway;
+use pelham_network::mesh::{LinkStatus, Mesh};
+use pelham_storage::FileSystem;
+use pelham_store::Store;
+use pelham_types::{Height, MemberIndex, Network};
+use pelham_validator::{Phase, Status};
+
+use crate::evidence::EvidenceStore;
+
+/// A frame thread that publishes nothing for this long is stuck, most likely in an fsync.
+const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(10);
+/// Even an idle network certifies a height every second.
+const MAX_CERTIFICATE_AGE: Duration = Duration::from_secs(5);
+
+/// Shared by the frame thread, which writes it, and the status endpoints and the gateway.
+pub(crate) struct StatusBoard {
+    pub(super) network: Arc<Network>,
+    pub(super) own_index: MemberIndex,
+    pub(super) started_at: Instant,
+    pub(super) file_system: Arc<dyn FileSystem>,
+    pub(super) evidence: Arc<EvidenceStore>,
+    pub(super) services: OnceLock<(Arc<Store>, Arc<Gateway>)>,
+    pub(super) malformed_frame_count: AtomicU64,
+    /// `None` while the log is being replayed.
+    snapshot: Mutex<Option<Arc<Snapshot>>>,
+    is_serving: AtomicBool,
+}
+
+/// The frame thread's state at one time.
+pub(super) struct Snapshot {
+    pub status: Status,
+    pub links: Vec<LinkStatus>,
+    /// The highest height that the store can serve.
+    pub certified_height: Height,
+    taken_at: Instant,
+    /// When `certified_height` last rose, if it has since start-up.
+    certified_at: Option<Instant>,
+}
+
+impl StatusBoard {
+    pub fn new(
+        network: &Arc<Network>,
+        own_index: MemberIndex,
+        file_system: &Arc<dyn FileSystem>,
+        evidence: &Arc<EvidenceStore>,
+    ) -> Self {
+        Self {
+            network: network.clone(),
+            own_index,
+            started_at: Instant::now(),
+            file_system: file_system.clone(),
+            evidence: evidence.clone(),
+            services: OnceLock::new(),
+            malformed_frame_count: AtomicU64::new(0),
+            snapshot: Mutex::new(None),
+            is_serving: AtomicBool::new(false),
+        }
+    }
+
+    pub fn attach_services(&self, store: Arc<Store>, gateway: Arc<Gateway>) {
+        self.services.get_or_init(|| (store, gateway));
+    }
+
+    pub fn count_malformed_frame(&self) {
+        self.malformed_frame_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns whether the core is in the phase in which it serves clients.
+    pub fn is_serving(&self) -> bool {
+        self.is_serving.load(Ordering::Relaxed)
+    }
+
+    /// Replaces the snapshot, and logs what has changed.
+    pub fn publish_snapshot(&self, status: Status, mesh: &Mesh) {
+        let (taken_at, previous) = (Instant::now(), self.get_snapshot());
+        let certified_height =
+            self.services.get().map_or(0, |(store, _)| store.get_certified_height());
+        let certified_at = previous.as_ref().and_then(|previous| {
+            (certified_height > previous.certified_height)
+                .then_some(taken_at)
+                .or(previous.certified_at)
+        });
+        let peers = 0..self.network.bounds.validator_count;
+        let links = peers.map(|peer| mesh.get_link_status(peer)).collect();
+        let snapshot =
+            Arc::new(Snapshot { status, links, certified_height, taken_at, certified_at });
+        self.is_serving.store(snapshot.status.phase == Phase::Ready, Ordering::Relaxed);
+        snapshot.log_changes(previous.as_deref());
+        *self.snapshot.lock() = Some(snapshot);
+    }
+
+    pub(super) fn get_snapshot(&self) -> Option<Arc<Snapshot>> {
+        self.snapshot.lock().clone()
+    }
+
+    /// Fails if the frame thread is stuck. A validator that is starting or cut off is healthy.
+    pub(super) fn check_health(&self) -> Result<(), String> {
+        match self.get_snapshot().map(|snapshot| snapshot.taken_at.elapsed()) {
+            Some(age) if age > MAX_SNAPSHOT_AGE => {
+                Err(format!("the frame thread has not run for {} s; check the disk", age.as_secs()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails unless the validator votes, serves clients and has a recent certificate.
+    pub(super) fn check_readiness(&self) -> Result<(), String> {
+        let snapshot = self.get_snapshot().ok_or("the validator is replaying its log")?;
+        let reachable_count = snapshot.status.links.len() + 1;
+        let reason = match snapshot.status.phase {
+            Phase::Asking => "the validator is asking its peers whether its disk is current",
+            Phase::Recovering => "the validator is recovering from an old or empty disk",
+            Phase::CatchingUp => "the validator is catching up",
+            Phase::Ready if snapshot.is_certifying(Instant::now()) => return Ok(()),
+            Phase::Ready => "the validator has no recent certificate",
+        };
+        let quorum = self.network.bounds.quorum;
+        Err(format!("{reason}; {reachable_count} validators are reachable, the quorum is {quorum}"))
+    }
+}
+
+impl Snapshot {
+    fn is_certifying(&self, now: Instant) -> bool {
+        self.certified_at.is_some_and(|time| now - time <= MAX_CERTIFICATE_AGE)
+    }
+
+    fn log_changes(&self, previous: Option<&Self>) {
+        let Status { phase, round, links, faulty, .. } = &self.status;
+        let (certified_height, connected_peer_count) = (self.certified_height, links.len());
+        if previous.is_none_or(|previous| previous.status.phase != *phase) {
+            let phase = super::report::get_phase_name(*phase);
+            tracing::info!(phase, round, certified_height, connected_peer_count, "phase changed");
+        }
+        let Some(previous) = previous else { return };
+        match (previous.is_certifying(previous.taken_at), self.is_certifying(self.taken_at)) {
+            (false, true) => tracing::info!(certified_height, "certificates are arriving"),
+            (true, false) => {
+                tracing::warn!(certified_height, connected_peer_count, "certificates have stopped");
+            }
+            _ => {}
+        }
+        if *links != previous.status.links {
+            let up = links.subtract(&previous.status.links);
+            let down = previous.status.links.subtract(links);
+            tracing::info!(?up, ?down, connected_peer_count, "links changed");
+        }
+        for peer in faulty.subtract(&previous.status.faulty).iter() {
+            tracing::warn!(peer, "a peer sent an invalid share, ticket, certificate or batch");
+        }
+    }
+}

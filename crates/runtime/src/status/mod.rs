@@ -1,0 +1,12 @@
+//! Health, readiness, metrics and the status page.
+//!
+//! Everything shown is a height, a round, a link state or a total. Nothing depends on an election
+//! tag or on who proposed a block.
+
+mod board;
+mod metrics;
+mod report;
+mod server;
+
+pub(crate) use board::StatusBoard;
+pub(crate) use server::start_server;
