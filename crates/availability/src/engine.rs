@@ -6,7 +6,7 @@ use std::{
 };
 
 use pelham_types::{
-    BATCH_WINDOW_ROUNDS, Batch, BatchId, BatchName, Digest, EncodedBundle, FaultBounds,
+    BATCH_WINDOW_ROUNDS, Batch, BatchId, BatchName, Bundle, Digest, EncodedBundle, FaultBounds,
     HashedBatch, MemberIndex, MemberSet, Network, Round, frame::AvailabilityMessage,
 };
 
@@ -18,6 +18,8 @@ use crate::{
 
 /// An author stops sealing while its unsettled batches weigh this many full batches.
 const MAX_UNSETTLED_OWN_BATCHES: u32 = 6;
+/// It also stops while more than a full batch of these last rounds lacks q ACKs.
+const UNACKED_WINDOW_ROUNDS: u64 = 12;
 
 /// An available batch that this validator has not received, and must fetch for execution.
 #[derive(Debug)]
@@ -132,6 +134,7 @@ impl Availability {
         progress.unsent_acks.retain(|id| slots.is_open(id.name.round));
         progress.unsent_readies.retain(|id| slots.is_open(id.name.round));
         self.own_batches.retain(|round, _| slots.is_open(*round));
+        self.inbox.retain_rounds(|round| slots.is_open(round));
     }
 
     /// Handles a peer's message.
@@ -177,15 +180,15 @@ impl Availability {
         }
     }
 
-    /// Returns the number of bundles that wait for [`Self::accept_batches`].
-    pub fn get_unverified_bundle_count(&self) -> usize {
-        self.inbox.get_bundle_count()
+    /// Returns the number of bundles that have arrived since the last [`Self::accept_batches`].
+    pub fn get_new_bundle_count(&self) -> usize {
+        self.inbox.new_bundle_count
     }
 
-    /// Verifies the received batches. The caller must fsync the result before it sends the next
-    /// result of [`Self::take_messages`].
-    pub fn accept_batches(&mut self) -> Vec<AcceptedBatch> {
-        let batches = self.inbox.verify_signatures();
+    /// Verifies the received batches, as far as the validator's capacity allows. The caller must
+    /// fsync the result before it sends the next result of [`Self::take_messages`].
+    pub fn accept_batches(&mut self, now_us: u64) -> Vec<AcceptedBatch> {
+        let batches = self.inbox.verify_batches(now_us);
         batches.iter().for_each(|accepted| self.mark_stored(accepted.batch.id));
         batches
     }
@@ -204,12 +207,22 @@ impl Availability {
 
     /// Returns whether this validator may author a batch of `round`.
     pub fn can_seal(&self, round: Round) -> bool {
-        let bundles = self.own_batches.values().flat_map(|own| &own.batch.bundles);
-        let unsettled_weight: u32 = bundles.map(|bundle| bundle.get_weight()).sum();
         self.first_signing_round.is_some_and(|first_round| round >= first_round)
             && round > self.last_sealed_round
             && self.slots.is_open(round)
-            && unsettled_weight < MAX_UNSETTLED_OWN_BATCHES * self.network.genesis.max_batch_weight
+            && !self.has_backlog(round)
+    }
+
+    /// Returns whether peers have not kept up with this validator's earlier batches.
+    fn has_backlog(&self, round: Round) -> bool {
+        let sum_weights =
+            |own: &OwnBatch| own.batch.bundles.iter().map(Bundle::get_weight).sum::<u32>();
+        let recent = self.own_batches.range(round.saturating_sub(UNACKED_WINDOW_ROUNDS)..);
+        let unacked = recent.filter(|(_, own)| self.get_available_digest(own.batch.name).is_none());
+        let max_weight = self.network.genesis.max_batch_weight;
+        unacked.map(|(_, own)| sum_weights(own)).sum::<u32>() > max_weight
+            || self.own_batches.values().map(sum_weights).sum::<u32>()
+                >= MAX_UNSETTLED_OWN_BATCHES * max_weight
     }
 
     /// Authors the batch of `round`. The caller must fsync the result, and then send
@@ -251,7 +264,7 @@ impl Availability {
     /// Returns whether [`Self::take_messages`] would return anything after [`Self::accept_batches`].
     pub fn has_unsent_messages(&self) -> bool {
         let Progress { unsent_acks, unsent_readies, .. } = &self.progress;
-        self.inbox.get_bundle_count() > 0
+        !self.inbox.is_empty()
             || (self.first_signing_round.is_some()
                 && !(unsent_acks.is_empty() && unsent_readies.is_empty()))
     }
@@ -320,7 +333,7 @@ impl Availability {
 
     /// Returns whether any batch may still enter a block.
     pub fn has_unsettled_batches(&self) -> bool {
-        !self.progress.unsettled.is_empty() || self.inbox.get_bundle_count() > 0
+        !self.progress.unsettled.is_empty() || !self.inbox.is_empty()
     }
 
     /// Returns, in ascending order, the unsettled batches that have q READYs and that a block of

@@ -3,7 +3,12 @@
 use std::sync::Arc;
 
 use pelham_crypto::{erasure::Chunk, signature::verify_batch};
-use pelham_types::{Batch, Bundle, HashedBatch, MemberIndex, MemberSet, Network};
+use pelham_types::{Batch, Bundle, HashedBatch, MemberIndex, MemberSet, Network, Round};
+
+use crate::budget::Budget;
+
+/// The total weight that may wait from one author, in batches of the largest weight.
+const MAX_WAITING_BATCHES_PER_AUTHOR: u32 = 4;
 
 /// A valid batch with this validator's chunks. It must be fsynced before its ACK is sent.
 pub struct AcceptedBatch {
@@ -13,63 +18,119 @@ pub struct AcceptedBatch {
     pub chunks: Vec<Chunk>,
 }
 
-/// Batches whose signatures have not been checked yet.
+/// A batch that is within the size limits.
+struct WaitingBatch {
+    batch: Arc<Batch>,
+    chunks: Vec<Chunk>,
+    weight: u32,
+}
+
+/// Batches that have not been verified yet.
 pub(crate) struct Inbox {
     network: Arc<Network>,
     own_index: MemberIndex,
-    batches: Vec<AcceptedBatch>,
+    budget: Budget,
+    waiting: Vec<WaitingBatch>,
+    waiting_weights: Vec<u32>,
+    /// The number of bundles that have arrived since the last verification.
+    pub new_bundle_count: usize,
     /// Authors that sent an invalid batch. Their later batches are ignored.
     pub faulty: MemberSet,
 }
 
 impl Inbox {
     pub fn new(network: Arc<Network>, own_index: MemberIndex) -> Self {
-        Self { network, own_index, batches: Vec::new(), faulty: MemberSet::default() }
+        let member_count = network.bounds.validator_count;
+        Self {
+            budget: Budget::new(member_count, network.genesis.max_batch_weight),
+            waiting: Vec::new(),
+            waiting_weights: vec![0; member_count],
+            new_bundle_count: 0,
+            faulty: MemberSet::default(),
+            network,
+            own_index,
+        }
     }
 
-    pub fn get_bundle_count(&self) -> usize {
-        self.batches.iter().map(|accepted| accepted.chunks.len()).sum()
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
     }
 
-    /// Checks the limits and the chunks, and queues the batch for [`Inbox::verify_signatures`].
+    /// Queues a batch, unless it breaks a size limit or too much of its author's weight waits.
     pub fn push(&mut self, batch: Arc<Batch>, chunks: Vec<Chunk>) {
-        if self.is_well_formed(&batch, &chunks) {
-            let batch = Arc::new(HashedBatch::new(&self.network.id, batch));
-            self.batches.push(AcceptedBatch { batch, chunks });
-        } else {
+        let Some(weight) = self.check_limits(&batch, &chunks) else {
             self.faulty.insert(batch.name.author);
+            return;
+        };
+        let waiting_weight = &mut self.waiting_weights[usize::from(batch.name.author)];
+        if *waiting_weight + weight
+            <= MAX_WAITING_BATCHES_PER_AUTHOR * self.network.genesis.max_batch_weight
+        {
+            *waiting_weight += weight;
+            self.new_bundle_count += chunks.len();
+            self.waiting.push(WaitingBatch { batch, chunks, weight });
         }
     }
 
-    fn is_well_formed(&self, batch: &Batch, chunks: &[Chunk]) -> bool {
-        let network = &self.network;
-        let is_valid_bundle = |bundle: &Bundle| {
-            bundle.check_structure().is_ok() && network.get_debtor_key(bundle.debtor).is_some()
+    /// Returns the batch's weight if it is within the limits.
+    fn check_limits(&self, batch: &Batch, chunks: &[Chunk]) -> Option<u32> {
+        let is_within_limits = |(bundle, chunk): (&Bundle, &Chunk)| {
+            bundle.check_structure().is_ok()
+                && chunk.data.len()
+                    == self.network.erasure_code.get_chunk_length(bundle.get_payload_length())
+                && chunk.proof.siblings.len() <= MemberSet::CAPACITY.ilog2() as usize
         };
-        let is_valid_chunk = |(bundle, chunk): (&Bundle, &Chunk)| {
-            let length = bundle.get_payload_length();
-            network.erasure_code.verify_chunk(&bundle.chunk_root, self.own_index, length, chunk)
-        };
-        let weights = batch.bundles.iter().map(|bundle| u64::from(bundle.get_weight()));
-        batch.bundles.len() == chunks.len()
-            && batch.bundles.iter().all(is_valid_bundle)
-            && (1..=network.genesis.max_batch_weight.into()).contains(&weights.sum::<u64>())
-            && batch.bundles.iter().zip(chunks).all(is_valid_chunk)
+        if batch.bundles.len() != chunks.len()
+            || !batch.bundles.iter().zip(chunks).all(is_within_limits)
+        {
+            return None;
+        }
+        let weight = batch.bundles.iter().map(Bundle::get_weight).fold(0, u32::saturating_add);
+        (1..=self.network.genesis.max_batch_weight).contains(&weight).then_some(weight)
     }
 
-    /// Empties the inbox, and returns the batches whose signatures are all valid.
-    pub fn verify_signatures(&mut self) -> Vec<AcceptedBatch> {
-        let mut batches = std::mem::take(&mut self.batches);
-        if !self.has_valid_signatures(&batches) {
-            batches.retain(|accepted| {
-                let is_valid = self.has_valid_signatures(std::slice::from_ref(accepted));
-                if !is_valid {
-                    self.faulty.insert(accepted.batch.id.name.author);
-                }
-                is_valid
-            });
+    /// Drops the waiting batches of the rounds for which `is_open` is false.
+    pub fn retain_rounds(&mut self, is_open: impl Fn(Round) -> bool) {
+        for closed in self.waiting.extract_if(.., |waiting| !is_open(waiting.batch.name.round)) {
+            self.waiting_weights[usize::from(closed.batch.name.author)] -= closed.weight;
         }
+    }
+
+    /// Removes the batches that the budget admits, and returns the valid ones.
+    pub fn verify_batches(&mut self, now_us: u64) -> Vec<AcceptedBatch> {
+        self.new_bundle_count = 0;
+        let hash_batch = |WaitingBatch { batch, chunks, .. }| AcceptedBatch {
+            batch: Arc::new(HashedBatch::new(&self.network.id, batch)),
+            chunks,
+        };
+        let admitted = take_admitted(&mut self.waiting, &mut self.budget, now_us);
+        for waiting in &admitted {
+            self.waiting_weights[usize::from(waiting.batch.name.author)] -= waiting.weight;
+        }
+        let mut batches: Vec<_> = admitted.into_iter().map(hash_batch).collect();
+        let are_signatures_valid = self.has_valid_signatures(&batches);
+        batches.retain(|accepted| {
+            let is_valid = self.has_valid_chunks(accepted)
+                && (are_signatures_valid
+                    || self.has_valid_signatures(std::slice::from_ref(accepted)));
+            if !is_valid {
+                self.faulty.insert(accepted.batch.id.name.author);
+            }
+            is_valid
+        });
         batches
+    }
+
+    fn has_valid_chunks(&self, accepted: &AcceptedBatch) -> bool {
+        accepted.batch.batch.bundles.iter().zip(&accepted.chunks).all(|(bundle, chunk)| {
+            let length = bundle.get_payload_length();
+            self.network.erasure_code.verify_chunk(
+                &bundle.chunk_root,
+                self.own_index,
+                length,
+                chunk,
+            )
+        })
     }
 
     fn has_valid_signatures(&self, batches: &[AcceptedBatch]) -> bool {
@@ -81,4 +142,20 @@ impl Inbox {
         });
         signatures.collect::<Option<Vec<_>>>().is_some_and(|signatures| verify_batch(&signatures))
     }
+}
+
+fn take_admitted(
+    waiting: &mut Vec<WaitingBatch>,
+    budget: &mut Budget,
+    now_us: u64,
+) -> Vec<WaitingBatch> {
+    budget.refill_tokens(now_us);
+    let get_priority =
+        |waiting: &WaitingBatch| budget.get_priority(waiting.batch.name.author, waiting.weight);
+    waiting.sort_by_cached_key(get_priority);
+    let heaviest_priority = waiting.last().map_or(0, get_priority);
+    let is_admitted = |waiting: &mut WaitingBatch| {
+        budget.try_spend(waiting.batch.name.author, waiting.weight, heaviest_priority)
+    };
+    waiting.extract_if(.., is_admitted).collect()
 }

@@ -11,6 +11,7 @@
 
 #![forbid(unsafe_code)]
 
+mod budget;
 mod engine;
 mod inbox;
 mod queue;

@@ -66,7 +66,7 @@ impl Scenario {
         message: &AvailabilityMessage,
     ) -> Vec<AvailabilityMessage> {
         peers.for_each(|peer| self.availability.handle_message(peer, message.clone()));
-        self.availability.accept_batches();
+        self.availability.accept_batches(0);
         self.availability.take_messages()
     }
 }

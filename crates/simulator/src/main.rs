@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::Parser;
 use pelham_simulator::{Scenario, Simulation};
 use rayon::prelude::*;
@@ -26,7 +27,9 @@ struct Arguments {
 fn run_seed(arguments: &Arguments, seed: u64) -> anyhow::Result<()> {
     let validator_count = arguments.validators[seed as usize % arguments.validators.len()];
     let scenario = Scenario::new(seed, validator_count, arguments.duration * 1_000_000)?;
-    Simulation::new(scenario.with_random_faults()).run()?;
+    let scenario = scenario.with_random_faults();
+    let context = format!("n = {validator_count}, strategy {:?}", scenario.strategy);
+    Simulation::new(scenario).run().context(context)?;
     Ok(())
 }
 
@@ -34,7 +37,7 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let seeds = arguments.first_seed..arguments.first_seed + arguments.seed_count;
     let has_failed = |&seed: &u64| {
-        run_seed(&arguments, seed).inspect_err(|error| println!("seed {seed}: {error}")).is_err()
+        run_seed(&arguments, seed).inspect_err(|error| println!("seed {seed}: {error:#}")).is_err()
     };
     let failed_count = seeds.into_par_iter().filter(has_failed).count() as u64;
     println!("{} seeds passed, {failed_count} failed", arguments.seed_count - failed_count);

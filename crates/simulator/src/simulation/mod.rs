@@ -5,10 +5,10 @@ mod processes;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use pelham_crypto::hash_value;
+use pelham_crypto::{hash_value, signature::SigningKey};
 use pelham_faultfs::MemoryFileSystem;
 use pelham_types::{
-    Digest, Height, MemberIndex, MemberSet, Network, ValidatorKeys,
+    Bundle, Digest, Height, MemberIndex, MemberSet, Network, ValidatorKeys,
     development::DevelopmentNetwork, frame::Message, peer_protocol::PeerRequest,
 };
 use pelham_validator::{Input, Phase, RequestId, create_first_log};
@@ -67,6 +67,8 @@ pub struct Simulation {
     scenario: Scenario,
     network: Arc<Network>,
     keys: Vec<ValidatorKeys>,
+    client_keys: Vec<SigningKey>,
+    byzantine: MemberSet,
     rng: ChaCha8Rng,
     now_us: u64,
     events: BTreeMap<(u64, u64), Event>,
@@ -87,7 +89,8 @@ impl Simulation {
     pub fn new(scenario: Scenario) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
         let mut dealt = DevelopmentNetwork::generate(scenario.bounds, &mut rng);
-        dealt.genesis.timing = scenario.timing;
+        (dealt.genesis.timing, dealt.genesis.max_batch_weight) =
+            (scenario.timing, Bundle::MAX_WEIGHT);
         let network = Arc::new(Network::new(dealt.genesis).expect("the dealt genesis is valid"));
         let create_machine = |_| {
             let file_system = MemoryFileSystem::new(rng.random());
@@ -101,8 +104,10 @@ impl Simulation {
                 rng.random_range(round_trip_us / 4..=round_trip_us / 2)
             }),
             checker: Checker::new(scenario.bounds.quorum),
-            workload: Workload::new(network.clone(), dealt.client_keys, dealt.operator_key),
+            workload: Workload::new(network.clone(), dealt.client_keys.clone(), dealt.operator_key),
             keys: dealt.validator_keys,
+            client_keys: dealt.client_keys,
+            byzantine: scenario.get_byzantine(),
             now_us: 0,
             events: BTreeMap::new(),
             event_count: 0,
@@ -216,8 +221,9 @@ impl Simulation {
 
     /// Returns whether the run is complete, and fails if it should be by now.
     fn check_progress(&self) -> Result<bool, Violation> {
+        let honest = &self.machines[..self.machines.len() - self.byzantine.len()];
         let statuses =
-            self.machines.iter().map(|machine| Some(machine.process.as_ref()?.node.get_status()));
+            honest.iter().map(|machine| Some(machine.process.as_ref()?.node.get_status()));
         let is_complete = self.workload.get_pending_count() == 0
             && statuses
                 .clone()

@@ -1,5 +1,6 @@
 //! Carries frames and bulk requests between the simulated validators.
 
+use pelham_adversary::corrupt_response;
 use pelham_types::{MemberIndex, frame::Message, peer_protocol::PeerRequest};
 use pelham_validator::{Input, RequestId, Transmission};
 use rand::Rng;
@@ -111,7 +112,13 @@ impl Simulation {
             && self.can_reach(to, from)
             && let Some(process) = self.get_machine(to).get_active_process()
         {
-            let input = Input::Response(id, process.store.handle_peer_request(request));
+            let mut response = Some(process.store.handle_peer_request(request));
+            if let Some(strategy) = self.scenario.strategy.filter(|_| self.byzantine.contains(to)) {
+                response = response
+                    .and_then(|response| corrupt_response(strategy, response, &mut self.rng));
+            }
+            let Some(response) = response else { return };
+            let input = Input::Response(id, response);
             let at_us = self.now_us + self.draw_delay_us(to, from);
             self.schedule_event(at_us, Event::Input { to: from, incarnation, input });
         }

@@ -2,9 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use pelham_adversary::{Coalition, create_byzantine_node};
 use pelham_store::StoreConfig;
 use pelham_types::{MemberIndex, MemberSet};
-use pelham_validator::{Input, Now, Output, Phase, Settings, Validator, ValidatorSetup};
+use pelham_validator::{Input, Node, Now, Output, Phase, Settings, Validator, ValidatorSetup};
 use rand::Rng;
 
 use super::{Event, Simulation};
@@ -107,11 +108,12 @@ impl Simulation {
             return Ok(());
         }
         let (quorum, election_seed) = (self.network.bounds.quorum, self.scenario.election_seed);
+        let cryptography = Arc::new(ModelCryptography { own_index: index, quorum, election_seed });
         let setup = ValidatorSetup {
             network: self.network.clone(),
             own_index: index,
             identity: self.keys[usize::from(index)].identity.clone(),
-            cryptography: Arc::new(ModelCryptography { own_index: index, quorum, election_seed }),
+            cryptography: cryptography.clone(),
             file_system: machine.file_system.clone(),
             is_recovery_requested: machine.is_recovery_requested,
             seed: self.rng.random(),
@@ -124,12 +126,14 @@ impl Simulation {
             Ok(opened) => opened,
             Err(error) => return self.handle_error(index, error),
         };
+        let bundle_queue = validator.get_bundle_queue();
+        let node = self.wrap_validator(index, validator, cryptography);
         let certified_height_at_start = self.checker.certified_height;
         let machine = self.get_machine(index);
         (machine.incarnation, machine.is_recovery_requested) = (machine.incarnation + 1, false);
         machine.process = Some(Process {
-            bundle_queue: validator.get_bundle_queue(),
-            node: Box::new(validator),
+            bundle_queue,
+            node,
             store,
             executor,
             inputs: Vec::new(),
@@ -144,6 +148,27 @@ impl Simulation {
         }
         self.schedule_poll(index, self.now_us);
         Ok(())
+    }
+
+    fn wrap_validator(
+        &self,
+        index: MemberIndex,
+        validator: Validator,
+        cryptography: Arc<ModelCryptography>,
+    ) -> Box<dyn Node> {
+        let Some(strategy) = self.scenario.strategy.filter(|_| self.byzantine.contains(index))
+        else {
+            return Box::new(validator);
+        };
+        let coalition = Coalition {
+            network: self.network.clone(),
+            members: self.byzantine,
+            seed: self.scenario.seed,
+            own_index: index,
+            cryptography,
+            client_key: self.client_keys[usize::from(index)].clone(),
+        };
+        create_byzantine_node(validator, strategy, coalition)
     }
 
     pub(super) fn deliver_input(&mut self, index: MemberIndex, input: Input) {
@@ -165,7 +190,7 @@ impl Simulation {
     }
 
     pub(super) fn poll_node(&mut self, index: MemberIndex) -> Result<(), Violation> {
-        let now_us = self.now_us;
+        let (now_us, is_byzantine) = (self.now_us, self.byzantine.contains(index));
         let machine = self.get_machine(index);
         let unix_ms =
             (START_UNIX_MS + now_us / 1000).saturating_add_signed(machine.clock_offset_ms);
@@ -182,6 +207,7 @@ impl Simulation {
             Err(error) => return self.handle_error(index, error),
         };
         match process.node.get_status().phase {
+            _ if is_byzantine => {}
             Phase::Recovering if !has_lost_disk => return Err(Violation::LostSyncedState(index)),
             Phase::Ready
                 if process.store.get_certified_height() < process.certified_height_at_start =>
@@ -196,16 +222,16 @@ impl Simulation {
     }
 
     fn handle_output(&mut self, index: MemberIndex, output: Output) -> Result<(), Violation> {
+        let is_honest = !self.byzantine.contains(index);
         for transmission in output.transmissions {
-            transmission
-                .shared
-                .iter()
-                .try_for_each(|message| self.checker.check_message(index, message))?;
+            let mut checked = transmission.shared.iter().filter(|_| is_honest);
+            checked.try_for_each(|message| self.checker.check_message(index, message))?;
             self.record_trace(index, &transmission.shared);
             self.transmit_frames(index, self.now_us + SYNC_US, transmission);
         }
         // A validator counts its own messages, even if it has no link to send them on.
-        self.checker.check_quorums(&output.tasks, MemberSet::from_iter([index]))?;
+        self.checker
+            .check_quorums(&output.tasks, self.byzantine.iter().chain([index]).collect())?;
         for (id, peer, request) in output.requests {
             self.send_request(index, peer, id, request);
         }

@@ -231,7 +231,7 @@ impl Node for Validator {
         self.send_current_state(&mut outbox);
         if self.fetcher.is_batch_due(now_us) {
             // The batch may have arrived in a frame meanwhile.
-            self.accept_batches();
+            self.accept_batches(now_us);
         }
         let mut output = Output { evidence: self.statements.take_evidence(), ..Output::default() };
         if std::mem::take(&mut self.is_sync_required) || !outbox.is_empty() {

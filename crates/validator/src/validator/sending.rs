@@ -29,13 +29,13 @@ impl Validator {
             self.next_step_us = now_us + self.settings.tick_us;
             self.counters.step_count += 1;
         } else if now_us < self.next_flush_us || !self.has_pending_output() {
-            if self.availability.get_unverified_bundle_count() >= EAGER_VERIFICATION_BUNDLES {
-                self.accept_batches();
+            if self.availability.get_new_bundle_count() >= EAGER_VERIFICATION_BUNDLES {
+                self.accept_batches(now_us);
             }
             return;
         }
         self.next_flush_us = now_us + self.settings.flush_interval_us;
-        self.flush_frame(messages.into_iter().map(Message::Consensus).collect(), outbox);
+        self.flush_frame(now_us, messages.into_iter().map(Message::Consensus).collect(), outbox);
     }
 
     fn take_step(&mut self, now: Now) -> Step {
@@ -69,9 +69,9 @@ impl Validator {
 
     /// Logs everything that is pending, and broadcasts it after the consensus messages in `shared`.
     /// That order lets a peer enter the sender's round before it reads the rest.
-    fn flush_frame(&mut self, mut shared: Vec<Message>, outbox: &mut Outbox) {
+    fn flush_frame(&mut self, now_us: u64, mut shared: Vec<Message>, outbox: &mut Outbox) {
         self.is_sync_required = true;
-        self.accept_batches();
+        self.accept_batches(now_us);
         if self.statements.has_unlogged() {
             self.log.append_record(Record::Statements(self.statements.take_unlogged()));
         }
@@ -102,8 +102,8 @@ impl Validator {
     }
 
     /// Verifies the received batches and appends them to the log.
-    pub(super) fn accept_batches(&mut self) {
-        for AcceptedBatch { batch, chunks } in self.availability.accept_batches() {
+    pub(super) fn accept_batches(&mut self, now_us: u64) {
+        for AcceptedBatch { batch, chunks } in self.availability.accept_batches(now_us) {
             self.is_sync_required |= self.fetcher.remove_batch(&batch.id);
             self.log.append_batch(batch, &chunks);
         }

@@ -1,0 +1,49 @@
+//! Sends two batches under one name, and ACKs and READYs for digests that nobody has.
+
+use std::sync::Arc;
+
+use pelham_types::{
+    MemberSet,
+    frame::{AvailabilityMessage, Message},
+};
+use rand::Rng;
+
+use super::{Behavior, Context, Parcel};
+
+pub(crate) struct ConflictingData;
+
+impl Behavior for ConflictingData {
+    fn rewrite_parcel(&mut self, context: &mut Context, parcel: Parcel) -> Vec<Parcel> {
+        let coalition = context.coalition;
+        let mut conflicting = parcel.message.clone();
+        let round = match &mut conflicting {
+            Message::Availability(AvailabilityMessage::Batch(batch, chunks)) => {
+                let batch = Arc::make_mut(batch);
+                batch.bundles.push(batch.bundles[0].clone());
+                chunks.push(chunks[0].clone());
+                batch.name.round
+            }
+            Message::Availability(
+                AvailabilityMessage::Acks { round, digests }
+                | AvailabilityMessage::Readies { round, digests, .. },
+            ) => {
+                let digest = pelham_crypto::hash_value("conflicting-digest", round);
+                *digests = coalition
+                    .network
+                    .bounds
+                    .iter_members()
+                    .map(|author| (author, digest))
+                    .collect();
+                *round
+            }
+            _ => return vec![parcel],
+        };
+        let rng = &mut coalition.create_shared_rng("conflicting-data", round);
+        let honest = coalition.shuffle_honest(rng);
+        let misled: MemberSet =
+            honest[..rng.random_range(0..=honest.len() / 2)].iter().copied().collect();
+        let conflicting =
+            Parcel { recipients: parcel.recipients.intersect(&misled), message: conflicting };
+        vec![conflicting, parcel]
+    }
+}

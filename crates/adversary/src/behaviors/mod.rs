@@ -1,0 +1,79 @@
+//! Single kinds of misbehavior, one per file.
+
+mod bad_shares;
+mod censor_gateway;
+mod conflicting_data;
+mod flood;
+mod proposal_attack;
+mod restart_lies;
+mod unhelpful;
+mod withhold;
+
+pub(crate) use bad_shares::BadShares;
+pub(crate) use censor_gateway::CensorGateway;
+pub(crate) use conflicting_data::ConflictingData;
+pub(crate) use flood::Flood;
+use parking_lot::Mutex;
+use pelham_types::{MemberIndex, MemberSet, frame::Message, peer_protocol::PeerRequest};
+use pelham_validator::{BundleQueue, Now, Status};
+pub(crate) use proposal_attack::{ProposalAttack, ProposalTactic};
+use rand_chacha::ChaCha8Rng;
+pub(crate) use restart_lies::RestartLies;
+pub(crate) use unhelpful::Unhelpful;
+pub(crate) use withhold::Withhold;
+
+use crate::Coalition;
+
+/// One message with its recipients.
+#[derive(Clone)]
+pub(crate) struct Parcel {
+    pub recipients: MemberSet,
+    pub message: Message,
+}
+
+impl Parcel {
+    pub fn for_peer(peer: MemberIndex, message: Message) -> Self {
+        Self { recipients: MemberSet::from_iter([peer]), message }
+    }
+
+    pub fn restrict_to(self, allowed: MemberSet) -> Self {
+        Self { recipients: self.recipients.intersect(&allowed), ..self }
+    }
+}
+
+/// What behaviors send on their own.
+#[derive(Default)]
+pub(crate) struct Injection {
+    /// Parcels with the time at which they leave.
+    pub parcels: Vec<(u64, Parcel)>,
+    pub requests: Vec<(MemberIndex, PeerRequest)>,
+}
+
+/// The environment of one poll.
+pub(crate) struct Context<'a> {
+    pub coalition: &'a Coalition,
+    pub rng: &'a mut ChaCha8Rng,
+    pub bundle_queue: &'a Mutex<BundleQueue>,
+    pub status: &'a Status,
+    pub now: Now,
+    pub injection: Injection,
+}
+
+impl Context<'_> {
+    pub fn send_after(&mut self, delay_us: u64, parcel: Parcel) {
+        self.injection.parcels.push((self.now.monotonic_us + delay_us, parcel));
+    }
+}
+
+/// One kind of misbehavior.
+pub(crate) trait Behavior {
+    fn observe_message(&mut self, _coalition: &Coalition, _peer: MemberIndex, _message: &Message) {}
+
+    /// Runs before the inner validator is polled.
+    fn prepare_poll(&mut self, _context: &mut Context) {}
+
+    /// Returns what to send in place of `parcel`.
+    fn rewrite_parcel(&mut self, _context: &mut Context, parcel: Parcel) -> Vec<Parcel> {
+        vec![parcel]
+    }
+}

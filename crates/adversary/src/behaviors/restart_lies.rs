@@ -1,0 +1,40 @@
+//! Answers restart queries at once, claiming that nothing has happened or that too much has.
+
+use pelham_types::{
+    MemberIndex, Notarization, Statement,
+    frame::{Message, RestartAnswer},
+};
+use rand::Rng;
+
+use super::{Behavior, Context, Parcel};
+use crate::Coalition;
+
+#[derive(Default)]
+pub(crate) struct RestartLies {
+    queries: Vec<(MemberIndex, u128)>,
+}
+
+impl Behavior for RestartLies {
+    fn observe_message(&mut self, _: &Coalition, peer: MemberIndex, message: &Message) {
+        if let Message::RestartQuery(nonce) = message {
+            self.queries.push((peer, *nonce));
+        }
+    }
+
+    fn prepare_poll(&mut self, context: &mut Context) {
+        let Coalition { network, client_key, .. } = context.coalition;
+        for (peer, nonce) in self.queries.drain(..) {
+            let mut notarization = Notarization::from_network_id(network.id);
+            if context.rng.random_ratio(1, 8) {
+                notarization.block.round = u64::MAX - 1;
+            }
+            let forged = Statement::sign(&network.id, client_key, u64::MAX, &[]);
+            let answer = RestartAnswer {
+                nonce,
+                notarization,
+                statement: context.rng.random::<bool>().then_some(forged),
+            };
+            context.send_after(0, Parcel::for_peer(peer, Message::RestartAnswer(Box::new(answer))));
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! Byzantine validators and deliberately leaky controls, for the simulator and for real processes.
+//!
+//! A Byzantine validator runs an honest one inside, so that it follows the protocol's state, and
+//! rewrites what that one sends. Colluding validators share only a seed: they derive the same
+//! choices from it in every round.
+
+#![forbid(unsafe_code)]
+
+mod behaviors;
+mod coalition;
+mod control;
+mod node;
+mod responses;
+mod strategy;
+
+pub use coalition::Coalition;
+pub use control::{Control, LeakyNode, TagOracle};
+pub use node::create_byzantine_node;
+pub use responses::corrupt_response;
+pub use strategy::Strategy;

@@ -1,0 +1,142 @@
+//! Applies behaviors to the output of an honest validator.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+use pelham_types::{MemberSet, frame::Message};
+use pelham_validator::{
+    BundleQueue, Input, Node, Now, Output, Status, Transmission, Validator, ValidatorError,
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    Coalition, Strategy,
+    behaviors::{Behavior, Context, Injection, Parcel},
+};
+
+/// Returns `validator` with the behaviors of `strategy`.
+pub fn create_byzantine_node(
+    validator: Validator,
+    strategy: Strategy,
+    coalition: Coalition,
+) -> Box<dyn Node> {
+    if strategy == Strategy::Silent {
+        return Box::new(SilentNode { status: validator.get_status(), deadline_us: 0 });
+    }
+    Box::new(ByzantineNode {
+        behaviors: strategy.create_behaviors(coalition.own_index),
+        rng: ChaCha8Rng::seed_from_u64(coalition.seed ^ u64::from(coalition.own_index)),
+        bundle_queue: validator.get_bundle_queue(),
+        delayed: BTreeMap::new(),
+        validator,
+        coalition,
+    })
+}
+
+struct SilentNode {
+    status: Status,
+    deadline_us: u64,
+}
+
+impl Node for SilentNode {
+    fn handle_input(&mut self, _: Now, _: Input) {}
+
+    fn poll_output(&mut self, now: Now) -> Result<Output, ValidatorError> {
+        self.deadline_us = now.monotonic_us + 1_000_000;
+        Ok(Output::default())
+    }
+
+    fn get_deadline_us(&self) -> u64 {
+        self.deadline_us
+    }
+
+    fn get_status(&self) -> Status {
+        self.status.clone()
+    }
+}
+
+struct ByzantineNode {
+    validator: Validator,
+    coalition: Coalition,
+    behaviors: Vec<Box<dyn Behavior>>,
+    rng: ChaCha8Rng,
+    bundle_queue: Arc<Mutex<BundleQueue>>,
+    delayed: BTreeMap<u64, Vec<Parcel>>,
+}
+
+impl Node for ByzantineNode {
+    fn handle_input(&mut self, now: Now, input: Input) {
+        if let Input::Frame(peer, messages) = &input {
+            for behavior in &mut self.behaviors {
+                messages
+                    .iter()
+                    .for_each(|message| behavior.observe_message(&self.coalition, *peer, message));
+            }
+        }
+        self.validator.handle_input(now, input);
+    }
+
+    fn poll_output(&mut self, now: Now) -> Result<Output, ValidatorError> {
+        let status = self.validator.get_status();
+        let mut context = Context {
+            coalition: &self.coalition,
+            rng: &mut self.rng,
+            bundle_queue: &self.bundle_queue,
+            status: &status,
+            now,
+            injection: Injection::default(),
+        };
+        self.behaviors.iter_mut().for_each(|behavior| behavior.prepare_poll(&mut context));
+        let mut output = self.validator.poll_output(now)?;
+        for transmission in std::mem::take(&mut output.transmissions) {
+            let mut parcels = split_transmission(transmission);
+            for behavior in &mut self.behaviors {
+                let rewritten =
+                    parcels.into_iter().map(|parcel| behavior.rewrite_parcel(&mut context, parcel));
+                parcels = rewritten.flatten().collect();
+            }
+            output.transmissions.extend(join_parcels(parcels));
+        }
+        let Injection { parcels, requests } = context.injection;
+        output.requests.extend(requests.into_iter().map(|(peer, request)| (0, peer, request)));
+        parcels
+            .into_iter()
+            .for_each(|(at_us, parcel)| self.delayed.entry(at_us).or_default().push(parcel));
+        let later = self.delayed.split_off(&(now.monotonic_us + 1));
+        let mut due: Vec<_> =
+            std::mem::replace(&mut self.delayed, later).into_values().flatten().collect();
+        due.iter_mut()
+            .for_each(|parcel| parcel.recipients = parcel.recipients.intersect(&status.links));
+        output.transmissions.extend(join_parcels(due));
+        Ok(output)
+    }
+
+    fn get_deadline_us(&self) -> u64 {
+        self.delayed.keys().copied().take(1).fold(self.validator.get_deadline_us(), u64::min)
+    }
+
+    fn get_status(&self) -> Status {
+        self.validator.get_status()
+    }
+}
+
+fn split_transmission(Transmission { recipients, shared, direct }: Transmission) -> Vec<Parcel> {
+    let direct = direct.into_iter().map(|(peer, message)| Parcel::for_peer(peer, message));
+    shared.into_iter().map(|message| Parcel { recipients, message }).chain(direct).collect()
+}
+
+/// Builds one frame for each recipient, with the messages in order.
+fn join_parcels(mut parcels: Vec<Parcel>) -> Option<Transmission> {
+    parcels.retain(|parcel| !parcel.recipients.is_empty());
+    let recipients: MemberSet =
+        parcels.iter().flat_map(|parcel| parcel.recipients.iter()).collect();
+    let shared_count = parcels.iter().take_while(|parcel| parcel.recipients == recipients).count();
+    let shared: Vec<Message> = parcels.drain(..shared_count).map(|parcel| parcel.message).collect();
+    let list_direct = |peer| {
+        let addressed = parcels.iter().filter(move |parcel| parcel.recipients.contains(peer));
+        addressed.map(move |parcel| (peer, parcel.message.clone()))
+    };
+    let direct = recipients.iter().flat_map(list_direct).collect();
+    (!recipients.is_empty()).then_some(Transmission { recipients, shared, direct })
+}

@@ -1,0 +1,66 @@
+//! The named strategies, as combinations of behaviors.
+
+use pelham_types::MemberIndex;
+
+use crate::behaviors::{
+    BadShares, Behavior, CensorGateway, ConflictingData, Flood, ProposalAttack, ProposalTactic,
+    RestartLies, Unhelpful, Withhold,
+};
+
+/// How the Byzantine validators misbehave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Strategy {
+    /// Keeps its links up, and sends nothing.
+    Silent,
+    /// Sends conflicting proposals, votes, finalize votes, batches and ACKs.
+    Equivocate,
+    /// Releases its proposal late to a chosen subset, and never helps a round to end.
+    Split,
+    /// Gives its batches to as few honest validators as possible, sends READY selectively, and
+    /// withholds or corrupts chunks.
+    Withhold,
+    /// Accepts bundles and drops or replays them, and proposes empty blocks with false timestamps.
+    Censor,
+    /// Sends invalid shares, certificates and tickets.
+    BadShares,
+    /// Sends junk batches, messages for future rounds, and bulk requests.
+    Flood,
+    /// Lies in restart answers and catch-up responses.
+    Lie,
+    /// Draws an attack on the election in each round, and divides the other roles among members.
+    Mixed,
+}
+
+impl Strategy {
+    /// Returns the behaviors of the coalition's member `own_index`, in the order of application.
+    pub(crate) fn create_behaviors(self, own_index: MemberIndex) -> Vec<Box<dyn Behavior>> {
+        use ProposalTactic::{Empty, Equivocate, ReleaseLate};
+        let attack = |tactics| Box::new(ProposalAttack::new(tactics));
+        match self {
+            Self::Silent => Vec::new(),
+            Self::Equivocate => {
+                vec![Box::new(Unhelpful), attack(&[Equivocate]), Box::new(ConflictingData)]
+            }
+            Self::Split => vec![Box::new(Unhelpful), attack(&[ReleaseLate])],
+            Self::Withhold => vec![Box::new(Unhelpful), Box::new(Withhold::default())],
+            Self::Censor => {
+                vec![Box::new(Unhelpful), attack(&[Empty]), Box::new(CensorGateway::default())]
+            }
+            Self::BadShares => vec![Box::new(BadShares::default())],
+            Self::Flood => vec![Box::new(Unhelpful), Box::new(Flood::default())],
+            Self::Lie => vec![Box::new(Unhelpful), Box::new(RestartLies::default())],
+            Self::Mixed => {
+                // An invalid message gets its sender ignored, so most members send none.
+                let role: Box<dyn Behavior> = match own_index % 12 {
+                    0 => return Self::BadShares.create_behaviors(own_index),
+                    1 => Box::new(Flood::default()),
+                    2 | 3 => Box::new(ConflictingData),
+                    4 => Box::new(RestartLies::default()),
+                    5..=8 => Box::new(Withhold::default()),
+                    _ => Box::new(CensorGateway::default()),
+                };
+                vec![Box::new(Unhelpful), attack(&[ReleaseLate, Equivocate, Empty]), role]
+            }
+        }
+    }
+}
