@@ -185,10 +185,10 @@ proptest! {
 
 #[test]
 fn checkpoints_survive_a_crash_at_every_operation() {
-    for operation_count in 0..500 {
-        let mut steps = vec![Step::FailAfter { operation_count }];
+    for seed in 0..2500 {
+        let mut steps = vec![Step::FailAfter { operation_count: seed / 5 }];
         steps.extend(create_checkpoint_steps());
-        Model::new(8, 1).run_steps(&steps, operation_count);
+        Model::new(8, 1).run_steps(&steps, seed);
     }
 }
 

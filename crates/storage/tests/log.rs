@@ -287,6 +287,15 @@ fn reader_sees_only_synced_records_and_resumes_a_scan() {
 }
 
 #[test]
+fn read_many_returns_records_in_the_requested_order() {
+    let (_, mut log) = create_log(0);
+    let records = write_groups(&mut log, &[10, 40_000, 0, 100, 7]);
+    let (locations, expected): (Vec<_>, Vec<_>) =
+        [4, 0, 2, 1, 4].map(|index| records[index].clone()).into_iter().unzip();
+    assert_eq!(log.get_reader().read_many(&locations).unwrap(), expected);
+}
+
+#[test]
 fn log_reopens_on_a_real_disk() {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let file_system = Arc::new(DiskFileSystem::open(&directory).unwrap());
