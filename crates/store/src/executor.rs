@@ -38,8 +38,6 @@ pub struct Executor {
     index: DiskIndex,
     history_writer: HistoryWriter,
     early_certificates: BTreeMap<Height, CertifiedHeader>,
-    checkpoint_height: Height,
-    checkpoint_entry_count: u64,
 }
 
 /// Pending checkpoints and index maintenance. It may run on any thread.
@@ -58,10 +56,9 @@ impl Executor {
         index: IdIndex,
         config: StoreConfig,
     ) -> Result<Self> {
+        let height = state.get_executed_height();
         Ok(Self {
-            history_writer: HistoryWriter::open(&store.history, state.get_executed_height())?,
-            checkpoint_height: state.get_executed_height(),
-            checkpoint_entry_count: state.ledger.get_entry_count(),
+            history_writer: HistoryWriter::open(&store.history, height, state.certified_height)?,
             store,
             config,
             state,
@@ -90,8 +87,6 @@ impl Executor {
 
     /// Queues a checkpoint of the current state. The next [`StoreJob`] makes it durable.
     pub fn start_checkpoint(&mut self) -> Result<()> {
-        self.checkpoint_height = self.state.get_executed_height();
-        self.checkpoint_entry_count = self.state.ledger.get_entry_count();
         let store = self.store.clone();
         Ok(self.index.0.checkpoint(self.state.encode(), move || store.history.sync_files())?)
     }
@@ -115,18 +110,26 @@ impl Executor {
             return Err(StoreError::InvalidTask { height, last_block });
         }
         self.adopt_late_chunks(&mut batches);
+        let previous_interval = self.compute_checkpoint_interval();
         let header = self.execute_block(block, &batches)?;
         self.state.replay_position = replay_position;
         if let Some(certified) = self.early_certificates.remove(&height) {
             self.handle_certificate(certified)?;
         }
-        let new_entry_count = self.state.ledger.get_entry_count() - self.checkpoint_entry_count;
-        if height - self.checkpoint_height >= self.config.checkpoint_block_count
-            || new_entry_count >= self.config.checkpoint_entry_count
-        {
+        if self.compute_checkpoint_interval() > previous_interval {
             self.start_checkpoint()?;
         }
         Ok(header)
+    }
+
+    /// Returns the number of the current interval between checkpoints. Each validator has its own
+    /// phase, so that their disks are never all busy at the same height.
+    fn compute_checkpoint_interval(&self) -> u64 {
+        let (state, config) = (&self.state, &self.config);
+        let phase = f64::from(state.own_index) / self.store.network.bounds.validator_count as f64;
+        let blocks = state.get_executed_height() as f64 / config.checkpoint_block_count as f64;
+        let entries = state.ledger.get_entry_count() as f64 / config.checkpoint_entry_count as f64;
+        (phase + blocks + entries) as u64
     }
 
     /// Uses the records with chunks that have arrived since the task was created.

@@ -31,6 +31,8 @@ mod reads;
 mod repair;
 mod slot_file;
 mod store;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use audit::{AuditError, AuditReport, audit_directory};
 pub use batch_record::{

@@ -21,9 +21,9 @@ pub const DAMAGE_MARKER_NAME: &str = "store.damaged";
 /// Tuning parameters, which may change between restarts.
 #[derive(Clone, Copy, Debug)]
 pub struct StoreConfig {
-    /// A checkpoint starts after this many blocks.
+    /// The number of empty blocks between two checkpoints.
     pub checkpoint_block_count: u64,
-    /// A checkpoint also starts after this many entries.
+    /// The number of entries that count as much as `checkpoint_block_count` blocks.
     pub checkpoint_entry_count: u64,
     /// The size limit of the cache of recently executed blocks, and of that of rebuilt blocks.
     pub block_cache_bytes: usize,
@@ -36,8 +36,8 @@ pub struct StoreConfig {
 impl Default for StoreConfig {
     fn default() -> Self {
         Self {
-            checkpoint_block_count: 128,
-            checkpoint_entry_count: 240_000,
+            checkpoint_block_count: 256,
+            checkpoint_entry_count: 400_000,
             block_cache_bytes: 16 << 20,
             pending_cache_bytes: 128 << 20,
             index: IdIndexConfig::default(),
@@ -49,8 +49,8 @@ impl StoreConfig {
     /// Returns limits so small that a short test exercises checkpoints, merges and cache misses.
     pub fn with_small_limits() -> Self {
         Self {
-            checkpoint_block_count: 8,
-            checkpoint_entry_count: 256,
+            checkpoint_block_count: 12,
+            checkpoint_entry_count: 512,
             block_cache_bytes: 16 << 10,
             pending_cache_bytes: 16 << 10,
             index: IdIndexConfig { memtable_capacity: 64 },

@@ -6,8 +6,8 @@ use pelham_types::{Block, Height, wire};
 use twox_hash::XxHash3_64;
 
 use super::{
-    BatchReference, BlockRecord, BlockSummary, History, RECORDS_NAME, SNAPSHOT_INTERVAL_HEIGHTS,
-    Totals,
+    BatchReference, BlockRecord, BlockSummary, CERTIFICATES_NAME, History, RECORDS_NAME,
+    SNAPSHOT_INTERVAL_HEIGHTS, Totals, create_damage_error,
 };
 use crate::StoredBatch;
 
@@ -22,8 +22,11 @@ pub struct HistoryWriter {
 }
 
 impl HistoryWriter {
-    /// Removes everything above `height` from `history`.
-    pub fn open(history: &History, height: Height) -> Result<Self> {
+    /// Checks the end of `history`, and removes everything above `height`.
+    pub fn open(history: &History, height: Height, certified_height: Height) -> Result<Self> {
+        if certified_height > 0 && history.certificates.read_slot(certified_height)?.is_none() {
+            return Err(create_damage_error(CERTIFICATES_NAME, certified_height));
+        }
         let totals = history.read_totals(height)?;
         if height > 0 {
             history.read_record(&history.read_summary(height)?)?;

@@ -1,0 +1,109 @@
+//! The request client and server.
+
+use std::sync::{Arc, atomic::Ordering::SeqCst};
+
+use pelham_bulk::Bulk;
+use pelham_network::stream::connect;
+use pelham_types::{
+    Network,
+    peer_protocol::{PeerRequest, PeerResponse},
+};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+};
+
+use crate::{Behavior, Cluster, build_chain, create_identity, create_setup, wait_until};
+
+async fn can_fetch_certificate(bulk: &Bulk, peer: u16) -> bool {
+    let response = bulk.send_request(peer, PeerRequest::Certificate(1)).await;
+    matches!(response, PeerResponse::Certificate(_))
+}
+
+#[tokio::test]
+async fn one_connection_is_reused_and_replaced_when_the_peer_closes_it() {
+    let cluster = Cluster::start(&build_chain(6, 1), &[]).await;
+    for _ in 0..2 {
+        for _ in 0..3 {
+            assert!(can_fetch_certificate(&cluster.nodes[0].bulk, 1).await);
+        }
+        let mut connections = std::mem::take(&mut *cluster.nodes[1].connections.lock());
+        assert_eq!(connections.len(), 1);
+        connections.shutdown().await;
+    }
+    assert!(!can_fetch_certificate(&cluster.nodes[0].bulk, 6).await);
+}
+
+#[tokio::test]
+async fn stalled_requests_time_out_and_never_block_a_new_one() {
+    let cluster = Cluster::start(&build_chain(6, 1), &[]).await;
+    cluster.set_behavior([1], Behavior::Silent);
+    let mut stalled = JoinSet::new();
+    for request_count in 1..=32 {
+        let bulk = cluster.nodes[0].bulk.clone();
+        stalled.spawn(async move { can_fetch_certificate(&bulk, 1).await });
+        wait_until(|| cluster.nodes[1].request_count.load(SeqCst) == request_count).await;
+    }
+    cluster.set_behavior([1], Behavior::Honest);
+    assert!(can_fetch_certificate(&cluster.nodes[0].bulk, 1).await);
+    assert_eq!(stalled.join_all().await, [false; 32]);
+}
+
+#[tokio::test]
+async fn a_stalled_connection_attempt_is_overtaken_by_another() {
+    let chain = build_chain(6, 1);
+    let cluster = Cluster::start(&chain, &[]).await;
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut genesis = cluster.network.genesis.clone();
+    let proxy_address = proxy.local_addr().unwrap().to_string();
+    let address = std::mem::replace(&mut genesis.members[1].service_address, proxy_address);
+    tokio::spawn(async move {
+        let _stalled_stream = proxy.accept().await.unwrap();
+        let (mut inbound, _) = proxy.accept().await.unwrap();
+        let mut outbound = TcpStream::connect(address).await.unwrap();
+        tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await
+    });
+    let network = Arc::new(Network::new(genesis).unwrap());
+    let bulk = Bulk::new(create_setup(&chain, &network, 0, &cluster.nodes[0].store));
+    assert!(can_fetch_certificate(&bulk, 1).await);
+}
+
+#[tokio::test]
+async fn a_malformed_or_oversized_request_closes_only_its_connection() {
+    let chain = build_chain(6, 1);
+    let cluster = Cluster::start(&chain, &[]).await;
+    let (member, identity) = (&cluster.network.genesis.members[1], create_identity(&chain, 0));
+    for message in [vec![], vec![2, 0], vec![1, 3, 255, 255, 255, 255], vec![1; 20_000]] {
+        let connection = connect(&member.service_address, &identity, &member.validator_key.0);
+        let (mut reader, mut writer) = connection.await.unwrap().split(1024);
+        let _may_be_closed = writer.write_message(&message).await;
+        assert!(!matches!(reader.read_message().await, Ok(Some(_))));
+    }
+    assert!(can_fetch_certificate(&cluster.nodes[0].bulk, 1).await);
+}
+
+#[tokio::test]
+async fn flooding_peers_are_refused_while_another_peer_is_served() {
+    let mut chain = build_chain(24, 0);
+    let bundle = chain.generate_bundle(0, 256, 0);
+    chain.add_block(vec![vec![bundle]]);
+    let cluster = Cluster::start(&chain, &[]).await;
+    let ids = vec![chain.get_block(1).block.batches[0]; 256];
+    let request = PeerRequest::Batches { height: Some(1), ids };
+    let mut flooders = JoinSet::new();
+    for node in &cluster.nodes[2..10] {
+        let (bulk, request) = (node.bulk.clone(), request.clone());
+        flooders.spawn(async move {
+            for response_count in 0..20 {
+                if bulk.send_request(0, request.clone()).await == PeerResponse::Unavailable {
+                    return response_count;
+                }
+            }
+            panic!("20 responses of 2 MB were not rate-limited");
+        });
+    }
+    while let Some(response_count) = flooders.join_next().await {
+        assert!(response_count.unwrap() > 0);
+        assert!(can_fetch_certificate(&cluster.nodes[1].bulk, 0).await);
+    }
+}

@@ -1,0 +1,171 @@
+//! The ledger's rules, by example and against a naive model.
+
+#![allow(clippy::unwrap_used, reason = "test helpers")]
+
+use std::{collections::BTreeSet, sync::LazyLock};
+
+use pelham_crypto::{merkle::MerkleTree, ring::Tag, signature::Signature};
+use pelham_ledger::{Execution, Ledger, MemoryIndex};
+use pelham_types::{
+    Bundle, CertifiedBalances, CurrencyCode, Digest, Entry, FaultBounds, FullBlock, Instruction,
+    MemberIndex, Network, OPERATOR, Outcome, Outcome::*, TransferId,
+    development::DevelopmentNetwork,
+};
+use proptest::prelude::*;
+use rand::SeedableRng;
+
+const EUR: CurrencyCode = CurrencyCode(*b"EUR");
+const MEMBER_COUNT: u16 = 6;
+
+static NETWORK: LazyLock<Network> = LazyLock::new(|| {
+    let bounds = FaultBounds::from_validator_count(MEMBER_COUNT.into()).unwrap();
+    let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    Network::new(DevelopmentNetwork::generate(bounds, rng).genesis).unwrap()
+});
+
+struct Fixture {
+    ledger: Ledger,
+    index: MemoryIndex,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self { ledger: Ledger::new(&NETWORK), index: MemoryIndex::default() }
+    }
+
+    fn execute_block(&mut self, timestamp_ms: u64, bundles: &[Bundle]) -> Execution {
+        let parent = self.ledger.get_last_block();
+        let block = FullBlock::new(MEMBER_COUNT.into(), parent, Tag([0; 32]), timestamp_ms, vec![]);
+        self.ledger.execute_block(&block.block, bundles.iter(), &mut self.index).unwrap()
+    }
+
+    fn get_euro_balances(&self) -> Vec<i64> {
+        self.ledger.get_balances().iter_members().map(|balances| balances[0]).collect()
+    }
+}
+
+/// Returns a bundle of one transfer that expires at 1000 ms.
+fn build_bundle(id: u128, debtor: MemberIndex, creditor: MemberIndex, amount: i64) -> Bundle {
+    let instructions =
+        vec![Instruction::new(TransferId::from_u128(id), creditor, EUR, amount, b"")];
+    let (chunk_root, signature) = (Digest::ZERO, Signature([0; 64]));
+    Bundle { debtor, expires_at_ms: 1000, instructions, chunk_root, signature }
+}
+
+#[test]
+fn each_rule_gives_its_outcome_and_only_settlement_moves_money() {
+    let max = i64::MAX;
+    let cases = [
+        (OPERATOR, 0, 100, Settled, [100, 0]),
+        (0, 1, 101, InsufficientFunds, [100, 0]),
+        (0, 1, 100, Settled, [0, 100]),
+        (1, 0, 0, InvalidAmount, [0, 100]),
+        (0, 1, -1, InvalidAmount, [0, 100]),
+        (0, 1, i64::MIN, InvalidAmount, [0, 100]),
+        (1, 1, 1, SelfTransfer, [0, 100]),
+        (1, MEMBER_COUNT, 1, UnknownCreditor, [0, 100]),
+        (1, OPERATOR, 1, UnknownCreditor, [0, 100]),
+        (OPERATOR, OPERATOR, 1, UnknownCreditor, [0, 100]),
+        (OPERATOR, 1, 0, InvalidAmount, [0, 100]),
+        (OPERATOR, 1, -101, InsufficientFunds, [0, 100]),
+        (OPERATOR, 1, i64::MIN, InsufficientFunds, [0, 100]),
+        (OPERATOR, 1, -40, Settled, [0, 60]),
+        (OPERATOR, 0, max, Settled, [max, 60]),
+        (OPERATOR, 0, 1, BalanceOverflow, [max, 60]),
+        (1, 0, 1, BalanceOverflow, [max, 60]),
+        (1, 0, 61, InsufficientFunds, [max, 60]),
+        (0, 1, max - 60, Settled, [60, max]),
+    ];
+    let mut fixture = Fixture::new();
+    for (id, (debtor, creditor, amount, outcome, balances)) in (0..).zip(cases) {
+        let execution = fixture.execute_block(0, &[build_bundle(id, debtor, creditor, amount)]);
+        assert_eq!(execution.outcomes, [Some(outcome)], "case {id}");
+        assert_eq!(fixture.get_euro_balances()[..2], balances, "case {id}");
+    }
+    let mut bundle = build_bundle(99, 0, 1, 1);
+    bundle.instructions[0].currency = CurrencyCode(*b"CHF");
+    assert_eq!(fixture.execute_block(0, &[bundle]).outcomes, [Some(UnknownCurrency)]);
+}
+
+#[test]
+fn the_first_outcome_of_an_id_is_final() {
+    let mut fixture = Fixture::new();
+    let transfer = build_bundle(1, 0, 1, 50);
+    let execution = fixture.execute_block(0, std::slice::from_ref(&transfer));
+    assert_eq!(execution.outcomes, [Some(InsufficientFunds)]);
+    let (funding, conflict) = (build_bundle(1, OPERATOR, 0, 100), build_bundle(1, 0, 2, 10));
+    let execution = fixture.execute_block(0, &[funding.clone(), funding, transfer, conflict]);
+    assert_eq!(execution.outcomes, [Some(Settled), None, None, None]);
+    assert_eq!(execution.header.entry_count, 1);
+    assert_eq!(fixture.get_euro_balances()[..3], [100, 0, 0]);
+}
+
+#[test]
+fn expiry_uses_a_block_time_that_never_decreases() {
+    let mut fixture = Fixture::new();
+    for (id, timestamp_ms, time_ms, outcome) in
+        [(1, 1000, 1000, Settled), (2, 1001, 1001, Expired), (3, 5, 1001, Expired)]
+    {
+        let execution = fixture.execute_block(timestamp_ms, &[build_bundle(id, OPERATOR, 0, 1)]);
+        assert_eq!((execution.header.time_ms, execution.entries[0].outcome), (time_ms, outcome));
+    }
+    assert_eq!(fixture.get_euro_balances()[0], 1);
+}
+
+/// Executes one transfer with wide integers. `balances` has one item for each member.
+fn run_model(balances: &mut [i128], debtor: MemberIndex, instruction: &Instruction) -> Outcome {
+    let (creditor, amount) = (instruction.creditor, i128::from(instruction.amount));
+    match () {
+        () if creditor >= MEMBER_COUNT => return UnknownCreditor,
+        () if amount == 0 || amount < 0 && debtor != OPERATOR => return InvalidAmount,
+        () if creditor == debtor => return SelfTransfer,
+        () => {}
+    }
+    let mut result = balances.to_vec();
+    result[usize::from(creditor)] += amount;
+    if debtor != OPERATOR {
+        result[usize::from(debtor)] -= amount;
+    }
+    match () {
+        () if result.iter().any(|balance| *balance < 0) => return InsufficientFunds,
+        () if result.iter().any(|balance| *balance > i64::MAX.into()) => return BalanceOverflow,
+        () => balances.copy_from_slice(&result),
+    }
+    Settled
+}
+
+fn generate_bundle() -> impl Strategy<Value = Bundle> {
+    let debtor = prop_oneof![3 => 0..MEMBER_COUNT, 1 => Just(OPERATOR)];
+    let amount = prop_oneof![5 => -5..50i64, 1 => any::<i64>(), 1 => Just(i64::MAX)];
+    (0..200u128, debtor, 0..=MEMBER_COUNT, amount)
+        .prop_map(|(id, debtor, creditor, amount)| build_bundle(id, debtor, creditor, amount))
+}
+
+proptest! {
+    #[test]
+    fn execution_matches_the_model(
+        blocks in prop::collection::vec(prop::collection::vec(generate_bundle(), 0..300), 1..4),
+    ) {
+        let (mut fixture, mut previous_header) = (Fixture::new(), NETWORK.id);
+        let (mut balances, mut ids) = ([0; MEMBER_COUNT as usize], BTreeSet::new());
+        for bundles in blocks {
+            let Execution { header, entries, .. } = fixture.execute_block(0, &bundles);
+            let expected_entries: Vec<_> = (bundles.iter())
+                .map(|bundle| (bundle.debtor, bundle.instructions[0]))
+                .filter(|(debtor, instruction)| ids.insert((*debtor, instruction.id)))
+                .map(|(debtor, instruction)| {
+                    let outcome = run_model(&mut balances, debtor, &instruction);
+                    Entry { debtor, instruction, outcome }
+                })
+                .collect();
+            prop_assert_eq!(&entries, &expected_entries);
+            prop_assert_eq!(fixture.get_euro_balances(), balances.map(|balance| balance as i64));
+            let tree = MerkleTree::new(entries.iter().map(Entry::hash_leaf).collect());
+            prop_assert_eq!(header.outcomes_root, tree.get_root());
+            let rows = fixture.ledger.get_balances().iter_members();
+            prop_assert_eq!(header.balances_root, CertifiedBalances::compute_root(rows));
+            prop_assert_eq!(header.previous_header, previous_header);
+            previous_header = header.compute_digest(&NETWORK.id);
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! Fixtures that build a certified chain without consensus, and execute it on a store.
+
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+
+use pelham_crypto::{erasure::EncodedData, ring::Tag};
+use pelham_ledger::{Ledger, MemoryIndex};
+use pelham_storage::{FileSystem, Log, LogPosition, StorageError};
+use pelham_types::{
+    Batch, BatchId, BatchName, Bundle, CertifiedHeader, CurrencyCode, Entry, FaultBounds,
+    FullBlock, HashedBatch, Header, Height, Instruction, MemberIndex, Network, OPERATOR,
+    TransferId, development::DevelopmentNetwork,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    ExecutionTask, Executor, LOG_NAME, Store, StoreConfig, StoredBatch, decode_batch_record_id,
+    encode_batch_record, error::Result, open_store_with_config,
+};
+
+/// The currency of the generated transfers.
+pub const EUR: CurrencyCode = CurrencyCode(*b"EUR");
+/// The time between two blocks of a [`TestChain`].
+pub const BLOCK_INTERVAL_MS: u64 = 100;
+
+/// A signed bundle with its payloads and chunks.
+#[derive(Clone)]
+pub struct TestBundle {
+    /// The bundle.
+    pub bundle: Bundle,
+    /// The concatenated payloads.
+    pub payloads: Vec<u8>,
+    /// Every validator's chunk.
+    pub chunks: EncodedData,
+}
+
+/// A block and the results that every validator must compute for it.
+pub struct TestBlock {
+    /// The block.
+    pub block: Arc<FullBlock>,
+    /// Each batch and its bundles.
+    pub batches: Vec<(Arc<HashedBatch>, Vec<TestBundle>)>,
+    /// The header.
+    pub header: Header,
+    /// The entries.
+    pub entries: Vec<Entry>,
+    /// The balances after the block, by member.
+    pub balances: Vec<Vec<i64>>,
+}
+
+/// A chain of blocks, executed in memory, and the keys that certify it.
+pub struct TestChain {
+    /// The genesis and its secret keys.
+    pub keys: DevelopmentNetwork,
+    /// The network.
+    pub network: Arc<Network>,
+    blocks: Vec<TestBlock>,
+    ledger: Ledger,
+    index: MemoryIndex,
+    rng: ChaCha8Rng,
+}
+
+/// A log and a store.
+pub struct TestValidator {
+    /// The store.
+    pub store: Arc<Store>,
+    /// The executor.
+    pub executor: Executor,
+    own_index: MemberIndex,
+    log: Log,
+    logged_batches: BTreeMap<BatchId, StoredBatch>,
+}
+
+impl TestChain {
+    /// Generates a network with no blocks.
+    pub fn new(validator_count: usize, seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let bounds = FaultBounds::from_validator_count(validator_count).expect("valid bounds");
+        let keys = DevelopmentNetwork::generate(bounds, &mut rng);
+        let network = Arc::new(Network::new(keys.genesis.clone()).expect("a valid genesis"));
+        let (ledger, index) = (Ledger::new(&network), MemoryIndex::default());
+        Self { keys, network, blocks: Vec::new(), ledger, index, rng }
+    }
+
+    /// Returns the height of the last block.
+    pub fn get_height(&self) -> Height {
+        self.blocks.len() as Height
+    }
+
+    /// Returns the block at `height`.
+    pub fn get_block(&self, height: Height) -> &TestBlock {
+        &self.blocks[height as usize - 1]
+    }
+
+    /// Signs `instructions`, and the chunks of `payloads` whether or not they match.
+    pub fn sign_bundle(
+        &self,
+        debtor: MemberIndex,
+        instructions: Vec<Instruction>,
+        payloads: Vec<u8>,
+    ) -> TestBundle {
+        let key = self.keys.client_keys.get(usize::from(debtor)).unwrap_or(&self.keys.operator_key);
+        let bundle = Bundle::sign(&self.network, debtor, key, u64::MAX, instructions, &payloads);
+        TestBundle { bundle, chunks: self.network.erasure_code.encode(&payloads), payloads }
+    }
+
+    /// Generates transfers of `debtor` with random IDs, creditors, amounts and payloads.
+    pub fn generate_bundle(
+        &mut self,
+        debtor: MemberIndex,
+        transfer_count: usize,
+        payload_bytes: usize,
+    ) -> TestBundle {
+        let mut payloads = vec![0; transfer_count * payload_bytes];
+        self.rng.fill(&mut payloads[..]);
+        let generate_instruction = |index| {
+            let id = TransferId::from_u128(self.rng.random());
+            let creditor = self.rng.random_range(self.network.bounds.iter_members());
+            let payload = &payloads[index * payload_bytes..][..payload_bytes];
+            Instruction::new(id, creditor, EUR, self.rng.random_range(1..1000), payload)
+        };
+        let instructions = (0..transfer_count).map(generate_instruction).collect();
+        self.sign_bundle(debtor, instructions, payloads)
+    }
+
+    /// Adds a block in which validator `i` has authored `batches[i]`.
+    pub fn add_block(&mut self, batches: Vec<Vec<TestBundle>>) {
+        let (parent, network) = (self.ledger.get_last_block(), &self.network);
+        let hash_batch = |(author, bundles): (MemberIndex, Vec<TestBundle>)| {
+            let name = BatchName { round: parent.round, author };
+            let batch = Batch { name, bundles: bundles.iter().map(|x| x.bundle.clone()).collect() };
+            (Arc::new(HashedBatch::new(&network.id, Arc::new(batch))), bundles)
+        };
+        let batches: Vec<_> = (0..).zip(batches).map(hash_batch).collect();
+        let ids = batches.iter().map(|(batch, _)| batch.id).collect();
+        let (member_count, time_ms) =
+            (network.bounds.validator_count, (parent.round + 1) * BLOCK_INTERVAL_MS);
+        let block = Arc::new(FullBlock::new(member_count, parent, Tag([0; 32]), time_ms, ids));
+        let bundles = batches.iter().flat_map(|(batch, _)| &batch.batch.bundles);
+        let Ok(execution) = self.ledger.execute_block(&block.block, bundles, &mut self.index);
+        let balances = self.ledger.get_balances().iter_members().map(<[i64]>::to_vec).collect();
+        let (header, entries) = (execution.header, execution.entries);
+        self.blocks.push(TestBlock { block, batches, header, entries, balances });
+    }
+
+    /// Adds blocks with funding, transfers and repeated bundles. Some blocks are empty.
+    pub fn add_random_blocks(&mut self, block_count: usize) {
+        let mut previous_bundle = self.generate_bundle(OPERATOR, 20, 0);
+        for _ in 0..block_count {
+            let mut batches = Vec::new();
+            for _ in 0..self.rng.random_range(0..3) {
+                let debtor = match self.rng.random_bool(0.2) {
+                    true => OPERATOR,
+                    false => self.rng.random_range(self.network.bounds.iter_members()),
+                };
+                let transfer_count = self.rng.random_range(1..20);
+                let bundle = self.generate_bundle(debtor, transfer_count, 30);
+                batches.push(vec![std::mem::replace(&mut previous_bundle, bundle.clone()), bundle]);
+            }
+            self.add_block(batches);
+        }
+    }
+
+    /// Signs `header` with a quorum of shares.
+    pub fn certify_header(&self, header: Header) -> CertifiedHeader {
+        let message = header.compute_digest(&self.network.id);
+        let signers = self.keys.validator_keys.iter().take(self.network.bounds.quorum);
+        let shares: Vec<_> = signers.map(|keys| (keys.index, keys.share.sign(&message))).collect();
+        let certificate = self.network.committee.combine_shares(&message, &shares);
+        CertifiedHeader { header, certificate: certificate.expect("the shares are valid") }
+    }
+
+    /// Returns the task that delivers the certificate of `height`.
+    pub fn certify_height(&self, height: Height) -> ExecutionTask {
+        ExecutionTask::Certificate(self.certify_header(self.get_block(height).header))
+    }
+}
+
+impl TestValidator {
+    /// Opens the store and replays the log, which is created if it is missing.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        network: Arc<Network>,
+        own_index: MemberIndex,
+        config: StoreConfig,
+    ) -> Result<Self> {
+        let (store, executor) =
+            open_store_with_config(file_system.clone(), network, own_index, config)?;
+        let mut logged_batches = BTreeMap::new();
+        let replay_position = executor.get_checkpoint().replay_position;
+        let log = Log::open(file_system.clone(), LOG_NAME, replay_position, |location, record| {
+            if let Some((id, has_chunks)) = decode_batch_record_id(record) {
+                logged_batches.insert(id, StoredBatch { id, location, has_chunks, cached: None });
+            }
+        });
+        let log = match log {
+            Err(StorageError::Missing { .. }) => Log::create(file_system, LOG_NAME)?,
+            result => result?,
+        };
+        store.insert_batches(logged_batches.values().cloned());
+        store.attach_log(log.get_reader());
+        Ok(Self { store, executor, own_index, log, logged_batches })
+    }
+
+    /// Logs the batches of `block` that the log lacks, and returns the task that executes it.
+    pub fn log_block(&mut self, block: &TestBlock, has_chunks: bool) -> Result<ExecutionTask> {
+        let mut log_batch = |(batch, bundles): &(Arc<HashedBatch>, Vec<TestBundle>)| {
+            self.logged_batches.remove(&batch.id).unwrap_or_else(|| {
+                let chunks = bundles.iter().filter(|_| has_chunks);
+                let chunks: Vec<_> = chunks.map(|x| x.chunks.get_chunk(self.own_index)).collect();
+                let location = self.log.append_with(|x| encode_batch_record(x, batch, &chunks));
+                StoredBatch { id: batch.id, location, has_chunks, cached: Some(batch.clone()) }
+            })
+        };
+        let batches: Vec<_> = block.batches.iter().map(&mut log_batch).collect();
+        let synced_position = self.log.sync()?.get_position();
+        let unexecuted = self.logged_batches.values().map(|batch| batch.location.get_position());
+        let replay_position: LogPosition = unexecuted.min().unwrap_or(synced_position);
+        self.store.insert_batches(batches.iter().cloned());
+        self.store.insert_block(block.header.get_block_id(), block.block.clone());
+        Ok(ExecutionTask::Block { block: block.block.clone(), batches, replay_position })
+    }
+
+    /// Carries out `task` and the job that follows from it.
+    pub fn run_task(&mut self, task: ExecutionTask) -> Result<Option<Header>> {
+        let header = self.executor.handle_task(task)?;
+        self.executor.take_job().map_or(Ok(()), |job| job.run())?;
+        Ok(header)
+    }
+
+    /// Executes `heights`, and asserts that the headers equal the chain's.
+    pub fn execute_heights(
+        &mut self,
+        chain: &TestChain,
+        heights: RangeInclusive<Height>,
+        has_chunks: bool,
+    ) -> Result<()> {
+        for block in heights.map(|height| chain.get_block(height)) {
+            let task = self.log_block(block, has_chunks)?;
+            assert_eq!(self.run_task(task)?, Some(block.header));
+        }
+        Ok(())
+    }
+
+    /// Executes the rest of `chain`, and certifies its last height.
+    pub fn catch_up(&mut self, chain: &TestChain, has_chunks: bool) -> Result<()> {
+        let heights = self.store.get_executed_height() + 1..=chain.get_height();
+        self.execute_heights(chain, heights, has_chunks)?;
+        self.run_task(chain.certify_height(chain.get_height())).map(drop)
+    }
+
+    /// Makes the current state durable.
+    pub fn write_checkpoint(&mut self) -> Result<()> {
+        self.executor.start_checkpoint()?;
+        self.executor.take_job().map_or(Ok(()), |job| job.run())
+    }
+}

@@ -1,0 +1,136 @@
+//! Certified reads.
+
+use std::sync::{Arc, Mutex};
+
+use pelham_faultfs::MemoryFileSystem;
+use pelham_store::{
+    ExecutionTask, StoreConfig, StoreError,
+    testing::{BLOCK_INTERVAL_MS, TestChain, TestValidator},
+};
+use pelham_types::{Header, OPERATOR, TransferId};
+
+use crate::{build_chain, check_certified_heights, execute_chain, open_validator};
+
+#[test]
+fn every_height_reads_the_same_from_the_cache_and_from_the_files() {
+    let chain = build_chain(200);
+    let (disk, config) = (MemoryFileSystem::new(1), StoreConfig::default());
+    let mut validator = TestValidator::open(disk, chain.network.clone(), 0, config).unwrap();
+    validator.catch_up(&chain, true).unwrap();
+    assert!(validator.store.get_cached_block(1).is_some());
+    check_certified_heights(&validator.store, &chain);
+
+    let (_, validator) = execute_chain(&chain, true);
+    assert!(validator.store.get_cached_block(1).is_none());
+    check_certified_heights(&validator.store, &chain);
+}
+
+#[test]
+fn past_balances_are_correct_around_a_snapshot_that_the_entry_count_triggers() {
+    let mut chain = TestChain::new(6, 1);
+    for debtor in [OPERATOR, 0, 1, OPERATOR, 2, 3] {
+        let bundles = (0..20).map(|_| chain.generate_bundle(debtor, 250, 0)).collect();
+        chain.add_block(vec![bundles]);
+    }
+    let (_, validator) = execute_chain(&chain, true);
+    for height in 1..=chain.get_height() {
+        let balances = validator.store.get_balances(Some(height)).unwrap().unwrap();
+        assert_eq!(balances.balances, chain.get_block(height).balances);
+        balances.verify(&chain.network).unwrap();
+    }
+}
+
+#[test]
+fn reads_stop_at_the_certified_height() {
+    let chain = build_chain(20);
+    let mut validator = open_validator(&MemoryFileSystem::new(1), &chain).unwrap();
+    let (store, heights) = (validator.store.clone(), Arc::new(Mutex::new(Vec::new())));
+    let listener_heights = heights.clone();
+    store.set_certified_listener(Box::new(move |x| listener_heights.lock().unwrap().push(x)));
+    assert_eq!(store.get_balances(None).unwrap(), None);
+
+    validator.run_task(chain.certify_height(10)).unwrap();
+    assert_eq!(store.get_certified_height(), 0);
+    validator.execute_heights(&chain, 1..=20, true).unwrap();
+    for height in [4, 10, 4] {
+        validator.run_task(chain.certify_height(height)).unwrap();
+    }
+    assert_eq!(*heights.lock().unwrap(), [10]);
+    assert_eq!(store.get_balances(None).unwrap().unwrap().proof.header.height, 10);
+
+    for height in [0, 11, 21, u64::MAX] {
+        assert!(store.get_block(height).unwrap().is_none());
+        assert!(store.get_cached_block(height).is_none());
+        assert_eq!(store.get_header_proof(height).unwrap(), None);
+        assert_eq!(store.get_balances(Some(height)).unwrap(), None);
+    }
+    for height in 1..=20 {
+        let Some(entry) = chain.get_block(height).entries.last() else { continue };
+        let receipt = store.get_receipt(entry.debtor, entry.instruction.id).unwrap();
+        assert_eq!(receipt.is_some(), height <= 10);
+        if let Some(receipt) = receipt {
+            receipt.verify(&chain.network).unwrap();
+            let certificate_height = if height <= 4 { 4 } else { 10 };
+            assert_eq!(receipt.proof.later_headers.len() as u64, certificate_height - height);
+            assert_eq!(receipt.entry, *entry);
+        }
+    }
+    assert_eq!(store.get_receipt(0, TransferId::from_u128(7)).unwrap(), None);
+}
+
+#[test]
+fn heights_are_found_by_time_and_by_content() {
+    let chain = build_chain(40);
+    let store = execute_chain(&chain, true).1.store;
+    for (time_ms, height) in [(0, Some(1)), (700, Some(7)), (701, Some(8)), (4001, None)] {
+        assert_eq!(store.find_height_by_time(time_ms).unwrap(), height);
+    }
+    assert_eq!(chain.get_block(7).header.time_ms, 7 * BLOCK_INTERVAL_MS);
+    for from in 0..=41 {
+        let expected = (from.max(1)..=40).find(|x| !chain.get_block(*x).entries.is_empty());
+        assert_eq!(store.find_nonempty_height(from).unwrap(), expected);
+    }
+}
+
+#[test]
+fn payload_ranges_account_for_repeated_instructions() {
+    let mut chain = TestChain::new(6, 1);
+    let (first, second) = (chain.generate_bundle(0, 1, 10), chain.generate_bundle(0, 1, 20));
+    let instructions = vec![first.bundle.instructions[0], second.bundle.instructions[0]];
+    let both =
+        chain.sign_bundle(0, instructions, [first.payloads.clone(), second.payloads].concat());
+    chain.add_block(vec![vec![first.clone(), first, both.clone()]]);
+    let block = execute_chain(&chain, true).1.store.get_block(1).unwrap().unwrap();
+    let positions: Vec<_> = block.bundles.iter().map(|bundle| bundle.positions.clone()).collect();
+    assert_eq!(positions, [0..1, 1..1, 1..2]);
+    let (bundle, range) = block.locate_payload(1).unwrap();
+    assert_eq!((bundle.chunk_root, bundle.address.bundle_index), (both.bundle.chunk_root, 2));
+    assert_eq!(range, 10..30);
+    assert_eq!(block.locate_payload(2), None);
+}
+
+#[test]
+fn a_certificate_for_another_header_stops_the_executor() {
+    let chain = build_chain(3);
+    let header = Header { time_ms: 1, ..chain.get_block(2).header };
+    let task = ExecutionTask::Certificate(chain.certify_header(header));
+    let (_, mut validator) = execute_chain(&chain, true);
+    assert!(matches!(
+        validator.run_task(task.clone()),
+        Err(StoreError::Diverged { height: 2, .. })
+    ));
+
+    let mut validator = open_validator(&MemoryFileSystem::new(1), &chain).unwrap();
+    validator.run_task(task).unwrap();
+    let result = validator.execute_heights(&chain, 1..=3, true);
+    assert!(matches!(result, Err(StoreError::Diverged { height: 2, .. })));
+    assert_eq!(validator.store.get_certified_height(), 0);
+}
+
+#[test]
+fn a_block_out_of_order_is_refused() {
+    let chain = build_chain(2);
+    let mut validator = open_validator(&MemoryFileSystem::new(1), &chain).unwrap();
+    let result = validator.execute_heights(&chain, 2..=2, true);
+    assert!(matches!(result, Err(StoreError::InvalidTask { height: 2, .. })));
+}

@@ -1,0 +1,121 @@
+//! Crashes, power loss and damaged files.
+
+use pelham_faultfs::MemoryFileSystem;
+use pelham_storage::{Access, FileSystem};
+use pelham_store::{StoreError, audit_directory, discard_store, open_store, testing::TestChain};
+use pelham_types::peer_protocol::{PeerRequest, PeerResponse};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    OWN_INDEX, build_chain, check_certified_heights, check_height, execute_chain, open_validator,
+};
+
+#[test]
+fn crashes_at_random_disk_operations_never_change_a_result() {
+    let chain = build_chain(70);
+    let certificates: Vec<_> = (1..=70).map(|height| chain.certify_height(height)).collect();
+    for seed in 0..12 {
+        let (disk, mut rng) = (MemoryFileSystem::new(seed), ChaCha8Rng::seed_from_u64(seed));
+        let mut durable_height = 0;
+        while durable_height < chain.get_height() {
+            let mut validator = open_validator(&disk, &chain).unwrap();
+            let start_height = validator.executor.get_checkpoint().block.round;
+            assert!(start_height >= durable_height, "seed {seed} lost a checkpoint");
+            durable_height = start_height;
+            check_certified_heights(&validator.store, &chain);
+            disk.fail_after_operations(Some(rng.random_range(0..400)));
+            let _injected_failure = (start_height + 1..=chain.get_height())
+                .try_for_each(|height| {
+                    validator.execute_heights(&chain, height..=height, true)?;
+                    validator.run_task(certificates[height as usize - 1].clone()).map(drop)
+                })
+                .and_then(|()| validator.write_checkpoint());
+            drop(validator);
+            disk.fail_after_operations(None);
+            if rng.random_bool(0.7) {
+                disk.lose_power(rng.random());
+            }
+        }
+        audit_directory(disk, chain.network.clone(), OWN_INDEX, |_, _| ()).unwrap();
+    }
+}
+
+#[test]
+fn a_corrupt_byte_in_any_file_gives_an_error_or_the_right_answer() {
+    let chain = build_chain(30);
+    let (disk, validator) = execute_chain(&chain, true);
+    drop(validator);
+    let (snapshot, mut rng) = (disk.take_snapshot(), ChaCha8Rng::seed_from_u64(1));
+    let mut error_count = 0;
+    for name in disk.list_files().unwrap() {
+        for _ in 0..8 {
+            disk.restore_snapshot(&snapshot);
+            let store = open_validator(&disk, &chain).unwrap().store;
+            let length = disk.open_file(&name, Access::Buffered).unwrap().get_length().unwrap();
+            disk.corrupt_byte(&name, rng.random_range(0..length.max(1)));
+            error_count += (1..=30).filter(|x| check_height(&store, &chain, *x).is_err()).count();
+        }
+    }
+    assert!(error_count > 0, "no corruption was noticed");
+}
+
+#[test]
+fn damage_that_a_read_finds_is_rebuilt_at_the_next_start() {
+    let chain = build_chain(30);
+    for name in ["store.history.records", "store.history.summaries"] {
+        let (disk, validator) = execute_chain(&chain, true);
+        assert!(disk.corrupt_byte(name, 230));
+        let error = (1..=30).find_map(|x| check_height(&validator.store, &chain, x).err()).unwrap();
+        assert!(error.to_string().contains(name), "{error}");
+        drop(validator);
+
+        let mut validator = open_validator(&disk, &chain).unwrap();
+        assert_eq!(validator.store.get_executed_height(), 0);
+        validator.catch_up(&chain, true).unwrap();
+        check_certified_heights(&validator.store, &chain);
+    }
+}
+
+#[test]
+fn a_missing_file_is_rebuilt_at_the_start() {
+    let chain = build_chain(30);
+    for name in ["store.history.records", "store.history.summaries", "store.history.certificates"] {
+        let (disk, _) = execute_chain(&chain, true);
+        disk.remove_file(name).unwrap();
+        let mut validator = open_validator(&disk, &chain).unwrap();
+        assert_eq!(validator.store.get_executed_height(), 0, "{name}");
+        validator.catch_up(&chain, true).unwrap();
+        check_certified_heights(&validator.store, &chain);
+    }
+}
+
+#[test]
+fn a_corrupt_log_record_is_never_served() {
+    let mut chain = TestChain::new(6, 1);
+    let bundle = chain.generate_bundle(0, 100, 10);
+    chain.add_block(vec![vec![bundle]]);
+    let (disk, _) = execute_chain(&chain, true);
+    let store = open_validator(&disk, &chain).unwrap().store;
+    assert!(disk.corrupt_byte("log.00000000.segment", 6000));
+    assert!(
+        store.get_block(1).unwrap_err().to_string().contains("log.00000000.segment is damaged")
+    );
+    let ids = chain.get_block(1).block.batches.clone();
+    let response = store.handle_peer_request(&PeerRequest::Batches { height: Some(1), ids });
+    assert_eq!(response, PeerResponse::Unavailable);
+}
+
+#[test]
+fn another_validators_or_networks_directory_is_refused_and_kept() {
+    let chain = build_chain(3);
+    let (disk, _) = execute_chain(&chain, true);
+    let result = open_store(disk.clone(), TestChain::new(6, 2).network, OWN_INDEX);
+    assert!(matches!(result, Err(StoreError::WrongNetwork { .. })));
+    let result = open_store(disk.clone(), chain.network.clone(), 0);
+    assert!(matches!(result, Err(StoreError::WrongValidator { found: OWN_INDEX, expected: 0 })));
+    assert_eq!(open_validator(&disk, &chain).unwrap().store.get_certified_height(), 3);
+
+    discard_store(disk.clone()).unwrap();
+    assert!(disk.list_files().unwrap().iter().all(|name| name.starts_with("log.")));
+}

@@ -1,0 +1,121 @@
+//! Planning and storing chunk repairs.
+
+use pelham_faultfs::MemoryFileSystem;
+use pelham_store::{
+    MissingBatch, RepairedBatch, Store, StoreConfig,
+    testing::{TestChain, TestValidator},
+};
+use pelham_types::{
+    Height,
+    peer_protocol::{BundleAddress, PeerRequest, PeerResponse},
+};
+
+use crate::{OWN_INDEX, build_chain, execute_chain, open_validator};
+
+/// Repairs at most one batch, and returns its height.
+fn repair_next_batch(store: &Store, chain: &TestChain) -> Option<Height> {
+    let MissingBatch { height, sequence, bundles } = store.plan_repair(1).unwrap().pop()?;
+    let author = usize::from(bundles[0].address.batch.name.author);
+    let bundles = chain.get_block(height).batches[author].1.iter();
+    let chunks = bundles.map(|bundle| Some(bundle.chunks.get_chunk(OWN_INDEX))).collect();
+    store.write_repaired_chunks(&[RepairedBatch { sequence, chunks }]).unwrap();
+    Some(height)
+}
+
+fn repair_all_batches(store: &Store, chain: &TestChain) -> Vec<Height> {
+    std::iter::from_fn(|| repair_next_batch(store, chain)).collect()
+}
+
+/// Returns the height of each batch whose first chunk the store does not serve, newest first.
+fn list_chunkless_batches(store: &Store, chain: &TestChain) -> Vec<Height> {
+    let mut heights = Vec::new();
+    for height in (1..=store.get_executed_height()).rev() {
+        for (batch, bundles) in &chain.get_block(height).batches {
+            let address = BundleAddress { height, batch: batch.id, bundle_index: 0 };
+            let expected = PeerResponse::Chunks(vec![Some(bundles[0].chunks.get_chunk(OWN_INDEX))]);
+            if store.handle_peer_request(&PeerRequest::Chunks(vec![address])) != expected {
+                heights.push(height);
+            }
+        }
+    }
+    heights
+}
+
+#[test]
+fn only_missing_chunks_are_repaired_newest_first() {
+    let chain = build_chain(60);
+    let mut validator = open_validator(&MemoryFileSystem::new(1), &chain).unwrap();
+    let store = validator.store.clone();
+    validator.execute_heights(&chain, 1..=20, false).unwrap();
+    validator.execute_heights(&chain, 21..=40, true).unwrap();
+    assert!(repair_next_batch(&store, &chain).is_some_and(|height| height <= 20));
+    validator.execute_heights(&chain, 41..=60, false).unwrap();
+
+    let expected_heights = list_chunkless_batches(&store, &chain);
+    assert_eq!(store.get_unrepaired_batch_count().unwrap(), expected_heights.len() as u64 + 1);
+    assert_eq!(repair_all_batches(&store, &chain), expected_heights);
+    assert_eq!(store.get_unrepaired_batch_count().unwrap(), 0);
+    assert_eq!(list_chunkless_batches(&store, &chain), [0; 0]);
+}
+
+#[test]
+fn postponed_heights_block_nothing_and_are_never_forgotten() {
+    let chain = build_chain(200);
+    let store = execute_chain(&chain, false).1.store;
+    let (batch_count, mut heights) = (store.get_unrepaired_batch_count().unwrap(), Vec::new());
+    for _ in 0..100 {
+        heights.push(store.plan_repair(1).unwrap()[0].height);
+        store.postpone_repair(heights[heights.len() - 1]);
+    }
+    assert!(heights[..50].is_sorted_by(|newer, older| newer > older));
+    assert_eq!(store.get_unrepaired_batch_count().unwrap(), batch_count);
+    assert_eq!(repair_all_batches(&store, &chain).len() as u64, batch_count);
+}
+
+#[test]
+fn progress_survives_power_loss_and_covers_no_discarded_height() {
+    let chain = build_chain(22);
+    for seed in 0..8 {
+        let disk = MemoryFileSystem::new(seed);
+        let (network, config) = (chain.network.clone(), StoreConfig::default());
+        let mut validator = TestValidator::open(disk.clone(), network, OWN_INDEX, config).unwrap();
+        validator.execute_heights(&chain, 1..=16, false).unwrap();
+        validator.write_checkpoint().unwrap();
+        validator.execute_heights(&chain, 17..=18, true).unwrap();
+        repair_all_batches(&validator.store, &chain);
+        validator.store.save_repair_progress().unwrap();
+        validator.execute_heights(&chain, 19..=22, false).unwrap();
+        repair_next_batch(&validator.store, &chain).unwrap();
+        if seed % 2 == 0 {
+            validator.store.save_repair_progress().unwrap();
+        }
+        drop(validator);
+        disk.lose_power(seed);
+
+        let mut validator = open_validator(&disk, &chain).unwrap();
+        assert_eq!(validator.store.get_executed_height(), 16);
+        assert_eq!(validator.store.get_unrepaired_batch_count().unwrap(), 0);
+        validator.catch_up(&chain, false).unwrap();
+        assert!(repair_all_batches(&validator.store, &chain).iter().all(|height| *height > 18));
+        assert_eq!(list_chunkless_batches(&validator.store, &chain), [0; 0]);
+    }
+}
+
+#[test]
+fn damaged_repair_files_are_repaired_again() {
+    let chain = build_chain(20);
+    let (disk, validator) = execute_chain(&chain, false);
+    let batch_count = repair_all_batches(&validator.store, &chain).len();
+    validator.store.save_repair_progress().unwrap();
+    assert!(disk.corrupt_byte("store.repair.log.00000000.segment", 4096 + 50));
+    let heights = list_chunkless_batches(&validator.store, &chain);
+    assert_eq!(heights.len(), 1);
+    assert_eq!(repair_all_batches(&validator.store, &chain), heights);
+    drop(validator);
+
+    assert!(disk.corrupt_byte("store.repair.progress", 10));
+    let store = open_validator(&disk, &chain).unwrap().store;
+    assert_eq!(store.get_certified_height(), 20);
+    assert_eq!(repair_all_batches(&store, &chain).len(), batch_count);
+    assert_eq!(list_chunkless_batches(&store, &chain), [0; 0]);
+}
