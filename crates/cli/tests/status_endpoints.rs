@@ -1,0 +1,86 @@
+//! Health, readiness, metrics, the status document and the log of real validators.
+
+mod support;
+
+use std::{collections::BTreeMap, fs};
+
+use pelham_config::{LogFormat, ValidatorConfig};
+use serde_json::Value;
+use support::{TestCluster, wait_until};
+
+/// Returns each sample's value by its name and labels.
+fn parse_metrics(document: &str) -> BTreeMap<&str, f64> {
+    let samples = document.lines().filter(|line| !line.starts_with('#'));
+    let samples = samples.filter_map(|line| line.rsplit_once(' '));
+    samples.map(|(name, value)| (name, value.parse().unwrap_or(f64::NAN))).collect()
+}
+
+#[test]
+fn readiness_follows_the_quorum_and_health_does_not() {
+    let mut test = TestCluster::create();
+    test.spawn_validator(0, &[]);
+    let wait_for_reason = |test: &TestCluster, reason: &str| {
+        let is_expected = |(code, body): &(u16, String)| *code == 503 && body.contains(reason);
+        wait_until(reason, || test.fetch_page(0, "/readyz").filter(is_expected));
+        assert_eq!(test.fetch_page(0, "/healthz"), Some((200, "ok\n".into())));
+    };
+    wait_for_reason(&test, "whether its disk is current; 1 validators are reachable");
+    test.start_validators(1..6);
+    wait_until("it is ready", || test.fetch_page(0, "/readyz").filter(|(code, _)| *code == 200));
+    test.kill_validators(3..6);
+    wait_for_reason(&test, "no recent certificate; 3 validators are reachable, the quorum is 4");
+    assert_eq!(test.fetch_page(0, "/missing").unwrap().0, 404);
+}
+
+#[test]
+fn metrics_and_status_count_transfers_and_name_no_proposer() {
+    let mut test = TestCluster::start();
+    test.kill_validators([5]);
+    test.run_as(0, "transfer --to 1 --amount 1 --currency EUR").expect_exit(0);
+    let document = wait_until("the metrics show the transfer and the lost link", || {
+        let (_, document) = test.fetch_page(0, "/metrics")?;
+        let metrics = parse_metrics(&document);
+        let is_current = metrics["pelham_transfers_total"] == 25.0
+            && metrics["pelham_connected_peers"] == 4.0
+            && metrics["pelham_receipt_latency_seconds_count"] >= 1.0;
+        is_current.then_some(document)
+    });
+    let metrics = parse_metrics(&document);
+    assert!(metrics.values().all(|value| value.is_finite()) && document.ends_with("# EOF\n"));
+    assert_eq!(metrics[r#"pelham_phase{phase="ready"}"#], 1.0);
+    assert_eq!(metrics[r#"pelham_peer_link_up{peer="4"}"#], 1.0);
+    assert_eq!(metrics[r#"pelham_peer_link_up{peer="5"}"#], 0.0);
+    assert_eq!(
+        metrics[r#"pelham_receipt_latency_seconds_bucket{le="+Inf"}"#],
+        metrics["pelham_receipt_latency_seconds_count"]
+    );
+    let alerts = include_str!("../../../packaging/alerts.yml");
+    let words = alerts.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    for name in words.filter(|word| word.starts_with("pelham_")) {
+        assert!(metrics.keys().any(|key| key.split('{').next() == Some(name)), "{name}");
+    }
+
+    let (_, status) = test.fetch_page(0, "/status").unwrap();
+    assert_eq!(serde_json::from_str::<Value>(&status).unwrap()["peers"][5]["is_link_up"], false);
+    let log = fs::read_to_string(test.cluster.get_log_file(0)).unwrap();
+    for text in [document, status, log] {
+        let mut words = text.split(|letter: char| !letter.is_alphabetic());
+        assert!(
+            !words.any(|word| ["proposer", "leader", "tag", "winner"].contains(&word)),
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn json_log_has_one_object_per_line() {
+    let mut test = TestCluster::create();
+    let path = test.cluster.get_validator_config_file(0);
+    let config = ValidatorConfig::load(&path).unwrap();
+    ValidatorConfig { log_format: LogFormat::Json, ..config }.save(&path).unwrap();
+    test.start_validators(0..6);
+    test.kill_validators([0]);
+    let log = fs::read_to_string(test.cluster.get_log_file(0)).unwrap();
+    let events: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(events.iter().any(|event| event["level"] == "INFO" && event["phase"] == "ready"));
+}
