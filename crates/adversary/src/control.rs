@@ -17,7 +17,9 @@ const SLOT_US: u64 = 50_000;
 pub type TagOracle = Arc<dyn Fn(Round) -> bool + Send + Sync>;
 
 /// A way to leak the proposer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize, serde::Deserialize,
+)]
 pub enum Control {
     /// Only the lowest tags send a proposal.
     SizeLeak,

@@ -8,7 +8,9 @@ use crate::behaviors::{
 };
 
 /// How the Byzantine validators misbehave.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize, serde::Deserialize,
+)]
 pub enum Strategy {
     /// Keeps its links up, and sends nothing.
     Silent,

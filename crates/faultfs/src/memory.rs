@@ -79,7 +79,7 @@ impl MemoryFileSystem {
 
     /// Makes writes fail with a full disk once the files total `capacity_bytes`.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
-        self.cache.faults.lock().capacity_bytes = capacity_bytes;
+        self.cache.set_capacity(capacity_bytes);
     }
 
     /// Makes every sync fail. As on Linux, the affected writes stay readable until power loss,

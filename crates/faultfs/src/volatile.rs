@@ -52,6 +52,11 @@ impl VolatileFileSystem {
         Ok(file_system)
     }
 
+    /// Changes the total length of the files at which writes fail with a full disk.
+    pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
+        self.faults.lock().capacity_bytes = capacity_bytes;
+    }
+
     pub(crate) fn new(disk: Arc<dyn FileSystem>) -> Self {
         Self { disk, directory: Mutex::default(), faults: Arc::default() }
     }

@@ -29,6 +29,7 @@ pub struct Hooks {
 }
 
 /// What a wrapper of the core may use.
+#[derive(Clone)]
 pub struct HookContext {
     /// The checked genesis.
     pub network: Arc<Network>,

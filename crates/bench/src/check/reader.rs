@@ -1,0 +1,269 @@
+//! The certified reads that the checks need.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, future::join_all, stream};
+use pelham_client::{
+    CertifiedEntry, Client, Cursor, Lookup, PayloadResult, ReadError, ReadOptions,
+};
+use pelham_types::{Entry, Header, Height, MemberIndex, MemberSet};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    Findings, Replay, Tallies,
+    audit::{Audit, AuditSetup},
+    truncate_digest,
+};
+use crate::{
+    deployment::Deployment,
+    load::{Answer, Clients, EXPIRY, Verdict},
+    workload::{Submission, Workload},
+};
+
+/// How long a validator may take to catch up to the final height.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Headers are compared at the last few multiples of this height, which all machines share.
+const HEADER_SAMPLE_STEP: Height = 32;
+const HEADER_SAMPLE_COUNT: usize = 4;
+/// The number of transfers that are looked up and whose payloads are read, on all machines.
+const TRANSFER_SAMPLE_COUNT: usize = 240;
+const CONCURRENT_READ_COUNT: usize = 16;
+
+pub struct Checker<'a> {
+    pub deployment: &'a Deployment,
+    pub clients: &'a Clients,
+    /// The client for reads that any member may make.
+    pub reader: &'a Client,
+    pub workload: &'a Workload,
+    pub answers: &'a [Answer],
+    /// A Unix time before any transfer was submitted.
+    pub earliest_submission_ms: u64,
+}
+
+impl Checker<'_> {
+    /// Checks the honest `validators`, which run on this machine, against the answers.
+    pub async fn run_checks(&self, validators: MemberSet) -> Findings {
+        let mut findings = Findings::default();
+        let answered_height = self.answers.iter().map(|answer| answer.height).max().unwrap_or(0);
+        let newest = self.reader.get_header(None, ReadOptions::default()).await;
+        let last_height = newest.map_or(0, |proof| proof.header.height).max(answered_height);
+        let current = self.compare_headers(validators, last_height, &mut findings).await;
+        self.check_samples(&current, &mut findings).await;
+        if !self.deployment.is_whole_cluster() {
+            findings.receipt_tallies = Some(Tallies::from_answers(
+                self.workload,
+                self.answers,
+                self.deployment.honest.len(),
+            ));
+        }
+        if self.deployment.is_auditor()
+            && let Err(error) = self.replay_ledger(&current, last_height, &mut findings).await
+        {
+            findings.violations.add_message(format!("{error:#}"));
+        }
+        findings
+    }
+
+    /// Returns the validators that have reached `last_height`.
+    async fn compare_headers(
+        &self,
+        validators: MemberSet,
+        last_height: Height,
+        findings: &mut Findings,
+    ) -> Vec<MemberIndex> {
+        let multiples = (1..=last_height).rev().filter(|height| height % HEADER_SAMPLE_STEP == 0);
+        let heights: Vec<_> =
+            [last_height].into_iter().chain(multiples.take(HEADER_SAMPLE_COUNT)).collect();
+        let reads = validators.iter().map(|validator| self.read_headers(validator, &heights));
+        let mut current = Vec::new();
+        for (validator, headers) in validators.iter().zip(join_all(reads).await) {
+            let Ok(headers) = headers else {
+                findings.lagging_validators.push(validator);
+                continue;
+            };
+            for header in headers {
+                let digest = header.compute_digest(&self.deployment.get_network().id);
+                findings.compare_header(validator, header.height, truncate_digest(&digest));
+            }
+            current.push(validator);
+        }
+        findings.add_count("compared_validator_count", current.len());
+        current
+    }
+
+    async fn read_headers(
+        &self,
+        validator: MemberIndex,
+        heights: &[Height],
+    ) -> Result<Vec<Header>, ReadError> {
+        let mut headers = Vec::new();
+        for &height in heights {
+            let options = ReadOptions { validator: Some(validator), min_height: height };
+            headers
+                .push(retry_read(|| self.reader.get_header(Some(height), options)).await?.header);
+        }
+        Ok(headers)
+    }
+
+    /// Looks up evenly spaced transfers, each on another validator, and reads their payloads.
+    async fn check_samples(&self, validators: &[MemberIndex], findings: &mut Findings) {
+        let sample_count = TRANSFER_SAMPLE_COUNT.div_ceil(self.deployment.get_shard().count);
+        let samples = (self.answers.iter().enumerate())
+            .step_by(self.answers.len().div_ceil(sample_count).max(1))
+            .filter(|(_, answer)| matches!(answer.verdict, Verdict::Certified(_)));
+        let checks = samples.enumerate().map(|(sample, (index, answer))| {
+            self.check_sample(
+                self.workload.get_submission(index),
+                answer,
+                pick_validator(validators, sample),
+            )
+        });
+        let results: Vec<_> =
+            stream::iter(checks).buffer_unordered(CONCURRENT_READ_COUNT).collect().await;
+        findings.add_count("sampled_transfer_count", results.len());
+        for error in results.into_iter().filter_map(Result::err) {
+            findings.violations.add_message(format!("{error:#}"));
+        }
+    }
+
+    async fn check_sample(
+        &self,
+        submission: Submission,
+        answer: &Answer,
+        validator: Option<MemberIndex>,
+    ) -> Result<()> {
+        let client = self.clients.get_client(submission.debtor);
+        let options = ReadOptions { validator, min_height: answer.height };
+        let check = async {
+            let lookup =
+                retry_read(|| client.lookup_transfer(submission.debtor, submission.id, options));
+            let Lookup::Found(entry) = lookup.await? else { bail!("it is absent") };
+            let payload = retry_read(|| client.get_payload(&entry, options)).await?;
+            compare_sample(&submission, answer, entry.get_cursor(), &payload)
+        };
+        check
+            .await
+            .with_context(|| format!("reading {submission:?} back from validator {validator:?}"))
+    }
+
+    async fn replay_ledger(
+        &self,
+        validators: &[MemberIndex],
+        last_height: Height,
+        findings: &mut Findings,
+    ) -> Result<()> {
+        let network = self.deployment.get_network();
+        let currencies: Vec<_> =
+            network.genesis.currencies.iter().map(|currency| currency.code).collect();
+        let mut audit = Audit::new(AuditSetup {
+            network_id: network.id,
+            member_count: network.bounds.validator_count,
+            honest_count: self.deployment.honest.len(),
+            currencies: currencies.clone(),
+            opening_balances: &self.deployment.opening_balances,
+            earliest_expiry_ms: self.earliest_submission_ms + EXPIRY.as_millis() as u64,
+            workload: self.workload,
+            answers: self.answers,
+            is_only_source: self.deployment.is_whole_cluster(),
+        });
+        let options =
+            ReadOptions { validator: pick_validator(validators, 0), min_height: last_height };
+        let balances = retry_read(|| self.reader.get_balances(Some(last_height), options)).await;
+        let balances = balances.context("the final balances cannot be read")?.balances;
+        let spawn_read = |height: Height| {
+            let validator = pick_validator(validators, height as usize);
+            tokio::spawn(read_block(self.reader.clone(), height, validator))
+        };
+        let mut blocks =
+            stream::iter(1..=last_height).map(spawn_read).buffered(CONCURRENT_READ_COUNT);
+        while let Some(block) = blocks.next().await {
+            let (header, entries) = block??;
+            audit.check_block(&header, &entries);
+            findings.add_count("replayed_entry_count", entries.len());
+        }
+        findings.add_count("replayed_block_count", last_height as usize);
+        let (tallies, violations) = audit.finish(&balances);
+        findings.violations.merge_from(&violations);
+        let list_column = |column: usize| balances.iter().map(|row| row[column]).collect();
+        let final_balances = currencies.into_iter().zip((0..).map(list_column)).collect();
+        findings.replay = Some(Replay { last_height, tallies, final_balances });
+        Ok(())
+    }
+}
+
+/// Returns each of `validators` in turn, or `None`, which lets the client choose.
+fn pick_validator(validators: &[MemberIndex], turn: usize) -> Option<MemberIndex> {
+    turn.checked_rem(validators.len()).map(|index| validators[index])
+}
+
+fn compare_sample(
+    submission: &Submission,
+    answer: &Answer,
+    cursor: Cursor,
+    payload: &PayloadResult,
+) -> Result<()> {
+    ensure!(
+        Some(cursor) == answer.get_cursor(),
+        "it is at {cursor:?}, but the client got {answer:?}"
+    );
+    ensure!(
+        *payload == PayloadResult::Available(submission.build_payload().into()),
+        "its payload differs"
+    );
+    Ok(())
+}
+
+async fn read_block(
+    client: Client,
+    height: Height,
+    validator: Option<MemberIndex>,
+) -> Result<(Header, Vec<Entry>)> {
+    let options = ReadOptions { validator, min_height: height };
+    let block = (retry_read(|| client.get_block(height, options)).await)
+        .with_context(|| format!("the certified block at height {height} cannot be read"))?;
+    Ok((block.proof.header, block.entries.iter().map(CertifiedEntry::get_entry).copied().collect()))
+}
+
+/// Repeats `read` until it succeeds or [`CATCH_UP_TIMEOUT`] has passed.
+async fn retry_read<T, F: Future<Output = Result<T, ReadError>>>(
+    read: impl Fn() -> F,
+) -> Result<T, ReadError> {
+    let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+    loop {
+        match read().await {
+            Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
+            result => return result,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_types::{CurrencyCode, Outcome, TransferId};
+
+    use super::*;
+
+    #[test]
+    fn a_moved_receipt_or_a_changed_payload_fails() {
+        let submission = Submission {
+            submit_at_us: 0,
+            id: TransferId::nil(),
+            debtor: 0,
+            creditor: 1,
+            amount: 1,
+            currency: CurrencyCode(*b"EUR"),
+            payload_bytes: 8,
+        };
+        let answer =
+            Answer { height: 3, verdict: Verdict::Certified(Outcome::Settled), ..Answer::UNKNOWN };
+        let is_accepted = |position, payload: Vec<u8>| {
+            let payload = PayloadResult::Available(payload.into());
+            compare_sample(&submission, &answer, Cursor { height: 3, position }, &payload).is_ok()
+        };
+        assert!(is_accepted(0, submission.build_payload()));
+        assert!(!is_accepted(1, submission.build_payload()));
+        assert!(!is_accepted(0, vec![0; 8]));
+    }
+}

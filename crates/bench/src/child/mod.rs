@@ -1,0 +1,133 @@
+//! A validator process of the benchmark. Unless its [`Behavior`] selects a hook, it is exactly the validator
+//! that `pelham validator run` starts.
+
+mod misbehavior;
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+};
+
+use anyhow::{Context, Result};
+use pelham_cluster::Cluster;
+use pelham_config::ValidatorConfig;
+use pelham_faultfs::VolatileFileSystem;
+use pelham_runtime::{HookContext, Hooks, RunOptions, run_validator};
+use pelham_storage::FileSystem;
+use pelham_validator::{Input, Node, Now, Output, Status, Validator, ValidatorError};
+use serde::{Deserialize, Serialize};
+use signal_hook::{
+    consts::{SIGUSR1, SIGUSR2},
+    iterator::Signals,
+};
+
+pub use self::misbehavior::Misbehavior;
+use crate::probe::{Probe, ProbeRole, open_fifo};
+
+/// Twice the skew that voters tolerate.
+const CLOCK_SKEW_MS: i64 = 10_000;
+
+/// How a validator differs from the product.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Behavior {
+    /// The cluster directory, from which a misbehaving validator reads the keys that it needs.
+    pub cluster_directory: PathBuf,
+    pub misbehavior: Option<Misbehavior>,
+    /// The FIFO to report to, and what to report.
+    pub probe: Option<(PathBuf, ProbeRole)>,
+    /// Unsynced writes are lost with the process, and SIGUSR1 fills the disk.
+    pub has_faulty_disk: bool,
+    /// SIGUSR2 skews the clock: ahead for an even index, and behind for an odd one.
+    pub has_faulty_clock: bool,
+}
+
+struct SkewedNode {
+    node: Box<dyn Node>,
+    is_skewed: Arc<AtomicBool>,
+    skew_ms: i64,
+}
+
+/// Runs the validator until it fails or receives SIGTERM.
+pub fn run_child(config_file: &Path, behavior: &Behavior) -> Result<()> {
+    let (config, mut hooks) = (ValidatorConfig::load(config_file)?, Hooks::default());
+    if let Some(misbehavior) = behavior.misbehavior {
+        misbehavior.install_hooks(
+            &mut hooks,
+            &Cluster::open(&behavior.cluster_directory)?,
+            &config,
+        )?;
+    }
+    if behavior.has_faulty_disk {
+        install_faulty_disk(&mut hooks)?;
+    }
+    if behavior.has_faulty_clock {
+        let is_skewed = Arc::new(AtomicBool::new(false));
+        signal_hook::flag::register(SIGUSR2, is_skewed.clone())?;
+        add_wrapper(&mut hooks, move |node, context| {
+            let skew_ms = if context.keys.index % 2 == 0 { CLOCK_SKEW_MS } else { -CLOCK_SKEW_MS };
+            Box::new(SkewedNode { node, is_skewed, skew_ms })
+        });
+    }
+    if let Some((path, role)) = behavior.probe.clone() {
+        let fifo = open_fifo(&path).with_context(|| format!("cannot open {}", path.display()))?;
+        add_wrapper(&mut hooks, move |node, context| {
+            Box::new(Probe::new(node, fifo, context.keys.index, role, context.network.bounds))
+        });
+    }
+    Ok(run_validator(config, RunOptions::default(), hooks)?)
+}
+
+/// Wraps the node that `hooks` builds so far.
+fn add_wrapper(
+    hooks: &mut Hooks,
+    wrap: impl FnOnce(Box<dyn Node>, &HookContext) -> Box<dyn Node> + 'static,
+) {
+    let wrap_inner = hooks.wrap_node.take();
+    hooks.wrap_node = Some(Box::new(|validator: Validator, context: HookContext| {
+        let node = match wrap_inner {
+            Some(wrap_inner) => wrap_inner(validator, context.clone()),
+            None => Box::new(validator),
+        };
+        wrap(node, &context)
+    }));
+}
+
+fn install_faulty_disk(hooks: &mut Hooks) -> Result<()> {
+    let mut signals = Signals::new([SIGUSR1])?;
+    hooks.open_file_system = Some(Box::new(move |directory| {
+        let file_system = Arc::new(VolatileFileSystem::open(directory, None)?);
+        let disk = file_system.clone();
+        thread::spawn(move || signals.forever().for_each(|_| disk.set_capacity(Some(0))));
+        Ok(file_system as Arc<dyn FileSystem>)
+    }));
+    Ok(())
+}
+
+impl SkewedNode {
+    fn skew_clock(&self, now: Now) -> Now {
+        let skew_ms = if self.is_skewed.load(Ordering::Relaxed) { self.skew_ms } else { 0 };
+        Now { unix_ms: now.unix_ms.saturating_add_signed(skew_ms), ..now }
+    }
+}
+
+impl Node for SkewedNode {
+    fn handle_input(&mut self, now: Now, input: Input) {
+        self.node.handle_input(self.skew_clock(now), input);
+    }
+
+    fn poll_output(&mut self, now: Now) -> Result<Output, ValidatorError> {
+        self.node.poll_output(self.skew_clock(now))
+    }
+
+    fn get_deadline_us(&self) -> u64 {
+        self.node.get_deadline_us()
+    }
+
+    fn get_status(&self) -> Status {
+        self.node.get_status()
+    }
+}

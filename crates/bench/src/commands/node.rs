@@ -1,0 +1,68 @@
+//! `pelham-bench node`.
+
+use std::{fs, path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use pelham_storage::DiskFileSystem;
+use pelham_types::MemberIndex;
+use pelham_validator::create_first_log;
+
+use crate::{
+    deployment::{Deployment, Placement},
+    options::Scenario,
+    scratch::{ScratchDirectory, copy_directory},
+    session::{Timeline, run_session},
+    system::get_unix_us,
+};
+
+pub const RESULT_EXTENSION: &str = "result";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory from `prepare`, which is only read
+    #[arg(long, value_name = "DIR")]
+    cluster: PathBuf,
+    /// This machine's validator
+    #[arg(long)]
+    index: MemberIndex,
+    /// When the load starts on all machines; leave time to start and fund the cluster
+    #[arg(long, value_name = "UNIX_MS")]
+    start_at: u64,
+    /// Write INDEX.result into DIR
+    #[arg(long, value_name = "DIR")]
+    results: PathBuf,
+    /// The longest wait for receipts after the load and the faults, in seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    drain_timeout: u32,
+    /// How long the validator serves the other machines' checks after the drain timeout
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    linger: u32,
+    #[command(flatten)]
+    scenario: Scenario,
+}
+
+pub fn run_node(arguments: &Arguments) -> Result<()> {
+    let Arguments { cluster, index, results, scenario, .. } = arguments;
+    let start_us = arguments.start_at.saturating_mul(1000);
+    ensure!(
+        start_us > get_unix_us(),
+        "--start-at {} has passed; it is in Unix milliseconds",
+        arguments.start_at
+    );
+    fs::create_dir_all(results).with_context(|| format!("cannot create {}", results.display()))?;
+    let scratch = ScratchDirectory::create(scenario.directory.as_deref())?;
+    let directory = scratch.get_path().join("cluster");
+    copy_directory(cluster, &directory)
+        .with_context(|| format!("cannot copy {}", cluster.display()))?;
+    let deployment = Deployment::open(&directory, Placement::Node(*index), scenario)?;
+    let data_directory = deployment.cluster.get_data_directory(*index);
+    fs::create_dir_all(&data_directory)?;
+    create_first_log(Arc::new(DiskFileSystem::open(&data_directory)?))?;
+    let timeline = Timeline {
+        start_us: Some(start_us),
+        drain_timeout_us: u64::from(arguments.drain_timeout) * 1_000_000,
+        linger_us: u64::from(arguments.linger) * 1_000_000,
+    };
+    let record = run_session(scenario, deployment, timeline, scratch.get_path())?;
+    record.save(&results.join(format!("{index}.{RESULT_EXTENSION}")))
+}

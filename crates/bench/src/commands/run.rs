@@ -1,0 +1,63 @@
+//! `pelham-bench run`.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use pelham_cluster::{Addresses, Cluster, ClusterOptions};
+
+use super::print_report;
+use crate::{
+    deployment::{Deployment, Placement},
+    options::{OutputOptions, Scenario},
+    scratch::ScratchDirectory,
+    session::{Timeline, run_session},
+    system::enter_network_namespace,
+};
+
+const BASE_PORT: u16 = 7400;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The number of validators
+    #[arg(long, value_name = "COUNT", default_value_t = 6)]
+    validators: usize,
+    /// The longest wait for receipts after the load and the faults, in seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    drain_timeout: u32,
+    /// Use the machine's own loopback interface; rules out cut-offs and captures
+    #[arg(long)]
+    no_namespace: bool,
+    #[command(flatten)]
+    scenario: Scenario,
+    #[command(flatten)]
+    output: OutputOptions,
+}
+
+pub fn run_cluster(arguments: &Arguments) -> Result<ExitCode> {
+    let mut options = ClusterOptions::new(arguments.validators)?;
+    // A user namespace can be entered only before the first thread is created.
+    let placement =
+        if arguments.no_namespace { Placement::SharedLoopback } else { choose_placement()? };
+    if placement == Placement::Namespace {
+        let build_host = |index| format!("127.0.{}.{}", 1 + index / 250, 1 + index % 250);
+        let hosts = (0..arguments.validators).map(build_host).collect();
+        options.addresses = Addresses::Hosts { hosts, base_port: BASE_PORT };
+    }
+    let scratch = ScratchDirectory::create(arguments.scenario.directory.as_deref())?;
+    let directory = scratch.get_path().join("cluster");
+    let _port_reservations = Cluster::create(&directory, &options)?;
+    let deployment = Deployment::open(&directory, placement, &arguments.scenario)?;
+    let drain_timeout_us = u64::from(arguments.drain_timeout) * 1_000_000;
+    let timeline = Timeline { start_us: None, drain_timeout_us, linger_us: 0 };
+    let record = run_session(&arguments.scenario, deployment, timeline, scratch.get_path())?;
+    print_report(&record, &arguments.output)
+}
+
+fn choose_placement() -> Result<Placement> {
+    let Err(errno) = enter_network_namespace()? else { return Ok(Placement::Namespace) };
+    eprintln!(
+        "warning: cannot create a network namespace ({errno}), so cut-offs and captures are \
+         unavailable, and the network figures include other programs' loopback traffic"
+    );
+    Ok(Placement::SharedLoopback)
+}

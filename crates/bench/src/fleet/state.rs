@@ -1,0 +1,97 @@
+//! Which validators of the whole cluster should be down, and why.
+
+use pelham_types::{MemberIndex, MemberSet};
+
+use crate::{options::SilenceMethod, system::Filter};
+
+#[derive(Clone, Debug)]
+pub struct FleetState {
+    pub killed: MemberSet,
+    pub paused: MemberSet,
+    pub filter: Filter,
+    /// Validators that were started again and are not ready yet.
+    pub restarting: MemberSet,
+    /// Validators with a skewed clock or a full disk, until they are killed.
+    pub impaired: MemberSet,
+    /// The validators that the attacker would silence, most wanted first.
+    pub targets: Vec<MemberIndex>,
+    honest: MemberSet,
+    silenced_count: usize,
+    method: SilenceMethod,
+}
+
+impl FleetState {
+    pub fn new(honest: MemberSet, silenced_count: usize, method: SilenceMethod) -> Self {
+        let (killed, paused, filter, restarting, impaired, targets) = Default::default();
+        Self {
+            killed,
+            paused,
+            filter,
+            restarting,
+            impaired,
+            targets,
+            honest,
+            silenced_count,
+            method,
+        }
+    }
+
+    /// Returns the honest validators that faults or the attacker keep from taking part.
+    pub fn collect_silenced(&self) -> MemberSet {
+        unite_sets(&[self.collect_faulted(), self.collect_victims()])
+    }
+
+    /// Returns the validators whose processes should be stopped.
+    pub fn collect_stopped(&self) -> MemberSet {
+        unite_sets(&[self.paused, self.collect_victims_of(SilenceMethod::Pause)])
+    }
+
+    pub fn build_filter(&self) -> Filter {
+        let victims = self.collect_victims_of(SilenceMethod::Cut);
+        let Filter { muted, deafened, lossy } = self.filter;
+        Filter {
+            muted: unite_sets(&[muted, victims]),
+            deafened: unite_sets(&[deafened, victims]),
+            lossy,
+        }
+    }
+
+    fn collect_faulted(&self) -> MemberSet {
+        let Self { killed, paused, filter, restarting, impaired, .. } = *self;
+        unite_sets(&[killed, paused, filter.muted, filter.deafened, restarting, impaired])
+            .intersect(&self.honest)
+    }
+
+    /// Returns the first targets, as many as the faults leave room for.
+    fn collect_victims(&self) -> MemberSet {
+        let faulted = self.collect_faulted();
+        let targets = self.targets.iter().copied().filter(|target| !faulted.contains(*target));
+        targets.take(self.silenced_count.saturating_sub(faulted.len())).collect()
+    }
+
+    fn collect_victims_of(&self, method: SilenceMethod) -> MemberSet {
+        if self.method == method { self.collect_victims() } else { MemberSet::default() }
+    }
+}
+
+fn unite_sets(sets: &[MemberSet]) -> MemberSet {
+    sets.iter().flat_map(MemberSet::iter).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn faults_on_honest_validators_reduce_the_attackers_allowance() {
+        let mut state = FleetState::new((0..9).collect(), 3, SilenceMethod::Cut);
+        state.targets = vec![4, 5, 6, 7];
+        state.killed.insert(11);
+        assert_eq!(state.build_filter().muted, MemberSet::from_iter([4, 5, 6]));
+        state.restarting.insert(0);
+        state.paused.insert(4);
+        assert_eq!(state.build_filter().deafened, MemberSet::from_iter([5]));
+        assert_eq!(state.collect_stopped(), MemberSet::from_iter([4]));
+        assert_eq!(state.collect_silenced(), MemberSet::from_iter([0, 4, 5]));
+    }
+}

@@ -1,0 +1,98 @@
+//! The leak test: can an observer of the traffic identify a round's proposer?
+//!
+//! The observer is given more than a real one has. It is told which validators are honest, which
+//! of each validator's bursts belongs to which round, and, once a round is final, who proposed it.
+//! Every feature comes from the capture.
+//!
+//! A round's *candidates* are the honest validators that could have won it: they sent their
+//! proposal while they were not silenced, and before the median candidate's next burst. If nothing
+//! leaks, the proposer is uniform among them, so chance is the suspects' share of the candidates.
+
+mod classifier;
+mod detectors;
+mod features;
+mod score;
+mod tracker;
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_types::{MemberIndex, MemberSet, Round};
+
+use crate::statistics::find_median;
+
+pub use detectors::Ranker;
+pub use features::{read_features, write_features};
+pub use score::{AttackerReport, Score, score_attacker, score_classifier};
+pub use tracker::{Flush, RoundTracker};
+
+/// The burst with which one honest validator entered a round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Observation {
+    pub validator: MemberIndex,
+    /// The Unix time of the first packet. The other times are relative to it.
+    pub start_us: u64,
+    /// The time of the first packet that is large enough for a proposal.
+    pub first_large_us: Option<u32>,
+    /// The time of the last packet.
+    pub duration_us: u32,
+    /// The median, over the recipients, of the bytes sent to one of them.
+    pub frame_bytes: u32,
+    /// The time since the start of the validator's previous step.
+    pub gap_before_us: u32,
+    /// The time until the start of its next step, which is normally its vote.
+    pub gap_after_us: Option<u32>,
+}
+
+/// What is known about one finalized round.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RoundRecord {
+    /// The honest validator whose tag the finalized block has.
+    pub proposer: Option<MemberIndex>,
+    /// The validators that the attacker suspected during the round, if it saw all of them.
+    pub suspects: Option<Vec<MemberIndex>>,
+    pub observations: Vec<Observation>,
+}
+
+/// What the observer recorded during a run.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct RoundLog {
+    pub rounds: BTreeMap<Round, RoundRecord>,
+    /// Whether the observations come from a capture. Otherwise only their times are set.
+    pub has_capture: bool,
+    pub captured_packet_count: u64,
+    pub dropped_packet_count: u64,
+}
+
+impl RoundLog {
+    pub fn merge_from(&mut self, other: &Self) {
+        for (round, record) in &other.rounds {
+            let merged = self.rounds.entry(*round).or_default();
+            merged.proposer = merged.proposer.or(record.proposer);
+            merged.suspects = merged.suspects.take().or_else(|| record.suspects.clone());
+            merged.observations.extend(&record.observations);
+        }
+        self.has_capture |= other.has_capture;
+        self.captured_packet_count += other.captured_packet_count;
+        self.dropped_packet_count += other.dropped_packet_count;
+    }
+}
+
+impl Observation {
+    fn get_next_burst_us(&self) -> Option<u64> {
+        self.gap_after_us.map(|gap_us| self.start_us + u64::from(gap_us))
+    }
+}
+
+impl RoundRecord {
+    /// Returns the observations of the validators that could have won.
+    pub fn list_candidates(&self) -> Vec<Observation> {
+        let next_bursts = self.observations.iter().filter_map(Observation::get_next_burst_us);
+        let deadline_us = find_median(next_bursts.collect(), Ord::cmp).unwrap_or(u64::MAX);
+        self.observations.iter().filter(|seen| seen.start_us <= deadline_us).copied().collect()
+    }
+}
+
+fn collect_validators(observations: &[Observation]) -> MemberSet {
+    observations.iter().map(|observation| observation.validator).collect()
+}

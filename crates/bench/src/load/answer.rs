@@ -1,0 +1,88 @@
+//! What a client got for one submission, and the outcomes file.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use pelham_types::{CurrencyCode, Height, MemberIndex, Outcome, client_protocol::Cursor};
+use serde::Serialize;
+
+use crate::workload::Workload;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The client has no receipt.
+    Unknown,
+    /// The receipt is for the submitted instruction.
+    Certified(Outcome),
+    /// The receipt is for another instruction with the same transfer ID.
+    Conflict,
+}
+
+/// The result of one submission. The other fields are 0 if `verdict` is [`Verdict::Unknown`].
+#[derive(Clone, Copy, Debug)]
+pub struct Answer {
+    /// When the client had verified the receipt, from the start of the load.
+    pub answered_at_us: u64,
+    pub height: Height,
+    pub position: u32,
+    pub verdict: Verdict,
+}
+
+#[derive(Serialize)]
+struct OutcomeRow {
+    id: String,
+    debtor: MemberIndex,
+    creditor: MemberIndex,
+    amount: i64,
+    currency: CurrencyCode,
+    submit_at_us: u64,
+    certified_at_us: Option<u64>,
+    height: Option<Height>,
+    position: Option<u32>,
+    outcome: &'static str,
+}
+
+impl Verdict {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Unknown => "unknown",
+            Self::Certified(outcome) => outcome.get_name(),
+            Self::Conflict => "conflict",
+        }
+    }
+}
+
+impl Answer {
+    pub const UNKNOWN: Self =
+        Self { answered_at_us: 0, height: 0, position: 0, verdict: Verdict::Unknown };
+
+    /// Returns the receipt's location, if there is a receipt.
+    pub fn get_cursor(&self) -> Option<Cursor> {
+        let Self { height, position, verdict, .. } = *self;
+        (verdict != Verdict::Unknown).then_some(Cursor { height, position })
+    }
+}
+
+/// Writes one CSV row for each submission, in the order of submission.
+pub fn write_outcomes(path: &Path, workload: &Workload, answers: &[Answer]) -> Result<()> {
+    let write_rows = || -> csv::Result<()> {
+        let mut writer = csv::Writer::from_path(path)?;
+        for (index, answer) in answers.iter().enumerate() {
+            let (submission, cursor) = (workload.get_submission(index), answer.get_cursor());
+            writer.serialize(OutcomeRow {
+                id: workload.format_id(index),
+                debtor: submission.debtor,
+                creditor: submission.creditor,
+                amount: submission.amount,
+                currency: submission.currency,
+                submit_at_us: submission.submit_at_us,
+                certified_at_us: cursor.map(|_| answer.answered_at_us),
+                height: cursor.map(|cursor| cursor.height),
+                position: cursor.map(|cursor| cursor.position),
+                outcome: answer.verdict.get_name(),
+            })?;
+        }
+        Ok(writer.flush()?)
+    };
+    write_rows().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,70 @@
+//! One client for each member that this machine needs.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::Result;
+use pelham_client::{Client, ClientOptions};
+use pelham_cluster::Cluster;
+use pelham_config::ClientCredentials;
+use pelham_types::MemberIndex;
+
+use crate::statistics::Counters;
+
+/// The lifetime of a transfer. The clients resubmit it for as long.
+pub const EXPIRY: Duration = Duration::from_secs(600);
+/// The limit on one client's unanswered transfers: 2 s of the busiest bank at 100,000 a second.
+const MAX_PENDING_BYTES: usize = 128 << 20;
+
+pub struct Clients(BTreeMap<MemberIndex, Client>);
+
+impl Clients {
+    /// Creates the clients, which share one cache of verified certificates. Needs a tokio runtime.
+    pub fn create(
+        cluster: &Cluster,
+        members: impl Iterator<Item = MemberIndex>,
+        bundle_size: Option<u16>,
+    ) -> Result<Self> {
+        let defaults = ClientOptions::default();
+        let options = ClientOptions {
+            expiry: EXPIRY,
+            receipt_timeout: EXPIRY,
+            max_pending_bytes: MAX_PENDING_BYTES,
+            max_bundle_transfers: bundle_size.map_or(defaults.max_bundle_transfers, usize::from),
+            ..defaults
+        };
+        let create_client = |member| {
+            let ClientCredentials { network, member, key } = cluster.load_credentials(member)?;
+            Ok((member, Client::new(network, member, key, options.clone())?))
+        };
+        members.map(create_client).collect::<Result<_>>().map(Self)
+    }
+
+    /// # Panics
+    /// If `member` was not passed to [`Self::create`].
+    pub fn get_client(&self, member: MemberIndex) -> &Client {
+        &self.0[&member]
+    }
+
+    /// Waits until each of `debtors` has a gateway that is ready.
+    pub async fn wait_until_connected(&self, debtors: &[MemberIndex]) {
+        let wait = |debtor: &MemberIndex| self.get_client(*debtor).wait_until_connected();
+        futures_util::future::join_all(debtors.iter().map(wait)).await;
+    }
+
+    /// Returns the sums of the clients' counters.
+    pub fn collect_counters(&self) -> Counters {
+        let mut counters = Counters::new();
+        for statistics in self.0.values().map(Client::get_statistics) {
+            for (name, count) in [
+                ("bundle_count", statistics.bundle_count),
+                ("speculative_count", statistics.speculative_count),
+                ("failover_count", statistics.failover_count),
+                ("hedge_count", statistics.hedge_count),
+                ("refusal_count", statistics.refusal_count),
+            ] {
+                *counters.entry(name.into()).or_default() += count;
+            }
+        }
+        counters
+    }
+}

@@ -1,0 +1,55 @@
+//! A latency histogram that can be stored and merged.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hdrhistogram::Histogram;
+
+/// Latencies in microseconds, with `DIGITS` significant decimal digits.
+#[derive(Clone, Debug)]
+pub struct Latencies<const DIGITS: u8>(Histogram<u64>);
+
+impl<const DIGITS: u8> Latencies<DIGITS> {
+    pub fn record_latency(&mut self, latency_us: u64) {
+        self.0.record(latency_us).expect("the histogram resizes itself");
+    }
+
+    pub fn merge_from(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("the histogram resizes itself");
+    }
+
+    pub fn get_count(&self) -> u64 {
+        self.0.len()
+    }
+
+    /// Returns the upper end of the bucket that holds `quantile`, or 0 if there are no values.
+    pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
+        (self.0.value_at_quantile(quantile) as f64 / 100.0).round() / 10.0
+    }
+}
+
+impl<const DIGITS: u8> Default for Latencies<DIGITS> {
+    fn default() -> Self {
+        Self(Histogram::new(DIGITS).expect("DIGITS is at most 5"))
+    }
+}
+
+impl<const DIGITS: u8> BorshSerialize for Latencies<DIGITS> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let narrow = |value: u64| u32::try_from(value).unwrap_or(u32::MAX);
+        let buckets: Vec<_> = (self.0.iter_recorded())
+            .map(|bucket| (narrow(bucket.value_iterated_to()), narrow(bucket.count_at_value())))
+            .collect();
+        buckets.serialize(writer)
+    }
+}
+
+impl<const DIGITS: u8> BorshDeserialize for Latencies<DIGITS> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut latencies = Self::default();
+        for (value, count) in Vec::<(u32, u32)>::deserialize_reader(reader)? {
+            latencies.0.record_n(value.into(), count.into()).map_err(io::Error::other)?;
+        }
+        Ok(latencies)
+    }
+}

@@ -1,0 +1,150 @@
+//! The open-loop load, sent through the public client library.
+//!
+//! One task for each debtor submits that debtor's transfers at their scheduled times. When its
+//! client applies backpressure, only that debtor falls behind, and its backlog costs no memory,
+//! because a payload is generated when it is submitted. Latency runs from the scheduled time.
+
+mod answer;
+mod clients;
+mod latencies;
+mod readers;
+mod summary;
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use pelham_client::{Client, ResultHandler, Transfer, TransferResult};
+use pelham_types::MemberIndex;
+use tokio::{task::JoinSet, time::sleep};
+
+pub use self::{
+    answer::{Answer, Verdict, write_outcomes},
+    clients::{Clients, EXPIRY},
+    latencies::Latencies,
+    readers::{ReadSummary, Readers},
+    summary::LoadSummary,
+};
+use crate::{
+    system::{get_time_until, get_unix_us},
+    workload::Workload,
+};
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The answers so far, by submission index.
+struct AnswerTable {
+    start_us: u64,
+    answers: Mutex<Vec<Answer>>,
+    pending_count: AtomicUsize,
+}
+
+/// A load whose submissions are sorted by debtor, ready to start.
+pub struct Load {
+    workload: Arc<Workload>,
+    indexes_by_debtor: BTreeMap<MemberIndex, Vec<u32>>,
+    answers: Vec<Answer>,
+}
+
+/// Dropping it stops the submissions.
+pub struct RunningLoad {
+    table: Arc<AnswerTable>,
+    _tasks: JoinSet<()>,
+}
+
+impl Load {
+    pub fn new(workload: Arc<Workload>) -> Self {
+        let submission_count = workload.get_submission_count();
+        let mut indexes_by_debtor = BTreeMap::<_, Vec<_>>::new();
+        for index in 0..submission_count {
+            let debtor = workload.get_submission(index).debtor;
+            indexes_by_debtor.entry(debtor).or_default().push(index as u32);
+        }
+        Self { workload, indexes_by_debtor, answers: vec![Answer::UNKNOWN; submission_count] }
+    }
+
+    /// Schedules the submissions from the Unix time `start_us`. Needs a tokio runtime.
+    pub fn start(self, clients: &Clients, start_us: u64) -> RunningLoad {
+        let pending_count = AtomicUsize::new(self.answers.len());
+        let table =
+            Arc::new(AnswerTable { start_us, answers: Mutex::new(self.answers), pending_count });
+        let mut tasks = JoinSet::new();
+        for (debtor, indexes) in self.indexes_by_debtor {
+            let client = clients.get_client(debtor).clone();
+            tasks.spawn(submit_transfers(client, self.workload.clone(), indexes, table.clone()));
+        }
+        RunningLoad { table, _tasks: tasks }
+    }
+}
+
+impl RunningLoad {
+    pub fn get_pending_count(&self) -> usize {
+        self.table.pending_count.load(Ordering::Acquire)
+    }
+
+    /// Waits until every submission has a result or until the Unix time `deadline_us`, and returns
+    /// the answers.
+    pub async fn drain_answers(self, deadline_us: u64) -> Vec<Answer> {
+        while self.get_pending_count() > 0 && get_unix_us() < deadline_us {
+            sleep(DRAIN_POLL_INTERVAL).await;
+        }
+        std::mem::take(&mut self.table.answers.lock())
+    }
+}
+
+impl AnswerTable {
+    fn record_result(&self, index: u64, result: &TransferResult) {
+        let receipt = match result {
+            TransferResult::Certified(entry) => {
+                Some((entry, Verdict::Certified(entry.get_outcome())))
+            }
+            TransferResult::Conflict(original) => Some((original, Verdict::Conflict)),
+            TransferResult::Unknown => None,
+        };
+        if let Some((entry, verdict)) = receipt {
+            let (cursor, answered_at_us) =
+                (entry.get_cursor(), get_unix_us().saturating_sub(self.start_us));
+            // The table is empty once the drain has ended.
+            if let Some(answer) = self.answers.lock().get_mut(index as usize) {
+                *answer = Answer {
+                    answered_at_us,
+                    height: cursor.height,
+                    position: cursor.position,
+                    verdict,
+                };
+            }
+        }
+        self.pending_count.fetch_sub(1, Ordering::Release);
+    }
+}
+
+async fn submit_transfers(
+    client: Client,
+    workload: Arc<Workload>,
+    indexes: Vec<u32>,
+    table: Arc<AnswerTable>,
+) {
+    let start_us = table.start_us;
+    let handler: Arc<dyn ResultHandler> =
+        Arc::new(move |index, result| table.record_result(index, &result));
+    for index in indexes {
+        let submission = workload.get_submission(index as usize);
+        let delay = get_time_until(start_us + submission.submit_at_us);
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        let transfer = Transfer::new(submission.creditor, submission.currency, submission.amount)
+            .with_id(submission.id)
+            .with_payload(submission.build_payload());
+        // The workload has no invalid transfer, so the only error is that the client has stopped.
+        if client.submit_with(transfer, index.into(), &handler).await.is_err() {
+            return;
+        }
+    }
+}

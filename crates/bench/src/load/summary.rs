@@ -1,0 +1,177 @@
+//! Throughput and latency of unique transfer IDs, in a form that merges across machines.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_types::{Height, MemberIndex};
+
+use super::{Answer, Latencies, Verdict};
+use crate::{
+    statistics::{Counters, add_counts},
+    workload::Workload,
+};
+
+const LATE_AFTER_US: u64 = 2_000_000;
+const INTERVAL_US: u64 = 100_000;
+const INTERVALS_PER_SECOND: usize = 10;
+const WINDOW_INTERVALS: usize = 5 * INTERVALS_PER_SECOND;
+
+/// An unanswered transfer counts with the latency that it had reached when the drain ended.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct LoadSummary {
+    pub duration_us: u64,
+    pub unanswered_count: u64,
+    pub late_count: u64,
+    /// The number of submissions, retries included, by the name of their outcome.
+    pub outcome_counts: Counters,
+    pub latencies: Latencies<3>,
+    pub latencies_by_debtor: BTreeMap<MemberIndex, Latencies<2>>,
+    /// By the second in which the transfer was scheduled.
+    pub latencies_by_second: BTreeMap<usize, Latencies<1>>,
+    /// By the 100 ms interval in which the receipt arrived.
+    certified_counts: BTreeMap<u32, u32>,
+    certified_during_load_count: u64,
+    /// The height and the arrival time of the first and of the last receipt.
+    receipt_span: Option<[(Height, u64); 2]>,
+}
+
+impl LoadSummary {
+    pub fn new(workload: &Workload, answers: &[Answer], drained_at_us: u64) -> Self {
+        let mut summary = Self { duration_us: workload.get_duration_us(), ..Self::default() };
+        let mut outcome_counts = BTreeMap::new();
+        // The earliest receipt for each transfer ID, at the index of its first submission.
+        let mut certified_times = vec![u64::MAX; answers.len()];
+        for (index, answer) in answers.iter().enumerate() {
+            *outcome_counts.entry(answer.verdict.get_name()).or_default() += 1;
+            if answer.verdict != Verdict::Unknown {
+                let time_us = &mut certified_times[workload.get_first_index(index)];
+                *time_us = answer.answered_at_us.min(*time_us);
+                summary.extend_span((answer.height, answer.answered_at_us));
+            }
+        }
+        for (index, time_us) in certified_times.into_iter().enumerate() {
+            if workload.get_first_index(index) == index {
+                let submission = workload.get_submission(index);
+                let certified_at_us = (time_us != u64::MAX).then_some(time_us);
+                let ended_at_us = certified_at_us.unwrap_or(drained_at_us);
+                let latency_us = ended_at_us.saturating_sub(submission.submit_at_us);
+                summary.record_latency(submission.debtor, submission.submit_at_us, latency_us);
+                summary.count_transfer(certified_at_us, latency_us);
+            }
+        }
+        let named_counts = outcome_counts.into_iter().map(|(name, count)| (name.into(), count));
+        Self { outcome_counts: named_counts.collect(), ..summary }
+    }
+
+    pub fn merge_from(&mut self, other: &Self) {
+        self.duration_us = self.duration_us.max(other.duration_us);
+        self.unanswered_count += other.unanswered_count;
+        self.late_count += other.late_count;
+        self.certified_during_load_count += other.certified_during_load_count;
+        self.latencies.merge_from(&other.latencies);
+        other.receipt_span.into_iter().flatten().for_each(|receipt| self.extend_span(receipt));
+        add_counts(&mut self.outcome_counts, &other.outcome_counts);
+        add_counts(&mut self.certified_counts, &other.certified_counts);
+        for (debtor, latencies) in &other.latencies_by_debtor {
+            self.latencies_by_debtor.entry(*debtor).or_default().merge_from(latencies);
+        }
+        for (second, latencies) in &other.latencies_by_second {
+            self.latencies_by_second.entry(*second).or_default().merge_from(latencies);
+        }
+    }
+
+    /// Returns the rate of receipts that arrived before the load ended.
+    pub fn compute_certified_rate(&self) -> f64 {
+        self.certified_during_load_count as f64 * 1e6 / self.duration_us.max(1) as f64
+    }
+
+    /// Returns the rate in the worst 5 s window, or over the whole load if it is shorter.
+    pub fn compute_min_certified_rate(&self) -> f64 {
+        let counts = self.list_interval_counts((self.duration_us / INTERVAL_US) as usize);
+        let worst_count = counts.windows(WINDOW_INTERVALS).map(|w| w.iter().sum::<u64>()).min();
+        let window_s = (WINDOW_INTERVALS / INTERVALS_PER_SECOND) as f64;
+        worst_count.map_or_else(|| self.compute_certified_rate(), |count| count as f64 / window_s)
+    }
+
+    /// Returns the heights per second between the first receipt and the last.
+    pub fn compute_round_rate(&self) -> f64 {
+        let [first, last] = self.receipt_span.unwrap_or_default();
+        (last.0 - first.0) as f64 * 1e6 / last.1.saturating_sub(first.1).max(1) as f64
+    }
+
+    /// Returns the number of receipts in each second of the load and the drain.
+    pub fn list_certified_counts(&self) -> Vec<u64> {
+        let end = self.certified_counts.keys().last().map_or(0, |last| *last as usize + 1);
+        let counts = self.list_interval_counts(end.max((self.duration_us / INTERVAL_US) as usize));
+        counts.chunks(INTERVALS_PER_SECOND).map(|second| second.iter().sum()).collect()
+    }
+
+    fn list_interval_counts(&self, interval_count: usize) -> Vec<u64> {
+        let get_count =
+            |interval| self.certified_counts.get(&interval).map_or(0, |n| u64::from(*n));
+        (0..interval_count as u32).map(get_count).collect()
+    }
+
+    fn extend_span(&mut self, receipt: (Height, u64)) {
+        let [first, last] = self.receipt_span.unwrap_or([receipt; 2]);
+        self.receipt_span = Some([first.min(receipt), last.max(receipt)]);
+    }
+
+    fn record_latency(&mut self, debtor: MemberIndex, submit_at_us: u64, latency_us: u64) {
+        let second = (submit_at_us / 1_000_000) as usize;
+        self.latencies.record_latency(latency_us);
+        self.latencies_by_debtor.entry(debtor).or_default().record_latency(latency_us);
+        self.latencies_by_second.entry(second).or_default().record_latency(latency_us);
+    }
+
+    fn count_transfer(&mut self, certified_at_us: Option<u64>, latency_us: u64) {
+        self.late_count += u64::from(certified_at_us.is_none() || latency_us > LATE_AFTER_US);
+        let Some(time_us) = certified_at_us else {
+            self.unanswered_count += 1;
+            return;
+        };
+        *self.certified_counts.entry((time_us / INTERVAL_US) as u32).or_default() += 1;
+        self.certified_during_load_count += u64::from(time_us < self.duration_us);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_types::{CurrencyCode, Outcome};
+
+    use super::*;
+    use crate::workload::{GeneratedLoad, LoadShape, Shard};
+
+    #[test]
+    fn a_stall_shows_in_the_latency_and_the_worst_window() {
+        let shape = LoadShape {
+            rate: 100,
+            duration: 20,
+            payload_bytes: 0,
+            random_ids: false,
+            single_debtor: false,
+        };
+        let load = GeneratedLoad::new(shape, 1, Shard::WHOLE, 6, vec![CurrencyCode(*b"EUR")]);
+        let workload = Workload::Generated(load);
+        let build_answer = |index| {
+            let time_us = workload.get_submission(index).submit_at_us;
+            let is_stalled = (10_000_000..13_000_000).contains(&time_us);
+            let answered_at_us = if is_stalled { 13_000_000 } else { time_us };
+            Answer {
+                answered_at_us,
+                verdict: Verdict::Certified(Outcome::Settled),
+                ..Answer::UNKNOWN
+            }
+        };
+        let mut answers: Vec<_> = (0..2000).map(build_answer).collect();
+        answers[1999] = Answer::UNKNOWN;
+        let stored = borsh::to_vec(&LoadSummary::new(&workload, &answers, 20_000_000)).unwrap();
+        let mut summary = LoadSummary::default();
+        summary.merge_from(&borsh::from_slice(&stored).unwrap());
+        assert_eq!((summary.unanswered_count, summary.late_count), (1, 101));
+        assert_eq!(summary.compute_certified_rate(), 99.95);
+        assert_eq!(summary.compute_min_certified_rate(), 40.0);
+        assert_eq!(summary.list_certified_counts()[9..15], [100, 0, 0, 0, 400, 100]);
+        assert!((2990.0..3003.0).contains(&summary.latencies.get_quantile_ms(1.0)));
+    }
+}

@@ -1,0 +1,94 @@
+//! What one process measured and found. The records of separate machines merge into one.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_types::{Digest, MemberIndex, MemberSet, wire};
+
+use crate::{
+    check::Findings,
+    faults::Restart,
+    leak::RoundLog,
+    load::{LoadSummary, ReadSummary},
+    statistics::{Counters, add_counts},
+    system::Usage,
+};
+
+/// A name and a format version.
+const FILE_HEADER: &[u8] = b"pelham-bench result 1\n";
+
+/// What the records of one run have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RunSetup {
+    pub network_id: Digest,
+    /// The Unix time at which the load started.
+    pub start_us: u64,
+    pub validator_count: usize,
+    pub byzantine_count: usize,
+    pub silenced_count: usize,
+    pub tick_ms: u64,
+}
+
+/// Consumption during the load. Only peak memory covers the whole run.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Resources {
+    pub validators: BTreeMap<MemberIndex, Usage>,
+    /// The benchmark's own processes: clients, attacker and capture.
+    pub generator: Usage,
+    /// The bytes that each validator's machine received and sent. Validators that share a machine
+    /// get equal parts.
+    pub network_bytes: BTreeMap<MemberIndex, [u64; 2]>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    pub setup: RunSetup,
+    /// The validators whose machines this record covers.
+    pub validators: MemberSet,
+    pub load: LoadSummary,
+    pub reads: ReadSummary,
+    pub client_counters: Counters,
+    pub rounds: Option<RoundLog>,
+    pub max_silenced_count: usize,
+    pub restarts: Vec<Restart>,
+    pub resources: Resources,
+    pub findings: Findings,
+}
+
+impl Record {
+    pub fn save(&self, path: &Path) -> Result<()> {
+        fs::write(path, [FILE_HEADER, &wire::to_bytes(self)].concat())
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let decode_file = || -> Result<Self> {
+            let bytes = fs::read(path)?;
+            let body =
+                bytes.strip_prefix(FILE_HEADER).context("it is not a version 1 result file")?;
+            Ok(borsh::from_slice(body)?)
+        };
+        decode_file().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub fn merge_from(&mut self, other: Self) -> Result<()> {
+        ensure!(self.setup == other.setup, "it is from another run than the files before it");
+        let repeated = self.validators.intersect(&other.validators);
+        ensure!(repeated.is_empty(), "another file also covers validators {repeated:?}");
+        self.validators = self.validators.iter().chain(other.validators.iter()).collect();
+        self.load.merge_from(&other.load);
+        self.reads.merge_from(&other.reads);
+        add_counts(&mut self.client_counters, &other.client_counters);
+        if let Some(rounds) = &other.rounds {
+            self.rounds.get_or_insert_default().merge_from(rounds);
+        }
+        self.max_silenced_count = self.max_silenced_count.max(other.max_silenced_count);
+        self.restarts.extend(other.restarts);
+        self.resources.validators.extend(other.resources.validators);
+        self.resources.generator.merge_from(&other.resources.generator);
+        self.resources.network_bytes.extend(other.resources.network_bytes);
+        self.findings.merge_from(&other.findings);
+        Ok(())
+    }
+}

@@ -1,0 +1,154 @@
+//! The report of a run. `docs/bench.md` describes its JSON form.
+
+mod resources;
+mod text;
+
+use std::collections::BTreeMap;
+
+use pelham_types::{CurrencyCode, MemberIndex};
+use serde::Serialize;
+
+use self::resources::ResourceReport;
+use crate::{
+    faults::Restart,
+    leak::{AttackerReport, score_attacker},
+    load::LoadSummary,
+    record::Record,
+    statistics::Counters,
+};
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub submitted_count: u64,
+    pub certified_count: u64,
+    pub unanswered_count: u64,
+    pub late_count: u64,
+    pub certified_per_second: f64,
+    pub min_certified_per_second: f64,
+    pub latency_ms: LatencyReport,
+    pub attacker: Option<AttackerReport>,
+    pub violations: Vec<String>,
+    pub validator_count: usize,
+    pub byzantine_count: usize,
+    pub max_silenced_count: usize,
+    pub tick_ms: u64,
+    pub rounds_per_second: f64,
+    pub outcome_counts: Counters,
+    pub clients: Counters,
+    pub reads: ReadReport,
+    pub restarts: Vec<Restart>,
+    pub checks: CheckReport,
+    pub resources: ResourceReport,
+    pub timeline: Vec<SecondReport>,
+    pub final_balances: BTreeMap<CurrencyCode, Vec<i64>>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct LatencyReport {
+    pub p50: f64,
+    pub p99: f64,
+    pub p999: f64,
+    pub max: f64,
+    pub worst_member_p99: f64,
+    pub worst_member: Option<MemberIndex>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ReadReport {
+    #[serde(flatten)]
+    pub counters: Counters,
+    pub lookup_p50_ms: f64,
+    pub lookup_p99_ms: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct CheckReport {
+    #[serde(flatten)]
+    pub counters: Counters,
+    pub lagging_validators: Vec<MemberIndex>,
+}
+
+/// The receipts that arrived in one second, and the latency of the transfers scheduled in it.
+#[derive(Debug, Serialize)]
+pub struct SecondReport {
+    pub second: usize,
+    pub certified_count: u64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+}
+
+impl Report {
+    /// Builds the report from a record that covers all machines.
+    pub fn new(record: &Record) -> Self {
+        let Record { setup, load, reads, .. } = record;
+        let mut findings = record.findings.clone();
+        findings.compare_tallies(load.unanswered_count);
+        let submitted_count = load.latencies.get_count();
+        Self {
+            submitted_count,
+            certified_count: submitted_count - load.unanswered_count,
+            unanswered_count: load.unanswered_count,
+            late_count: load.late_count,
+            certified_per_second: round_figure(load.compute_certified_rate()),
+            min_certified_per_second: round_figure(load.compute_min_certified_rate()),
+            latency_ms: LatencyReport::new(load),
+            attacker: record.rounds.as_ref().map(|log| score_attacker(log, setup.silenced_count)),
+            violations: findings.violations.into_messages(),
+            validator_count: setup.validator_count,
+            byzantine_count: setup.byzantine_count,
+            max_silenced_count: record.max_silenced_count,
+            tick_ms: setup.tick_ms,
+            rounds_per_second: round_figure(load.compute_round_rate()),
+            outcome_counts: load.outcome_counts.clone(),
+            clients: record.client_counters.clone(),
+            reads: ReadReport {
+                counters: reads.counters.clone(),
+                lookup_p50_ms: reads.lookup_latencies.get_quantile_ms(0.5),
+                lookup_p99_ms: reads.lookup_latencies.get_quantile_ms(0.99),
+            },
+            restarts: record.restarts.clone(),
+            checks: CheckReport {
+                counters: findings.counters,
+                lagging_validators: findings.lagging_validators,
+            },
+            resources: ResourceReport::new(record),
+            timeline: build_timeline(load),
+            final_balances: findings.replay.map(|replay| replay.final_balances).unwrap_or_default(),
+        }
+    }
+}
+
+impl LatencyReport {
+    fn new(load: &LoadSummary) -> Self {
+        let [p50, p99, p999, max] =
+            [0.5, 0.99, 0.999, 1.0].map(|quantile| load.latencies.get_quantile_ms(quantile));
+        let worst = (load.latencies_by_debtor.iter())
+            .map(|(debtor, latencies)| (*debtor, latencies.get_quantile_ms(0.99)))
+            .max_by(|left, right| left.1.total_cmp(&right.1));
+        // A member's histogram has wider buckets than the overall one.
+        let worst_member_p99 = worst.map_or(0.0, |(_, p99)| p99.min(max));
+        Self {
+            p50,
+            p99,
+            p999,
+            max,
+            worst_member_p99,
+            worst_member: worst.map(|(debtor, _)| debtor),
+        }
+    }
+}
+
+fn build_timeline(load: &LoadSummary) -> Vec<SecondReport> {
+    let build_second = |(second, certified_count)| {
+        let latencies = load.latencies_by_second.get(&second);
+        let [p50_ms, p99_ms] =
+            [0.5, 0.99].map(|quantile| Some(latencies?.get_quantile_ms(quantile)));
+        SecondReport { second, certified_count, p50_ms, p99_ms }
+    };
+    load.list_certified_counts().into_iter().enumerate().map(build_second).collect()
+}
+
+/// Rounds to three decimal digits.
+fn round_figure(value: f64) -> f64 {
+    (value * 1000.0).round() / 1000.0
+}

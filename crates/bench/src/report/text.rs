@@ -1,0 +1,119 @@
+//! The report for a terminal.
+
+use std::{
+    collections::BTreeMap,
+    fmt::{self, Display, Formatter},
+};
+
+use super::{
+    LatencyReport, Report,
+    resources::{CpuReport, ResourceReport},
+};
+use crate::leak::{AttackerReport, Score};
+
+impl Display for Report {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            out,
+            "cluster     {} validators, {} Byzantine, up to {} silenced; tick {} ms, {:.1} rounds/s",
+            self.validator_count,
+            self.byzantine_count,
+            self.max_silenced_count,
+            self.tick_ms,
+            self.rounds_per_second
+        )?;
+        writeln!(
+            out,
+            "transfers   {} submitted, {} certified, {} unanswered, {} late ({})",
+            self.submitted_count,
+            self.certified_count,
+            self.unanswered_count,
+            self.late_count,
+            join_pairs(&self.outcome_counts)
+        )?;
+        writeln!(
+            out,
+            "throughput  {:.0}/s, {:.0}/s in the worst 5 s",
+            self.certified_per_second, self.min_certified_per_second
+        )?;
+        writeln!(out, "latency     {}", self.latency_ms)?;
+        writeln!(out, "clients     {}", join_pairs(&self.clients))?;
+        if !self.reads.counters.is_empty() {
+            let (counters, p99_ms) = (join_pairs(&self.reads.counters), self.reads.lookup_p99_ms);
+            writeln!(out, "reads       {counters}; look-up p99 {p99_ms} ms")?;
+        }
+        for restart in &self.restarts {
+            writeln!(
+                out,
+                "restart     validator {} was ready after {} ms",
+                restart.validator, restart.ready_after_ms
+            )?;
+        }
+        self.attacker.iter().try_for_each(|attacker| attacker.fmt(out))?;
+        self.resources.fmt(out)?;
+        writeln!(out, "checks      {}", join_pairs(&self.checks.counters))?;
+        if !self.checks.lagging_validators.is_empty() {
+            writeln!(out, "lagging     validators {:?}", self.checks.lagging_validators)?;
+        }
+        write!(out, "violations  {}", self.violations.len())?;
+        self.violations.iter().try_for_each(|violation| write!(out, "\n  {violation}"))
+    }
+}
+
+impl Display for LatencyReport {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let Self { p50, p99, p999, max, worst_member_p99, .. } = self;
+        write!(
+            out,
+            "p50 {p50} ms, p99 {p99}, p99.9 {p999}, max {max}; worst member's p99 {worst_member_p99}"
+        )
+    }
+}
+
+impl Display for AttackerReport {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let verdict = if self.is_better_than_chance { "better" } else { "no better" };
+        writeln!(out, "attacker    {}; {verdict} than chance", self.score)?;
+        self.detectors.iter().try_for_each(|(name, score)| writeln!(out, "  {name:<22} {score}"))
+    }
+}
+
+impl Display for Score {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let (hit_percent, chance_percent) = (100.0 * self.hit_rate, 100.0 * self.chance_rate);
+        write!(
+            out,
+            "{hit_percent:.1}% of {} proposers found, chance {chance_percent:.1}%, p = {:.2e}",
+            self.round_count, self.p_value
+        )
+    }
+}
+
+impl Display for ResourceReport {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let [memory_mb, network_mb, disk_mb] =
+            [self.max_rss_bytes, self.network_bytes_per_second, self.disk_bytes_per_second]
+                .map(|bytes| bytes as f64 / 1e6);
+        writeln!(out, "validators  {}", self.validators)?;
+        writeln!(
+            out,
+            "  each      {memory_mb:.0} MB peak memory, {network_mb:.1} MB/s network, {disk_mb:.1} MB/s disk"
+        )?;
+        writeln!(out, "generator   {}", self.generator)
+    }
+}
+
+impl Display for CpuReport {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let threads = join_pairs(&self.cpu_cores_by_thread);
+        write!(
+            out,
+            "{:.2} cores, {:.2} in the kernel ({threads})",
+            self.cpu_cores, self.system_cpu_cores
+        )
+    }
+}
+
+fn join_pairs(values: &BTreeMap<String, impl Display>) -> String {
+    values.iter().map(|(name, value)| format!("{name} {value}")).collect::<Vec<_>>().join(", ")
+}

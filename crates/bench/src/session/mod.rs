@@ -1,0 +1,344 @@
+//! One machine's part of a run: start, fund, load and attack, drain, check, stop.
+
+mod meter;
+mod setup;
+
+use std::{
+    fs,
+    num::NonZeroUsize,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread::{self, Scope, ScopedJoinHandle},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use pelham_cluster::Funding;
+use pelham_types::{MemberIndex, MemberSet};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::{
+    attack::Attack,
+    check::{Checker, Findings},
+    deployment::Deployment,
+    faults::{FaultRunner, Restart, Script},
+    fleet::Fleet,
+    leak::RoundLog,
+    load::{Answer, Clients, Load, LoadSummary, ReadSummary, Readers, RunningLoad, write_outcomes},
+    options::Scenario,
+    probe::listen_for_events,
+    record::{Record, Resources, RunSetup},
+    system::{Filter, get_time_until, get_unix_us},
+    workload::Workload,
+};
+
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The time between fixing the start of the load and that start.
+const START_DELAY_US: u64 = 300_000;
+const PROGRESS_INTERVAL_US: u64 = 5_000_000;
+
+/// When a session's phases end. Separate machines need fixed times, as they do not communicate.
+#[derive(Clone, Copy, Debug)]
+pub struct Timeline {
+    /// The Unix time at which the load starts. By default it starts when the cluster is ready.
+    pub start_us: Option<u64>,
+    /// The longest wait for receipts after the load and the faults.
+    pub drain_timeout_us: u64,
+    /// How long the validators keep serving the other machines after the drain timeout.
+    pub linger_us: u64,
+}
+
+struct Session<'a> {
+    scenario: &'a Scenario,
+    deployment: Arc<Deployment>,
+    timeline: Timeline,
+    workload: Arc<Workload>,
+    script: Script,
+    clients: Arc<Clients>,
+    fleet: Mutex<Fleet>,
+    runtime: &'a Runtime,
+}
+
+/// The results of the load and the drain.
+struct Measurement {
+    answers: Vec<Answer>,
+    drained_at_us: u64,
+    reads: ReadSummary,
+    resources: Resources,
+    rounds: Option<RoundLog>,
+    restarts: Vec<Restart>,
+}
+
+/// Runs the local validators of `deployment` through `scenario`. `directory` is for temporary files.
+pub fn run_session(
+    scenario: &Scenario,
+    deployment: Deployment,
+    timeline: Timeline,
+    directory: &Path,
+) -> Result<Record> {
+    pelham_runtime::raise_descriptor_limit();
+    let deployment = Arc::new(deployment);
+    let runtime = build_runtime(scenario)?;
+    let _context = runtime.enter();
+    let workload = Arc::new(setup::build_workload(scenario, &deployment)?);
+    let read_script = |path: &Path| Script::read(path, deployment.addresses.len());
+    let script =
+        scenario.attack.faults.as_deref().map(read_script).transpose()?.unwrap_or_default();
+    let probe_path = directory.join("probes.fifo");
+    let create_attack = || Attack::new(scenario, &deployment, listen_for_events(&probe_path)?);
+    let attack = scenario.attack.needs_probes().then(create_attack).transpose()?;
+    let members: MemberSet = (workload.list_debtors().into_iter())
+        .chain(list_watchers(scenario, &deployment))
+        .chain(deployment.local.iter())
+        .collect();
+    let clients =
+        Arc::new(Clients::create(&deployment.cluster, members.iter(), scenario.load.bundle_size)?);
+    let fleet = Mutex::new(setup::start_fleet(scenario, &deployment, &script, &probe_path)?);
+    let session = Session {
+        scenario,
+        deployment,
+        timeline,
+        workload,
+        script,
+        clients,
+        fleet,
+        runtime: &runtime,
+    };
+    let result = session.run_phases(attack);
+    session.save_logs()?;
+    result
+}
+
+impl Session<'_> {
+    fn run_phases(&self, attack: Option<Attack>) -> Result<Record> {
+        let (load, launched_at_ms) = (Load::new(self.workload.clone()), get_unix_us() / 1000);
+        let start_us = self.prepare_cluster()?;
+        let Measurement { answers, drained_at_us, reads, mut resources, rounds, restarts } =
+            self.measure_load(load, attack, start_us)?;
+        let mut findings = self.check_ledger(&answers, launched_at_ms)?;
+        if let Some(path) = &self.scenario.outcomes {
+            write_outcomes(path, &self.workload, &answers)?;
+        }
+        if !self.deployment.is_whole_cluster() {
+            thread::sleep(get_time_until(
+                self.get_drain_deadline_us(start_us) + self.timeline.linger_us,
+            ));
+        }
+        resources.update_peak_memory(&self.fleet);
+        let mut fleet = self.fleet.lock();
+        fleet.kill_all().into_iter().for_each(|crash| findings.violations.add_message(crash));
+        Ok(Record {
+            setup: self.describe_setup(start_us),
+            validators: self.deployment.local,
+            load: LoadSummary::new(&self.workload, &answers, drained_at_us - start_us),
+            reads,
+            client_counters: self.clients.collect_counters(),
+            rounds,
+            max_silenced_count: fleet.get_max_silenced_count(),
+            restarts,
+            resources,
+            findings,
+        })
+    }
+
+    /// Waits for the validators, funds the members, and returns the start time of the load.
+    fn prepare_cluster(&self) -> Result<u64> {
+        let Deployment { cluster, opening_balances, honest, local, .. } = &*self.deployment;
+        let get_timeout = |default| self.timeline.start_us.map_or(default, get_time_until);
+        if self.deployment.is_auditor() {
+            eprintln!("starting {} validators", self.deployment.addresses.len());
+            cluster.wait_until_ready(honest.intersect(local).iter(), get_timeout(START_TIMEOUT))?;
+            let fundings: Vec<_> = (opening_balances.iter().filter(|row| row.balance > 0))
+                .map(|row| Funding {
+                    member: row.member,
+                    currency: row.currency,
+                    amount: row.balance,
+                })
+                .collect();
+            self.runtime.block_on(cluster.fund_accounts(&fundings))?;
+        }
+        let debtors = self.workload.list_debtors();
+        let timeout =
+            get_timeout(CONNECT_TIMEOUT).saturating_sub(Duration::from_micros(START_DELAY_US));
+        let connections =
+            tokio::time::timeout(timeout, self.clients.wait_until_connected(&debtors));
+        if self.runtime.block_on(connections).is_err() {
+            eprintln!("warning: the load starts although a client has no gateway yet");
+        }
+        let start_us = self.timeline.start_us.unwrap_or(get_unix_us() + START_DELAY_US);
+        ensure!(
+            start_us > get_unix_us(),
+            "the cluster was not ready in time; pass a later --start-at"
+        );
+        Ok(start_us)
+    }
+
+    /// Runs the load, the attacker and the faults, each on threads of its own.
+    fn measure_load(
+        &self,
+        load: Load,
+        attack: Option<Attack>,
+        start_us: u64,
+    ) -> Result<Measurement> {
+        let (is_stopped, faults) =
+            (&AtomicBool::new(false), &FaultRunner::new(&self.deployment, &self.fleet));
+        let (fleet, script) = (&self.fleet, &self.script);
+        thread::scope(|scope| {
+            let run_attack =
+                move |attack: Attack| attack.run_until_stopped(fleet, start_us, is_stopped);
+            let attacker =
+                spawn_thread(scope, "attacker", move || attack.map(run_attack).transpose());
+            let script = spawn_thread(scope, "faults", move || faults.run_script(script, start_us));
+            let restarts = spawn_thread(scope, "restarts", || faults.watch_restarts(is_stopped));
+            let (load, readers) =
+                (load.start(&self.clients, start_us), self.start_readers(start_us));
+            let resources = self.meter_load(&load, start_us);
+            let script_result = join_thread(script);
+            let deadline_us = self.get_drain_deadline_us(start_us);
+            let answers = self.runtime.block_on(load.drain_answers(deadline_us));
+            let drained_at_us = get_unix_us();
+            is_stopped.store(true, Ordering::Relaxed);
+            script_result?;
+            let (rounds, restarts) = (join_thread(attacker)?, join_thread(restarts)?);
+            Ok(Measurement {
+                answers,
+                drained_at_us,
+                reads: readers.finish_reads(),
+                resources,
+                rounds,
+                restarts,
+            })
+        })
+    }
+
+    fn start_readers(&self, start_us: u64) -> Readers {
+        let mut readers = Readers::default();
+        for creditor in list_watchers(self.scenario, &self.deployment) {
+            readers.start_watcher(self.clients.get_client(creditor));
+        }
+        let rate =
+            f64::from(self.scenario.load.lookup_rate) / self.deployment.get_shard().count as f64;
+        readers.start_lookups(self.clients.clone(), self.workload.clone(), rate, start_us);
+        readers
+    }
+
+    /// Prints the progress until the load ends, and returns the resources that it used.
+    fn meter_load(&self, load: &RunningLoad, start_us: u64) -> Resources {
+        let (duration_us, total_count) =
+            (self.workload.get_duration_us(), self.workload.get_submission_count());
+        thread::sleep(get_time_until(start_us));
+        let before = meter::read_resources(&self.deployment, &self.fleet);
+        for interval in 1..=duration_us.div_ceil(PROGRESS_INTERVAL_US) {
+            let elapsed_us = duration_us.min(interval * PROGRESS_INTERVAL_US);
+            thread::sleep(get_time_until(start_us + elapsed_us));
+            let answered_count = total_count - load.get_pending_count();
+            eprintln!(
+                "{:>4} s: {answered_count} of {total_count} answered",
+                elapsed_us / 1_000_000
+            );
+        }
+        let mut resources = meter::read_resources(&self.deployment, &self.fleet);
+        resources.subtract_earlier(&before);
+        resources
+    }
+
+    /// Ends all pauses and cut-offs, and checks the validators that are running.
+    fn check_ledger(&self, answers: &[Answer], earliest_submission_ms: u64) -> Result<Findings> {
+        let Deployment { honest, local, .. } = *self.deployment;
+        let mut fleet = self.fleet.lock();
+        fleet.change_state(|state| {
+            (state.targets, state.paused, state.filter) =
+                (Vec::new(), MemberSet::default(), Filter::default());
+            // Payloads can be read back only while enough validators run.
+            if state.killed.intersect(&honest).len()
+                > self.deployment.get_network().bounds.silenced_count
+            {
+                state.killed = MemberSet::default();
+            }
+        })?;
+        let validators = fleet.collect_running().intersect(&honest);
+        drop(fleet);
+        if !self.deployment.is_whole_cluster() && self.deployment.is_auditor() {
+            // The replay must cover the transfers that other machines are still waiting for.
+            let start_us = self.timeline.start_us.unwrap_or(0);
+            thread::sleep(get_time_until(self.get_drain_deadline_us(start_us)));
+        }
+        eprintln!("checking the ledger");
+        let checker = Checker {
+            deployment: &self.deployment,
+            clients: &self.clients,
+            reader: self.clients.get_client(local.iter().next().unwrap_or(0)),
+            workload: &self.workload,
+            answers,
+            earliest_submission_ms,
+        };
+        Ok(self.runtime.block_on(checker.run_checks(validators)))
+    }
+
+    fn get_drain_deadline_us(&self, start_us: u64) -> u64 {
+        let last_fault_us = self.script.0.iter().map(|fault| fault.at_ms * 1000).max().unwrap_or(0);
+        start_us
+            + self.workload.get_duration_us().max(last_fault_us)
+            + self.timeline.drain_timeout_us
+    }
+
+    fn describe_setup(&self, start_us: u64) -> RunSetup {
+        let network = self.deployment.get_network();
+        RunSetup {
+            network_id: network.id,
+            start_us,
+            validator_count: network.bounds.validator_count,
+            byzantine_count: self.scenario.attack.byzantine,
+            silenced_count: self.deployment.silenced_count,
+            tick_ms: network.genesis.timing.tick_ms,
+        }
+    }
+
+    fn save_logs(&self) -> Result<()> {
+        let Some(directory) = &self.scenario.logs else { return Ok(()) };
+        let copy_log = |index| {
+            let target = directory.join(format!("validator-{index}.log"));
+            fs::copy(self.deployment.cluster.get_log_file(index), target).map(drop)
+        };
+        (fs::create_dir_all(directory)
+            .and_then(|()| self.deployment.local.iter().try_for_each(copy_log)))
+        .with_context(|| format!("cannot copy the logs to {}", directory.display()))
+    }
+}
+
+/// Returns the creditors that stream on this machine: each does so beside its own validator.
+fn list_watchers(scenario: &Scenario, deployment: &Deployment) -> Vec<MemberIndex> {
+    let mut watchers = Readers::list_watchers(deployment.addresses.len(), scenario.load.watchers);
+    watchers.retain(|creditor| deployment.local.contains(*creditor));
+    watchers
+}
+
+fn build_runtime(scenario: &Scenario) -> Result<Runtime> {
+    let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let thread_count = scenario.tuning.client_threads.map_or((core_count / 4).max(2), usize::from);
+    Ok(Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name("clients")
+        .enable_all()
+        .build()?)
+}
+
+fn spawn_thread<'scope, T: Send + 'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    name: &str,
+    run: impl FnOnce() -> T + Send + 'scope,
+) -> ScopedJoinHandle<'scope, T> {
+    thread::Builder::new()
+        .name(name.into())
+        .spawn_scoped(scope, run)
+        .expect("a thread can be created")
+}
+
+fn join_thread<T>(handle: ScopedJoinHandle<'_, T>) -> T {
+    handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

@@ -1,0 +1,195 @@
+//! The generated load: each submission is a pure function of the seed and its sequence number.
+//!
+//! The skew is that of a retail payment system. Member 0 sends 27% of the transfers, members 0 to
+//! 9 send 70%, and member n / 2 receives 40%.
+
+use pelham_types::{CurrencyCode, MemberIndex, TransferId};
+
+use super::{Submission, random::SplitMix};
+
+/// The first member of each group of debtors, and the group's share. Zipf's law applies within it.
+const DEBTOR_GROUPS: [(usize, f64); 3] = [(0, 0.27), (1, 0.43), (10, 0.30)];
+const LARGEST_CREDITOR_SHARE: f64 = 0.4;
+const MAX_AMOUNT: u64 = 1_000_000;
+
+/// The parameters of a generated load.
+#[derive(Clone, Debug, clap::Args)]
+pub struct LoadShape {
+    /// Transfers per second
+    #[arg(long, default_value_t = 1000)]
+    pub rate: u32,
+    /// Length of the load, in seconds
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
+    pub duration: u32,
+    /// Length of each payload
+    #[arg(long, default_value_t = 2048, value_parser = clap::value_parser!(u32).range(..=65536))]
+    pub payload_bytes: u32,
+    /// Use random ids, like UETRs, instead of time-ordered ones
+    #[arg(long)]
+    pub random_ids: bool,
+    /// Let member 0 send every transfer
+    #[arg(long)]
+    pub single_debtor: bool,
+}
+
+/// One of `count` equal parts of a load.
+#[derive(Clone, Copy, Debug)]
+pub struct Shard {
+    pub index: usize,
+    pub count: usize,
+}
+
+/// One shard of the generated load.
+///
+/// The debtors' shares are laid out on the unit interval, and each shard draws from an equal slice
+/// of it. So a large debtor spans many shards, and each shard needs few clients.
+pub struct GeneratedLoad {
+    shape: LoadShape,
+    seed: u64,
+    shard: Shard,
+    currencies: Vec<CurrencyCode>,
+    /// The upper end of each debtor's part of the unit interval.
+    cumulative_shares: Vec<f64>,
+}
+
+impl Shard {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+}
+
+impl GeneratedLoad {
+    pub fn new(
+        shape: LoadShape,
+        seed: u64,
+        shard: Shard,
+        member_count: usize,
+        currencies: Vec<CurrencyCode>,
+    ) -> Self {
+        let cumulative_shares = compute_cumulative_shares(member_count);
+        Self { shape, seed, shard, currencies, cumulative_shares }
+    }
+
+    pub fn get_submission_count(&self) -> usize {
+        let total_count = self.shape.rate as usize * self.shape.duration as usize;
+        total_count.saturating_sub(self.shard.index).div_ceil(self.shard.count)
+    }
+
+    pub fn get_duration_us(&self) -> u64 {
+        u64::from(self.shape.duration) * 1_000_000
+    }
+
+    pub fn list_debtors(&self) -> Vec<MemberIndex> {
+        (self.find_debtor(0.0)..=self.find_debtor(1.0)).collect()
+    }
+
+    pub fn generate_submission(&self, index: usize) -> Submission {
+        let sequence = (index * self.shard.count + self.shard.index) as u64;
+        let mut random = SplitMix::from_parts(&[self.seed, sequence]);
+        // The first word is a bijection of `sequence`, so random ids are unique too.
+        let unique_word = random.generate_word();
+        let high_word = if self.shape.random_ids { random.generate_word() } else { sequence };
+        let slot = sequence as f64 + random.generate_fraction();
+        let debtor = self.find_debtor(random.generate_fraction());
+        Submission {
+            submit_at_us: (slot * 1e6 / f64::from(self.shape.rate)) as u64,
+            id: TransferId::from_u64_pair(high_word, unique_word),
+            debtor,
+            creditor: self.draw_creditor(debtor, &mut random),
+            amount: (1 + random.generate_word() % MAX_AMOUNT) as i64,
+            currency: self.currencies[random.generate_word() as usize % self.currencies.len()],
+            payload_bytes: self.shape.payload_bytes,
+        }
+    }
+
+    /// Returns the debtor at `fraction` of this shard's slice.
+    fn find_debtor(&self, fraction: f64) -> MemberIndex {
+        if self.shape.single_debtor {
+            return 0;
+        }
+        self.find_member((self.shard.index as f64 + fraction) / self.shard.count as f64)
+    }
+
+    fn find_member(&self, point: f64) -> MemberIndex {
+        let member = self.cumulative_shares.partition_point(|end| *end <= point);
+        member.min(self.cumulative_shares.len() - 1) as MemberIndex
+    }
+
+    fn draw_creditor(&self, debtor: MemberIndex, random: &mut SplitMix) -> MemberIndex {
+        let member_count = self.cumulative_shares.len() as MemberIndex;
+        let creditor = if random.generate_fraction() < LARGEST_CREDITOR_SHARE {
+            member_count / 2
+        } else {
+            self.find_member(random.generate_fraction())
+        };
+        if creditor == debtor { (creditor + 1) % member_count } else { creditor }
+    }
+}
+
+fn compute_cumulative_shares(member_count: usize) -> Vec<f64> {
+    let mut shares = Vec::with_capacity(member_count);
+    for (group, (first_member, group_share)) in DEBTOR_GROUPS.into_iter().enumerate() {
+        let end = DEBTOR_GROUPS.get(group + 1).map_or(member_count, |(next, _)| *next);
+        let weights = (first_member..end.min(member_count)).map(|member| 1.0 / (member + 1) as f64);
+        let total_weight: f64 = weights.clone().sum();
+        shares.extend(weights.map(|weight| group_share * weight / total_weight));
+    }
+    let total_share: f64 = shares.iter().sum();
+    let accumulate = |sum: &mut f64, share: &f64| {
+        *sum += share / total_share;
+        Some(*sum)
+    };
+    shares.iter().scan(0.0, accumulate).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn build_load(shard: Shard, random_ids: bool) -> GeneratedLoad {
+        let shape = LoadShape {
+            rate: 30_001,
+            duration: 2,
+            payload_bytes: 2048,
+            random_ids,
+            single_debtor: false,
+        };
+        GeneratedLoad::new(shape, 1, shard, 120, vec![CurrencyCode(*b"EUR")])
+    }
+
+    fn list_submissions(load: &GeneratedLoad) -> Vec<Submission> {
+        (0..load.get_submission_count()).map(|index| load.generate_submission(index)).collect()
+    }
+
+    #[test]
+    fn shards_add_up_to_the_skewed_load() {
+        for (count, random_ids) in [(1, false), (120, true)] {
+            let mut all = Vec::new();
+            for index in 0..count {
+                let load = build_load(Shard { index, count }, random_ids);
+                let (submissions, debtors) = (list_submissions(&load), load.list_debtors());
+                assert!(submissions.is_sorted_by_key(|submission| submission.submit_at_us));
+                assert!(submissions.iter().all(|submission| debtors.contains(&submission.debtor)));
+                all.extend(submissions);
+            }
+            let compute_percent = |filter: fn(&&Submission) -> bool| {
+                (all.iter().filter(filter).count() as f64 * 100.0 / all.len() as f64).round()
+            };
+            assert_eq!(compute_percent(|submission| submission.debtor == 0), 27.0);
+            assert_eq!(compute_percent(|submission| submission.debtor < 10), 70.0);
+            assert_eq!(compute_percent(|submission| submission.creditor == 60), 40.0);
+            assert!(all.iter().all(|submission| submission.debtor != submission.creditor));
+            let ids: BTreeSet<_> = all.iter().map(|submission| submission.id).collect();
+            assert_eq!(ids.len(), 60_002);
+        }
+    }
+
+    #[test]
+    fn payloads_are_repeatable_and_use_all_byte_values() {
+        let submissions = list_submissions(&build_load(Shard::WHOLE, false));
+        let payload = submissions[0].build_payload();
+        assert_eq!((payload.len(), &payload), (2048, &submissions[0].build_payload()));
+        assert_ne!(payload, submissions[1].build_payload());
+        assert!(payload.iter().collect::<BTreeSet<_>>().len() > 250);
+    }
+}
