@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Context;
-use indicatif::ProgressBar;
+use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
 /// The `--json` option.
@@ -31,4 +31,13 @@ pub fn start_spinner(message: String) -> ProgressBar {
     let spinner = ProgressBar::new_spinner().with_message(message);
     spinner.enable_steady_tick(Duration::from_millis(100));
     spinner
+}
+
+/// Shows the progress through `total_count` of `unit` on a terminal, until the value is dropped.
+pub fn start_progress_bar(total_count: u64, unit: &'static str) -> ProgressBar {
+    let style =
+        ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} {msg}, {eta} left");
+    ProgressBar::new(total_count)
+        .with_style(style.expect("the template is valid"))
+        .with_message(unit)
 }

@@ -19,5 +19,7 @@ mod settlement;
 mod spool;
 mod spreadsheet;
 pub mod statement;
+mod totals;
 
 pub use settlement::OutcomeCounts;
+pub use totals::PaymentTotals;

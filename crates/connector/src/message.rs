@@ -10,13 +10,13 @@ use std::{
 use bytes::Bytes;
 use pelham_client::{Client, Transfer, TransferResult};
 use pelham_iso20022::{
-    Message, MessageError, Reason, References, Rejection,
+    Message, MessageError, Payment, Reason, References, Rejection,
     pacs002::{Status, StatusReport},
 };
 use pelham_types::{Genesis, MAX_PAYLOAD_BYTES, MemberIndex};
 
 use crate::{
-    OutcomeCounts,
+    OutcomeCounts, PaymentTotals,
     settlement::{build_transfer, get_status, settle_transfers},
 };
 
@@ -34,11 +34,16 @@ pub enum Delivery {
     Split,
 }
 
-/// A parsed message, with the transfer or the rejection of each transaction.
+/// A parsed message, with the payment or the rejection of each transaction.
 pub struct PreparedMessage {
     id: Option<String>,
     name: String,
-    transactions: Vec<(References, Result<Transfer, Rejection>)>,
+    transactions: Vec<(References, Result<CheckedTransaction, Rejection>)>,
+}
+
+struct CheckedTransaction {
+    payment: Payment,
+    payload: Bytes,
 }
 
 impl Delivery {
@@ -80,48 +85,58 @@ impl PreparedMessage {
         let (mut ids, mut total_payload_bytes) = (HashSet::new(), 0);
         let mut transactions = Vec::with_capacity(message.transactions.len());
         for (index, transaction) in message.transactions.iter().enumerate() {
-            let transfer = transaction.resolve_payment(genesis, signer).and_then(|payment| {
+            let checked = transaction.resolve_payment(genesis, signer).and_then(|payment| {
                 // The ledger would take an equal transaction for a retry, and both would be ACSC.
                 if !ids.insert(payment.id) {
                     let detail = "an earlier transaction of this message has the same id";
                     return Err(Rejection::new(Reason::ConflictingId, detail));
                 }
-                Ok(build_transfer(payment, delivery.build_payload(bytes, &message, index)?))
+                let payload = delivery.build_payload(bytes, &message, index)?;
+                Ok(CheckedTransaction { payment, payload })
             });
-            total_payload_bytes += transfer.as_ref().map_or(0, |transfer| transfer.payload.len());
+            total_payload_bytes += checked.as_ref().map_or(0, |checked| checked.payload.len());
             if total_payload_bytes > MAX_TOTAL_PAYLOAD_BYTES {
                 let (name, limit) = ("bytes in all of its payloads", MAX_TOTAL_PAYLOAD_BYTES);
                 return Err(MessageError::LimitExceeded { name, limit });
             }
-            transactions.push((transaction.references.clone(), transfer));
+            transactions.push((transaction.references.clone(), checked));
         }
         Ok(Self { id: message.id, name: message.name, transactions })
     }
 
+    /// Returns the control totals of the transactions that passed the checks.
+    pub fn compute_totals(&self) -> PaymentTotals {
+        self.iter_checked().map(|checked| checked.payment).collect()
+    }
+
     /// Returns the transfers of the transactions that passed the checks.
     pub fn list_transfers(&self) -> Vec<Transfer> {
-        self.transactions.iter().filter_map(|(_, transfer)| transfer.clone().ok()).collect()
+        let checked = self.iter_checked();
+        checked.map(|checked| build_transfer(checked.payment, checked.payload.clone())).collect()
     }
 
     /// Builds the report from the results of [`Self::list_transfers`], in the same order. A
     /// transfer without a result is pending.
-    pub fn into_report(self, results: &[TransferResult]) -> StatusReport {
+    pub fn build_report(&self, results: &[TransferResult]) -> StatusReport {
         let mut results = results.iter();
-        let statuses = self.transactions.into_iter().map(|(references, transfer)| {
-            let status = match transfer {
+        let statuses = self.transactions.iter().map(|(references, checked)| {
+            let status = match checked {
                 Ok(_) => results.next().map_or(Status::Pending, get_status),
-                Err(rejection) => Status::Rejected(rejection),
+                Err(rejection) => Status::Rejected(rejection.clone()),
             };
-            (references, status)
+            (references.clone(), status)
         });
-        let statuses = Ok(statuses.collect());
-        StatusReport { original_id: self.id, original_name: Some(self.name), statuses }
+        let (original_id, original_name) = (self.id.clone(), Some(self.name.clone()));
+        StatusReport { original_id, original_name, statuses: Ok(statuses.collect()) }
     }
 
     /// Submits the transfers and waits for their results.
-    pub async fn settle_transactions(self, client: &Client) -> StatusReport {
-        let results = settle_transfers(client, self.list_transfers()).await;
-        self.into_report(&results)
+    pub async fn settle_transactions(&self, client: &Client) -> StatusReport {
+        self.build_report(&settle_transfers(client, self.list_transfers()).await)
+    }
+
+    fn iter_checked(&self) -> impl Iterator<Item = &CheckedTransaction> {
+        self.transactions.iter().filter_map(|(_, checked)| checked.as_ref().ok())
     }
 }
 

@@ -1,6 +1,6 @@
 //! Submission and results, in the form that all input formats share.
 
-use std::fmt;
+use std::{fmt, iter::Sum};
 
 use bytes::Bytes;
 use pelham_client::{CertifiedEntry, Client, Transfer, TransferResult};
@@ -27,6 +27,16 @@ impl OutcomeCounts {
             Status::Rejected(_) => self.rejected_count += 1,
             Status::Pending => self.unknown_count += 1,
         }
+    }
+}
+
+impl Sum for OutcomeCounts {
+    fn sum<I: Iterator<Item = Self>>(items: I) -> Self {
+        items.fold(Self::default(), |total, item| Self {
+            settled_count: total.settled_count + item.settled_count,
+            rejected_count: total.rejected_count + item.rejected_count,
+            unknown_count: total.unknown_count + item.unknown_count,
+        })
     }
 }
 

@@ -4,10 +4,13 @@ mod audit;
 mod balance;
 mod block;
 mod cluster;
+mod connector;
 mod demo;
 mod evidence;
 mod fund;
 mod lookup;
+mod statement;
+mod submit;
 mod transfer;
 mod validator;
 mod verify;
@@ -26,6 +29,8 @@ pub enum Command {
     Validator(validator::Action),
     /// Pay another member, and wait for the certified outcome.
     Transfer(transfer::Arguments),
+    /// Settle CSV files or ISO 20022 messages.
+    Submit(submit::Arguments),
     /// Show certified balances.
     Balance(balance::Arguments),
     /// Show a transfer's certified outcome, and save its receipt or payload.
@@ -34,6 +39,10 @@ pub enum Command {
     Block(block::Arguments),
     /// Follow one's incoming and outgoing transfers.
     Watch(watch::Arguments),
+    /// Write a statement with certified opening and closing balances.
+    Statement(statement::Arguments),
+    /// Serve the HTTP API for a bank's own systems.
+    Connector(connector::Arguments),
     /// Check a receipt offline.
     Verify(verify::Arguments),
     /// Add to a member's balance, as the settlement operator.
@@ -53,10 +62,13 @@ impl Command {
             Self::Demo(arguments) => block_on(demo::run(arguments)),
             Self::Validator(action) => validator::run(action),
             Self::Transfer(arguments) => block_on(transfer::run(arguments)),
+            Self::Submit(arguments) => block_on(submit::run(arguments)),
             Self::Balance(arguments) => block_on(balance::run(arguments)),
             Self::Lookup(arguments) => block_on(lookup::run(arguments)),
             Self::Block(arguments) => block_on(block::run(arguments)),
             Self::Watch(arguments) => block_on(watch::run(arguments)),
+            Self::Statement(arguments) => block_on(statement::run(arguments)),
+            Self::Connector(arguments) => block_on(connector::run(arguments)),
             Self::Verify(arguments) => verify::run(&arguments),
             Self::Fund(arguments) => block_on(fund::run(arguments, fund::Direction::Fund)),
             Self::Defund(arguments) => block_on(fund::run(arguments, fund::Direction::Defund)),

@@ -168,7 +168,7 @@ pub(super) async fn submit_message(
         match PreparedMessage::new(service.get_genesis(), signer, &body, delivery) {
             Ok(message) => {
                 let results = settle_admitted(&service, message.list_transfers(), permit).await?;
-                (StatusCode::OK, message.into_report(&results))
+                (StatusCode::OK, message.build_report(&results))
             }
             Err(error) => (StatusCode::BAD_REQUEST, error.into()),
         };

@@ -19,11 +19,11 @@ use std::{
 };
 
 pub use amount::DecimalMark;
-use pelham_iso20022::Payment;
-use pelham_types::{Currency, Genesis, MemberIndex};
+use pelham_types::{Genesis, MemberIndex};
 
 use self::{row::CheckedRow, table::Table};
 use crate::{
+    PaymentTotals,
     settlement::shorten_message,
     spool::{Spool, SpoolWriter},
 };
@@ -88,14 +88,9 @@ impl PaymentFile {
         if problems.count > 0 { Err(FileError::InvalidRows(problems)) } else { Ok(Self { rows }) }
     }
 
-    /// Returns the sum of the amounts in minor units, for each currency that occurs.
-    pub fn compute_totals(&self) -> io::Result<Vec<(Currency, i128)>> {
-        let mut totals = BTreeMap::new();
-        for row in self.rows.iter_records() {
-            let Payment { currency, amount, .. } = row?.payment;
-            totals.entry(currency.code).or_insert((currency, 0)).1 += i128::from(amount);
-        }
-        Ok(totals.into_values().collect())
+    /// Returns the control totals.
+    pub fn compute_totals(&self) -> io::Result<PaymentTotals> {
+        self.rows.iter_records().map(|row| Ok(row?.payment)).collect()
     }
 
     /// Returns the number of payments.

@@ -48,7 +48,7 @@ impl PaymentFile {
         &self,
         client: &Client,
         outcomes: impl Write,
-        on_progress: impl FnMut(&OutcomeCounts),
+        on_progress: impl FnMut(),
     ) -> io::Result<OutcomeCounts> {
         let mut writer = csv::Writer::from_writer(outcomes);
         writer.write_record(HEADER)?;
@@ -71,7 +71,7 @@ impl PaymentFile {
     }
 }
 
-impl<W: Write, F: FnMut(&OutcomeCounts)> OutcomeWriter<W, F> {
+impl<W: Write, F: FnMut()> OutcomeWriter<W, F> {
     fn write_outcome(&mut self, row: &CheckedRow, result: &TransferResult) -> io::Result<()> {
         let CheckedRow { line, reference, payment, .. } = row;
         let [height, position, time] = match result {
@@ -101,7 +101,7 @@ impl<W: Write, F: FnMut(&OutcomeCounts)> OutcomeWriter<W, F> {
             detail,
         ])?;
         self.counts.add_status(&status);
-        (self.on_progress)(&self.counts);
+        (self.on_progress)();
         Ok(())
     }
 }

@@ -1,5 +1,6 @@
 use std::{io::Cursor, sync::LazyLock};
 
+use pelham_iso20022::Payment;
 use pelham_types::{FaultBounds, development::DevelopmentNetwork};
 
 use super::*;

@@ -1,0 +1,71 @@
+//! `pelham connector`: the HTTP API that a bank runs for its own systems.
+
+use std::{fmt, net::SocketAddr, path::PathBuf};
+
+use pelham_connector::http::{DEFAULT_MAX_PENDING_TRANSFERS, Server, ServerOptions, TlsFiles};
+use pelham_types::MemberIndex;
+use serde::Serialize;
+
+use crate::{exit::Exit, session::ClientArguments, signals::wait_for_termination};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// The address to listen on. Any but a loopback address needs TLS.
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8020")]
+    listen: SocketAddr,
+    /// The bearer token's file, generated if missing [default: connector.token beside --config].
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The PEM certificate chain for TLS.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// The PEM private key for TLS, with mode 0600.
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    /// Answer 429 while this many transfers await their outcomes.
+    #[arg(
+        long,
+        value_name = "COUNT",
+        default_value_t = DEFAULT_MAX_PENDING_TRANSFERS,
+        value_parser = clap::value_parser!(u32).range(1..=1_000_000)
+    )]
+    max_pending_transfers: u32,
+}
+
+/// Printed once the address is bound.
+#[derive(Serialize)]
+struct Listening<'a> {
+    member: MemberIndex,
+    url: &'a str,
+    token_file: &'a PathBuf,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    let session = arguments.client.open_session()?;
+    let default_token_file = arguments.client.config.with_file_name("connector.token");
+    let options = ServerOptions {
+        listen_address: arguments.listen,
+        token_file: arguments.token_file.unwrap_or(default_token_file),
+        tls: (arguments.tls_certificate.zip(arguments.tls_key))
+            .map(|(certificate_file, key_file)| TlsFiles { certificate_file, key_file }),
+        max_pending_transfers: arguments.max_pending_transfers,
+    };
+    let server = Server::bind(session.client.clone(), &options)?;
+    let (url, token_file) = (server.get_url(), &options.token_file);
+    session.output.print_value(&Listening { member: session.member, url, token_file })?;
+    server.serve_until(wait_for_termination()).await;
+    Ok(Exit::Success)
+}
+
+impl fmt::Display for Listening<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (member, url, token_file) = (self.member, self.url, self.token_file.display());
+        writeln!(formatter, "the connector of member {member} listens on {url}; try:")?;
+        write!(
+            formatter,
+            "  curl -H \"Authorization: Bearer $(cat {token_file})\" {url}/v1/balances"
+        )
+    }
+}

@@ -1,0 +1,109 @@
+//! `pelham submit`: settles CSV files and ISO 20022 messages.
+
+mod input;
+mod report;
+
+use std::{fs::File, path::PathBuf};
+
+use anyhow::Context;
+use futures_util::{StreamExt, stream};
+use pelham_connector::{
+    OutcomeCounts,
+    message::{Delivery, render_report},
+    payment_file::{CheckOptions, DecimalMark, PaymentFile},
+};
+
+use self::{
+    input::{Content, Input},
+    report::{FileReport, Report},
+};
+use crate::{
+    exit::Exit,
+    files,
+    output::start_progress_bar,
+    session::{ClientArguments, Session},
+};
+
+/// The most messages that await their outcomes.
+const MAX_PENDING_MESSAGES: usize = 1024;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// CSV files (id,creditor,amount,currency), or pacs.008 or pacs.009 messages.
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    /// Where to write NAME.outcomes.csv and NAME.pacs002.xml [default: beside each input].
+    #[arg(long, value_name = "DIR")]
+    output_directory: Option<PathBuf>,
+    /// The decimal mark of CSV amounts, `point` or `comma`. Needed for amounts such as 1.000.
+    #[arg(long, value_name = "MARK")]
+    decimal_mark: Option<DecimalMark>,
+    /// Give each creditor only its own transaction instead of the whole message.
+    #[arg(long)]
+    split: bool,
+    /// Check the files and print their totals, but send nothing.
+    #[arg(long)]
+    check: bool,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    let session = arguments.client.open_session()?;
+    let (genesis, signer) = (session.get_genesis(), session.member);
+    let options = CheckOptions { genesis, signer, decimal_mark: arguments.decimal_mark };
+    let (delivery, directory) =
+        (Delivery::from_split(arguments.split), arguments.output_directory.as_deref());
+    let inputs = (arguments.paths.iter())
+        .map(|path| {
+            Input::read(path, directory, &options, delivery)
+                .with_context(|| format!("nothing was sent because of {}", path.display()))
+        })
+        .collect::<anyhow::Result<Vec<_>>>()?;
+    let files = if arguments.check {
+        inputs.iter().map(FileReport::from_checked).collect::<anyhow::Result<_>>()?
+    } else {
+        input::prepare_outputs(&inputs).context("nothing was sent")?;
+        settle_inputs(&session, &inputs).await.map_err(|error| Exit::Unknown.wrap_error(error))?
+    };
+    let report = Report::new(files, arguments.check);
+    session.output.print_value(&report)?;
+    Ok(report.get_exit())
+}
+
+/// Keeps the order of the inputs, except that consecutive messages are settled concurrently.
+async fn settle_inputs(session: &Session, inputs: &[Input]) -> anyhow::Result<Vec<FileReport>> {
+    let mut reports = Vec::with_capacity(inputs.len());
+    for group in inputs.chunk_by(|left, right| left.is_message() && right.is_message()) {
+        let pending = stream::iter(group).map(|input| settle_input(session, input));
+        for report in pending.buffered(MAX_PENDING_MESSAGES).collect::<Vec<_>>().await {
+            reports.push(report?);
+        }
+    }
+    Ok(reports)
+}
+
+async fn settle_input(session: &Session, input: &Input) -> anyhow::Result<FileReport> {
+    let status_report = match &input.content {
+        Content::Table(file) => {
+            let counts = settle_table(session, input, file).await.with_context(|| {
+                format!("cannot write {}; it is safe to submit again", input.output_path.display())
+            })?;
+            return Ok(FileReport::from_counts(input, counts));
+        }
+        Content::Message(Ok(message)) => message.settle_transactions(&session.client).await,
+        Content::Message(Err(error)) => error.clone().into(),
+    };
+    files::write_file(&input.output_path, &render_report(&status_report))?;
+    Ok(FileReport::from_statuses(input, &status_report))
+}
+
+async fn settle_table(
+    session: &Session,
+    input: &Input,
+    file: &PaymentFile,
+) -> std::io::Result<OutcomeCounts> {
+    let progress = start_progress_bar(file.get_row_count(), "payments");
+    let outcomes = File::create(&input.output_path)?;
+    file.settle_rows(&session.client, outcomes, || progress.inc(1)).await
+}

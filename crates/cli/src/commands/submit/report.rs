@@ -1,0 +1,143 @@
+//! What `pelham submit` prints.
+
+use std::{collections::BTreeMap, fmt, path::PathBuf};
+
+use pelham_connector::{OutcomeCounts, message::count_statuses};
+use pelham_iso20022::pacs002::{Status, StatusReport};
+use pelham_types::TransferId;
+use serde::Serialize;
+
+use super::input::{Content, Input};
+use crate::exit::Exit;
+
+#[derive(Serialize)]
+pub struct Report {
+    #[serde(flatten)]
+    counts: OutcomeCounts,
+    files: Vec<FileReport>,
+    #[serde(skip)]
+    is_check: bool,
+}
+
+#[derive(Default, Serialize)]
+pub struct FileReport {
+    path: PathBuf,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    output_file: Option<PathBuf>,
+    #[serde(flatten)]
+    counts: OutcomeCounts,
+    /// With `--check`: the number of valid payments, and their sums by currency.
+    #[serde(flatten)]
+    totals: Option<Totals>,
+    /// A message's statuses. A CSV file's are only in its outcomes file, because there may be many.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    transactions: Vec<TransactionReport>,
+}
+
+#[derive(Serialize)]
+struct Totals {
+    valid_count: u64,
+    totals: BTreeMap<String, String>,
+}
+
+#[derive(Serialize)]
+struct TransactionReport {
+    id: Option<TransferId>,
+    status: &'static str,
+    reason: Option<&'static str>,
+    detail: Option<String>,
+}
+
+impl Report {
+    pub fn new(files: Vec<FileReport>, is_check: bool) -> Self {
+        Self { counts: files.iter().map(|file| file.counts).sum(), files, is_check }
+    }
+
+    pub fn get_exit(&self) -> Exit {
+        match self.counts.unknown_count {
+            0 => Exit::from_success(self.counts.rejected_count == 0),
+            _ => Exit::Unknown,
+        }
+    }
+}
+
+impl FileReport {
+    pub fn from_counts(input: &Input, counts: OutcomeCounts) -> Self {
+        let (path, output_file) = (input.path.clone(), Some(input.output_path.clone()));
+        Self { path, output_file, counts, ..Self::default() }
+    }
+
+    pub fn from_statuses(input: &Input, report: &StatusReport) -> Self {
+        let transactions = match &report.statuses {
+            Ok(statuses) => (statuses.iter())
+                .map(|(ids, status)| TransactionReport::new(ids.get_transfer_id().ok(), status))
+                .collect(),
+            Err(rejection) => {
+                vec![TransactionReport::new(None, &Status::Rejected(rejection.clone()))]
+            }
+        };
+        Self { transactions, ..Self::from_counts(input, count_statuses(report)) }
+    }
+
+    /// Describes an input that is not sent.
+    pub fn from_checked(input: &Input) -> anyhow::Result<Self> {
+        let (mut report, sums) = match &input.content {
+            Content::Table(file) => (Self::default(), file.compute_totals()?),
+            Content::Message(Ok(message)) => {
+                (Self::from_statuses(input, &message.build_report(&[])), message.compute_totals())
+            }
+            Content::Message(Err(error)) => {
+                (Self::from_statuses(input, &error.clone().into()), Default::default())
+            }
+        };
+        report.transactions.retain(|transaction| transaction.reason.is_some());
+        report.counts.unknown_count = 0;
+        let totals = Totals { valid_count: sums.get_payment_count(), totals: sums.format_sums() };
+        Ok(Self { path: input.path.clone(), output_file: None, totals: Some(totals), ..report })
+    }
+}
+
+impl TransactionReport {
+    fn new(id: Option<TransferId>, status: &Status) -> Self {
+        let (reason, detail) = match status {
+            Status::Rejected(rejection) => {
+                (Some(rejection.reason.get_code()), Some(rejection.detail.clone()))
+            }
+            _ => (None, None),
+        };
+        Self { id, status: status.get_code(), reason, detail }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.files.iter().try_for_each(|file| write!(formatter, "{file}"))?;
+        if self.is_check {
+            writeln!(formatter, "nothing was sent")?;
+        } else if self.counts.unknown_count > 0 {
+            writeln!(formatter, "run the same command again to learn the unknown outcomes")?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for FileReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: ", self.path.display())?;
+        if let Some(file) = &self.output_file {
+            writeln!(formatter, "{}; see {}", self.counts, file.display())?;
+        }
+        if let Some(Totals { valid_count, totals }) = &self.totals {
+            writeln!(formatter, "{valid_count} valid, {} invalid", self.counts.rejected_count)?;
+            totals
+                .iter()
+                .try_for_each(|(code, sum)| writeln!(formatter, "  total {sum} {code}"))?;
+        }
+        for TransactionReport { id, status, reason, detail } in &self.transactions {
+            let id = id.map(|id| id.to_string());
+            let parts = [Some(*status), *reason, id.as_deref(), detail.as_deref()];
+            writeln!(formatter, "  {}", parts.into_iter().flatten().collect::<Vec<_>>().join(" "))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+"""Runs both examples against a local cluster. PELHAM_PROGRAM is the path of `pelham`."""
+
+import copy
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+from typing import Any, ClassVar
+
+from verify_receipt import JsonObject, verify_receipt
+
+PELHAM_PROGRAM = os.environ.get("PELHAM_PROGRAM", "pelham")
+EXAMPLES_DIRECTORY = Path(__file__).parent
+TIMEOUT_S = 180
+
+
+def run_command(*arguments: str | Path, expected_exit_code: int = 0) -> str:
+    result = subprocess.run(
+        arguments, capture_output=True, text=True, timeout=TIMEOUT_S, check=False
+    )
+    if result.returncode != expected_exit_code:
+        raise AssertionError(f"expected exit code {expected_exit_code}: {result}")
+    return result.stdout
+
+
+def replace_value(document: JsonObject, path: str, value: object) -> JsonObject:
+    """Returns a copy of `document` with `value` at the dot-separated `path`."""
+    result = copy.deepcopy(document)
+    *parent_keys, last_key = path.split(".")
+    parent: Any = result
+    for key in parent_keys:
+        parent = parent[key]
+    parent[last_key] = value
+    return result
+
+
+class ExamplesTest(unittest.TestCase):
+    directory: ClassVar[Path]
+    listening: ClassVar[JsonObject]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory())) / "cluster"
+        location = ("--directory", cls.directory)
+        run_command(PELHAM_PROGRAM, "cluster", "start", *location, "--validators", "6")
+        cls.addClassCleanup(run_command, PELHAM_PROGRAM, "cluster", "stop", *location)
+        config = cls.directory / "members/0/client.toml"
+        command = [PELHAM_PROGRAM, "connector", "--config", str(config), "--json"]
+        connector = subprocess.Popen([*command, "--listen", "127.0.0.1:0"], stdout=subprocess.PIPE)
+        cls.enterClassContext(connector)
+        cls.addClassCleanup(connector.terminate)
+        assert connector.stdout is not None
+        cls.listening = json.loads(connector.stdout.readline())
+
+    def settle_payment(self, reference: str, amount: str, exit_code: int = 0) -> JsonObject:
+        output = run_command(
+            *(sys.executable, EXAMPLES_DIRECTORY / "settle_payment.py"),
+            *("--url", self.listening["url"], "--token-file", self.listening["token_file"]),
+            *("--id", reference, "--to", "BKABZZ00", "--amount", amount, "--currency", "EUR"),
+            *("--receipt", self.directory / f"{reference}.json"),
+            expected_exit_code=exit_code,
+        )
+        return dict(json.loads(output))
+
+    def load_json(self, name: str) -> JsonObject:
+        return dict(json.loads((self.directory / name).read_bytes()))
+
+    def test_a_payment_settles_once_and_its_receipt_verifies(self) -> None:
+        result = self.settle_payment("first", "125.50")
+        self.assertEqual((result["outcome"], result["transfer"]["amount"]), ("settled", "125.50"))
+        self.assertEqual(self.settle_payment("first", "125.50"), result)
+        self.assertEqual(self.settle_payment("first", "1", exit_code=1)["outcome"], "conflict")
+        output = run_command(
+            *(sys.executable, EXAMPLES_DIRECTORY / "verify_receipt.py"),
+            *(self.directory / "first.json", "--genesis", self.directory / "genesis.json"),
+        )
+        self.assertIn('"amount_minor_units": "12550"', output)
+
+    def test_every_position_of_an_unbalanced_tree_verifies(self) -> None:
+        references = [f"row-{index}" for index in range(5)]
+        payments = self.directory / "payments.csv"
+        rows = "".join(f"{reference},1,1,EUR\n" for reference in references)
+        payments.write_text("id,creditor,amount,currency\n" + rows)
+        config = self.directory / "members/0/client.toml"
+        run_command(PELHAM_PROGRAM, "submit", "--config", config, payments)
+        for reference in references:
+            self.settle_payment(reference, "1")
+            verify_receipt(self.load_json("genesis.json"), self.load_json(f"{reference}.json"))
+
+    def test_an_altered_receipt_or_genesis_is_refused(self) -> None:
+        self.settle_payment("altered", "2")
+        genesis, receipt = self.load_json("genesis.json"), self.load_json("altered.json")
+        for path, value, message in [
+            ("entry.instruction.amount_minor_units", "201", "outcomes_root"),
+            ("entry.outcome", "expired", "outcomes_root"),
+            ("position", 1000, "position"),
+            ("proof.header.time_ms", 0, "certificate|chain"),
+            ("proof.later_headers", [receipt["proof"]["header"]], "chain"),
+            ("proof.certificate", genesis["election_seed"], "certificate"),
+        ]:
+            with self.subTest(path), self.assertRaisesRegex(ValueError, message):
+                verify_receipt(genesis, replace_value(receipt, path, value))
+        with self.assertRaisesRegex(ValueError, "certificate|chain"):
+            verify_receipt(replace_value(genesis, "name", "another network"), receipt)

@@ -1,0 +1,164 @@
+"""Verifies a receipt offline, as docs/receipts.md specifies, with no code from Pelham."""
+
+import argparse
+import hashlib
+import json
+import struct
+import sys
+import uuid
+from pathlib import Path
+from typing import Any
+
+from blake3 import blake3
+from eth_typing import BLSPubkey, BLSSignature
+from py_ecc.bls.g2_primitives import pubkey_to_G1, signature_to_G2, subgroup_check
+from py_ecc.bls.hash_to_curve import hash_to_G1
+from py_ecc.optimized_bls12_381 import G2, is_inf, pairing
+
+JsonObject = dict[str, Any]
+
+CIPHERSUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"
+MEMBER_KEYS = ("validator_key", "client_key", "ring_key", "ring_possession", "share_key")
+OUTCOMES = (
+    "settled",
+    "insufficient_funds",
+    "expired",
+    "unknown_creditor",
+    "unknown_currency",
+    "invalid_amount",
+    "self_transfer",
+    "balance_overflow",
+)
+
+
+def require_condition(condition: bool, message: str) -> None:
+    if not condition:
+        raise ValueError(message)
+
+
+def decode_hex(text: str, length: int = 32) -> bytes:
+    data = bytes.fromhex(text)
+    require_condition(len(data) == length, f"{text!r} does not have {length} bytes")
+    return data
+
+
+def encode_string(text: str) -> bytes:
+    return struct.pack("<I", len(text.encode())) + text.encode()
+
+
+def encode_optional_string(text: str | None) -> bytes:
+    return b"\x00" if text is None else b"\x01" + encode_string(text)
+
+
+def compute_network_id(genesis: JsonObject) -> bytes:
+    data = encode_string("pelham/genesis") + struct.pack("<I", genesis["format_version"])
+    data += encode_string(genesis["name"])
+    fields = ("is_development", "byzantine_count", "silenced_count", "max_batch_weight")
+    data += struct.pack("<?HHI", *(genesis[name] for name in fields))
+    data += struct.pack("<I", len(genesis["currencies"]))
+    for currency in genesis["currencies"]:
+        data += currency["code"].upper().encode() + struct.pack("<B", currency["exponent"])
+    for name in ("operator_key", "committee_key", "election_seed"):
+        data += bytes.fromhex(genesis[name])
+    data += struct.pack("<I", len(genesis["members"]))
+    for member in genesis["members"]:
+        data += encode_string(member["name"]) + encode_optional_string(member.get("bic"))
+        data += encode_optional_string(member.get("clearing_id"))
+        data += b"".join(bytes.fromhex(member[name]) for name in MEMBER_KEYS)
+    return blake3(data).digest()
+
+
+def encode_entry(entry: JsonObject) -> bytes:
+    instruction = entry["instruction"]
+    currency = instruction["currency"].encode("ascii")
+    require_condition(len(currency) == 3, "the currency does not have 3 letters")
+    return struct.pack(
+        "<H16sH3sqI32sB",
+        entry["debtor"],
+        uuid.UUID(instruction["id"]).bytes,
+        instruction["creditor"],
+        currency,
+        int(instruction["amount_minor_units"]),
+        instruction["payload_length"],
+        decode_hex(instruction["payload_hash"]),
+        OUTCOMES.index(entry["outcome"]),
+    )
+
+
+def hash_tree_input(kind: str, data: bytes) -> bytes:
+    return blake3(data, key=f"pelham merkle tree v1 {kind} key..".encode()).digest()
+
+
+def compute_outcomes_root(leaf: bytes, index: int, entry_count: int, path: list[str]) -> bytes:
+    require_condition(0 <= index < entry_count, "position is outside the block")
+    node = hash_tree_input("leaf", (leaf + b"\x80").ljust(128, b"\x00"))
+    siblings, width = [decode_hex(sibling) for sibling in path], entry_count
+    while width > 1:
+        if index % 2 == 1:
+            node = hash_tree_input("node", siblings.pop(0) + node)
+        elif index + 1 < width:
+            node = hash_tree_input("node", node + siblings.pop(0))
+        index, width = index // 2, (width + 1) // 2
+    require_condition(not siblings, "merkle_path is too long")
+    return hash_tree_input("root", node + struct.pack("<Q", entry_count))
+
+
+def compute_header_digest(network_id: bytes, header: JsonObject) -> bytes:
+    encoded = struct.pack(
+        "<Q32s32sQI32s32s",
+        header["height"],
+        decode_hex(header["previous_header"]),
+        decode_hex(header["block_digest"]),
+        header["time_ms"],
+        header["entry_count"],
+        decode_hex(header["outcomes_root"]),
+        decode_hex(header["balances_root"]),
+    )
+    return blake3(encode_string("pelham/header") + network_id + encoded).digest()
+
+
+def verify_certificate(committee_key: str, message: bytes, certificate: str) -> None:
+    # py_ecc names its decoders for Ethereum, which has keys in G1 and signatures in G2.
+    key = signature_to_G2(BLSSignature(decode_hex(committee_key, 96)))
+    signature = pubkey_to_G1(BLSPubkey(decode_hex(certificate, 48)))
+    is_in_group = subgroup_check(key) and subgroup_check(signature)
+    require_condition(is_in_group and not is_inf(key), "a point is not in its subgroup")
+    hashed_message = hash_to_G1(message, CIPHERSUITE, hashlib.sha256)  # type: ignore[arg-type]
+    is_valid = pairing(G2, signature) == pairing(key, hashed_message)
+    require_condition(is_valid, "the certificate is not this network's signature")
+
+
+def verify_receipt(genesis: JsonObject, receipt: JsonObject) -> None:
+    """Raises an exception unless the network of `genesis` certified the receipt's entry."""
+    require_condition(receipt["format_version"] == 1, "format_version is not 1")
+    proof = receipt["proof"]
+    header, leaf = proof["header"], encode_entry(receipt["entry"])
+    root = compute_outcomes_root(
+        leaf, receipt["position"], header["entry_count"], receipt["merkle_path"]
+    )
+    require_condition(root == decode_hex(header["outcomes_root"]), "outcomes_root differs")
+    network_id = compute_network_id(genesis)
+    digest = compute_header_digest(network_id, header)
+    for later in proof["later_headers"]:
+        require_condition(decode_hex(later["previous_header"]) == digest, "the chain is broken")
+        digest = compute_header_digest(network_id, later)
+    verify_certificate(genesis["committee_key"], digest, proof["certificate"])
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("receipt", type=Path)
+    parser.add_argument("--genesis", type=Path, required=True)
+    arguments = parser.parse_args()
+    try:
+        receipt = json.loads(arguments.receipt.read_bytes())
+        verify_receipt(json.loads(arguments.genesis.read_bytes()), receipt)
+    except (ValueError, LookupError, TypeError, AttributeError, struct.error) as error:
+        print(f"invalid: {error}")
+        return 1
+    print(f"valid: {json.dumps(receipt['entry'])}")
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
