@@ -30,5 +30,5 @@ mod status;
 
 pub use error::RuntimeError;
 pub use hooks::{HookContext, Hooks};
-pub use process::raise_descriptor_limit;
+pub use process::{raise_descriptor_limit, start_logging};
 pub use startup::{RunOptions, run_validator};

@@ -22,7 +22,7 @@ pub fn raise_descriptor_limit() {
 }
 
 /// Logs to standard error, filtered by `PELHAM_LOG`, unless the program has its own subscriber.
-pub(crate) fn start_logging(format: LogFormat) {
+pub fn start_logging(format: LogFormat) {
     let filter = std::env::var("PELHAM_LOG").ok().and_then(|text| text.parse().ok());
     let filter = filter.unwrap_or_else(|| Targets::new().with_default(tracing::Level::INFO));
     // A log on a full disk must not stop the validator before it can report its own error.

@@ -2,7 +2,9 @@
 
 use std::{fmt, net::SocketAddr, path::PathBuf};
 
+use pelham_config::LogFormat;
 use pelham_connector::http::{DEFAULT_MAX_PENDING_TRANSFERS, Server, ServerOptions, TlsFiles};
+use pelham_runtime::{raise_descriptor_limit, start_logging};
 use pelham_types::MemberIndex;
 use serde::Serialize;
 
@@ -43,6 +45,8 @@ struct Listening<'a> {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    start_logging(if arguments.client.output.json { LogFormat::Json } else { LogFormat::Text });
+    raise_descriptor_limit();
     let session = arguments.client.open_session()?;
     let default_token_file = arguments.client.config.with_file_name("connector.token");
     let options = ServerOptions {

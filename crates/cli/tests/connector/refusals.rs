@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::{
     PACS008, list_texts,
     process::{Response, TestConnector},
-    support::{CommandResult, TestCluster},
+    support::{CommandResult, TIMEOUT, TestCluster},
 };
 
 #[test]
@@ -96,4 +96,15 @@ fn without_a_quorum_outcomes_are_unknown_and_excess_load_gets_429() {
 
     let report = connector.post_body("/v1/iso20022", PACS008).expect_text(200);
     assert_eq!(list_texts(&report, "TxSts"), ["PDNG"]);
+}
+
+#[test]
+fn sigterm_stops_the_connector_despite_an_open_stream() {
+    let cluster = TestCluster::create();
+    let mut connector = TestConnector::start(&cluster, 0, "--timeout 1");
+    let request = connector.agent.get(connector.url.clone() + "/v1/stream?cursor=7-2");
+    let stream = request.header("authorization", &connector.authorization).call().unwrap();
+    connector.process.send_signal(pelham_cluster::Signal::TERM);
+    assert!(Response::from(stream).expect_text(200).starts_with("id: 7-2\n"));
+    assert!(connector.process.wait_for_exit(TIMEOUT).unwrap().success());
 }

@@ -88,8 +88,7 @@ pub struct Server {
 }
 
 impl Server {
-    /// Checks `options`, raises the process's limit on open files and binds the address. Must be
-    /// called inside a Tokio runtime.
+    /// Checks `options` and binds the address. Must be called inside a Tokio runtime.
     pub fn bind(client: Client, options: &ServerOptions) -> Result<Self, ServerError> {
         let address = options.listen_address;
         if options.tls.is_none() && !address.ip().to_canonical().is_loopback() {
@@ -97,9 +96,6 @@ impl Server {
         }
         let tls = options.tls.as_ref().map(TlsFiles::load_acceptor).transpose()?;
         let token = Token::load_or_generate(&options.token_file)?;
-        if let Err(error) = rlimit::increase_nofile_limit(2 * MAX_CONNECTION_COUNT as u64) {
-            tracing::warn!(%error, "cannot raise the limit on open files");
-        }
         let (listener, bound_address) =
             bind_listener(address).map_err(|cause| ServerError::Listen { address, cause })?;
         let url = format!("{}://{bound_address}", if tls.is_some() { "https" } else { "http" });
