@@ -4,8 +4,8 @@ use pelham_types::Height;
 
 /// The penalty from which a gateway ranks behind all others.
 const DISTRUST_PENALTY: f32 = 3.0;
-/// Failed connections raise the penalty no further, because they are no sign of dishonesty.
-const MAX_CONNECTION_PENALTY: f32 = 2.0;
+/// Faults that a network-wide outage can cause raise the penalty no further.
+const MAX_MINOR_PENALTY: f32 = 2.0;
 const MAX_PENALTY: f32 = 16.0;
 /// The part of a penalty that remains after a second: a half-life of one minute.
 const PENALTY_DECAY_PER_SECOND: f32 = 0.9885;
@@ -53,6 +53,8 @@ pub(super) struct GatewayState {
     pub carrier_turn: u64,
     pub witness_turn: u64,
     pub next_trial_at_ms: u64,
+    /// The last time at which a witness showed that it had not disseminated a bundle.
+    pub caught_at_ms: u64,
     refusing_until_ms: u64,
     has_delivered: bool,
     penalty: f32,
@@ -67,6 +69,7 @@ impl GatewayState {
             carrier_turn: 0,
             witness_turn: 0,
             next_trial_at_ms: 0,
+            caught_at_ms: 0,
             refusing_until_ms: 0,
             has_delivered: false,
             penalty: 0.0,
@@ -121,7 +124,7 @@ impl GatewayState {
 
     pub fn handle_failure(&mut self, retry_at_ms: u64) {
         self.connection = Connection::Closed { retry_at_ms };
-        self.penalty = self.penalty.max((self.penalty + 1.0).min(MAX_CONNECTION_PENALTY));
+        self.add_minor_penalty();
     }
 
     pub fn confirm_delivery(&mut self) {
@@ -131,8 +134,10 @@ impl GatewayState {
     pub fn record_fault(&mut self, fault: Fault) {
         let penalty = match fault {
             Fault::Late if self.has_delivered => 0.5,
-            Fault::FailedTrial if !self.has_delivered => 1.0,
-            Fault::Late | Fault::FailedTrial => return,
+            // One slow period makes many bundles late, so repeats have a limited effect.
+            Fault::Late => return self.add_minor_penalty(),
+            Fault::FailedTrial if self.has_delivered => return,
+            Fault::FailedTrial => 1.0,
             Fault::MissingReport => 2.0,
             Fault::Undelivered => 4.0,
             Fault::InvalidMessage => MAX_PENALTY,
@@ -144,6 +149,10 @@ impl GatewayState {
     /// Forgives one second's worth of the penalty.
     pub fn decay_penalty(&mut self) {
         self.penalty *= PENALTY_DECAY_PER_SECOND;
+    }
+
+    fn add_minor_penalty(&mut self) {
+        self.penalty = self.penalty.max((self.penalty + 1.0).min(MAX_MINOR_PENALTY));
     }
 
     fn add_penalty(&mut self, penalty: f32) {

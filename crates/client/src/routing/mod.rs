@@ -17,6 +17,7 @@
 //! | too few standby gateways are trusted | add one as a carrier, on trial, once a second |
 //! | the witness is silent | await the bundle at another gateway |
 //! | the witness has not seen the bundle after about 3 rounds, or there is no receipt after about 8 | blame the carriers, and submit to 1, 2, then 4 others |
+//! | another bundle's witness has caught the carriers not disseminating | the same, at once |
 //!
 //! Every copy beyond the first is charged to a [`CopyBudget`], so a stall or an overload cannot
 //! multiply the load. Reports from gateways affect only this routing, never a result.
@@ -25,6 +26,7 @@ mod budget;
 mod gateway;
 mod pool;
 mod route;
+mod spread;
 #[cfg(test)]
 mod tests;
 mod timeouts;
@@ -150,12 +152,8 @@ impl Router {
 
     /// Records that every transfer of the bundle has a verified result.
     pub fn handle_completion(&mut self, now_ms: u64, id: BundleId) {
-        let Some(mut route) = self.routes.remove(&id) else { return };
+        let Some(route) = self.routes.remove(&id) else { return };
         self.budget.record_completion(now_ms, route.weight);
-        if route.all_carriers.len() == 1 {
-            route.confirmed_carriers = route.all_carriers;
-            self.pool.confirm_delivery(route.all_carriers);
-        }
         self.finished_routes.insert(id, (now_ms, route));
     }
 
@@ -178,7 +176,7 @@ impl Router {
             GatewayEvent::Outcomes { bundle, carriers } => {
                 let finished = self.finished_routes.get_mut(&bundle).map(|(_, route)| route);
                 if let Some(route) = finished.or(self.routes.get_mut(&bundle)) {
-                    self.pool.confirm_delivery(route.record_carriers(gateway, carriers));
+                    route.record_carriers(gateway, carriers);
                 }
             }
             GatewayEvent::Refused { bundle, retry_after_ms } => {
@@ -234,7 +232,7 @@ impl Router {
         let has_live_carrier = !route.carriers.intersect(&self.pool.get_responsive()).is_empty();
         if !route.is_disseminated && !has_live_carrier {
             let is_first = !route.has_started;
-            if self.start_attempt(route) && !is_first {
+            if self.start_attempt(route, CopyKind::Hedge) && !is_first {
                 self.statistics.failover_count += 1;
             }
         } else if self.is_late(route) {
@@ -245,8 +243,10 @@ impl Router {
     fn is_late(&self, route: &Route) -> bool {
         let attempt = &route.attempt;
         let block_count = self.pool.get_height().saturating_sub(attempt.height);
+        // A backlog gets the usual time to drain after a stall.
+        let started_at_ms = attempt.time_ms.max(self.pool.get_stall_ended_at_ms());
         let is_overdue = |time_ms: u64| {
-            let elapsed_ms = time_ms.saturating_sub(attempt.time_ms);
+            let elapsed_ms = time_ms.saturating_sub(started_at_ms);
             self.timeouts.is_overdue(
                 route.is_disseminated,
                 route.hedge_count,
@@ -255,7 +255,10 @@ impl Router {
             )
         };
         if route.is_disseminated {
-            return is_overdue(self.now_ms);
+            // This bundle's witness may be covering for carriers that another witness has caught.
+            let is_caught = |gateway| self.pool[gateway].caught_at_ms > attempt.time_ms;
+            let is_suspect = route.hedge_count == 0 && route.carriers.iter().all(is_caught);
+            return (is_suspect && !route.carriers.is_empty()) || is_overdue(self.now_ms);
         }
         // A witness's silence about the bundle is evidence only up to its latest heartbeat.
         match route.witness {
@@ -269,25 +272,37 @@ impl Router {
 
     fn hedge_route(&mut self, route: &mut Route) {
         let (suspects, witness) = (route.carriers, route.witness);
-        if !self.start_attempt(route) {
+        let is_network_live =
+            self.pool.get_height() > route.attempt.height && !self.pool.is_stalled();
+        let kind = if is_network_live { CopyKind::Hedge } else { CopyKind::Speculative };
+        let is_hedged = self.start_attempt(route, kind);
+        // Blame diverts new bundles, which matters most when there is no budget for hedges.
+        if is_hedged || is_network_live {
+            for gateway in suspects.iter().filter(|&gateway| route.blamed_carriers.insert(gateway))
+            {
+                self.pool[gateway].record_fault(Fault::Late);
+                if is_network_live && !route.is_disseminated {
+                    self.pool[gateway].caught_at_ms = self.now_ms;
+                }
+            }
+        }
+        if !is_hedged {
             return;
         }
-        let carrier_count = MAX_HEDGE_CARRIERS.min(1 << route.hedge_count.min(8));
-        while route.carriers.len() < carrier_count && self.add_carrier(route, CopyKind::Hedge) {}
+        // A late receipt has used up more time than a late dissemination.
+        let doubling_count = route.hedge_count.min(8) + u32::from(route.is_disseminated);
+        let carrier_count = MAX_HEDGE_CARRIERS.min(1 << doubling_count);
+        while route.carriers.len() < carrier_count && self.add_carrier(route, kind) {}
         self.statistics.hedge_count += route.carriers.len() as u64;
         route.hedge_count += 1;
         if !route.is_disseminated {
             route.blamed_witness = route.blamed_witness.or(witness.map(|witness| witness.gateway));
         }
-        for gateway in suspects.iter() {
-            route.blamed_carriers.insert(gateway);
-            self.pool[gateway].record_fault(Fault::Late);
-        }
     }
 
     /// Replaces the route's carriers with the best other gateway. Returns false if there is none,
     /// or no budget.
-    fn start_attempt(&mut self, route: &mut Route) -> bool {
+    fn start_attempt(&mut self, route: &mut Route, kind: CopyKind) -> bool {
         let open_carriers = route.all_carriers.intersect(&route.watchers);
         let is_expired =
             self.timeouts.is_expired(route.attempt, self.now_ms, self.pool.get_height());
@@ -296,8 +311,11 @@ impl Router {
         let Some(gateway) = gateway else { return false };
         // Where every earlier copy is probably lost, the new one does not add to the load.
         let is_free = open_carriers.is_empty() || is_expired;
-        if !is_free && !self.budget.try_spend(CopyKind::Hedge, route.weight) {
-            return false;
+        if !is_free {
+            if !self.budget.try_spend(kind, route.weight) {
+                return false;
+            }
+            route.hedge_weight += route.weight;
         }
         route.start_attempt(self.now_ms, self.pool.get_height());
         self.submit_bundle(route, gateway);
@@ -326,7 +344,7 @@ impl Router {
     }
 
     fn add_carrier(&mut self, route: &mut Route, kind: CopyKind) -> bool {
-        let gateway = (self.pool.select_carrier(route.weight, route.all_carriers))
+        let gateway = (self.pool.select_extra_carrier(route.weight, route.all_carriers))
             .filter(|_| self.budget.try_spend(kind, route.weight));
         gateway.inspect(|&gateway| self.submit_bundle(route, gateway)).is_some()
     }
@@ -351,13 +369,21 @@ impl Router {
         }
     }
 
-    /// Penalizes the gateways that no report has cleared by the end of the reporting period.
+    /// Updates the reputations from each finished bundle whose reports are complete or overdue.
     fn judge_finished_routes(&mut self) {
         let (now_ms, verdict_ms) = (self.now_ms, self.timeouts.verdict_ms);
-        let is_due = |_: &BundleId, item: &mut (u64, Route)| now_ms >= item.0 + verdict_ms;
+        let is_due = |_: &BundleId, (finished_at_ms, route): &mut (u64, Route)| {
+            route.has_all_reports() || now_ms >= *finished_at_ms + verdict_ms
+        };
         for (_, (_, route)) in self.finished_routes.extract_if(.., is_due) {
+            for gateway in route.get_confirmed_carriers().iter() {
+                self.pool[gateway].confirm_delivery();
+            }
             for (gateway, fault) in route.list_faults() {
                 self.pool[gateway].record_fault(fault);
+            }
+            if route.is_rescued() {
+                self.budget.refund_weight(route.hedge_weight);
             }
         }
     }

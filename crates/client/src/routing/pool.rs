@@ -12,16 +12,15 @@ use super::{
     Action, POLL_INTERVAL_MS, RouterConfig,
     gateway::{Connection, GatewayState},
     route::Route,
+    spread::SpreadEstimator,
     timeouts::Timeouts,
 };
 
-/// The load for one gateway: about 1,000 transfers of 2 KB a second.
-const GATEWAY_WEIGHT_PER_SECOND: f64 = 2200.0;
-/// The time constant of the load estimate.
-const DEMAND_WINDOW_MS: f64 = 500.0;
-/// The time for which the spread, and a connection, outlast the need for them.
+/// The gap between two blocks from which the network counts as stalled. An idle one is faster.
+const STALL_MS: u64 = 1500;
+/// The time for which a connection outlasts the need for it.
 const RETENTION_MS: u64 = 2000;
-/// The connections beyond the spread.
+/// The connections beyond the spread. Twice as many are opened while no gateway is trusted.
 const STANDBY_COUNT: usize = 3;
 /// The gateways beyond the spread that should be trusted.
 const TRUSTED_STANDBY_COUNT: usize = 2;
@@ -36,10 +35,9 @@ pub(super) struct GatewayPool {
     usable: Vec<MemberIndex>,
     responsive: MemberSet,
     height: Height,
-    /// The exponentially decayed sum of the weights of new bundles.
-    recent_weight: f64,
-    spread: usize,
-    spread_needed_at_ms: u64,
+    height_changed_at_ms: u64,
+    stall_ended_at_ms: u64,
+    estimator: SpreadEstimator,
     turn: u64,
     now_ms: u64,
 }
@@ -48,21 +46,21 @@ impl GatewayPool {
     pub fn new(config: RouterConfig, timeouts: Timeouts) -> Self {
         Self {
             gateways: config.gateway_order.iter().map(|_| GatewayState::new()).collect(),
+            estimator: SpreadEstimator::new(config.gateway_order.len()),
             config,
             timeouts,
             usable: Vec::new(),
             responsive: MemberSet::default(),
             height: 0,
-            recent_weight: 0.0,
-            spread: 1,
-            spread_needed_at_ms: 0,
+            height_changed_at_ms: 0,
+            stall_ended_at_ms: 0,
             turn: 0,
             now_ms: 0,
         }
     }
 
     pub fn get_spread(&self) -> usize {
-        self.spread
+        self.estimator.get_spread()
     }
 
     pub fn get_usable_count(&self) -> usize {
@@ -79,12 +77,16 @@ impl GatewayPool {
         self.height
     }
 
-    pub fn record_demand(&mut self, weight: u32) {
-        self.recent_weight += f64::from(weight);
+    pub fn is_stalled(&self) -> bool {
+        self.now_ms > self.height_changed_at_ms + STALL_MS
     }
 
-    pub fn confirm_delivery(&mut self, gateways: MemberSet) {
-        gateways.iter().for_each(|gateway| self[gateway].confirm_delivery());
+    pub fn get_stall_ended_at_ms(&self) -> u64 {
+        self.stall_ended_at_ms
+    }
+
+    pub fn record_demand(&mut self, weight: u32) {
+        self.estimator.record_bundle(weight);
     }
 
     pub fn record_submission(&mut self, gateway: MemberIndex, weight: u32) {
@@ -119,20 +121,27 @@ impl GatewayPool {
         }
     }
 
-    /// Returns the least recently used of the best gateways that have room for `weight`. A
-    /// bundle's further carriers are trusted ones where possible.
+    /// Returns the least recently used of the best gateways that have room for `weight`.
     pub fn select_carrier(&self, weight: u32, excluded: MemberSet) -> Option<MemberIndex> {
-        let candidates =
-            self.iter_usable(excluded).filter(|&gateway| self.has_room(gateway, weight));
-        candidates.take(self.spread).min_by_key(|&gateway| {
+        let candidates = self.iter_carriers(weight, excluded).take(self.get_spread());
+        // A bundle that has already failed somewhere goes to a trusted gateway where possible.
+        candidates.min_by_key(|&gateway| {
             (!excluded.is_empty() && !self[gateway].is_trusted(), self[gateway].carrier_turn)
         })
+    }
+
+    /// Returns a further carrier. Consecutive bundles get different ones, so an unlucky choice
+    /// delays few of them.
+    pub fn select_extra_carrier(&self, weight: u32, excluded: MemberSet) -> Option<MemberIndex> {
+        let candidates = self.iter_carriers(weight, excluded);
+        candidates
+            .min_by_key(|&gateway| (self[gateway].get_rank().max(1), self[gateway].carrier_turn))
     }
 
     /// Returns an untrusted gateway that would be the member's own or a standby if it were trusted.
     pub fn select_trial(&self, weight: u32, excluded: MemberSet) -> Option<MemberIndex> {
         let mut candidates = self.usable.iter().enumerate().filter(|&(index, &gateway)| {
-            index < self.spread + TRUSTED_STANDBY_COUNT || self.is_preferred(gateway)
+            index < self.get_spread() + TRUSTED_STANDBY_COUNT || self.is_preferred(gateway)
         });
         candidates.find_map(|(_, &gateway)| {
             let state = &self[gateway];
@@ -142,9 +151,11 @@ impl GatewayPool {
         })
     }
 
+    /// Witnesses take turns, so that one lying witness cannot cover for a carrier.
     pub fn select_witness(&mut self, excluded: MemberSet) -> Option<MemberIndex> {
-        let candidates = self.iter_usable(excluded).take(self.spread);
-        let gateway = candidates.min_by_key(|&gateway| self[gateway].witness_turn)?;
+        let candidates = self.iter_usable(excluded).take(self.get_spread() + TRUSTED_STANDBY_COUNT);
+        let gateway = candidates
+            .min_by_key(|&gateway| (!self[gateway].is_reputable(), self[gateway].witness_turn))?;
         self.turn += 1;
         self[gateway].witness_turn = self.turn;
         Some(gateway)
@@ -152,6 +163,10 @@ impl GatewayPool {
 
     fn iter_usable(&self, excluded: MemberSet) -> impl Iterator<Item = MemberIndex> {
         self.usable.iter().copied().filter(move |&gateway| !excluded.contains(gateway))
+    }
+
+    fn iter_carriers(&self, weight: u32, excluded: MemberSet) -> impl Iterator<Item = MemberIndex> {
+        self.iter_usable(excluded).filter(move |&gateway| self.has_room(gateway, weight))
     }
 
     /// A gateway gets at most one batch's worth of undisseminated bundles.
@@ -179,13 +194,7 @@ impl GatewayPool {
                 *time_ms = now_ms.min(*time_ms + stall_ms);
             }
         }
-        self.recent_weight *= (-(elapsed_ms as f64) / DEMAND_WINDOW_MS).exp();
-        let weight_per_second = self.recent_weight * 1000.0 / DEMAND_WINDOW_MS;
-        let spread = (weight_per_second / GATEWAY_WEIGHT_PER_SECOND).ceil() as usize;
-        if spread >= self.spread || now_ms > self.spread_needed_at_ms + RETENTION_MS {
-            self.spread = spread.clamp(1, self.gateways.len());
-            self.spread_needed_at_ms = now_ms;
-        }
+        self.estimator.advance_time(now_ms, elapsed_ms);
     }
 
     fn update_responsive(&mut self) {
@@ -200,7 +209,14 @@ impl GatewayPool {
             }
         }
         if let Some(last_index) = heights.len().checked_sub(1) {
-            self.height = *heights.select_nth_unstable(last_index / 2).1;
+            let height = *heights.select_nth_unstable(last_index / 2).1;
+            if height > self.height {
+                if self.is_stalled() {
+                    self.stall_ended_at_ms = self.now_ms;
+                }
+                self.height_changed_at_ms = self.now_ms;
+            }
+            self.height = height;
         }
     }
 
@@ -229,7 +245,9 @@ impl GatewayPool {
     /// Walks down `ranking` until enough gateways are responsive or about to be. Unresponsive
     /// connections are limited too, so that an outage does not open one to every gateway.
     fn open_connections(&mut self, ranking: &[MemberIndex], actions: &mut Vec<Action>) {
-        let (now_ms, target_count) = (self.now_ms, self.spread + STANDBY_COUNT);
+        let is_any_trusted = self.responsive.iter().any(|gateway| self[gateway].is_trusted());
+        let standby_count = if is_any_trusted { STANDBY_COUNT } else { 2 * STANDBY_COUNT };
+        let (now_ms, target_count) = (self.now_ms, self.get_spread() + standby_count);
         let (mut good_count, mut bad_count) = (0, 0);
         for &gateway in ranking {
             let is_needed = good_count < target_count && bad_count < 3 * target_count;

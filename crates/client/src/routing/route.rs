@@ -18,8 +18,14 @@ pub(super) struct Route {
     /// The gateways that will send the receipts on their current connections.
     pub watchers: MemberSet,
     pub witness: Option<Witness>,
-    /// The carriers whose copies are known to be in the block.
-    pub confirmed_carriers: MemberSet,
+    /// The weight that hedges and failovers have charged to the budget.
+    pub hedge_weight: u32,
+    /// The carriers that another gateway has seen in the block, and those that one has not.
+    affirmed_carriers: MemberSet,
+    denied_carriers: MemberSet,
+    reporters: MemberSet,
+    /// The carriers of attempts before the current one.
+    earlier_carriers: MemberSet,
     pub blamed_carriers: MemberSet,
     /// The witness whose missing report caused a hedge, until that report arrives.
     pub blamed_witness: Option<MemberIndex>,
@@ -51,7 +57,11 @@ impl Route {
             all_carriers: MemberSet::default(),
             watchers: MemberSet::default(),
             witness: None,
-            confirmed_carriers: MemberSet::default(),
+            hedge_weight: 0,
+            affirmed_carriers: MemberSet::default(),
+            denied_carriers: MemberSet::default(),
+            reporters: MemberSet::default(),
+            earlier_carriers: MemberSet::default(),
             blamed_carriers: MemberSet::default(),
             blamed_witness: None,
         }
@@ -60,6 +70,7 @@ impl Route {
     pub fn start_attempt(&mut self, time_ms: u64, height: Height) {
         self.has_started = true;
         self.attempt = Attempt { time_ms, height };
+        self.earlier_carriers = self.all_carriers;
         self.carriers = MemberSet::default();
     }
 
@@ -96,17 +107,41 @@ impl Route {
             && !self.blamed_carriers.contains(reporter);
     }
 
-    /// Returns the carriers that the report confirms. No gateway confirms itself.
-    pub fn record_carriers(&mut self, reporter: MemberIndex, carriers: MemberSet) -> MemberSet {
-        let mut confirmed = carriers.intersect(&self.all_carriers);
-        confirmed.remove(reporter);
-        confirmed.iter().for_each(|gateway| _ = self.confirmed_carriers.insert(gateway));
-        confirmed
+    /// Records which carriers' copies `reporter` saw in the block. Its own does not count.
+    pub fn record_carriers(&mut self, reporter: MemberIndex, carriers: MemberSet) {
+        if self.watchers.contains(reporter) {
+            self.reporters.insert(reporter);
+            for gateway in self.all_carriers.iter().filter(|&gateway| gateway != reporter) {
+                if carriers.contains(gateway) {
+                    self.affirmed_carriers.insert(gateway);
+                } else {
+                    self.denied_carriers.insert(gateway);
+                }
+            }
+        }
+    }
+
+    pub fn has_all_reports(&self) -> bool {
+        self.watchers.subtract(&self.reporters).is_empty()
+    }
+
+    /// Returns the carriers that delivered a finished bundle. One denial outweighs any number of
+    /// affirmations, so colluding gateways cannot vouch for each other past an honest one.
+    pub fn get_confirmed_carriers(&self) -> MemberSet {
+        if self.all_carriers.len() == 1 {
+            return self.all_carriers;
+        }
+        self.affirmed_carriers.subtract(&self.denied_carriers)
+    }
+
+    /// Returns whether a finished bundle owes its execution to a hedge or a failover.
+    pub fn is_rescued(&self) -> bool {
+        self.earlier_carriers.intersect(&self.get_confirmed_carriers()).is_empty()
     }
 
     /// Returns what the gateways of a finished bundle did wrong.
     pub fn list_faults(&self) -> impl Iterator<Item = (MemberIndex, Fault)> {
-        let unconfirmed = self.all_carriers.subtract(&self.confirmed_carriers);
+        let unconfirmed = self.all_carriers.subtract(&self.get_confirmed_carriers());
         let carrier_faults = unconfirmed.iter().map(|gateway| {
             let is_blamed = self.blamed_carriers.contains(gateway);
             (gateway, if is_blamed { Fault::Undelivered } else { Fault::FailedTrial })

@@ -1,0 +1,127 @@
+//! The router against a seeded model of honest, Byzantine and silenced gateways.
+
+mod model;
+
+use self::model::{Behavior, GATEWAY_COUNT, Report, Scenario};
+
+const SEED_COUNT: u64 = 20;
+const LARGEST_BANK_RATE: u64 = 8100;
+const BYZANTINE_BEHAVIORS: [Behavior; 8] = [
+    Behavior::Silent,
+    Behavior::Dropping,
+    Behavior::Intermittent,
+    Behavior::Delaying,
+    Behavior::Withholding,
+    Behavior::Lying,
+    Behavior::Unresponsive,
+    Behavior::Refusing,
+];
+
+fn build_attack(seed: u64, byzantine: Behavior, transfers_per_second: u64) -> Scenario {
+    Scenario {
+        byzantine,
+        transfers_per_second,
+        silence_period_ms: Some([150, 1000, 5000][seed as usize % 3]),
+        empty_block_share: 0.3,
+        ..Scenario::new(seed)
+    }
+}
+
+#[test]
+#[ignore = "prints the table in journal/gateway-routing.md"]
+fn print_attack_table() {
+    for rate in [2, 50, LARGEST_BANK_RATE] {
+        for behavior in [Behavior::Honest].into_iter().chain(BYZANTINE_BEHAVIORS) {
+            let seed_count = if rate == LARGEST_BANK_RATE { 12 } else { 120 };
+            let reports: Vec<Report> =
+                (0..seed_count).map(|seed| build_attack(seed, behavior, rate).run()).collect();
+            let mut p99: Vec<_> = reports.iter().map(|x| x.get_percentile_ms(99)).collect();
+            p99.sort_unstable();
+            println!(
+                "{rate:5}/s {:13} p99 of median seed {:5}, of worst {:5}, max {:5}, load x{:.2}, \
+                 connections {}, unanswered {}",
+                format!("{behavior:?}"),
+                p99[p99.len() / 2],
+                p99[p99.len() - 1],
+                reports.iter().map(|x| x.get_percentile_ms(100)).max().unwrap(),
+                reports.iter().map(Report::get_amplification).sum::<f64>() / seed_count as f64,
+                reports.iter().map(|x| x.max_connection_count).max().unwrap(),
+                reports.iter().map(|x| x.unanswered_count).sum::<usize>(),
+            );
+        }
+    }
+}
+
+#[test]
+fn one_seed_replays_exactly() {
+    let scenario = build_attack(7, Behavior::Intermittent, 50);
+    assert_eq!(scenario.clone().run(), scenario.run());
+}
+
+#[test]
+fn healthy_network_uses_the_own_gateway_without_hedges() {
+    let report = Scenario::new(1).run();
+    assert_eq!(report.statistics.hedge_count + report.statistics.failover_count, 0);
+    assert!(report.get_percentile_ms(100) <= 5 * 120 + 20, "{report:?}");
+    assert!(report.get_amplification() < 1.06, "{report:?}");
+    assert!(report.weight_by_gateway[&0] >= report.offered_weight * 99 / 100, "{report:?}");
+    assert_eq!(report.max_connection_count, 7);
+}
+
+#[test]
+fn small_bank_with_a_byzantine_gateway_stays_under_two_seconds() {
+    for behavior in BYZANTINE_BEHAVIORS {
+        for seed in 0..SEED_COUNT {
+            let report = build_attack(seed, behavior, 50).run();
+            assert_eq!(report.unanswered_count, 0, "{behavior:?}, seed {seed}");
+            let p99_ms = report.get_percentile_ms(99);
+            assert!(p99_ms < 2000, "{behavior:?}, seed {seed}: p99 is {p99_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn largest_bank_stays_under_two_seconds_with_bounded_copies() {
+    for (seed, behavior) in (0..).zip(BYZANTINE_BEHAVIORS) {
+        let report = build_attack(seed, behavior, LARGEST_BANK_RATE).run();
+        assert_eq!(report.unanswered_count, 0, "{behavior:?}");
+        let (p99_ms, amplification) = (report.get_percentile_ms(99), report.get_amplification());
+        assert!(p99_ms < 2000, "{behavior:?}: p99 is {p99_ms} ms");
+        assert!(amplification < 1.25, "{behavior:?}: the load is multiplied by {amplification}");
+    }
+}
+
+#[test]
+fn heavy_load_is_spread_at_about_a_thousand_transfers_per_gateway() {
+    for (transfers_per_second, duration_ms) in [(LARGEST_BANK_RATE, 20_000), (135_000, 5000)] {
+        let report = Scenario { transfers_per_second, duration_ms, ..Scenario::new(2) }.run();
+        let busiest_weight = report.weight_by_gateway.values().max().unwrap();
+        let busiest_rate = busiest_weight / 2 * 1000 / duration_ms;
+        let even_rate = transfers_per_second / u64::from(GATEWAY_COUNT);
+        assert!(busiest_rate < even_rate.max(1000) * 3 / 2, "one gateway got {busiest_rate}/s");
+        assert_eq!(report.unanswered_count, 0);
+    }
+}
+
+#[test]
+fn stall_does_not_multiply_the_backlog() {
+    for transfers_per_second in [50, LARGEST_BANK_RATE] {
+        let stall_ms = 5000..25_000;
+        let report = Scenario { transfers_per_second, stall_ms, ..Scenario::new(3) }.run();
+        assert_eq!(report.unanswered_count, 0);
+        let max_weight = report.offered_weight * 11 / 10 + 4096;
+        assert!(report.queued_weight < max_weight, "x{}", report.get_amplification());
+        assert!(report.get_percentile_ms(100) < 20_000 + 2000);
+    }
+}
+
+#[test]
+fn overload_keeps_the_capacity_for_new_transfers() {
+    let round_capacity_weight = LARGEST_BANK_RATE * 120 / 1000;
+    let transfers_per_second = LARGEST_BANK_RATE;
+    let scenario = Scenario { transfers_per_second, round_capacity_weight, ..Scenario::new(4) };
+    let capacity_weight = round_capacity_weight * scenario.duration_ms / scenario.round_ms;
+    let report = Scenario { duration_ms: 30_000, ..scenario }.run();
+    assert!(report.completed_weight > capacity_weight * 9 / 10, "{}", report.completed_weight);
+    assert!(report.statistics.refusal_count > 0);
+}

@@ -1,0 +1,361 @@
+//! A seeded model of a network of gateways, around one real router.
+//!
+//! A gateway seals its bundles at the start of a round. Others see the batch half a round later,
+//! and it is certified four rounds later, or after further rounds if their blocks are empty.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pelham_types::{Genesis, Height, MemberIndex, MemberSet, Timing};
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::routing::{
+    Action, BundleId, GatewayEvent, POLL_INTERVAL_MS, Router, RouterConfig, Statistics,
+};
+
+pub const GATEWAY_COUNT: MemberIndex = 120;
+const SILENCED_COUNT: usize = 10;
+const STEP_MS: u64 = 10;
+const HEARTBEAT_MS: u64 = 50;
+const CERTIFICATION_ROUNDS: u64 = 4;
+/// The weight of a transfer of 2 KB, and of a bundle's signature.
+const TRANSFER_WEIGHT: u64 = 2;
+const SIGNATURE_WEIGHT: u64 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Behavior {
+    Honest,
+    /// Completes no handshake.
+    Silent,
+    /// Drops every bundle.
+    Dropping,
+    /// Drops every second bundle, at random.
+    Intermittent,
+    /// Seals each bundle a second late.
+    Delaying,
+    /// Shows its batches to too few validators for them to enter a block.
+    Withholding,
+    /// Drops every bundle, reports it as disseminated, and inflates its height.
+    Lying,
+    /// Drops every bundle, and sends nothing but heartbeats.
+    Unresponsive,
+    /// Refuses every request.
+    Refusing,
+}
+
+#[derive(Clone)]
+pub struct Scenario {
+    pub seed: u64,
+    pub round_ms: u64,
+    pub duration_ms: u64,
+    pub transfers_per_second: u64,
+    /// The behavior of the client's own gateway, which has index 0, and of the next 32.
+    pub byzantine: Behavior,
+    /// The time for which each random set of 10 honest gateways is cut off.
+    pub silence_period_ms: Option<u64>,
+    /// The share of blocks that are empty, as a Byzantine proposer's may be.
+    pub empty_block_share: f64,
+    /// The period in which no round completes.
+    pub stall_ms: std::ops::Range<u64>,
+    /// The weight that the whole network seals in a round. Gateways refuse the excess.
+    pub round_capacity_weight: u64,
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Report {
+    /// One sample for each bundle, ascending.
+    pub latencies_ms: Vec<u64>,
+    pub unanswered_count: usize,
+    pub offered_weight: u64,
+    /// The weight of all copies that gateways queued for dissemination.
+    pub queued_weight: u64,
+    pub completed_weight: u64,
+    pub weight_by_gateway: BTreeMap<MemberIndex, u64>,
+    pub max_connection_count: usize,
+    pub statistics: Statistics,
+}
+
+#[derive(Default)]
+struct Link {
+    /// TCP's backoff blocks the connection until this time.
+    blocked_until_ms: u64,
+    requests: Vec<Action>,
+    watched: BTreeSet<BundleId>,
+    reported: BTreeSet<BundleId>,
+}
+
+#[derive(Default)]
+struct BundleState {
+    weight: u64,
+    created_at_ms: u64,
+    is_answered: bool,
+    /// The authors of the batches that other gateways have seen, and since when.
+    seen: Vec<(MemberIndex, u64)>,
+    /// Each copy's author and the least height that can include it.
+    copies: Vec<(MemberIndex, Height)>,
+    carriers: Option<MemberSet>,
+}
+
+struct Model {
+    scenario: Scenario,
+    rng: ChaCha8Rng,
+    router: Router,
+    now_ms: u64,
+    height: Height,
+    silenced: MemberSet,
+    links: BTreeMap<MemberIndex, Link>,
+    bundles: Vec<BundleState>,
+    /// Accepted copies, each with the time from which its gateway may seal it.
+    queue: Vec<(MemberIndex, BundleId, u64)>,
+    bundled_count: u64,
+    next_bundle_at_ms: u64,
+    report: Report,
+}
+
+impl Scenario {
+    /// Returns a small bank's load on a healthy network in which a transfer takes about 0.55 s.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            seed,
+            round_ms: 120,
+            duration_ms: 30_000,
+            transfers_per_second: 50,
+            byzantine: Behavior::Honest,
+            silence_period_ms: None,
+            empty_block_share: 0.0,
+            stall_ms: 0..0,
+            round_capacity_weight: u64::MAX,
+        }
+    }
+
+    /// Offers the load for `duration_ms`, then runs until every bundle is answered or 30 s pass.
+    pub fn run(self) -> Report {
+        let mut model = Model::new(self);
+        let duration_ms = model.scenario.duration_ms;
+        while model.now_ms < duration_ms
+            || (model.now_ms < duration_ms + 30_000 && model.count_unanswered() > 0)
+        {
+            model.run_step();
+        }
+        model.report.latencies_ms.sort_unstable();
+        let (unanswered_count, statistics) =
+            (model.count_unanswered(), model.router.get_statistics());
+        Report { unanswered_count, statistics, ..model.report }
+    }
+
+    fn get_behavior(&self, gateway: MemberIndex) -> Behavior {
+        if gateway < 33 { self.byzantine } else { Behavior::Honest }
+    }
+}
+
+impl Report {
+    pub fn get_percentile_ms(&self, percent: usize) -> u64 {
+        self.latencies_ms[(self.latencies_ms.len() - 1) * percent / 100]
+    }
+
+    /// Returns the disseminated weight for each unit of offered weight.
+    pub fn get_amplification(&self) -> f64 {
+        self.queued_weight as f64 / self.offered_weight as f64
+    }
+}
+
+impl Model {
+    fn new(scenario: Scenario) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+        let mut gateway_order: Vec<_> = (0..GATEWAY_COUNT).collect();
+        gateway_order[1..].shuffle(&mut rng);
+        let timing = Timing { round_trip_ms: 1, tick_ms: scenario.round_ms / 2 };
+        let max_batch_weight = Genesis::DEFAULT_MAX_BATCH_WEIGHT;
+        Self {
+            router: Router::new(RouterConfig {
+                member: 0,
+                gateway_order,
+                timing,
+                max_batch_weight,
+            }),
+            scenario,
+            rng,
+            now_ms: 0,
+            height: 1,
+            silenced: MemberSet::default(),
+            links: BTreeMap::new(),
+            bundles: Vec::new(),
+            queue: Vec::new(),
+            bundled_count: 0,
+            next_bundle_at_ms: 0,
+            report: Report::default(),
+        }
+    }
+
+    fn count_unanswered(&self) -> usize {
+        self.bundles.len() - self.report.latencies_ms.len()
+    }
+
+    fn run_step(&mut self) {
+        self.now_ms += STEP_MS;
+        self.move_silence();
+        let is_stalled = self.scenario.stall_ms.contains(&self.now_ms);
+        if self.now_ms.is_multiple_of(self.scenario.round_ms) && !is_stalled {
+            self.run_round();
+        }
+        let mut is_poll_due = self.offer_bundles() || self.now_ms.is_multiple_of(POLL_INTERVAL_MS);
+        for gateway in self.links.keys().copied().collect::<Vec<_>>() {
+            for event in self.serve_link(gateway) {
+                if let GatewayEvent::Outcomes { bundle, .. } = event {
+                    self.complete_bundle(bundle);
+                }
+                is_poll_due |= self.router.handle_event(self.now_ms, gateway, event);
+            }
+        }
+        if is_poll_due {
+            self.apply_actions();
+        }
+    }
+
+    fn move_silence(&mut self) {
+        let Some(period_ms) = self.scenario.silence_period_ms else { return };
+        if self.now_ms % period_ms == STEP_MS {
+            let mut honest: Vec<_> = (33..GATEWAY_COUNT).collect();
+            honest.shuffle(&mut self.rng);
+            self.silenced = honest[..SILENCED_COUNT].iter().copied().collect();
+        }
+        for (_, link) in self.links.iter_mut().filter(|item| self.silenced.contains(*item.0)) {
+            link.blocked_until_ms = link.blocked_until_ms.max(self.now_ms) + 2 * STEP_MS;
+        }
+    }
+
+    fn run_round(&mut self) {
+        self.height += 1;
+        if !self.rng.random_bool(self.scenario.empty_block_share) {
+            for bundle in self.bundles.iter_mut().filter(|bundle| bundle.carriers.is_none()) {
+                let included = bundle.copies.iter().filter(|copy| copy.1 <= self.height);
+                let carriers: MemberSet = included.map(|copy| copy.0).collect();
+                bundle.carriers = (!carriers.is_empty()).then_some(carriers);
+            }
+        }
+        let is_sealed = |(gateway, _, time_ms): &mut (MemberIndex, BundleId, u64)| {
+            *time_ms <= self.now_ms && !self.silenced.contains(*gateway)
+        };
+        for (gateway, id, _) in self.queue.extract_if(.., is_sealed) {
+            let bundle = &mut self.bundles[id as usize];
+            bundle.seen.push((gateway, self.now_ms + self.scenario.round_ms / 2));
+            if self.scenario.get_behavior(gateway) != Behavior::Withholding {
+                bundle.copies.push((gateway, self.height + CERTIFICATION_ROUNDS));
+            }
+        }
+    }
+
+    /// Bundles the transfers that have arrived, at the real bundler's pace.
+    fn offer_bundles(&mut self) -> bool {
+        let offered_ms = self.now_ms.min(self.scenario.duration_ms);
+        let arrived_count = offered_ms * self.scenario.transfers_per_second / 1000;
+        if arrived_count == self.bundled_count || self.now_ms < self.next_bundle_at_ms {
+            return false;
+        }
+        while self.bundled_count < arrived_count {
+            let transfer_count = (arrived_count - self.bundled_count).min(256);
+            let weight = SIGNATURE_WEIGHT + TRANSFER_WEIGHT * transfer_count;
+            self.bundled_count += transfer_count;
+            self.report.offered_weight += weight;
+            self.router.handle_bundle(self.bundles.len() as BundleId, weight as u32);
+            self.bundles.push(BundleState {
+                weight,
+                created_at_ms: self.now_ms,
+                ..BundleState::default()
+            });
+        }
+        let spread = self.router.get_statistics().target_gateway_count as u64;
+        self.next_bundle_at_ms = self.now_ms + self.scenario.round_ms / spread;
+        true
+    }
+
+    /// Lets `gateway` handle its requests, and returns what it sends.
+    fn serve_link(&mut self, gateway: MemberIndex) -> Vec<GatewayEvent> {
+        let behavior = self.scenario.get_behavior(gateway);
+        if behavior == Behavior::Silent || self.now_ms < self.links[&gateway].blocked_until_ms {
+            return Vec::new();
+        }
+        let mut link = self.links.remove(&gateway).unwrap();
+        let mut events = Vec::new();
+        for request in std::mem::take(&mut link.requests) {
+            let (Action::Submit { bundle, .. } | Action::Await { bundle, .. }) = request else {
+                continue;
+            };
+            let is_submit = matches!(request, Action::Submit { .. });
+            if behavior == Behavior::Refusing || (is_submit && !self.accept_bundle(gateway, bundle))
+            {
+                events
+                    .push(GatewayEvent::Refused { bundle, retry_after_ms: self.scenario.round_ms });
+            } else if behavior != Behavior::Unresponsive {
+                link.watched.insert(bundle);
+            }
+        }
+        link.watched.retain(|&id| {
+            let bundle = &self.bundles[id as usize];
+            let is_seen = bundle.seen.iter().any(|seen| seen.0 != gateway && seen.1 <= self.now_ms);
+            if (is_seen || behavior == Behavior::Lying) && link.reported.insert(id) {
+                events.push(GatewayEvent::Disseminated(id));
+            }
+            let Some(mut carriers) = bundle.carriers else { return true };
+            if behavior == Behavior::Lying {
+                carriers = (0..33).collect();
+            }
+            events.push(GatewayEvent::Outcomes { bundle: id, carriers });
+            false
+        });
+        if self.now_ms.is_multiple_of(HEARTBEAT_MS) || link.blocked_until_ms == self.now_ms {
+            let certified_height = self.height * if behavior == Behavior::Lying { 10 } else { 1 };
+            events.push(GatewayEvent::Heartbeat { certified_height, is_ready: true });
+        }
+        self.links.insert(gateway, link);
+        events
+    }
+
+    /// Returns false if the network is overloaded.
+    fn accept_bundle(&mut self, gateway: MemberIndex, id: BundleId) -> bool {
+        let get_weight = |id: BundleId| self.bundles[id as usize].weight;
+        let queued_weight: u64 = self.queue.iter().map(|item| get_weight(item.1)).sum();
+        if queued_weight >= self.scenario.round_capacity_weight {
+            return false;
+        }
+        let delay_ms = match self.scenario.get_behavior(gateway) {
+            Behavior::Honest | Behavior::Withholding => 0,
+            Behavior::Intermittent if self.rng.random_bool(0.5) => 0,
+            Behavior::Delaying => 1000,
+            _ => return true,
+        };
+        self.report.queued_weight += get_weight(id);
+        *self.report.weight_by_gateway.entry(gateway).or_default() += get_weight(id);
+        self.queue.push((gateway, id, self.now_ms + delay_ms));
+        true
+    }
+
+    fn complete_bundle(&mut self, id: BundleId) {
+        let bundle = &mut self.bundles[id as usize];
+        if !std::mem::replace(&mut bundle.is_answered, true) {
+            self.report.latencies_ms.push(self.now_ms - bundle.created_at_ms);
+            if self.now_ms <= self.scenario.duration_ms {
+                self.report.completed_weight += bundle.weight;
+            }
+            self.router.handle_completion(self.now_ms, id);
+        }
+    }
+
+    /// Also checks the router's side of the contract that the driver relies on.
+    fn apply_actions(&mut self) {
+        for action in self.router.poll_actions(self.now_ms) {
+            match action {
+                Action::Connect(gateway) => {
+                    let link = Link { blocked_until_ms: self.now_ms + STEP_MS, ..Link::default() };
+                    assert!(self.links.insert(gateway, link).is_none());
+                }
+                Action::Disconnect(gateway) => assert!(self.links.remove(&gateway).is_some()),
+                Action::Submit { bundle, gateway } | Action::Await { bundle, gateway } => {
+                    assert!(!self.bundles[bundle as usize].is_answered);
+                    self.links.get_mut(&gateway).unwrap().requests.push(action);
+                }
+            }
+        }
+        self.report.max_connection_count = self.report.max_connection_count.max(self.links.len());
+    }
+}
