@@ -5,7 +5,7 @@ const GATEWAY_WEIGHT_PER_MS: f64 = 2.2;
 /// The time constant of the load estimate.
 const WINDOW_MS: f64 = 500.0;
 /// The shortest time over which a load that has just started is averaged.
-const MIN_WINDOW_MS: f64 = 100.0;
+const MIN_WINDOW_MS: f64 = 50.0;
 /// The time for which the spread outlasts the need for it.
 const RETENTION_MS: u64 = 2000;
 
