@@ -1,0 +1,97 @@
+//! The client library's submissions through an honest gateway.
+
+use std::{sync::Arc, time::Duration};
+
+use pelham_client::{
+    Client, ClientOptions, KeyError, ResultHandler, SubmitError, Transfer, TransferResult,
+};
+use pelham_store::testing::EUR;
+use pelham_types::{CurrencyCode, MAX_PAYLOAD_BYTES, client_protocol::Refusal};
+use tokio::sync::mpsc;
+
+use crate::fixture::{Fixture, wait_until};
+
+#[tokio::test]
+async fn concurrent_submissions_of_one_id_agree_on_the_first_entry() {
+    let fixture = Fixture::start().await;
+    fixture.start_certifying();
+    let client = fixture.create_client(2);
+    let original = Transfer::new(3, EUR, 100).with_payload("original");
+    let changed = original.clone().with_payload("changed");
+    // Nothing yields between these calls, so all four transfers share a bundle.
+    let pending = [&original, &changed, &original, &changed]
+        .map(|transfer| client.try_submit(transfer.clone()).unwrap());
+    for (index, pending) in pending.into_iter().enumerate() {
+        let entry = match (index % 2, pending.await) {
+            (0, TransferResult::Certified(entry)) | (1, TransferResult::Conflict(entry)) => entry,
+            (_, result) => panic!("submission {index} got {result:?}"),
+        };
+        assert_eq!(entry.get_entry().instruction, original.to_instruction());
+        entry.to_receipt().verify(&fixture.network).unwrap();
+    }
+    assert_eq!(client.get_statistics().bundle_count, 1);
+}
+
+#[tokio::test]
+async fn handler_gets_each_result_once_under_backpressure_and_after_the_client_is_dropped() {
+    const TRANSFER_COUNT: u64 = 1500;
+    let fixture = Fixture::start().await;
+    fixture.start_certifying();
+    let options = ClientOptions { max_pending_bytes: 200_000, ..Default::default() };
+    let client = fixture.create_client_with(2, options);
+    let (sender, mut results) = mpsc::unbounded_channel();
+    let handler: Arc<dyn ResultHandler> =
+        Arc::new(move |tag, result| _ = sender.send((tag, result)));
+    for tag in 1..=TRANSFER_COUNT {
+        let transfer = Transfer::new(3, EUR, tag as i64).with_payload(vec![tag as u8; 100]);
+        client.submit_with(transfer, tag, &handler).await.unwrap();
+    }
+    drop((client, handler));
+    let mut tags = Vec::new();
+    while let Some((tag, result)) = results.recv().await {
+        let TransferResult::Certified(entry) = result else { panic!("{result:?}") };
+        assert_eq!(entry.get_entry().instruction.amount, tag as i64);
+        tags.push(tag);
+    }
+    tags.sort_unstable();
+    assert!(tags.into_iter().eq(1..=TRANSFER_COUNT));
+    wait_until(|| fixture.gateway.get_metrics().connection_count == 0).await;
+}
+
+#[tokio::test]
+async fn timeout_is_unknown_and_frees_the_reserved_memory() {
+    let fixture = Fixture::start().await;
+    let receipt_timeout = Duration::from_millis(200);
+    let options = ClientOptions { max_pending_bytes: 0, receipt_timeout, ..Default::default() };
+    let client = fixture.create_client_with(2, options);
+    let large = Transfer::new(3, EUR, 1).with_payload(vec![0; MAX_PAYLOAD_BYTES]);
+    let pending = client.try_submit(large.clone()).unwrap();
+    assert_eq!(client.try_submit(large.clone()).unwrap_err(), SubmitError::Overloaded);
+    assert!(matches!(pending.await, TransferResult::Unknown));
+    assert!(matches!(client.transfer(large).await, Ok(TransferResult::Unknown)));
+}
+
+#[tokio::test]
+async fn refused_bundle_is_resubmitted() {
+    let fixture = Fixture::start().await;
+    fixture.start_certifying();
+    *fixture.sink.refusal.lock() = Some(Refusal::Overloaded { retry_after_ms: 30 });
+    let client = fixture.create_client(2);
+    let pending = client.try_submit(Transfer::new(3, EUR, 1)).unwrap();
+    wait_until(|| client.get_statistics().refusal_count > 12).await;
+    *fixture.sink.refusal.lock() = None;
+    assert!(matches!(pending.await, TransferResult::Certified(_)));
+}
+
+#[tokio::test]
+async fn invalid_input_is_refused_locally() {
+    let fixture = Fixture::start().await;
+    let client = fixture.create_client(2);
+    let oversized = Transfer::new(3, EUR, 1).with_payload(vec![0; MAX_PAYLOAD_BYTES + 1]);
+    assert_eq!(client.try_submit(oversized).unwrap_err(), SubmitError::PayloadTooLarge(65_537));
+    let malformed = Transfer::new(3, CurrencyCode(*b"eu1"), 1);
+    assert_eq!(client.try_submit(malformed).unwrap_err(), SubmitError::MalformedCurrency);
+    let key = fixture.chain.lock().keys.client_keys[3].clone();
+    let result = Client::new(fixture.network.clone(), 2, key, ClientOptions::default());
+    assert_eq!(result.err(), Some(KeyError(2)));
+}

@@ -1,0 +1,260 @@
+//! Six listeners in front of one gateway and one store. The test decides when blocks are certified.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use pelham_bulk::{Bulk, BulkSetup};
+use pelham_client::{Client, ClientOptions};
+use pelham_faultfs::MemoryFileSystem;
+use pelham_gateway::{BundleSink, Gateway};
+use pelham_network::{
+    Identity,
+    stream::{Connection, Listener, MessageReader, MessageWriter, connect},
+};
+use pelham_store::{
+    StoreConfig,
+    testing::{TestBundle, TestChain, TestValidator},
+};
+use pelham_types::{
+    EncodedBundle, MemberIndex, MemberSet, Network,
+    client_protocol::{BlockEntries, ClientRequest, MAX_MESSAGE_BYTES, Refusal, ServerMessage},
+    wire,
+};
+use tokio::time::{sleep, timeout};
+
+/// Generous, because tests share a small machine.
+pub const TIMEOUT: Duration = Duration::from_secs(30);
+/// The validator whose responses a test may alter. It is also member 0's own.
+pub const DISHONEST_VALIDATOR: MemberIndex = 0;
+const HONEST_VALIDATOR: MemberIndex = 1;
+
+type Mutation = Box<dyn Fn(&mut ServerMessage) + Send + Sync>;
+
+pub struct Fixture {
+    pub network: Arc<Network>,
+    pub gateway: Arc<Gateway>,
+    pub sink: Arc<RecordingSink>,
+    pub chain: Mutex<TestChain>,
+    pub validator: Mutex<TestValidator>,
+    /// What [`DISHONEST_VALIDATOR`] answers at once to the next `Submit` or `Await`.
+    pub injected_outcomes: Mutex<Vec<BlockEntries>>,
+    bulk: Arc<Bulk>,
+    mutation: Mutex<Mutation>,
+}
+
+#[derive(Default)]
+pub struct RecordingSink {
+    pub bundles: Mutex<Vec<Arc<EncodedBundle>>>,
+    /// The answer to every submission. `NotReady` also makes the validator not ready.
+    pub refusal: Mutex<Option<Refusal>>,
+}
+
+/// A connection that speaks the protocol without the client library.
+pub struct RawClient {
+    pub reader: MessageReader,
+    pub writer: MessageWriter,
+}
+
+impl BundleSink for RecordingSink {
+    fn check_capacity(&self, _debtor: MemberIndex, _weight: u32) -> Result<(), Refusal> {
+        self.refusal.lock().clone().map_or(Ok(()), Err)
+    }
+
+    fn submit_bundle(&self, bundle: Arc<EncodedBundle>) -> Result<(), Refusal> {
+        self.bundles.lock().push(bundle);
+        Ok(())
+    }
+
+    fn is_ready(&self) -> bool {
+        *self.refusal.lock() != Some(Refusal::NotReady)
+    }
+}
+
+impl Fixture {
+    pub async fn start() -> Arc<Self> {
+        let chain = TestChain::new(6, 1);
+        let mut genesis = chain.keys.genesis.clone();
+        let client_keys: Vec<_> =
+            genesis.members.iter().map(|member| member.client_key.0).collect();
+        let get_identity = |index: usize| {
+            Identity::new(&chain.keys.validator_keys[index].identity.to_bytes(), chain.network.id.0)
+        };
+        let mut listeners = Vec::new();
+        for (index, member) in genesis.members.iter_mut().enumerate() {
+            let identity = get_identity(index);
+            let listener = Listener::bind("127.0.0.1:0", &identity, client_keys.clone());
+            let listener = listener.await.unwrap();
+            member.service_address = listener.get_local_address().to_string();
+            listeners.push(listener);
+        }
+        let network = Arc::new(Network::new(genesis).unwrap());
+        let (file_system, config) = (MemoryFileSystem::new(1), StoreConfig::default());
+        let validator = TestValidator::open(file_system, network.clone(), 0, config).unwrap();
+        let bulk = Bulk::new(BulkSetup {
+            network: network.clone(),
+            own_index: 0,
+            identity: get_identity(0),
+            source_ip: None,
+            store: validator.store.clone(),
+            response_filter: None,
+        });
+        let (store, sink) = (validator.store.clone(), Arc::new(RecordingSink::default()));
+        let fixture = Arc::new(Self {
+            gateway: Gateway::new(network.clone(), 0, store, bulk.clone(), sink.clone()),
+            network,
+            sink,
+            chain: Mutex::new(chain),
+            validator: Mutex::new(validator),
+            injected_outcomes: Mutex::default(),
+            bulk,
+            mutation: Mutex::new(Box::new(|_| {})),
+        });
+        for (index, listener) in (0..).zip(listeners) {
+            tokio::spawn(Arc::clone(&fixture).accept_connections(index, listener));
+        }
+        fixture
+    }
+
+    /// Certifies a block with the queued bundles every 20 ms from now on.
+    pub fn start_certifying(self: &Arc<Self>) {
+        let fixture = Arc::downgrade(self);
+        tokio::spawn(async move {
+            while let Some(fixture) = Weak::upgrade(&fixture) {
+                fixture.certify_queued_bundles();
+                sleep(Duration::from_millis(20)).await;
+            }
+        });
+    }
+
+    pub fn certify_queued_bundles(&self) {
+        let convert_bundle = |encoded: Arc<EncodedBundle>| TestBundle {
+            bundle: encoded.bundle.clone(),
+            payloads: Vec::new(),
+            chunks: encoded.chunks.clone(),
+        };
+        let queued = std::mem::take(&mut *self.sink.bundles.lock());
+        self.certify_block(queued.into_iter().map(convert_bundle).collect());
+    }
+
+    /// Executes and certifies a block with one batch of validator 0.
+    pub fn certify_block(&self, bundles: Vec<TestBundle>) {
+        for TestBundle { bundle, payloads, .. } in bundles.iter().filter(|x| !x.payloads.is_empty())
+        {
+            self.bulk
+                .cache_payloads(bundle.compute_digest(&self.network.id), payloads.clone().into());
+        }
+        let mut chain = self.chain.lock();
+        chain.add_block(if bundles.is_empty() { Vec::new() } else { vec![bundles] });
+        self.validator.lock().catch_up(&chain, true).unwrap();
+    }
+
+    pub fn generate_bundle(&self, debtor: MemberIndex, transfer_count: usize) -> TestBundle {
+        self.chain.lock().generate_bundle(debtor, transfer_count, 40)
+    }
+
+    /// Sets the change that [`DISHONEST_VALIDATOR`] makes to every message.
+    pub fn set_mutation(&self, mutation: impl Fn(&mut ServerMessage) + Send + Sync + 'static) {
+        *self.mutation.lock() = Box::new(mutation);
+    }
+
+    pub fn create_client(&self, member: MemberIndex) -> Client {
+        self.create_client_with(
+            member,
+            ClientOptions { read_timeout: TIMEOUT, ..Default::default() },
+        )
+    }
+
+    pub fn create_client_with(&self, member: MemberIndex, options: ClientOptions) -> Client {
+        let key = self.chain.lock().keys.client_keys[usize::from(member)].clone();
+        Client::new(self.network.clone(), member, key, options).unwrap()
+    }
+
+    pub async fn connect_raw(&self, member: MemberIndex) -> RawClient {
+        let seed = self.chain.lock().keys.client_keys[usize::from(member)].to_bytes();
+        let validator = &self.network.genesis.members[usize::from(HONEST_VALIDATOR)];
+        let identity = Identity::new(&seed, self.network.id.0);
+        let connection = connect(&validator.service_address, &identity, &validator.validator_key.0);
+        let (reader, writer) = connection.await.unwrap().split(MAX_MESSAGE_BYTES);
+        RawClient { reader, writer }
+    }
+
+    async fn accept_connections(self: Arc<Self>, index: MemberIndex, mut listener: Listener) {
+        loop {
+            let (member, connection) = listener.accept().await;
+            let (fixture, member) = (Arc::clone(&self), member as MemberIndex);
+            tokio::spawn(async move {
+                match index {
+                    DISHONEST_VALIDATOR => fixture.relay_with_mutation(member, connection).await,
+                    _ => fixture.gateway.serve_connection(member, connection).await,
+                }
+            });
+        }
+    }
+
+    fn take_injected_outcomes(&self, request: &[u8]) -> Vec<Vec<u8>> {
+        let (request_id, request): (u64, ClientRequest) = wire::decode_message(request).unwrap();
+        if !matches!(request, ClientRequest::Submit { .. } | ClientRequest::Await { .. }) {
+            return Vec::new();
+        }
+        let encode_outcomes = |entries| {
+            let (entries, carriers) = (Box::new(entries), MemberSet::default());
+            wire::encode_message(&(request_id, ServerMessage::Outcomes { entries, carriers }))
+        };
+        self.injected_outcomes.lock().drain(..).map(encode_outcomes).collect()
+    }
+
+    async fn relay_with_mutation(&self, member: MemberIndex, connection: Connection) {
+        let (mut reader, mut writer) = connection.split(MAX_MESSAGE_BYTES);
+        let mut upstream = self.connect_raw(member).await;
+        loop {
+            let result = tokio::select! {
+                request = reader.read_message() => {
+                    let Ok(Some(bytes)) = request else { return };
+                    for message in self.take_injected_outcomes(&bytes) {
+                        writer.write_message(&message).await.unwrap();
+                    }
+                    upstream.writer.write_message(&bytes).await
+                }
+                Ok(Some(bytes)) = upstream.reader.read_message() => {
+                    let mut response: (u64, ServerMessage) = wire::decode_message(&bytes).unwrap();
+                    self.mutation.lock()(&mut response.1);
+                    writer.write_message(&wire::encode_message(&response)).await
+                }
+            };
+            if result.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+impl RawClient {
+    pub async fn send_request(&mut self, request: ClientRequest) {
+        self.writer.write_message(&wire::encode_message(&(7u64, request))).await.unwrap();
+    }
+
+    pub async fn read_message(&mut self) -> ServerMessage {
+        let bytes = timeout(TIMEOUT, self.reader.read_message()).await.unwrap().unwrap().unwrap();
+        let (request_id, message): (u64, _) = wire::decode_message(&bytes).unwrap();
+        assert_eq!(request_id, 7);
+        message
+    }
+
+    pub async fn exchange_request(&mut self, request: ClientRequest) -> ServerMessage {
+        self.send_request(request).await;
+        self.read_message().await
+    }
+}
+
+/// Polls until `condition` holds, and panics after [`TIMEOUT`].
+pub async fn wait_until(condition: impl Fn() -> bool) {
+    let poll = async {
+        while !condition() {
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    timeout(TIMEOUT, poll).await.unwrap();
+}

@@ -1,0 +1,8 @@
+//! The gateway and the client library over real TLS connections, on a store without consensus.
+
+#![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
+
+mod client_submission;
+mod dishonest_validator;
+mod fixture;
+mod protocol;
