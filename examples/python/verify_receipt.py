@@ -13,7 +13,8 @@ from blake3 import blake3
 from eth_typing import BLSPubkey, BLSSignature
 from py_ecc.bls.g2_primitives import pubkey_to_G1, signature_to_G2, subgroup_check
 from py_ecc.bls.hash_to_curve import hash_to_G1
-from py_ecc.optimized_bls12_381 import G2, is_inf, pairing
+from py_ecc.optimized_bls12_381.optimized_curve import G2, is_inf
+from py_ecc.optimized_bls12_381.optimized_pairing import pairing
 
 JsonObject = dict[str, Any]
 

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::{Digest, hash_bytes, merkle::hash_leaf};
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::{CurrencyCode, MemberIndex};
 
@@ -17,9 +18,12 @@ pub const MAX_PAYLOAD_BYTES: usize = 64 * 1024;
 const REFERENCE_NAMESPACE: TransferId = uuid::uuid!("7c1e5a0e-52b1-4d0b-9f43-70656c68616d");
 
 /// Returns `reference` itself if it is a UUID, and otherwise its name-based (version 5) UUID.
+///
+/// The name is in Unicode NFC, because editors change the composition of accents without notice.
 pub fn derive_transfer_id(reference: &str) -> TransferId {
-    TransferId::try_parse(reference)
-        .unwrap_or_else(|_| TransferId::new_v5(&REFERENCE_NAMESPACE, reference.as_bytes()))
+    TransferId::try_parse(reference).unwrap_or_else(|_| {
+        TransferId::new_v5(&REFERENCE_NAMESPACE, reference.nfc().collect::<String>().as_bytes())
+    })
 }
 
 /// The part of a transfer that every validator executes.

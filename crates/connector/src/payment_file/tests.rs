@@ -53,6 +53,12 @@ fn every_way_of_saving_gives_the_same_payments() {
 }
 
 #[test]
+fn the_composition_of_accents_does_not_change_an_id() {
+    let text = format!("{HEADER}caf\u{e9},1,1,EUR\ncafe\u{301},1,1,EUR\n");
+    assert!(get_error(text).contains("line 3: the id repeats line 2"));
+}
+
+#[test]
 fn an_invalid_row_names_its_line_and_value() {
     for (row, expected) in [
         ("B,1,1.000,EUR", "line 5: amount \"1.000\" is ambiguous"),

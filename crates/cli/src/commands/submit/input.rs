@@ -48,11 +48,10 @@ impl Input {
         } else {
             (Content::Table(PaymentFile::check(reader, options)?), "outcomes.csv")
         };
-        let beside_input = path.with_extension(extension);
-        let output_path = match output_directory.zip(beside_input.file_name()) {
-            Some((directory, name)) => directory.join(name),
-            None => beside_input,
-        };
+        // A pipe such as /dev/stdin has no directory of its own to write to.
+        let directory = output_directory.or(path.parent().filter(|_| path.is_file()));
+        let name = Path::new(path.file_name().unwrap_or_default()).with_extension(extension);
+        let output_path = directory.unwrap_or(Path::new("")).join(name);
         Ok(Self { path: path.into(), output_path, content })
     }
 
