@@ -4,7 +4,9 @@ mod support;
 
 use std::fs;
 
-use pelham_types::OPERATOR;
+use pelham_types::{
+    BlockId, CastVote, Digest, Evidence, OPERATOR, SignedVotes, Statement, ValidatorKeys,
+};
 use serde_json::Value;
 use support::TestCluster;
 
@@ -142,4 +144,23 @@ fn usage_errors_exit_with_2_before_anything_is_sent() {
         test.run_as(member, arguments).expect_error(2, message);
     }
     test.run_command("balance --config none.toml").expect_error(2, "cannot read none.toml");
+}
+
+#[test]
+fn evidence_is_valid_only_for_a_conflict_and_its_signer() {
+    let test = TestCluster::create();
+    let key_file = test.get_path("cluster/members/3/validator.key");
+    let keys: ValidatorKeys = pelham_config::load_secret(&key_file).unwrap();
+    let sign_vote = |digest_byte, is_finalize| {
+        let block = BlockId { round: 9, digest: Digest([digest_byte; 32]) };
+        let votes = vec![CastVote { block, is_finalize }];
+        let statement = Statement::sign(&test.cluster.get_network().id, &keys.identity, 1, &votes);
+        SignedVotes { statement, votes }
+    };
+    for (signer, is_finalize, exit_code) in [(3, true, 0), (3, false, 1), (2, true, 1)] {
+        let statements = [sign_vote(1, false), sign_vote(2, is_finalize)];
+        let content = serde_json::to_vec(&Evidence { signer, statements }).unwrap();
+        fs::write(test.get_path("proof"), content).unwrap();
+        test.run_command("evidence proof --genesis cluster/genesis.json").expect_exit(exit_code);
+    }
 }

@@ -79,7 +79,7 @@ fn json_log_has_one_object_per_line() {
     let config = ValidatorConfig::load(&path).unwrap();
     ValidatorConfig { log_format: LogFormat::Json, ..config }.save(&path).unwrap();
     test.start_validators(0..6);
-    test.kill_validators([0]);
+    pelham_cluster::stop_children([test.take_validator(0)]);
     let log = fs::read_to_string(test.cluster.get_log_file(0)).unwrap();
     let events: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(events.iter().any(|event| event["level"] == "INFO" && event["phase"] == "ready"));

@@ -71,10 +71,10 @@ fn wiped_and_restored_validators_recover() {
         }
         test.spawn_validator(5, if is_restored { &["--recover"] } else { &[] });
         test.cluster.wait_until_ready([5], TIMEOUT).unwrap();
-        assert!(fs::read_to_string(test.cluster.get_log_file(5)).unwrap().contains("recovering"));
         let lookup = format!("lookup {} --validator 5 --json", transfer["id"].as_str().unwrap());
         assert_eq!(test.run_as(0, &lookup).expect_json(0), transfer);
-        test.kill_validators([5]);
+        stop_validator(&mut test, 5);
+        assert!(fs::read_to_string(test.cluster.get_log_file(5)).unwrap().contains("recovering"));
     }
     // With validators 0 and 1 down, every certificate needs the recovered validator.
     test.start_validators([5]);
@@ -140,5 +140,6 @@ fn write_error_stops_the_validator_and_leaves_a_usable_disk() {
     let message = test.cluster.check_not_exited(5).unwrap_err().to_string();
     assert!(message.contains("File too large"), "{message}");
     test.start_validators([5]);
+    stop_validator(&mut test, 5);
     assert!(!fs::read_to_string(test.cluster.get_log_file(5)).unwrap().contains("recovering"));
 }

@@ -10,6 +10,7 @@ use std::{
 use parking_lot::Mutex;
 use pelham_config::{PUBLIC_MODE, write_atomically};
 use pelham_types::{Evidence, FaultBounds, MemberIndex, MemberSet};
+use tokio::task::{JoinHandle, spawn_blocking};
 
 pub(crate) struct EvidenceStore {
     directory: PathBuf,
@@ -29,14 +30,14 @@ impl EvidenceStore {
         *self.signers.lock()
     }
 
-    /// Logs and saves `evidence` without blocking. Must be called inside the tokio runtime.
-    pub fn record_evidence(self: &Arc<Self>, evidence: Evidence) {
+    /// Starts a tokio task that logs and saves `evidence`, unless its signer already has some.
+    pub fn record_evidence(self: &Arc<Self>, evidence: Evidence) -> Option<JoinHandle<()>> {
         let signer = evidence.signer;
         if !self.signers.lock().insert(signer) {
-            return;
+            return None;
         }
         let store = self.clone();
-        tokio::task::spawn_blocking(move || {
+        Some(spawn_blocking(move || {
             let path = store.get_path(signer);
             let content = serde_json::to_vec_pretty(&evidence).expect("evidence has no maps");
             tracing::warn!(signer, file = %path.display(), "a validator signed conflicting votes");
@@ -44,10 +45,43 @@ impl EvidenceStore {
                 tracing::error!(signer, %error, "cannot save the evidence");
                 store.signers.lock().remove(signer);
             }
-        });
+        }))
     }
 
     fn get_path(&self, signer: MemberIndex) -> PathBuf {
         self.directory.join(format!("evidence-{signer}.json"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_crypto::signature::SigningKey;
+    use pelham_types::{Digest, SignedVotes, Statement};
+
+    use super::*;
+
+    fn build_evidence(signer: MemberIndex, sequence: u64) -> Evidence {
+        let key = SigningKey::from_bytes(&[1; 32]);
+        let statement = Statement::sign(&Digest::ZERO, &key, sequence, &[]);
+        let votes = SignedVotes { statement, votes: Vec::new() };
+        Evidence { signer, statements: [votes.clone(), votes] }
+    }
+
+    #[test]
+    fn first_evidence_against_a_signer_survives_restarts() {
+        let directory = tempfile::tempdir().unwrap();
+        let bounds = FaultBounds::from_validator_count(6).unwrap();
+        for sequence in [1, 2] {
+            let store = Arc::new(EvidenceStore::open(directory.path(), bounds));
+            assert_eq!(store.get_signers().contains(4), sequence == 2);
+            let runtime = tokio::runtime::Runtime::new().unwrap();
+            runtime.block_on(async {
+                if let Some(write) = store.record_evidence(build_evidence(4, sequence)) {
+                    write.await.unwrap();
+                }
+            });
+            let content = std::fs::read(directory.path().join("evidence-4.json")).unwrap();
+            assert_eq!(serde_json::from_slice::<Evidence>(&content).unwrap(), build_evidence(4, 1));
+        }
     }
 }

@@ -91,7 +91,9 @@ impl FrameLoop<'_> {
                 inbox.push_input(Input::Response(request_id, response));
             });
         }
-        evidence.into_iter().for_each(|evidence| self.evidence.record_evidence(evidence));
+        for evidence in evidence {
+            self.evidence.record_evidence(evidence);
+        }
     }
 }
 

@@ -5,9 +5,12 @@ use std::{io, sync::Arc, thread};
 use pelham_config::LogFormat;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 
 use crate::{RuntimeError, inbox::Inbox};
+
+const MAX_QUEUED_LOG_LINES: usize = 1024;
 
 /// Every program that can run a validator gets this allocator. See `journal/runtime.md`.
 #[global_allocator]
@@ -22,16 +25,21 @@ pub fn raise_descriptor_limit() {
 }
 
 /// Logs to standard error, filtered by `PELHAM_LOG`, unless the program has its own subscriber.
-pub fn start_logging(format: LogFormat) {
+///
+/// A thread does the writing, so a blocked or full destination costs log lines and never delays a
+/// frame. Dropping the result flushes them.
+pub fn start_logging(format: LogFormat) -> WorkerGuard {
     let filter = std::env::var("PELHAM_LOG").ok().and_then(|text| text.parse().ok());
     let filter = filter.unwrap_or_else(|| Targets::new().with_default(tracing::Level::INFO));
-    // A log on a full disk must not stop the validator before it can report its own error.
-    let layer = fmt::layer().with_writer(io::stderr).with_ansi(false).log_internal_errors(false);
+    let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_LOG_LINES);
+    let (writer, guard) = builder.thread_name("log").finish(io::stderr());
+    let layer = fmt::layer().with_writer(writer).with_ansi(false);
     let layer = match format {
         LogFormat::Text => layer.boxed(),
         LogFormat::Json => layer.json().flatten_event(true).boxed(),
     };
     tracing_subscriber::registry().with(layer).with(filter).try_init().ok();
+    guard
 }
 
 /// Makes a panic on any thread or task abort the process, whatever the build's panic strategy.
@@ -39,7 +47,7 @@ pub(crate) fn abort_on_panic() {
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {
         report_panic(information);
-        tracing::error!("a thread has panicked; the validator aborts and is safe to restart");
+        eprintln!("a thread has panicked; the validator aborts and is safe to restart");
         std::process::abort();
     }));
 }

@@ -53,22 +53,28 @@ struct Setup {
 /// Runs a validator on the calling thread, until SIGTERM, SIGINT or a fatal error.
 ///
 /// It takes over the process: it installs a logger, signal handlers and a panic hook. After a
-/// signal it writes a checkpoint. The caller must exit afterwards, because threads may remain.
+/// signal it writes a checkpoint. It logs the error that it returns. The caller must exit
+/// afterwards, because threads may remain.
 pub fn run_validator(
     config: ValidatorConfig,
     options: RunOptions,
     hooks: Hooks,
 ) -> Result<(), RuntimeError> {
-    process::start_logging(config.log_format);
+    let _log_writer = process::start_logging(config.log_format);
     process::abort_on_panic();
     process::raise_descriptor_limit();
-    let setup = Setup::load(config)?;
-    let runtime = build_runtime(setup.config.worker_thread_count)?;
-    let result = {
-        let _context = runtime.enter();
-        setup.run(options, hooks)
-    };
-    runtime.shutdown_background();
+    let result = Setup::load(config).and_then(|setup| {
+        let runtime = build_runtime(setup.config.worker_thread_count)?;
+        let context = runtime.enter();
+        let result = setup.run(options, hooks);
+        drop(context);
+        runtime.shutdown_background();
+        result
+    });
+    match &result {
+        Ok(()) => tracing::info!("stopped after a checkpoint"),
+        Err(error) => tracing::error!("stopped: {error}"),
+    }
     result
 }
 
@@ -117,7 +123,7 @@ impl Setup {
         let frame_loop = FrameLoop {
             mesh: self.start_mesh()?,
             clock: Clock::new(hooks.clock_offset_ms),
-            node: self.wrap_node(validator, store, hooks),
+            node: self.wrap_node(validator, store.clone(), hooks),
             inbox,
             prover: &prover,
             execution: &execution,
@@ -128,14 +134,10 @@ impl Setup {
         let result = frame_loop.run();
         prover.stop_proving();
         // After an error, the disk or the ledger is suspect, so no checkpoint may be written.
-        if result.is_err() {
-            std::mem::forget(execution);
-            return result;
-        }
+        result?;
         execution.finish_tasks();
         inbox.take_stop_result().unwrap_or(Ok(()))?;
-        tracing::info!("stopped after a checkpoint");
-        Ok(())
+        Ok(store.save_repair_progress()?)
     }
 
     fn get_member(&self) -> &Member {

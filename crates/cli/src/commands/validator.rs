@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 
-use anyhow::anyhow;
 use pelham_config::ValidatorConfig;
 use pelham_runtime::{Hooks, RunOptions, RuntimeError, run_validator};
 
@@ -23,10 +22,10 @@ pub enum Action {
 
 pub fn run(Action::Run { config, recover }: Action) -> anyhow::Result<Exit> {
     let options = RunOptions { is_recovery_requested: recover };
-    match run_validator(ValidatorConfig::load(&config)?, options, Hooks::default()) {
-        Ok(()) => Ok(Exit::Success),
-        Err(RuntimeError::Config(error)) => Err(error.into()),
-        // The message already includes its cause.
-        Err(error) => Err(Exit::Rejected.wrap_error(anyhow!("{error}"))),
-    }
+    // The validator has logged its error, in the configured format.
+    Ok(match run_validator(ValidatorConfig::load(&config)?, options, Hooks::default()) {
+        Ok(()) => Exit::Success,
+        Err(RuntimeError::Config(_)) => Exit::Usage,
+        Err(_) => Exit::Rejected,
+    })
 }
