@@ -12,9 +12,10 @@ use pelham_network::{
     Identity,
     stream::{MessageReader, MessageWriter, connect_from},
 };
+use pelham_store::MAX_RESPONSE_BYTES;
 use pelham_types::{
     Member, MemberIndex, Network,
-    peer_protocol::{PeerRequest, PeerResponse},
+    peer_protocol::{MAX_REQUEST_ITEMS, PeerRequest, PeerResponse},
     wire,
 };
 use tokio::{
@@ -23,7 +24,7 @@ use tokio::{
 };
 
 /// A response holds items up to the store's limit, and one more of at most 600 KB.
-const MAX_MESSAGE_BYTES: usize = 2 * pelham_store::MAX_RESPONSE_BYTES;
+const MAX_MESSAGE_BYTES: usize = 2 * MAX_RESPONSE_BYTES;
 const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 4;
 /// A further request cancels the oldest, so that stalled requests never block a new one.
 const MAX_REQUESTS_PER_PEER: usize = 32;
@@ -160,4 +161,20 @@ async fn exchange_on_stream(
         idle_streams.push((reader, writer));
     }
     Some(response)
+}
+
+/// Splits `items` into groups that each fit in one request, and whose data fits in one response.
+pub fn split_into_requests<T>(mut items: &[T], count_bytes: impl Fn(&T) -> usize) -> Vec<&[T]> {
+    let mut groups = Vec::new();
+    while !items.is_empty() {
+        let mut total_bytes = 0;
+        let fitting = items.iter().take(MAX_REQUEST_ITEMS).take_while(|item| {
+            total_bytes += count_bytes(item);
+            total_bytes <= MAX_RESPONSE_BYTES
+        });
+        let (group, remainder) = items.split_at(fitting.count().max(1));
+        groups.push(group);
+        items = remainder;
+    }
+    groups
 }

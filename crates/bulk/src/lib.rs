@@ -3,19 +3,20 @@
 //! - [`Bulk::send_request`] and [`Bulk::serve_connection`] exchange
 //!   [`PeerRequest`]s and [`PeerResponse`]s. A connection carries one request at a time.
 //! - [`Bulk::read_payloads`] returns any certified transfer's payload: from a cache, from the
-//!   batch's author, or by reconstruction from chunks. It trusts only the debtor's chunk root.
+//!   batch's author, or by reconstruction from chunks. It trusts only what the debtor signed.
 //! - [`Bulk::run_repair`] recomputes the chunks that this validator missed.
 //!
 //! All of it needs a tokio runtime. Disk reads and erasure coding run on its blocking threads.
 
 #![forbid(unsafe_code)]
 
+mod authors;
 mod blocking;
 mod chunk_collector;
 mod client;
-mod fetch;
 mod payloads;
 mod rate_limiter;
+mod reconstruction;
 mod repair;
 mod server;
 
@@ -26,7 +27,7 @@ use parking_lot::Mutex;
 use pelham_network::Identity;
 use pelham_store::{BoundedCache, Store};
 use pelham_types::{
-    Digest, MemberIndex, Network,
+    Digest, EncodedBundle, MemberIndex, Network,
     peer_protocol::{PeerRequest, PeerResponse},
 };
 use tokio::sync::Semaphore;
@@ -36,10 +37,10 @@ use self::{client::Client, server::Server};
 
 /// The size limit of the payloads that this validator keeps as their gateway.
 const AUTHORED_CACHE_BYTES: usize = 32 << 20;
-/// The size limit of the payloads that this validator has fetched for its clients.
-const FETCHED_CACHE_BYTES: usize = 16 << 20;
-/// The most groups of bundles that are fetched at a time.
-const MAX_CONCURRENT_FETCHES: usize = 16;
+/// The size limit of the payloads that this validator has reconstructed for its clients.
+const RECONSTRUCTED_CACHE_BYTES: usize = 16 << 20;
+/// The most groups of bundles that are reconstructed at a time.
+const MAX_CONCURRENT_RECONSTRUCTIONS: usize = 16;
 
 /// Replaces the response to a peer's request, or returns `None` to send nothing. For fault tests.
 pub type ResponseFilter =
@@ -71,8 +72,8 @@ pub struct Bulk {
     client: Arc<Client>,
     server: Server,
     authored_payloads: Arc<PayloadCache>,
-    fetched_payloads: PayloadCache,
-    fetch_permits: Semaphore,
+    reconstructed_payloads: PayloadCache,
+    reconstruction_permits: Semaphore,
 }
 
 impl Bulk {
@@ -86,8 +87,8 @@ impl Bulk {
             own_index,
             store,
             authored_payloads: Arc::new(Mutex::new(BoundedCache::new(AUTHORED_CACHE_BYTES))),
-            fetched_payloads: Mutex::new(BoundedCache::new(FETCHED_CACHE_BYTES)),
-            fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
+            reconstructed_payloads: Mutex::new(BoundedCache::new(RECONSTRUCTED_CACHE_BYTES)),
+            reconstruction_permits: Semaphore::new(MAX_CONCURRENT_RECONSTRUCTIONS),
         })
     }
 
@@ -99,8 +100,24 @@ impl Bulk {
 
     /// Keeps the concatenated `payloads` of a bundle that this validator has checked as its
     /// gateway, so that readers need no reconstruction while the bundle is recent.
-    pub fn cache_payloads(&self, bundle_digest: Digest, payloads: Bytes) {
+    pub fn cache_payloads(&self, bundle: &EncodedBundle, payloads: Bytes) {
         let size_bytes = payloads.len();
-        self.authored_payloads.lock().insert(bundle_digest, payloads, size_bytes);
+        self.authored_payloads.lock().insert(bundle.digest, payloads, size_bytes);
+        self.server.prepay_deliveries(&bundle.bundle);
+    }
+
+    /// Sends `request`, or answers it locally. It continues if the result is dropped, so that a
+    /// late response does not cost its connection.
+    fn spawn_request(
+        &self,
+        peer: MemberIndex,
+        request: PeerRequest,
+    ) -> impl Future<Output = PeerResponse> + use<> {
+        let (client, store) = (self.client.clone(), self.store.clone());
+        let task = match peer == self.own_index {
+            true => tokio::task::spawn_blocking(move || store.handle_peer_request(&request)),
+            false => tokio::spawn(async move { client.send_request(peer, &request).await }),
+        };
+        async { task.await.unwrap_or(PeerResponse::Unavailable) }
     }
 }

@@ -1,19 +1,19 @@
-//! Reading the payloads of certified entries.
+//! Reading the payloads of certified entries: from a cache, from the author, or from chunks.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use pelham_crypto::erasure::ErasureCode;
 use pelham_store::{PayloadCommitment, Store, StoreError};
 use pelham_types::{
-    Instruction,
     client_protocol::{Cursor, PayloadResult},
-    peer_protocol::BundleAddress,
+    peer_protocol::{BundleAddress, PayloadRange},
 };
 
-use crate::{Bulk, blocking::run_blocking, fetch::split_into_groups};
+use crate::{Bulk, authors::AuthorQuery, blocking::run_blocking, client::split_into_requests};
 
-/// The most groups of bundles that one read fetches at a time.
+/// The most groups of bundles that one read reconstructs at a time.
 const MAX_GROUPS_PER_READ: usize = 4;
 
 /// A failure to read payloads.
@@ -28,65 +28,79 @@ pub enum PayloadError {
     Store(#[from] StoreError),
 }
 
-/// One requested payload within its bundle.
-struct PayloadSlice {
-    result_index: usize,
-    instruction: Instruction,
-    range: Range<usize>,
-}
-
-type SlicesByBundle = BTreeMap<BundleAddress, (PayloadCommitment, Vec<PayloadSlice>)>;
-
 impl Bulk {
-    /// Returns the payload of the certified entry at each of `cursors`.
+    /// Returns the payload of the certified entry at each of `cursors`. An available payload
+    /// always matches its instruction's hash.
     pub async fn read_payloads(
         &self,
         cursors: &[Cursor],
     ) -> Result<Vec<PayloadResult>, PayloadError> {
-        let (store, owned_cursors) = (self.store.clone(), cursors.to_vec());
-        let slices = run_blocking(move || locate_payloads(&store, &owned_cursors)).await?;
-        let bundles: Vec<_> = slices.values().map(|(bundle, _)| *bundle).collect();
-        let fetches: Vec<_> =
-            split_into_groups(&bundles).into_iter().map(|group| self.fetch_group(group)).collect();
-        let mut groups = stream::iter(fetches).buffered(MAX_GROUPS_PER_READ);
-        let mut results = vec![PayloadResult::BadEncoding; cursors.len()];
-        let mut slices = slices.values();
-        while let Some(group) = groups.next().await {
-            for (fetched, (bundle, slices)) in group.into_iter().zip(&mut slices) {
-                if let PayloadResult::Available(data) =
-                    fetched.payloads.ok_or(PayloadError::Unavailable)?
-                {
-                    extract_payloads(&data, slices, &mut results);
-                    let size_bytes = data.len();
-                    self.fetched_payloads.lock().insert(bundle.digest, data, size_bytes);
-                }
-            }
+        let (store, cursors) = (self.store.clone(), cursors.to_vec());
+        let (bundles, queries) = run_blocking(move || locate_payloads(&store, &cursors)).await?;
+        let mut results: Vec<_> = queries.iter().map(|x| self.find_cached_payload(x)).collect();
+        self.fetch_from_authors(&queries, &mut results).await;
+        self.reconstruct_payloads(&bundles, &queries, &mut results).await?;
+        let convert_result =
+            |x: Option<_>| x.map_or(PayloadResult::BadEncoding, PayloadResult::Available);
+        Ok(results.into_iter().map(convert_result).collect())
+    }
+
+    fn find_cached_payload(&self, query: &AuthorQuery) -> Option<Bytes> {
+        let PayloadRange { bundle_digest, length, .. } = query.get_range();
+        let code = self.network.erasure_code;
+        if *length == 0 && query.is_answered_by(code, &[]) {
+            return Some(Bytes::new());
         }
-        Ok(results)
+        let authored = self.authored_payloads.lock().get(bundle_digest);
+        let data = authored.or_else(|| self.reconstructed_payloads.lock().get(bundle_digest))?;
+        extract_payload(code, &data, query)
+    }
+
+    /// Sets each unset item of `results`, unless it is badly encoded.
+    async fn reconstruct_payloads(
+        &self,
+        bundles: &[PayloadCommitment],
+        queries: &[AuthorQuery],
+        results: &mut [Option<Bytes>],
+    ) -> Result<(), PayloadError> {
+        let mut indexes_by_bundle = BTreeMap::<BundleAddress, Vec<usize>>::new();
+        for index in (0..results.len()).filter(|index| results[*index].is_none()) {
+            indexes_by_bundle.entry(bundles[index].address).or_default().push(index);
+        }
+        let missing: Vec<_> = indexes_by_bundle.values().map(|x| bundles[x[0]]).collect();
+        let groups = split_into_requests(&missing, |bundle| bundle.payload_length);
+        let tasks: Vec<_> = groups.into_iter().map(|x| self.reconstruct_bundles(x)).collect();
+        let mut outputs = stream::iter(tasks).buffered(MAX_GROUPS_PER_READ).flat_map(stream::iter);
+        for (bundle, indexes) in missing.iter().zip(indexes_by_bundle.values()) {
+            let output = outputs.next().await.flatten().ok_or(PayloadError::Unavailable)?;
+            let PayloadResult::Available(data) = output else { continue };
+            for &index in indexes {
+                results[index] = extract_payload(self.network.erasure_code, &data, &queries[index]);
+            }
+            self.reconstructed_payloads.lock().insert(bundle.digest, data, bundle.payload_length);
+        }
+        Ok(())
     }
 }
 
-fn locate_payloads(store: &Store, cursors: &[Cursor]) -> Result<SlicesByBundle, PayloadError> {
-    let mut slices = SlicesByBundle::new();
-    for (result_index, &cursor) in cursors.iter().enumerate() {
+/// Returns the bundle and the query of each of `cursors`.
+fn locate_payloads(
+    store: &Store,
+    cursors: &[Cursor],
+) -> Result<(Vec<PayloadCommitment>, Vec<AuthorQuery>), PayloadError> {
+    let locate_payload = |&cursor: &Cursor| {
         let block = store.get_block(cursor.height)?.ok_or(PayloadError::NoEntry(cursor))?;
         let (bundle, range) =
             block.locate_payload(cursor.position).ok_or(PayloadError::NoEntry(cursor))?;
-        let instruction = block.entries[cursor.position as usize].instruction;
-        let slice = PayloadSlice { result_index, instruction, range };
-        slices.entry(bundle.address).or_insert_with(|| (bundle, Vec::new())).1.push(slice);
-    }
-    Ok(slices)
+        let hash = block.entries[cursor.position as usize].instruction.payload_hash;
+        Ok((bundle, AuthorQuery::for_payload(&bundle, range, hash)))
+    };
+    cursors.iter().map(locate_payload).collect()
 }
 
-/// Sets the result of each slice that matches its instruction's hash. The payloads are copied, so
-/// that a small one does not retain its whole bundle.
-fn extract_payloads(data: &[u8], slices: &[PayloadSlice], results: &mut [PayloadResult]) {
-    for PayloadSlice { result_index, instruction, range } in slices {
-        if let Some(payload) = data.get(range.clone())
-            && instruction.matches_payload(payload)
-        {
-            results[*result_index] = PayloadResult::Available(Bytes::copy_from_slice(payload));
-        }
-    }
+/// Returns the payload within its bundle's `data` if it matches its hash. It is copied, so that it
+/// does not retain the whole bundle.
+fn extract_payload(code: ErasureCode, data: &[u8], query: &AuthorQuery) -> Option<Bytes> {
+    let payload = query.get_range().select_bytes(data)?;
+    query.is_answered_by(code, payload).then(|| Bytes::copy_from_slice(payload))
 }

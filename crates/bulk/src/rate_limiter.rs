@@ -1,7 +1,7 @@
 //! Limits on the CPU time that each peer's requests may use.
 //!
 //! Each peer has a small token bucket, whose rate is such that f peers together use
-//! [`FLOOD_CPU_SHARE`]. A peer that overdraws it is *throttled*: its next request waits until the
+//! a fixed share. A peer that overdraws it is *throttled*: its next request waits until the
 //! debt is repaid. The repayment rate falls with the square of the number of throttled peers, down
 //! to the bucket's rate. So one validator that catches up is served fast, f peers that flood get
 //! little, and a peer within its bucket never waits.
@@ -11,11 +11,10 @@ use std::time::Duration;
 use pelham_types::{FaultBounds, MemberIndex};
 use tokio::time::Instant;
 
-/// The fraction of a core that f flooding peers get together.
-const FLOOD_CPU_SHARE: f64 = 0.015;
 /// The fraction of a core that a single throttled peer gets.
 const SINGLE_PEER_CPU_SHARE: f64 = 0.2;
 const BUCKET_CAPACITY: Duration = Duration::from_millis(4);
+const MAX_GRANTED_CREDIT: Duration = Duration::from_millis(100);
 /// A peer counts as throttled for this long after it has repaid its debt.
 const THROTTLE_MEMORY: Duration = Duration::from_secs(1);
 
@@ -26,6 +25,8 @@ struct Bucket {
     /// In the future while the peer has a debt.
     updated_at: Instant,
     throttled_until: Instant,
+    /// Spent before `credit`.
+    granted_credit: Duration,
 }
 
 #[derive(Debug)]
@@ -35,11 +36,17 @@ pub struct RateLimiter {
 }
 
 impl RateLimiter {
-    pub fn new(bounds: FaultBounds, now: Instant) -> Self {
-        let bucket = Bucket { credit: BUCKET_CAPACITY, updated_at: now, throttled_until: now };
+    /// `flood_cpu_share` is the fraction of a core that f flooding peers get together.
+    pub fn new(bounds: FaultBounds, flood_cpu_share: f64, now: Instant) -> Self {
+        let bucket = Bucket {
+            credit: BUCKET_CAPACITY,
+            updated_at: now,
+            throttled_until: now,
+            granted_credit: Duration::ZERO,
+        };
         Self {
             buckets: vec![bucket; bounds.validator_count],
-            base_cpu_share: FLOOD_CPU_SHARE / bounds.byzantine_count.max(1) as f64,
+            base_cpu_share: flood_cpu_share / bounds.byzantine_count.max(1) as f64,
         }
     }
 
@@ -48,9 +55,19 @@ impl RateLimiter {
         self.buckets[usize::from(peer)].updated_at.saturating_duration_since(now)
     }
 
+    /// Lets `peer`, if it is a member, use `cpu_time` beyond its bucket.
+    pub fn grant_credit(&mut self, peer: MemberIndex, cpu_time: Duration) {
+        if let Some(bucket) = self.buckets.get_mut(usize::from(peer)) {
+            bucket.granted_credit = (bucket.granted_credit + cpu_time).min(MAX_GRANTED_CREDIT);
+        }
+    }
+
     /// Records that a request of `peer` has used `cpu_time`.
     pub fn charge_peer(&mut self, peer: MemberIndex, cpu_time: Duration, now: Instant) {
         let bucket = &mut self.buckets[usize::from(peer)];
+        let granted_part = cpu_time.min(bucket.granted_credit);
+        bucket.granted_credit -= granted_part;
+        let cpu_time = cpu_time - granted_part;
         let refill = now.saturating_duration_since(bucket.updated_at).mul_f64(self.base_cpu_share);
         let credit = (bucket.credit + refill).min(BUCKET_CAPACITY);
         bucket.credit = credit.saturating_sub(cpu_time);
@@ -75,7 +92,7 @@ mod tests {
     /// another peer that sends five small requests a second.
     fn simulate_flood(flooder_count: MemberIndex) -> (f64, Duration) {
         let (start, request_cost) = (Instant::now(), Duration::from_millis(2));
-        let mut limiter = RateLimiter::new(FaultBounds::new(120, 33, 10).unwrap(), start);
+        let mut limiter = RateLimiter::new(FaultBounds::new(120, 33, 10).unwrap(), 0.015, start);
         let (mut used, mut longest_delay) = (Duration::ZERO, Duration::ZERO);
         for elapsed_ms in 0..60_000 {
             let now = start + Duration::from_millis(elapsed_ms);
@@ -98,6 +115,18 @@ mod tests {
         let (cpu_share, longest_delay) = simulate_flood(33);
         assert!((0.014..0.02).contains(&cpu_share), "{cpu_share}");
         assert_eq!(longest_delay, Duration::ZERO);
+    }
+
+    #[test]
+    fn granted_credit_is_spent_once() {
+        let now = Instant::now();
+        let mut limiter = RateLimiter::new(FaultBounds::new(120, 33, 10).unwrap(), 0.015, now);
+        limiter.grant_credit(1, Duration::from_millis(50));
+        limiter.grant_credit(120, Duration::from_millis(50));
+        for is_delayed in [false, true] {
+            limiter.charge_peer(1, Duration::from_millis(50), now);
+            assert_eq!(limiter.get_delay(1, now) > Duration::ZERO, is_delayed);
+        }
     }
 
     #[test]

@@ -7,15 +7,11 @@
 use std::time::Duration;
 
 use pelham_crypto::erasure::ErasureCode;
-use pelham_store::{MissingBatch, RepairedBatch, Store, StoreError};
+use pelham_store::{MissingBatch, PayloadCommitment, RepairedBatch, Store, StoreError};
 use pelham_types::{Height, MemberIndex, client_protocol::PayloadResult};
 use tokio::time::{Instant, sleep};
 
-use crate::{
-    Bulk,
-    blocking::run_blocking,
-    fetch::{FetchedBundle, split_into_groups},
-};
+use crate::{Bulk, authors::AuthorQuery, blocking::run_blocking, client::split_into_requests};
 
 /// The share of a core up to [`LIGHT_LOAD_PER_SECOND`].
 const MAX_CPU_SHARE: f64 = 0.5;
@@ -28,11 +24,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 
-// The CPU time of a step, on this validator and its peers together.
+// The CPU time of a step, on this validator and its peers together. See journal/bulk-requests.md.
 const STEP_CPU_TIME: Duration = Duration::from_micros(500);
-const BUNDLE_CPU_TIME: Duration = Duration::from_micros(150);
-const CHUNK_CPU_TIME: Duration = Duration::from_micros(80);
+const BUNDLE_CPU_TIME: Duration = Duration::from_micros(400);
 const BYTE_CPU_TIME: Duration = Duration::from_nanos(6);
+// The additional CPU time of reconstruction.
+const CHUNK_REQUEST_CPU_TIME: Duration = Duration::from_micros(170);
+const CHUNK_CPU_TIME: Duration = Duration::from_micros(35);
+const RECONSTRUCTED_BYTE_CPU_TIME: Duration = Duration::from_nanos(8);
 
 /// Estimates the ledger's load. The estimate rises at once and halves with each sample.
 struct LoadMeter {
@@ -105,23 +104,49 @@ impl Bulk {
             }
         };
         let bundles: Vec<_> = batches.iter().flat_map(|batch| &batch.bundles).copied().collect();
-        let mut fetched = Vec::with_capacity(bundles.len());
-        for group in split_into_groups(&bundles) {
-            fetched.extend(self.fetch_group(group).await);
-        }
-        let (store, code, own_index) =
-            (self.store.clone(), self.network.erasure_code, self.own_index);
-        let byte_count: usize = bundles.iter().map(|bundle| bundle.payload_length).sum();
-        let chunk_count =
-            fetched.iter().filter(|x| x.has_used_chunks).count() * code.get_data_chunk_count();
+        let (fetched, cpu_time) = self.fetch_bundles(&bundles).await;
+        let (store, code) = (self.store.clone(), self.network.erasure_code);
+        let own_index = self.own_index;
         run_blocking(move || store_chunks(&store, code, own_index, &batches, &fetched)).await?;
-        Ok(Some(
-            STEP_CPU_TIME
-                + BUNDLE_CPU_TIME * bundles.len() as u32
-                + CHUNK_CPU_TIME * chunk_count as u32
-                + BYTE_CPU_TIME * byte_count as u32,
-        ))
+        Ok(Some(STEP_CPU_TIME + cpu_time))
     }
+
+    /// Returns the payloads of each of `bundles` if they can be fetched, and the estimated CPU time.
+    async fn fetch_bundles(
+        &self,
+        bundles: &[PayloadCommitment],
+    ) -> (Vec<Option<PayloadResult>>, Duration) {
+        let queries: Vec<_> = bundles.iter().map(AuthorQuery::for_bundle).collect();
+        let mut answers = vec![None; bundles.len()];
+        self.fetch_from_authors(&queries, &mut answers).await;
+        let mut cpu_time = estimate_cpu_time(bundles, BUNDLE_CPU_TIME, BYTE_CPU_TIME);
+        let missing = bundles.iter().zip(&answers).filter(|(_, answer)| answer.is_none());
+        let missing: Vec<_> = missing.map(|(bundle, _)| *bundle).collect();
+        let peer_count = self.network.bounds.get_data_chunk_count() as u32;
+        let mut reconstructed = Vec::with_capacity(missing.len());
+        for group in split_into_requests(&missing, |bundle| bundle.payload_length) {
+            reconstructed.extend(self.reconstruct_bundles(group).await);
+            cpu_time += CHUNK_REQUEST_CPU_TIME * peer_count
+                + estimate_cpu_time(
+                    group,
+                    CHUNK_CPU_TIME * peer_count,
+                    RECONSTRUCTED_BYTE_CPU_TIME,
+                );
+        }
+        let mut reconstructed = reconstructed.into_iter();
+        let results = answers.into_iter().map(|answer| {
+            answer.map(PayloadResult::Available).or_else(|| reconstructed.next().flatten())
+        });
+        (results.collect(), cpu_time)
+    }
+}
+
+fn estimate_cpu_time(
+    bundles: &[PayloadCommitment],
+    per_bundle: Duration,
+    per_byte: Duration,
+) -> Duration {
+    bundles.iter().map(|bundle| per_bundle + per_byte * bundle.payload_length as u32).sum()
 }
 
 /// Stores the chunks of the batches whose bundles were all fetched, and postpones the others.
@@ -130,9 +155,9 @@ fn store_chunks(
     code: ErasureCode,
     own_index: MemberIndex,
     batches: &[MissingBatch],
-    mut fetched: &[FetchedBundle],
+    mut fetched: &[Option<PayloadResult>],
 ) -> Result<(), StoreError> {
-    let compute_chunk = |bundle: &FetchedBundle| match bundle.payloads.as_ref()? {
+    let compute_chunk = |payloads: &Option<PayloadResult>| match payloads.as_ref()? {
         PayloadResult::Available(data) => Some(Some(code.encode(data).get_chunk(own_index))),
         PayloadResult::BadEncoding => Some(None),
     };

@@ -3,14 +3,14 @@
 //! Requests for the ledger and requests for payloads have separate limits, so that a peer's
 //! payload reads and repairs never delay a fetch on which its execution waits.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use pelham_network::stream::{Connection, MessageWriter};
-use pelham_store::{MAX_RESPONSE_BYTES, ResponseBudget, Store};
+use pelham_store::{MAX_RESPONSE_BYTES, ResponseBudget};
 use pelham_types::{
-    FaultBounds, MemberIndex,
-    peer_protocol::{BundleAddress, MAX_REQUEST_ITEMS, PeerRequest, PeerResponse},
+    Bundle, FaultBounds, Instruction, MemberIndex,
+    peer_protocol::{MAX_REQUEST_ITEMS, PayloadRange, PeerRequest, PeerResponse},
     wire,
 };
 use tokio::{
@@ -28,13 +28,18 @@ use crate::{
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// A request that would wait longer for its rate limit gets `Unavailable` after this delay, which
 /// also limits the rate of refusals.
-const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(250);
+pub const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(250);
 /// Bounds the memory of responses that a peer does not read.
 const MAX_RESPONSES_PER_PEER: usize = 3;
 const MAX_CONCURRENT_READS: usize = 8;
 /// The CPU time of a request outside the store: wake-ups, system calls and TLS.
-const REQUEST_CPU_TIME: Duration = Duration::from_micros(40);
+const REQUEST_CPU_TIME: Duration = Duration::from_micros(80);
 const RESPONSE_BYTE_CPU_TIME: Duration = Duration::from_nanos(1);
+/// The fractions of a core that f flooding peers get together, for each class of requests.
+const LEDGER_FLOOD_CPU_SHARE: f64 = 0.025;
+const PAYLOAD_FLOOD_CPU_SHARE: f64 = 0.015;
+/// A creditor's validator may use this much beyond its rate limit for each byte that it is sent.
+const PREPAID_BYTE_CPU_TIME: Duration = Duration::from_nanos(4);
 
 pub struct Server {
     ledger_limits: Limits,
@@ -61,12 +66,24 @@ impl Server {
             response_permits: Semaphore::new(MAX_RESPONSES_PER_PEER),
             read_lock: tokio::sync::Mutex::default(),
         };
-        let create_limits = || Limits {
-            rate_limiter: Mutex::new(RateLimiter::new(bounds, Instant::now())),
+        let create_limits = |flood_cpu_share| Limits {
+            rate_limiter: Mutex::new(RateLimiter::new(bounds, flood_cpu_share, Instant::now())),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             peers: bounds.iter_members().map(create_peer).collect(),
         };
-        Self { ledger_limits: create_limits(), payload_limits: create_limits(), response_filter }
+        Self {
+            ledger_limits: create_limits(LEDGER_FLOOD_CPU_SHARE),
+            payload_limits: create_limits(PAYLOAD_FLOOD_CPU_SHARE),
+            response_filter,
+        }
+    }
+
+    /// Lets the creditors' validators fetch their payloads of `bundle` at any rate.
+    pub fn prepay_deliveries(&self, bundle: &Bundle) {
+        let mut rate_limiter = self.payload_limits.rate_limiter.lock();
+        for Instruction { creditor, payload_length, .. } in &bundle.instructions {
+            rate_limiter.grant_credit(*creditor, PREPAID_BYTE_CPU_TIME * *payload_length);
+        }
     }
 }
 
@@ -124,7 +141,7 @@ impl Bulk {
         let filter = self.server.response_filter.clone();
         let read_response = move || {
             let mut response = match &request {
-                PeerRequest::Payloads(addresses) => serve_payloads(&store, &cache, addresses),
+                PeerRequest::Payloads(ranges) => serve_payloads(&cache, ranges),
                 _ => store.handle_peer_request(&request),
             };
             if let Some(filter) = filter {
@@ -141,18 +158,15 @@ impl Bulk {
     }
 }
 
-fn serve_payloads(
-    store: &Arc<Store>,
-    cache: &PayloadCache,
-    addresses: &[BundleAddress],
-) -> PeerResponse {
-    if addresses.len() > MAX_REQUEST_ITEMS {
+fn serve_payloads(cache: &PayloadCache, ranges: &[PayloadRange]) -> PeerResponse {
+    if ranges.len() > MAX_REQUEST_ITEMS {
         return PeerResponse::Unavailable;
     }
-    let Ok(digests) = store.find_bundle_digests(addresses) else {
-        return PeerResponse::Unavailable;
+    let mut budget = ResponseBudget::new(MAX_RESPONSE_BYTES);
+    let read_range = |range: &PayloadRange| {
+        let payloads = cache.lock().get(&range.bundle_digest)?;
+        let bytes = range.select_bytes(&payloads)?;
+        budget.try_spend(bytes.len()).then(|| payloads.slice_ref(bytes))
     };
-    let (cache, mut budget) = (cache.lock(), ResponseBudget::new(MAX_RESPONSE_BYTES));
-    let payloads = digests.iter().map(|digest| cache.get(digest.as_ref()?));
-    PeerResponse::Payloads(payloads.map(|x| x.filter(|x| budget.try_spend(x.len()))).collect())
+    PeerResponse::Payloads(ranges.iter().map(read_range).collect())
 }

@@ -107,19 +107,19 @@ impl Gateway {
         payloads: Bytes,
     ) -> Result<Admission, Refusal> {
         let encoded =
-            EncodedBundle::new(&self.network, bundle, &payloads).map_err(refuse_bundle)?;
+            Arc::new(EncodedBundle::new(&self.network, bundle, &payloads).map_err(refuse_bundle)?);
         let digest = encoded.digest;
         let ids = encoded.bundle.instructions.iter().map(|instruction| instruction.id).collect();
         let admission = self.register_waiter(requester, digest, ids)?;
         if matches!(admission, Admission::Executed(_)) || self.waiters.lock().is_queued(&digest) {
             return Ok(admission);
         }
-        if let Err(refusal) = self.sink.submit_bundle(Arc::new(encoded)) {
+        if let Err(refusal) = self.sink.submit_bundle(Arc::clone(&encoded)) {
             self.waiters.lock().remove_waiter(digest, requester);
             return Err(refusal);
         }
         self.waiters.lock().record_queuing(&digest);
-        self.bulk.cache_payloads(digest, payloads);
+        self.bulk.cache_payloads(&encoded, payloads);
         Ok(Admission::Queued)
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use pelham_crypto::erasure::Chunk;
 use pelham_types::{
-    Batch, BatchId, BlockId, CertifiedHeader, Digest, FullBlock, Height,
+    Batch, BatchId, BlockId, CertifiedHeader, FullBlock, Height,
     peer_protocol::{
         BundleAddress, MAX_REQUEST_ITEMS, MAX_RESPONSE_BLOCKS, PeerRequest, PeerResponse,
     },
@@ -134,20 +134,6 @@ impl Store {
             }
             PeerResponse::Unavailable
         })
-    }
-
-    /// Returns the digest of the bundle at each of `addresses`, as far as the read limit allows.
-    pub fn find_bundle_digests(&self, addresses: &[BundleAddress]) -> Result<Vec<Option<Digest>>> {
-        let mut finder = BatchFinder::new(self);
-        let mut digests = Vec::with_capacity(addresses.len());
-        for group in addresses.chunk_by(|left, right| left.batch == right.batch) {
-            let stored = finder.find_batch(group[0].height, &group[0].batch)?;
-            let batch = self.load_batches(stored.as_slice())?.pop();
-            digests.extend(group.iter().map(|address| {
-                batch.as_ref()?.bundle_digests.get(usize::from(address.bundle_index)).copied()
-            }));
-        }
-        Ok(digests)
     }
 
     fn serve_certificate(&self, height: Height) -> Result<PeerResponse> {

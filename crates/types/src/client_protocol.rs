@@ -112,7 +112,8 @@ pub enum ServerMessage {
 pub enum PayloadResult {
     /// The payload.
     Available(Bytes),
-    /// The debtor signed chunks that do not encode the payload. Every validator finds the same.
+    /// The debtor signed chunks that do not encode the payload. Every validator that
+    /// reconstructs the bundle finds the same.
     BadEncoding,
 }
 

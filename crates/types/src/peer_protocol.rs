@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use pelham_crypto::erasure::Chunk;
 
-use crate::{Batch, BatchId, BlockId, CertifiedHeader, FullBlock, Height};
+use crate::{Batch, BatchId, BlockId, CertifiedHeader, Digest, FullBlock, Height};
 
 /// The most blocks in one response.
 pub const MAX_RESPONSE_BLOCKS: usize = 128;
@@ -26,6 +26,24 @@ pub struct BundleAddress {
     pub batch: BatchId,
     /// The bundle's index within the batch.
     pub bundle_index: u16,
+}
+
+/// A range of a bundle's concatenated payloads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PayloadRange {
+    /// The bundle's digest.
+    pub bundle_digest: Digest,
+    /// The first byte's offset.
+    pub offset: u32,
+    /// The length in bytes.
+    pub length: u32,
+}
+
+impl PayloadRange {
+    /// Returns this range of `payloads`, or `None` if it exceeds them.
+    pub fn select_bytes<'a>(&self, payloads: &'a [u8]) -> Option<&'a [u8]> {
+        payloads.get(self.offset as usize..)?.get(..self.length as usize)
+    }
 }
 
 /// A request to a peer.
@@ -49,8 +67,8 @@ pub enum PeerRequest {
     },
     /// The responder's own chunk of each bundle.
     Chunks(Vec<BundleAddress>),
-    /// Each bundle's concatenated payloads, if the responder still has them as its gateway.
-    Payloads(Vec<BundleAddress>),
+    /// Parts of bundles' payloads, if the responder still has them as their gateway.
+    Payloads(Vec<PayloadRange>),
 }
 
 /// A response. It may hold any part of what was requested, or nothing.

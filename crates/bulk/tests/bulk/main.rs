@@ -20,10 +20,10 @@ use pelham_faultfs::MemoryFileSystem;
 use pelham_network::{Identity, stream::Listener};
 use pelham_store::{
     Store, StoreConfig,
-    testing::{TestChain, TestValidator},
+    testing::{TestBundle, TestChain, TestValidator},
 };
 use pelham_types::{
-    Height, MemberIndex, Network,
+    EncodedBundle, Height, MemberIndex, Network,
     client_protocol::{Cursor, PayloadResult},
     peer_protocol::PeerResponse,
 };
@@ -81,6 +81,16 @@ impl Cluster {
 
     fn set_behavior(&self, indexes: impl IntoIterator<Item = usize>, behavior: Behavior) {
         indexes.into_iter().for_each(|index| *self.nodes[index].behavior.lock() = behavior);
+    }
+
+    /// Gives the author of each batch of the first block its payloads.
+    fn cache_authored_payloads(&self, chain: &TestChain) {
+        for (node, (_, bundles)) in self.nodes.iter().zip(&chain.get_block(1).batches) {
+            for TestBundle { bundle, payloads, .. } in bundles.iter().cloned() {
+                let encoded = EncodedBundle::new(&self.network, bundle, &payloads).unwrap();
+                node.bulk.cache_payloads(&encoded, payloads.into());
+            }
+        }
     }
 
     fn count_requests(&self) -> usize {

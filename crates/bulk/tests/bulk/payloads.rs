@@ -3,18 +3,10 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use pelham_bulk::PayloadError;
-use pelham_store::testing::TestChain;
+use pelham_store::testing::{TestBundle, TestChain};
 use pelham_types::client_protocol::{Cursor, PayloadResult};
 
 use crate::{Behavior, Cluster, build_chain, wait_until};
-
-fn cache_authored_payloads(cluster: &Cluster, chain: &TestChain) {
-    for (node, (batch, bundles)) in cluster.nodes.iter().zip(&chain.get_block(1).batches) {
-        for (digest, bundle) in batch.bundle_digests.iter().zip(bundles) {
-            node.bulk.cache_payloads(*digest, bundle.payloads.clone().into());
-        }
-    }
-}
 
 /// Only 77 validators ever had chunks. Of those, 33 are Byzantine and 10 are silenced, so the read
 /// needs every one of the other 34, which are the last that the reader asks.
@@ -33,21 +25,30 @@ async fn exactly_34_honest_holders_of_120_suffice() {
 }
 
 #[tokio::test]
-async fn a_recent_payload_costs_one_request_to_its_author_and_then_none() {
+async fn a_recent_payload_costs_one_request_to_its_author() {
     let chain = build_chain(6, 1);
     let cluster = Cluster::start(&chain, &[0, 1, 2, 3, 4, 5]).await;
-    cache_authored_payloads(&cluster, &chain);
-    for _ in 0..2 {
-        cluster.nodes[3].check_block_payloads(&chain, 1).await;
-        assert_eq!(cluster.count_requests(), 2);
-    }
+    cluster.cache_authored_payloads(&chain);
+    cluster.nodes[3].check_block_payloads(&chain, 1).await;
+    assert_eq!(cluster.count_requests(), 2);
+    cluster.nodes[0].check_block_payloads(&chain, 1).await;
+    assert_eq!(cluster.count_requests(), 3);
+}
+
+#[tokio::test]
+async fn a_reconstructed_bundle_is_cached() {
+    let chain = build_chain(6, 1);
+    let cluster = Cluster::start(&chain, &[]).await;
+    cluster.nodes[3].check_block_payloads(&chain, 1).await;
+    cluster.set_behavior(0..6, Behavior::Deleted);
+    cluster.nodes[3].check_block_payloads(&chain, 1).await;
 }
 
 #[tokio::test]
 async fn faulty_authors_are_bypassed() {
     let chain = build_chain(6, 1);
     let cluster = Cluster::start(&chain, &[]).await;
-    cache_authored_payloads(&cluster, &chain);
+    cluster.cache_authored_payloads(&chain);
     cluster.set_behavior([0], Behavior::Corrupt);
     cluster.set_behavior([1], Behavior::Silent);
     cluster.nodes[5].check_block_payloads(&chain, 1).await;
@@ -78,16 +79,14 @@ async fn a_read_larger_than_one_response_succeeds() {
 #[tokio::test]
 async fn every_validator_gives_the_same_verdict_on_a_bad_encoding() {
     let mut chain = TestChain::new(6, 1);
-    let [mut wrong_hash, wrong_padding, mut wrong_empty_root] =
+    let [mut wrong_hash, wrong_padding, mut wrong_empty_hash] =
         [(2, 10), (1, 9), (1, 0)].map(|(count, bytes)| chain.generate_bundle(0, count, bytes));
     let valid_payload = PayloadResult::Available(wrong_hash.payloads[..10].to_vec().into());
     wrong_hash.payloads[15] ^= 1;
-    wrong_empty_root.payloads.push(1);
-    let mut bundles = vec![wrong_hash, wrong_padding, wrong_empty_root];
+    wrong_empty_hash.bundle.instructions[0].payload_hash.0[0] ^= 1;
+    let mut bundles = vec![wrong_hash, wrong_padding, wrong_empty_hash];
     bundles[1].payloads.push(1);
-    let sign_again = |x: pelham_store::testing::TestBundle| {
-        chain.sign_bundle(0, x.bundle.instructions, x.payloads)
-    };
+    let sign_again = |x: TestBundle| chain.sign_bundle(0, x.bundle.instructions, x.payloads);
     chain.add_block(vec![bundles.into_iter().map(sign_again).collect()]);
     let cluster = Cluster::start(&chain, &[]).await;
     let mut expected = vec![PayloadResult::BadEncoding; 4];

@@ -40,3 +40,14 @@ async fn repair_continues_after_an_outage_and_past_a_bad_encoding() {
     cluster.set_behavior(0..5, Behavior::Honest);
     wait_until(|| count_unrepaired(&cluster.nodes[5]) == 0).await;
 }
+
+#[tokio::test]
+async fn recent_chunks_are_repaired_from_their_authors_alone() {
+    let chain = build_chain(6, 1);
+    let cluster = Cluster::start(&chain, &[0, 1, 2, 3, 5]).await;
+    cluster.cache_authored_payloads(&chain);
+    start_repair(&cluster.nodes[5]);
+    wait_until(|| count_unrepaired(&cluster.nodes[5]) == 0).await;
+    cluster.set_behavior(0..2, Behavior::Deleted);
+    cluster.nodes[4].check_block_payloads(&chain, 1).await;
+}

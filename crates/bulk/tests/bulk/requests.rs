@@ -6,7 +6,7 @@ use pelham_bulk::Bulk;
 use pelham_network::stream::connect;
 use pelham_types::{
     Network,
-    peer_protocol::{PeerRequest, PeerResponse},
+    peer_protocol::{PayloadRange, PeerRequest, PeerResponse},
 };
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -80,6 +80,21 @@ async fn a_malformed_or_oversized_request_closes_only_its_connection() {
         assert!(!matches!(reader.read_message().await, Ok(Some(_))));
     }
     assert!(can_fetch_certificate(&cluster.nodes[0].bulk, 1).await);
+}
+
+#[tokio::test]
+async fn only_the_requested_range_of_a_bundle_is_served() {
+    let chain = build_chain(6, 1);
+    let cluster = Cluster::start(&chain, &[]).await;
+    cluster.cache_authored_payloads(&chain);
+    let (batch, bundles) = &chain.get_block(1).batches[0];
+    let bundle_digest = batch.bundle_digests[0];
+    let ranges = [(3, 4), (10_240, 0), (10_240, 1), (u32::MAX, u32::MAX)]
+        .map(|(offset, length)| PayloadRange { bundle_digest, offset, length });
+    let response =
+        cluster.nodes[1].bulk.send_request(0, PeerRequest::Payloads(ranges.into())).await;
+    let expected = [Some(bundles[0].payloads[3..7].to_vec()), Some(Vec::new()), None, None];
+    assert_eq!(response, PeerResponse::Payloads(expected.map(|x| x.map(Into::into)).into()));
 }
 
 #[tokio::test]

@@ -28,8 +28,6 @@ fn batches_and_chunks_are_served_at_every_height() {
         let chunks = vec![Some(bundles[1].chunks.get_chunk(OWN_INDEX)), None];
         let request = PeerRequest::Chunks(addresses.into());
         assert_eq!(store.handle_peer_request(&request), PeerResponse::Chunks(chunks));
-        let digests = store.find_bundle_digests(&addresses).unwrap();
-        assert_eq!(digests, [Some(batch.bundle_digests[1]), None]);
     }
 }
 
