@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use pelham_types::{MemberIndex, Round};
 
-/// More than one second of sightings at n = 120.
-const MAX_PENDING_SIGHTINGS: usize = 64 * 1024;
+/// Several seconds of strikes at n = 120.
+const MAX_PENDING_STRIKES: usize = 4096;
 
 /// A proposal that a Byzantine validator has received from an honest one.
 #[derive(Clone, Copy, Debug)]
@@ -19,49 +19,45 @@ pub struct Sighting {
 pub struct Insider {
     delay_us: u64,
     victim_count: usize,
-    /// The sightings that the attacker cannot act on yet.
-    pending: VecDeque<Sighting>,
     round: Round,
     /// The senders in `round`, by tag.
     senders: BTreeSet<(u64, MemberIndex)>,
-    victims: Vec<MemberIndex>,
+    suspects: Vec<MemberIndex>,
+    /// The Unix time and the victims of each strike that is not due yet.
+    strikes: VecDeque<(u64, Vec<MemberIndex>)>,
 }
 
 impl Insider {
     pub fn new(delay_ms: u64, victim_count: usize) -> Self {
-        let (pending, senders, victims) = Default::default();
-        Self { delay_us: delay_ms * 1000, victim_count, pending, round: 0, senders, victims }
+        let (senders, suspects, strikes) = Default::default();
+        Self { delay_us: delay_ms * 1000, victim_count, round: 0, senders, suspects, strikes }
     }
 
-    pub fn add_sighting(&mut self, sighting: Sighting) {
-        if self.pending.len() < MAX_PENDING_SIGHTINGS {
-            self.pending.push_back(sighting);
+    /// Returns the suspects for the sighting's round if the sighting is news: the senders of the
+    /// lowest tags, followed by earlier suspects so that the attacker's capacity stays in use.
+    pub fn add_sighting(&mut self, sighting: Sighting) -> Option<Vec<MemberIndex>> {
+        if sighting.round > self.round {
+            self.round = sighting.round;
+            self.senders.clear();
         }
-    }
-
-    /// Returns the newest round and the victims if they have changed: the senders of the round's
-    /// lowest tags, followed by earlier victims so that the attacker's capacity stays in use.
-    pub fn poll_victims(&mut self, unix_us: u64) -> Option<(Round, Vec<MemberIndex>)> {
-        let (old_round, delay_us) = (self.round, self.delay_us);
-        while let Some(sighting) =
-            self.pending.pop_front_if(|next| next.unix_us + delay_us <= unix_us)
+        if sighting.round < self.round || !self.senders.insert((sighting.tag_rank, sighting.sender))
         {
-            if sighting.round > self.round {
-                self.round = sighting.round;
-                self.senders.clear();
-            }
-            if sighting.round == self.round {
-                self.senders.insert((sighting.tag_rank, sighting.sender));
-            }
+            return None;
         }
-        let mut victims: Vec<_> = self.senders.iter().map(|(_, sender)| *sender).collect();
-        let earlier_victims: Vec<_> =
-            self.victims.iter().filter(|old| !victims.contains(old)).collect();
-        victims.extend(earlier_victims);
-        victims.truncate(self.victim_count);
-        let has_changed = victims != self.victims || self.round != old_round;
-        self.victims = victims;
-        has_changed.then(|| (self.round, self.victims.clone()))
+        let senders: Vec<_> = self.senders.iter().map(|(_, sender)| *sender).collect();
+        let earlier = self.suspects.iter().filter(|suspect| !senders.contains(suspect));
+        self.suspects = senders.iter().chain(earlier).copied().take(self.victim_count).collect();
+        if self.strikes.len() < MAX_PENDING_STRIKES {
+            self.strikes.push_back((sighting.unix_us + self.delay_us, self.suspects.clone()));
+        }
+        Some(self.suspects.clone())
+    }
+
+    /// Returns the victims of the latest strike that has become due by `unix_us`.
+    pub fn poll_victims(&mut self, unix_us: u64) -> Option<Vec<MemberIndex>> {
+        let due_strikes =
+            std::iter::from_fn(|| self.strikes.pop_front_if(|(due_us, _)| *due_us <= unix_us));
+        due_strikes.last().map(|(_, victims)| victims)
     }
 }
 
@@ -78,8 +74,8 @@ mod tests {
             insider.add_sighting(Sighting { unix_us, round, tag_rank, sender });
         }
         assert_eq!(insider.poll_victims(49_999), None);
-        assert_eq!(insider.poll_victims(50_000), Some((7, vec![2, 3])));
-        assert_eq!(insider.poll_victims(50_009), Some((8, vec![4, 2])));
+        assert_eq!(insider.poll_victims(50_000), Some(vec![2, 3]));
+        assert_eq!(insider.poll_victims(50_009), Some(vec![4, 2]));
         assert_eq!(insider.poll_victims(60_000), None);
     }
 }

@@ -182,8 +182,11 @@ impl Attack {
             }
             Event::Finalized { .. } => {}
             Event::ProposalReceived { sender, round, unix_us, tag_rank } => {
-                if let Attacker::Insider(insider) = &mut self.attacker {
-                    insider.add_sighting(Sighting { unix_us, round, tag_rank, sender });
+                let sighting = Sighting { unix_us, round, tag_rank, sender };
+                if let Attacker::Insider(insider) = &mut self.attacker
+                    && let Some(suspects) = insider.add_sighting(sighting)
+                {
+                    self.add_guess(round, Guess { suspects, observations: Vec::new() });
                 }
             }
         }
@@ -197,24 +200,25 @@ impl Attack {
     }
 
     fn poll_victims(&mut self, unix_us: u64, elapsed_us: u64) -> Option<Vec<MemberIndex>> {
-        let (round, suspects, observations) = match &mut self.attacker {
-            Attacker::Absent => return None,
-            Attacker::Scheduled(schedule) => return schedule.poll_victims(elapsed_us),
-            Attacker::Insider(insider) => {
-                let (round, victims) = insider.poll_victims(unix_us)?;
-                (round, victims, Vec::new())
-            }
+        match &mut self.attacker {
+            Attacker::Absent => None,
+            Attacker::Scheduled(schedule) => schedule.poll_victims(elapsed_us),
+            Attacker::Insider(insider) => insider.poll_victims(unix_us),
             Attacker::Traffic { ranker, next_strike } => {
                 let (round, _) = next_strike.take_if(|(_, due_us)| *due_us <= unix_us)?;
                 let observations = self.tracker.observe_round(round);
-                (round, ranker.choose_suspects(&observations), observations)
+                let suspects = ranker.choose_suspects(&observations);
+                self.add_guess(round, Guess { suspects: suspects.clone(), observations });
+                Some(suspects)
             }
-        };
-        self.guesses.insert(round, Guess { suspects: suspects.clone(), observations });
+        }
+    }
+
+    fn add_guess(&mut self, round: Round, guess: Guess) {
+        self.guesses.insert(round, guess);
         if self.guesses.len() > MAX_OPEN_ROUNDS {
             self.guesses.pop_first();
         }
-        Some(suspects)
     }
 
     fn record_round(&mut self, round: Round, tag: &Tag) {

@@ -1,6 +1,6 @@
 //! Captures the time, size and addresses of mesh packets through a memory-mapped `AF_PACKET` ring.
 //!
-//! A socket filter passes only the IP header of TCP segments that carry a frame, so the kernel
+//! A socket filter passes only the IP header of mesh packets that carry a frame, so the kernel
 //! copies 20 bytes for each of them and nothing for other packets.
 
 #![allow(unsafe_code, reason = "no safe interface to the packet ring exists")]
@@ -31,7 +31,7 @@ const RING_BYTES: NonZeroUsize = NonZeroUsize::new(BLOCK_BYTES * BLOCK_COUNT).ex
 const BLOCK_TIMEOUT_MS: u32 = 2;
 const IP_HEADER_BYTES: u32 = 20;
 /// Shorter packets are acknowledgements and keep-alives.
-const MIN_PACKET_BYTES: u32 = 128;
+const MIN_PACKET_BYTES: u32 = 160;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Packet {
@@ -172,25 +172,22 @@ fn bind_interface(socket: &OwnedFd, interface_index: u32, protocol: i32) -> nix:
 }
 
 /// Builds the classic BPF program. A jump's operands count the instructions that it skips.
-fn build_filter(packet_type: u8, mesh_port: u16) -> [sock_filter; 15] {
+fn build_filter(packet_type: u8, mesh_port: u16) -> [sock_filter; 12] {
     use libc::{BPF_ABS, BPF_B, BPF_H, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_LD, BPF_LEN, BPF_RET};
     let build = |code: u32, k: u32, jt, jf| sock_filter { code: code as u16, jt, jf, k };
     let load = |size, offset: i32| build(BPF_LD | BPF_ABS | size, offset as u32, 0, 0);
     let jump_if_equal = |value: u32, jt, jf| build(BPF_JMP | BPF_JEQ, value, jt, jf);
     [
         build(BPF_LD | BPF_LEN, 0, 0, 0),
-        build(BPF_JMP | BPF_JGE, MIN_PACKET_BYTES, 0, 12),
+        build(BPF_JMP | BPF_JGE, MIN_PACKET_BYTES, 0, 9),
         load(BPF_B, libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE),
-        jump_if_equal(packet_type.into(), 0, 10),
+        jump_if_equal(packet_type.into(), 0, 7),
         load(BPF_B, 0),
-        jump_if_equal(0x45 /* IPv4 without options */, 0, 8),
-        load(BPF_B, 9),
-        jump_if_equal(libc::IPPROTO_TCP as u32, 0, 6),
-        load(BPF_H, 20 /* source port */),
-        jump_if_equal(mesh_port.into(), 3, 0),
+        jump_if_equal(0x45 /* IPv4 without options */, 0, 5),
+        load(BPF_H, 20 /* source port of TCP or UDP */),
+        jump_if_equal(mesh_port.into(), 2, 0),
         load(BPF_H, 22 /* destination port */),
-        jump_if_equal(mesh_port.into(), 1, 0),
-        build(BPF_RET, 0, 0, 0),
+        jump_if_equal(mesh_port.into(), 0, 1),
         build(BPF_RET, IP_HEADER_BYTES, 0, 0),
         build(BPF_RET, 0, 0, 0),
     ]

@@ -29,6 +29,7 @@ impl Usage {
         for task in fs::read_dir(directory.join("task")).into_iter().flatten().flatten() {
             if let Some((name, user_us, system_us)) = read_stat(&task.path()) {
                 let name = name.trim_end_matches(|c: char| c.is_ascii_digit() || c == '-');
+                let name = if task.file_name() == *pid.to_string() { "main" } else { name };
                 *thread_cpu_us.entry(name.into()).or_default() += user_us + system_us;
             }
         }
