@@ -37,20 +37,20 @@ pub fn enter_namespace(arguments: &Arguments) -> Result<()> {
     unshare(CloneFlags::CLONE_NEWNET)
         .context("cannot create a network namespace; run under `unshare -r`")?;
     run_command(&format!("ip link set lo up mtu {}", arguments.mtu))?;
-    if arguments.loss_percent > 0.0 {
+    run_command(
+        "nft add table ip mesh ; add chain ip mesh input { type filter hook input priority 0 ; }",
+    )?;
+    if arguments.loss_percent > 0 {
         // Without offload, single packets are lost rather than whole batches.
         run_command("ip link set lo gso_max_segs 1")?;
-    }
-    if arguments.round_trip_ms > 0 || arguments.loss_percent > 0.0 {
-        let (delay_us, loss_percent) = (500 * arguments.round_trip_ms, arguments.loss_percent);
         run_command(&format!(
-            "tc qdisc add dev lo root netem limit 1000000 delay {delay_us}us loss {loss_percent}%"
+            "nft add rule ip mesh input numgen random mod 100 < {} drop",
+            arguments.loss_percent
         ))?;
     }
     if matches!(arguments.fault, Some(Fault::Cut)) {
         run_command(
-            "nft add table ip mesh ; add set ip mesh cut { type ipv4_addr ; } ; \
-             add chain ip mesh input { type filter hook input priority 0 ; } ; \
+            "nft add set ip mesh cut { type ipv4_addr ; } ; \
              add rule ip mesh input ip saddr @cut drop ; add rule ip mesh input ip daddr @cut drop",
         )?;
     }

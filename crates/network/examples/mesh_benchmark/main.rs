@@ -1,7 +1,7 @@
 //! Measures the mesh with one process per validator: CPU, frame delay and the time to rejoin.
 //!
 //! The benchmark moves itself into a new network namespace, so it needs root or `unshare -r`, and
-//! the programs `ip`, `tc` and `nft`. `docs/network.md` has example commands.
+//! the programs `ip` and `nft`. `docs/network.md` has example commands.
 
 mod faults;
 mod report;
@@ -12,7 +12,7 @@ use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use nix::time::{ClockId, clock_gettime};
 
@@ -35,12 +35,10 @@ struct Arguments {
     busy_ms: u64,
     #[arg(long, default_value_t = 65_536)]
     mtu: u32,
-    /// The simulated round trip.
-    #[arg(long, default_value_t = 0)]
-    round_trip_ms: u64,
+
     /// The share of packets to drop at random.
-    #[arg(long, default_value_t = 0.0)]
-    loss_percent: f64,
+    #[arg(long, default_value_t = 0)]
+    loss_percent: u8,
     /// How to silence validators.
     #[arg(long)]
     fault: Option<Fault>,
@@ -88,7 +86,10 @@ fn main() -> Result<()> {
         (0..arguments.validators).map(spawn_validator).collect::<Result<Vec<_>>>()?;
     for child in &mut children {
         let stdout = child.stdout.as_mut().context("stdout is piped")?;
-        BufReader::new(stdout).read_line(&mut String::new())?;
+        ensure!(
+            BufReader::new(stdout).read_line(&mut String::new())? > 0,
+            "a validator failed to start"
+        );
     }
     thread::sleep(Duration::from_secs(1));
     let started_at_us = read_clock_us();

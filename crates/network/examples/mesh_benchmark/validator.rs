@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nix::time::{ClockId, clock_gettime};
 use pelham_network::Identity;
@@ -14,6 +14,7 @@ use pelham_network::mesh::{Mesh, MeshConfig, MeshEvent, MeshPeer, Transport};
 
 use crate::{Arguments, get_ip_address, read_clock_us};
 
+const STARTUP_TIMEOUT_US: u64 = 12_000_000;
 const SAMPLE_INTERVAL_US: u64 = 250_000;
 
 #[derive(BorshSerialize, BorshDeserialize, Clone, Copy)]
@@ -56,7 +57,7 @@ fn start_mesh(arguments: &Arguments, own_index: u8) -> Result<Mesh> {
         .collect();
     Ok(Mesh::start(MeshConfig {
         transport: if arguments.tcp { Transport::Tcp } else { Transport::Udp },
-        round_trip_ms: arguments.round_trip_ms,
+        round_trip_ms: 0,
         tick_ms: arguments.tick_ms,
         drain_interval_ms: arguments.drain_interval_ms,
         ..MeshConfig::new(
@@ -83,7 +84,7 @@ pub fn run_validator(arguments: &Arguments, own_index: u8) -> Result<()> {
         padding: vec![0; arguments.frame_bytes.saturating_sub(size_of::<u64>())],
         log: Log { arrivals: vec![Vec::new(); peer_count], samples: Vec::new() },
     };
-    let mut is_connected = false;
+    let (mut is_connected, started_at_us) = (false, read_clock_us());
     let mut flush_at_us = read_clock_us() + rand::random_range(0..1000 * arguments.tick_ms);
     while !is_finished.load(Ordering::Relaxed) {
         node.poll_until(flush_at_us - 1000 * arguments.busy_ms)?;
@@ -93,9 +94,21 @@ pub fn run_validator(arguments: &Arguments, own_index: u8) -> Result<()> {
         while flush_at_us <= read_clock_us() {
             flush_at_us += 1000 * arguments.tick_ms;
         }
-        if !is_connected && node.log.arrivals.iter().filter(|list| list.is_empty()).count() == 1 {
-            is_connected = true;
-            println!();
+        if !is_connected {
+            let missing_index = (0..peer_count).find(|&index| {
+                index != usize::from(own_index) && node.log.arrivals[index].is_empty()
+            });
+            match missing_index {
+                Some(index) => ensure!(
+                    read_clock_us() < started_at_us + STARTUP_TIMEOUT_US,
+                    "validator {own_index} has no frame from {index}: {:?}",
+                    node.mesh.get_link_status(index)
+                ),
+                None => {
+                    is_connected = true;
+                    println!();
+                }
+            }
         }
     }
     Ok(io::stdout().write_all(&borsh::to_vec(&node.log)?)?)

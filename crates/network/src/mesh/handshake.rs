@@ -197,10 +197,19 @@ impl Context {
 
     async fn serve_connection_requests(self: Arc<Self>, peer_index: usize) {
         let request = &self.targets[peer_index].connection_request;
+        // A dial that is merely slow must finish eventually, so each restart doubles this time.
+        let mut min_dial_time = MIN_RETRY_DELAY;
         loop {
+            let restart = async {
+                sleep(min_dial_time).await;
+                request.notified().await;
+            };
             tokio::select! {
-                () = self.clone().dial_until_success(peer_index, Purpose::Connection) => request.notified().await,
-                () = request.notified() => {}
+                () = self.clone().dial_until_success(peer_index, Purpose::Connection) => {
+                    min_dial_time = MIN_RETRY_DELAY;
+                    request.notified().await;
+                }
+                () = restart => min_dial_time = EXCHANGE_TIMEOUT.min(2 * min_dial_time),
             }
         }
     }

@@ -236,8 +236,9 @@ impl Link {
             self.window.handle_outcome(&outcome);
         }
         self.packet_size.handle_outcome(now_us, ack.largest_number, &outcome);
-        self.has_outage_ended |=
-            header.is_receiver_silent || (self.is_resuming && outcome.lost_bytes > 0);
+        let has_lost_data =
+            outcome.lost_bytes > 0 || (!self.is_up && self.sender.get_stream_start() > 0);
+        self.has_outage_ended |= has_lost_data && (self.is_resuming || header.is_receiver_silent);
         self.is_resuming = false;
     }
 
