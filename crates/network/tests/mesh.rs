@@ -198,6 +198,16 @@ fn throttles_flooding_peer_and_serves_others() {
 }
 
 #[test]
+fn delivers_largest_frame_at_input_rate_of_120_validators() {
+    let mut configs = create_configs(2, Transport::Udp);
+    configs[1].max_input_bytes_per_second /= 60;
+    let mut nodes = start_connected_nodes(&configs);
+    nodes[0].mesh.queue_frame(1, &[&vec![0; MAX_FRAME_BYTES]]).unwrap();
+    assert_frame_delivered(&mut nodes, 0, 1);
+    assert_eq!(nodes[1].frames[0].1.len(), MAX_FRAME_BYTES);
+}
+
+#[test]
 fn other_network_never_connects() {
     let mut configs = create_configs(3, Transport::Udp);
     configs[2].identity = Identity::new(&[2; 32], [8; 32]);

@@ -39,14 +39,14 @@ pub struct MeshConfig {
     pub transport: Transport,
     /// The longest round trip between two validators. Default 80.
     pub round_trip_ms: u64,
-    /// The longest usual interval between two flushes. Acknowledgements wait this long for a frame
-    /// to carry them. Default 50.
+    /// The usual interval between two flushes. Acknowledgements wait about twice as long, between
+    /// 85 and 125 ms, for a frame to carry them. Default 50.
     pub tick_ms: u64,
     /// The shortest interval between two wake-ups for input. Longer intervals save CPU and delay a
     /// frame by half the interval on average. Default 4, at most 20.
     pub drain_interval_ms: u64,
     /// The input rate, divided equally among the validators, above which a peer's socket is left
-    /// unread. Default 2 GB/s.
+    /// unread. Each frame and short packet counts as a further 8 KiB. Default 1 GB/s.
     pub max_input_bytes_per_second: u64,
 }
 
@@ -67,7 +67,7 @@ impl MeshConfig {
             round_trip_ms: 80,
             tick_ms: 50,
             drain_interval_ms: 4,
-            max_input_bytes_per_second: 2_000_000_000,
+            max_input_bytes_per_second: 1_000_000_000,
         }
     }
 

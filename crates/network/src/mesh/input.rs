@@ -24,8 +24,12 @@ use super::poller::SocketId;
 use super::udp::receive_batch;
 use super::{Mesh, MeshConfig, MeshEvent};
 
-/// The least that a read, and each frame in it, is charged.
-const MIN_COST_BYTES: usize = 2048;
+/// About the least that a datagram occupies in a socket buffer.
+const MIN_BUFFER_COST_BYTES: usize = 2048;
+/// The CPU time of a frame or short packet, as the bytes that take as long to read and decrypt.
+const ITEM_COST_BYTES: usize = 8192;
+/// Packets below this length are short. A link sends full packets of at least 1,230 bytes.
+const SHORT_PACKET_BYTES: usize = 1200;
 /// The most reads from one socket in one drain.
 const MAX_READS_PER_DRAIN: usize = 4096;
 /// More than the smallest datagrams that fit in a socket buffer.
@@ -34,6 +38,24 @@ const THROTTLE_BURST_US: u64 = 500_000;
 /// A peer may use its share of the shared buffer once in this time.
 const SHARE_PERIOD_US: u64 = 100_000;
 const MIN_STRAY_BYTES_PER_SECOND: u64 = 1 << 20;
+
+/// What one read cost.
+#[derive(Clone, Copy)]
+struct ReadCost {
+    size_bytes: usize,
+    /// The number of frames and short packets.
+    item_count: usize,
+}
+
+impl ReadCost {
+    fn get_buffer_bytes(self) -> usize {
+        self.size_bytes.max(MIN_BUFFER_COST_BYTES)
+    }
+
+    fn get_work_bytes(self) -> usize {
+        self.get_buffer_bytes() + ITEM_COST_BYTES * self.item_count
+    }
+}
 
 /// The limits on one peer's input.
 pub(super) struct PeerLimits {
@@ -102,13 +124,9 @@ impl Mesh {
         for _ in 0..MAX_READS_PER_DRAIN {
             let Some((size_bytes, source)) = self.read_socket(id, buffer) else { break };
             let clock = self.read_clock();
-            let mut event_count = 0;
+            let mut cost = ReadCost { size_bytes, item_count: 0 };
             let sender_index =
-                self.handle_packets(clock, &mut buffer[..size_bytes], &mut |event| {
-                    event_count += 1;
-                    handle_event(event);
-                });
-            let cost_bytes = size_bytes.max(MIN_COST_BYTES * event_count.max(1));
+                self.handle_packets(clock, &mut buffer[..size_bytes], &mut cost, handle_event);
             let payer_index = match id {
                 SocketId::Shared => {
                     sender_index.filter(|&index| self.peers[index].record_shared_source(source))
@@ -116,8 +134,8 @@ impl Mesh {
                 SocketId::Dedicated(index) | SocketId::Connection(index, _) => Some(index),
             };
             let resume_at_us = match payer_index {
-                Some(index) => self.charge_peer(clock, index, id, cost_bytes),
-                None => self.charge_stray(clock, cost_bytes),
+                Some(index) => self.charge_peer(clock, index, id, cost),
+                None => self.charge_stray(clock, cost.get_buffer_bytes()),
             };
             if let Some(resume_at_us) = resume_at_us {
                 self.throttled.push((id, resume_at_us));
@@ -157,6 +175,7 @@ impl Mesh {
         &mut self,
         clock: LinkClock,
         mut bytes: &mut [u8],
+        cost: &mut ReadCost,
         handle_event: &mut impl FnMut(MeshEvent<'_>),
     ) -> Option<usize> {
         let peer_index = usize::from(Envelope::decode_prefix(bytes)?.sender_index);
@@ -169,7 +188,12 @@ impl Mesh {
         while let Some(envelope) = Envelope::decode_prefix(bytes)
             && let Some((packet, rest)) = bytes.split_at_mut_checked(envelope.get_packet_bytes())
         {
-            if !peer.handle_packet(clock, envelope, packet, handle_event) {
+            cost.item_count += usize::from(packet.len() < SHORT_PACKET_BYTES);
+            let mut count_event = |event: MeshEvent<'_>| {
+                cost.item_count += 1;
+                handle_event(event);
+            };
+            if !peer.handle_packet(clock, envelope, packet, &mut count_event) {
                 return None;
             }
             if !was_up {
@@ -187,16 +211,17 @@ impl Mesh {
         clock: LinkClock,
         peer_index: usize,
         id: SocketId,
-        cost_bytes: usize,
+        cost: ReadCost,
     ) -> Option<u64> {
         let LinkClock { now_us, drained_at_us } = clock;
         let peer = &mut self.peers[peer_index];
-        let resume_at_us = peer.limits.throttle.charge_input(drained_at_us, now_us, cost_bytes);
+        let resume_at_us =
+            peer.limits.throttle.charge_input(drained_at_us, now_us, cost.get_work_bytes());
         if !matches!(id, SocketId::Connection(..))
             && peer
                 .limits
                 .isolation
-                .charge_input(drained_at_us, now_us, cost_bytes)
+                .charge_input(drained_at_us, now_us, cost.get_buffer_bytes())
                 .or(resume_at_us)
                 .is_some()
         {

@@ -12,8 +12,8 @@
 //!   a backlog above 16 MiB, the link goes down and drops its backlog. The application answers each
 //!   `LinkUp` by sending its whole current state. `LinkUp` and `LinkDown` alternate, and describe
 //!   only the outgoing direction: frames can arrive from a peer whose link is down.
-//! - However long an outage lasted, frames flow in both directions within one probe interval
-//!   (20 ms), two drain intervals and one round trip of its end. It needs no handshake.
+//! - After an outage of 150 ms or any longer time, frames flow in both directions within one probe
+//!   interval (20 ms), three drain intervals and one round trip. That needs no handshake.
 //!   [`Transport::Tcp`] meets this only while it has a standby connection.
 //! - A peer that floods, lies in its acknowledgements or restarts in a loop uses bounded memory,
 //!   input rate and retransmissions, and causes at most one `LinkUp` every 600 ms.

@@ -56,8 +56,8 @@ pub(super) struct LinkTiming {
 
 impl LinkTiming {
     pub(super) fn new(round_trip_ms: u64, tick_ms: u64) -> Self {
-        // A flush may be 30 ms late. The cap starts probes before a 150 ms outage has ended.
-        let heartbeat_us = 1000 * (tick_ms + 30).clamp(85, 120);
+        // A flush may be a tick late. The cap starts probes before a 150 ms outage has ended.
+        let heartbeat_us = 1000 * (2 * tick_ms + 5).clamp(85, 125);
         Self {
             heartbeat_us,
             silence_us: heartbeat_us + 15_000,
