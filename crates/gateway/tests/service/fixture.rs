@@ -141,10 +141,11 @@ impl Fixture {
 
     /// Executes and certifies a block with one batch of validator 0.
     pub fn certify_block(&self, bundles: Vec<TestBundle>) {
-        for TestBundle { bundle, payloads, .. } in bundles.iter().filter(|x| !x.payloads.is_empty())
+        for TestBundle { bundle, payloads, chunks } in
+            bundles.iter().filter(|x| !x.payloads.is_empty()).cloned()
         {
-            self.bulk
-                .cache_payloads(bundle.compute_digest(&self.network.id), payloads.clone().into());
+            let digest = bundle.compute_digest(&self.network.id);
+            self.bulk.cache_payloads(&EncodedBundle { bundle, digest, chunks }, payloads.into());
         }
         let mut chain = self.chain.lock();
         chain.add_block(if bundles.is_empty() { Vec::new() } else { vec![bundles] });
