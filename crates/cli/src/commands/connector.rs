@@ -45,7 +45,8 @@ struct Listening<'a> {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let _log_writer = start_logging(if arguments.client.output.json { LogFormat::Json } else { LogFormat::Text });
+    let _log_writer =
+        start_logging(if arguments.client.output.json { LogFormat::Json } else { LogFormat::Text });
     raise_descriptor_limit();
     let session = arguments.client.open_session()?;
     let default_token_file = arguments.client.config.with_file_name("connector.token");
