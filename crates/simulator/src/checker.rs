@@ -30,6 +30,18 @@ pub enum Violation {
     LostSyncedState(MemberIndex),
     #[error("validator {0} is ready, but lacks height {1}, which was certified before its start")]
     ForgottenReceipt(MemberIndex, Height),
+    #[error("validator {0} resumed with an old or empty disk, without recovering")]
+    UndetectedDiskLoss(MemberIndex),
+    #[error("validator {0} signed or ACKed while it was asking or recovering")]
+    SignedBeforeRecovery(MemberIndex),
+    #[error("validator {0} treats the honest validator {1} as faulty")]
+    FalseAccusation(MemberIndex, MemberIndex),
+    #[error("validator {0} does not find transfer {1} at its certified position")]
+    WrongLookup(MemberIndex, TransferId),
+    #[error("payloads of height {0} cannot be read without the Byzantine and k other validators")]
+    LostPayload(Height),
+    #[error("within the threat model, the {0} latency is {1} steps; the limit is {2}")]
+    LatencyExceeded(&'static str, u64, u64),
     #[error("validator {0} stopped without a disk fault: {1}")]
     UnexpectedStop(MemberIndex, String),
     #[error("no progress after the faults ended: {0}")]
@@ -63,6 +75,12 @@ impl Checker {
             unchecked_parents,
             certified_height: 0,
         }
+    }
+
+    /// Returns the number of rounds in which q honest validators have sent a finalize vote.
+    pub fn count_finalized_rounds(&self) -> u64 {
+        let rounds: Vec<_> = self.finalize_votes.keys().map(|(round, _)| *round).collect();
+        rounds.chunk_by(Round::eq).filter(|votes| votes.len() >= self.quorum).count() as u64
     }
 
     pub fn check_header(&mut self, header: Header) -> Result<(), Violation> {

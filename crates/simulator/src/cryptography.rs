@@ -17,18 +17,38 @@ const PROOF_BYTES: usize = 968;
 pub(crate) struct ModelCryptography {
     pub own_index: MemberIndex,
     pub quorum: usize,
-    pub election_seed: u64,
+    pub election: Election,
+}
+
+/// Determines every validator's tag in every round.
+#[derive(Clone, Copy, Debug)]
+pub struct Election {
+    /// Seeds the tags, and nothing else.
+    pub seed: u64,
+    /// A round that uses another seed, and that seed.
+    pub exception: Option<(Round, u64)>,
+}
+
+impl Election {
+    fn compute_tag(&self, member: MemberIndex, round: Round) -> Tag {
+        let exception = self.exception.filter(|(other_round, _)| *other_round == round);
+        let seed = exception.map_or(self.seed, |(_, seed)| seed);
+        Tag(hash_value("model/tag", &(seed, member, round)).0)
+    }
+
+    /// Returns the number of `rivals` whose tags in `round` are lower than `member`'s.
+    pub fn count_lower_tags(&self, member: MemberIndex, round: Round, rivals: MemberSet) -> usize {
+        let compute_rank = |member| self.compute_tag(member, round).get_rank();
+        let own_rank = compute_rank(member);
+        rivals.iter().filter(|rival| compute_rank(*rival) < own_rank).count()
+    }
 }
 
 impl ModelCryptography {
-    fn compute_tag(&self, member: MemberIndex, round: Round) -> Tag {
-        Tag(hash_value("model/tag", &(self.election_seed, member, round)).0)
-    }
-
     fn build_ticket(&self, member: MemberIndex, round: Round, one_time_key: &PublicKey) -> Ticket {
         let mut proof = [&member.to_le_bytes()[..], &one_time_key.0].concat();
         proof.resize(PROOF_BYTES, 0);
-        Ticket { tag: self.compute_tag(member, round), proof: proof.into() }
+        Ticket { tag: self.election.compute_tag(member, round), proof: proof.into() }
     }
 }
 

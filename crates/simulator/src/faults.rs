@@ -1,7 +1,6 @@
-//! Faults, and seeded schedules of them.
+//! The faults that a scenario can schedule.
 
-use pelham_types::{FaultBounds, MemberIndex, MemberSet};
-use rand::{Rng, seq::SliceRandom};
+use pelham_types::{MemberIndex, MemberSet};
 
 /// A change to the simulated world.
 #[derive(Clone, Debug)]
@@ -13,77 +12,44 @@ pub enum Fault {
     /// Replaces the partition: packets from the first set to the second are dropped, and in the
     /// other direction too unless the flag says that it is one-way.
     Partition(MemberSet, MemberSet, bool),
+    /// Releases the attacker's previous targets, and silences these at the same instant.
+    Silence(MemberSet, Silencing),
+    /// Stops the processes, like `kill -9`. Unsynced writes stay in the page cache.
+    Kill(MemberSet),
     /// Stops the processes. Unsynced writes are dropped, torn or kept.
     LosePower(MemberSet),
-    /// Makes the disk fail after this many more operations, which stops the process mid-write.
+    /// Cuts the power at the disk's failure after this many more operations, also during start-up.
     FailDisk(MemberIndex, u64),
+    /// Makes every fsync fail until the process has stopped. The page cache survives.
+    FailSync(MemberIndex),
+    /// Leaves this many bytes free until the process has stopped.
+    FillDisk(MemberIndex, u64),
+    /// Cuts the power, and inverts one random byte of the files whose names have this prefix.
+    Corrupt(MemberIndex, &'static str),
     /// Starts the processes that are not running.
     Start(MemberSet),
     /// Stops the process and empties its disk.
     Wipe(MemberIndex),
     /// Takes a backup of the disk.
     Snapshot(MemberIndex),
-    /// Stops the process and restores its backup. The flag is that of `--recover`.
+    /// Stops the process and restores its backup. The flag is that of `--recover`; without it, the
+    /// validator must detect the old disk by itself.
     Restore(MemberIndex, bool),
     /// Sets the clock's offset in milliseconds.
     SkewClock(MemberIndex, i64),
     /// Ends the session of every link from the validator.
     ResetLinks(MemberIndex),
+    /// Sets the microseconds that the executors spend on each block.
+    SlowExecutor(MemberSet, u64),
+    /// Sets whether checkpoints and index merges are withheld.
+    SuspendJobs(MemberSet, bool),
 }
 
-/// Returns faults up to `end_us`, after which every validator runs and can reach every other.
-///
-/// Pauses, partitions and power losses hit any number of validators. Disks are lost only among
-/// the first k, because recovery needs q answers.
-pub(crate) fn draw_schedule(
-    rng: &mut impl Rng,
-    bounds: FaultBounds,
-    end_us: u64,
-) -> Vec<(u64, Fault)> {
-    let everyone: MemberSet = bounds.iter_members().collect();
-    let no_partition = Fault::Partition(MemberSet::default(), MemberSet::default(), false);
-    let mut schedule = Vec::new();
-    let mut at_us = rng.random_range(0..500_000);
-    while at_us < end_us {
-        let targets = draw_targets(rng, bounds);
-        let target = rng.random_range(bounds.iter_members());
-        let disk_target = rng.random_range(0..bounds.silenced_count as MemberIndex);
-        let max_duration_us = if rng.random() { 300_000 } else { 3_000_000 };
-        let undo_at_us = end_us.min(at_us + rng.random_range(1000..max_duration_us));
-        let start_all = Fault::Start(everyone);
-        let (fault, undo) = match rng.random_range(0..12) {
-            0 | 1 => (Fault::Pause(targets), Fault::Resume(targets)),
-            2..=4 => (
-                Fault::Partition(targets, everyone.subtract(&targets), rng.random_ratio(1, 3)),
-                no_partition.clone(),
-            ),
-            5 => (Fault::LosePower(targets), start_all),
-            6 => (Fault::LosePower(everyone), start_all),
-            7 => (Fault::FailDisk(target, rng.random_range(0..20)), start_all),
-            8 => (Fault::Wipe(disk_target), start_all),
-            9 => {
-                schedule.push((rng.random_range(0..=at_us), Fault::Snapshot(disk_target)));
-                (Fault::Restore(disk_target, true), start_all)
-            }
-            10 => (
-                Fault::SkewClock(target, rng.random_range(-8000..8000)),
-                Fault::SkewClock(target, 0),
-            ),
-            _ => (Fault::ResetLinks(target), Fault::ResetLinks(target)),
-        };
-        schedule.extend([(at_us, fault), (undo_at_us, undo)]);
-        at_us += rng.random_range(10_000..1_200_000);
-    }
-    schedule.extend(
-        [Fault::Resume(everyone), no_partition, Fault::Start(everyone)]
-            .map(|fault| (end_us, fault)),
-    );
-    schedule
-}
-
-fn draw_targets(rng: &mut impl Rng, bounds: FaultBounds) -> MemberSet {
-    let mut members: Vec<_> = bounds.iter_members().collect();
-    members.shuffle(rng);
-    let max_count = if rng.random() { bounds.silenced_count } else { bounds.validator_count / 2 };
-    members.into_iter().take(rng.random_range(1..=max_count)).collect()
+/// How the attacker silences a validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Silencing {
+    /// Freezes its process.
+    Pause,
+    /// Drops its packets in both directions.
+    CutOff,
 }

@@ -1,20 +1,28 @@
 //! Runs the real validator logic on a simulated network, disk and clock.
 //!
 //! Everything random derives from one seed, so a failing run replays exactly. Safety is checked at
-//! every output of an honest validator, and progress is checked after the faults end.
+//! every output of an honest validator. Progress, look-ups and payloads are checked after the
+//! faults end, and latency if they stayed within the threat model.
 
 #![forbid(unsafe_code)]
 
 mod checker;
 mod cryptography;
+mod families;
 mod faults;
 mod links;
 mod machine;
+mod planted_bug;
+mod report;
 mod scenario;
 mod simulation;
 mod workload;
 
 pub use checker::Violation;
-pub use faults::Fault;
-pub use scenario::Scenario;
-pub use simulation::{Report, Simulation};
+pub use cryptography::Election;
+pub use families::Family;
+pub use faults::{Fault, Silencing};
+pub use planted_bug::PlantedBug;
+pub use report::{BundleTiming, Burst, Report};
+pub use scenario::{ProposerStrike, Scenario};
+pub use simulation::Simulation;

@@ -4,9 +4,11 @@ use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 use pelham_faultfs::{MemoryFileSystem, Snapshot};
+use pelham_storage::{Access, FileSystem};
 use pelham_store::{ExecutionTask, Executor, Store, StoreError};
-use pelham_types::{Header, Height};
+use pelham_types::{Header, Height, Round};
 use pelham_validator::{BundleQueue, Input, Node};
+use rand::{Rng, seq::IndexedRandom};
 
 /// The state that a crash destroys.
 pub(crate) struct Process {
@@ -18,23 +20,53 @@ pub(crate) struct Process {
     pub tasks: VecDeque<ExecutionTask>,
     /// The time of the next scheduled poll.
     pub poll_at_us: u64,
+    /// When the executor last finished a block.
+    pub executed_at_us: u64,
     /// The highest certified height, anywhere, when the process started.
     pub certified_height_at_start: Height,
     pub is_paused: bool,
+    /// The nonce of the process's restart query.
+    pub restart_nonce: Option<u128>,
+    /// The highest round in which it has sent a proposal, and a vote.
+    pub proposed_round: Round,
+    pub voted_round: Round,
+    /// When it last sent a vote or a finalize vote.
+    pub voted_at_us: u64,
 }
 
 impl Process {
-    /// Runs the queued tasks and their background jobs, and returns the new headers.
-    pub fn run_tasks(&mut self) -> Result<Vec<Header>, StoreError> {
-        let mut headers = Vec::new();
-        while let Some(task) = self.tasks.pop_front() {
-            headers.extend(self.executor.handle_task(task)?);
-            while let Some(job) = self.executor.take_job() {
-                job.run()?;
-            }
+    pub fn new(
+        node: Box<dyn Node>,
+        store: Arc<Store>,
+        executor: Executor,
+        bundle_queue: Arc<Mutex<BundleQueue>>,
+        certified_height_at_start: Height,
+    ) -> Self {
+        Self {
+            node,
+            store,
+            executor,
+            bundle_queue,
+            inputs: Vec::new(),
+            tasks: VecDeque::new(),
+            poll_at_us: u64::MAX,
+            executed_at_us: 0,
+            certified_height_at_start,
+            is_paused: false,
+            restart_nonce: None,
+            proposed_round: 0,
+            voted_round: 0,
+            voted_at_us: 0,
         }
-        Ok(headers)
     }
+}
+
+/// What happens when the process stops on a disk error.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DiskFailure {
+    PowerLoss,
+    /// The page cache survives, so writes that were never synced stay readable.
+    Exit,
 }
 
 /// The state that outlives a process.
@@ -45,9 +77,15 @@ pub(crate) struct Machine {
     /// Counts starts, so that an event for an earlier process is dropped.
     pub incarnation: u64,
     pub clock_offset_ms: i64,
-    pub is_disk_failing: bool,
-    /// Whether the disk has ever been wiped or restored.
-    pub has_lost_disk: bool,
+    pub block_execution_us: u64,
+    pub are_jobs_suspended: bool,
+    pub disk_failure: Option<DiskFailure>,
+    /// Whether the log has ever been wiped, restored or corrupted.
+    pub has_lost_log: bool,
+    /// Whether a file has ever been corrupted, so that any read may fail.
+    pub has_corrupt_file: bool,
+    /// Whether the validator must recover before it signs again.
+    pub is_recovery_expected: bool,
     pub is_recovery_requested: bool,
 }
 
@@ -59,8 +97,12 @@ impl Machine {
             process: None,
             incarnation: 0,
             clock_offset_ms: 0,
-            is_disk_failing: false,
-            has_lost_disk: false,
+            block_execution_us: 0,
+            are_jobs_suspended: false,
+            disk_failure: None,
+            has_lost_log: false,
+            has_corrupt_file: false,
+            is_recovery_expected: false,
             is_recovery_requested: false,
         }
     }
@@ -72,5 +114,49 @@ impl Machine {
 
     pub fn is_active(&self) -> bool {
         self.process.as_ref().is_some_and(|process| !process.is_paused)
+    }
+
+    /// Drops the process, and ends the disk's failure.
+    pub fn stop_process(&mut self) {
+        (self.process, self.disk_failure) = (None, None);
+        self.file_system.fail_after_operations(None);
+        self.file_system.set_sync_failing(false);
+        self.file_system.set_capacity(None);
+    }
+
+    /// Inverts one byte of a file whose name starts with `prefix`, if there is one.
+    pub fn corrupt_file(&mut self, prefix: &str, rng: &mut impl Rng) -> Option<()> {
+        let mut names = self.file_system.list_files().ok()?;
+        names.retain(|name| name.starts_with(prefix));
+        let name = names.choose(rng)?;
+        let file = self.file_system.open_file(name, Access::Buffered).ok()?;
+        let mut bytes = vec![0; file.get_length().ok()? as usize];
+        file.read_exact_at(&mut bytes, 0).ok()?;
+        // Zero bytes are mostly padding or preallocated space.
+        let offsets: Vec<_> = (0..bytes.len()).filter(|offset| bytes[*offset] != 0).collect();
+        self.has_corrupt_file |= self.file_system.corrupt_byte(name, *offsets.choose(rng)? as u64);
+        Some(())
+    }
+
+    /// Runs the tasks and background jobs that are due. Returns the new headers, and the time at
+    /// which to continue if tasks remain.
+    pub fn run_tasks(&mut self, now_us: u64) -> Result<(Vec<Header>, Option<u64>), StoreError> {
+        let mut headers = Vec::new();
+        let Some(process) = &mut self.process else { return Ok((headers, None)) };
+        loop {
+            while !self.are_jobs_suspended
+                && let Some(job) = process.executor.take_job()
+            {
+                job.run()?;
+            }
+            let due_us = process.executed_at_us + self.block_execution_us;
+            let Some(task) = process.tasks.pop_front_if(|_| due_us <= now_us) else {
+                return Ok((headers, (!process.tasks.is_empty()).then_some(due_us)));
+            };
+            if let Some(header) = process.executor.handle_task(task)? {
+                process.executed_at_us = now_us;
+                headers.push(header);
+            }
+        }
     }
 }

@@ -1,20 +1,17 @@
 //! The parameters of one run.
 
-use clap::ValueEnum;
-use pelham_adversary::Strategy;
+use pelham_adversary::{Control, Strategy};
 use pelham_types::{FaultBounds, GenesisError, MemberSet, Timing};
-use rand::{Rng, SeedableRng, seq::IndexedRandom};
-use rand_chacha::ChaCha8Rng;
 
-use crate::{Fault, faults::draw_schedule};
+use crate::{Election, Fault, PlantedBug};
 
 /// Everything that determines a run.
 #[derive(Clone, Debug)]
 pub struct Scenario {
     /// Seeds the keys, the workload, the delays and the disks.
     pub seed: u64,
-    /// Seeds the election tags, and nothing else.
-    pub election_seed: u64,
+    /// The election tags.
+    pub election: Election,
     /// n, f and k.
     pub bounds: FaultBounds,
     /// The genesis timing. Each link's delay is between a quarter and a half of the round trip.
@@ -29,6 +26,24 @@ pub struct Scenario {
     pub strategy: Option<Strategy>,
     /// The faults, with their times.
     pub faults: Vec<(u64, Fault)>,
+    /// An attacker that knows all tags, and pauses the honest proposer with the lowest one.
+    pub proposer_strike: Option<ProposerStrike>,
+    /// Whether at most k validators are silenced at any time. Latency is then bounded, and clients
+    /// use only honest gateways that they can reach, as real ones learn to.
+    pub is_within_threat_model: bool,
+    /// A deliberate leak of the proposer in every honest validator.
+    pub control: Option<Control>,
+    /// A deliberate bug in every honest validator.
+    pub planted_bug: Option<PlantedBug>,
+}
+
+/// When the proposer with the lowest tag is paused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProposerStrike {
+    /// As soon as its proposal has left for all peers.
+    AfterBurst,
+    /// When its proposal has left for a random subset of its peers.
+    DuringBurst,
 }
 
 impl Scenario {
@@ -36,7 +51,7 @@ impl Scenario {
     pub fn new(seed: u64, validator_count: usize, duration_us: u64) -> Result<Self, GenesisError> {
         Ok(Self {
             seed,
-            election_seed: seed,
+            election: Election { seed, exception: None },
             bounds: FaultBounds::from_validator_count(validator_count)?,
             timing: Timing::from_round_trip(30),
             loss_probability: 0.0,
@@ -44,24 +59,30 @@ impl Scenario {
             duration_us,
             strategy: None,
             faults: Vec::new(),
+            proposer_strike: None,
+            is_within_threat_model: false,
+            control: None,
+            planted_bug: None,
         })
+    }
+
+    /// Returns the f highest validators, which are Byzantine if there is a strategy.
+    pub fn get_corruptible(&self) -> MemberSet {
+        self.bounds.iter_members().rev().take(self.bounds.byzantine_count).collect()
     }
 
     /// Returns the Byzantine validators.
     pub fn get_byzantine(&self) -> MemberSet {
-        let count = self.strategy.map_or(0, |_| self.bounds.byzantine_count);
-        self.bounds.iter_members().rev().take(count).collect()
+        self.strategy.map(|_| self.get_corruptible()).unwrap_or_default()
     }
 
-    /// Adds a strategy, a network and a fault schedule that are drawn from the seed.
-    pub fn with_random_faults(mut self) -> Self {
-        let rng = &mut ChaCha8Rng::seed_from_u64(self.seed);
-        self.timing = Timing::from_round_trip(rng.random_range(1..80));
-        self.loss_probability = if rng.random() { 0.0 } else { rng.random_range(0.0..0.05) };
-        self.bundle_interval_us = if rng.random_ratio(1, 8) { 900_000 } else { 40_000 };
-        self.faults = draw_schedule(rng, self.bounds, self.duration_us);
-        self.strategy =
-            Strategy::value_variants().choose(rng).copied().filter(|_| rng.random_ratio(5, 6));
-        self
+    /// Returns all validators.
+    pub fn get_members(&self) -> MemberSet {
+        self.bounds.iter_members().collect()
+    }
+
+    /// Returns the unit of latency: one tick and the delay of the slowest link.
+    pub fn get_step_us(&self) -> u64 {
+        self.timing.tick_ms * 1000 + self.timing.round_trip_ms * 500
     }
 }

@@ -3,19 +3,18 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use pelham_crypto::signature::SigningKey;
+use pelham_store::{ExecutedBlock, PayloadCommitment};
 use pelham_types::{
-    Bundle, EncodedBundle, Entry, Instruction, MemberIndex, Network, OPERATOR, TransferId,
+    Bundle, EncodedBundle, Instruction, MemberIndex, Network, OPERATOR, TransferId,
+    client_protocol::Cursor,
 };
-use rand::Rng;
+use rand::{Rng, seq::IndexedRandom};
 
-use crate::Violation;
-
-/// A bundle without an outcome is sent to another gateway after this long.
-const RESUBMIT_INTERVAL_US: u64 = 1_000_000;
+use crate::{BundleTiming, Violation};
 
 struct PendingBundle {
     encoded: Arc<EncodedBundle>,
-    submitted_at_us: u64,
+    submitted_at_us: Option<u64>,
     resubmit_at_us: u64,
 }
 
@@ -25,8 +24,14 @@ pub(crate) struct Workload {
     client_keys: Vec<SigningKey>,
     operator_key: SigningKey,
     pending: Vec<PendingBundle>,
-    entries: BTreeMap<(MemberIndex, TransferId), Entry>,
-    pub latencies_us: Vec<u64>,
+    /// A bundle without an outcome is sent to another gateway after this long.
+    resubmit_interval_us: u64,
+    certified: Vec<Arc<EncodedBundle>>,
+    /// The position of each certified transfer.
+    pub cursors: BTreeMap<(MemberIndex, TransferId), Cursor>,
+    /// Each bundle that has a certified entry.
+    pub payloads: Vec<PayloadCommitment>,
+    pub timings: Vec<BundleTiming>,
 }
 
 impl Workload {
@@ -34,9 +39,20 @@ impl Workload {
         network: Arc<Network>,
         client_keys: Vec<SigningKey>,
         operator_key: SigningKey,
+        resubmit_interval_us: u64,
     ) -> Self {
-        let (pending, entries, latencies_us) = Default::default();
-        Self { network, client_keys, operator_key, pending, entries, latencies_us }
+        let (pending, certified, cursors, payloads, timings) = Default::default();
+        Self {
+            network,
+            client_keys,
+            operator_key,
+            pending,
+            resubmit_interval_us,
+            certified,
+            cursors,
+            payloads,
+            timings,
+        }
     }
 
     /// Creates a bundle. Some are fundings, and some repeat or contradict an earlier transfer ID.
@@ -69,11 +85,12 @@ impl Workload {
         let encoded = Arc::new(
             EncodedBundle::new(&self.network, bundle, &payloads).expect("the bundle is valid"),
         );
-        self.pending.push(PendingBundle {
-            encoded,
-            submitted_at_us: now_us,
-            resubmit_at_us: now_us,
-        });
+        self.pending.push(PendingBundle { encoded, submitted_at_us: None, resubmit_at_us: now_us });
+    }
+
+    /// Returns a bundle that was certified at any earlier time, to be replayed.
+    pub fn choose_certified_bundle(&self, rng: &mut impl Rng) -> Option<Arc<EncodedBundle>> {
+        self.certified.choose(rng).cloned()
     }
 
     /// Offers each due bundle to `submit`, which returns whether a gateway accepted it.
@@ -84,26 +101,36 @@ impl Workload {
     ) {
         for pending in self.pending.iter_mut().filter(|pending| pending.resubmit_at_us <= now_us) {
             if submit(pending.encoded.clone()) {
-                pending.resubmit_at_us = now_us + RESUBMIT_INTERVAL_US;
+                pending.submitted_at_us.get_or_insert(now_us);
+                pending.resubmit_at_us = now_us + self.resubmit_interval_us;
             }
         }
     }
 
-    /// Records the entries of the next certified block.
-    pub fn add_entries(&mut self, now_us: u64, entries: &[Entry]) -> Result<(), Violation> {
-        for entry in entries {
-            if self.entries.insert((entry.debtor, entry.instruction.id), *entry).is_some() {
+    /// Records the next certified block.
+    pub fn add_block(&mut self, now_us: u64, block: &ExecutedBlock) -> Result<(), Violation> {
+        for (position, entry) in (0..).zip(&block.entries) {
+            let cursor = Cursor { height: block.header.height, position };
+            if self.cursors.insert((entry.debtor, entry.instruction.id), cursor).is_some() {
                 return Err(Violation::DuplicateTransfer(entry.debtor, entry.instruction.id));
             }
         }
-        self.pending.retain(|PendingBundle { encoded, submitted_at_us, .. }| {
-            let has_entry = |instruction: &Instruction| {
-                self.entries.contains_key(&(encoded.bundle.debtor, instruction.id))
-            };
-            let is_complete = encoded.bundle.instructions.iter().all(has_entry);
-            self.latencies_us.extend(is_complete.then_some(now_us - submitted_at_us));
-            !is_complete
-        });
+        let bundles = block.bundles.iter().filter(|bundle| !bundle.positions.is_empty());
+        let located = bundles.filter_map(|bundle| block.locate_payload(bundle.positions.start));
+        self.payloads.extend(located.map(|(commitment, _)| commitment));
+        let is_certified = |pending: &mut PendingBundle| {
+            let Bundle { debtor, instructions, .. } = &pending.encoded.bundle;
+            instructions
+                .iter()
+                .all(|instruction| self.cursors.contains_key(&(*debtor, instruction.id)))
+        };
+        for PendingBundle { encoded, submitted_at_us, .. } in
+            self.pending.extract_if(.., is_certified)
+        {
+            let submitted_at_us = submitted_at_us.expect("each bundle has a new transfer ID");
+            self.timings.push(BundleTiming { submitted_at_us, certified_at_us: now_us });
+            self.certified.push(encoded);
+        }
         Ok(())
     }
 

@@ -1,29 +1,35 @@
 //! The event loop.
 
+mod audit;
+mod clients;
+mod faults;
 mod network;
+mod observer;
 mod processes;
+mod progress;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
-use pelham_crypto::{hash_value, signature::SigningKey};
+use pelham_crypto::signature::SigningKey;
 use pelham_faultfs::MemoryFileSystem;
 use pelham_types::{
     Bundle, Digest, Height, MemberIndex, MemberSet, Network, ValidatorKeys,
     development::DevelopmentNetwork, frame::Message, peer_protocol::PeerRequest,
 };
-use pelham_validator::{Input, Phase, RequestId, create_first_log};
+use pelham_validator::{Input, RequestId, create_first_log};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Fault, Scenario, Violation, checker::Checker, links::Links, machine::Machine,
-    workload::Workload,
+    Burst, Fault, PlantedBug, Report, Scenario, Violation, checker::Checker, links::Links,
+    machine::Machine, workload::Workload,
 };
 
 /// The interval of link probes, client submissions and the progress check.
 const MAINTENANCE_INTERVAL_US: u64 = 20_000;
-/// After the last fault, every transfer must be certified and every validator ready within this time.
-const PROGRESS_TIMEOUT_US: u64 = 20_000_000;
 
 enum Event {
     Maintain,
@@ -51,17 +57,6 @@ enum Event {
     },
 }
 
-/// The result of a run that broke no promise.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Report {
-    /// The highest certified height.
-    pub certified_height: Height,
-    /// The time from each bundle's creation to its certificate, ascending.
-    pub latencies_us: Vec<u64>,
-    /// A hash of the time, sender and content of every transmission.
-    pub trace_digest: Digest,
-}
-
 /// One run.
 pub struct Simulation {
     scenario: Scenario,
@@ -69,6 +64,7 @@ pub struct Simulation {
     keys: Vec<ValidatorKeys>,
     client_keys: Vec<SigningKey>,
     byzantine: MemberSet,
+    honest: MemberSet,
     rng: ChaCha8Rng,
     now_us: u64,
     events: BTreeMap<(u64, u64), Event>,
@@ -77,42 +73,64 @@ pub struct Simulation {
     links: Links,
     /// Packets from the first set to the second are dropped.
     blocked: Vec<(MemberSet, MemberSet)>,
+    /// The attacker's current targets, oldest first.
+    silenced: VecDeque<MemberIndex>,
+    /// The targets whose packets are dropped. The others are paused.
+    cut_off: MemberSet,
     checker: Checker,
     workload: Workload,
     /// The height up to which the workload has seen the certified entries.
     observed_height: Height,
+    /// When the restart stalemate was resolved, if it occurred.
+    stalemate_ended_at_us: Option<u64>,
+    bursts: Vec<Burst>,
     trace_digest: Digest,
 }
 
 impl Simulation {
     /// Deals the keys and creates the disks.
     pub fn new(scenario: Scenario) -> Self {
+        let has_bug = |bug| scenario.planted_bug == Some(bug);
         let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
         let mut dealt = DevelopmentNetwork::generate(scenario.bounds, &mut rng);
         (dealt.genesis.timing, dealt.genesis.max_batch_weight) =
             (scenario.timing, Bundle::MAX_WEIGHT);
-        let network = Arc::new(Network::new(dealt.genesis).expect("the dealt genesis is valid"));
+        let mut network = Network::new(dealt.genesis).expect("the dealt genesis is valid");
+        network.bounds.quorum -= usize::from(has_bug(PlantedBug::SmallQuorum));
+        let network = Arc::new(network);
         let create_machine = |_| {
             let file_system = MemoryFileSystem::new(rng.random());
             create_first_log(file_system.clone()).expect("a new disk has no fault");
+            file_system.set_sync_ignored(has_bug(PlantedBug::SkippedFsync));
             Machine::new(file_system)
         };
         let machines = scenario.bounds.iter_members().map(create_machine).collect();
         let round_trip_us = scenario.timing.round_trip_ms * 1000;
+        let resubmit_interval_us = clients::get_resubmit_interval_us(&scenario);
         Self {
             links: Links::new(scenario.bounds.validator_count, || {
                 rng.random_range(round_trip_us / 4..=round_trip_us / 2)
             }),
             checker: Checker::new(scenario.bounds.quorum),
-            workload: Workload::new(network.clone(), dealt.client_keys.clone(), dealt.operator_key),
+            workload: Workload::new(
+                network.clone(),
+                dealt.client_keys.clone(),
+                dealt.operator_key,
+                resubmit_interval_us,
+            ),
             keys: dealt.validator_keys,
             client_keys: dealt.client_keys,
             byzantine: scenario.get_byzantine(),
+            honest: scenario.get_members().subtract(&scenario.get_byzantine()),
             now_us: 0,
             events: BTreeMap::new(),
             event_count: 0,
             blocked: Vec::new(),
+            silenced: VecDeque::new(),
+            cut_off: MemberSet::default(),
             observed_height: 0,
+            stalemate_ended_at_us: None,
+            bursts: Vec::new(),
             trace_digest: Digest::ZERO,
             scenario,
             network,
@@ -123,10 +141,20 @@ impl Simulation {
 
     /// Runs until the workload is certified and every validator has caught up.
     pub fn run(mut self) -> Result<Report, Violation> {
-        self.schedule_event(
-            0,
-            Event::Fault(Fault::Start(self.scenario.bounds.iter_members().collect())),
-        );
+        self.run_events()?;
+        self.audit_run()?;
+        Ok(Report {
+            certified_height: self.checker.certified_height,
+            finalized_round_count: self.checker.count_finalized_rounds(),
+            bundles: self.workload.timings,
+            has_stalemate: self.stalemate_ended_at_us.is_some(),
+            bursts: self.bursts,
+            trace_digest: self.trace_digest,
+        })
+    }
+
+    fn run_events(&mut self) -> Result<(), Violation> {
+        self.schedule_event(0, Event::Fault(Fault::Start(self.scenario.get_members())));
         for (at_us, fault) in self.scenario.faults.clone() {
             self.schedule_event(at_us, Event::Fault(fault));
         }
@@ -141,9 +169,7 @@ impl Simulation {
                 break;
             }
         }
-        self.workload.latencies_us.sort_unstable();
-        let (certified_height, trace_digest) = (self.checker.certified_height, self.trace_digest);
-        Ok(Report { certified_height, latencies_us: self.workload.latencies_us, trace_digest })
+        Ok(())
     }
 
     fn schedule_event(&mut self, at_us: u64, event: Event) {
@@ -155,27 +181,14 @@ impl Simulation {
         &mut self.machines[usize::from(index)]
     }
 
-    fn record_trace(&mut self, sender: MemberIndex, messages: &[Message]) {
-        self.trace_digest =
-            hash_value("trace", &(self.trace_digest, self.now_us, sender, messages));
-    }
-
     fn handle_event(&mut self, event: Event) -> Result<(), Violation> {
         match event {
             Event::Maintain => {
                 self.schedule_event(self.now_us + MAINTENANCE_INTERVAL_US, Event::Maintain);
                 self.probe_links();
-                self.submit_bundles();
+                self.submit_bundles(None);
             }
-            Event::CreateBundle if self.now_us < self.scenario.duration_us => {
-                self.schedule_event(
-                    self.now_us + self.scenario.bundle_interval_us,
-                    Event::CreateBundle,
-                );
-                self.workload.create_bundle(&mut self.rng, self.now_us);
-                self.submit_bundles();
-            }
-            Event::CreateBundle => {}
+            Event::CreateBundle => self.create_bundle(),
             Event::Fault(fault) => self.apply_fault(fault)?,
             Event::Poll(index) => self.poll_node(index)?,
             Event::Execute(index) => self.run_executor(index)?,
@@ -194,62 +207,5 @@ impl Simulation {
             }
         }
         Ok(())
-    }
-
-    fn submit_bundles(&mut self) {
-        let mut gateways = Vec::new();
-        self.workload.submit_bundles(self.now_us, |encoded| {
-            let index = self.rng.random_range(self.scenario.bounds.iter_members());
-            gateways.push(index);
-            self.machines[usize::from(index)].get_active_process().is_some_and(|process| {
-                process.node.get_status().phase == Phase::Ready
-                    && process.bundle_queue.lock().push(encoded)
-            })
-        });
-        gateways.into_iter().for_each(|index| self.schedule_poll(index, self.now_us));
-    }
-
-    /// Returns whether a validator waits for q answers that can never come, because too many are
-    /// recovering. With at most k lost disks this documented limit is reached only if f = 0.
-    fn is_restart_quorum_lost(&self, mut phases: impl Iterator<Item = Phase> + Clone) -> bool {
-        let answering_count = phases.clone().filter(|phase| *phase != Phase::Recovering).count();
-        let bounds = self.scenario.bounds;
-        bounds.byzantine_count == 0
-            && answering_count <= bounds.quorum
-            && phases.any(|phase| phase == Phase::Asking)
-    }
-
-    /// Returns whether the run is complete, and fails if it should be by now.
-    fn check_progress(&self) -> Result<bool, Violation> {
-        let honest = &self.machines[..self.machines.len() - self.byzantine.len()];
-        let statuses =
-            honest.iter().map(|machine| Some(machine.process.as_ref()?.node.get_status()));
-        let is_complete = self.workload.get_pending_count() == 0
-            && statuses
-                .clone()
-                .all(|status| status.is_some_and(|status| status.phase == Phase::Ready));
-        if !is_complete && self.now_us > self.scenario.duration_us + PROGRESS_TIMEOUT_US {
-            if self.is_restart_quorum_lost(statuses.clone().flatten().map(|status| status.phase)) {
-                return Ok(true);
-            }
-            let states: Vec<_> = statuses
-                .map(|status| {
-                    status.map(|s| {
-                        (
-                            s.phase,
-                            s.round,
-                            s.finalized_height,
-                            s.executed_height,
-                            s.certified_height,
-                        )
-                    })
-                })
-                .collect();
-            let pending_count = self.workload.get_pending_count();
-            return Err(Violation::NoProgress(format!(
-                "{pending_count} bundles are pending; (phase, round, finalized, executed, certified) = {states:?}"
-            )));
-        }
-        Ok(is_complete)
     }
 }

@@ -1,7 +1,7 @@
 //! Carries frames and bulk requests between the simulated validators.
 
 use pelham_adversary::corrupt_response;
-use pelham_types::{MemberIndex, frame::Message, peer_protocol::PeerRequest};
+use pelham_types::{MemberIndex, MemberSet, frame::Message, peer_protocol::PeerRequest};
 use pelham_validator::{Input, RequestId, Transmission};
 use rand::Rng;
 
@@ -11,6 +11,8 @@ use crate::links::LinkChange;
 impl Simulation {
     fn can_reach(&self, from: MemberIndex, to: MemberIndex) -> bool {
         self.machines[usize::from(to)].is_active()
+            && !self.cut_off.contains(from)
+            && !self.cut_off.contains(to)
             && !self
                 .blocked
                 .iter()
@@ -24,19 +26,20 @@ impl Simulation {
         if is_lost { 3 * delay_us + self.rng.random_range(0..50_000) } else { delay_us }
     }
 
-    /// Sends one frame to each recipient, starting at `at_us`.
+    /// Sends one frame to each recipient at `at_us`. Those for `unreached` wait in the backlog.
     pub(super) fn transmit_frames(
         &mut self,
         from: MemberIndex,
         at_us: u64,
         transmission: Transmission,
+        unreached: MemberSet,
     ) {
         let mut direct = transmission.direct.into_iter().peekable();
         for to in transmission.recipients.iter() {
             let mut messages = transmission.shared.clone();
             messages
                 .extend(std::iter::from_fn(|| Some(direct.next_if(|(peer, _)| *peer == to)?.1)));
-            let can_reach = self.can_reach(from, to);
+            let can_reach = self.can_reach(from, to) && !unreached.contains(to);
             let link = self.links.get_mut(from, to);
             if link.is_up && can_reach && link.backlog.is_empty() {
                 self.send_frame(from, to, at_us, messages);

@@ -1,0 +1,59 @@
+//! Families of scenarios, each drawn from a seed.
+
+mod attacker;
+mod chaos;
+mod storage;
+
+use clap::ValueEnum;
+use pelham_adversary::Strategy;
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{ProposerStrike, Scenario};
+
+/// A kind of fault schedule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Family {
+    /// Overlapping pauses, partitions, power losses, lost disks and clock skew, beyond k.
+    Chaos,
+    /// Kills, corrupt files, full disks, failing fsyncs, crashes during repair and slow executors.
+    Storage,
+    /// k disks are wiped, or restored from a backup without `--recover`.
+    Restore,
+    /// k validators fall hundreds of rounds behind, twice.
+    Outage,
+    /// The same k validators are silenced throughout.
+    Static,
+    /// k newly drawn validators are silenced every 150 ms to 1 s.
+    Moving,
+    /// Two groups of k are silenced in turn, for 150 ms to 5 s each.
+    Alternate,
+    /// The honest proposer with the lowest tag is paused right after its burst, in every round.
+    ProposerPause,
+    /// The same proposer is paused in the middle of its burst.
+    BurstCut,
+}
+
+impl Scenario {
+    /// Adds a network, faults of `family` and a Byzantine strategy, all drawn from the seed.
+    pub fn with_faults(mut self, family: Family) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(self.seed);
+        let scenario = &mut self;
+        match family {
+            Family::Chaos => chaos::add_faults(scenario, rng),
+            Family::Storage => storage::add_disk_faults(scenario, rng),
+            Family::Restore => storage::add_restores(scenario, rng),
+            Family::Outage => storage::add_outages(scenario, rng),
+            Family::Static => attacker::add_static(scenario, rng),
+            Family::Moving => attacker::add_moving(scenario, rng),
+            Family::Alternate => attacker::add_alternating(scenario, rng),
+            Family::ProposerPause => {
+                attacker::add_strikes(scenario, rng, ProposerStrike::AfterBurst);
+            }
+            Family::BurstCut => attacker::add_strikes(scenario, rng, ProposerStrike::DuringBurst),
+        }
+        self.strategy =
+            Strategy::value_variants().choose(rng).copied().filter(|_| rng.random_ratio(5, 6));
+        self
+    }
+}

@@ -1,0 +1,57 @@
+//! Deliberate bugs, which show that the checks can fail.
+//!
+//! They are planted around the validator, in its genesis, disk, input and output, so that
+//! production code has no switch for them.
+
+use pelham_types::frame::{ConsensusMessage, Message};
+use pelham_validator::{Input, Output};
+
+/// A bug in every honest validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum PlantedBug {
+    /// The quorum is q - 1.
+    SmallQuorum,
+    /// An fsync has no effect, so votes are sent before they are durable.
+    SkippedFsync,
+    /// A finalize vote follows every notarization, whatever the validator voted for.
+    UnconditionalFinalize,
+    /// The statements in restart answers are ignored, so an old disk is taken as current.
+    IgnoredStatements,
+    /// Start-up creates a first log on an empty disk, and ignores statements.
+    FirstLogAtStartup,
+    /// Catch-up stops for good after a few requests.
+    SingleCatchUp,
+    /// A restart answer never counts, so a restarted validator can never vote.
+    IgnoredRestartAnswers,
+}
+
+impl PlantedBug {
+    /// `incarnation` is 1 for a validator's first start.
+    pub(crate) fn modify_input(self, input: &mut Input, incarnation: u64) {
+        let Input::Frame(_, messages) = input else { return };
+        messages.retain_mut(|message| {
+            let Message::RestartAnswer(answer) = message else { return true };
+            if matches!(self, Self::IgnoredStatements | Self::FirstLogAtStartup) {
+                answer.statement = None;
+            }
+            self != Self::IgnoredRestartAnswers || incarnation == 1
+        });
+    }
+
+    pub(crate) fn modify_output(self, output: &mut Output) {
+        match self {
+            Self::SingleCatchUp => output.requests.retain(|(id, _, _)| *id < 8),
+            Self::UnconditionalFinalize => {
+                for transmission in &mut output.transmissions {
+                    if let Some(Message::Consensus(ConsensusMessage::Proposal(proposal))) =
+                        transmission.shared.first()
+                    {
+                        let finalize = ConsensusMessage::Finalize(proposal.block.get_parent_id());
+                        transmission.shared.push(Message::Consensus(finalize));
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Applies faults to the machines and the network.
+
+use pelham_store::LOG_NAME;
+use pelham_types::{
+    MemberIndex, MemberSet,
+    frame::{ConsensusMessage, Message},
+};
+use pelham_validator::{Transmission, create_first_log};
+use rand::Rng;
+
+use super::{Event, Simulation};
+use crate::{
+    Fault, PlantedBug, ProposerStrike, Silencing, Violation,
+    machine::{DiskFailure, Machine},
+};
+
+/// A process that stopped on a disk error is started again after this long.
+const RESTART_DELAY_US: u64 = 100_000;
+
+impl Simulation {
+    pub(super) fn apply_fault(&mut self, fault: Fault) -> Result<(), Violation> {
+        match fault {
+            Fault::Pause(targets) => self.set_paused(targets, true),
+            Fault::Resume(targets) => self.set_paused(targets, false),
+            Fault::Partition(left, right, true) => self.blocked = vec![(left, right)],
+            Fault::Partition(left, right, false) => {
+                self.blocked = vec![(left, right), (right, left)]
+            }
+            Fault::Silence(targets, silencing) => self.move_attacker(targets, silencing),
+            Fault::Kill(targets) => targets.iter().for_each(|index| self.stop_process(index)),
+            Fault::LosePower(targets) => targets.iter().for_each(|index| _ = self.cut_power(index)),
+            Fault::FailDisk(index, operation_count) => {
+                let machine = self.fail_disk(index, DiskFailure::PowerLoss);
+                machine.file_system.fail_after_operations(Some(operation_count));
+            }
+            Fault::FailSync(index) => {
+                self.fail_disk(index, DiskFailure::Exit).file_system.set_sync_failing(true);
+            }
+            Fault::FillDisk(index, free_bytes) => {
+                let file_system = &self.fail_disk(index, DiskFailure::Exit).file_system;
+                file_system.set_capacity(Some(file_system.get_used_bytes() + free_bytes));
+            }
+            Fault::Corrupt(index, prefix) => {
+                self.cut_power(index).has_lost_log |= prefix == LOG_NAME;
+                self.machines[usize::from(index)].corrupt_file(prefix, &mut self.rng);
+            }
+            Fault::Start(targets) => {
+                targets.iter().try_for_each(|index| self.start_process(index))?
+            }
+            Fault::Wipe(index) => self.wipe_disk(index),
+            Fault::Snapshot(index) => {
+                let machine = self.get_machine(index);
+                machine.backup = Some(machine.file_system.take_snapshot());
+            }
+            Fault::Restore(index, is_recovery_requested) => {
+                let machine = self.cut_power(index);
+                machine
+                    .backup
+                    .iter()
+                    .for_each(|backup| machine.file_system.restore_snapshot(backup));
+                machine.has_lost_log = true;
+                machine.is_recovery_requested = is_recovery_requested;
+                machine.is_recovery_expected = !is_recovery_requested;
+            }
+            Fault::SkewClock(index, offset_ms) => {
+                self.get_machine(index).clock_offset_ms = offset_ms
+            }
+            Fault::ResetLinks(index) => {
+                let peers = self.scenario.bounds.iter_members();
+                peers.for_each(|peer| self.links.get_mut(index, peer).reset_session());
+            }
+            Fault::SlowExecutor(targets, block_us) => {
+                self.update_machines(targets, |machine| machine.block_execution_us = block_us);
+            }
+            Fault::SuspendJobs(targets, is_suspended) => {
+                self.update_machines(targets, |machine| machine.are_jobs_suspended = is_suspended);
+            }
+        }
+        Ok(())
+    }
+
+    fn update_machines(&mut self, targets: MemberSet, update: impl Fn(&mut Machine)) {
+        for index in targets.iter() {
+            update(self.get_machine(index));
+            self.schedule_poll(index, self.now_us);
+            self.schedule_event(self.now_us, Event::Execute(index));
+        }
+    }
+
+    fn set_paused(&mut self, targets: MemberSet, is_paused: bool) {
+        self.update_machines(targets, |machine| {
+            if let Some(process) = &mut machine.process {
+                (process.is_paused, process.poll_at_us) = (is_paused, u64::MAX);
+            }
+        });
+    }
+
+    fn move_attacker(&mut self, targets: MemberSet, silencing: Silencing) {
+        let previous = std::mem::replace(&mut self.silenced, targets.iter().collect());
+        self.set_paused(previous.into_iter().collect(), false);
+        self.cut_off = MemberSet::default();
+        match silencing {
+            Silencing::Pause => self.set_paused(targets, true),
+            Silencing::CutOff => self.cut_off = targets,
+        }
+    }
+
+    /// Pauses `sender` in place of the oldest target, if `transmission` has the lowest honest tag
+    /// of its round. Returns the recipients that the burst does not reach.
+    pub(super) fn strike_proposer(
+        &mut self,
+        sender: MemberIndex,
+        transmission: &Transmission,
+    ) -> MemberSet {
+        let rivals = self.honest.subtract(&self.silenced.iter().copied().collect());
+        let has_lowest_tag = |message: &Message| {
+            matches!(message, Message::Consensus(ConsensusMessage::Proposal(proposal))
+                if self.scenario.election.count_lower_tags(sender, proposal.block.round, rivals) == 0)
+        };
+        let strike = self.scenario.proposer_strike;
+        if strike.is_some()
+            && rivals.contains(sender)
+            && transmission.shared.iter().any(has_lowest_tag)
+            && let Some(released) = self.silenced.pop_front()
+        {
+            self.cut_off.remove(released);
+            self.silenced.push_back(sender);
+            self.set_paused(MemberSet::from_iter([released]), false);
+            self.set_paused(MemberSet::from_iter([sender]), true);
+            if strike == Some(ProposerStrike::DuringBurst) {
+                let share = self.rng.random();
+                return transmission
+                    .recipients
+                    .iter()
+                    .filter(|_| self.rng.random_bool(share))
+                    .collect();
+            }
+        }
+        MemberSet::default()
+    }
+
+    fn fail_disk(&mut self, index: MemberIndex, failure: DiskFailure) -> &mut Machine {
+        let machine = self.get_machine(index);
+        machine.disk_failure = Some(failure);
+        machine
+    }
+
+    fn wipe_disk(&mut self, index: MemberIndex) {
+        let has_bug = self.scenario.planted_bug == Some(PlantedBug::FirstLogAtStartup);
+        let machine = self.cut_power(index);
+        machine.file_system.wipe_disk();
+        (machine.has_lost_log, machine.is_recovery_expected) = (true, true);
+        if has_bug {
+            create_first_log(machine.file_system.clone()).expect("the disk is empty");
+        }
+    }
+
+    /// Stops the process. Its frames in flight reach only some of their recipients.
+    fn stop_process(&mut self, index: MemberIndex) {
+        self.get_machine(index).stop_process();
+        for peer in self.scenario.bounds.iter_members() {
+            if self.rng.random() {
+                self.links.get_mut(index, peer).reset_session();
+            }
+        }
+    }
+
+    fn cut_power(&mut self, index: MemberIndex) -> &mut Machine {
+        self.stop_process(index);
+        let machine = &mut self.machines[usize::from(index)];
+        machine.file_system.lose_power(self.rng.random());
+        machine
+    }
+
+    /// Restarts a process that stopped because of an injected disk fault.
+    pub(super) fn handle_error(
+        &mut self,
+        index: MemberIndex,
+        error: impl ToString,
+    ) -> Result<(), Violation> {
+        let (machine, error) = (self.get_machine(index), error.to_string());
+        match machine.disk_failure {
+            Some(DiskFailure::PowerLoss) => _ = self.cut_power(index),
+            Some(DiskFailure::Exit) => self.stop_process(index),
+            None if machine.has_corrupt_file && error.contains("is damaged") => {
+                self.stop_process(index)
+            }
+            None => return Err(Violation::UnexpectedStop(index, error)),
+        }
+        let start = Fault::Start(MemberSet::from_iter([index]));
+        self.schedule_event(self.now_us + RESTART_DELAY_US, Event::Fault(start));
+        Ok(())
+    }
+}

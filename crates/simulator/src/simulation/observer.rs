@@ -1,0 +1,113 @@
+//! Checks and records each poll of a validator.
+
+use pelham_crypto::hash_value;
+use pelham_types::{
+    MemberIndex,
+    frame::{AvailabilityMessage, ConsensusMessage, Message},
+};
+use pelham_validator::{Output, Phase, Transmission};
+
+use super::Simulation;
+use crate::{Burst, Violation};
+
+impl Simulation {
+    pub(super) fn observe_output(
+        &mut self,
+        index: MemberIndex,
+        output: &Output,
+    ) -> Result<(), Violation> {
+        for Transmission { recipients, shared, .. } in &output.transmissions {
+            let trace = (self.trace_digest, self.now_us, index, recipients, shared);
+            self.trace_digest = hash_value("trace", &trace);
+        }
+        if self.honest.contains(index) {
+            self.check_status(index, output)?;
+            for transmission in &output.transmissions {
+                self.record_transmission(index, transmission);
+                let mut messages = transmission.shared.iter();
+                messages.try_for_each(|message| self.checker.check_message(index, message))?;
+            }
+        }
+        // A validator counts its own messages, even if it has no link to send them on.
+        self.checker.check_quorums(&output.tasks, self.byzantine.iter().chain([index]).collect())
+    }
+
+    fn check_status(&mut self, index: MemberIndex, output: &Output) -> Result<(), Violation> {
+        let machine = &mut self.machines[usize::from(index)];
+        let Some(process) = &machine.process else { return Ok(()) };
+        let status = process.node.get_status();
+        let signers = output.evidence.iter().map(|evidence| evidence.signer);
+        if let Some(peer) =
+            status.faulty.iter().chain(signers).find(|peer| self.honest.contains(*peer))
+        {
+            return Err(Violation::FalseAccusation(index, peer));
+        }
+        machine.is_recovery_expected &= status.phase != Phase::Recovering;
+        let mut messages =
+            output.transmissions.iter().flat_map(|transmission| &transmission.shared);
+        let expected_height = process.certified_height_at_start;
+        match status.phase {
+            Phase::Recovering if !machine.has_lost_log => Err(Violation::LostSyncedState(index)),
+            Phase::Asking | Phase::Recovering if messages.any(is_commitment) => {
+                Err(Violation::SignedBeforeRecovery(index))
+            }
+            Phase::CatchingUp | Phase::Ready if machine.is_recovery_expected => {
+                Err(Violation::UndetectedDiskLoss(index))
+            }
+            Phase::Ready if process.store.get_certified_height() < expected_height => {
+                Err(Violation::ForgottenReceipt(index, expected_height))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn record_transmission(&mut self, sender: MemberIndex, transmission: &Transmission) {
+        let Some(process) = &mut self.machines[usize::from(sender)].process else { return };
+        for message in &transmission.shared {
+            if message.get_cast_vote().is_some() {
+                process.voted_at_us = self.now_us;
+            }
+            let (round, is_vote, highest_round) = match message {
+                Message::RestartQuery(nonce) => {
+                    process.restart_nonce = Some(*nonce);
+                    continue;
+                }
+                Message::Consensus(ConsensusMessage::Proposal(proposal)) => {
+                    (proposal.block.round, false, &mut process.proposed_round)
+                }
+                Message::Consensus(ConsensusMessage::Vote(proposal, _)) => {
+                    (proposal.block.round, true, &mut process.voted_round)
+                }
+                _ => continue,
+            };
+            if std::mem::replace(highest_round, round) < round {
+                let shape_digest = hash_value("shape", &measure_frames(transmission));
+                let sent_at_us = self.now_us;
+                self.bursts.push(Burst { round, is_vote, sender, sent_at_us, shape_digest });
+            }
+        }
+    }
+}
+
+/// Returns whether an old log could make `message` contradict an earlier one.
+fn is_commitment(message: &Message) -> bool {
+    match message {
+        Message::Consensus(message) => !matches!(message, ConsensusMessage::Notarization(_)),
+        Message::Availability(message) => matches!(message, AvailabilityMessage::Acks { .. }),
+        Message::Statement(_) => true,
+        _ => false,
+    }
+}
+
+/// Returns each frame's destination and size.
+fn measure_frames(
+    Transmission { recipients, shared, direct }: &Transmission,
+) -> Vec<(MemberIndex, usize)> {
+    let count_bytes = |message| borsh::object_length::<Message>(message).unwrap_or(0);
+    let shared_bytes: usize = shared.iter().map(count_bytes).sum();
+    let measure_frame = |peer| {
+        let messages = direct.iter().filter(|(recipient, _)| *recipient == peer);
+        (peer, shared_bytes + messages.map(|(_, message)| count_bytes(message)).sum::<usize>())
+    };
+    recipients.iter().map(measure_frame).collect()
+}
