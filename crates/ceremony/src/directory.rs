@@ -1,0 +1,174 @@
+//! A member's or the operator's private directory.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use pelham_config::{
+    ClientConfig, ConfigError, ValidatorConfig, load_secret, save_genesis, save_secret,
+};
+use pelham_crypto::Digest;
+use pelham_crypto::ring::RingSecretKey;
+use pelham_crypto::signature::SigningKey;
+use pelham_storage::DiskFileSystem;
+use pelham_types::{Genesis, ValidatorKeys};
+use pelham_validator::{ValidatorError, create_first_log};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::CeremonyError;
+use crate::card::{MemberCard, OperatorCard, Profile};
+use crate::files::{allow_missing, save_json};
+use crate::message::Body;
+
+const GENESIS_NAME: &str = "genesis.json";
+const VALIDATOR_KEY_NAME: &str = "validator.key";
+const DATA_NAME: &str = "data";
+/// Holds every secret that is needed only until the installation, which deletes it.
+const PENDING_NAME: &str = "pending";
+
+/// A validator's keys before it has an index and a share.
+#[derive(Serialize, Deserialize)]
+pub struct MemberKeys {
+    pub identity: SigningKey,
+    pub ring: RingSecretKey,
+}
+
+/// A directory that this process has locked.
+pub struct PrivateDirectory {
+    pub path: PathBuf,
+    _lock: File,
+}
+
+impl PrivateDirectory {
+    /// Opens a directory without an installed validator, and creates it if necessary.
+    pub fn create(path: &Path) -> Result<Self, CeremonyError> {
+        let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
+        result.map_err(|cause| ConfigError::Write { path: path.into(), cause })?;
+        let directory = Self::open(path)?;
+        let installed_paths = [GENESIS_NAME, VALIDATOR_KEY_NAME].map(|name| path.join(name));
+        match installed_paths.into_iter().find(|path| path.exists()) {
+            Some(path) => Err(CeremonyError::AlreadyExists(path)),
+            None => Ok(directory),
+        }
+    }
+
+    pub fn open(path: &Path) -> Result<Self, CeremonyError> {
+        let describe_error = |cause| ConfigError::Read { path: path.into(), cause };
+        let lock = File::open(path).map_err(describe_error)?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { path: path.into(), _lock: lock }),
+            Err(TryLockError::WouldBlock) => Err(CeremonyError::Locked(path.into())),
+            Err(TryLockError::Error(cause)) => Err(describe_error(cause).into()),
+        }
+    }
+
+    pub fn get_genesis_path(&self) -> PathBuf {
+        self.path.join(GENESIS_NAME)
+    }
+
+    /// Returns the directory of one attempt's secrets and received messages.
+    pub fn get_attempt_path(&self, plan_hash: &Digest) -> PathBuf {
+        self.path.join(PENDING_NAME).join(plan_hash.to_string())
+    }
+
+    /// Returns the saved copy of this member's own message, which outlives the installation.
+    pub fn get_sent_path<B: Body>(&self, plan_hash: &Digest) -> PathBuf {
+        self.path.join("sent").join(plan_hash.to_string()).join(format!("{}.json", B::STEP))
+    }
+
+    pub fn load_validator_keys(&self) -> Result<ValidatorKeys, ConfigError> {
+        load_secret(&self.path.join(VALIDATOR_KEY_NAME))
+    }
+
+    pub fn get_member_keys_path(&self) -> PathBuf {
+        self.path.join(PENDING_NAME).join("member.key")
+    }
+
+    /// Writes the member's card and returns its path. Existing keys are kept.
+    pub fn create_member_card(&self, profile: Profile) -> Result<PathBuf, CeremonyError> {
+        let keys = load_or_create_secret(&self.get_member_keys_path(), || {
+            let rng = &mut rand::rng();
+            MemberKeys { identity: SigningKey::generate(rng), ring: RingSecretKey::generate(rng) }
+        })?;
+        let card = MemberCard::new(profile, &keys, &self.create_client("client.key")?);
+        card.check_validity()?;
+        let path = self.path.join("member.json");
+        save_json(&path, &card)?;
+        Ok(path)
+    }
+
+    /// Writes the operator's card and returns its path. An existing key is kept.
+    pub fn create_operator_card(&self) -> Result<PathBuf, CeremonyError> {
+        let path = self.path.join("operator.json");
+        save_json(
+            &path,
+            &OperatorCard { operator_key: self.create_client("operator.key")?.get_public_key() },
+        )?;
+        Ok(path)
+    }
+
+    fn create_client(&self, key_name: &str) -> Result<SigningKey, CeremonyError> {
+        let config_path = self.path.join("client.toml");
+        let config = ClientConfig::new(GENESIS_NAME, key_name);
+        match allow_missing(ClientConfig::load(&config_path))? {
+            None => config.save(&config_path)?,
+            // A member and the operator must not share a directory.
+            Some(existing) if existing.key_file.ends_with(key_name) => {}
+            Some(_) => return Err(CeremonyError::AlreadyExists(config_path)),
+        }
+        Ok(load_or_create_secret(&self.path.join(key_name), || {
+            SigningKey::generate(&mut rand::rng())
+        })?)
+    }
+
+    /// Writes everything that the validator needs. The genesis comes last, so the validator cannot
+    /// have signed anything when an interrupted installation is repeated.
+    pub fn install_validator(
+        &self,
+        genesis: &Genesis,
+        keys: &ValidatorKeys,
+    ) -> Result<(), CeremonyError> {
+        save_secret(&self.path.join(VALIDATOR_KEY_NAME), keys)?;
+        ValidatorConfig::new(GENESIS_NAME, VALIDATOR_KEY_NAME, DATA_NAME)
+            .save(&self.path.join("validator.toml"))?;
+        let data_path = self.path.join(DATA_NAME);
+        if !data_path.exists() {
+            let staging_path = self.path.join(PENDING_NAME).join(DATA_NAME);
+            remove_directory(&staging_path)?;
+            create_first_log(Arc::new(
+                DiskFileSystem::open(&staging_path).map_err(ValidatorError::from)?,
+            ))?;
+            let result = fs::rename(&staging_path, &data_path);
+            result.map_err(|cause| ConfigError::Write { path: data_path, cause })?;
+        }
+        Ok(save_genesis(&self.get_genesis_path(), genesis)?)
+    }
+
+    /// Deletes the polynomials and decryption keys. No later run can create a first log again.
+    pub fn remove_pending_secrets(&self) -> Result<(), ConfigError> {
+        remove_directory(&self.path.join(PENDING_NAME))
+    }
+}
+
+pub fn load_or_create_secret<T: Serialize + DeserializeOwned>(
+    path: &Path,
+    create_secret: impl FnOnce() -> T,
+) -> Result<T, ConfigError> {
+    if let Some(secret) = allow_missing(load_secret(path))? {
+        return Ok(secret);
+    }
+    let secret = create_secret();
+    save_secret(path, &secret)?;
+    Ok(secret)
+}
+
+fn remove_directory(path: &Path) -> Result<(), ConfigError> {
+    let ignore_missing =
+        |error: io::Error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) };
+    fs::remove_dir_all(path)
+        .or_else(ignore_missing)
+        .map_err(|cause| ConfigError::Write { path: path.into(), cause })
+}

@@ -1,0 +1,48 @@
+//! Encryption of shares with HPKE (RFC 9180): X25519, HKDF-SHA256 and ChaCha20-Poly1305.
+
+use borsh::BorshSerialize;
+use hpke::aead::ChaCha20Poly1305;
+use hpke::kdf::HkdfSha256;
+use hpke::kem::X25519HkdfSha256 as X25519;
+use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
+use pelham_crypto::Digest;
+use serde::{Deserialize, Serialize};
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+/// The length of the ephemeral public key at the start of a ciphertext.
+const ENCAPSULATION_BYTES: usize = 32;
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+pub struct EncryptionKey(#[serde(with = "hex")] pub [u8; 32]);
+
+/// The input of `DeriveKeyPair`.
+#[derive(Clone, BorshSerialize, Serialize, Deserialize, ZeroizeOnDrop)]
+pub struct DecryptionKey(#[serde(with = "hex")] pub [u8; 32]);
+
+#[derive(Clone, BorshSerialize, Serialize, Deserialize)]
+pub struct Ciphertext(#[serde(with = "hex")] pub Vec<u8>);
+
+impl EncryptionKey {
+    /// Returns `None` if the key has small order.
+    pub fn encrypt(&self, context: &Digest, plaintext: &[u8]) -> Option<Ciphertext> {
+        let key = Deserializable::from_bytes(&self.0).ok()?;
+        let seal = hpke::single_shot_seal::<ChaCha20Poly1305, HkdfSha256, X25519>;
+        let (encapsulation, sealed) =
+            seal(&OpModeS::Base, &key, &context.0, plaintext, &[]).ok()?;
+        Some(Ciphertext([&encapsulation.to_bytes()[..], &sealed].concat()))
+    }
+}
+
+impl DecryptionKey {
+    pub fn get_encryption_key(&self) -> EncryptionKey {
+        EncryptionKey(X25519::derive_keypair(&self.0).1.to_bytes().into())
+    }
+
+    pub fn decrypt(&self, context: &Digest, ciphertext: &Ciphertext) -> Option<Zeroizing<Vec<u8>>> {
+        let (encapsulation, sealed) = ciphertext.0.split_at_checked(ENCAPSULATION_BYTES)?;
+        let encapsulation = Deserializable::from_bytes(encapsulation).ok()?;
+        let (key, _) = X25519::derive_keypair(&self.0);
+        let open = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, X25519>;
+        open(&OpModeR::Base, &key, &encapsulation, &context.0, sealed, &[]).ok().map(Zeroizing::new)
+    }
+}

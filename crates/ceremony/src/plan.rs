@@ -1,0 +1,84 @@
+//! The plan: everything in the genesis that precedes the key generation.
+
+use borsh::BorshSerialize;
+use pelham_crypto::signature::{PublicKey, VerifyingKey};
+use pelham_crypto::threshold::{Certificate, CommitteeKey, ShareKey};
+use pelham_crypto::{Digest, hash_value};
+use pelham_types::{Currency, FaultBounds, Genesis, Member, MemberIndex, Timing};
+use serde::{Deserialize, Serialize};
+
+use crate::card::MemberCard;
+use crate::{CeremonyError, Misbehavior};
+
+/// `plan.json`.
+#[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    /// Random, so that each attempt has its own hash and its own secrets.
+    pub nonce: Digest,
+    pub name: String,
+    pub byzantine_count: u16,
+    pub silenced_count: u16,
+    pub round_trip_ms: u64,
+    pub currencies: Vec<Currency>,
+    pub operator_key: PublicKey,
+    pub members: Vec<MemberCard>,
+}
+
+/// The public result of the key generation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitteeKeys {
+    pub committee_key: CommitteeKey,
+    pub share_keys: Vec<ShareKey>,
+}
+
+/// A plan with valid cards that yields a valid genesis.
+pub struct CheckedPlan {
+    pub content: Plan,
+    pub hash: Digest,
+    pub bounds: FaultBounds,
+}
+
+impl Plan {
+    pub fn build_members(&self, share_keys: &[ShareKey]) -> Vec<Member> {
+        (self.members.iter().zip(share_keys))
+            .map(|(card, key)| card.identity.build_member(*key))
+            .collect()
+    }
+
+    pub fn build_genesis(&self, keys: &CommitteeKeys, election_seed: Certificate) -> Genesis {
+        Genesis {
+            format_version: Genesis::FORMAT_VERSION,
+            name: self.name.clone(),
+            is_development: false,
+            byzantine_count: self.byzantine_count,
+            silenced_count: self.silenced_count,
+            max_batch_weight: Genesis::DEFAULT_MAX_BATCH_WEIGHT,
+            timing: Timing::from_round_trip(self.round_trip_ms),
+            currencies: self.currencies.clone(),
+            operator_key: self.operator_key,
+            committee_key: keys.committee_key,
+            election_seed,
+            members: self.build_members(&keys.share_keys),
+        }
+    }
+}
+
+impl CheckedPlan {
+    pub fn new(content: Plan) -> Result<Self, CeremonyError> {
+        // The structural checks read no threshold key.
+        let share_keys = vec![ShareKey([0; 96]); content.members.len()];
+        let placeholders = CommitteeKeys { committee_key: CommitteeKey([0; 96]), share_keys };
+        let bounds =
+            content.build_genesis(&placeholders, Certificate([0; 48])).check_structure()?;
+        content.members.iter().try_for_each(MemberCard::check_validity)?;
+        VerifyingKey::new(&content.operator_key)?;
+        Ok(Self { hash: hash_value("pelham/ceremony/plan/v1", &content), content, bounds })
+    }
+
+    /// Returns the error that names the member at `index`.
+    pub fn report_fault(&self, index: MemberIndex, misbehavior: Misbehavior) -> CeremonyError {
+        let name = self.content.members[usize::from(index)].identity.profile.name.clone();
+        CeremonyError::Fault { index, name, misbehavior }
+    }
+}

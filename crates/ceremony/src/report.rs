@@ -1,0 +1,48 @@
+//! The results of the commands, as text or JSON.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use pelham_crypto::Digest;
+use pelham_types::MemberIndex;
+use serde::Serialize;
+
+/// The result of a ceremony command.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the text form documents the fields")]
+pub enum Report {
+    /// The keys and the card exist.
+    CardCreated { card_file: PathBuf },
+    /// The plan exists.
+    PlanCreated { plan_hash: Digest, member_count: usize, quorum: usize },
+    /// The step lacks some members' messages. The same command continues later.
+    Waiting { step: &'static str, missing_members: Vec<MemberIndex> },
+    /// Every member has confirmed the genesis.
+    Confirmed { network_id: Digest, genesis_file: PathBuf },
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::CardCreated { card_file } => write!(
+                formatter,
+                "Send {} to whoever creates the plan. Keep all other files private.",
+                card_file.display()
+            ),
+            Self::PlanCreated { plan_hash, member_count, quorum } => write!(
+                formatter,
+                "Plan for {member_count} members with quorum {quorum}. Every member must review \
+                 plan.json, and compare this hash with the others:\n{plan_hash}"
+            ),
+            Self::Waiting { step, missing_members } => {
+                write!(formatter, "Waiting for the {step} of members {missing_members:?}.")
+            }
+            Self::Confirmed { network_id, genesis_file } => write!(
+                formatter,
+                "Every member has confirmed {}. Network id:\n{network_id}",
+                genesis_file.display()
+            ),
+        }
+    }
+}
