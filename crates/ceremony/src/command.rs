@@ -196,8 +196,10 @@ fn advance_member(
     // Another member may still lack the confirmation.
     let sent_path = directory.get_sent_path::<Confirmation>(&exchange.plan.hash);
     let confirmation = allow_missing(load_json(&sent_path, MAX_FOREIGN_FILE_BYTES))?;
-    let confirmation = confirmation.ok_or_else(|| CeremonyError::AlreadyExists(genesis_file.clone()))?;
-    exchange.publish_message::<Confirmation>(directory.load_validator_keys()?.index, &confirmation)?;
+    let confirmation =
+        confirmation.ok_or_else(|| CeremonyError::AlreadyExists(genesis_file.clone()))?;
+    exchange
+        .publish_message::<Confirmation>(directory.load_validator_keys()?.index, &confirmation)?;
     let report = verify_genesis(&genesis_file, exchange)?;
     if matches!(report, Report::Confirmed { .. }) {
         directory.remove_pending_secrets()?;

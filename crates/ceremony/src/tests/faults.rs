@@ -38,15 +38,14 @@ fn change_message<B: Body>(
     change_body: impl FnOnce(&mut B, &Exchange, &Attempt),
 ) {
     let exchange = open_exchange(fixture);
-    let attempt =
-        Attempt::open(&PrivateDirectory::open(&fixture.get_path(FAULTY)).unwrap(), &exchange)
-            .unwrap();
     for _ in 0..4 {
         if !exchange.get_message_path::<B>(FAULTY).exists() {
             run_honest_members(fixture);
             fixture.run_member(FAULTY).unwrap();
         }
     }
+    let directory = PrivateDirectory::open(&fixture.get_path(FAULTY)).unwrap();
+    let attempt = Attempt::open(&directory, &exchange).unwrap();
     let mut body = load_message::<B>(&exchange, FAULTY).body;
     change_body(&mut body, &exchange, &attempt);
     let message = Signed::new(body, &exchange.plan, FAULTY, &attempt.keys.identity);
@@ -149,8 +148,8 @@ fn unfounded_complaints_name_their_author() {
 #[test]
 fn invalid_seed_share_names_its_author() {
     check_fault(Misbehavior::InvalidSeedShare, |verdict: &mut Verdict, _, _| {
-let seed_share = SecretShare::generate(&mut rand::rng()).sign(&Digest::ZERO);
-*verdict = Verdict::Acceptance { seed_share };
+        let seed_share = SecretShare::generate(&mut rand::rng()).sign(&Digest::ZERO);
+        *verdict = Verdict::Acceptance { seed_share };
     });
 }
 

@@ -3,6 +3,7 @@
 mod audit;
 mod balance;
 mod block;
+mod ceremony;
 mod cluster;
 mod connector;
 mod demo;
@@ -45,6 +46,8 @@ pub enum Command {
     Connector(connector::Arguments),
     /// Check a receipt offline.
     Verify(verify::Arguments),
+    /// Create a network's keys and genesis with the other members, without a trusted dealer.
+    Ceremony(ceremony::Arguments),
     /// Add to a member's balance, as the settlement operator.
     Fund(fund::Arguments),
     /// Take from a member's balance, as the settlement operator.
@@ -58,6 +61,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<Exit> {
         match self {
+            Self::Ceremony(arguments) => ceremony::run(arguments),
             Self::Cluster(arguments) => block_on(cluster::run(arguments)),
             Self::Demo(arguments) => block_on(demo::run(arguments)),
             Self::Validator(action) => validator::run(action),

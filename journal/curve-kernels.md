@@ -1,0 +1,66 @@
+# Eight-lane curve kernels
+
+## Problem
+
+With 120 validators on 32 cores, each has 266 ms of CPU a second. At 10 rounds a second it proves 10 tickets, verifies
+10, signs 20 shares, combines 20 certificates and checks 2,400 bundle signatures. The first version, on the libraries'
+defaults, needed about 160 ms/s for that.
+
+## Measurements
+
+Medians in microseconds from `examples/benchmark.rs`, for three alternating runs, sorted. The machine was shared and
+busy (load average 15 to 57), which explains the slow third runs. Caches were warm.
+
+| operation | A: libraries | B: A + dalek's AVX-512 | C: B + short weights, lines, encoded points | D: C + kernels |
+| --- | --- | --- | --- | --- |
+| prove ticket | 2114 / 2470 / 3243 | 1393 / 1829 / 2017 | 2559 / 2624 / 3379 | 563 / 567 / 764 |
+| verify ticket | 1233 / 1447 / 1895 | 766 / 1024 / 1170 | 1459 / 1499 / 2132 | 400 / 401 / 529 |
+| sign share | 152 / 157 / 219 | 170 / 230 / 256 | 152 / 154 / 154 | 149 / 150 / 212 |
+| verify certificate | 910 / 970 / 1328 | 1069 / 1388 / 1660 | 870 / 914 / 1368 | 450 / 450 / 607 |
+| combine random 77, verify | 3580 / 3747 / 5560 | 3687 / 3692 / 3736 | 2559 / 2563 / 3547 | 1177 / 1502 / 2089 |
+| 200 Ed25519 signatures | 2425 / 3548 / 3645 | 1632 / 1661 / 2176 | 2089 / 2147 / 2675 | 673 / 844 / 1049 |
+| ms/s at the rates above, middle runs | 160 | 127 | 121 | 53 |
+
+A and B are the commit "Test and benchmark the primitives, and enable dalek's AVX-512 backend", without and with
+`.cargo/config.toml`. They run the same BLS code, so their BLS rows show the noise. C is the `library-arithmetic` feature.
+
+## Each change alone
+
+- **dalek's AVX-512 backend** (A to B): about a third off tickets and Ed25519. It spreads one point operation over four
+  lanes. It stays on, since single signatures still use it.
+- **Short interpolation weights**: see [interpolation.md](interpolation.md).
+- **Precomputed pairing lines**: no gain beyond the noise in `blst` (910 against 870 at best), because two separate
+  loops give up the shared squarings. They stay because the kernel needs them.
+- **Encoded points in the ring and batch code** (B to C): a loss of 0.5 to 1 ms a ticket on the fallback, which now
+  decodes every key on each call. `curve25519-dalek` hides its coordinates, so encodings are the only interface that both
+  backends share. We accept the loss: a validator on its own machine has a whole core for it.
+- **Kernels** (C to D): 4.6 times on proving, 3.7 on verifying, 2.5 on Ed25519, 2 on the pairing check.
+- **Karatsuba and in-place accumulators in the pairing kernel**: verifying a certificate went from 919 to 682 us in
+  adjacent runs. `perf` had shown 14% of a combination in `memmove`, copying arrays of operands.
+
+The multiscalar kernel puts eight windows of one scalar in the lanes, so that a table look-up is one register
+permutation. It is therefore constant-time at no extra cost, and the prover and the verifiers share it.
+
+## Roofline
+
+A combination of 77 random shares is about 2.0 million IFMA instructions for the sum and 0.85 million for the pairing,
+by count. At one instruction a cycle and 2.8 GHz that is 1.0 ms, and the best run took 1.18 ms, including the scalar work
+in `blst`. Further gains need fewer operations or fewer combinations, not better code.
+
+## Wrong guesses
+
+- From an assumed two IFMA instructions a cycle we predicted 175 us for a proof and 600 us for a combination. The
+  kernels take two to three times as long.
+- We expected the ticket prover to be the largest item. Combining certificates was, before and after.
+
+## Not built
+
+- Tables for the fixed ring keys would save decoding and table building, at most about 3 ms/s, but take 180 KB in each of
+  120 processes that share 32 MB of L3.
+- A cache of hash-to-curve results would save under 2 ms/s by estimate, and would add hidden state.
+
+## Risk
+
+The kernels are hand-written arithmetic in a safety path. They use complete formulas and unsaturated limbs with stated
+bounds, so no rare carry or special point takes its own branch. Differential tests cover non-canonical encodings, torsion,
+the identity and points outside G1. `library-arithmetic` removes them from a build.
