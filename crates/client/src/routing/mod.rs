@@ -153,6 +153,7 @@ impl Router {
     /// Records that every transfer of the bundle has a verified result.
     pub fn handle_completion(&mut self, now_ms: u64, id: BundleId) {
         let Some(route) = self.routes.remove(&id) else { return };
+        self.timeouts.record_receipt(route.get_age_ms(now_ms));
         self.budget.record_completion(now_ms, route.weight);
         self.finished_routes.insert(id, (now_ms, route));
     }
@@ -169,8 +170,10 @@ impl Router {
                 return self.pool[gateway].handle_heartbeat(now_ms, certified_height, is_ready);
             }
             GatewayEvent::Disseminated(bundle) => {
-                if let Some(route) = self.routes.get_mut(&bundle) {
-                    route.record_dissemination(gateway);
+                if let Some(route) = self.routes.get_mut(&bundle)
+                    && route.record_dissemination(gateway)
+                {
+                    self.timeouts.record_dissemination(route.get_age_ms(now_ms));
                 }
             }
             GatewayEvent::Outcomes { bundle, carriers } => {
@@ -231,7 +234,7 @@ impl Router {
     fn ensure_progress(&mut self, route: &mut Route) {
         let has_live_carrier = !route.carriers.intersect(&self.pool.get_responsive()).is_empty();
         if !route.is_disseminated && !has_live_carrier {
-            let is_first = !route.has_started;
+            let is_first = route.started_at_ms.is_none();
             if self.start_attempt(route, CopyKind::Hedge) && !is_first {
                 self.statistics.failover_count += 1;
             }

@@ -7,7 +7,8 @@ use super::{BundleId, gateway::Fault};
 pub(super) struct Route {
     pub id: BundleId,
     pub weight: u32,
-    pub has_started: bool,
+    /// The time of the first attempt.
+    pub started_at_ms: Option<u64>,
     pub attempt: Attempt,
     pub hedge_count: u32,
     pub is_disseminated: bool,
@@ -49,7 +50,7 @@ impl Route {
         Self {
             id,
             weight,
-            has_started: false,
+            started_at_ms: None,
             attempt: Attempt::default(),
             hedge_count: 0,
             is_disseminated: false,
@@ -68,7 +69,7 @@ impl Route {
     }
 
     pub fn start_attempt(&mut self, time_ms: u64, height: Height) {
-        self.has_started = true;
+        self.started_at_ms.get_or_insert(time_ms);
         self.attempt = Attempt { time_ms, height };
         self.earlier_carriers = self.all_carriers;
         self.carriers = MemberSet::default();
@@ -99,12 +100,20 @@ impl Route {
         self.all_carriers.remove(gateway);
     }
 
-    /// A carrier's own report does not count: it could hide that it dropped the bundle.
-    pub fn record_dissemination(&mut self, reporter: MemberIndex) {
+    /// Returns whether this is the first report that counts. A carrier's own does not: it could
+    /// hide that it dropped the bundle.
+    pub fn record_dissemination(&mut self, reporter: MemberIndex) -> bool {
         self.blamed_witness.take_if(|witness| *witness == reporter);
-        self.is_disseminated |= self.watchers.contains(reporter)
+        let is_first = !self.is_disseminated
+            && self.watchers.contains(reporter)
             && !self.carriers.contains(reporter)
             && !self.blamed_carriers.contains(reporter);
+        self.is_disseminated |= is_first;
+        is_first
+    }
+
+    pub fn get_age_ms(&self, now_ms: u64) -> u64 {
+        now_ms - self.started_at_ms.unwrap_or(now_ms)
     }
 
     /// Records which carriers' copies `reporter` saw in the block. Its own does not count.

@@ -2,7 +2,8 @@
 //!
 //! Lateness is measured in certified blocks where possible. Blocks slow down when the whole network
 //! does, and no single gateway can change their pace. Wall-clock limits remain as a fallback,
-//! because an idle network produces blocks slowly and a dropped bundle does not wake it.
+//! because an idle network produces blocks slowly and a dropped bundle does not wake it. They
+//! stretch, within a bound, with the times that recent bundles took.
 
 use pelham_types::{BATCH_WINDOW_ROUNDS, Height, Timing, client_protocol::HEARTBEAT_INTERVAL};
 
@@ -11,6 +12,10 @@ use super::route::Attempt;
 const HEARTBEAT_MS: u64 = HEARTBEAT_INTERVAL.as_millis() as u64;
 /// The longest wall-clock wait between two hedges of one bundle.
 const MAX_HEDGE_DELAY_MS: u64 = 8000;
+/// A wall-clock limit is at least this multiple of the mean time that recent bundles took.
+const MEAN_MULTIPLIER: u64 = 3;
+/// The most by which slow bundles, which a gateway can cause, stretch a wall-clock limit.
+const MAX_STRETCH_FACTOR: u64 = 5;
 
 #[derive(Clone, Copy)]
 pub(super) struct Timeouts {
@@ -30,12 +35,25 @@ pub(super) struct Timeouts {
     receipt: Deadline,
 }
 
-/// Passes after both `block_count` and `min_ms`, or after `max_ms`.
+/// Passes after both `block_count` and `min_ms`, or after `max_ms`, stretched by `mean_ms`.
 #[derive(Clone, Copy)]
 struct Deadline {
     block_count: u64,
     min_ms: u64,
     max_ms: u64,
+    mean_ms: Option<u64>,
+}
+
+impl Deadline {
+    fn record_sample(&mut self, elapsed_ms: u64) {
+        let sample_ms = elapsed_ms.min(MAX_STRETCH_FACTOR * self.max_ms / MEAN_MULTIPLIER);
+        self.mean_ms =
+            Some(self.mean_ms.map_or(sample_ms, |mean_ms| (7 * mean_ms + sample_ms) / 8));
+    }
+
+    fn get_limit_ms(&self) -> u64 {
+        self.max_ms.max(MEAN_MULTIPLIER * self.mean_ms.unwrap_or(0))
+    }
 }
 
 impl Timeouts {
@@ -53,13 +71,27 @@ impl Timeouts {
                 block_count: 3,
                 min_ms: 2 * round_ms + 2 * round_trip_ms + HEARTBEAT_MS,
                 max_ms: (4 * round_ms + 2 * round_trip_ms).max(500),
+                mean_ms: None,
             },
             receipt: Deadline {
                 block_count: 9,
                 min_ms: 8 * round_ms + round_trip_ms + HEARTBEAT_MS,
                 max_ms: (12 * round_ms + round_trip_ms).max(1500),
+                mean_ms: None,
             },
         }
+    }
+
+    /// Records the time from a bundle's first submission to the report of its dissemination.
+    pub fn record_dissemination(&mut self, elapsed_ms: u64) {
+        self.dissemination.record_sample(elapsed_ms);
+        // The receipt follows after at least as long again, and no receipt may have come yet.
+        self.receipt.mean_ms = self.receipt.mean_ms.max(self.dissemination.mean_ms.map(|x| 2 * x));
+    }
+
+    /// Records the time from a bundle's first submission to its receipt.
+    pub fn record_receipt(&mut self, elapsed_ms: u64) {
+        self.receipt.record_sample(elapsed_ms);
     }
 
     /// Returns whether the next hedge is due. From the third on, each waits twice as long.
@@ -73,7 +105,8 @@ impl Timeouts {
         let deadline = if is_disseminated { self.receipt } else { self.dissemination };
         let factor = 1 << hedge_count.saturating_sub(1).min(8);
         (block_count >= deadline.block_count * factor && elapsed_ms >= deadline.min_ms * factor)
-            || elapsed_ms >= (deadline.max_ms * factor).min(MAX_HEDGE_DELAY_MS.max(deadline.max_ms))
+            || elapsed_ms
+                >= (deadline.get_limit_ms() * factor).min(MAX_HEDGE_DELAY_MS.max(deadline.max_ms))
     }
 
     /// Returns whether a batch sealed at the time of `attempt` can no longer enter a block.

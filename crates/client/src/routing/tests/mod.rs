@@ -116,6 +116,13 @@ fn stall_does_not_multiply_the_backlog() {
 }
 
 #[test]
+fn slow_network_causes_few_hedges() {
+    let report = Scenario { round_ms: 500, empty_block_share: 0.3, ..Scenario::new(5) }.run();
+    let statistics = report.statistics;
+    assert!(statistics.hedge_count < statistics.bundle_count / 10, "{statistics:?}");
+}
+
+#[test]
 fn overload_keeps_the_capacity_for_new_transfers() {
     let round_capacity_weight = LARGEST_BANK_RATE * 120 / 1000;
     let transfers_per_second = LARGEST_BANK_RATE;

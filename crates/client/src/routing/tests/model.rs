@@ -47,6 +47,8 @@ pub enum Behavior {
 pub struct Scenario {
     pub seed: u64,
     pub round_ms: u64,
+    /// The genesis file's tick. A network that lacks CPU has longer rounds than two of these.
+    pub tick_ms: u64,
     pub duration_ms: u64,
     pub transfers_per_second: u64,
     /// The behavior of the client's own gateway, which has index 0, and of the next 32.
@@ -118,6 +120,7 @@ impl Scenario {
         Self {
             seed,
             round_ms: 120,
+            tick_ms: 60,
             duration_ms: 30_000,
             transfers_per_second: 50,
             byzantine: Behavior::Honest,
@@ -164,7 +167,7 @@ impl Model {
         let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
         let mut gateway_order: Vec<_> = (0..GATEWAY_COUNT).collect();
         gateway_order[1..].shuffle(&mut rng);
-        let timing = Timing { round_trip_ms: 1, tick_ms: scenario.round_ms / 2 };
+        let timing = Timing { round_trip_ms: 1, tick_ms: scenario.tick_ms };
         let max_batch_weight = Genesis::DEFAULT_MAX_BATCH_WEIGHT;
         Self {
             router: Router::new(RouterConfig {
@@ -265,7 +268,7 @@ impl Model {
             });
         }
         let spread = self.router.get_statistics().target_gateway_count as u64;
-        self.next_bundle_at_ms = self.now_ms + self.scenario.round_ms / spread;
+        self.next_bundle_at_ms = self.now_ms + 2 * self.scenario.tick_ms / spread;
         true
     }
 
