@@ -58,7 +58,7 @@ pub enum ClientRequest {
     /// Disseminates `bundle` with its concatenated `payloads`, unless all its ids have outcomes.
     /// Answered like `Await`.
     Submit { bundle: Bundle, payloads: Bytes },
-    /// Waits for the outcomes of the member's bundle. Answered by at most one `Disseminated` and by
+    /// Waits for the outcomes of the member's bundle. Answered by `Disseminated`, and by
     /// `Outcomes` until every id has one.
     Await { bundle_digest: Digest, ids: Vec<TransferId> },
     /// Returns a transfer's receipt.
@@ -88,7 +88,7 @@ pub struct BlockEntries {
 pub enum ServerMessage {
     /// Answers `Subscribe`. `is_ready` is false while the validator is starting or catching up.
     Heartbeat { certified_height: Height, is_ready: bool },
-    /// The validator has stored another validator's batch that contains the bundle.
+    /// The validator has stored another validator's batch with the bundle, or knows its outcomes.
     Disseminated,
     /// The first outcomes of some of a bundle's ids. An entry whose instruction differs from the
     /// submitted one proves a conflict. `carriers` authored the block's batches with the bundle.

@@ -145,7 +145,8 @@ impl Route {
 
     /// Returns whether a finished bundle owes its execution to a hedge or a failover.
     pub fn is_rescued(&self) -> bool {
-        self.earlier_carriers.intersect(&self.get_confirmed_carriers()).is_empty()
+        !self.affirmed_carriers.is_empty()
+            && self.earlier_carriers.intersect(&self.get_confirmed_carriers()).is_empty()
     }
 
     /// Returns what the gateways of a finished bundle did wrong.

@@ -48,7 +48,7 @@ async fn repeated_submit_is_queued_once_and_answered_with_the_original_entries()
 
     fixture.certify_block(Vec::new());
     for request in [build_submit(&bundle), build_await(&fixture, &bundle)] {
-        client.send_request(request).await;
+        assert_eq!(client.exchange_request(request).await, ServerMessage::Disseminated);
         let (height, instructions, _) = read_outcomes(&fixture, &mut client).await;
         assert_eq!((height, &instructions), (1, &expected.1));
     }
