@@ -15,7 +15,7 @@ These options were compared by arithmetic, not built:
 | --- | --- | --- |
 | entries and Merkle trees | 132 | writes the instructions a second time |
 | entries | 68 | the same |
-| one outcome byte, and the batches' log locations | 1, plus 55 per batch | chosen |
+| one outcome byte, and the batches' log locations | 1, plus 56 per batch | chosen |
 
 The choice makes a read of an old block rebuild it: about 0.5 ms of CPU for 2,000 entries. The
 rebuild recomputes `outcomes_root`, so it also detects damage that a checksum would miss.

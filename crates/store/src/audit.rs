@@ -20,6 +20,7 @@ use crate::{
     checkpoint::{INDEX_NAME, SavedState},
     executed_block::iter_bundles,
     history::{BlockRecord, History},
+    recent_batches::RecentBatches,
 };
 
 /// What a successful audit has verified.
@@ -84,6 +85,7 @@ pub fn audit_directory(
         history: History::open(&*file_system)?,
         log: log.get_reader(),
         index: RecordedIndex(index),
+        recent_batches: RecentBatches::default(),
         ledger: Ledger::new(&network),
         report: AuditReport { totals, ..AuditReport::default() },
     };
@@ -107,6 +109,7 @@ struct Auditor<'a> {
     log: LogReader,
     index: RecordedIndex,
     ledger: Ledger,
+    recent_batches: RecentBatches,
     report: AuditReport,
 }
 
@@ -143,7 +146,11 @@ impl Auditor<'_> {
         let record = self.history.read_record(&summary)?;
         let is_linked = record.block.get_parent_id() == self.ledger.get_last_block();
         self.require(is_linked, "the block's parent is not the previous block")?;
-        let batches = self.check_batches(&record.list_batches())?;
+        for batch in &record.batches {
+            let is_repeat = self.recent_batches.record_inclusion(height, batch.id);
+            self.require(is_repeat || !batch.is_skipped, "a new batch was skipped")?;
+        }
+        let batches = self.check_batches(&record.list_executed_batches())?;
         self.check_signatures(&batches)?;
         let bundles = iter_bundles(&batches);
         let execution = self.ledger.execute_block(&record.block, bundles, &mut self.index)?;

@@ -16,7 +16,8 @@ pub struct ExecutedBlock {
     pub header: Header,
     /// The entries, by position.
     pub entries: Vec<Entry>,
-    /// All bundles in execution order, including those without an entry.
+    /// All bundles in execution order, including those without an entry. Those of a batch
+    /// that an earlier block included may be absent.
     pub bundles: Vec<ExecutedBundle>,
     /// The balances after the block, unless it was rebuilt from the history.
     pub(crate) balances: Option<Arc<Balances>>,

@@ -7,8 +7,12 @@ use pelham_storage::{IdIndex, Job, LogPosition, StorageError};
 use pelham_types::{Bundle, CertifiedHeader, FullBlock, Header, Height, MemberIndex, TransferId};
 
 use crate::{
-    Checkpoint, ExecutedBlock, Store, StoreConfig, StoreError, StoredBatch, checkpoint::SavedState,
-    error::Result, executed_block::iter_bundles, history::HistoryWriter,
+    Checkpoint, ExecutedBlock, Store, StoreConfig, StoreError, StoredBatch,
+    checkpoint::SavedState,
+    error::Result,
+    executed_block::iter_bundles,
+    history::{BatchReference, HistoryWriter},
+    recent_batches::RecentBatches,
 };
 
 /// The most certificates that wait for their heights to be executed. The highest are dropped.
@@ -37,6 +41,7 @@ pub struct Executor {
     state: SavedState,
     index: DiskIndex,
     history_writer: HistoryWriter,
+    recent_batches: RecentBatches,
     early_certificates: BTreeMap<Height, CertifiedHeader>,
 }
 
@@ -63,6 +68,7 @@ impl Executor {
             config,
             state,
             index: DiskIndex(index),
+            recent_batches: RecentBatches::default(),
             early_certificates: BTreeMap::new(),
         })
     }
@@ -111,7 +117,7 @@ impl Executor {
         }
         self.adopt_late_chunks(&mut batches);
         let previous_interval = self.compute_checkpoint_interval();
-        let header = self.execute_block(block, &batches)?;
+        let header = self.execute_block(block, batches)?;
         self.state.replay_position = replay_position;
         if let Some(certified) = self.early_certificates.remove(&height) {
             self.handle_certificate(certified)?;
@@ -142,13 +148,20 @@ impl Executor {
         }
     }
 
-    fn execute_block(&mut self, block: &FullBlock, batches: &[StoredBatch]) -> Result<Header> {
+    fn execute_block(&mut self, block: &FullBlock, batches: Vec<StoredBatch>) -> Result<Header> {
         let (block, ledger) = (&block.block, &mut self.state.ledger);
-        let contents = self.store.load_batches(batches)?;
+        let (mut references, mut executed) = (Vec::with_capacity(batches.len()), Vec::new());
+        for batch in batches {
+            let StoredBatch { id, location, has_chunks, .. } = batch;
+            let is_skipped = self.recent_batches.record_inclusion(block.round, id);
+            references.push(BatchReference { id, location, has_chunks, is_skipped });
+            executed.extend((!is_skipped).then_some(batch));
+        }
+        let contents = self.store.load_batches(&executed)?;
         let execution = ledger.execute_block(block, iter_bundles(&contents), &mut self.index)?;
         let (header, balances) = (execution.header, ledger.get_balances().clone());
         let history = &self.store.history;
-        self.history_writer.append_block(history, block, batches, &execution, &balances)?;
+        self.history_writer.append_block(history, block, references, &execution, &balances)?;
         self.index.0.publish();
         self.store.publish_block(ExecutedBlock::new(execution, &contents, Some(balances)));
         Ok(header)

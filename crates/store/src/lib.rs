@@ -28,6 +28,7 @@ mod open;
 mod peer_requests;
 mod pending;
 mod reads;
+mod recent_batches;
 mod repair;
 mod slot_file;
 mod store;

@@ -166,7 +166,7 @@ impl Store {
         }
         let summary = self.history.read_summary(height)?;
         let record = self.history.read_record(&summary)?;
-        let batches = self.load_batches(&record.list_batches())?;
+        let batches = self.load_batches(&record.list_executed_batches())?;
         let block =
             ExecutedBlock::rebuild(summary.header, &batches, record.iter_outcomes().collect());
         let block = Arc::new(block.ok_or_else(|| create_damage_error(RECORDS_NAME, height))?);

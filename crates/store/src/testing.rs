@@ -125,13 +125,23 @@ impl TestChain {
 
     /// Adds a block in which validator `i` has authored `batches[i]`.
     pub fn add_block(&mut self, batches: Vec<Vec<TestBundle>>) {
+        self.add_block_with_repeats(&[], batches);
+    }
+
+    /// Like [`Self::add_block`], but first includes again the batches of `repeated_heights`.
+    pub fn add_block_with_repeats(
+        &mut self,
+        repeated_heights: &[Height],
+        batches: Vec<Vec<TestBundle>>,
+    ) {
         let (parent, network) = (self.ledger.get_last_block(), &self.network);
         let hash_batch = |(author, bundles): (MemberIndex, Vec<TestBundle>)| {
             let name = BatchName { round: parent.round, author };
             let batch = Batch { name, bundles: bundles.iter().map(|x| x.bundle.clone()).collect() };
             (Arc::new(HashedBatch::new(&network.id, Arc::new(batch))), bundles)
         };
-        let batches: Vec<_> = (0..).zip(batches).map(hash_batch).collect();
+        let repeats = repeated_heights.iter().flat_map(|x| self.get_block(*x).batches.clone());
+        let batches: Vec<_> = repeats.chain((0..).zip(batches).map(hash_batch)).collect();
         let ids = batches.iter().map(|(batch, _)| batch.id).collect();
         let (member_count, time_ms) =
             (network.bounds.validator_count, (parent.round + 1) * BLOCK_INTERVAL_MS);

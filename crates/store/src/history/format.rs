@@ -41,7 +41,7 @@ pub struct BlockSummary {
 pub struct BlockRecord {
     pub block: Block,
     pub batches: Vec<BatchReference>,
-    /// One byte for each instruction of the batches.
+    /// One byte for each instruction of the batches that were not skipped.
     pub outcome_codes: Vec<u8>,
     /// The balances after the block, if it is a snapshot height.
     pub balances: Option<Balances>,
@@ -53,6 +53,8 @@ pub struct BatchReference {
     pub id: BatchId,
     pub location: LogLocation,
     pub has_chunks: bool,
+    /// Whether execution skipped the batch, because an earlier block included it.
+    pub is_skipped: bool,
 }
 
 impl SlotValue for BlockSummary {
@@ -87,6 +89,10 @@ impl BlockRecord {
         self.batches.iter().map(StoredBatch::from).collect()
     }
 
+    pub fn list_executed_batches(&self) -> Vec<StoredBatch> {
+        self.batches.iter().filter(|batch| !batch.is_skipped).map(StoredBatch::from).collect()
+    }
+
     pub fn into_full_block(self) -> FullBlock {
         FullBlock {
             block: self.block,
@@ -95,14 +101,15 @@ impl BlockRecord {
     }
 }
 
-impl From<&StoredBatch> for BatchReference {
-    fn from(&StoredBatch { id, location, has_chunks, .. }: &StoredBatch) -> Self {
-        Self { id, location, has_chunks }
+impl BatchReference {
+    /// Returns whether the batch was executed without this validator's chunks.
+    pub fn needs_repair(&self) -> bool {
+        !self.has_chunks && !self.is_skipped
     }
 }
 
 impl From<&BatchReference> for StoredBatch {
-    fn from(&BatchReference { id, location, has_chunks }: &BatchReference) -> Self {
+    fn from(&BatchReference { id, location, has_chunks, .. }: &BatchReference) -> Self {
         Self { id, location, has_chunks, cached: None }
     }
 }

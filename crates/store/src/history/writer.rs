@@ -9,7 +9,6 @@ use super::{
     BatchReference, BlockRecord, BlockSummary, CERTIFICATES_NAME, History, RECORDS_NAME,
     SNAPSHOT_INTERVAL_HEIGHTS, Totals, create_damage_error,
 };
-use crate::StoredBatch;
 
 /// Bounds the entries that a read of past balances replays, unless the balances are very large.
 const SNAPSHOT_INTERVAL_ENTRIES: u64 = 16_384;
@@ -42,7 +41,7 @@ impl HistoryWriter {
         &mut self,
         history: &History,
         block: &Block,
-        batches: &[StoredBatch],
+        batches: Vec<BatchReference>,
         execution: &Execution,
         balances: &Balances,
     ) -> Result<()> {
@@ -50,7 +49,7 @@ impl HistoryWriter {
         totals.entry_count += u64::from(header.entry_count);
         totals.batch_count += batches.len() as u64;
         totals.chunkless_batch_count +=
-            batches.iter().filter(|batch| !batch.has_chunks).count() as u64;
+            batches.iter().filter(|batch| batch.needs_repair()).count() as u64;
         let is_snapshot = is_snapshot_due(totals, header.height, balances);
         if is_snapshot {
             totals.snapshot_height = header.height;
@@ -58,7 +57,7 @@ impl HistoryWriter {
         }
         let record = BlockRecord {
             block: block.clone(),
-            batches: batches.iter().map(BatchReference::from).collect(),
+            batches,
             outcome_codes: (execution.outcomes.iter().copied())
                 .map(BlockRecord::encode_outcome)
                 .collect(),

@@ -77,16 +77,16 @@ impl Store {
 
     fn plan_height(&self, summary: &BlockSummary, plan: &mut Plan) -> Result<()> {
         let height = summary.header.height;
-        let batches = self.history.read_record(summary)?.list_batches();
+        let batches = self.history.read_record(summary)?.batches;
         let first_sequence = summary.totals.batch_count - batches.len() as u64;
         for (sequence, batch) in (first_sequence..).zip(batches) {
             if plan.remaining_weight == 0
-                || batch.has_chunks
+                || !batch.needs_repair()
                 || self.repair.locations.read_slot(sequence)?.is_some()
             {
                 continue;
             }
-            let content = self.load_batches(&[batch])?.remove(0);
+            let content = self.load_batches(&[(&batch).into()])?.remove(0);
             let mut bundles = Vec::with_capacity(content.bundle_digests.len());
             for (commitment, bundle) in PayloadCommitment::iter_bundles(height, &content) {
                 plan.remaining_weight = plan.remaining_weight.saturating_sub(bundle.get_weight());

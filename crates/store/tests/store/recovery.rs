@@ -3,7 +3,10 @@
 use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::{Access, FileSystem};
 use pelham_store::{StoreError, audit_directory, discard_store, open_store, testing::TestChain};
-use pelham_types::peer_protocol::{PeerRequest, PeerResponse};
+use pelham_types::{
+    OPERATOR,
+    peer_protocol::{PeerRequest, PeerResponse},
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -118,4 +121,30 @@ fn another_validators_or_networks_directory_is_refused_and_kept() {
 
     discard_store(disk.clone()).unwrap();
     assert!(disk.list_files().unwrap().iter().all(|name| name.starts_with("log.")));
+}
+
+#[test]
+fn a_repeated_batch_gives_the_same_ledger_whether_or_not_a_restart_prevents_skipping_it() {
+    let mut chain = TestChain::new(6, 1);
+    let [first, second] = [OPERATOR, 0].map(|debtor| chain.generate_bundle(debtor, 9, 10));
+    chain.add_block(vec![vec![first]]);
+    chain.add_block_with_repeats(&[1], vec![vec![second]]);
+    for (is_restarted, bundle_count) in [(false, 1), (true, 2)] {
+        let disk = MemoryFileSystem::new(1);
+        let mut validator = open_validator(&disk, &chain).unwrap();
+        validator.execute_heights(&chain, 1..=1, false).unwrap();
+        if is_restarted {
+            validator.write_checkpoint().unwrap();
+            validator = open_validator(&disk, &chain).unwrap();
+        }
+        validator.catch_up(&chain, false).unwrap();
+        validator.write_checkpoint().unwrap();
+
+        let store = open_validator(&disk, &chain).unwrap().store;
+        check_certified_heights(&store, &chain);
+        assert_eq!(store.get_block(2).unwrap().unwrap().bundles.len(), bundle_count);
+        assert_eq!(store.get_unrepaired_batch_count().unwrap(), 1 + bundle_count as u64);
+        assert_eq!(store.plan_repair(u32::MAX).unwrap().len(), 1 + bundle_count);
+        audit_directory(disk, chain.network.clone(), OWN_INDEX, |_, _| ()).unwrap();
+    }
 }
