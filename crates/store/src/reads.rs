@@ -61,6 +61,9 @@ impl Store {
     }
 
     /// Like [`Self::find_transfer`] for each of `ids`, and faster if they share a block.
+    ///
+    /// A retry repeats its ids in their original order. So after two adjacent entries, the next id
+    /// is first compared with the next entry, which saves a disk read of the index.
     pub fn find_transfers(
         &self,
         debtor: MemberIndex,
@@ -68,7 +71,7 @@ impl Store {
     ) -> Result<Vec<Option<Cursor>>> {
         let heights = 1..self.get_certified_height() + 1;
         let mut last_summary: Option<BlockSummary> = None;
-        let find_cursor = |id: &TransferId| {
+        let mut search_index = |id: &TransferId| -> Result<Option<Cursor>> {
             let Some(sequence) = self.index.get(debtor, id.as_u128())? else { return Ok(None) };
             let is_reached = |summary: &BlockSummary| summary.totals.entry_count > sequence;
             if !last_summary.is_some_and(|x| is_reached(&x) && x.get_first_sequence() <= sequence) {
@@ -79,7 +82,21 @@ impl Store {
                 position: (sequence - summary.get_first_sequence()) as u32,
             }))
         };
-        self.detect_damage(|| ids.iter().map(find_cursor).collect())
+        self.detect_damage(|| {
+            let mut cursors: Vec<Option<Cursor>> = Vec::with_capacity(ids.len());
+            for id in ids {
+                cursors.push(match cursors[..] {
+                    [.., Some(first), Some(second)]
+                        if first.get_next() == second
+                            && self.has_entry_at(second.get_next(), debtor, id)? =>
+                    {
+                        Some(second.get_next())
+                    }
+                    _ => search_index(id)?,
+                });
+            }
+            Ok(cursors)
+        })
     }
 
     /// Returns the receipt of (`debtor`, `id`) if it has a certified entry.
@@ -150,6 +167,12 @@ impl Store {
     ) -> Result<Option<Height>> {
         let heights = from..self.get_certified_height() + 1;
         Ok(self.history.find_first_summary(heights, is_reached)?.map(|x| x.header.height))
+    }
+
+    fn has_entry_at(&self, cursor: Cursor, debtor: MemberIndex, id: &TransferId) -> Result<bool> {
+        let block = self.load_block(cursor.height)?;
+        let entry = block.entries.get(cursor.position as usize);
+        Ok(entry.is_some_and(|entry| entry.debtor == debtor && entry.instruction.id == *id))
     }
 
     fn load_header_proof(&self, height: Height) -> Result<HeaderProof> {

@@ -54,6 +54,13 @@ fn check_height(store: &Store, chain: &TestChain, height: Height) -> Result<(), 
         let cursor = store.find_transfer(entry.debtor, entry.instruction.id)?;
         assert_eq!(cursor, Some(Cursor { height, position }));
     }
+    // Runs of adjacent entries, interrupted by ids that only other debtors have used.
+    if let Some(debtor) = expected.entries.first().map(|entry| entry.debtor) {
+        let ids: Vec<_> = expected.entries.iter().map(|entry| entry.instruction.id).collect();
+        let cursors: Result<Vec<_>, _> =
+            ids.iter().map(|id| store.find_transfer(debtor, *id)).collect();
+        assert_eq!(store.find_transfers(debtor, &ids)?, cursors?);
+    }
     Ok(())
 }
 
