@@ -101,20 +101,6 @@ impl GatewayState {
         }
     }
 
-    /// Returns whether this heartbeat made the connection usable for the first time.
-    pub fn handle_heartbeat(
-        &mut self,
-        now_ms: u64,
-        certified_height: Height,
-        is_ready: bool,
-    ) -> bool {
-        let is_first = is_ready && matches!(self.connection, Connection::Opening { .. });
-        if is_ready {
-            self.connection = Connection::Open { heard_at_ms: now_ms, certified_height };
-        }
-        is_first
-    }
-
     pub fn handle_refusal(&mut self, now_ms: u64, retry_after_ms: u64) {
         if !self.is_refusing(now_ms) {
             self.add_penalty(0.1);

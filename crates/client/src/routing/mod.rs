@@ -20,7 +20,8 @@
 //! | another bundle's witness has caught the carriers not disseminating | the same, at once |
 //!
 //! Every copy beyond the first is charged to a [`CopyBudget`], so a stall or an overload cannot
-//! multiply the load. Reports from gateways affect only this routing, never a result.
+//! multiply the load, and while no blocks are certified only the oldest bundle is copied at all.
+//! Reports from gateways affect only this routing, never a result.
 
 mod budget;
 mod gateway;
@@ -167,7 +168,7 @@ impl Router {
     pub fn handle_event(&mut self, now_ms: u64, gateway: MemberIndex, event: GatewayEvent) -> bool {
         match event {
             GatewayEvent::Heartbeat { certified_height, is_ready } => {
-                return self.pool[gateway].handle_heartbeat(now_ms, certified_height, is_ready);
+                return is_ready && self.pool.handle_heartbeat(now_ms, gateway, certified_height);
             }
             GatewayEvent::Disseminated(bundle) => {
                 if let Some(route) = self.routes.get_mut(&bundle)
@@ -215,10 +216,16 @@ impl Router {
         self.pool.count_loads(routes.values());
         let pending_weight = routes.values().map(|route| u64::from(route.weight)).sum();
         self.budget.update_limit(now_ms, pending_weight, self.pool.get_spread());
-        for route in routes.values_mut() {
-            self.ensure_progress(route);
+        for (index, route) in routes.values_mut().enumerate() {
+            // In a stall, only the oldest bundle tests whether other gateways do better.
+            let may_copy = index == 0 || !self.pool.is_stalled();
+            if may_copy || route.all_carriers.is_empty() {
+                self.ensure_progress(route);
+            }
             if !route.all_carriers.is_empty() {
-                self.add_speculative_carriers(route);
+                if may_copy {
+                    self.add_speculative_carriers(route);
+                }
                 self.ensure_witness(route);
             }
         }

@@ -77,6 +77,22 @@ impl GatewayPool {
         self.height
     }
 
+    /// Returns whether this heartbeat made the connection usable for the first time.
+    pub fn handle_heartbeat(&mut self, now_ms: u64, gateway: MemberIndex, height: Height) -> bool {
+        let connection = Connection::Open { heard_at_ms: now_ms, certified_height: height };
+        let previous = std::mem::replace(&mut self[gateway].connection, connection);
+        let Connection::Open { certified_height, .. } = previous else { return true };
+        if height > certified_height {
+            if self.is_stalled() {
+                self.stall_ended_at_ms = now_ms;
+            }
+            self.height_changed_at_ms = now_ms;
+        }
+        false
+    }
+
+    /// Returns whether no gateway has reported a new block lately. Byzantine gateways can hide a
+    /// stall, which leaves the budget as the limit, but cannot feign one past an honest gateway.
     pub fn is_stalled(&self) -> bool {
         self.now_ms > self.height_changed_at_ms + STALL_MS
     }
@@ -209,14 +225,7 @@ impl GatewayPool {
             }
         }
         if let Some(last_index) = heights.len().checked_sub(1) {
-            let height = *heights.select_nth_unstable(last_index / 2).1;
-            if height > self.height {
-                if self.is_stalled() {
-                    self.stall_ended_at_ms = self.now_ms;
-                }
-                self.height_changed_at_ms = self.now_ms;
-            }
-            self.height = height;
+            self.height = *heights.select_nth_unstable(last_index / 2).1;
         }
     }
 

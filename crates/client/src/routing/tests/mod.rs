@@ -116,6 +116,14 @@ fn stall_does_not_multiply_the_backlog() {
 }
 
 #[test]
+fn stall_causes_few_hedges_by_a_light_client() {
+    let scenario = Scenario { transfers_per_second: 2, stall_ms: 5000..25_000, ..Scenario::new(3) };
+    let report = scenario.run();
+    assert_eq!(report.unanswered_count, 0);
+    assert!(report.statistics.hedge_count < 30, "{:?}", report.statistics);
+}
+
+#[test]
 fn slow_network_causes_few_hedges() {
     let report = Scenario { round_ms: 500, empty_block_share: 0.3, ..Scenario::new(5) }.run();
     let statistics = report.statistics;

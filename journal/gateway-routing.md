@@ -1,0 +1,69 @@
+# Choosing gateways and hedging
+
+## Problem
+
+33 of 120 gateways are Byzantine and 10 more are silenced without notice. A bank's own validator may be one of them from the
+first transfer on, and its p99 must still be under 2 s where a healthy transfer takes 0.5-1.2 s. Waiting for a late receipt and then
+resubmitting costs more than two latencies. Always sending two or three copies multiplies every validator's work.
+
+## Method
+
+`crates/client/src/routing/tests` runs the real router against a seeded model: rounds of 120 ms, 30% empty blocks, a moving set of
+10 silenced gateways with TCP backoff, and 33 gateways of one Byzantine behavior, the client's own among them. The model has no CPU or
+bandwidth limit, and its latency starts when a bundle is signed. Each row is 120 runs of 30 s (12 at 8,100/s).
+
+    cargo test -p pelham-client --lib print_attack_table -- --ignored --nocapture
+
+| Byzantine gateways | 50/s: p99 of median run, worst run; max (ms) | load | 8,100/s: the same | load |
+| --- | --- | --- | --- | --- |
+| none | 940, 1,180; 1,540 | 1.05 | 930, 1,050; 1,210 | 1.05 |
+| silent | 940, 1,180; 1,540 | 1.12 | 950, 1,050; 1,210 | 1.07 |
+| drop every bundle | 940, 1,180; 1,540 | 1.09 | 970, 1,070; 1,550 | 1.07 |
+| drop half | 940, 1,300; 2,020 | 1.13 | 1,050, 1,150; 1,970 | 1.09 |
+| delay by 1 s | 940, 1,180; 1,540 | 1.12 | 970, 1,070; 1,550 | 1.08 |
+| show batches to too few peers | 940, 1,540; 1,900 | 1.12 | 1,030, 1,590; 2,870 | 1.09 |
+| drop, and lie for each other | 940, 1,900; 4,420 | 1.12 | 970, 1,090; 2,930 | 1.07 |
+| only heartbeats | 940, 1,420; 2,140 | 1.18 | 1,150, 1,530; 2,650 | 1.10 |
+| refuse everything | 940, 1,180; 1,540 | 1.12 | 950, 1,050; 1,410 | 1.07 |
+
+"Load" is the disseminated weight for each unit offered. At 2 transfers/s the worst run against liars has a p99 of 2,020 ms.
+Colluding liars and withholders can still push single transfers past 2 s: a witness cannot see whether a batch has reached a quorum.
+
+## What each mechanism gains alone
+
+One mechanism removed at a time, at 50/s, as p99 of the median run and of the worst run. These predate the two changes under "On a real cluster".
+
+| variant | drop all | drop half | withhold | lie | other |
+| --- | --- | --- | --- | --- | --- |
+| complete | 940, 1,180 | 940, 1,300 | 940, 1,540 | 940, 1,900 | |
+| no deadline for the witness's report | 940, 1,540 | 1,660, 2,860 | 940, 1,540 | 1,060, 2,980 | |
+| no speculative copies or trials | 1,060, 2,020 | 1,060, 1,540 | 1,660, 2,620 | 1,180, 6,460 | healthy load 1.01 instead of 1.05 |
+| no copy budget | 940, 1,180 | 940, 1,540 | 940, 1,540 | 940, 1,900 | a 20 s stall multiplies the load by 13.0 |
+
+## Wrong guesses
+
+- **A receipt shows that a gateway delivers.** With several copies, a gateway that dropped its own still returns the receipt. `Outcomes`
+  therefore names the authors of the executed batches, and only another gateway's word counts.
+- **One other gateway's word is enough.** Two liars vouched for each other: p99 12,100 ms in one run. Now one denial outweighs any affirmations.
+- **Reputation can wait until a bundle finishes.** When all four connected gateways dropped bundles, none ever finished, and the client cycled among
+  them for the whole run. Blame now lowers the rank at once.
+- **A fixed budget covers a heavy client.** Against withholders the largest bank ran out: p99 5,850 ms. A hedge that replaced a lost copy is now refunded.
+  This and the two fixes above landed together, and gave 1,700 ms in the worst run.
+- **The best standby is the best witness and second carrier.** One unlucky choice then delays every bundle. Rotating both, with a wider hedge after a late receipt and a larger
+  base budget, took the worst run from 2,740 to 1,540 ms against withholders and from 4,780 to 1,900 ms against liars.
+- **A stall ends quietly.** At its first block the whole backlog was overdue and got hedged (load 1.71). Deadlines now restart when a stall ends.
+- **A decayed average finds the spread soon enough.** At 135,000/s the first gateway got 2,164/s over 5 s, where an even share is 1,125. The average is now divided by the time since the load began.
+
+## On a real cluster
+
+120 validators on a machine that other jobs had oversubscribed 5 to 10 times, so rounds took several times their configured length.
+
+| observation | change | in the model |
+| --- | --- | --- |
+| 2,523 hedges for 6,154 bundles with no fault at all | wall-clock deadlines stretch to 3 times the recent mean, at most fivefold | rounds of 500 ms: from 152 hedges for 251 bundles to under 25 |
+| 2,838 hedges for 1,366 bundles while nothing was certified; the budget's floor is large for 110 small banks | in a stall only the oldest bundle is copied | 20 s stall at 2/s: from 70 hedges to 20 |
+
+## Not built
+
+A hint of the gateway's next seal time could save the mean half round that a transfer waits in the client of a bank with 10 to 1,000 transfers/s.
+A missed hint costs a whole round, and rounds vary under attack. It has not been measured.
