@@ -44,7 +44,7 @@ enum Attacker {
     Insider(Insider),
     /// Strikes when a round's first vote is sent, because then nearly all proposals are out.
     Traffic {
-        ranker: Box<Ranker>,
+        ranker: Ranker,
         next_strike: Option<(Round, u64)>,
     },
 }
@@ -80,7 +80,7 @@ impl Attacker {
         let pattern = match options.attacker {
             None => return Self::Absent,
             Some(AttackerKind::Traffic) if deployment.is_whole_cluster() => {
-                let ranker = Box::new(Ranker::new(victim_count));
+                let ranker = Ranker::new(victim_count);
                 return Self::Traffic { ranker, next_strike: None };
             }
             Some(AttackerKind::Insider) if deployment.is_whole_cluster() => {

@@ -1,37 +1,59 @@
 //! Rules that rank a round's candidates by how much they look like its proposer.
 
+use std::collections::VecDeque;
+
 use pelham_types::{MemberIndex, MemberSet};
 
 use super::{Observation, find_median};
 
 /// The weight of one round in a validator's baseline, once the baseline has enough rounds.
 const BASELINE_WEIGHT: f64 = 1.0 / 64.0;
+/// The number of earlier proposers that [`Reference::Proposers`] remembers.
+const PROPOSER_HISTORY_LENGTH: usize = 31;
+/// Bursts that start within this time of each other belong to one group.
+const GROUP_WIDTH_US: u64 = 6000;
+/// The least lead that is not send jitter.
+const MIN_LEAD_US: u64 = 1000;
 
-/// Returns a value that is lower for a more likely proposer, or `None` if it was not observed.
-/// The second argument is the Unix time of the round's first vote.
-type Measure = fn(&Observation, u64) -> Option<f64>;
+/// Returns one candidate's value, or `None` if it was not observed. The second argument has all of
+/// the round's candidates.
+type Measure = fn(&Observation, &[Observation]) -> Option<f64>;
+
+/// What a value is compared with, after the round's median has been subtracted from it.
+#[derive(Clone, Copy)]
+enum Reference {
+    /// The other candidates' values. The lowest is the most suspect.
+    Round,
+    /// The same validator's values in earlier rounds, which cancels its clock offset, its distance
+    /// from the others and its usual load. The lowest is the most suspect.
+    Validator,
+    /// The values of earlier proposers. The closest to their median is the most suspect.
+    Proposers,
+}
 
 pub struct Detector {
     pub name: &'static str,
+    reference: Reference,
     measure: Measure,
-    /// Whether the value is compared with the same validator's values in earlier rounds, which
-    /// cancels its clock offset, its distance from the others and its usual load.
-    uses_baseline: bool,
 }
 
-pub const DETECTORS: [Detector; 8] = [
-    Detector::new("first_large_sender", false, |seen, _| {
+pub const DETECTORS: [Detector; 10] = [
+    Detector::new("first_large_sender", Reference::Round, |seen, _| {
         Some((seen.start_us + u64::from(seen.first_large_us?)) as f64)
     }),
-    Detector::new("earliest_sender", false, measure_start),
-    Detector::new("most_bytes", false, measure_bytes),
-    Detector::new("precedes_votes", false, |seen, first_vote_us| {
-        Some(first_vote_us.checked_sub(seen.start_us + u64::from(seen.duration_us))? as f64)
+    Detector::new("earliest_sender", Reference::Round, measure_start),
+    Detector::new("most_bytes", Reference::Round, measure_bytes),
+    Detector::new("precedes_votes", Reference::Round, measure_time_to_first_vote),
+    Detector::new("leads_a_group", Reference::Round, measure_group_position),
+    Detector::new("earlier_than_usual", Reference::Validator, measure_start),
+    Detector::new("more_bytes_than_usual", Reference::Validator, measure_bytes),
+    Detector::new("shorter_gap_before", Reference::Validator, |seen, _| {
+        Some(seen.gap_before_us.into())
     }),
-    Detector::new("earlier_than_usual", true, measure_start),
-    Detector::new("more_bytes_than_usual", true, measure_bytes),
-    Detector::new("shorter_gap_before", true, |seen, _| Some(seen.gap_before_us.into())),
-    Detector::new("longer_gap_after", true, |seen, _| Some(-f64::from(seen.gap_after_us?))),
+    Detector::new("longer_gap_after", Reference::Validator, |seen, _| {
+        Some(-f64::from(seen.gap_after_us?))
+    }),
+    Detector::new("bytes_like_proposers", Reference::Proposers, measure_bytes),
 ];
 
 /// For each detector, the candidates from the most suspect to the least.
@@ -44,23 +66,30 @@ struct Baseline {
     mean_deviation: f64,
 }
 
+/// What one detector has learned from earlier rounds.
+#[derive(Clone)]
+struct History {
+    /// By validator.
+    baselines: Vec<Baseline>,
+    proposer_values: VecDeque<f64>,
+    hit_count: u64,
+}
+
 /// Applies all detectors to one round after another, and follows the best one so far.
 pub struct Ranker {
     suspect_count: usize,
-    /// By detector and then by validator.
-    baselines: Vec<[Baseline; MemberSet::CAPACITY]>,
-    hit_counts: [u64; DETECTORS.len()],
+    /// By detector.
+    histories: Vec<History>,
 }
 
 impl Detector {
-    const fn new(name: &'static str, uses_baseline: bool, measure: Measure) -> Self {
-        Self { name, measure, uses_baseline }
+    const fn new(name: &'static str, reference: Reference, measure: Measure) -> Self {
+        Self { name, reference, measure }
     }
 
     /// Returns the candidates that have a value, each with its difference from the median.
     fn measure_round(&self, candidates: &[Observation]) -> Vec<(MemberIndex, f64)> {
-        let first_vote_us = candidates.iter().filter_map(Observation::get_next_burst_us).min();
-        let measure = |seen| (self.measure)(seen, first_vote_us.unwrap_or(0));
+        let measure = |seen| (self.measure)(seen, candidates);
         let values: Vec<_> =
             candidates.iter().filter_map(|seen| Some((seen.validator, measure(seen)?))).collect();
         let median = find_median(values.iter().map(|(_, value)| *value).collect(), f64::total_cmp);
@@ -85,15 +114,41 @@ impl Baseline {
     }
 }
 
+impl History {
+    fn add_round(&mut self, values: &[(MemberIndex, f64)], proposer: Option<MemberIndex>) {
+        for &(validator, value) in values {
+            self.baselines[usize::from(validator)].add_value(value);
+            if Some(validator) == proposer {
+                self.proposer_values.push_front(value);
+                self.proposer_values.truncate(PROPOSER_HISTORY_LENGTH);
+            }
+        }
+    }
+
+    /// Returns the validators of `values`, from the most suspect to the least.
+    fn rank_values(&self, reference: Reference, values: &[(MemberIndex, f64)]) -> Vec<MemberIndex> {
+        let typical_value = find_median(self.proposer_values.clone().into(), f64::total_cmp);
+        let compare_value = |&(validator, value): &(MemberIndex, f64)| match reference {
+            Reference::Round => value,
+            Reference::Validator => self.baselines[usize::from(validator)].normalize_value(value),
+            Reference::Proposers => (value - typical_value.unwrap_or(0.0)).abs(),
+        };
+        let mut values = values.to_vec();
+        values.sort_by(|left, right| compare_value(left).total_cmp(&compare_value(right)));
+        values.into_iter().map(|(validator, _)| validator).collect()
+    }
+}
+
 impl Ranker {
     pub fn new(suspect_count: usize) -> Self {
-        let baselines = vec![[Baseline::default(); MemberSet::CAPACITY]; DETECTORS.len()];
-        Self { suspect_count, baselines, hit_counts: [0; DETECTORS.len()] }
+        let baselines = vec![Baseline::default(); MemberSet::CAPACITY];
+        let history = History { baselines, proposer_values: VecDeque::new(), hit_count: 0 };
+        Self { suspect_count, histories: vec![history; DETECTORS.len()] }
     }
 
     /// Returns the suspects of the detector that has found the most proposers so far.
     pub fn choose_suspects(&self, candidates: &[Observation]) -> Vec<MemberIndex> {
-        let best = (0..DETECTORS.len()).rev().max_by_key(|index| self.hit_counts[*index]);
+        let best = (0..DETECTORS.len()).rev().max_by_key(|index| self.histories[*index].hit_count);
         let mut suspects = self.rank_candidates(best.unwrap_or(0), candidates);
         suspects.truncate(self.suspect_count);
         suspects
@@ -107,36 +162,42 @@ impl Ranker {
     ) -> Rankings {
         let rankings: Rankings =
             std::array::from_fn(|index| self.rank_candidates(index, candidates));
-        for (index, ranking) in rankings.iter().enumerate() {
+        for ((detector, history), ranking) in
+            DETECTORS.iter().zip(&mut self.histories).zip(&rankings)
+        {
             let mut suspects = ranking.iter().take(self.suspect_count);
-            self.hit_counts[index] += u64::from(suspects.any(|suspect| Some(*suspect) == proposer));
-            for (validator, value) in DETECTORS[index].measure_round(candidates) {
-                self.baselines[index][usize::from(validator)].add_value(value);
-            }
+            history.hit_count += u64::from(suspects.any(|suspect| Some(*suspect) == proposer));
+            history.add_round(&detector.measure_round(candidates), proposer);
         }
         rankings
     }
 
     /// Candidates without a value come last.
     fn rank_candidates(&self, index: usize, candidates: &[Observation]) -> Vec<MemberIndex> {
-        let mut values = DETECTORS[index].measure_round(candidates);
-        if DETECTORS[index].uses_baseline {
-            for (validator, value) in &mut values {
-                *value = self.baselines[index][usize::from(*validator)].normalize_value(*value);
-            }
-        }
-        values.sort_by(|left, right| left.1.total_cmp(&right.1));
-        let mut ranking: Vec<_> = values.into_iter().map(|(validator, _)| validator).collect();
+        let values = DETECTORS[index].measure_round(candidates);
+        let mut ranking = self.histories[index].rank_values(DETECTORS[index].reference, &values);
         let ranked = ranking.iter().copied().collect();
         ranking.extend(super::collect_validators(candidates).subtract(&ranked).iter());
         ranking
     }
 }
 
-fn measure_start(seen: &Observation, _: u64) -> Option<f64> {
+fn measure_start(seen: &Observation, _: &[Observation]) -> Option<f64> {
     Some(seen.start_us as f64)
 }
 
-fn measure_bytes(seen: &Observation, _: u64) -> Option<f64> {
+fn measure_bytes(seen: &Observation, _: &[Observation]) -> Option<f64> {
     Some(-f64::from(seen.frame_bytes))
+}
+
+fn measure_time_to_first_vote(seen: &Observation, all: &[Observation]) -> Option<f64> {
+    let first_vote_us = all.iter().filter_map(Observation::get_next_burst_us).min()?;
+    Some(first_vote_us.checked_sub(seen.start_us + u64::from(seen.duration_us))? as f64)
+}
+
+/// Returns the number of nearby bursts that `seen` does not lead, minus the number that it leads.
+fn measure_group_position(seen: &Observation, all: &[Observation]) -> Option<f64> {
+    let group = all.iter().filter(|other| other.start_us.abs_diff(seen.start_us) <= GROUP_WIDTH_US);
+    let is_led = |other: &Observation| other.start_us >= seen.start_us + MIN_LEAD_US;
+    Some(group.map(|other| if is_led(other) { -1.0 } else { 1.0 }).sum())
 }

@@ -139,7 +139,7 @@ pub fn score_classifier(training: &[RoundLog], test: &[RoundLog], suspect_count:
 fn build_examples<'a>(records: impl Iterator<Item = &'a RoundRecord>) -> Vec<Example> {
     let mut ranker = Ranker::new(0);
     let build_example = |record: &RoundRecord| {
-        let rankings = ranker.learn_round(&record.list_candidates(), None);
+        let rankings = ranker.learn_round(&record.list_candidates(), record.proposer);
         Some(Example::new(&rankings, record.proposer?))
     };
     records.filter_map(build_example).collect()
