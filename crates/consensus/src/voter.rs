@@ -35,7 +35,8 @@ pub(crate) struct Voter {
     entered_at_us: u64,
     votes: Vec<CandidateKey>,
     first_vote_at_us: u64,
-    last_vote_at_us: u64,
+    /// When a split round last added tags, or the first vote or first adoption restarted the wait.
+    split_wait_start_us: u64,
     adopted_count: usize,
     /// The rank of each candidate that was verified because of its rank.
     verified_ranks: Vec<Digest>,
@@ -63,7 +64,7 @@ impl Voter {
             entered_at_us: now_us,
             votes: Vec::new(),
             first_vote_at_us: now_us,
-            last_vote_at_us: now_us,
+            split_wait_start_us: now_us,
             adopted_count: 0,
             verified_ranks: Vec::new(),
         }
@@ -84,9 +85,8 @@ impl Voter {
 
     pub fn record_vote(&mut self, now_us: u64, key: CandidateKey) {
         if self.votes.is_empty() {
-            self.first_vote_at_us = now_us;
+            (self.first_vote_at_us, self.split_wait_start_us) = (now_us, now_us);
         }
-        self.last_vote_at_us = now_us;
         self.votes.push(key);
     }
 
@@ -95,7 +95,7 @@ impl Voter {
         let timeouts = &self.timeouts;
         if self.has_voted() {
             let stall_at_us = self.first_vote_at_us + timeouts.stall_us;
-            [Some(stall_at_us), Some(self.last_vote_at_us + timeouts.split_interval_us)]
+            [Some(stall_at_us), Some(self.split_wait_start_us + timeouts.split_interval_us)]
         } else {
             let grace_end_us =
                 election.quorum_proposed_at_us.map(|at_us| at_us + timeouts.grace_us);
@@ -105,16 +105,22 @@ impl Voter {
 
     /// Returns the proposals to vote for now. The caller records each vote.
     pub fn choose_votes(&mut self, inputs: &mut Inputs) -> Vec<Choice> {
-        let adopted = self.choose_supported(inputs);
-        if !adopted.is_empty() {
-            adopted
+        let had_adopted = self.adopted_count > 0;
+        let mut choices = self.choose_supported(inputs);
+        if !choices.is_empty() && !had_adopted {
+            // One adoption usually ends the round. Later ones must not delay the votes of a split
+            // round, because Byzantine voters can reveal another supported proposal at every step.
+            self.split_wait_start_us = inputs.context.now_us;
         } else if !self.has_voted() && self.is_collection_complete(inputs) {
-            self.choose_lowest(inputs, 1)
+            self.add_lowest(inputs, 1, &mut choices);
         } else if self.is_split_vote_due(inputs) {
-            self.choose_lowest(inputs, SPLIT_TAG_COUNT)
-        } else {
-            Vec::new()
+            let adopted_count = choices.len();
+            self.add_lowest(inputs, SPLIT_TAG_COUNT, &mut choices);
+            if choices.len() > adopted_count {
+                self.split_wait_start_us = inputs.context.now_us;
+            }
         }
+        choices
     }
 
     fn is_collection_complete(&self, Inputs { context, election, verifier, .. }: &Inputs) -> bool {
@@ -130,7 +136,7 @@ impl Voter {
         let dissenters = election.voters.subtract(&election.get_voters(first_choice));
         let is_split = dissenters.len() >= verifier.network.bounds.get_weak_quorum()
             || context.now_us >= self.first_vote_at_us + self.timeouts.stall_us;
-        is_split && context.now_us >= self.last_vote_at_us + self.timeouts.split_interval_us
+        is_split && context.now_us >= self.split_wait_start_us + self.timeouts.split_interval_us
     }
 
     /// Chooses the proposals with f + 1 votes. An honest voter has checked their batches, so a
@@ -153,11 +159,10 @@ impl Voter {
         choices
     }
 
-    /// Chooses one valid proposal under each of the `count` lowest tags not yet voted under.
-    fn choose_lowest(&mut self, inputs: &mut Inputs, count: usize) -> Vec<Choice> {
-        let mut choices: Vec<Choice> = Vec::new();
-        let mut previous = None;
-        while choices.len() < count {
+    /// Adds one valid proposal under each of the `count` lowest tags not yet voted under.
+    fn add_lowest(&mut self, inputs: &mut Inputs, count: usize, choices: &mut Vec<Choice>) {
+        let (total_count, mut previous) = (choices.len() + count, None);
+        while choices.len() < total_count {
             let Some(key) = inputs.election.get_next_key(previous) else { break };
             previous = Some(key);
             let mut voted = self.votes.iter().chain(choices.iter().map(|choice| &choice.key));
@@ -166,7 +171,6 @@ impl Voter {
                 choices.extend(proposal.and_then(|proposal| check_content(inputs, key, proposal)));
             }
         }
-        choices
     }
 
     fn verify_within_limit(

@@ -83,6 +83,18 @@ fn split_or_stalled_round_adds_the_three_lowest_tags() {
 }
 
 #[test]
+fn repeated_adoptions_do_not_delay_the_votes_of_a_split_round() {
+    let (mut scenario, proposals) = vote_for_lowest_tag();
+    let [first, second] = [1, 2]
+        .map(|age_ms| scenario.build_proposal(0, scenario.get_genesis(), UNIX_MS - age_ms, &[]));
+    scenario.receive_votes(0..2, &first);
+    assert_eq!(scenario.take_step(TIMEOUTS.split_interval_us).votes, [first]);
+    scenario.receive_votes(1..3, &second);
+    let votes = scenario.take_step(TIMEOUTS.split_interval_us).votes;
+    assert_eq!((&votes[0], &votes[1..]), (&second, &proposals[1..4]));
+}
+
+#[test]
 fn invalid_lowest_proposals_are_passed_over() {
     let mut scenario = Scenario::new();
     let mut forged = Proposal::clone(&scenario.build_first_proposal(0));

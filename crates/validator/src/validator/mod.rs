@@ -227,6 +227,7 @@ impl Node for Validator {
         self.deliver_finalized_blocks();
         let mut outbox = Outbox::default();
         self.send_next_frame(now, &mut outbox);
+        let has_broadcast = !outbox.is_empty();
         self.send_restart_messages(now_us, &mut outbox);
         self.send_current_state(&mut outbox);
         if self.fetcher.is_batch_due(now_us) {
@@ -237,10 +238,9 @@ impl Node for Validator {
         if std::mem::take(&mut self.is_sync_required) || !outbox.is_empty() {
             output.transmissions = outbox.release(self.log.sync()?);
         }
-        // Frames are urgent, so a poll that has any leaves certificates to the next one.
-        if output.transmissions.is_empty()
-            && let Some(certified) = self.certifier.poll_certificate()
-        {
+        // A broadcast is urgent, so its poll leaves certificates to the next one. Restart answers
+        // must not do so, because a peer can ask for one before every poll.
+        if !has_broadcast && let Some(certified) = self.certifier.poll_certificate() {
             self.add_certificate(certified);
         }
         self.deliver_finalized_blocks();
