@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
+use pelham_store::ExecutionTask;
 use pelham_types::{MemberSet, frame::Message};
 use pelham_validator::{
     BundleQueue, Input, Node, Now, Output, Status, Transmission, Validator, ValidatorError,
@@ -89,6 +90,11 @@ impl Node for ByzantineNode {
         };
         self.behaviors.iter_mut().for_each(|behavior| behavior.prepare_poll(&mut context));
         let mut output = self.validator.poll_output(now)?;
+        for task in &output.tasks {
+            if let ExecutionTask::Block { block, .. } = task {
+                self.behaviors.iter_mut().for_each(|behavior| behavior.observe_block(block));
+            }
+        }
         for transmission in std::mem::take(&mut output.transmissions) {
             let mut parcels = split_transmission(transmission);
             for behavior in &mut self.behaviors {

@@ -16,16 +16,17 @@ pub enum Strategy {
     Silent,
     /// Sends conflicting proposals, votes, finalize votes, batches and ACKs.
     Equivocate,
-    /// Releases its proposal late to a chosen subset, and never helps a round to end.
+    /// Releases its proposal late to a chosen subset, and helps only a subset to end other rounds.
     Split,
     /// Gives its batches to as few honest validators as possible, sends READY selectively, and
     /// withholds or corrupts chunks.
     Withhold,
-    /// Accepts bundles and drops or replays them, and proposes empty blocks with false timestamps.
+    /// Accepts bundles and drops or replays them, and proposes blocks that are empty, have false
+    /// timestamps, or repeat settled batches.
     Censor,
     /// Sends invalid shares, certificates and tickets.
     BadShares,
-    /// Sends junk batches, messages for future rounds, and bulk requests.
+    /// Sends junk batches, messages for future rounds, restart queries and bulk requests.
     Flood,
     /// Lies in restart answers and catch-up responses.
     Lie,
@@ -36,17 +37,21 @@ pub enum Strategy {
 impl Strategy {
     /// Returns the behaviors of the coalition's member `own_index`, in the order of application.
     pub(crate) fn create_behaviors(self, own_index: MemberIndex) -> Vec<Box<dyn Behavior>> {
-        use ProposalTactic::{Empty, Equivocate, ReleaseLate};
+        use ProposalTactic::{Empty, Equivocate, ReleaseLate, Repeat, Scatter};
         let attack = |tactics| Box::new(ProposalAttack::new(tactics));
         match self {
             Self::Silent => Vec::new(),
             Self::Equivocate => {
-                vec![Box::new(Unhelpful), attack(&[Equivocate]), Box::new(ConflictingData)]
+                vec![Box::new(Unhelpful), attack(&[Equivocate, Scatter]), Box::new(ConflictingData)]
             }
             Self::Split => vec![Box::new(Unhelpful), attack(&[ReleaseLate])],
             Self::Withhold => vec![Box::new(Unhelpful), Box::new(Withhold::default())],
             Self::Censor => {
-                vec![Box::new(Unhelpful), attack(&[Empty]), Box::new(CensorGateway::default())]
+                vec![
+                    Box::new(Unhelpful),
+                    attack(&[Empty, Repeat]),
+                    Box::new(CensorGateway::default()),
+                ]
             }
             Self::BadShares => vec![Box::new(BadShares::default())],
             Self::Flood => vec![Box::new(Unhelpful), Box::new(Flood::default())],
@@ -61,7 +66,11 @@ impl Strategy {
                     5..=8 => Box::new(Withhold::default()),
                     _ => Box::new(CensorGateway::default()),
                 };
-                vec![Box::new(Unhelpful), attack(&[ReleaseLate, Equivocate, Empty]), role]
+                vec![
+                    Box::new(Unhelpful),
+                    attack(&[ReleaseLate, Equivocate, Scatter, Empty, Repeat]),
+                    role,
+                ]
             }
         }
     }

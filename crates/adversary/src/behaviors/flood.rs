@@ -76,7 +76,10 @@ fn build_future_messages(context: &mut Context, round: Round) -> Vec<Message> {
             Message::HeaderShare(Box::new(header), share),
         ]
     };
-    (0..FUTURE_MESSAGE_COUNT).flat_map(build_messages).collect()
+    (0..FUTURE_MESSAGE_COUNT)
+        .flat_map(build_messages)
+        .chain([Message::RestartQuery(round.into())])
+        .collect()
 }
 
 impl Behavior for Flood {

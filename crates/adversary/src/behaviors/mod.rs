@@ -3,6 +3,7 @@
 mod bad_shares;
 mod censor_gateway;
 mod conflicting_data;
+mod equivocation;
 mod flood;
 mod proposal_attack;
 mod restart_lies;
@@ -14,7 +15,7 @@ pub(crate) use censor_gateway::CensorGateway;
 pub(crate) use conflicting_data::ConflictingData;
 pub(crate) use flood::Flood;
 use parking_lot::Mutex;
-use pelham_types::{MemberIndex, MemberSet, frame::Message, peer_protocol::PeerRequest};
+use pelham_types::{FullBlock, MemberIndex, MemberSet, frame::Message, peer_protocol::PeerRequest};
 use pelham_validator::{BundleQueue, Now, Status};
 pub(crate) use proposal_attack::{ProposalAttack, ProposalTactic};
 use rand_chacha::ChaCha8Rng;
@@ -68,6 +69,9 @@ impl Context<'_> {
 /// One kind of misbehavior.
 pub(crate) trait Behavior {
     fn observe_message(&mut self, _coalition: &Coalition, _peer: MemberIndex, _message: &Message) {}
+
+    /// Runs for each finalized block, in height order.
+    fn observe_block(&mut self, _block: &FullBlock) {}
 
     /// Runs before the inner validator is polled.
     fn prepare_poll(&mut self, _context: &mut Context) {}

@@ -1,131 +1,185 @@
-//! Attacks the rounds in which the coalition has the lowest tag.
+//! Attacks the election.
+//!
+//! A member whose tag could be the lowest applies the round's tactic. The others send no proposal,
+//! so that honest validators wait for the whole grace period, unless the coalition is *rushing*:
+//! it then gives its proposals and votes to just enough honest validators for a quorum, which
+//! moves them a step ahead of the rest.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use pelham_types::{
-    Block, FullBlock, MemberIndex, MemberSet, Proposal, Round,
+    BATCH_WINDOW_ROUNDS, BatchId, Block, FullBlock, MemberIndex, MemberSet, Proposal, Round,
     frame::{ConsensusMessage, Message},
 };
 use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Behavior, Context, Parcel};
+use super::{
+    Behavior, Context, Parcel,
+    equivocation::{Variants, divide_voters},
+};
 use crate::Coalition;
 
-/// What the coalition does with its proposals in one round.
-#[derive(Clone, Copy)]
+/// A tag is contending if this many of the n tags are expected below it. The lowest tag of a round
+/// is not contending with probability e^-4.
+const CONTENDING_TAG_COUNT: usize = 4;
+/// The number of blocks of [`ProposalTactic::Scatter`]. Each costs every member one share.
+const SCATTERED_BLOCK_COUNT: usize = 22;
+/// The coalition decides whether to rush, and whom, for this many rounds at a time.
+const RUSH_PERIOD_ROUNDS: u64 = 16;
+
+/// What the coalition does with its contending proposals in one round.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ProposalTactic {
     /// Shows the proposal to some honest validators only, possibly just before they vote.
     ReleaseLate,
-    /// Shows different blocks under one tag, and votes and finalizes for all of them selectively.
+    /// Shows a few blocks under one tag, and votes and finalizes for all of them selectively.
     Equivocate,
+    /// Shows many blocks under one tag, and reveals its votes for them one step at a time.
+    Scatter,
     /// Proposes no batches, with a timestamp in the past or in the future.
     Empty,
+    /// Proposes every settled batch that is still in the inclusion window, and no new one.
+    Repeat,
 }
 
 pub(crate) struct ProposalAttack {
     tactics: &'static [ProposalTactic],
     attacked_round: Round,
-    /// The coalition's proposals with the lowest tag seen so far, in their round.
-    lowest: Vec<Arc<Proposal>>,
+    voted_round: Round,
+    variants: Variants,
+    settled_batches: BTreeSet<BatchId>,
+}
+
+/// The coalition's shared choices for one round.
+struct Plan {
+    tactic: ProposalTactic,
+    honest: Vec<MemberIndex>,
+    rng: ChaCha8Rng,
 }
 
 impl ProposalAttack {
     pub fn new(tactics: &'static [ProposalTactic]) -> Self {
-        Self { tactics, attacked_round: 0, lowest: Vec::new() }
+        let (variants, settled_batches) = Default::default();
+        Self { tactics, attacked_round: 0, voted_round: 0, variants, settled_batches }
     }
 
-    fn attack_round(
-        &mut self,
-        context: &mut Context,
-        original: &Arc<Proposal>,
-        recipients: MemberSet,
-    ) -> Vec<Parcel> {
-        let coalition = context.coalition;
-        let rng = &mut coalition.create_shared_rng("proposal-attack", original.block.round);
-        let (tactic, honest) = (self.tactics.choose(rng).copied(), coalition.shuffle_honest(rng));
-        let address = |proposal: &Arc<Proposal>, targets: &[MemberIndex]| Parcel {
-            recipients: recipients.intersect(&targets.iter().copied().collect()),
-            message: Message::Consensus(ConsensusMessage::Proposal(proposal.clone())),
-        };
-        match tactic {
-            Some(ProposalTactic::ReleaseLate) => {
+    fn draw_plan(&self, coalition: &Coalition, round: Round) -> Plan {
+        let mut rng = coalition.create_shared_rng("proposal-attack", round);
+        let tactic = self.tactics[rng.random_range(0..self.tactics.len())];
+        Plan { tactic, honest: coalition.shuffle_honest(&mut rng), rng }
+    }
+
+    /// Returns the proposals to send now in place of the contending `original`.
+    fn apply_tactic(&mut self, context: &mut Context, original: &Arc<Proposal>) -> Vec<Parcel> {
+        let (coalition, block) = (context.coalition, &original.block);
+        let Plan { tactic, honest, mut rng } = self.draw_plan(coalition, block.round);
+        let shift_time =
+            |offset_ms| Block { timestamp_ms: block.timestamp_ms - offset_ms, ..block.clone() };
+        let blocks = match tactic {
+            ProposalTactic::ReleaseLate => {
                 let tick_us = coalition.network.genesis.timing.tick_ms * 1000;
                 let delay_us = if rng.random() { 0 } else { rng.random_range(0..=tick_us) };
-                context.send_after(
-                    delay_us,
-                    address(original, &honest[..rng.random_range(1..honest.len())]),
-                );
-                Vec::new()
+                let targets = &honest[..rng.random_range(1..honest.len())];
+                context.send_after(delay_us, address_proposal(original, targets.iter().copied()));
+                return Vec::new();
             }
-            Some(ProposalTactic::Equivocate) => {
-                let shift_time = |offset_ms| Block {
-                    timestamp_ms: original.block.timestamp_ms - offset_ms,
-                    ..original.block.clone()
-                };
-                let variants =
-                    coalition.sign_variants(original, (0..rng.random_range(2..=4)).map(shift_time));
-                let groups = honest.chunks(honest.len().div_ceil(variants.len()));
-                let mut parcels: Vec<_> = variants
-                    .iter()
-                    .zip(groups)
-                    .map(|(variant, group)| address(variant, group))
-                    .collect();
-                for variant in &variants {
-                    self.remember_proposal(variant);
-                    parcels.push(address(variant, &Vec::from_iter(coalition.members.iter())));
-                }
-                parcels
+            ProposalTactic::Equivocate => (0..rng.random_range(2..=4)).map(shift_time).collect(),
+            ProposalTactic::Scatter => {
+                (0..SCATTERED_BLOCK_COUNT.min(honest.len()) as u64).map(shift_time).collect()
             }
-            Some(ProposalTactic::Empty) | None => {
-                let empty = build_empty_block(coalition, &original.block, rng);
-                coalition
-                    .sign_variants(original, [empty])
-                    .iter()
-                    .map(|variant| address(variant, &honest))
-                    .collect()
+            ProposalTactic::Empty => {
+                // 5 s ahead is the limit of validity, so that voters disagree about it.
+                let offset_ms = [-3_600_000, 0, 4000, 5500, 3_600_000].choose(&mut rng);
+                let timestamp_ms =
+                    block.timestamp_ms.saturating_add_signed(*offset_ms.unwrap_or(&0));
+                vec![Block { timestamp_ms, ..replace_batches(coalition, block, Vec::new()) }]
             }
-        }
-    }
-
-    fn remember_proposal(&mut self, proposal: &Arc<Proposal>) {
-        let get_order = |proposal: &Proposal| {
-            (std::cmp::Reverse(proposal.block.round), proposal.block.tag.get_rank())
+            ProposalTactic::Repeat => {
+                let window = block.round.saturating_sub(BATCH_WINDOW_ROUNDS)..block.round;
+                let batches =
+                    self.settled_batches.iter().filter(|id| window.contains(&id.name.round));
+                vec![replace_batches(coalition, block, batches.copied().collect())]
+            }
         };
-        match self.lowest.first().map(|lowest| get_order(proposal).cmp(&get_order(lowest))) {
-            Some(std::cmp::Ordering::Greater) => {}
-            Some(std::cmp::Ordering::Equal) => self.lowest.push(proposal.clone()),
-            _ => self.lowest = vec![proposal.clone()],
-        }
+        let variants = coalition.sign_variants(original, blocks);
+        variants.iter().for_each(|variant| self.variants.insert(variant));
+        let groups = variants.iter().zip(divide_voters(&honest, variants.len()));
+        let address = |(variant, group): (_, &[_])| {
+            address_proposal(variant, group.iter().copied().chain(coalition.members.iter()))
+        };
+        groups.map(address).collect()
     }
 
-    /// Tells each group of honest validators that the coalition voted for, and finalized, another block.
-    fn cast_conflicting_votes(&mut self, context: &mut Context, vote: &Proposal) {
-        let coalition = context.coalition;
-        let mut variants = std::mem::take(&mut self.lowest);
-        variants.retain(|variant| variant.block.tag == vote.block.tag);
-        let rng = &mut coalition.create_shared_rng("conflicting-votes", vote.block.round);
-        let (mut honest, tick_us) =
-            (coalition.shuffle_honest(rng), coalition.network.genesis.timing.tick_ms * 1000);
-        for variant in variants {
-            let recipients = honest.drain(..rng.random_range(0..=honest.len())).collect();
-            let finalize =
-                Message::Consensus(ConsensusMessage::Finalize(variant.block.compute_id()));
-            context.send_after(
-                0,
-                Parcel { recipients, message: Message::Consensus(coalition.build_vote(variant)) },
-            );
-            context.send_after(3 * tick_us, Parcel { recipients, message: finalize });
+    fn rewrite_proposal(&mut self, context: &mut Context, proposal: &Arc<Proposal>) -> Vec<Parcel> {
+        let (coalition, round) = (context.coalition, proposal.block.round);
+        // Honest validators must learn the round before they read this frame's batch.
+        let notarization = ConsensusMessage::Notarization(proposal.get_parent_notarization());
+        let recipients = coalition.network.bounds.iter_members().collect();
+        let mut parcels = vec![Parcel { recipients, message: Message::Consensus(notarization) }];
+        if !is_contending(coalition, &proposal.block) {
+            let recipients = choose_rushed(coalition, round).iter().chain(coalition.members.iter());
+            parcels.push(address_proposal(proposal, recipients));
+            return parcels;
+        }
+        let variants = self.apply_tactic(context, proposal);
+        if variants.is_empty() {
+            self.variants.insert(proposal);
+            parcels.push(address_proposal(proposal, coalition.members.iter()));
+        }
+        parcels.extend(variants);
+        parcels
+    }
+
+    /// Reacts to the inner validator's first vote of a round.
+    fn send_votes(&mut self, context: &mut Context, proposal: &Proposal, vote: &Message) {
+        let (coalition, round) = (context.coalition, proposal.block.round);
+        if !self.variants.has_tag_of(proposal) {
+            let recipients = choose_rushed(coalition, round);
+            return context.send_after(0, Parcel { recipients, message: vote.clone() });
+        }
+        match self.draw_plan(coalition, round) {
+            Plan { tactic: ProposalTactic::Equivocate, .. } => {
+                self.variants.send_conflicting_votes(context)
+            }
+            Plan { tactic: ProposalTactic::Scatter, honest, .. } => {
+                self.variants.send_rotating_votes(context, &honest)
+            }
+            _ => {}
         }
     }
 }
 
-fn build_empty_block(coalition: &Coalition, original: &Block, rng: &mut ChaCha8Rng) -> Block {
-    // 5 s ahead is the limit of validity, so that voters disagree about it.
-    let offset_ms = [-3_600_000, 0, 4000, 5500, 3_600_000].choose(rng).copied().unwrap_or(0);
-    let timestamp_ms = original.timestamp_ms.saturating_add_signed(offset_ms);
+fn is_contending(coalition: &Coalition, block: &Block) -> bool {
     let member_count = coalition.network.bounds.validator_count;
-    FullBlock::new(member_count, original.get_parent_id(), original.tag, timestamp_ms, Vec::new())
+    usize::from(block.tag.get_rank().0[0]) * member_count < CONTENDING_TAG_COUNT * 256
+}
+
+/// Returns the honest validators that the coalition helps in `round`: none in half of the periods.
+fn choose_rushed(coalition: &Coalition, round: Round) -> MemberSet {
+    let (bounds, rng) = (
+        coalition.network.bounds,
+        &mut coalition.create_shared_rng("rush", round / RUSH_PERIOD_ROUNDS),
+    );
+    let count = if rng.random() {
+        bounds.quorum - bounds.byzantine_count + bounds.silenced_count
+    } else {
+        0
+    };
+    coalition.shuffle_honest(rng).into_iter().take(count).collect()
+}
+
+fn address_proposal(
+    proposal: &Arc<Proposal>,
+    targets: impl Iterator<Item = MemberIndex>,
+) -> Parcel {
+    let message = Message::Consensus(ConsensusMessage::Proposal(proposal.clone()));
+    Parcel { recipients: targets.collect(), message }
+}
+
+fn replace_batches(coalition: &Coalition, block: &Block, batches: Vec<BatchId>) -> Block {
+    let member_count = coalition.network.bounds.validator_count;
+    FullBlock::new(member_count, block.get_parent_id(), block.tag, block.timestamp_ms, batches)
         .block
 }
 
@@ -134,7 +188,18 @@ impl Behavior for ProposalAttack {
         if let Message::Consensus(ConsensusMessage::Proposal(proposal)) = message
             && coalition.members.contains(peer)
         {
-            self.remember_proposal(proposal);
+            self.variants.insert(proposal);
+        }
+    }
+
+    fn observe_block(&mut self, FullBlock { block, batches }: &FullBlock) {
+        self.settled_batches.extend(batches);
+        while self
+            .settled_batches
+            .first()
+            .is_some_and(|id| id.name.round + BATCH_WINDOW_ROUNDS < block.round)
+        {
+            self.settled_batches.pop_first();
         }
     }
 
@@ -144,25 +209,17 @@ impl Behavior for ProposalAttack {
                 if proposal.block.round > self.attacked_round =>
             {
                 self.attacked_round = proposal.block.round;
-                let mut parcels = self.attack_round(context, proposal, parcel.recipients);
-                // Honest validators must learn the round before they read this frame's batch.
-                let notarization =
-                    ConsensusMessage::Notarization(proposal.get_parent_notarization());
-                parcels.insert(
-                    0,
-                    Parcel {
-                        recipients: parcel.recipients,
-                        message: Message::Consensus(notarization),
-                    },
-                );
-                parcels.push(parcel.restrict_to(context.coalition.members));
-                parcels
+                let parcels = self.rewrite_proposal(context, proposal).into_iter();
+                parcels.map(|rewritten| rewritten.restrict_to(parcel.recipients)).collect()
             }
             Message::Consensus(ConsensusMessage::Proposal(_)) => {
                 vec![parcel.restrict_to(context.coalition.members)]
             }
-            Message::Consensus(ConsensusMessage::Vote(proposal, _)) => {
-                self.cast_conflicting_votes(context, proposal);
+            Message::Consensus(ConsensusMessage::Vote(proposal, _))
+                if proposal.block.round > self.voted_round =>
+            {
+                self.voted_round = proposal.block.round;
+                self.send_votes(context, proposal, &parcel.message);
                 vec![parcel]
             }
             _ => vec![parcel],

@@ -1,6 +1,6 @@
 //! Sends nothing that brings a quorum closer, so that every step needs all honest validators.
 //!
-//! Proposals still go out, because they start the grace period early. ACKs and READYs go out only
+//! Proposals are left to other behaviors. ACKs and READYs go out only
 //! for the coalition's own batches.
 
 use pelham_types::frame::{AvailabilityMessage, ConsensusMessage, Message};
