@@ -27,6 +27,8 @@ pub(crate) struct Process {
     pub is_paused: bool,
     /// The nonce of the process's restart query.
     pub restart_nonce: Option<u128>,
+    /// Whether the simulator has answered that query to resolve a stalemate.
+    pub has_assisted_restart: bool,
     /// The highest round in which it has sent a proposal, and a vote.
     pub proposed_round: Round,
     pub voted_round: Round,
@@ -54,6 +56,7 @@ impl Process {
             certified_height_at_start,
             is_paused: false,
             restart_nonce: None,
+            has_assisted_restart: false,
             proposed_round: 0,
             voted_round: 0,
             voted_at_us: 0,

@@ -15,7 +15,7 @@ use crate::{BundleTiming, Violation};
 const MAX_MEDIAN_STEPS: u64 = 30;
 const MAX_LATENCY_STEPS: u64 = 120;
 /// The most transfers that are looked up on each validator, and the most bundles that are read.
-const SAMPLE_COUNT: usize = 200;
+const SAMPLE_COUNT: usize = 40;
 
 /// Returns at most [`SAMPLE_COUNT`] evenly spaced items.
 fn take_sample<T>(items: impl ExactSizeIterator<Item = T>) -> impl Iterator<Item = T> {

@@ -30,7 +30,7 @@ impl Simulation {
         if self.now_us <= start_us + PROGRESS_TIMEOUT_US {
             return Ok(false);
         }
-        if self.stalemate_ended_at_us.is_some() || !self.is_restart_stalemate() {
+        if !self.is_restart_stalemate() {
             return Err(Violation::NoProgress(self.describe_state()));
         }
         self.stalemate_ended_at_us = Some(self.now_us);
@@ -62,16 +62,20 @@ impl Simulation {
         self.honest.iter().filter(has_phase).collect()
     }
 
-    /// Returns whether all honest validators run and are in one round, one of them is asking, and
-    /// fewer than q of its honest peers may answer.
+    /// Returns whether all honest validators run and follow the rounds, one of them is asking, and
+    /// fewer than q of its honest peers may answer. A pending disk fault can restart a validator
+    /// after one stalemate and cause another, but no process is assisted twice.
     fn is_restart_stalemate(&self) -> bool {
         let rounds = self.honest.iter().map(|index| Some(self.get_status(index)?.round));
+        let Some(rounds) = rounds.collect::<Option<Vec<_>>>() else { return false };
+        let askers = self.list_honest_in_phase(Phase::Asking);
+        let mut processes = askers.iter().filter_map(|index| self.get_process(index));
         let answering = self.honest.subtract(&self.list_honest_in_phase(Phase::Recovering));
-        rounds
-            .collect::<Option<Vec<_>>>()
-            .is_some_and(|rounds| rounds.iter().all(|round| *round == rounds[0]))
-            && !self.list_honest_in_phase(Phase::Asking).is_empty()
+        !askers.is_empty()
             && answering.len() - 1 < self.scenario.bounds.quorum
+            && processes.all(|process| !process.has_assisted_restart)
+            // Byzantine votes can notarize rounds meanwhile, so the rounds may differ by one.
+            && rounds.iter().all(|left| rounds.iter().all(|right| left.abs_diff(*right) <= 1))
     }
 
     /// Gives each asking validator an answer without information from each Byzantine one. With
@@ -83,8 +87,10 @@ impl Simulation {
         };
         let notarization = Notarization::from_network_id(self.network.id);
         for asker in self.list_honest_in_phase(Phase::Asking).iter() {
-            let nonce = self.get_process(asker).and_then(|process| process.restart_nonce);
-            let answer = RestartAnswer { nonce: nonce.unwrap_or(0), notarization, statement: None };
+            let Some(process) = &mut self.get_machine(asker).process else { continue };
+            process.has_assisted_restart = true;
+            let nonce = process.restart_nonce.unwrap_or(0);
+            let answer = RestartAnswer { nonce, notarization, statement: None };
             for sender in senders.iter() {
                 let message = Message::RestartAnswer(Box::new(answer.clone()));
                 self.deliver_input(asker, Input::Frame(sender, vec![message]));

@@ -1,0 +1,73 @@
+//! Searches every state of the voting and recovery rules at n = 6, f = 1 for a fork.
+//!
+//! The model allows more than the protocol does, so that its safety implies the protocol's within
+//! the explored rounds:
+//!
+//! - Each round has two blocks, and either may extend either block of the previous round.
+//! - The Byzantine validator has voted for, and sent a finalize vote for, every block.
+//! - An honest validator may vote at any time for any block of its round whose parent is
+//!   notarized. That covers every order of tags, every timeout and every message delay.
+//! - It may leave its round on any notarization of that round or a later one. It then sends a
+//!   finalize vote, unless it remembers a vote for the other block.
+//! - One honest validator may lose its disk once. It takes R from the q lowest answers, the
+//!   Byzantine one being 0, and signs nothing up to round R + 2.
+//!
+//! Honest validators are interchangeable, so each state keeps them sorted.
+
+#![forbid(unsafe_code)]
+
+mod state;
+
+use rustc_hash::FxHashSet;
+pub use state::{MAX_ROUND_COUNT, State};
+
+/// The protocol's parameters. The tests weaken one at a time, and expect a fork.
+#[derive(Clone, Copy, Debug)]
+pub struct Rules {
+    /// The votes of a notarization, and the finalize votes of a finalization.
+    pub quorum: usize,
+    /// Whether a vote for one block forbids a finalize vote for the other.
+    pub has_finalize_rule: bool,
+    /// The number of answers that a recovering validator waits for.
+    pub answer_count: usize,
+    /// A recovering validator signs nothing up to R plus this.
+    pub bound_margin: u8,
+}
+
+impl Rules {
+    /// The rules that validators follow.
+    pub const PROTOCOL: Self =
+        Self { quorum: 4, has_finalize_rule: true, answer_count: 4, bound_margin: 2 };
+}
+
+/// The extent of a search.
+#[derive(Clone, Copy, Debug)]
+pub struct Scope {
+    /// The number of rounds, at most [`MAX_ROUND_COUNT`].
+    pub round_count: u8,
+    /// Whether a validator may lose its disk.
+    pub has_disk_loss: bool,
+}
+
+/// Returns the number of reachable states, or one in which a finalized block conflicts with a
+/// notarized block of the same or a later round.
+pub fn search_states(rules: Rules, scope: Scope) -> Result<usize, State> {
+    assert!((1..=MAX_ROUND_COUNT).contains(&scope.round_count), "round_count is out of range");
+    let mut state_count = 0;
+    for initial in State::list_initial(scope) {
+        let (mut visited, mut stack) = (FxHashSet::from_iter([initial]), vec![initial]);
+        while let Some(state) = stack.pop() {
+            if state.has_fork(rules, scope) {
+                return Err(state);
+            }
+            stack.extend(
+                state
+                    .list_successors(rules, scope)
+                    .into_iter()
+                    .filter(|next| visited.insert(*next)),
+            );
+        }
+        state_count += visited.len();
+    }
+    Ok(state_count)
+}

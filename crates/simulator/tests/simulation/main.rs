@@ -1,0 +1,17 @@
+//! The promises, checked on the simulator.
+#![allow(clippy::unwrap_used)]
+
+mod hiding;
+mod planted_bugs;
+mod quorum;
+mod seeds;
+
+use pelham_simulator::{Report, Scenario, Simulation};
+
+const SECOND_US: u64 = 1_000_000;
+
+fn run_scenario(scenario: Scenario) -> Report {
+    let (seed, strategy) = (scenario.seed, scenario.strategy);
+    let result = Simulation::new(scenario).run();
+    result.unwrap_or_else(|violation| panic!("seed {seed}, {strategy:?}: {violation}"))
+}

@@ -1,0 +1,77 @@
+//! A few seeds of every family and strategy. The `pelham-simulator` program runs many more.
+
+use clap::ValueEnum;
+use pelham_adversary::Strategy;
+use pelham_simulator::{Family, Fault, Scenario};
+use pelham_types::{MemberSet, Timing};
+
+use crate::{SECOND_US, run_scenario};
+
+#[test]
+fn every_family_passes() {
+    for (seed, &family) in (0..).step_by(3).zip(Family::value_variants()) {
+        for (seed, validator_count) in (seed..).zip([4, 6, 7]) {
+            run_scenario(
+                Scenario::new(seed, validator_count, 4 * SECOND_US).unwrap().with_faults(family),
+            );
+        }
+    }
+}
+
+#[test]
+fn every_strategy_passes_under_the_moving_attacker() {
+    for (seed, &strategy) in (100..).zip(Strategy::value_variants()) {
+        let scenario = Scenario::new(seed, 13, 3 * SECOND_US).unwrap().with_faults(Family::Moving);
+        run_scenario(Scenario { strategy: Some(strategy), ..scenario });
+    }
+}
+
+#[test]
+fn full_size_network_passes_under_full_attack() {
+    let scenario = Scenario::new(0, 120, SECOND_US).unwrap().with_faults(Family::Moving);
+    run_scenario(Scenario { strategy: Some(Strategy::Mixed), ..scenario });
+}
+
+/// Each hash map has its own random keys, so this also fails if their order reaches any message.
+#[test]
+fn same_seed_gives_the_same_trace() {
+    let run_seed = |seed, family| {
+        let scenario = Scenario::new(seed, 7, 3 * SECOND_US).unwrap().with_faults(family);
+        run_scenario(Scenario { strategy: Some(Strategy::Mixed), ..scenario })
+    };
+    for family in [Family::Chaos, Family::Storage] {
+        let report = run_seed(1, family);
+        assert!(report == run_seed(1, family), "{family:?} is not deterministic");
+        assert_ne!(report.trace_digest, run_seed(2, family).trace_digest);
+    }
+}
+
+#[test]
+fn validator_catches_up_from_beyond_its_retained_rounds() {
+    let (target, outage_us) = (MemberSet::from_iter([0]), 125 * SECOND_US);
+    let report = run_scenario(Scenario {
+        timing: Timing::from_round_trip(1),
+        bundle_interval_us: 200_000,
+        faults: vec![(SECOND_US, Fault::Pause(target)), (outage_us, Fault::Resume(target))],
+        ..Scenario::new(0, 4, outage_us).unwrap()
+    });
+    assert!(report.certified_height > 2100, "only {} rounds passed", report.certified_height);
+}
+
+#[test]
+fn stalemate_needs_k_lost_disks_a_restart_and_silent_byzantine_validators() {
+    let has_stalemate = |strategy, restart_at_us| {
+        let everyone = MemberSet::from_iter(0..6);
+        let faults = vec![
+            (SECOND_US, Fault::Wipe(0)),
+            (SECOND_US, Fault::Start(everyone)),
+            (restart_at_us, Fault::LosePower(MemberSet::from_iter([1]))),
+            (restart_at_us, Fault::Start(everyone)),
+        ];
+        run_scenario(Scenario { strategy, faults, ..Scenario::new(0, 6, 2 * SECOND_US).unwrap() })
+            .has_stalemate
+    };
+    assert!(has_stalemate(Some(Strategy::Silent), SECOND_US));
+    assert!(!has_stalemate(None, SECOND_US));
+    assert!(!has_stalemate(Some(Strategy::Silent), 2 * SECOND_US));
+}
