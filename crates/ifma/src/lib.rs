@@ -17,6 +17,8 @@ mod curve25519;
 mod limbs;
 #[cfg(target_arch = "x86_64")]
 mod multiscalar;
+#[cfg(test)]
+mod tests;
 
 use blst::{blst_fp6, blst_p1, blst_p1_affine};
 

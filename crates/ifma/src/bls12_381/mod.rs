@@ -1,7 +1,7 @@
 //! Linear combinations in G1 and the pairing check, on public inputs only.
 
 mod extension;
-mod field;
+pub mod field;
 mod g1;
 mod pairing;
 

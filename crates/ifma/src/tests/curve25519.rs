@@ -1,12 +1,14 @@
-//! The Curve25519 kernels against `curve25519-dalek`. Without AVX-512 IFMA the tests do nothing.
+//! The Curve25519 kernels against `curve25519-dalek`.
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{EdwardsPoint, RistrettoPoint, Scalar};
-use pelham_ifma::{Ifma, Term};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+
+use super::{detect_or_report_skip, scale_case_count};
+use crate::Term;
 
 type OwnedTerm = (Vec<u8>, [u8; 32]);
 
@@ -29,7 +31,7 @@ fn borrow_terms(terms: &[OwnedTerm]) -> Vec<Term<'_, [u8; 32]>> {
 /// Returns encodings near 0 and `p`, with runs of set or clear bits, and at random.
 fn generate_encodings() -> Vec<[u8; 32]> {
     let mut rng = ChaCha20Rng::seed_from_u64(1);
-    let mut encodings: Vec<[u8; 32]> = (0..1000).map(|_| rng.random()).collect();
+    let mut encodings: Vec<[u8; 32]> = (0..scale_case_count(1000)).map(|_| rng.random()).collect();
     for fill in [0, 0xff] {
         for (offset, byte) in
             (0..=255).map(|byte| (0, byte)).chain((0..32).map(|offset| (offset, 8)))
@@ -47,9 +49,9 @@ fn generate_encodings() -> Vec<[u8; 32]> {
 
 #[test]
 fn ristretto_sums_match_library() {
-    let Some(ifma) = Ifma::detect() else { return };
+    let Some(ifma) = detect_or_report_skip() else { return };
     let mut rng = ChaCha20Rng::seed_from_u64(1);
-    for sum_count in (0..=8).cycle().take(90) {
+    for sum_count in (0..=8).cycle().take(scale_case_count(90)) {
         let (mut sums, mut expected) = (Vec::new(), Vec::new());
         for _ in 0..sum_count {
             let (mut terms, mut sum) = (Vec::new(), RistrettoPoint::default());
@@ -70,7 +72,7 @@ fn ristretto_sums_match_library() {
 
 #[test]
 fn ristretto_decoding_matches_library_in_every_lane() {
-    let Some(ifma) = Ifma::detect() else { return };
+    let Some(ifma) = detect_or_report_skip() else { return };
     for (index, encoding) in generate_encodings().iter().enumerate() {
         let mut terms: [Term<[u8; 32]>; 8] = [(&[], &[0; 32]); 8];
         terms[index % 8] = (&[1, 0, 0, 0], encoding);
@@ -81,7 +83,7 @@ fn ristretto_decoding_matches_library_in_every_lane() {
 
 #[test]
 fn edwards_decompression_matches_library_in_every_lane() {
-    let Some(ifma) = Ifma::detect() else { return };
+    let Some(ifma) = detect_or_report_skip() else { return };
     for (index, encoding) in generate_encodings().iter().enumerate() {
         let point = CompressedEdwardsY(*encoding).decompress();
         let mut terms: [Term<[u8; 32]>; 9] = [(&[], &[0; 32]); 9];
@@ -98,9 +100,9 @@ fn edwards_decompression_matches_library_in_every_lane() {
 
 #[test]
 fn edwards_sums_match_library() {
-    let Some(ifma) = Ifma::detect() else { return };
+    let Some(ifma) = detect_or_report_skip() else { return };
     let mut rng = ChaCha20Rng::seed_from_u64(1);
-    for term_count in 0..70 {
+    for term_count in (0..70).cycle().take(scale_case_count(70)) {
         let (mut terms, mut sum) = (Vec::new(), EdwardsPoint::default());
         for _ in 0..term_count {
             let (bytes, scalar) = generate_scalar(&mut rng);

@@ -1,10 +1,11 @@
-//! The BLS12-381 kernels against `blst`. Without AVX-512 IFMA the tests do nothing.
-#![allow(unsafe_code, reason = "foreign calls into blst, with pointers from references")]
+//! The BLS12-381 kernels against `blst`.
 
 use blst::*;
-use pelham_ifma::{Ifma, PairingLines};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+
+use super::{detect_or_report_skip, scale_case_count};
+use crate::PairingLines;
 
 fn multiply_point(point: &blst_p1, scalar: &[u8]) -> blst_p1 {
     let mut product = blst_p1::default();
@@ -55,9 +56,9 @@ fn compute_lines(point: &blst_p2_affine) -> PairingLines {
 
 #[test]
 fn g1_sums_match_library() {
-    let Some(ifma) = Ifma::detect() else { return };
+    let Some(ifma) = detect_or_report_skip() else { return };
     let mut rng = ChaCha20Rng::seed_from_u64(1);
-    for term_count in (0..20).cycle().take(100).chain([77]) {
+    for term_count in (0..20).cycle().take(scale_case_count(100)).chain([77]) {
         let (mut terms, mut expected) = (Vec::new(), blst_p1::default());
         for _ in 0..term_count {
             let length = 4 * rng.random_range(1..=8);
@@ -75,12 +76,31 @@ fn g1_sums_match_library() {
 }
 
 #[test]
+fn g1_sums_of_equal_and_opposite_points_match_library() {
+    let Some(ifma) = detect_or_report_skip() else { return };
+    let mut rng = ChaCha20Rng::seed_from_u64(1);
+    for fill in [0, 0x11, 0x77, 0x78, 0x88, 0xff].into_iter().cycle().take(scale_case_count(60)) {
+        let mut scalar = [fill; 32];
+        scalar[31] &= 0x7f;
+        let point = generate_point(&mut rng);
+        let affine = convert_to_affine(&point);
+        let mut negated = affine;
+        unsafe { blst_fp_cneg(&mut negated.y, &affine.y, true) };
+        let doubled = multiply_point(&multiply_point(&point, &scalar), &[2]);
+        for (other, expected) in [(affine, doubled), (negated, blst_p1::default())] {
+            let sum = ifma.sum_g1_products(&[(&scalar, &affine), (&scalar, &other)]);
+            assert_eq!(convert_to_affine(&sum), convert_to_affine(&expected));
+        }
+    }
+}
+
+#[test]
 fn pairing_check_matches_library() {
-    let Some(ifma) = Ifma::detect() else { return };
+    let Some(ifma) = detect_or_report_skip() else { return };
     let mut rng = ChaCha20Rng::seed_from_u64(1);
     let negated_generator = unsafe { BLS12_381_NEG_G2 };
     let generator_lines = compute_lines(&negated_generator);
-    for _ in 0..100 {
+    for _ in 0..scale_case_count(100) {
         let secret = min_sig::SecretKey::key_gen(&rng.random::<[u8; 32]>(), &[]).unwrap();
         let key: blst_p2_affine = secret.sk_to_pk().into();
         let message = multiply_point(unsafe { &*blst_p1_generator() }, &rng.random::<[u8; 31]>());
