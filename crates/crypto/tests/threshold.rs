@@ -29,6 +29,22 @@ fn create_fixture(count: usize, quorum: usize) -> Fixture {
     Fixture { key, share_keys, secrets, committee, shares }
 }
 
+/// Returns the verdict of `blst`, and asserts that the kernels agree.
+fn verify_on_both_paths(committee: &Committee, digest: &Digest, certificate: &Certificate) -> bool {
+    let verdict = committee.verify_certificate(digest, certificate);
+    assert_eq!(committee.verify_certificate_with_kernels(digest, certificate), verdict);
+    verdict
+}
+
+/// Adds a point of order 3. The result satisfies the same pairing equation, but is outside G1.
+#[allow(unsafe_code, reason = "foreign calls into blst, with pointers from references")]
+fn add_torsion(signature: min_sig::Signature) -> min_sig::Signature {
+    let mut torsion = blst::blst_p1_affine::default();
+    unsafe { blst::blst_fp_from_uint64(&mut torsion.y, [2, 0, 0, 0, 0, 0].as_ptr()) };
+    let sum = min_sig::AggregateSignature::aggregate(&[&signature, &torsion.into()], false);
+    sum.expect("the list is not empty").to_signature()
+}
+
 /// Returns the encoding of the identity, whose first byte is `flags`.
 fn encode_identity<const LENGTH: usize>(flags: u8) -> [u8; LENGTH] {
     std::array::from_fn(|offset| if offset == 0 { flags } else { 0 })
@@ -40,8 +56,8 @@ fn every_quorum_yields_the_same_standard_signature() {
     for (count, quorum) in [(1, 1), (3, 1), (3, 3), (6, 4), (120, 77), (240, 154), (1024, 655)] {
         let Fixture { key, committee, mut shares, .. } = create_fixture(count, quorum);
         let certificate = committee.combine_shares(&DIGEST, &shares).unwrap();
-        assert!(committee.verify_certificate(&DIGEST, &certificate));
-        assert!(!committee.verify_certificate(&OTHER_DIGEST, &certificate));
+        assert!(verify_on_both_paths(&committee, &DIGEST, &certificate));
+        assert!(!verify_on_both_paths(&committee, &OTHER_DIGEST, &certificate));
         for _ in 0..(2000 / count).min(20) {
             shares.reverse();
             assert_eq!(committee.combine_shares(&DIGEST, &shares), Some(certificate));
@@ -92,10 +108,27 @@ fn invalid_share_fails_combination_and_is_identified() {
 }
 
 #[test]
+fn torsion_component_yields_no_second_certificate() {
+    let Fixture { committee, shares, .. } = create_fixture(6, 4);
+    let certificate = committee.combine_shares(&DIGEST, &shares).unwrap();
+    let signature = add_torsion(min_sig::Signature::uncompress(&certificate.0).unwrap());
+    assert!(!verify_on_both_paths(&committee, &DIGEST, &Certificate(signature.compress())));
+    for index in 0..4 {
+        let mut shares = shares.clone();
+        let (signer, share) = &mut shares[index];
+        share.0 = add_torsion(min_sig::Signature::deserialize(&share.0).unwrap()).serialize();
+        assert!(!committee.verify_share(*signer, &DIGEST, share));
+        // A weight that is a multiple of 3 removes the torsion.
+        let combined = committee.combine_shares(&DIGEST, &shares);
+        assert!(combined.is_none_or(|combined| combined == certificate), "share {index}");
+    }
+}
+
+#[test]
 fn malformed_certificates_are_rejected() {
     let committee = create_fixture(6, 4).committee;
     for bytes in [[0; 48], [0xff; 48], encode_identity(0xc0), encode_identity(0x80)] {
-        assert!(!committee.verify_certificate(&DIGEST, &Certificate(bytes)));
+        assert!(!verify_on_both_paths(&committee, &DIGEST, &Certificate(bytes)));
     }
 }
 

@@ -85,7 +85,7 @@ impl Cryptography for ValidatorCryptography {
     }
 
     fn verify_certificate(&self, message: &Digest, certificate: &Certificate) -> bool {
-        self.network.committee.verify_certificate(message, certificate)
+        self.network.committee.verify_certificate_with_kernels(message, certificate)
     }
 
     fn create_ticket(&self, round: Round) -> (Ticket, SigningKey) {

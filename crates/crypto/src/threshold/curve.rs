@@ -195,6 +195,14 @@ impl KeyPoint {
         min_sig::PublicKey::from(self.0).compress()
     }
 
+    /// Verifies `signature`, including its membership in G1, entirely in `blst`.
+    pub fn verify_signature(&self, digest: &Digest, signature: &SignaturePoint) -> bool {
+        let (key, tag) = (min_sig::PublicKey::from(self.0), CIPHERSUITE.as_bytes());
+        // `decompress` has validated the key.
+        min_sig::Signature::from(signature.0).verify(true, &digest.0, tag, &[], &key, false)
+            == BLST_ERROR::BLST_SUCCESS
+    }
+
     /// Returns whether the linear combination of at least one term is the identity.
     pub fn is_zero_sum(terms: &[(Scalar, Self)]) -> bool {
         let points: Vec<_> = terms.iter().map(|(_, point)| point.0).collect();
@@ -219,19 +227,14 @@ impl PreparedKey {
 
     /// Returns whether `signature` is in G1 and `e(signature, generator) = e(hash(digest), key)`.
     pub fn verify_signature(&self, digest: &Digest, signature: &SignaturePoint) -> bool {
+        let Some(ifma) = detect_kernels() else {
+            return self.point.verify_signature(digest, signature);
+        };
         if min_sig::Signature::from(signature.0).validate(true).is_err() {
             return false;
         }
         let message = SignaturePoint::hash_to_curve(digest);
         let pairs = [(&signature.0, &*NEGATED_GENERATOR.lines), (&message.0, &*self.lines)];
-        if let Some(ifma) = detect_kernels() {
-            return ifma.is_pairing_product_one(pairs);
-        }
-        let [left, right] = pairs.map(|(point, lines)| {
-            let mut value = blst_fp12::default();
-            unsafe { blst_miller_loop_lines(&mut value, lines.as_ptr(), point) };
-            value
-        });
-        unsafe { blst_fp12_is_one(&(left * right).final_exp()) }
+        ifma.is_pairing_product_one(pairs)
     }
 }

@@ -104,7 +104,21 @@ impl Committee {
     }
 
     /// Returns whether `certificate` is the committee's signature on `digest`.
+    ///
+    /// This is the signature verification of `blst` on every processor, so that receipts depend on
+    /// no arithmetic of this project.
     pub fn verify_certificate(&self, digest: &Digest, certificate: &Certificate) -> bool {
+        SignaturePoint::decompress(&certificate.0)
+            .is_some_and(|signature| self.key.point.verify_signature(digest, &signature))
+    }
+
+    /// Like [`Self::verify_certificate`], but takes half the time where the AVX-512 kernels run.
+    /// For validators, which check several certificates in each round.
+    pub fn verify_certificate_with_kernels(
+        &self,
+        digest: &Digest,
+        certificate: &Certificate,
+    ) -> bool {
         SignaturePoint::decompress(&certificate.0)
             .is_some_and(|signature| self.key.verify_signature(digest, &signature))
     }
