@@ -1,5 +1,9 @@
 //! Digests and Ed25519 signatures through the public API.
 
+mod support;
+
+use std::collections::BTreeSet;
+
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use pelham_crypto::signature::{PublicKey, Signature, SigningKey, VerifyingKey, verify_batch};
@@ -12,10 +16,29 @@ const DIGEST: Digest = Digest([1; 32]);
 fn sign_with_torsion(key_torsion: EdwardsPoint, torsion: EdwardsPoint) -> (PublicKey, Signature) {
     let key = (ED25519_BASEPOINT_POINT + key_torsion).compress().0;
     let commitment = (ED25519_BASEPOINT_POINT + torsion).compress().0;
+    let response = Scalar::ONE + compute_challenge(commitment, key);
+    (PublicKey(key), encode_signature(commitment, response.to_bytes()))
+}
+
+fn compute_challenge(commitment: [u8; 32], key: [u8; 32]) -> Scalar {
     let hash = Sha512::digest([commitment, key, DIGEST.0].as_flattened());
-    let response = Scalar::ONE + Scalar::from_bytes_mod_order_wide(&hash.into());
-    let bytes = [commitment, response.to_bytes()].concat();
-    (PublicKey(key), Signature(bytes.try_into().expect("64 bytes")))
+    Scalar::from_bytes_mod_order_wide(&hash.into())
+}
+
+fn encode_signature(commitment: [u8; 32], response: [u8; 32]) -> Signature {
+    Signature([commitment, response].concat().try_into().expect("64 bytes"))
+}
+
+/// Returns the verdict of `ed25519-zebra` under the secret 1, and asserts that a batch agrees.
+fn verify_singly_and_in_batch(commitment: [u8; 32], response: [u8; 32]) -> bool {
+    let (public_key, valid_signature) = sign_with_torsion(EIGHT_TORSION[0], EIGHT_TORSION[0]);
+    let key = VerifyingKey::new(&public_key).expect("the basepoint is a valid key");
+    let signature = encode_signature(commitment, response);
+    let mut items = [(&key, DIGEST, valid_signature); 9];
+    items[usize::from(commitment[0]) % 9].2 = signature;
+    let verdict = key.verify(&DIGEST, &signature);
+    assert_eq!(verify_batch(&items), verdict, "{signature}");
+    verdict
 }
 
 #[test]
@@ -71,6 +94,43 @@ fn single_and_batch_verification_agree_on_torsion_components() {
             assert!(verify_batch(&[(&key, DIGEST, signature); 8]));
         }
     }
+}
+
+#[test]
+fn single_and_batch_verification_accept_every_small_order_commitment() {
+    let mut encodings: BTreeSet<_> = EIGHT_TORSION.iter().map(|point| point.compress().0).collect();
+    // The values of `y` from 0 to 255 and from `2^255 - 256` upward, with both signs.
+    for (fill, highest_byte) in [(0, 0), (0, 0x80), (0xff, 0x7f), (0xff, 0xff)] {
+        encodings.extend((0..=255).map(|lowest_byte| {
+            let mut bytes = [fill; 32];
+            (bytes[0], bytes[31]) = (lowest_byte, highest_byte);
+            bytes
+        }));
+    }
+    let is_accepted = |commitment: &&[u8; 32]| {
+        let response = compute_challenge(**commitment, ED25519_BASEPOINT_POINT.compress().0);
+        verify_singly_and_in_batch(**commitment, response.to_bytes())
+    };
+    // The 8 points of small order have 8 canonical and 6 non-canonical encodings.
+    assert_eq!(encodings.iter().filter(is_accepted).count(), 14);
+}
+
+#[test]
+fn single_and_batch_verification_reject_non_canonical_response() {
+    let basepoint = ED25519_BASEPOINT_POINT.compress().0;
+    let response = (Scalar::ONE + compute_challenge(basepoint, basepoint)).to_bytes();
+    assert!(verify_singly_and_in_batch(basepoint, response));
+    assert!(!verify_singly_and_in_batch(basepoint, support::add_group_order(&response)));
+}
+
+#[test]
+fn opposite_errors_in_one_batch_do_not_cancel() {
+    let basepoint = ED25519_BASEPOINT_POINT.compress().0;
+    let key = VerifyingKey::new(&PublicKey(basepoint)).unwrap();
+    let response = Scalar::ONE + compute_challenge(basepoint, basepoint);
+    let items = [Scalar::ONE, -Scalar::ONE, Scalar::ZERO, Scalar::ZERO]
+        .map(|error| (&key, DIGEST, encode_signature(basepoint, (response + error).to_bytes())));
+    assert!(!verify_batch(&items));
 }
 
 #[test]
