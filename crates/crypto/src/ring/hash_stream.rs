@@ -1,4 +1,4 @@
-//! Hashing to scalars and points, for Fiat-Shamir challenges, nonces and generators.
+//! Hashing to scalars and points, for secret keys, nonces and generators.
 
 use borsh::BorshSerialize;
 use curve25519_dalek::{RistrettoPoint, Scalar};

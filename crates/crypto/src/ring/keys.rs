@@ -6,7 +6,8 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::{CryptoRng, Rng};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use super::transcript::HashStream;
+use super::hash_stream::HashStream;
+use super::transcript::Transcript;
 use crate::Digest;
 
 define_public_value! {
@@ -56,10 +57,10 @@ impl RingSecretKey {
 
     /// Proves knowledge of this key. The proof is valid only for `context`.
     pub fn prove_possession(&self, context: &Digest, rng: &mut impl CryptoRng) -> PossessionProof {
-        let statement = crate::hash_value("pelham/ring/possession-statement/v1", context);
+        let statement = self.public_key.create_possession_statement(context);
         let nonce = Zeroizing::new(self.derive_nonces(&statement, rng).read_scalar());
         let commitment = RistrettoPoint::mul_base(&nonce);
-        let challenge = self.public_key.compute_possession_challenge(context, &commitment);
+        let challenge = compute_possession_challenge(statement, &commitment);
         let mut proof = [0; 64];
         proof[..32].copy_from_slice(challenge.as_bytes());
         proof[32..].copy_from_slice((*nonce + challenge * self.scalar).as_bytes());
@@ -68,8 +69,15 @@ impl RingSecretKey {
 
     /// Hashes `rng` with the key and `statement`, so that an `rng` that repeats or is predictable
     /// reveals neither the key nor the prover.
-    pub(super) fn derive_nonces(&self, statement: &Digest, rng: &mut impl CryptoRng) -> HashStream {
-        HashStream::new("pelham/ring/nonces/v1", &(&self.seed, statement, rng.random::<[u8; 32]>()))
+    pub(super) fn derive_nonces(
+        &self,
+        statement: &Transcript,
+        rng: &mut impl CryptoRng,
+    ) -> HashStream {
+        HashStream::new(
+            "pelham/ring/nonces/v1",
+            &(&self.seed, statement.compute_digest(), rng.random::<[u8; 32]>()),
+        )
     }
 }
 
@@ -83,17 +91,19 @@ impl RingPublicKey {
         };
         let commitment =
             RistrettoPoint::vartime_double_scalar_mul_basepoint(&-challenge, &key, &response);
-        challenge == self.compute_possession_challenge(context, &commitment)
+        challenge
+            == compute_possession_challenge(self.create_possession_statement(context), &commitment)
     }
 
-    fn compute_possession_challenge(
-        &self,
-        context: &Digest,
-        commitment: &RistrettoPoint,
-    ) -> Scalar {
-        let transcript = (context, self, commitment.compress().0);
-        HashStream::new("pelham/ring/possession/v1", &transcript).read_scalar()
+    fn create_possession_statement(&self, context: &Digest) -> Transcript {
+        Transcript::new("pelham/ring/possession/v1")
+            .append_message("context", &context.0)
+            .append_message("key", &self.0)
     }
+}
+
+fn compute_possession_challenge(statement: Transcript, commitment: &RistrettoPoint) -> Scalar {
+    statement.append_message("commitment", &commitment.compress().0).derive_scalar("challenge")
 }
 
 /// Decodes the canonical encoding of a point other than the identity.

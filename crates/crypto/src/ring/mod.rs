@@ -8,6 +8,7 @@
 //! one-hot row selector and a one-hot column selector, and shows that the selected key and the tag
 //! share one secret. `docs/cryptography.md` maps the names in this module to the paper's symbols.
 
+mod hash_stream;
 mod keys;
 mod proof;
 mod prover;
@@ -22,11 +23,12 @@ use curve25519_dalek::constants::RISTRETTO_BASEPOINT_COMPRESSED;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::CryptoRng;
 
+use self::hash_stream::HashStream;
 use self::keys::decode_point;
 pub use self::keys::{PossessionProof, RingPublicKey, RingSecretKey};
 use self::proof::Proof;
 use self::prover::Prover;
-use self::transcript::HashStream;
+use self::transcript::Transcript;
 use crate::multiscalar::{EncodedPoint, RISTRETTO_IDENTITY};
 use crate::signature::PublicKey;
 use crate::{CryptoError, Digest, hash_value};
@@ -65,16 +67,16 @@ pub struct Ring {
     /// One commitment generator for each row, then one for each column.
     generators: Vec<EncodedPoint>,
     seed: Digest,
-    /// The hash of the keys and the seed, which every challenge includes.
-    digest: Digest,
+    /// Holds the keys and the seed. The transcript of every ticket continues from it.
+    transcript: Transcript,
 }
 
 /// The public inputs of one proof.
 struct Statement {
     tag_generator: EncodedPoint,
     tag: Tag,
-    /// The hash of the ring, the round, the tag and the one-time key.
-    digest: Digest,
+    /// Holds the keys, the seed, the round, the tag and the one-time key.
+    transcript: Transcript,
 }
 
 impl Ring {
@@ -84,12 +86,14 @@ impl Ring {
         if !(2..=MAX_RING_SIZE).contains(&size) {
             return Err(CryptoError::InvalidRingSize { size });
         }
+        let mut transcript = Transcript::new("pelham/ring/ticket/v1");
         let mut distinct_keys = BTreeSet::new();
         for (index, key) in public_keys.iter().enumerate() {
             if !distinct_keys.insert(key) {
                 return Err(CryptoError::DuplicateRingKey { index });
             }
             decode_point(&key.0).ok_or(CryptoError::InvalidRingKey { index })?;
+            transcript = transcript.append_message("key", &key.0);
         }
         let base = (size - 1).isqrt() + 1;
         let mut stream = HashStream::new("pelham/ring/generators/v1", &());
@@ -98,7 +102,7 @@ impl Ring {
             base,
             generators: (0..2 * base).map(|_| stream.read_point().compress().0).collect(),
             seed: *seed,
-            digest: hash_value("pelham/ring/parameters/v1", &(public_keys, seed)),
+            transcript: transcript.append_message("seed", &seed.0),
         })
     }
 
@@ -122,7 +126,8 @@ impl Ring {
         rng: &mut impl CryptoRng,
     ) -> Result<Ticket, CryptoError> {
         let statement = self.create_statement(round, self.compute_tag(secret, round), one_time_key);
-        let prover = Prover::new(self, secret, &mut secret.derive_nonces(&statement.digest, rng))?;
+        let prover =
+            Prover::new(self, secret, &mut secret.derive_nonces(&statement.transcript, rng))?;
         let commitments = prover.commit(self, &statement);
         let responses = prover.respond(commitments.compute_challenge(&statement));
         let proof = Proof { commitments, responses }.encode().into();
@@ -144,9 +149,13 @@ impl Ring {
     }
 
     fn create_statement(&self, round: u64, tag: Tag, one_time_key: &PublicKey) -> Statement {
-        let digest =
-            hash_value("pelham/ring/statement/v1", &(self.digest, round, tag, one_time_key));
-        Statement { tag_generator: self.derive_tag_generator(round).compress().0, tag, digest }
+        // The paper's challenge omits the tag. A prover could then solve the tag equation for the
+        // tag after it has seen the challenge, and obtain any number of tags.
+        let transcript = (self.transcript.clone())
+            .append_message("round", &round.to_le_bytes())
+            .append_message("tag", &tag.0)
+            .append_message("one-time-key", &one_time_key.0);
+        Statement { tag_generator: self.derive_tag_generator(round).compress().0, tag, transcript }
     }
 
     /// Returns the index of the key in a cell of the padded matrix.

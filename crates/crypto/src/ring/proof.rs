@@ -4,7 +4,6 @@ use curve25519_dalek::Scalar;
 
 use super::Statement;
 use super::keys::decode_scalar;
-use super::transcript::HashStream;
 use crate::multiscalar::EncodedPoint;
 
 const ELEMENT_BYTES: usize = 32;
@@ -16,7 +15,9 @@ pub struct Commitments(pub [EncodedPoint; COMMITMENT_COUNT]);
 impl Commitments {
     /// Returns the Fiat-Shamir challenge.
     pub fn compute_challenge(&self, statement: &Statement) -> Scalar {
-        HashStream::new("pelham/ring/challenge/v1", &(statement.digest, self.0)).read_scalar()
+        (statement.transcript.clone())
+            .append_message("commitments", self.0.as_flattened())
+            .derive_scalar("challenge")
     }
 }
 

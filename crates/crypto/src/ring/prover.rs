@@ -8,8 +8,8 @@ use curve25519_dalek::Scalar;
 use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
+use super::hash_stream::HashStream;
 use super::proof::{Commitments, Responses, complete_selectors};
-use super::transcript::HashStream;
 use super::{BASEPOINT, Ring, RingSecretKey, Statement};
 use crate::CryptoError;
 use crate::multiscalar::{EncodedPoint, Term, sum_secret_products};
@@ -141,7 +141,7 @@ mod tests {
     use rand_chacha::ChaCha20Rng;
 
     use super::super::proof::Proof;
-    use super::super::verifier::check_equations;
+    use super::super::verifier::{check_equations, derive_weights};
     use super::super::{Tag, Ticket};
     use super::*;
     use crate::Digest;
@@ -151,11 +151,12 @@ mod tests {
     const ONE_TIME_KEY: PublicKey = PublicKey([1; 32]);
 
     /// Runs the prover of member 5 with `key_offset` added to its secret in the proof and
-    /// `tag_offset` in the tag, then applies `change_responses`. Returns whether the
-    /// ticket verifies, and which of the opening, bit, membership and tag equations hold.
+    /// `tag_offset` in the tag, then applies `change_responses`, which also receives the weights of
+    /// the unchanged proof. Returns whether the ticket verifies, and which of the opening, bit,
+    /// membership and tag equations hold.
     fn check_forgery(
         [key_offset, tag_offset]: [u8; 2],
-        change_responses: impl Fn(&mut Responses),
+        change_responses: impl Fn(&mut Responses, [Scalar; 4]),
     ) -> (bool, [bool; 4]) {
         let mut rng = ChaCha20Rng::seed_from_u64(1);
         let secrets: Vec<_> = (0..14).map(|_| RingSecretKey::generate(&mut rng)).collect();
@@ -166,13 +167,14 @@ mod tests {
         let tag = Tag(tag_point.compress().0);
         let statement = ring.create_statement(ROUND, tag, &ONE_TIME_KEY);
 
-        let mut nonces = secrets[5].derive_nonces(&statement.digest, &mut rng);
+        let mut nonces = secrets[5].derive_nonces(&statement.transcript, &mut rng);
         let mut prover = Prover::new(&ring, &secrets[5], &mut nonces).unwrap();
         prover.secret += Scalar::from(key_offset);
         let commitments = prover.commit(&ring, &statement);
-        let mut responses = prover.respond(commitments.compute_challenge(&statement));
-        change_responses(&mut responses);
-        let proof = Proof { commitments, responses };
+        let responses = prover.respond(commitments.compute_challenge(&statement));
+        let mut proof = Proof { commitments, responses };
+        let weights = derive_weights(&statement, &proof);
+        change_responses(&mut proof.responses, weights);
 
         let equations = std::array::from_fn(|equation| {
             let weights = std::array::from_fn(|index| Scalar::from(u8::from(index == equation)));
@@ -184,34 +186,44 @@ mod tests {
 
     #[test]
     fn honest_proof_satisfies_every_equation() {
-        assert_eq!(check_forgery([0, 0], |_| ()), (true, [true; 4]));
+        assert_eq!(check_forgery([0, 0], |_, _| ()), (true, [true; 4]));
     }
 
     #[test]
     fn only_opening_equation_rejects_wrong_opening() {
-        let verdict = check_forgery([0, 0], |responses| responses.opening_blinding += Scalar::ONE);
+        let verdict =
+            check_forgery([0, 0], |responses, _| responses.opening_blinding += Scalar::ONE);
         assert_eq!(verdict, (false, [false, true, true, true]));
     }
 
     #[test]
     fn only_bit_equation_rejects_wrong_bit_proof() {
-        let verdict = check_forgery([0, 0], |responses| responses.bit_blinding += Scalar::ONE);
+        let verdict = check_forgery([0, 0], |responses, _| responses.bit_blinding += Scalar::ONE);
         assert_eq!(verdict, (false, [true, false, true, true]));
     }
 
     #[test]
     fn only_membership_equation_rejects_key_outside_ring() {
-        assert_eq!(check_forgery([1, 1], |_| ()), (false, [true, true, false, true]));
+        assert_eq!(check_forgery([1, 1], |_, _| ()), (false, [true, true, false, true]));
     }
 
     #[test]
     fn only_tag_equation_rejects_second_tag() {
-        assert_eq!(check_forgery([0, 1], |_| ()), (false, [true, true, true, false]));
+        assert_eq!(check_forgery([0, 1], |_, _| ()), (false, [true, true, true, false]));
+    }
+
+    #[test]
+    fn errors_scaled_by_known_weights_do_not_cancel() {
+        let verdict = check_forgery([0, 0], |responses, [opening_weight, bit_weight, ..]| {
+            responses.opening_blinding += bit_weight;
+            responses.bit_blinding -= opening_weight;
+        });
+        assert_eq!(verdict, (false, [false, false, true, true]));
     }
 
     #[test]
     fn opposite_errors_in_two_equations_do_not_cancel() {
-        let verdict = check_forgery([0, 0], |responses| {
+        let verdict = check_forgery([0, 0], |responses, _| {
             responses.opening_blinding += Scalar::ONE;
             responses.bit_blinding -= Scalar::ONE;
         });

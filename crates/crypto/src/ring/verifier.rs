@@ -14,15 +14,17 @@ use std::iter::zip;
 use curve25519_dalek::Scalar;
 
 use super::proof::{Proof, Responses};
-use super::transcript::HashStream;
 use super::{BASEPOINT, Ring, Statement};
 use crate::multiscalar::is_identity_sum;
 
 pub fn verify_proof(ring: &Ring, statement: &Statement, proof: &Proof) -> bool {
-    // The weights depend on the whole proof, so the prover cannot make two errors cancel.
-    let mut stream = HashStream::new("pelham/ring/weights/v1", &(statement.digest, proof.encode()));
-    let weights = std::array::from_fn(|_| stream.read_scalar());
-    check_equations(ring, statement, proof, weights)
+    check_equations(ring, statement, proof, derive_weights(statement, proof))
+}
+
+/// The weights depend on the whole proof, so the prover cannot make two errors cancel.
+pub fn derive_weights(statement: &Statement, proof: &Proof) -> [Scalar; 4] {
+    let mut transcript = statement.transcript.clone().append_message("proof", &proof.encode());
+    std::array::from_fn(|_| transcript.derive_scalar("weight"))
 }
 
 /// Returns whether the left sides minus the right sides, under the four weights, sum to zero.
