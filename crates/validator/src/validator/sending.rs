@@ -28,6 +28,17 @@ impl Validator {
         if !messages.is_empty() {
             self.next_step_us = now_us + self.settings.tick_us;
             self.counters.step_count += 1;
+            tracing::debug!(
+                round = self.consensus.get_round(),
+                message_count = messages.len(),
+                finalized = self.consensus.get_chain().get_finalized_round(),
+                executed = self.execution.executed_height,
+                certified = self.certifier.get_certified_height(),
+                link_count = self.links.len(),
+                link_up_count = self.counters.link_up_count,
+                fetch_count = self.fetcher.get_request_count(),
+                "step"
+            );
         } else if now_us < self.next_flush_us || !self.has_pending_output() {
             if self.availability.get_new_bundle_count() >= EAGER_VERIFICATION_BUNDLES {
                 self.accept_batches(now_us);
