@@ -63,7 +63,7 @@ impl Trials {
         Score {
             round_count,
             hit_rate: self.hit_count as f64 / divisor,
-            chance_rate: self.chances.iter().sum::<f64>() / divisor,
+            chance_rate: self.chances.iter().fold(0.0, |sum, chance| sum + chance) / divisor,
             p_value: self.compute_p_value(),
         }
     }

@@ -124,11 +124,7 @@ impl Session<'_> {
         if let Some(path) = &self.scenario.outcomes {
             write_outcomes(path, &self.workload, &answers)?;
         }
-        if !self.deployment.is_whole_cluster() {
-            thread::sleep(get_time_until(
-                self.get_drain_deadline_us(start_us) + self.timeline.linger_us,
-            ));
-        }
+        self.wait_for_other_machines(start_us, &mut findings);
         resources.update_peak_memory(&self.fleet);
         let mut fleet = self.fleet.lock();
         fleet.kill_all().into_iter().for_each(|crash| findings.violations.add_message(crash));
@@ -152,7 +148,10 @@ impl Session<'_> {
         let get_timeout = |default| self.timeline.start_us.map_or(default, get_time_until);
         if self.deployment.is_auditor() {
             eprintln!("starting {} validators", self.deployment.addresses.len());
-            cluster.wait_until_ready(honest.intersect(local).iter(), get_timeout(START_TIMEOUT))?;
+            (cluster.wait_until_ready(honest.intersect(local).iter(), get_timeout(START_TIMEOUT)))
+                .context(
+                    "the cluster was not ready for the load (--logs DIR keeps the log files)",
+                )?;
             let fundings: Vec<_> = (opening_balances.iter().filter(|row| row.balance > 0))
                 .map(|row| Funding {
                     member: row.member,
@@ -278,6 +277,20 @@ impl Session<'_> {
             earliest_submission_ms,
         };
         Ok(self.runtime.block_on(checker.run_checks(validators)))
+    }
+
+    /// Keeps the local validator running for the other machines' checks.
+    fn wait_for_other_machines(&self, start_us: u64, findings: &mut Findings) {
+        if self.deployment.is_whole_cluster() {
+            return;
+        }
+        let remaining =
+            get_time_until(self.get_drain_deadline_us(start_us) + self.timeline.linger_us);
+        if remaining.is_zero() && !findings.violations.is_empty() {
+            let message = "the checks outlasted --linger, so stopped peers may have failed a read";
+            findings.violations.add_message(message.into());
+        }
+        thread::sleep(remaining);
     }
 
     fn get_drain_deadline_us(&self, start_us: u64) -> u64 {
