@@ -6,6 +6,7 @@
 //! | `executor` | executes finalized blocks |
 //! | `background` | writes checkpoints and merges the ID index |
 //! | `prover` | proves election tickets a few rounds ahead |
+//! | `log` | writes log lines |
 //! | `service` (tokio) | serves clients, bulk requests and the status endpoints |
 //!
 //! The frame thread never waits for another thread. The first error on any thread stops the
