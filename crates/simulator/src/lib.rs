@@ -10,6 +10,7 @@ mod checker;
 mod cryptography;
 mod families;
 mod faults;
+pub mod fuzzing;
 mod links;
 mod machine;
 mod planted_bug;

@@ -8,6 +8,9 @@ use pelham_simulator::{Family, PlantedBug, Scenario, Simulation};
 use pelham_types::{GenesisError, Timing};
 use rayon::prelude::*;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs Pelham's validator logic under seeded faults.
 ///
 /// To replay a seed, repeat the command with `--first-seed SEED --seed-count 1`.

@@ -7,6 +7,7 @@ mod network;
 mod observer;
 mod processes;
 mod progress;
+pub(crate) mod recording;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -19,7 +20,7 @@ use pelham_types::{
     Bundle, Digest, Height, MemberIndex, MemberSet, Network, ValidatorKeys,
     development::DevelopmentNetwork, frame::Message, peer_protocol::PeerRequest,
 };
-use pelham_validator::{Input, RequestId, create_first_log};
+use pelham_validator::{Input, Now, RequestId, create_first_log};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -83,6 +84,8 @@ pub struct Simulation {
     observed_height: Height,
     /// When the restart stalemate was resolved, if it occurred.
     stalemate_ended_at_us: Option<u64>,
+    /// The frames and link events of validator 0, if the run is being recorded.
+    recorded_inputs: Option<Vec<(Now, Input)>>,
     bursts: Vec<Burst>,
     trace_digest: Digest,
 }
@@ -130,6 +133,7 @@ impl Simulation {
             cut_off: MemberSet::default(),
             observed_height: 0,
             stalemate_ended_at_us: None,
+            recorded_inputs: None,
             bursts: Vec::new(),
             trace_digest: Digest::ZERO,
             scenario,

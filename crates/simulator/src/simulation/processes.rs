@@ -25,7 +25,7 @@ impl Simulation {
         Arc::new(ModelCryptography { own_index, quorum, election })
     }
 
-    fn create_setup(&mut self, index: MemberIndex) -> ValidatorSetup {
+    pub(super) fn create_setup(&mut self, index: MemberIndex) -> ValidatorSetup {
         let machine = &self.machines[usize::from(index)];
         ValidatorSetup {
             network: self.network.clone(),
@@ -113,6 +113,9 @@ impl Simulation {
             return Ok(());
         };
         process.poll_at_us = u64::MAX;
+        if let Some(recorded) = self.recorded_inputs.as_mut().filter(|_| index == 0) {
+            recorded.extend(process.inputs.iter().map(|input| (now, input.clone())));
+        }
         process.inputs.drain(..).for_each(|input| process.node.handle_input(now, input));
         let mut output = match process.node.poll_output(now) {
             Ok(output) => output,
