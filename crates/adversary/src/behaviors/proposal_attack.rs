@@ -79,7 +79,9 @@ impl ProposalAttack {
         let blocks = match tactic {
             ProposalTactic::ReleaseLate => {
                 let tick_us = coalition.network.genesis.timing.tick_ms * 1000;
-                let delay_us = if rng.random() { 0 } else { rng.random_range(0..=tick_us) };
+                // A proposal that misses the first votes does no harm, so most leave at once.
+                let delay_us =
+                    if rng.random_ratio(1, 4) { rng.random_range(0..=tick_us / 2) } else { 0 };
                 let targets = &honest[..rng.random_range(1..honest.len())];
                 context.send_after(delay_us, address_proposal(original, targets.iter().copied()));
                 return Vec::new();
