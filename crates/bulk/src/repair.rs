@@ -17,7 +17,12 @@ use crate::{Bulk, authors::AuthorQuery, blocking::run_blocking, client::split_in
 const MAX_CPU_SHARE: f64 = 0.5;
 /// Above this rate of entries, the share is inversely proportional to the rate.
 const LIGHT_LOAD_PER_SECOND: f64 = 400.0;
-const MIN_CPU_SHARE: f64 = 0.01;
+const MIN_CPU_SHARE: f64 = 0.002;
+/// A falling rate may be a symptom of overload, which more repair would deepen. So the estimate
+/// keeps this part of its value at each sample.
+const LOAD_RETENTION: f64 = 0.85;
+/// The estimate at the start, when the load is unknown.
+const INITIAL_LOAD_PER_SECOND: f64 = 20_000.0;
 /// The total bundle weight of one step at the largest share: about 4 MB of 2 KB payloads.
 const MAX_STEP_WEIGHT: f64 = 4096.0;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -33,7 +38,7 @@ const CHUNK_REQUEST_CPU_TIME: Duration = Duration::from_micros(170);
 const CHUNK_CPU_TIME: Duration = Duration::from_micros(35);
 const RECONSTRUCTED_BYTE_CPU_TIME: Duration = Duration::from_nanos(8);
 
-/// Estimates the ledger's load. The estimate rises at once and halves with each sample.
+/// Estimates the ledger's load. The estimate rises at once and falls slowly.
 struct LoadMeter {
     sampled_at: Instant,
     height: Height,
@@ -47,7 +52,7 @@ impl LoadMeter {
             sampled_at: Instant::now(),
             height: store.get_executed_height(),
             entry_count: store.get_executed_entry_count(),
-            entries_per_second: 0.0,
+            entries_per_second: INITIAL_LOAD_PER_SECOND,
         }
     }
 
@@ -56,7 +61,7 @@ impl LoadMeter {
         let (sample, elapsed) = (Self::new(store), self.sampled_at.elapsed());
         if elapsed >= LOAD_SAMPLE_INTERVAL && sample.height > self.height {
             let rate = (sample.entry_count - self.entry_count) as f64 / elapsed.as_secs_f64();
-            *self = Self { entries_per_second: rate.max(self.entries_per_second / 2.0), ..sample };
+            *self = Self { entries_per_second: rate.max(self.entries_per_second * LOAD_RETENTION), ..sample };
         }
         (MAX_CPU_SHARE * LIGHT_LOAD_PER_SECOND / self.entries_per_second)
             .clamp(MIN_CPU_SHARE, MAX_CPU_SHARE)
@@ -69,8 +74,6 @@ impl Bulk {
     pub async fn run_repair(&self) -> StoreError {
         let mut load_meter = LoadMeter::new(&self.store);
         let mut saved_at = Instant::now();
-        // The first sample shows whether the validator has started under load.
-        sleep(LOAD_SAMPLE_INTERVAL).await;
         loop {
             let cpu_share = load_meter.sample_cpu_share(&self.store);
             let weight_limit = (MAX_STEP_WEIGHT * (cpu_share / MAX_CPU_SHARE).sqrt()) as u32;
