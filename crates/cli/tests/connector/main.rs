@@ -4,6 +4,7 @@
 
 mod files;
 mod http;
+mod onboarding;
 mod process;
 mod refusals;
 #[path = "../support/mod.rs"]
