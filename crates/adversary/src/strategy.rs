@@ -16,7 +16,7 @@ pub enum Strategy {
     Silent,
     /// Sends conflicting proposals, votes, finalize votes, batches and ACKs.
     Equivocate,
-    /// Releases its proposal late to a chosen subset, and helps only a subset to end other rounds.
+    /// Releases its proposal late to a chosen subset, and never helps a round to end.
     Split,
     /// Gives its batches to as few honest validators as possible, sends READY selectively, and
     /// withholds or corrupts chunks.

@@ -9,10 +9,11 @@
 //!   notarized. That covers every order of tags, every timeout and every message delay.
 //! - It may leave its round on any notarization of that round or a later one. It then sends a
 //!   finalize vote, unless it remembers a vote for the other block.
-//! - One honest validator may lose its disk once. It takes R from the q lowest answers, the
+//! - One honest validator may lose its disk, any number of times. It takes R from the q lowest answers, the
 //!   Byzantine one being 0, and signs nothing up to round R + 2.
 //!
-//! Honest validators are interchangeable, so each state keeps them sorted.
+//! Honest validators are interchangeable, so each state keeps them sorted, and keeps only the
+//! number of votes of the rounds that they have left.
 
 #![forbid(unsafe_code)]
 
@@ -25,11 +26,11 @@ pub use state::{MAX_ROUND_COUNT, State};
 #[derive(Clone, Copy, Debug)]
 pub struct Rules {
     /// The votes of a notarization, and the finalize votes of a finalization.
-    pub quorum: usize,
+    pub quorum: u8,
     /// Whether a vote for one block forbids a finalize vote for the other.
     pub has_finalize_rule: bool,
     /// The number of answers that a recovering validator waits for.
-    pub answer_count: usize,
+    pub answer_count: u8,
     /// A recovering validator signs nothing up to R plus this.
     pub bound_margin: u8,
 }
@@ -60,12 +61,7 @@ pub fn search_states(rules: Rules, scope: Scope) -> Result<usize, State> {
             if state.has_fork(rules, scope) {
                 return Err(state);
             }
-            stack.extend(
-                state
-                    .list_successors(rules, scope)
-                    .into_iter()
-                    .filter(|next| visited.insert(*next)),
-            );
+            stack.extend(state.iter_successors(rules, scope).filter(|next| visited.insert(*next)));
         }
         state_count += visited.len();
     }

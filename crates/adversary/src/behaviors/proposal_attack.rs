@@ -1,14 +1,12 @@
 //! Attacks the election.
 //!
 //! A member whose tag could be the lowest applies the round's tactic. The others send no proposal,
-//! so that honest validators wait for the whole grace period, unless the coalition is *rushing*:
-//! it then gives its proposals and votes to just enough honest validators for a quorum, which
-//! moves them a step ahead of the rest.
+//! so that honest validators wait for the whole grace period.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use pelham_types::{
-    BATCH_WINDOW_ROUNDS, BatchId, Block, FullBlock, MemberIndex, MemberSet, Proposal, Round,
+    BATCH_WINDOW_ROUNDS, BatchId, Block, FullBlock, MemberIndex, Proposal, Round,
     frame::{ConsensusMessage, Message},
 };
 use rand::{Rng, seq::IndexedRandom};
@@ -25,8 +23,6 @@ use crate::Coalition;
 const CONTENDING_TAG_COUNT: usize = 4;
 /// The number of blocks of [`ProposalTactic::Scatter`]. Each costs every member one share.
 const SCATTERED_BLOCK_COUNT: usize = 22;
-/// The coalition decides whether to rush, and whom, for this many rounds at a time.
-const RUSH_PERIOD_ROUNDS: u64 = 16;
 
 /// What the coalition does with its contending proposals in one round.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -114,14 +110,12 @@ impl ProposalAttack {
     }
 
     fn rewrite_proposal(&mut self, context: &mut Context, proposal: &Arc<Proposal>) -> Vec<Parcel> {
-        let (coalition, round) = (context.coalition, proposal.block.round);
+        let coalition = context.coalition;
         // Honest validators must learn the round before they read this frame's batch.
         let notarization = ConsensusMessage::Notarization(proposal.get_parent_notarization());
         let recipients = coalition.network.bounds.iter_members().collect();
         let mut parcels = vec![Parcel { recipients, message: Message::Consensus(notarization) }];
         if !is_contending(coalition, &proposal.block) {
-            let recipients = choose_rushed(coalition, round).iter().chain(coalition.members.iter());
-            parcels.push(address_proposal(proposal, recipients));
             return parcels;
         }
         let variants = self.apply_tactic(context, proposal);
@@ -133,14 +127,9 @@ impl ProposalAttack {
         parcels
     }
 
-    /// Reacts to the inner validator's first vote of a round.
-    fn send_votes(&mut self, context: &mut Context, proposal: &Proposal, vote: &Message) {
-        let (coalition, round) = (context.coalition, proposal.block.round);
-        if !self.variants.has_tag_of(proposal) {
-            let recipients = choose_rushed(coalition, round);
-            return context.send_after(0, Parcel { recipients, message: vote.clone() });
-        }
-        match self.draw_plan(coalition, round) {
+    /// Votes for the coalition's blocks of `round`, once its tag is known to be the lowest.
+    fn send_votes(&mut self, context: &mut Context, round: Round) {
+        match self.draw_plan(context.coalition, round) {
             Plan { tactic: ProposalTactic::Equivocate, .. } => {
                 self.variants.send_conflicting_votes(context)
             }
@@ -155,20 +144,6 @@ impl ProposalAttack {
 fn is_contending(coalition: &Coalition, block: &Block) -> bool {
     let member_count = coalition.network.bounds.validator_count;
     usize::from(block.tag.get_rank().0[0]) * member_count < CONTENDING_TAG_COUNT * 256
-}
-
-/// Returns the honest validators that the coalition helps in `round`: none in half of the periods.
-fn choose_rushed(coalition: &Coalition, round: Round) -> MemberSet {
-    let (bounds, rng) = (
-        coalition.network.bounds,
-        &mut coalition.create_shared_rng("rush", round / RUSH_PERIOD_ROUNDS),
-    );
-    let count = if rng.random() {
-        bounds.quorum - bounds.byzantine_count + bounds.silenced_count
-    } else {
-        0
-    };
-    coalition.shuffle_honest(rng).into_iter().take(count).collect()
 }
 
 fn address_proposal(
@@ -221,7 +196,9 @@ impl Behavior for ProposalAttack {
                 if proposal.block.round > self.voted_round =>
             {
                 self.voted_round = proposal.block.round;
-                self.send_votes(context, proposal, &parcel.message);
+                if self.variants.has_tag_of(proposal) {
+                    self.send_votes(context, self.voted_round);
+                }
                 vec![parcel]
             }
             _ => vec![parcel],

@@ -8,7 +8,10 @@ use pelham_validator::{Input, Node, Now, Status, Validator};
 
 use super::{Edit, HOSTILE_PEER, MESSAGES, RECORDING, load_disk};
 
-static EXPECTED: LazyLock<Status> = LazyLock::new(|| replay_inputs(Vec::new()));
+/// The polls after the last input, which finish the pending execution and certificates.
+const FINAL_POLL_COUNT: usize = 4;
+
+static EXPECTED: LazyLock<Status> = LazyLock::new(|| replay_inputs(Vec::new(), FINAL_POLL_COUNT));
 
 /// Replays a recorded run, and inserts edited copies of one peer's messages at or near their
 /// times. The validator must not stop, accuse another peer, or certify less than without them.
@@ -21,7 +24,8 @@ pub fn fuzz_inputs(bytes: &[u8]) {
         let shift = [0, 0, -3, 12][usize::from(edit.kind >> 6)];
         Some((index.saturating_add_signed(shift), Input::Frame(HOSTILE_PEER, messages)))
     };
-    let status = replay_inputs(Edit::parse_list(bytes).filter_map(build_frame).collect());
+    let status =
+        replay_inputs(Edit::parse_list(bytes).filter_map(build_frame).collect(), FINAL_POLL_COUNT);
     let accused = status.faulty.subtract(&MemberSet::from_iter([HOSTILE_PEER]));
     assert!(accused.is_empty(), "the honest peers {accused:?} are treated as faulty");
     assert!(EXPECTED.certified_height > 0, "the replay does not follow the recording");
@@ -29,7 +33,7 @@ pub fn fuzz_inputs(bytes: &[u8]) {
 }
 
 /// Replays the recording, with each of `hostile_inputs` before the input of its index.
-fn replay_inputs(hostile_inputs: Vec<(usize, Input)>) -> Status {
+fn replay_inputs(hostile_inputs: Vec<(usize, Input)>, final_poll_count: usize) -> Status {
     let setup = RECORDING.create_setup(load_disk(&RECORDING.first_disk));
     let (mut validator, _, mut executor) = Validator::open(setup).expect("the disk is intact");
     let mut now = RECORDING.inputs[0].0;
@@ -44,7 +48,7 @@ fn replay_inputs(hostile_inputs: Vec<(usize, Input)>) -> Status {
             .chain([input])
             .for_each(|input| validator.handle_input(now, input.clone()));
     }
-    for _ in 0..4 {
+    for _ in 0..final_poll_count {
         poll_validator(&mut validator, &mut executor, now);
         now.monotonic_us += 100_000;
     }
@@ -56,5 +60,19 @@ fn poll_validator(validator: &mut Validator, executor: &mut Executor, now: Now) 
         if let Some(header) = executor.handle_task(task).expect("a peer cannot stop an executor") {
             validator.handle_input(now, Input::Executed(header));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_types::frame::Message;
+
+    use super::*;
+
+    #[test]
+    fn restart_query_before_every_poll_does_not_postpone_certificates() {
+        let query = Input::Frame(HOSTILE_PEER, vec![Message::RestartQuery(0)]);
+        let queries = (0..RECORDING.inputs.len()).map(|index| (index, query.clone())).collect();
+        assert!(replay_inputs(queries, 0).certified_height > 0);
     }
 }
