@@ -13,6 +13,7 @@ use crate::{
     executed_block::iter_bundles,
     history::{BatchReference, HistoryWriter},
     recent_batches::RecentBatches,
+    recent_bundles::RecentBundles,
 };
 
 /// The most certificates that wait for their heights to be executed. The highest are dropped.
@@ -42,6 +43,7 @@ pub struct Executor {
     index: DiskIndex,
     history_writer: HistoryWriter,
     recent_batches: RecentBatches,
+    recent_bundles: RecentBundles,
     early_certificates: BTreeMap<Height, CertifiedHeader>,
 }
 
@@ -69,6 +71,7 @@ impl Executor {
             state,
             index: DiskIndex(index),
             recent_batches: RecentBatches::default(),
+            recent_bundles: RecentBundles::default(),
             early_certificates: BTreeMap::new(),
         })
     }
@@ -158,7 +161,10 @@ impl Executor {
             executed.extend((!is_skipped).then_some(batch));
         }
         let contents = self.store.load_batches(&executed)?;
-        let execution = ledger.execute_block(block, iter_bundles(&contents), &mut self.index)?;
+        let digests = contents.iter().flat_map(|batch| &batch.bundle_digests);
+        let is_repeat = digests.map(|digest| self.recent_bundles.record_execution(*digest));
+        let bundles: Vec<_> = iter_bundles(&contents).zip(is_repeat).collect();
+        let execution = ledger.execute_with_repeats(block, bundles.into_iter(), &mut self.index)?;
         let (header, balances) = (execution.header, ledger.get_balances().clone());
         let history = &self.store.history;
         self.history_writer.append_block(history, block, references, &execution, &balances)?;

@@ -29,6 +29,7 @@ mod peer_requests;
 mod pending;
 mod reads;
 mod recent_batches;
+mod recent_bundles;
 mod repair;
 mod slot_file;
 mod store;
