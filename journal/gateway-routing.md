@@ -16,22 +16,24 @@ bandwidth limit, and its latency starts when a bundle is signed. Each row is 120
 
 | Byzantine gateways | 50/s: p99 of median run, worst run; max (ms) | load | 8,100/s: the same | load |
 | --- | --- | --- | --- | --- |
-| none | 940, 1,180; 1,540 | 1.05 | 930, 1,050; 1,210 | 1.05 |
-| silent | 940, 1,180; 1,540 | 1.12 | 950, 1,050; 1,210 | 1.07 |
-| drop every bundle | 940, 1,180; 1,540 | 1.09 | 970, 1,070; 1,550 | 1.07 |
-| drop half | 940, 1,300; 2,020 | 1.13 | 1,050, 1,150; 1,970 | 1.09 |
-| delay by 1 s | 940, 1,180; 1,540 | 1.12 | 970, 1,070; 1,550 | 1.08 |
-| show batches to too few peers | 940, 1,540; 1,900 | 1.12 | 1,030, 1,590; 2,870 | 1.09 |
-| drop, and lie for each other | 940, 1,900; 4,420 | 1.12 | 970, 1,090; 2,930 | 1.07 |
-| only heartbeats | 940, 1,420; 2,140 | 1.18 | 1,150, 1,530; 2,650 | 1.10 |
-| refuse everything | 940, 1,180; 1,540 | 1.12 | 950, 1,050; 1,410 | 1.07 |
+| none | 940, 1,180; 1,540 | 1.08 | 930, 1,050; 1,210 | 1.07 |
+| silent | 940, 1,180; 1,540 | 1.14 | 950, 1,050; 1,210 | 1.09 |
+| drop every bundle | 940, 1,180; 1,540 | 1.12 | 950, 1,070; 1,550 | 1.08 |
+| drop half | 1,060, 1,300; 2,020 | 1.15 | 970, 1,050; 1,430 | 1.10 |
+| delay by 1 s | 940, 1,180; 1,540 | 1.16 | 950, 1,070; 1,550 | 1.10 |
+| show batches to too few peers | 940, 1,420; 2,020 | 1.16 | 1,070, 1,510; 1,850 | 1.11 |
+| drop, and lie for each other | 940, 1,660; 3,220 | 1.16 | 1,010, 1,210; 2,590 | 1.09 |
+| only heartbeats | 940, 2,020; 2,140 | 1.18 | 990, 1,190; 2,030 | 1.10 |
+| refuse everything | 940, 1,180; 1,540 | 1.14 | 990, 1,170; 1,870 | 1.06 |
 
-"Load" is the disseminated weight for each unit offered. At 2 transfers/s the worst run against liars has a p99 of 2,020 ms.
+"Load" is the disseminated weight for each unit offered. The constants were tuned on these same seeds.
+At 2 transfers/s the median run's p99 is at most 940 ms, but the worst of 120 misses 2 s against liars (4,320 ms), heartbeat-only
+gateways (3,420 ms) and refusers (2,080 ms). That is the price of the small budget described below; with the earlier one the worst was 2,020 ms.
 Colluding liars and withholders can still push single transfers past 2 s: a witness cannot see whether a batch has reached a quorum.
 
 ## What each mechanism gains alone
 
-One mechanism removed at a time, at 50/s, as p99 of the median run and of the worst run. These predate the two changes under "On a real cluster".
+One mechanism removed at a time, at 50/s, as p99 of the median run and of the worst run. These predate the changes under "On a real cluster".
 
 | variant | drop all | drop half | withhold | lie | other |
 | --- | --- | --- | --- | --- | --- |
@@ -56,14 +58,22 @@ One mechanism removed at a time, at 50/s, as p99 of the median run and of the wo
 
 ## On a real cluster
 
-120 validators on a machine that other jobs had oversubscribed 5 to 10 times, so rounds took several times their configured length.
+120 validators on a machine that other jobs had oversubscribed 5 to 20 times, so rounds took several times their configured length.
 
 | observation | change | in the model |
 | --- | --- | --- |
 | 2,523 hedges for 6,154 bundles with no fault at all | wall-clock deadlines stretch to 3 times the recent mean, at most fivefold | rounds of 500 ms: from 152 hedges for 251 bundles to under 25 |
 | 2,838 hedges for 1,366 bundles while nothing was certified; the budget's floor is large for 110 small banks | in a stall only the oldest bundle is copied | 20 s stall at 2/s: from 70 hedges to 20 |
+| 21,000 copies for 6,284 bundles while transfers took 10 s | the budget follows each client's load instead of a floor of 2,048; slow receipts suspend its repayment | gateways that queue for up to 5 s: load from 4.55, 1.78 and 1.26 to 1.40, 1.46 and 1.04, at 2, 50 and 8,100/s |
+
+The smaller budget starved some bundles (up to 21 s in the model), which took three more changes: a second witness is asked before a hedge, a bundle that much later ones have
+overtaken is resubmitted free of charge, and trust needs every watcher's report. One attempt failed: lowering the hedge limit during congestion let refusing gateways
+switch hedging off (worst p99 from 1,180 to 1,780 ms against them, and from 1,780 to 4,180 ms against liars). The last row has not been measured again with 120 real validators.
 
 ## Not built
 
 A hint of the gateway's next seal time could save the mean half round that a transfer waits in the client of a bank with 10 to 1,000 transfers/s.
 A missed hint costs a whole round, and rounds vary under attack. It has not been measured.
+
+A gateway could prove that its batch was executed, with the block's batch list and the preimage of the batch's digest, in a few kilobytes. That would replace the
+reports about carriers, which liars can dispute.

@@ -15,8 +15,8 @@
 //! | a bundle is new, or its carriers are silent, closed or refusing before dissemination | submit it to the best usable gateway |
 //! | no carrier is trusted | add carriers, up to 3 for a light bundle and 2 for a heavy one |
 //! | too few standby gateways are trusted | add one as a carrier, on trial, once a second |
-//! | the witness is silent | await the bundle at another gateway |
-//! | the witness has not seen the bundle after about 3 rounds, or there is no receipt after about 8 | blame the carriers, and submit to 1, 2, then 4 others |
+//! | the witness is silent, or has not seen the bundle in the usual time | await the bundle at another gateway |
+//! | the witness has not seen the bundle after 3 blocks, or there is no receipt after 8 blocks | blame the carriers, and submit to 1, 2, then 4 others |
 //! | another bundle's witness has caught the carriers not disseminating | the same, at once |
 //!
 //! Every copy beyond the first is charged to a [`CopyBudget`], so a stall or an overload cannot
@@ -154,8 +154,8 @@ impl Router {
     /// Records that every transfer of the bundle has a verified result.
     pub fn handle_completion(&mut self, now_ms: u64, id: BundleId) {
         let Some(route) = self.routes.remove(&id) else { return };
-        self.timeouts.record_receipt(route.get_age_ms(now_ms));
-        self.budget.record_completion(now_ms, route.weight);
+        self.timeouts.record_receipt(route.attempt, now_ms);
+        self.budget.record_completion(route.weight);
         self.finished_routes.insert(id, (now_ms, route));
     }
 
@@ -174,7 +174,9 @@ impl Router {
                 if let Some(route) = self.routes.get_mut(&bundle)
                     && route.record_dissemination(gateway)
                 {
-                    self.timeouts.record_dissemination(route.get_age_ms(now_ms));
+                    self.timeouts.record_dissemination(now_ms - route.attempt.time_ms);
+                } else if let Some((_, route)) = self.finished_routes.get_mut(&bundle) {
+                    route.record_dissemination(gateway);
                 }
             }
             GatewayEvent::Outcomes { bundle, carriers } => {
@@ -185,7 +187,7 @@ impl Router {
             }
             GatewayEvent::Refused { bundle, retry_after_ms } => {
                 self.statistics.refusal_count += 1;
-                self.budget.record_refusal(now_ms);
+                self.budget.record_congestion(now_ms);
                 self.pool[gateway].handle_refusal(now_ms, retry_after_ms);
                 if let Some(route) = self.routes.get_mut(&bundle) {
                     route.record_refusal(gateway);
@@ -196,7 +198,7 @@ impl Router {
                     self.pool[gateway].record_fault(Fault::InvalidMessage);
                 }
                 self.pool[gateway].handle_failure(now_ms + self.timeouts.reconnect_ms);
-                self.forget_requests(gateway);
+                self.routes.values_mut().for_each(|route| route.record_loss(gateway));
                 return true;
             }
         }
@@ -205,17 +207,20 @@ impl Router {
 
     pub fn poll_actions(&mut self, now_ms: u64) -> Vec<Action> {
         self.now_ms = now_ms;
+        if self.timeouts.is_network_slow() {
+            self.budget.record_congestion(now_ms);
+        }
         self.judge_finished_routes();
         for action in self.pool.poll_connections(now_ms) {
             if let Action::Disconnect(gateway) = action {
-                self.forget_requests(gateway);
+                self.routes.values_mut().for_each(|route| route.forget_request(gateway));
             }
             self.actions.push(action);
         }
         let mut routes = std::mem::take(&mut self.routes);
         self.pool.count_loads(routes.values());
         let pending_weight = routes.values().map(|route| u64::from(route.weight)).sum();
-        self.budget.update_limit(now_ms, pending_weight, self.pool.get_spread());
+        self.budget.update_limit(now_ms, pending_weight, self.pool.get_weight_per_second());
         for (index, route) in routes.values_mut().enumerate() {
             // In a stall, only the oldest bundle tests whether other gateways do better.
             let may_copy = index == 0 || !self.pool.is_stalled();
@@ -233,15 +238,11 @@ impl Router {
         std::mem::take(&mut self.actions)
     }
 
-    fn forget_requests(&mut self, gateway: MemberIndex) {
-        self.routes.values_mut().for_each(|route| route.forget_request(gateway));
-    }
-
     /// Starts the first attempt, a failover or a hedge, if one is due.
     fn ensure_progress(&mut self, route: &mut Route) {
         let has_live_carrier = !route.carriers.intersect(&self.pool.get_responsive()).is_empty();
         if !route.is_disseminated && !has_live_carrier {
-            let is_first = route.started_at_ms.is_none();
+            let is_first = !route.has_started;
             if self.start_attempt(route, CopyKind::Hedge) && !is_first {
                 self.statistics.failover_count += 1;
             }
@@ -281,7 +282,7 @@ impl Router {
     }
 
     fn hedge_route(&mut self, route: &mut Route) {
-        let (suspects, witness) = (route.carriers, route.witness);
+        let suspects = route.carriers;
         let is_network_live =
             self.pool.get_height() > route.attempt.height && !self.pool.is_stalled();
         let kind = if is_network_live { CopyKind::Hedge } else { CopyKind::Speculative };
@@ -305,22 +306,17 @@ impl Router {
         while route.carriers.len() < carrier_count && self.add_carrier(route, kind) {}
         self.statistics.hedge_count += route.carriers.len() as u64;
         route.hedge_count += 1;
-        if !route.is_disseminated {
-            route.blamed_witness = route.blamed_witness.or(witness.map(|witness| witness.gateway));
-        }
     }
 
     /// Replaces the route's carriers with the best other gateway. Returns false if there is none,
     /// or no budget.
     fn start_attempt(&mut self, route: &mut Route, kind: CopyKind) -> bool {
-        let open_carriers = route.all_carriers.intersect(&route.watchers);
-        let is_expired =
-            self.timeouts.is_expired(route.attempt, self.now_ms, self.pool.get_height());
+        let is_lost = self.timeouts.is_lost(route.attempt, self.now_ms, self.pool.get_height());
         let gateway = (self.pool.select_carrier(route.weight, route.all_carriers))
             .or_else(|| self.pool.select_carrier(route.weight, route.carriers));
         let Some(gateway) = gateway else { return false };
         // Where every earlier copy is probably lost, the new one does not add to the load.
-        let is_free = open_carriers.is_empty() || is_expired;
+        let is_free = route.holders.is_empty() || is_lost;
         if !is_free {
             if !self.budget.try_spend(kind, route.weight) {
                 return false;
@@ -367,10 +363,18 @@ impl Router {
 
     fn ensure_witness(&mut self, route: &mut Route) {
         let responsive = self.pool.get_responsive();
-        if route.witness.is_some_and(|witness| responsive.contains(witness.gateway)) {
-            return;
+        let mut excluded = route.all_carriers;
+        if let Some(witness) = route.witness.filter(|witness| responsive.contains(witness.gateway))
+        {
+            // An `Await` is far cheaper than a hedge, so one witness's silence is checked first.
+            let is_due = self.now_ms >= witness.since_ms + self.timeouts.second_witness_ms;
+            excluded.insert(witness.gateway);
+            if route.is_disseminated || route.blamed_witness.is_some() || !is_due {
+                return;
+            }
+            route.blamed_witness = Some(witness.gateway);
         }
-        let gateway = (self.pool.select_witness(route.all_carriers))
+        let gateway = (self.pool.select_witness(excluded))
             .or_else(|| self.pool.select_witness(route.carriers));
         if let Some(gateway) = gateway
             && route.set_witness(gateway, self.now_ms)
@@ -386,8 +390,11 @@ impl Router {
             route.has_all_reports() || now_ms >= *finished_at_ms + verdict_ms
         };
         for (_, (_, route)) in self.finished_routes.extract_if(.., is_due) {
-            for gateway in route.get_confirmed_carriers().iter() {
-                self.pool[gateway].confirm_delivery();
+            // A missing report may be the only honest one.
+            if route.has_all_reports() || route.all_carriers.len() == 1 {
+                for gateway in route.get_confirmed_carriers().iter() {
+                    self.pool[gateway].confirm_delivery();
+                }
             }
             for (gateway, fault) in route.list_faults() {
                 self.pool[gateway].record_fault(fault);

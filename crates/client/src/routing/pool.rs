@@ -63,6 +63,10 @@ impl GatewayPool {
         self.estimator.get_spread()
     }
 
+    pub fn get_weight_per_second(&self) -> u64 {
+        self.estimator.get_weight_per_second() as u64
+    }
+
     pub fn get_usable_count(&self) -> usize {
         self.usable.len()
     }

@@ -7,8 +7,7 @@ use super::{BundleId, gateway::Fault};
 pub(super) struct Route {
     pub id: BundleId,
     pub weight: u32,
-    /// The time of the first attempt.
-    pub started_at_ms: Option<u64>,
+    pub has_started: bool,
     pub attempt: Attempt,
     pub hedge_count: u32,
     pub is_disseminated: bool,
@@ -16,6 +15,8 @@ pub(super) struct Route {
     pub carriers: MemberSet,
     /// Every gateway that received the bundle and did not refuse it.
     pub all_carriers: MemberSet,
+    /// Those of `all_carriers` that have not closed their connection, and may still have it.
+    pub holders: MemberSet,
     /// The gateways that will send the receipts on their current connections.
     pub watchers: MemberSet,
     pub witness: Option<Witness>,
@@ -28,7 +29,7 @@ pub(super) struct Route {
     /// The carriers of attempts before the current one.
     earlier_carriers: MemberSet,
     pub blamed_carriers: MemberSet,
-    /// The witness whose missing report caused a hedge, until that report arrives.
+    /// The witness that was replaced for lack of a report, until that report arrives.
     pub blamed_witness: Option<MemberIndex>,
 }
 
@@ -50,12 +51,13 @@ impl Route {
         Self {
             id,
             weight,
-            started_at_ms: None,
+            has_started: false,
             attempt: Attempt::default(),
             hedge_count: 0,
             is_disseminated: false,
             carriers: MemberSet::default(),
             all_carriers: MemberSet::default(),
+            holders: MemberSet::default(),
             watchers: MemberSet::default(),
             witness: None,
             hedge_weight: 0,
@@ -69,7 +71,7 @@ impl Route {
     }
 
     pub fn start_attempt(&mut self, time_ms: u64, height: Height) {
-        self.started_at_ms.get_or_insert(time_ms);
+        self.has_started = true;
         self.attempt = Attempt { time_ms, height };
         self.earlier_carriers = self.all_carriers;
         self.carriers = MemberSet::default();
@@ -78,6 +80,7 @@ impl Route {
     pub fn add_carrier(&mut self, gateway: MemberIndex) {
         self.carriers.insert(gateway);
         self.all_carriers.insert(gateway);
+        self.holders.insert(gateway);
         self.watchers.insert(gateway);
         self.witness.take_if(|witness| witness.gateway == gateway);
     }
@@ -95,8 +98,14 @@ impl Route {
         self.witness.take_if(|witness| witness.gateway == gateway);
     }
 
-    pub fn record_refusal(&mut self, gateway: MemberIndex) {
+    /// Records that `gateway` has probably lost the bundle, as it does when it restarts.
+    pub fn record_loss(&mut self, gateway: MemberIndex) {
         self.forget_request(gateway);
+        self.holders.remove(gateway);
+    }
+
+    pub fn record_refusal(&mut self, gateway: MemberIndex) {
+        self.record_loss(gateway);
         self.all_carriers.remove(gateway);
     }
 
@@ -110,10 +119,6 @@ impl Route {
             && !self.blamed_carriers.contains(reporter);
         self.is_disseminated |= is_first;
         is_first
-    }
-
-    pub fn get_age_ms(&self, now_ms: u64) -> u64 {
-        now_ms - self.started_at_ms.unwrap_or(now_ms)
     }
 
     /// Records which carriers' copies `reporter` saw in the block. Its own does not count.

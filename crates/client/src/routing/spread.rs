@@ -1,7 +1,7 @@
 //! The number of gateways over which a client's load is spread.
 
 /// The load for one gateway: about 1,000 transfers of 2 KB a second.
-const GATEWAY_WEIGHT_PER_MS: f64 = 2.2;
+const GATEWAY_WEIGHT_PER_SECOND: f64 = 2200.0;
 /// The time constant of the load estimate.
 const WINDOW_MS: f64 = 500.0;
 /// The shortest time over which a load that has just started is averaged.
@@ -27,6 +27,10 @@ impl SpreadEstimator {
         self.spread
     }
 
+    pub fn get_weight_per_second(&self) -> f64 {
+        1000.0 * self.recent_weight / self.recent_time_ms.max(MIN_WINDOW_MS)
+    }
+
     pub fn record_bundle(&mut self, weight: u32) {
         if self.recent_weight < 1.0 {
             self.recent_time_ms = 0.0;
@@ -38,8 +42,7 @@ impl SpreadEstimator {
         let decay = (-(elapsed_ms as f64) / WINDOW_MS).exp();
         self.recent_weight *= decay;
         self.recent_time_ms = self.recent_time_ms * decay + WINDOW_MS * (1.0 - decay);
-        let weight_per_ms = self.recent_weight / self.recent_time_ms.max(MIN_WINDOW_MS);
-        let spread = (weight_per_ms / GATEWAY_WEIGHT_PER_MS).ceil() as usize;
+        let spread = (self.get_weight_per_second() / GATEWAY_WEIGHT_PER_SECOND).ceil() as usize;
         if spread >= self.spread || now_ms > self.needed_at_ms + RETENTION_MS {
             self.spread = spread.clamp(1, self.max_spread);
             self.needed_at_ms = now_ms;

@@ -29,10 +29,14 @@ pub(super) struct Timeouts {
     pub reconnect_ms: u64,
     /// The time within which a witness reports a bundle that it already has.
     pub report_ms: u64,
+    /// The time after which a witness that has not reported a bundle is joined by another.
+    pub second_witness_ms: u64,
     /// The time for which reports about a finished bundle are collected.
     pub verdict_ms: u64,
     dissemination: Deadline,
     receipt: Deadline,
+    /// The start of the newest attempt that got its receipt in the usual time.
+    timely_attempt_at_ms: u64,
 }
 
 /// Passes after both `block_count` and `min_ms`, or after `max_ms`, stretched by `mean_ms`.
@@ -66,7 +70,9 @@ impl Timeouts {
             close_ms: 1000 + 4 * round_trip_ms,
             reconnect_ms: 500,
             report_ms: HEARTBEAT_MS + round_trip_ms,
+            second_witness_ms: 3 * round_ms / 2 + round_trip_ms,
             verdict_ms: 2 * round_ms + 200,
+            timely_attempt_at_ms: 0,
             dissemination: Deadline {
                 block_count: 3,
                 min_ms: 2 * round_ms + 2 * round_trip_ms + HEARTBEAT_MS,
@@ -74,24 +80,36 @@ impl Timeouts {
                 mean_ms: None,
             },
             receipt: Deadline {
-                block_count: 9,
-                min_ms: 8 * round_ms + round_trip_ms + HEARTBEAT_MS,
+                block_count: 8,
+                min_ms: 7 * round_ms + round_trip_ms + HEARTBEAT_MS,
                 max_ms: (12 * round_ms + round_trip_ms).max(1500),
                 mean_ms: None,
             },
         }
     }
 
-    /// Records the time from a bundle's first submission to the report of its dissemination.
+    /// Records the time from a bundle's last attempt to the report of its dissemination.
     pub fn record_dissemination(&mut self, elapsed_ms: u64) {
         self.dissemination.record_sample(elapsed_ms);
         // The receipt follows after at least as long again, and no receipt may have come yet.
         self.receipt.mean_ms = self.receipt.mean_ms.max(self.dissemination.mean_ms.map(|x| 2 * x));
     }
 
-    /// Records the time from a bundle's first submission to its receipt.
-    pub fn record_receipt(&mut self, elapsed_ms: u64) {
+    /// Records the receipt of a bundle whose last attempt was `attempt`. Time lost to a gateway
+    /// that dropped an earlier one says nothing about the network.
+    pub fn record_receipt(&mut self, attempt: Attempt, now_ms: u64) {
+        let elapsed_ms = now_ms - attempt.time_ms;
         self.receipt.record_sample(elapsed_ms);
+        if elapsed_ms <= self.receipt.min_ms {
+            self.timely_attempt_at_ms = self.timely_attempt_at_ms.max(attempt.time_ms);
+        }
+    }
+
+    /// Returns whether the average bundle takes so long that it would be hedged.
+    pub fn is_network_slow(&self) -> bool {
+        [self.dissemination, self.receipt]
+            .iter()
+            .any(|deadline| deadline.mean_ms > Some(deadline.max_ms))
     }
 
     /// Returns whether the next hedge is due. From the third on, each waits twice as long.
@@ -109,9 +127,12 @@ impl Timeouts {
                 >= (deadline.get_limit_ms() * factor).min(MAX_HEDGE_DELAY_MS.max(deadline.max_ms))
     }
 
-    /// Returns whether a batch sealed at the time of `attempt` can no longer enter a block.
-    pub fn is_expired(&self, attempt: Attempt, now_ms: u64, height: Height) -> bool {
-        height.saturating_sub(attempt.height) > BATCH_WINDOW_ROUNDS + self.receipt.block_count
-            && now_ms > attempt.time_ms + 2 * self.receipt.max_ms
+    /// Returns whether `attempt` has almost certainly failed: much later ones succeed promptly, or
+    /// a batch sealed at its time can no longer enter a block.
+    pub fn is_lost(&self, attempt: Attempt, now_ms: u64, height: Height) -> bool {
+        let is_overtaken = self.timely_attempt_at_ms > attempt.time_ms + self.dissemination.max_ms;
+        let is_expired = height.saturating_sub(attempt.height) > 2 * BATCH_WINDOW_ROUNDS
+            && now_ms > attempt.time_ms + 2 * self.receipt.max_ms;
+        is_expired || (is_overtaken && !self.is_network_slow())
     }
 }

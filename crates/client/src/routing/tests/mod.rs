@@ -124,6 +124,16 @@ fn stall_causes_few_hedges_by_a_light_client() {
 }
 
 #[test]
+fn congestion_at_every_gateway_is_not_amplified() {
+    for transfers_per_second in [2, 50, LARGEST_BANK_RATE] {
+        let scenario =
+            Scenario { transfers_per_second, max_queue_delay_ms: 5000, ..Scenario::new(6) };
+        let amplification = scenario.run().get_amplification();
+        assert!(amplification < 1.5, "{transfers_per_second}/s: x{amplification}");
+    }
+}
+
+#[test]
 fn slow_network_causes_few_hedges() {
     let report = Scenario { round_ms: 500, empty_block_share: 0.3, ..Scenario::new(5) }.run();
     let statistics = report.statistics;

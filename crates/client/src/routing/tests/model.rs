@@ -57,6 +57,8 @@ pub struct Scenario {
     pub silence_period_ms: Option<u64>,
     /// The share of blocks that are empty, as a Byzantine proposer's may be.
     pub empty_block_share: f64,
+    /// The most time by which honest gateways, lacking CPU, delay a bundle at random.
+    pub max_queue_delay_ms: u64,
     /// The period in which no round completes.
     pub stall_ms: std::ops::Range<u64>,
     /// The weight that the whole network seals in a round. Gateways refuse the excess.
@@ -126,6 +128,7 @@ impl Scenario {
             byzantine: Behavior::Honest,
             silence_period_ms: None,
             empty_block_share: 0.0,
+            max_queue_delay_ms: 0,
             stall_ms: 0..0,
             round_capacity_weight: u64::MAX,
         }
@@ -322,6 +325,9 @@ impl Model {
             return false;
         }
         let delay_ms = match self.scenario.get_behavior(gateway) {
+            Behavior::Honest if self.scenario.max_queue_delay_ms > 0 => {
+                self.rng.random_range(0..self.scenario.max_queue_delay_ms)
+            }
             Behavior::Honest | Behavior::Withholding => 0,
             Behavior::Intermittent if self.rng.random_bool(0.5) => 0,
             Behavior::Delaying => 1000,
