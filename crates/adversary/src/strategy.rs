@@ -7,7 +7,7 @@ use crate::behaviors::{
     RestartLies, Unhelpful, Withhold,
 };
 
-/// How the Byzantine validators misbehave.
+/// How the Byzantine validators misbehave. `Withhold`, `Flood` and `Lie` also do what `Split` does.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize, serde::Deserialize,
 )]
@@ -45,7 +45,9 @@ impl Strategy {
                 vec![Box::new(Unhelpful), attack(&[Equivocate, Scatter]), Box::new(ConflictingData)]
             }
             Self::Split => vec![Box::new(Unhelpful), attack(&[ReleaseLate])],
-            Self::Withhold => vec![Box::new(Unhelpful), Box::new(Withhold::default())],
+            Self::Withhold => {
+                vec![Box::new(Unhelpful), attack(&[ReleaseLate]), Box::new(Withhold::default())]
+            }
             Self::Censor => {
                 vec![
                     Box::new(Unhelpful),
@@ -54,8 +56,12 @@ impl Strategy {
                 ]
             }
             Self::BadShares => vec![Box::new(BadShares::default())],
-            Self::Flood => vec![Box::new(Unhelpful), Box::new(Flood::default())],
-            Self::Lie => vec![Box::new(Unhelpful), Box::new(RestartLies::default())],
+            Self::Flood => {
+                vec![Box::new(Unhelpful), attack(&[ReleaseLate]), Box::new(Flood::default())]
+            }
+            Self::Lie => {
+                vec![Box::new(Unhelpful), attack(&[ReleaseLate]), Box::new(RestartLies::default())]
+            }
             Self::Mixed => {
                 // An invalid message gets its sender ignored, so most members send none.
                 let role: Box<dyn Behavior> = match own_index % 12 {

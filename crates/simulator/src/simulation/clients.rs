@@ -7,7 +7,7 @@ use pelham_validator::Phase;
 use rand::{Rng, seq::IndexedRandom};
 
 use super::{Event, Simulation};
-use crate::Scenario;
+use crate::{Scenario, machine::Machine};
 
 /// Returns how long a client waits for a receipt before it tries another gateway.
 pub(super) fn get_resubmit_interval_us(scenario: &Scenario) -> u64 {
@@ -15,35 +15,43 @@ pub(super) fn get_resubmit_interval_us(scenario: &Scenario) -> u64 {
 }
 
 impl Simulation {
-    /// Submits a new bundle, and sometimes replays one whose entries have left every cache.
+    /// Submits a new bundle. Sometimes it also replays an old one through any gateway, which tests
+    /// duplicates that have left every cache, and gives Byzantine gateways batches to misuse.
     pub(super) fn create_bundle(&mut self) {
         if self.now_us >= self.scenario.duration_us {
             return;
         }
         self.schedule_event(self.now_us + self.scenario.bundle_interval_us, Event::CreateBundle);
         self.workload.create_bundle(&mut self.rng, self.now_us);
-        let is_replay_due = self.rng.random_ratio(1, 8);
-        let replayed = self.workload.choose_certified_bundle(&mut self.rng);
-        self.submit_bundles(replayed.filter(|_| is_replay_due));
+        self.submit_bundles();
+        if self.rng.random()
+            && let Some(encoded) = self.workload.choose_certified_bundle(&mut self.rng)
+        {
+            let index = self.rng.random_range(self.scenario.bounds.iter_members());
+            offer_bundle(self.get_machine(index), encoded);
+            self.schedule_poll(index, self.now_us);
+        }
     }
 
-    /// Offers each due bundle, and `replayed`, to a random gateway.
-    pub(super) fn submit_bundles(&mut self, replayed: Option<Arc<EncodedBundle>>) {
+    /// Offers each due bundle to a random gateway.
+    pub(super) fn submit_bundles(&mut self) {
         let gateways: Vec<_> = match self.scenario.is_within_threat_model {
             true => self.honest.iter().filter(|index| !self.silenced.contains(index)).collect(),
             false => self.scenario.bounds.iter_members().collect(),
         };
         let mut used_gateways = Vec::new();
-        let mut submit = |encoded| {
+        self.workload.submit_bundles(self.now_us, |encoded| {
             let index = *gateways.choose(&mut self.rng).expect("some validator is not silenced");
             used_gateways.push(index);
-            self.machines[usize::from(index)].get_active_process().is_some_and(|process| {
-                process.node.get_status().phase == Phase::Ready
-                    && process.bundle_queue.lock().push(encoded)
-            })
-        };
-        replayed.map(&mut submit);
-        self.workload.submit_bundles(self.now_us, submit);
+            offer_bundle(&mut self.machines[usize::from(index)], encoded)
+        });
         used_gateways.into_iter().for_each(|index| self.schedule_poll(index, self.now_us));
     }
+}
+
+/// Returns whether the machine's gateway accepted the bundle.
+fn offer_bundle(machine: &mut Machine, encoded: Arc<EncodedBundle>) -> bool {
+    machine.get_active_process().is_some_and(|process| {
+        process.node.get_status().phase == Phase::Ready && process.bundle_queue.lock().push(encoded)
+    })
 }

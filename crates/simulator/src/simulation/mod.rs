@@ -190,7 +190,7 @@ impl Simulation {
             Event::Maintain => {
                 self.schedule_event(self.now_us + MAINTENANCE_INTERVAL_US, Event::Maintain);
                 self.probe_links();
-                self.submit_bundles(None);
+                self.submit_bundles();
             }
             Event::CreateBundle => self.create_bundle(),
             Event::Fault(fault) => self.apply_fault(fault)?,
