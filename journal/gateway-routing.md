@@ -70,6 +70,10 @@ The smaller budget starved some bundles (up to 21 s in the model), which took th
 overtaken is resubmitted free of charge, and trust needs every watcher's report. One attempt failed: lowering the hedge limit during congestion let refusing gateways
 switch hedging off (worst p99 from 1,180 to 1,780 ms against them, and from 1,780 to 4,180 ms against liars). The last row has not been measured again with 120 real validators.
 
+With the final policy, one run on the shared machine gave p50 579 ms, p99 1,037 ms, a worst bank's p99 of 1,384 ms and a maximum of 1,603 ms, with 279 copies for 3,955 bundles:
+
+    pelham-bench run --validators 24 --rate 2000 --duration 20 --tick-ms 60 --byzantine 6 --strategy mixed --attacker alternate
+
 ## Not built
 
 A hint of the gateway's next seal time could save the mean half round that a transfer waits in the client of a bank with 10 to 1,000 transfers/s.
