@@ -8,7 +8,7 @@
 //!    after q have;
 //! 3. casts its first vote: for a proposal that has f + 1 votes, even during collection, and
 //!    otherwise for the lowest valid tag;
-//! 4. also votes for every other proposal that has f + 1 votes;
+//! 4. also votes for every other proposal that has f + 1 votes, at most three a step;
 //! 5. while the round is *split*, votes at each step under the three lowest tags that it has not
 //!    voted under. The round is split when f + 1 validators have voted but not for this
 //!    validator's first choice, or after the stall timeout;

@@ -1,6 +1,6 @@
 //! The voting rule: which proposals a validator votes for in one round, and when.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 use pelham_types::{BlockId, Digest, FullBlock, Proposal};
 
@@ -13,6 +13,9 @@ use crate::{
 const MAX_CLOCK_LAG_MS: u64 = 5000;
 /// The number of tags that a voter adds at each step of a split round.
 const SPLIT_TAG_COUNT: usize = 3;
+/// The most supported proposals that a voter adopts in one step. An equivocating proposer can make
+/// n of them supported at once, and each vote costs a verification, a log record and a broadcast.
+const MAX_ADOPTED_PER_STEP: usize = 3;
 /// Bounds the verification that an equivocating proposer can cause.
 const MAX_VERIFIED_PER_TAG: usize = 2;
 
@@ -139,12 +142,15 @@ impl Voter {
         is_split && context.now_us >= self.split_wait_start_us + self.timeouts.split_interval_us
     }
 
-    /// Chooses the proposals with f + 1 votes. An honest voter has checked their batches, so a
-    /// digest list fetched from a peer may replace this validator's own READYs.
+    /// Chooses the proposals with f + 1 votes, most votes first. An honest voter has checked their
+    /// batches, so a digest list fetched from a peer may replace this validator's own READYs.
     fn choose_supported(&mut self, inputs: &mut Inputs) -> Vec<Choice> {
         let mut choices = Vec::new();
-        for key in inputs.election.list_supported().to_vec() {
+        let mut supported = inputs.election.list_supported().to_vec();
+        supported.sort_by_key(|key| (Reverse(inputs.election.get_voters(key).len()), *key));
+        for key in supported {
             if self.has_voted_for(&key)
+                || choices.len() == MAX_ADOPTED_PER_STEP
                 || self.adopted_count == inputs.verifier.network.bounds.validator_count
             {
                 continue;

@@ -95,6 +95,16 @@ fn repeated_adoptions_do_not_delay_the_votes_of_a_split_round() {
 }
 
 #[test]
+fn one_step_adopts_at_most_three_proposals() {
+    let mut scenario = Scenario::new();
+    for age_ms in 0..5 {
+        let variant = scenario.build_proposal(0, scenario.get_genesis(), UNIX_MS - age_ms, &[]);
+        scenario.receive_votes(0..2, &variant);
+    }
+    assert_eq!([0, 1].map(|elapsed_us| scenario.take_step(elapsed_us).votes.len()), [3, 2]);
+}
+
+#[test]
 fn invalid_lowest_proposals_are_passed_over() {
     let mut scenario = Scenario::new();
     let mut forged = Proposal::clone(&scenario.build_first_proposal(0));
