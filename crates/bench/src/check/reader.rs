@@ -58,8 +58,13 @@ impl Checker<'_> {
                 self.deployment.honest.len(),
             ));
         }
+        // One validator's read quota is too small for the whole ledger.
+        let sources = match self.deployment.is_whole_cluster() {
+            true => current,
+            false => self.deployment.honest.iter().collect(),
+        };
         if self.deployment.is_auditor()
-            && let Err(error) = self.replay_ledger(&current, last_height, &mut findings).await
+            && let Err(error) = self.replay_ledger(&sources, last_height, &mut findings).await
         {
             findings.violations.add_message(format!("{error:#}"));
         }
