@@ -42,7 +42,8 @@ enum Attacker {
     Absent,
     Scheduled(Box<Schedule>),
     Insider(Insider),
-    /// Strikes when a round's first vote is sent, because then nearly all proposals are out.
+    /// Strikes at a round's first vote, and again when half have voted and every proposal that can
+    /// still win is out.
     Traffic {
         ranker: Ranker,
         next_strike: Option<(Round, u64)>,
@@ -68,7 +69,9 @@ pub struct Attack {
     /// Whether the scored suspects are the attacker's victims, and not those of a later replay.
     records_suspects: bool,
     silenced: MemberSet,
+    /// The newest round with a vote, and its voters so far.
     voted_round: Round,
+    voters: MemberSet,
     finalized_round: Round,
     guesses: BTreeMap<Round, Guess>,
     log: RoundLog,
@@ -117,6 +120,7 @@ impl Attack {
             ring_keys: load_ring_keys(&deployment.cluster, observed)?,
             silenced: MemberSet::default(),
             voted_round: 0,
+            voters: MemberSet::default(),
             finalized_round: 0,
             guesses: BTreeMap::new(),
             log: RoundLog { has_capture, ..RoundLog::default() },
@@ -170,10 +174,8 @@ impl Attack {
             Event::Flush { validator, step_round, unix_us, has_vote } => {
                 let is_silenced = self.silenced.contains(validator);
                 self.tracker.add_flush(validator, Flush { unix_us, step_round, is_silenced });
-                if let Some(round) =
-                    step_round.filter(|round| has_vote && *round > self.voted_round)
-                {
-                    self.handle_first_vote(round, unix_us);
+                if let Some(round) = step_round.filter(|_| has_vote) {
+                    self.handle_vote(validator, round, unix_us);
                 }
             }
             Event::Finalized { round, tag } if round > self.finalized_round => {
@@ -192,9 +194,16 @@ impl Attack {
         }
     }
 
-    fn handle_first_vote(&mut self, round: Round, unix_us: u64) {
-        self.voted_round = round;
-        if let Attacker::Traffic { next_strike, .. } = &mut self.attacker {
+    fn handle_vote(&mut self, validator: MemberIndex, round: Round, unix_us: u64) {
+        if round > self.voted_round {
+            (self.voted_round, self.voters) = (round, MemberSet::default());
+        }
+        let half_count = self.ring_keys.len().saturating_sub(self.silenced.len()) / 2;
+        if let Attacker::Traffic { next_strike, .. } = &mut self.attacker
+            && round == self.voted_round
+            && self.voters.insert(validator)
+            && [1, half_count].contains(&self.voters.len())
+        {
             *next_strike = Some((round, unix_us + CAPTURE_DELAY_US));
         }
     }

@@ -14,6 +14,8 @@ const PROPOSER_HISTORY_LENGTH: usize = 31;
 const GROUP_WIDTH_US: u64 = 6000;
 /// The least lead that is not send jitter.
 const MIN_LEAD_US: u64 = 1000;
+/// The number of validators with the most similar timing that a frame's size is compared with.
+const PEER_COUNT: usize = 9;
 
 /// Returns one candidate's value, or `None` if it was not observed. The second argument has all of
 /// the round's candidates.
@@ -37,12 +39,13 @@ pub struct Detector {
     measure: Measure,
 }
 
-pub const DETECTORS: [Detector; 10] = [
+pub const DETECTORS: [Detector; 11] = [
     Detector::new("first_large_sender", Reference::Round, |seen, _| {
         Some((seen.start_us + u64::from(seen.first_large_us?)) as f64)
     }),
     Detector::new("earliest_sender", Reference::Round, measure_start),
     Detector::new("most_bytes", Reference::Round, measure_bytes),
+    Detector::new("more_bytes_than_peers", Reference::Round, measure_bytes_against_peers),
     Detector::new("precedes_votes", Reference::Round, measure_time_to_first_vote),
     Detector::new("leads_a_group", Reference::Round, measure_group_position),
     Detector::new("earlier_than_usual", Reference::Validator, measure_start),
@@ -188,6 +191,20 @@ fn measure_start(seen: &Observation, _: &[Observation]) -> Option<f64> {
 
 fn measure_bytes(seen: &Observation, _: &[Observation]) -> Option<f64> {
     Some(-f64::from(seen.frame_bytes))
+}
+
+/// A frame acknowledges what arrived since its sender's previous step, so validators that took both
+/// steps at similar times send frames of similar sizes.
+fn measure_bytes_against_peers(seen: &Observation, all: &[Observation]) -> Option<f64> {
+    let get_previous_us =
+        |seen: &Observation| seen.start_us.saturating_sub(seen.gap_before_us.into());
+    let mut peers: Vec<_> = all.iter().filter(|other| other.validator != seen.validator).collect();
+    peers.sort_unstable_by_key(|other| {
+        other.start_us.abs_diff(seen.start_us)
+            + get_previous_us(other).abs_diff(get_previous_us(seen))
+    });
+    let sizes = peers.iter().take(PEER_COUNT).map(|peer| peer.frame_bytes).collect();
+    Some(f64::from(find_median(sizes, Ord::cmp)?) - f64::from(seen.frame_bytes))
 }
 
 fn measure_time_to_first_vote(seen: &Observation, all: &[Observation]) -> Option<f64> {
