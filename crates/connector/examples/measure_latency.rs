@@ -1,8 +1,8 @@
 //! Measures the latency that a running connector adds to the client library.
 //!
-//! Each mode offers the same open-loop load of 2,048-byte payloads to a running cluster. Latency
-//! runs from a transfer's scheduled time to its settled outcome. The modes alternate, and any
-//! outcome but `settled` fails the run.
+//! Each run offers an open-loop load of 2,048-byte payloads through the connector and, at the same
+//! time, an equal load through the library, so that both see the same ledger and machine. Latency
+//! runs from a transfer's scheduled time to its outcome. Any outcome but `settled` fails the run.
 
 use std::{
     fs,
@@ -40,7 +40,7 @@ struct Arguments {
     config: PathBuf,
     #[arg(long, default_value = "http://127.0.0.1:8020")]
     url: String,
-    /// Transfers per second.
+    /// Transfers per second on each of the two paths.
     #[arg(long, default_value_t = 10_000)]
     rate: u32,
     /// Measured seconds of each run.
@@ -48,7 +48,7 @@ struct Arguments {
     duration: u64,
     #[arg(long, default_value_t = 3)]
     repeats: usize,
-    #[arg(long, value_delimiter = ',', default_value = "library,single,batch,iso20022")]
+    #[arg(long, value_delimiter = ',', default_value = "single,batch,iso20022")]
     modes: Vec<Mode>,
 }
 
@@ -79,14 +79,22 @@ async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     rlimit::increase_nofile_limit(u64::MAX)?;
     let sender = Arc::new(Sender::new(&arguments)?);
-    println!("mode,transfer_count,p50_ms,p99_ms,max_ms");
+    println!("mode,library_p50_ms,connector_p50_ms,library_p99_ms,connector_p99_ms,added_p99_ms");
     for mode in arguments.modes.repeat(arguments.repeats) {
-        let latencies = measure_mode(&sender, mode, &arguments).await?;
-        let [p50, p99, max] = [50, 99, 100]
-            .map(|percent| latencies[(latencies.len() - 1) * percent / 100].as_secs_f64() * 1000.0);
-        println!("{mode:?},{},{p50:.1},{p99:.1},{max:.1}", latencies.len());
+        let (library, connector) = tokio::try_join!(
+            measure_mode(&sender, Mode::Library, &arguments),
+            measure_mode(&sender, mode, &arguments)
+        )?;
+        let [library_p50, library_p99] = [50, 99].map(|rank| get_percentile_ms(&library, rank));
+        let [p50, p99] = [50, 99].map(|rank| get_percentile_ms(&connector, rank));
+        let added = p99 - library_p99;
+        println!("{mode:?},{library_p50:.1},{p50:.1},{library_p99:.1},{p99:.1},{added:.1}");
     }
     Ok(())
+}
+
+fn get_percentile_ms(sorted: &[Duration], rank: usize) -> f64 {
+    sorted[(sorted.len() - 1) * rank / 100].as_secs_f64() * 1000.0
 }
 
 /// Returns the transfers' latencies in ascending order.
