@@ -2,7 +2,7 @@
 
 ## A tree, not generated types
 
-Ten public sample messages span six versions, three envelopes, namespace prefixes, and one message without a `Document` element.
+Ten public sample messages span seven versions, three envelopes, namespace prefixes, and one message without a `Document` element.
 Types generated from the schemas need one set for each version and refuse the next one. Settlement needs about a dozen elements, whose
 names barely change. So the parser finds the `GrpHdr` by its namespace and reads direct children by local name. All 12 transactions of
 the samples give their documented id, parties, amount and currency. Their pacs.002 answers, and a camt.053, validate against the
