@@ -6,12 +6,14 @@ use pelham_types::EncodedBundle;
 
 use super::{Behavior, Context};
 
-const REPLAY_DELAY_US: u64 = 3_000_000;
-const MAX_HELD_BUNDLES: usize = 16;
+/// The delays of successive replays of a bundle. After the first, its IDs are on disk.
+const REPLAY_DELAYS_US: [u64; 3] = [3_000_000, 12_000_000, 60_000_000];
+const MAX_REPLAYS: usize = 96;
 
 #[derive(Default)]
 pub(crate) struct CensorGateway {
-    held: VecDeque<(u64, Arc<EncodedBundle>)>,
+    /// The planned replays, by ascending time.
+    replays: VecDeque<(u64, Arc<EncodedBundle>)>,
     /// The bundle that is in the queue for a replay.
     replayed: Option<Arc<EncodedBundle>>,
 }
@@ -23,12 +25,14 @@ impl Behavior for CensorGateway {
         for encoded in queue.take_batch() {
             if self.replayed.as_ref().is_some_and(|replayed| Arc::ptr_eq(replayed, &encoded)) {
                 unsent_replay = Some(encoded);
-            } else if self.held.len() < MAX_HELD_BUNDLES {
-                self.held.push_back((now_us + REPLAY_DELAY_US, encoded));
+            } else if self.replays.len() < MAX_REPLAYS {
+                let replays = REPLAY_DELAYS_US.map(|delay_us| (now_us + delay_us, encoded.clone()));
+                self.replays.extend(replays);
+                self.replays.make_contiguous().sort_by_key(|(at_us, _)| *at_us);
             }
         }
         self.replayed = unsent_replay
-            .or_else(|| Some(self.held.pop_front_if(|(at_us, _)| *at_us <= now_us)?.1));
+            .or_else(|| Some(self.replays.pop_front_if(|(at_us, _)| *at_us <= now_us)?.1));
         self.replayed.iter().for_each(|encoded| _ = queue.push(encoded.clone()));
     }
 }
