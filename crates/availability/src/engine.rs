@@ -187,8 +187,14 @@ impl Availability {
 
     /// Verifies the received batches, as far as the validator's capacity allows. The caller must
     /// fsync the result before it sends the next result of [`Self::take_messages`].
-    pub fn accept_batches(&mut self, now_us: u64) -> Vec<AcceptedBatch> {
-        let batches = self.inbox.verify_batches(now_us);
+    ///
+    /// If `has_old_id` is true for a batch, its author's batches are dropped for a while.
+    pub fn accept_batches(
+        &mut self,
+        now_us: u64,
+        has_old_id: impl FnMut(&Batch) -> bool,
+    ) -> Vec<AcceptedBatch> {
+        let batches = self.inbox.verify_batches(now_us, has_old_id);
         batches.iter().for_each(|accepted| self.mark_stored(accepted.batch.id));
         batches
     }

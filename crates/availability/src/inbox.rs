@@ -9,6 +9,8 @@ use crate::budget::Budget;
 
 /// The total weight that may wait from one author, in batches of the largest weight.
 const MAX_WAITING_BATCHES_PER_AUTHOR: u32 = 4;
+/// The time for which an author's batches are dropped after one had an old transfer ID.
+const SUSPENSION_US: u64 = 10_000_000;
 
 /// A valid batch with this validator's chunks. It must be fsynced before its ACK is sent.
 pub struct AcceptedBatch {
@@ -32,6 +34,7 @@ pub(crate) struct Inbox {
     budget: Budget,
     waiting: Vec<WaitingBatch>,
     waiting_weights: Vec<u32>,
+    suspended_until_us: Vec<u64>,
     /// The number of bundles that have arrived since the last verification.
     pub new_bundle_count: usize,
     /// Authors that sent an invalid batch. Their later batches are ignored.
@@ -45,6 +48,7 @@ impl Inbox {
             budget: Budget::new(member_count, network.genesis.max_batch_weight),
             waiting: Vec::new(),
             waiting_weights: vec![0; member_count],
+            suspended_until_us: vec![0; member_count],
             new_bundle_count: 0,
             faulty: MemberSet::default(),
             network,
@@ -97,17 +101,27 @@ impl Inbox {
     }
 
     /// Removes the batches that the budget admits, and returns the valid ones.
-    pub fn verify_batches(&mut self, now_us: u64) -> Vec<AcceptedBatch> {
+    pub fn verify_batches(
+        &mut self,
+        now_us: u64,
+        mut has_old_id: impl FnMut(&Batch) -> bool,
+    ) -> Vec<AcceptedBatch> {
         self.new_bundle_count = 0;
-        let hash_batch = |WaitingBatch { batch, chunks, .. }| AcceptedBatch {
-            batch: Arc::new(HashedBatch::new(&self.network.id, batch)),
-            chunks,
-        };
         let admitted = take_admitted(&mut self.waiting, &mut self.budget, now_us);
-        for waiting in &admitted {
-            self.waiting_weights[usize::from(waiting.batch.name.author)] -= waiting.weight;
+        let mut batches = Vec::new();
+        for WaitingBatch { batch, chunks, weight } in admitted {
+            let author = usize::from(batch.name.author);
+            self.waiting_weights[author] -= weight;
+            if now_us < self.suspended_until_us[author] {
+                continue;
+            }
+            if has_old_id(&batch) {
+                self.suspended_until_us[author] = now_us + SUSPENSION_US;
+                continue;
+            }
+            let batch = Arc::new(HashedBatch::new(&self.network.id, batch));
+            batches.push(AcceptedBatch { batch, chunks });
         }
-        let mut batches: Vec<_> = admitted.into_iter().map(hash_batch).collect();
         let are_signatures_valid = self.has_valid_signatures(&batches);
         batches.retain(|accepted| {
             let is_valid = self.has_valid_chunks(accepted)

@@ -5,11 +5,12 @@ use std::{
     sync::Arc,
 };
 
-use pelham_types::{Bundle, EncodedBundle, MemberIndex};
+use pelham_types::{Bundle, EncodedBundle, Height, MemberIndex, REPEAT_WINDOW_ROUNDS, Round};
 
 #[derive(Default)]
 struct DebtorQueue {
-    bundles: VecDeque<Arc<EncodedBundle>>,
+    /// Each with the height up to which none of its IDs has an entry.
+    bundles: VecDeque<(Arc<EncodedBundle>, Height)>,
     weight: u32,
 }
 
@@ -47,8 +48,9 @@ impl BundleQueue {
             || (is_below_share && self.total_weight < 2 * limit + Bundle::MAX_WEIGHT)
     }
 
-    /// Queues `encoded`, or returns false if the gateway must refuse it as overload.
-    pub fn push(&mut self, encoded: Arc<EncodedBundle>) -> bool {
+    /// Queues `encoded`, or returns false if the gateway must refuse it as overload. The caller
+    /// must have checked that none of its IDs has an entry up to `checked_height`.
+    pub fn push(&mut self, encoded: Arc<EncodedBundle>, checked_height: Height) -> bool {
         let (debtor, weight) = (encoded.bundle.debtor, encoded.bundle.get_weight());
         if !self.has_capacity(debtor, weight) {
             return false;
@@ -57,10 +59,27 @@ impl BundleQueue {
         if queue.bundles.is_empty() {
             self.rotation.push_back(debtor);
         }
-        queue.bundles.push_back(encoded);
+        queue.bundles.push_back((encoded, checked_height));
         queue.weight += weight;
         self.total_weight += weight;
         true
+    }
+
+    /// Drops the bundles that may have an old ID in `round`, for which peers would suspend this
+    /// validator. Their clients resubmit them.
+    pub fn drop_stale_bundles(&mut self, round: Round) {
+        self.rotation.retain(|debtor| {
+            let queue = self.debtors.entry(*debtor).or_default();
+            queue.bundles.retain(|(encoded, checked_height)| {
+                let is_stale = *checked_height < round.saturating_sub(REPEAT_WINDOW_ROUNDS);
+                if is_stale {
+                    queue.weight -= encoded.bundle.get_weight();
+                    self.total_weight -= encoded.bundle.get_weight();
+                }
+                !is_stale
+            });
+            !queue.bundles.is_empty()
+        });
     }
 
     /// Removes the bundles of one batch, taking one from each debtor in turn.
@@ -68,8 +87,8 @@ impl BundleQueue {
         let (mut bundles, mut remaining_weight) = (Vec::new(), self.max_batch_weight);
         while let Some(&debtor) = self.rotation.front()
             && let Some(queue) = self.debtors.get_mut(&debtor)
-            && let Some(encoded) =
-                queue.bundles.pop_front_if(|next| next.bundle.get_weight() <= remaining_weight)
+            && let Some((encoded, _)) =
+                queue.bundles.pop_front_if(|(next, _)| next.bundle.get_weight() <= remaining_weight)
         {
             let weight = encoded.bundle.get_weight();
             remaining_weight -= weight;

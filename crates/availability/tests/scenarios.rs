@@ -66,7 +66,7 @@ impl Scenario {
         message: &AvailabilityMessage,
     ) -> Vec<AvailabilityMessage> {
         peers.for_each(|peer| self.availability.handle_message(peer, message.clone()));
-        self.availability.accept_batches(0);
+        self.availability.accept_batches(0, |_| false);
         self.availability.take_messages()
     }
 }
@@ -170,9 +170,36 @@ fn full_queue_refuses_the_heavy_debtor_but_serves_a_small_one() {
     let scenario = Scenario::new();
     let mut queue = BundleQueue::new(600);
     let heavy = Arc::new(scenario.build_bundle(1, 184));
-    assert_eq!([(); 4].map(|()| queue.push(heavy.clone())), [true, true, true, false]);
-    assert!(queue.push(Arc::new(scenario.build_bundle(2, 1))));
+    assert_eq!([(); 4].map(|()| queue.push(heavy.clone(), 0)), [true, true, true, false]);
+    assert!(queue.push(Arc::new(scenario.build_bundle(2, 1)), 0));
     let mut take_debtors =
         || Vec::from_iter(queue.take_batch().iter().map(|encoded| encoded.bundle.debtor));
     assert_eq!([take_debtors(), take_debtors(), take_debtors()], [vec![1, 2, 1], vec![1], vec![]]);
+}
+
+#[test]
+fn old_id_suspends_the_author_for_ten_seconds() {
+    let mut scenario = Scenario::new();
+    scenario.availability.advance_round(3);
+    let arrivals = [(1, 0, true), (2, 9_999_999, false), (3, 10_000_000, false)];
+    let accepted_counts = arrivals.map(|(round, now_us, has_old_id)| {
+        let (_, message) = scenario.build_batch(round, scenario.build_bundle(1, 1), 0);
+        scenario.availability.handle_message(AUTHOR, message);
+        scenario.availability.accept_batches(now_us, |_| has_old_id).len()
+    });
+    assert_eq!(accepted_counts, [0, 0, 1]);
+    assert!(scenario.availability.get_faulty().is_empty());
+}
+
+#[test]
+fn queue_drops_bundles_that_were_checked_before_the_repeat_window() {
+    let scenario = Scenario::new();
+    let mut queue = BundleQueue::new(600);
+    for (debtor, checked_height) in [(1, 7), (2, 7), (2, 8)] {
+        assert!(queue.push(Arc::new(scenario.build_bundle(debtor, 184)), checked_height));
+    }
+    queue.drop_stale_bundles(8 + pelham_types::REPEAT_WINDOW_ROUNDS);
+    assert!(queue.has_capacity(2, 400));
+    assert_eq!(Vec::from_iter(queue.take_batch().iter().map(|x| x.bundle.debtor)), [2]);
+    assert!(queue.is_empty());
 }

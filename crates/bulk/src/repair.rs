@@ -61,7 +61,10 @@ impl LoadMeter {
         let (sample, elapsed) = (Self::new(store), self.sampled_at.elapsed());
         if elapsed >= LOAD_SAMPLE_INTERVAL && sample.height > self.height {
             let rate = (sample.entry_count - self.entry_count) as f64 / elapsed.as_secs_f64();
-            *self = Self { entries_per_second: rate.max(self.entries_per_second * LOAD_RETENTION), ..sample };
+            *self = Self {
+                entries_per_second: rate.max(self.entries_per_second * LOAD_RETENTION),
+                ..sample
+            };
         }
         (MAX_CPU_SHARE * LIGHT_LOAD_PER_SECOND / self.entries_per_second)
             .clamp(MIN_CPU_SHARE, MAX_CPU_SHARE)

@@ -43,8 +43,12 @@ use self::{
 pub trait BundleSink: Send + Sync {
     /// Returns whether [`Self::submit_bundle`] would admit such a bundle now. It must be cheap.
     fn check_capacity(&self, debtor: MemberIndex, weight: u32) -> Result<(), Refusal>;
-    /// Queues a checked bundle.
-    fn submit_bundle(&self, bundle: Arc<EncodedBundle>) -> Result<(), Refusal>;
+    /// Queues a valid bundle, none of whose ids has an entry up to `checked_height`.
+    fn submit_bundle(
+        &self,
+        bundle: Arc<EncodedBundle>,
+        checked_height: Height,
+    ) -> Result<(), Refusal>;
     /// Returns whether the validator has caught up, so that it may answer clients.
     fn is_ready(&self) -> bool;
 }

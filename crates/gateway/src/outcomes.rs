@@ -91,7 +91,8 @@ impl Gateway {
         groups
     }
 
-    /// Sends the certified entries of `waiter`'s ids, in one message for each block.
+    /// Sends the certified entries of `waiter`'s ids, in one message for each block, and then
+    /// `PartlyExecuted` if some ids have none.
     pub(crate) async fn answer_from_index(self: Arc<Self>, waiter: Waiter, carriers: MemberSet) {
         if let Err(refusal) = self.send_indexed_entries(&waiter, carriers).await {
             waiter.requester.send_message(&ServerMessage::Refused(refusal));
@@ -110,6 +111,7 @@ impl Gateway {
             gateway.store.find_transfers(member, &ids).map_err(report_store_error)
         };
         let cursors = self.run_paced(&quota.read_pacer, find_cursors).await?;
+        let is_partial = cursors.contains(&None);
         let mut cursors: Vec<Cursor> = cursors.into_iter().flatten().collect();
         cursors.sort_unstable();
         cursors.dedup();
@@ -121,6 +123,9 @@ impl Gateway {
             let prove_entries = move |gateway: &Self| gateway.prove_entries(&group);
             let entries = Box::new(self.run_paced(&quota.read_pacer, prove_entries).await?);
             waiter.requester.send_message(&ServerMessage::Outcomes { entries, carriers });
+        }
+        if is_partial {
+            waiter.requester.send_message(&ServerMessage::PartlyExecuted);
         }
         Ok(())
     }

@@ -2,6 +2,9 @@
 //!
 //! A request is registered as a waiter first and checked against the ID index second. Its bundle
 //! is therefore found either in the index or in a block that is certified later.
+//!
+//! A bundle with any certified id is never queued: a repeated id can cost every validator a disk
+//! read, and peers suspend the author of an old one.
 
 use std::{sync::Arc, time::Duration};
 
@@ -26,7 +29,7 @@ enum Admission {
     Queued,
     /// The waiter is answered when the bundle is certified.
     Waiting,
-    /// All ids already have certified outcomes.
+    /// All ids of an awaited bundle, or some ids of a submitted one, have certified outcomes.
     Executed(Digest),
 }
 
@@ -80,7 +83,13 @@ impl Gateway {
             if !(1..=Bundle::MAX_INSTRUCTIONS).contains(&ids.len()) {
                 return Err(refuse_bundle(BundleError::InstructionCount(ids.len())));
             }
-            gateway.register_waiter(&job_requester, digest, ids.into())
+            let ids: Arc<[TransferId]> = ids.into();
+            gateway.register_waiter(&job_requester, digest, Arc::clone(&ids))?;
+            // A new bundle costs one look-up, because its first id is absent.
+            let member = job_requester.session.member;
+            let is_executed = gateway.count_executed(member, &ids[..1])? == 1
+                && gateway.count_executed(member, &ids)? == ids.len();
+            Ok(if is_executed { Admission::Executed(digest) } else { Admission::Waiting })
         });
         let (result, cost) = job.await;
         pacer.charge_request(cost);
@@ -109,12 +118,17 @@ impl Gateway {
         let encoded =
             Arc::new(EncodedBundle::new(&self.network, bundle, &payloads).map_err(refuse_bundle)?);
         let digest = encoded.digest;
-        let ids = encoded.bundle.instructions.iter().map(|instruction| instruction.id).collect();
-        let admission = self.register_waiter(requester, digest, ids)?;
-        if matches!(admission, Admission::Executed(_)) || self.waiters.lock().is_queued(&digest) {
-            return Ok(admission);
+        let instructions = encoded.bundle.instructions.iter();
+        let ids: Arc<[TransferId]> = instructions.map(|instruction| instruction.id).collect();
+        self.register_waiter(requester, digest, Arc::clone(&ids))?;
+        let checked_height = self.store.get_certified_height();
+        if self.count_executed(encoded.bundle.debtor, &ids)? > 0 {
+            return Ok(Admission::Executed(digest));
         }
-        if let Err(refusal) = self.sink.submit_bundle(Arc::clone(&encoded)) {
+        if self.waiters.lock().is_queued(&digest) {
+            return Ok(Admission::Waiting);
+        }
+        if let Err(refusal) = self.sink.submit_bundle(Arc::clone(&encoded), checked_height) {
             self.waiters.lock().remove_waiter(digest, requester);
             return Err(refusal);
         }
@@ -123,33 +137,29 @@ impl Gateway {
         Ok(Admission::Queued)
     }
 
-    /// Adds a waiter for `ids`, which must not be empty, and checks whether they are executed.
-    /// Blocks.
+    /// Returns the number of `ids` that have certified outcomes. Blocks.
+    fn count_executed(&self, debtor: MemberIndex, ids: &[TransferId]) -> Result<usize, Refusal> {
+        let cursors = self.store.find_transfers(debtor, ids).map_err(report_store_error)?;
+        Ok(cursors.iter().flatten().count())
+    }
+
     fn register_waiter(
         &self,
         requester: &Requester,
         digest: Digest,
         ids: Arc<[TransferId]>,
-    ) -> Result<Admission, Refusal> {
-        let (member, quota) = (requester.session.member, &requester.session.quota);
-        let permit = Arc::clone(&quota.awaited_ids)
+    ) -> Result<(), Refusal> {
+        let permit = Arc::clone(&requester.session.quota.awaited_ids)
             .try_acquire_many_owned(ids.len().max(MIN_CHARGED_IDS) as u32)
             .map_err(|_| Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS })?;
         let waiter = Waiter {
             requester: requester.clone(),
-            ids: Arc::clone(&ids),
+            ids,
             registered_at: Instant::now(),
             _permit: permit,
         };
         self.waiters.lock().insert_waiter(digest, waiter);
-        // A new bundle costs one look-up, because its first id is absent.
-        for part in [&ids[..1], &ids[1..]] {
-            if self.store.find_transfers(member, part).map_err(report_store_error)?.contains(&None)
-            {
-                return Ok(Admission::Waiting);
-            }
-        }
-        Ok(Admission::Executed(digest))
+        Ok(())
     }
 
     fn finish_request(self: &Arc<Self>, requester: &Requester, result: Result<Admission, Refusal>) {

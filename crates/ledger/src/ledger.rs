@@ -69,27 +69,12 @@ impl Ledger {
         bundles: impl Iterator<Item = &'a Bundle> + Clone,
         index: &mut Index,
     ) -> Result<Execution, Index::Error> {
-        self.execute_with_repeats(block, bundles.map(|bundle| (bundle, false)), index)
-    }
-
-    /// Like [`Ledger::execute_block`], but skips the index for each bundle whose flag says that it
-    /// has been executed before.
-    pub fn execute_with_repeats<'a, Index: TransferIndex>(
-        &mut self,
-        block: &Block,
-        bundles: impl Iterator<Item = (&'a Bundle, bool)> + Clone,
-        index: &mut Index,
-    ) -> Result<Execution, Index::Error> {
         assert_eq!(block.get_parent_id(), self.get_last_block(), "blocks must execute in order");
         let time_ms = self.last_header.map_or(0, |header| header.time_ms).max(block.timestamp_ms);
-        let instruction_count = bundles.clone().map(|(bundle, _)| bundle.instructions.len()).sum();
+        let instruction_count = bundles.clone().map(|bundle| bundle.instructions.len()).sum();
         let mut entries = Vec::with_capacity(instruction_count);
         let mut outcomes = Vec::with_capacity(instruction_count);
-        for (bundle, is_repeat) in bundles {
-            if is_repeat {
-                outcomes.resize(outcomes.len() + bundle.instructions.len(), None);
-                continue;
-            }
+        for bundle in bundles {
             let (debtor, is_expired) = (bundle.debtor, time_ms > bundle.expires_at_ms);
             let balances = Arc::make_mut(&mut self.balances);
             index.prefetch_bundle(bundle);

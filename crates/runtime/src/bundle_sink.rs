@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pelham_gateway::BundleSink;
-use pelham_types::{EncodedBundle, MemberIndex, client_protocol::Refusal};
+use pelham_types::{EncodedBundle, Height, MemberIndex, client_protocol::Refusal};
 use pelham_validator::BundleQueue;
 
 use crate::{inbox::Inbox, status::StatusBoard};
@@ -33,10 +33,14 @@ impl BundleSink for QueueSink {
         self.refuse_unless(self.queue.lock().has_capacity(debtor, weight))
     }
 
-    fn submit_bundle(&self, bundle: Arc<EncodedBundle>) -> Result<(), Refusal> {
+    fn submit_bundle(
+        &self,
+        bundle: Arc<EncodedBundle>,
+        checked_height: Height,
+    ) -> Result<(), Refusal> {
         let mut queue = self.queue.lock();
         let was_empty = queue.is_empty();
-        self.refuse_unless(queue.push(bundle))?;
+        self.refuse_unless(queue.push(bundle, checked_height))?;
         drop(queue);
         if was_empty {
             self.inbox.wake_frame_thread();

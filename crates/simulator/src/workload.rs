@@ -14,6 +14,7 @@ use crate::{BundleTiming, Violation};
 
 struct PendingBundle {
     encoded: Arc<EncodedBundle>,
+    payloads: Vec<u8>,
     submitted_at_us: Option<u64>,
     resubmit_at_us: u64,
 }
@@ -60,7 +61,6 @@ impl Workload {
         let members = self.network.bounds.iter_members();
         let debtor =
             if rng.random_ratio(1, 4) { OPERATOR } else { rng.random_range(members.clone()) };
-        let key = self.client_keys.get(usize::from(debtor)).unwrap_or(&self.operator_key);
         let (mut instructions, mut payloads) = (Vec::new(), Vec::new());
         for index in 0..rng.random_range(1..4) {
             let is_repeat = index > 0 && rng.random_ratio(1, 4);
@@ -81,11 +81,34 @@ impl Workload {
             ));
             payloads.extend(payload);
         }
-        let bundle = Bundle::sign(&self.network, debtor, key, u64::MAX, instructions, &payloads);
-        let encoded = Arc::new(
-            EncodedBundle::new(&self.network, bundle, &payloads).expect("the bundle is valid"),
-        );
-        self.pending.push(PendingBundle { encoded, submitted_at_us: None, resubmit_at_us: now_us });
+        let encoded = self.sign_bundle(debtor, instructions, &payloads);
+        let (submitted_at_us, resubmit_at_us) = (None, now_us);
+        self.pending.push(PendingBundle { encoded, payloads, submitted_at_us, resubmit_at_us });
+    }
+
+    fn sign_bundle(
+        &self,
+        debtor: MemberIndex,
+        instructions: Vec<Instruction>,
+        payloads: &[u8],
+    ) -> Arc<EncodedBundle> {
+        let key = self.client_keys.get(usize::from(debtor)).unwrap_or(&self.operator_key);
+        let bundle = Bundle::sign(&self.network, debtor, key, u64::MAX, instructions, payloads);
+        Arc::new(EncodedBundle::new(&self.network, bundle, payloads).expect("the bundle is valid"))
+    }
+
+    /// Signs `pending` again without its certified IDs, which no honest gateway disseminates.
+    fn remove_certified_ids(&self, pending: &mut PendingBundle) {
+        let bundle = &pending.encoded.bundle;
+        let (instructions, payloads): (Vec<Instruction>, Vec<&[u8]>) = (bundle.instructions.iter())
+            .zip(bundle.iter_payload_ranges())
+            .filter(|(instruction, _)| !self.cursors.contains_key(&(bundle.debtor, instruction.id)))
+            .map(|(instruction, range)| (*instruction, &pending.payloads[range]))
+            .unzip();
+        if instructions.len() < bundle.instructions.len() {
+            pending.payloads = payloads.concat();
+            pending.encoded = self.sign_bundle(bundle.debtor, instructions, &pending.payloads);
+        }
     }
 
     /// Returns a bundle that was certified at any earlier time, to be replayed.
@@ -99,12 +122,15 @@ impl Workload {
         now_us: u64,
         mut submit: impl FnMut(Arc<EncodedBundle>) -> bool,
     ) {
-        for pending in self.pending.iter_mut().filter(|pending| pending.resubmit_at_us <= now_us) {
+        let mut all_pending = std::mem::take(&mut self.pending);
+        for pending in all_pending.iter_mut().filter(|pending| pending.resubmit_at_us <= now_us) {
+            self.remove_certified_ids(pending);
             if submit(pending.encoded.clone()) {
                 pending.submitted_at_us.get_or_insert(now_us);
                 pending.resubmit_at_us = now_us + self.resubmit_interval_us;
             }
         }
+        self.pending = all_pending;
     }
 
     /// Records the next certified block.

@@ -112,6 +112,8 @@ fn corruption_of_any_page_is_an_error_and_never_a_wrong_answer() {
         let (mut index, _) = open_index(file_system.clone(), 1000)?;
         (0..500).try_for_each(|sequence| {
             assert_eq!(index.get_or_insert(3, get_random_id(sequence), 0)?, Some(sequence));
+            // Only a search that finds nothing loads the filter's pages.
+            assert_eq!(index.get(3, get_random_id(500 + sequence))?, None);
             Ok(())
         })
     };

@@ -1,4 +1,4 @@
-//! CPU time per transfer of execution, of serving old batches and of rebuilding old blocks.
+//! CPU time per transfer of sampling, execution, serving old batches and rebuilding old blocks.
 //!
 //! The workload is a minute at 30,000 transfers/s: 900 blocks of 60 batches of 33 transfers, with
 //! 2 KiB payloads, on the disk of the temporary directory.
@@ -75,9 +75,13 @@ fn run_workload(chain: &TestChain) {
         TestValidator::open(disk.clone(), chain.network.clone(), 0, StoreConfig::default()).unwrap()
     };
     let mut validator = open_validator();
-    let [mut execution, mut jobs, mut serving, mut rebuilding]: [Timer; 4] = Default::default();
+    let [mut sampling, mut execution, mut jobs, mut serving, mut rebuilding]: [Timer; 5] =
+        Default::default();
     for height in 1..=BLOCK_COUNT {
         let task = validator.log_block(chain.get_block(height), true).unwrap();
+        let mut batches = chain.get_block(height).batches.iter().map(|(hashed, _)| &hashed.batch);
+        let (store, rng) = (&validator.store, &mut rand::rng());
+        sampling.measure_call(|| batches.any(|batch| store.sample_old_ids(batch, rng).unwrap()));
         execution.measure_call(|| validator.executor.handle_task(task).unwrap());
         jobs.measure_call(|| validator.executor.take_job().map(|x| x.run().unwrap()));
     }
@@ -93,6 +97,7 @@ fn run_workload(chain: &TestChain) {
         serving.measure_call(|| wire::encode_message(&store.handle_peer_request(&request)));
         rebuilding.measure_call(|| store.get_block(height).unwrap());
     }
+    sampling.print_result("sampling for old IDs");
     execution.print_result("execution");
     jobs.print_result("checkpoints and index jobs");
     serving.print_result("serving old batches");

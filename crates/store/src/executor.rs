@@ -13,7 +13,6 @@ use crate::{
     executed_block::iter_bundles,
     history::{BatchReference, HistoryWriter},
     recent_batches::RecentBatches,
-    recent_bundles::RecentBundles,
 };
 
 /// The most certificates that wait for their heights to be executed. The highest are dropped.
@@ -41,9 +40,10 @@ pub struct Executor {
     config: StoreConfig,
     state: SavedState,
     index: DiskIndex,
+    /// False until the first block, because restoring reads the log, which is attached later.
+    has_restored_ids: bool,
     history_writer: HistoryWriter,
     recent_batches: RecentBatches,
-    recent_bundles: RecentBundles,
     early_certificates: BTreeMap<Height, CertifiedHeader>,
 }
 
@@ -70,8 +70,8 @@ impl Executor {
             config,
             state,
             index: DiskIndex(index),
+            has_restored_ids: false,
             recent_batches: RecentBatches::default(),
-            recent_bundles: RecentBundles::default(),
             early_certificates: BTreeMap::new(),
         })
     }
@@ -119,6 +119,7 @@ impl Executor {
             return Err(StoreError::InvalidTask { height, last_block });
         }
         self.adopt_late_chunks(&mut batches);
+        self.retain_recent_ids(height)?;
         let previous_interval = self.compute_checkpoint_interval();
         let header = self.execute_block(block, batches)?;
         self.state.replay_position = replay_position;
@@ -141,6 +142,15 @@ impl Executor {
         (phase + blocks + entries) as u64
     }
 
+    /// Keeps in memory the IDs that the block at `height` and later ones may repeat.
+    fn retain_recent_ids(&mut self, height: Height) -> Result<()> {
+        if !std::mem::replace(&mut self.has_restored_ids, true) {
+            self.index.0.restore_retained(self.store.iter_retained_ids(height));
+        }
+        self.index.0.retain_values_from(self.store.get_first_retained_sequence(height)?);
+        Ok(())
+    }
+
     /// Uses the records with chunks that have arrived since the task was created.
     fn adopt_late_chunks(&self, batches: &mut [StoredBatch]) {
         for batch in batches.iter_mut().filter(|batch| !batch.has_chunks) {
@@ -161,10 +171,7 @@ impl Executor {
             executed.extend((!is_skipped).then_some(batch));
         }
         let contents = self.store.load_batches(&executed)?;
-        let digests = contents.iter().flat_map(|batch| &batch.bundle_digests);
-        let is_repeat = digests.map(|digest| self.recent_bundles.record_execution(*digest));
-        let bundles: Vec<_> = iter_bundles(&contents).zip(is_repeat).collect();
-        let execution = ledger.execute_with_repeats(block, bundles.into_iter(), &mut self.index)?;
+        let execution = ledger.execute_block(block, iter_bundles(&contents), &mut self.index)?;
         let (header, balances) = (execution.header, ledger.get_balances().clone());
         let history = &self.store.history;
         self.history_writer.append_block(history, block, references, &execution, &balances)?;

@@ -183,7 +183,7 @@ impl Store {
         Ok(HeaderProof { header: read_header(height)?, later_headers: later_headers?, certificate })
     }
 
-    fn load_block(&self, height: Height) -> Result<Arc<ExecutedBlock>> {
+    pub(crate) fn load_block(&self, height: Height) -> Result<Arc<ExecutedBlock>> {
         if let Some(block) = self.get_cached_block(height) {
             return Ok(block);
         }

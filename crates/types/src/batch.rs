@@ -9,6 +9,9 @@ use crate::{Bundle, MemberIndex, Round};
 
 /// A batch may be included only in this many rounds after its own.
 pub const BATCH_WINDOW_ROUNDS: u64 = 32;
+/// A batch may repeat a transfer ID only if the ID's entry is fewer than this many heights before
+/// the batch's round. Validators that find an older one stop ACKing the author for a while.
+pub const REPEAT_WINDOW_ROUNDS: u64 = 32;
 
 /// A batch's name. At most one digest becomes available under each name.
 #[derive(

@@ -55,8 +55,8 @@ impl Cursor {
 pub enum ClientRequest {
     /// Asks for a `Heartbeat` now and then every [`HEARTBEAT_INTERVAL`].
     Subscribe,
-    /// Disseminates `bundle` with its concatenated `payloads`, unless all its ids have outcomes.
-    /// Answered like `Await`.
+    /// Disseminates `bundle` with its concatenated `payloads`, unless one of its ids has a
+    /// certified outcome. Answered like `Await`, or by `Outcomes` and then `PartlyExecuted`.
     Submit { bundle: Bundle, payloads: Bytes },
     /// Waits for the outcomes of the member's bundle. Answered by `Disseminated`, and by
     /// `Outcomes` until every id has one.
@@ -105,6 +105,9 @@ pub enum ServerMessage {
     Payloads(Vec<PayloadResult>),
     /// The request was not carried out.
     Refused(Refusal),
+    /// Some ids of the submitted bundle have the `Outcomes` that were just sent, so it was not
+    /// disseminated. The client signs a new bundle with the other ids.
+    PartlyExecuted,
 }
 
 /// The result of reading a payload.

@@ -25,7 +25,9 @@ mod transfer;
 pub mod wire;
 
 pub use amount::{AmountError, Currency, CurrencyCode};
-pub use batch::{BATCH_WINDOW_ROUNDS, Batch, BatchId, BatchName, HashedBatch};
+pub use batch::{
+    BATCH_WINDOW_ROUNDS, Batch, BatchId, BatchName, HashedBatch, REPEAT_WINDOW_ROUNDS,
+};
 pub use block::{Block, BlockId, FullBlock, Notarization, Proposal};
 pub use bundle::{Bundle, BundleError, EncodedBundle};
 pub use genesis::{FaultBounds, Genesis, GenesisError, Member, Timing};

@@ -16,7 +16,7 @@ const MAX_DISPATCHED_BLOCKS: u64 = 8;
 
 /// Finalized blocks, in height order, on their way to the executor.
 pub(crate) struct ExecutionQueue {
-    store: Arc<Store>,
+    pub store: Arc<Store>,
     blocks: VecDeque<Arc<FullBlock>>,
     /// The number of leading `blocks` whose missing batches have been reported.
     checked_count: usize,

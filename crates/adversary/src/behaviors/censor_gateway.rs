@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use pelham_types::EncodedBundle;
+use pelham_types::{EncodedBundle, Height};
 
 use super::{Behavior, Context};
 
@@ -33,6 +33,6 @@ impl Behavior for CensorGateway {
         }
         self.replayed = unsent_replay
             .or_else(|| Some(self.replays.pop_front_if(|(at_us, _)| *at_us <= now_us)?.1));
-        self.replayed.iter().for_each(|encoded| _ = queue.push(encoded.clone()));
+        self.replayed.iter().for_each(|encoded| _ = queue.push(encoded.clone(), Height::MAX));
     }
 }

@@ -73,6 +73,8 @@ pub(crate) enum GatewayEvent {
         bundle: BundleId,
         carriers: MemberSet,
     },
+    /// The gateway did not disseminate the bundle, because some of its ids have outcomes.
+    PartlyExecuted(BundleId),
     Refused {
         bundle: BundleId,
         retry_after_ms: u64,
@@ -145,6 +147,7 @@ impl Router {
         }
     }
 
+    /// Starts routing a bundle. It replaces an unfinished bundle with the same `id`.
     pub fn handle_bundle(&mut self, id: BundleId, weight: u32) {
         self.statistics.bundle_count += 1;
         self.pool.record_demand(weight);
@@ -185,6 +188,8 @@ impl Router {
                     route.record_carriers(gateway, carriers);
                 }
             }
+            // The claim is unproven or about a replaced bundle, so the timeouts decide.
+            GatewayEvent::PartlyExecuted(_) => {}
             GatewayEvent::Refused { bundle, retry_after_ms } => {
                 self.statistics.refusal_count += 1;
                 self.budget.record_congestion(now_ms);

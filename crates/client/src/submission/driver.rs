@@ -110,6 +110,14 @@ impl Driver {
         }
         match event {
             GatewayEvent::Outcomes { bundle, .. } => self.deliver_results(bundle, &ranges),
+            GatewayEvent::PartlyExecuted(id) => {
+                if let Some(bundle) = self.bundles.get_mut(&id)
+                    && bundle.sign_unanswered(&self.endpoint)
+                {
+                    self.router.handle_bundle(id, bundle.weight);
+                    return true;
+                }
+            }
             GatewayEvent::Closed | GatewayEvent::Misbehaved => drop(self.links.remove(&gateway)),
             _ => {}
         }

@@ -130,6 +130,7 @@ impl LinkTask {
                     ranges = self.verify_entries(*entries).await?;
                     GatewayEvent::Outcomes { bundle, carriers }
                 }
+                ServerMessage::PartlyExecuted => GatewayEvent::PartlyExecuted(bundle),
                 ServerMessage::Refused(Refusal::Overloaded { retry_after_ms }) => {
                     GatewayEvent::Refused { bundle, retry_after_ms: retry_after_ms.into() }
                 }

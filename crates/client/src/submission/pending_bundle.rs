@@ -27,7 +27,7 @@ pub(super) struct PendingBundle {
 impl PendingBundle {
     /// Hashes, encodes and signs `group`, which must fit in one bundle.
     pub fn sign(endpoint: &Endpoint, id: BundleId, group: Vec<(Transfer, Responder)>) -> Self {
-        let Endpoint { network, member, key, options, .. } = endpoint;
+        let options = &endpoint.options;
         let expiry_ms = u64::try_from(options.expiry.as_millis()).unwrap_or(u64::MAX);
         let expires_at_ms = (group.first().and_then(|(transfer, _)| transfer.expires_at_ms))
             .unwrap_or_else(|| get_unix_time_ms().saturating_add(expiry_ms));
@@ -39,22 +39,43 @@ impl PendingBundle {
             .map(|(transfer, responder)| (transfer.to_instruction(), Some(responder)))
             .collect();
         let instructions = transfers.iter().map(|(instruction, _)| *instruction).collect();
-        let bundle = Bundle::sign(network, *member, key, expires_at_ms, instructions, &payloads);
+        let (weight, submit_message, await_message) =
+            sign_requests(endpoint, id, expires_at_ms, instructions, payloads);
         transfers.sort_by_key(|(instruction, _)| instruction.id);
-
-        let bundle_digest = bundle.compute_digest(&network.id);
-        let ids = bundle.instructions.iter().map(|instruction| instruction.id).collect();
-        let encode_request = |request| Bytes::from(wire::encode_message(&(id, request)));
         Self {
             id,
-            weight: bundle.get_weight(),
+            weight,
             reserved_bytes,
             signed_at: Instant::now(),
-            submit_message: encode_request(ClientRequest::Submit { bundle, payloads }),
-            await_message: encode_request(ClientRequest::Await { bundle_digest, ids }),
+            submit_message,
+            await_message,
             unanswered_count: transfers.len(),
             transfers,
         }
+    }
+
+    /// Replaces the bundle with one of only its unanswered transfers, in the same order. Returns
+    /// false, and changes nothing, if none is answered.
+    pub fn sign_unanswered(&mut self, endpoint: &Endpoint) -> bool {
+        if self.unanswered_count == self.transfers.len() {
+            return false;
+        }
+        let Ok((_, ClientRequest::Submit { bundle, payloads })) =
+            wire::decode_message::<(BundleId, _)>(&self.submit_message)
+        else {
+            unreachable!("sign_requests encodes submit_message")
+        };
+        self.transfers.retain(|(_, responder)| responder.is_some());
+        let is_unanswered = |id| self.transfers.binary_search_by_key(&id, |item| item.0.id).is_ok();
+        let (instructions, payloads): (_, Vec<&[u8]>) = (bundle.instructions.iter())
+            .zip(bundle.iter_payload_ranges())
+            .filter(|(instruction, _)| is_unanswered(instruction.id))
+            .map(|(instruction, range)| (*instruction, &payloads[range]))
+            .unzip();
+        let payloads = payloads.concat().into();
+        (self.weight, self.submit_message, self.await_message) =
+            sign_requests(endpoint, self.id, bundle.expires_at_ms, instructions, payloads);
+        true
     }
 
     /// Answers every transfer with the id of `entry`, whose debtor must be the client's member.
@@ -76,6 +97,25 @@ impl PendingBundle {
     pub fn is_answered(&self) -> bool {
         self.unanswered_count == 0
     }
+}
+
+/// Signs a bundle, and returns its weight and its encoded `Submit` and `Await`.
+fn sign_requests(
+    Endpoint { network, member, key, .. }: &Endpoint,
+    id: BundleId,
+    expires_at_ms: u64,
+    instructions: Vec<Instruction>,
+    payloads: Bytes,
+) -> (u32, Bytes, Bytes) {
+    let bundle = Bundle::sign(network, *member, key, expires_at_ms, instructions, &payloads);
+    let bundle_digest = bundle.compute_digest(&network.id);
+    let ids = bundle.instructions.iter().map(|instruction| instruction.id).collect();
+    let encode_request = |request| Bytes::from(wire::encode_message(&(id, request)));
+    (
+        bundle.get_weight(),
+        encode_request(ClientRequest::Submit { bundle, payloads }),
+        encode_request(ClientRequest::Await { bundle_digest, ids }),
+    )
 }
 
 impl Drop for PendingBundle {

@@ -33,6 +33,28 @@ async fn concurrent_submissions_of_one_id_agree_on_the_first_entry() {
 }
 
 #[tokio::test]
+async fn partly_executed_bundle_is_signed_again_without_its_repeats() {
+    let fixture = Fixture::start().await;
+    fixture.start_certifying();
+    let client = fixture.create_client(2);
+    let transfers = ["a", "bb", "ccc", "dddd"].map(|x| Transfer::new(3, EUR, 1).with_payload(x));
+    for submitted in [&transfers[1..3], &transfers[..]] {
+        let pending = submitted.iter().map(|transfer| client.try_submit(transfer.clone()).unwrap());
+        for (pending, transfer) in Vec::from_iter(pending).into_iter().zip(submitted) {
+            let TransferResult::Certified(entry) = pending.await else { panic!("{transfer:?}") };
+            assert_eq!(entry.get_entry().instruction, transfer.to_instruction());
+        }
+    }
+    let chain = fixture.chain.lock();
+    let batches = (1..=chain.get_height()).flat_map(|height| &chain.get_block(height).batches);
+    let bundles = batches.flat_map(|(_, bundles)| bundles);
+    let mut executed = Vec::from_iter(bundles.map(|bundle| &bundle.bundle.instructions[..]));
+    executed.dedup();
+    let [first, second, third, fourth] = transfers.map(|transfer| transfer.to_instruction());
+    assert_eq!(executed, [[second, third], [first, fourth]]);
+}
+
+#[tokio::test]
 async fn handler_gets_each_result_once_under_backpressure_and_after_the_client_is_dropped() {
     const TRANSFER_COUNT: u64 = 1500;
     let fixture = Fixture::start().await;

@@ -19,7 +19,7 @@ use pelham_store::{
     testing::{TestBundle, TestChain, TestValidator},
 };
 use pelham_types::{
-    EncodedBundle, MemberIndex, MemberSet, Network,
+    EncodedBundle, Height, MemberIndex, MemberSet, Network,
     client_protocol::{BlockEntries, ClientRequest, MAX_MESSAGE_BYTES, Refusal, ServerMessage},
     wire,
 };
@@ -63,7 +63,7 @@ impl BundleSink for RecordingSink {
         self.refusal.lock().clone().map_or(Ok(()), Err)
     }
 
-    fn submit_bundle(&self, bundle: Arc<EncodedBundle>) -> Result<(), Refusal> {
+    fn submit_bundle(&self, bundle: Arc<EncodedBundle>, _: Height) -> Result<(), Refusal> {
         self.bundles.lock().push(bundle);
         Ok(())
     }

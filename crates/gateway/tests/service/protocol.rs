@@ -59,21 +59,35 @@ async fn repeated_submit_is_queued_once_and_answered_with_the_original_entries()
 }
 
 #[tokio::test]
-async fn bundle_with_some_repeats_gets_the_entries_of_both_blocks() {
+async fn bundle_whose_ids_repeat_after_queuing_gets_the_entries_of_both_blocks() {
     let fixture = Fixture::start().await;
-    let [old, new] = [0, 1].map(|_| fixture.chain.lock().generate_bundle(2, 3, 0));
-    fixture.certify_block(vec![old.clone()]);
-    let (old, new) = (old.bundle.instructions, new.bundle.instructions);
+    let [first, new] = [0, 1].map(|_| fixture.chain.lock().generate_bundle(2, 3, 0));
+    let (old, new) = (first.bundle.instructions.clone(), new.bundle.instructions);
     let mixed = vec![old[0], new[0], old[2], new[1], new[1]];
     let mixed = fixture.chain.lock().sign_bundle(2, mixed, Vec::new());
     let mut client = fixture.connect_raw(2).await;
     client.send_request(build_submit(&mixed)).await;
     wait_until(|| fixture.sink.bundles.lock().len() == 1).await;
+    fixture.certify_block(vec![first]);
     fixture.certify_queued_bundles();
     for expected in [(1, vec![old[0], old[2]]), (2, vec![new[0], new[1]])] {
         let (height, instructions, _) = read_outcomes(&fixture, &mut client).await;
         assert_eq!((height, instructions), expected);
     }
+}
+
+#[tokio::test]
+async fn bundle_with_one_certified_id_is_answered_and_not_queued() {
+    let fixture = Fixture::start().await;
+    let [old, new] = [0, 1].map(|_| fixture.chain.lock().generate_bundle(2, 3, 0));
+    fixture.certify_block(vec![old.clone()]);
+    let (old, new) = (old.bundle.instructions, new.bundle.instructions);
+    let mixed = fixture.chain.lock().sign_bundle(2, vec![new[0], old[1], new[1]], Vec::new());
+    let mut client = fixture.connect_raw(2).await;
+    assert_eq!(client.exchange_request(build_submit(&mixed)).await, ServerMessage::Disseminated);
+    assert_eq!(read_outcomes(&fixture, &mut client).await.1, [old[1]]);
+    assert_eq!(client.read_message().await, ServerMessage::PartlyExecuted);
+    assert!(fixture.sink.bundles.lock().is_empty());
 }
 
 #[tokio::test]

@@ -28,7 +28,10 @@ impl Simulation {
             && let Some(encoded) = self.workload.choose_certified_bundle(&mut self.rng)
         {
             let index = self.rng.random_range(self.scenario.bounds.iter_members());
-            offer_bundle(self.get_machine(index), encoded);
+            // An honest gateway answers a certified bundle from its index.
+            if self.byzantine.contains(index) {
+                offer_bundle(self.get_machine(index), encoded);
+            }
             self.schedule_poll(index, self.now_us);
         }
     }
@@ -52,6 +55,7 @@ impl Simulation {
 /// Returns whether the machine's gateway accepted the bundle.
 fn offer_bundle(machine: &mut Machine, encoded: Arc<EncodedBundle>) -> bool {
     machine.get_active_process().is_some_and(|process| {
-        process.node.get_status().phase == Phase::Ready && process.bundle_queue.lock().push(encoded)
+        process.node.get_status().phase == Phase::Ready
+            && process.bundle_queue.lock().push(encoded, process.store.get_certified_height())
     })
 }

@@ -118,7 +118,7 @@ impl Memtable {
         scale_position(high, self.slots.len() - OVERFLOW_SLOTS)
     }
 
-    fn get_entry(&self, index: usize) -> Entry {
+    pub fn get_entry(&self, index: usize) -> Entry {
         let [high, low, value] = self.words[index].each_ref().map(|word| word.load(Relaxed));
         Entry { key: Key { high, low, debtor: self.debtors[index].load(Relaxed) }, value }
     }

@@ -7,6 +7,9 @@
 //! 2. The filter of each run whose range covers the ID excludes it (`filter`).
 //! 3. The one page of the run that could hold the ID does not (`run`).
 //!
+//! A repeated ID costs that page read too, unless the caller has kept its memtable with
+//! [`IdIndex::retain_values_from`].
+//!
 //! There is no write-ahead log. [`IdIndex::checkpoint`] atomically saves the entries together with
 //! the caller's state, and after a crash the caller replays its own log from that state.
 //!
@@ -43,6 +46,9 @@ pub use self::view::IdIndexReader;
 use self::view::{FrozenMemtable, View};
 use crate::{FileSystem, Result, StorageError};
 
+/// Bounds the memory of retained memtables, to 570 MB at the default capacity.
+const MAX_RETAINED_MEMTABLES: usize = 128;
+
 /// Tuning parameters, which may change between restarts.
 #[derive(Clone, Copy, Debug)]
 pub struct IdIndexConfig {
@@ -78,6 +84,8 @@ pub struct IdIndex {
     active_ranges: IdRanges,
     /// The ID ranges of all other entries. The upper bounds are the debtors' high-water marks.
     older_ranges: IdRanges,
+    /// A flushed memtable is dropped once its last value is below this.
+    first_retained_value: u64,
     /// A flushed memtable to reuse, because first touch of fresh memory is expensive.
     spare_memtable: Option<Arc<Memtable>>,
     prefetcher: Prefetcher,
@@ -115,11 +123,13 @@ impl IdIndex {
             active_count: 0,
             frozen: VecDeque::new(),
             runs: scheduler.runs.load_full(),
+            retained: VecDeque::new(),
         };
         let index = Self {
             config,
             active_ranges: IdRanges::default(),
             older_ranges: view.runs.get_runs().map(|run| &run.summary.ranges).collect(),
+            first_retained_value: u64::MAX,
             spare_memtable: None,
             prefetcher: Prefetcher::default(),
             reader: IdIndexReader {
@@ -191,6 +201,32 @@ impl IdIndex {
         self.view.get_value(&self.reader.permutation.compute_key(debtor, id), id)
     }
 
+    /// Keeps the entries whose values are at least `value` in memory after their flush. Values must
+    /// be inserted in ascending order.
+    pub fn retain_values_from(&mut self, value: u64) {
+        self.first_retained_value = value;
+    }
+
+    /// Retains entries from before the index was opened. `entries` are distinct (debtor, ID, value)
+    /// of the last checkpoint, by ascending value. Call it before the first insertion.
+    pub fn restore_retained(&mut self, entries: impl Iterator<Item = (u16, u128, u64)>) {
+        let mut entries = entries.peekable();
+        while entries.peek().is_some() && self.view.retained.len() < MAX_RETAINED_MEMTABLES {
+            let memtable = Arc::new(Memtable::new(self.config.memtable_capacity));
+            let (mut entry_count, mut ranges, mut is_full) = (0, IdRanges::default(), false);
+            while !is_full && let Some((debtor, id, value)) = entries.next() {
+                let key = self.reader.permutation.compute_key(debtor, id);
+                if let Probe::Vacant { slot_index } = memtable.find_key(&key) {
+                    is_full = memtable.insert_entry(&Entry { key, value }, entry_count, slot_index);
+                    entry_count += 1;
+                    ranges.include_id(debtor, id);
+                }
+            }
+            let frozen = FrozenMemtable { memtable, entry_count, ranges };
+            self.view.retained.push_back(Arc::new(frozen));
+        }
+    }
+
     /// Makes all entries visible to readers, atomically.
     pub fn publish(&mut self) {
         self.adopt_runs();
@@ -240,7 +276,7 @@ impl IdIndex {
     }
 
     fn probe_older_entries(&self, key: &Key, id: u128) -> Result<Option<u64>> {
-        self.view.runs.get_candidates(key, id).try_for_each(|run| run.record_probe())?;
+        self.view.runs.get_candidates(key, id).for_each(|run| run.record_probe());
         self.view.get_older_value(key, id)
     }
 
@@ -269,12 +305,18 @@ impl IdIndex {
         })
     }
 
-    /// Switches to the compactor's newest runs, and drops the memtables that they now include.
+    /// Switches to the compactor's newest runs, and drops the flushed memtables that are not retained.
     fn adopt_runs(&mut self) {
         let runs = self.scheduler.runs.load_full();
         let flushed_count = (runs.flushed_count - self.view.runs.flushed_count) as usize;
-        if let Some(frozen) = self.view.frozen.drain(..flushed_count).next() {
-            self.spare_memtable = Some(frozen.memtable.clone());
+        let View { frozen, retained, .. } = &mut self.view;
+        retained.extend(frozen.drain(..flushed_count));
+        while let Some(oldest) = retained.front()
+            && (oldest.get_last_value() < self.first_retained_value
+                || retained.len() > MAX_RETAINED_MEMTABLES)
+        {
+            self.spare_memtable = Some(oldest.memtable.clone());
+            retained.pop_front();
         }
         self.view.runs = runs;
     }

@@ -71,6 +71,6 @@ impl Prefetcher {
     }
 }
 
-fn prefetch_line<T>(value: &T) {
+pub(super) fn prefetch_line<T>(value: &T) {
     prefetch_index(std::slice::from_ref(value), 0);
 }

@@ -19,7 +19,7 @@ use crate::{Access, FileSystem, PAGE_BYTES, Result, StorageError};
 
 pub(super) const ENTRIES_PER_PAGE: usize = BODY_BYTES / Entry::ENCODED_BYTES;
 pub(super) const BLOCKS_PER_PAGE: usize = BODY_BYTES / BLOCK_BYTES;
-/// The filter is loaded after one unfiltered disk read for each this many blocks (128 KiB), at
+/// The filter is loaded after one disk search that found nothing for each this many blocks (128 KiB), at
 /// which point the reads have taken about as long as the load.
 const BLOCKS_PER_UNFILTERED_READ: u64 = 2048;
 
@@ -50,6 +50,8 @@ pub(super) struct Run {
     pub filter: OnceLock<Filter>,
     /// The number of the writer's look-ups that the ID ranges did not exclude.
     pub probe_count: AtomicU64,
+    /// The number of disk searches, by any thread, that found nothing.
+    miss_count: AtomicU64,
 }
 
 pub(super) fn get_run_name(index_name: &str, number: u64) -> String {
@@ -88,7 +90,7 @@ impl Run {
         filter: Option<Filter>,
     ) -> Self {
         let filter = filter.map_or_else(OnceLock::new, OnceLock::from);
-        Self { descriptor, summary, pages, filter, probe_count: AtomicU64::new(0) }
+        Self { descriptor, summary, pages, filter, probe_count: 0.into(), miss_count: 0.into() }
     }
 
     pub fn open(
@@ -115,20 +117,14 @@ impl Run {
         self.filter.get().map(|filter| filter.get_block(self.descriptor.get_position(key)))
     }
 
-    /// Counts one look-up by the writer, and loads the filter when that is due.
-    pub fn record_probe(&self) -> Result<()> {
+    /// Counts one look-up by the writer.
+    pub fn record_probe(&self) {
         // Only the writer stores, so no atomic read-modify-write is needed.
-        let probe_count = self.probe_count.load(Relaxed) + 1;
-        self.probe_count.store(probe_count, Relaxed);
-        if self.filter.get().is_none()
-            && probe_count > self.descriptor.filter_block_count / BLOCKS_PER_UNFILTERED_READ
-        {
-            self.load_filter()?;
-        }
-        Ok(())
+        self.probe_count.store(self.probe_count.load(Relaxed) + 1, Relaxed);
     }
 
-    /// Searches the disk for `key`. This reads one page, unless equal fences span several.
+    /// Searches the disk for `key`. This reads one page, unless equal fences span several or the
+    /// filter is due to be loaded.
     #[cold]
     pub fn read_value(&self, key: &Key) -> Result<Option<u64>> {
         let fence = get_fence(self.descriptor.get_position(key));
@@ -141,6 +137,10 @@ impl Run {
             if let Some(entry) = entries.find(|entry| entry.key == *key) {
                 return Ok(Some(entry.value));
             }
+        }
+        let due_count = self.descriptor.filter_block_count / BLOCKS_PER_UNFILTERED_READ;
+        if self.miss_count.fetch_add(1, Relaxed) >= due_count && self.filter.get().is_none() {
+            self.load_filter()?;
         }
         Ok(None)
     }

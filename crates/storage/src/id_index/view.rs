@@ -8,16 +8,24 @@ use arc_swap::ArcSwap;
 use super::filter::KeyBits;
 use super::key::{Key, Permutation};
 use super::memtable::Memtable;
+use super::prefetcher::prefetch_line;
 use super::ranges::IdRanges;
 use super::run_set::RunSet;
 use crate::Result;
 
-/// A memtable that takes no more entries and awaits its flush.
+/// A memtable that takes no more entries.
 #[derive(Debug)]
 pub(super) struct FrozenMemtable {
     pub memtable: Arc<Memtable>,
     pub entry_count: usize,
     pub ranges: IdRanges,
+}
+
+impl FrozenMemtable {
+    /// Returns the value of the entry that was inserted last.
+    pub fn get_last_value(&self) -> u64 {
+        self.memtable.get_entry(self.entry_count - 1).value
+    }
 }
 
 /// Each entry is in exactly one of the active memtable, the frozen memtables and the runs.
@@ -29,6 +37,8 @@ pub(super) struct View {
     /// Oldest first.
     pub frozen: VecDeque<Arc<FrozenMemtable>>,
     pub runs: Arc<RunSet>,
+    /// Flushed memtables, oldest first, that save reading their entries from `runs`.
+    pub retained: VecDeque<Arc<FrozenMemtable>>,
 }
 
 impl View {
@@ -41,23 +51,27 @@ impl View {
 
     /// Searches everything but the active memtable.
     pub fn get_older_value(&self, key: &Key, id: u128) -> Result<Option<u64>> {
-        let mut frozen =
-            self.frozen.iter().filter(|frozen| frozen.ranges.contains_id(key.debtor, id));
-        if let Some(value) =
-            frozen.find_map(|frozen| frozen.memtable.get_value(key, frozen.entry_count))
-        {
+        if let Some(value) = search_memtables(&self.frozen, key, id) {
             return Ok(Some(value));
         }
         let bits = KeyBits::from_hash(key.low);
-        for run in self.runs.get_candidates(key, id) {
-            if run.get_filter_block(key).is_none_or(|block| bits.is_subset_of(block))
-                && let Some(value) = run.read_value(key)?
-            {
-                return Ok(Some(value));
-            }
+        let mut matching_runs = (self.runs.get_candidates(key, id))
+            .filter(|run| run.get_filter_block(key).is_none_or(|block| bits.is_subset_of(block)));
+        // A new ID ends here, so the retained memtables cost it nothing.
+        let Some(first_run) = matching_runs.next() else { return Ok(None) };
+        self.retained.iter().for_each(|frozen| prefetch_line(frozen.memtable.get_first_slot(key)));
+        if let Some(value) = search_memtables(&self.retained, key, id) {
+            return Ok(Some(value));
         }
-        Ok(None)
+        let mut runs = std::iter::once(first_run).chain(matching_runs);
+        runs.find_map(|run| run.read_value(key).transpose()).transpose()
     }
+}
+
+fn search_memtables(memtables: &VecDeque<Arc<FrozenMemtable>>, key: &Key, id: u128) -> Option<u64> {
+    let mut candidates =
+        memtables.iter().filter(|frozen| frozen.ranges.contains_id(key.debtor, id));
+    candidates.find_map(|frozen| frozen.memtable.get_value(key, frozen.entry_count))
 }
 
 /// A cloneable handle that reads published entries from any thread. It takes no lock.

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
 mod audit;
+mod old_ids;
 mod peer_requests;
 mod reads;
 mod recovery;

@@ -44,6 +44,8 @@ pub struct Validator {
     fetcher: Fetcher,
     log: ValidatorLog,
     bundle_queue: Arc<Mutex<BundleQueue>>,
+    /// Chooses the transfer IDs of peers' batches that are looked up.
+    sampling_rng: ChaCha12Rng,
     links: MemberSet,
     /// The peers whose session began since the last poll. They need the current state.
     new_links: MemberSet,
@@ -96,6 +98,7 @@ impl Validator {
                 setup.is_recovery_requested,
             ),
             execution: ExecutionQueue::new(replay.store, replay.executed_height),
+            sampling_rng: ChaCha12Rng::from_rng(&mut rng),
             fetcher: Fetcher::new(settings, PeerSelector::new(bounds.validator_count, rng)),
             log,
             bundle_queue: Arc::new(Mutex::new(BundleQueue::new(network.genesis.max_batch_weight))),

@@ -114,7 +114,12 @@ impl Validator {
 
     /// Verifies the received batches and appends them to the log.
     pub(super) fn accept_batches(&mut self, now_us: u64) {
-        for AcceptedBatch { batch, chunks } in self.availability.accept_batches(now_us) {
+        // An index that cannot be read stops the executor. It is no reason to suspend an author.
+        let has_old_id = |batch: &_| {
+            self.execution.store.sample_old_ids(batch, &mut self.sampling_rng).unwrap_or(false)
+        };
+        for AcceptedBatch { batch, chunks } in self.availability.accept_batches(now_us, has_old_id)
+        {
             self.is_sync_required |= self.fetcher.remove_batch(&batch.id);
             self.log.append_batch(batch, &chunks);
         }
@@ -129,10 +134,14 @@ impl Validator {
     /// Seals a batch, normally with the round's first vote: its ACKs then travel with the next
     /// proposals and its READYs with the next votes, just before the proposals that include it.
     fn seal_batch(&mut self) -> Option<Round> {
-        if !self.can_seal() {
+        let can_seal = self.can_seal();
+        let mut queue = self.bundle_queue.lock();
+        queue.drop_stale_bundles(self.sealable_round);
+        if !can_seal || queue.is_empty() {
             return None;
         }
-        let bundles = self.bundle_queue.lock().take_batch();
+        let bundles = queue.take_batch();
+        drop(queue);
         let AcceptedBatch { batch, chunks } =
             self.availability.seal_batch(self.sealable_round, bundles);
         self.log.append_batch(batch, &chunks);

@@ -1,0 +1,66 @@
+//! The cost and the detection of repeated transfer IDs.
+
+use pelham_storage::{FileSystem, PAGE_BYTES, StorageError};
+use pelham_store::{StoreError, testing::TestChain};
+use pelham_types::{BATCH_WINDOW_ROUNDS, Batch, BatchName, REPEAT_WINDOW_ROUNDS};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{execute_chain, open_validator};
+
+const DEBTOR: u16 = 1;
+
+#[test]
+fn repeat_is_executed_from_memory_exactly_while_a_valid_batch_can_hold_it() {
+    let max_age = REPEAT_WINDOW_ROUNDS + BATCH_WINDOW_ROUNDS - 1;
+    let cases = [(max_age, false), (max_age + 2, false), (max_age, true), (max_age + 2, true)];
+    for (age, is_restarted) in cases {
+        let mut chain = TestChain::new(6, 1);
+        let bundle = chain.generate_bundle(DEBTOR, 256, 0);
+        chain.add_block(vec![vec![bundle.clone()]]);
+        (1..age).for_each(|_| chain.add_block(Vec::new()));
+        let (disk, mut validator) = execute_chain(&chain, true);
+        if is_restarted {
+            drop(validator);
+            validator = open_validator(&disk, &chain).unwrap();
+        }
+        for name in disk.list_files().unwrap().iter().filter(|name| name.ends_with(".run")) {
+            let mut offsets = (0..).step_by(PAGE_BYTES);
+            offsets.find(|&offset| !disk.corrupt_byte(name, offset));
+        }
+        chain.add_block(vec![vec![bundle]]);
+        let result = validator.catch_up(&chain, true);
+        let has_read = matches!(result, Err(StoreError::Storage(StorageError::Damaged { .. })));
+        assert_eq!(
+            (has_read, result.is_ok()),
+            (age > max_age, age == max_age),
+            "{age} {is_restarted}"
+        );
+    }
+}
+
+#[test]
+fn sample_finds_old_ids_at_any_position_and_never_reports_others() {
+    let mut chain = TestChain::new(6, 1);
+    let [old, recent, new] = [(); 3].map(|()| chain.generate_bundle(DEBTOR, 256, 0));
+    chain.add_block(vec![vec![old.clone()]]);
+    chain.add_block(vec![vec![recent.clone()]]);
+    let (_, validator) = execute_chain(&chain, true);
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let mut count_detections = |bundles| {
+        let name = BatchName { round: 1 + REPEAT_WINDOW_ROUNDS, author: 0 };
+        let batch = Batch { name, bundles };
+        (0..800).filter(|_| validator.store.sample_old_ids(&batch, &mut rng).unwrap()).count()
+    };
+    assert_eq!(count_detections(vec![recent.bundle, new.bundle.clone()]), 0);
+    assert_eq!(count_detections(vec![new.bundle.clone(), old.bundle.clone()]), 800);
+    // One old ID is found with probability 1/16, and 16 evenly spaced ones with 64%.
+    let cases = [(0..1, 1, 25..75), (249..250, 1, 25..75), (0..250, 16, 460..570)];
+    for (positions, step, expected_counts) in cases {
+        let mut bundle = new.bundle.clone();
+        bundle.instructions.truncate(250);
+        positions.step_by(step).for_each(|x| bundle.instructions[x] = old.bundle.instructions[x]);
+        let count = count_detections(vec![bundle]);
+        assert!(expected_counts.contains(&count), "{count} is not in {expected_counts:?}");
+    }
+}
