@@ -1,0 +1,67 @@
+# The leak test
+
+## Problem
+
+An observer of the traffic must not find the proposer, and a test that finds nothing proves nothing
+unless the same attacker finds a planted leak. It also must not raise false alarms: with 10 of 87
+honest validators silenced, any detector that merely prefers online validators beats a chance of
+10 / 87.
+
+All figures are from one 32-core machine that was shared with builds and other clusters, and was often
+saturated. Unless stated otherwise: n = 120, 33 silent Byzantine validators, 5,000 transfers/s, 10
+suspects, and one run of about 100 rounds, so a rate is good to about 3 points.
+
+## Which burst belongs to which round
+
+| option | verdict |
+| --- | --- |
+| infer rounds from the capture | not built: a segmentation error weakens the attacker, and would look like secrecy |
+| anchor on the block's timestamp | rejected: it was the winner's clock in milliseconds, so the anchor itself could name the winner (not measured). Timestamps are now whole seconds for that reason |
+| a read-only wrapper marks each flush and its round | chosen: it can only help the attacker, and works with unsynchronized clocks |
+
+## Chance
+
+Chance is taken over the validators that proposed while not silenced and before half had voted. That
+selection does not depend on any tag. Without a leak, at n = 24 with `mixed` and `traffic`, over 2,652
+rounds, the attacker found 11.6% against a chance of 12.1%, and the 12 other scores were between 12.1%
+and 13.2% against 12.4% (lowest p = 0.19). A candidate that is slightly too late to win still counts,
+which favors the timing detectors; it errs toward an alarm, and did not show in that run.
+
+## Finding the size leak
+
+The guess was that "most bytes" would be enough. It is while nobody is silenced (95.9%; the attacker,
+which first has to learn which detector to follow, 94.3%). Under a moving attacker a proposal frame
+also carries from 0 to 2.7 KB of ACKs, which hides a proposal of 1.65 KB, and rejoining validators send
+up to 39 KB. Detectors tried on one capture of 116 such rounds:
+
+| detector | found | kept |
+| --- | --- | --- |
+| most bytes | 104 | yes |
+| bytes against the validator's own history | 103 | yes, for uneven load |
+| bytes closest to earlier proposers' | 99 | yes: the guess that it would discard the rejoining validators and win was wrong, but it needs no assumption on the direction of a leak |
+| likelihood ratio of exact sizes, shifted by a learned offset | 99 | no |
+| the same with a smoothed density; both together | 104; 106 | no: tied to the wire format |
+| bytes against the 9 validators that started at the most similar time | 101 | no |
+| bytes against the 9 whose previous step was at the most similar time | 108 | no |
+| bytes against the 9 closest in both times | 110 | yes |
+
+The last was selected on that capture. On two later runs, both with stalls of over 10 s, it found 89.8%
+and 86.4% where most bytes found 86.4% both times.
+
+Striking at the first vote misses the proposals that are not out yet: the attacker scored 75% to 86%
+while its best detector, on complete rounds, scored 90% to 92%. It now revises its suspects when half have voted.
+With both changes it scored 85% and 78% in the two stalled runs, and 89.8% of 127 rounds in a run
+without stalls. The revision was not measured alone. **So the target of over 90% is met without
+silencing, and is not yet shown with it.** Sending the control's proposal in a frame of its own would
+pass easily, and was rejected because it would prove less about the attacker.
+
+## Finding the timing leak
+
+Send jitter on one machine is above the 3 ms leak, so the leak is caught but few proposers are found:
+32% against 11.4% (p = 6e-8) at n = 120. With 13 `node` processes on loopback and one suspect,
+"earliest sender" found 66%, "leads a group" 70% and the classifier 76%, against 11.4%.
+
+## Cost
+
+The capture and the attacker together used 0.04 to 0.08 cores at n = 120, and the round marks'
+reader 0.01 to 0.03. The kernel's share of the capture is charged to the senders and was not separated.
