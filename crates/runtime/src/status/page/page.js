@@ -14,6 +14,10 @@ const samples = { height: [], rate: [], latency: [], reachable: [] };
 const getElement = (id) => document.getElementById(id);
 const formatNumber = (value) => Math.round(value).toLocaleString("en-US");
 
+// A cell has room for the last digits, which are the ones that differ between peers.
+const abbreviateRound = (round) =>
+  round < 1e6 ? formatNumber(round) : `…${formatNumber(round).slice(-6)}`;
+
 function setText(id, text) {
   getElement(id).textContent = text;
 }
@@ -78,8 +82,8 @@ function renderPeers(report) {
     const label = document.createElement("b");
     label.textContent = peer.index;
     cell.className = style;
-    cell.title = `${peer.name}: ${description}`;
-    cell.replaceChildren(label, formatNumber(peer.round));
+    cell.title = `${peer.name}: ${description}, round ${formatNumber(peer.round)}`;
+    cell.replaceChildren(label, abbreviateRound(peer.round));
   }
 }
 
