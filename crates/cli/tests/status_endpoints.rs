@@ -36,13 +36,19 @@ fn readiness_follows_the_quorum_and_health_does_not() {
 fn metrics_and_status_count_transfers_and_name_no_proposer() {
     let mut test = TestCluster::start();
     test.kill_validators([5]);
-    test.run_as(0, "transfer --to 1 --amount 1 --currency EUR").expect_exit(0);
+    // A client may hedge through another validator, which then records the latency.
+    let mut transfer_count = 6.0 * 4.0; // the opening balances
+    wait_until("validator 0 records a latency", || {
+        test.run_as(0, "transfer --to 1 --amount 1 --currency EUR").expect_exit(0);
+        transfer_count += 1.0;
+        let (_, document) = test.fetch_page(0, "/metrics")?;
+        (parse_metrics(&document)["pelham_receipt_latency_seconds_count"] >= 1.0).then_some(())
+    });
     let document = wait_until("the metrics show the transfer and the lost link", || {
         let (_, document) = test.fetch_page(0, "/metrics")?;
         let metrics = parse_metrics(&document);
-        let is_current = metrics["pelham_transfers_total"] == 25.0
-            && metrics["pelham_connected_peers"] == 4.0
-            && metrics["pelham_receipt_latency_seconds_count"] >= 1.0;
+        let is_current = metrics["pelham_transfers_total"] == transfer_count
+            && metrics["pelham_connected_peers"] == 4.0;
         is_current.then_some(document)
     });
     let metrics = parse_metrics(&document);
