@@ -102,7 +102,8 @@ impl Client {
         Ok(self.submit(transfer).await?.await)
     }
 
-    /// Queues `transfer`, first waiting until it fits in `max_pending_bytes`. Cancel-safe.
+    /// Queues `transfer`, first waiting until it fits in `max_pending_bytes` and in the client's
+    /// congestion window. Cancel-safe.
     pub async fn submit(&self, transfer: Transfer) -> Result<PendingTransfer, SubmitError> {
         let (sender, receiver) = oneshot::channel();
         self.submitter.submit(transfer, Responder::Future(sender)).await?;

@@ -13,7 +13,7 @@ pub struct KeyError(pub MemberIndex);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum SubmitError {
-    #[error("the client holds max_pending_bytes of unanswered transfers; retry later")]
+    #[error("the network is overloaded, or the client holds max_pending_bytes; retry later")]
     Overloaded,
     #[error("the payload has {0} bytes; the limit is 65536")]
     PayloadTooLarge(usize),

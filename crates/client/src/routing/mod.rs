@@ -162,6 +162,11 @@ impl Router {
         self.finished_routes.insert(id, (now_ms, route));
     }
 
+    /// Records that the network limits the client's load, so that copies would displace transfers.
+    pub fn handle_congestion(&mut self, now_ms: u64) {
+        self.budget.record_congestion(now_ms);
+    }
+
     /// Abandons a bundle.
     pub fn handle_timeout(&mut self, id: BundleId) {
         self.routes.remove(&id);
@@ -195,7 +200,10 @@ impl Router {
                 self.budget.record_congestion(now_ms);
                 self.pool[gateway].handle_refusal(now_ms, retry_after_ms);
                 if let Some(route) = self.routes.get_mut(&bundle) {
-                    route.record_refusal(gateway);
+                    if route.record_refusal(gateway) {
+                        route.retry_at_ms =
+                            now_ms + self.timeouts.get_backoff_ms(route.refusal_count);
+                    }
                 }
             }
             GatewayEvent::Closed | GatewayEvent::Misbehaved => {
@@ -245,6 +253,9 @@ impl Router {
 
     /// Starts the first attempt, a failover or a hedge, if one is due.
     fn ensure_progress(&mut self, route: &mut Route) {
+        if self.now_ms < route.retry_at_ms {
+            return;
+        }
         let has_live_carrier = !route.carriers.intersect(&self.pool.get_responsive()).is_empty();
         if !route.is_disseminated && !has_live_carrier {
             let is_first = !route.has_started;

@@ -10,6 +10,9 @@ pub(super) struct Route {
     pub has_started: bool,
     pub attempt: Attempt,
     pub hedge_count: u32,
+    pub refusal_count: u32,
+    /// The time before which a refused bundle is not submitted again.
+    pub retry_at_ms: u64,
     pub is_disseminated: bool,
     /// The carriers of the current attempt whose connections are still open.
     pub carriers: MemberSet,
@@ -54,6 +57,8 @@ impl Route {
             has_started: false,
             attempt: Attempt::default(),
             hedge_count: 0,
+            refusal_count: 0,
+            retry_at_ms: 0,
             is_disseminated: false,
             carriers: MemberSet::default(),
             all_carriers: MemberSet::default(),
@@ -104,9 +109,13 @@ impl Route {
         self.holders.remove(gateway);
     }
 
-    pub fn record_refusal(&mut self, gateway: MemberIndex) {
+    /// Returns whether `gateway` was the last carrier, so that the bundle needs another upload.
+    pub fn record_refusal(&mut self, gateway: MemberIndex) -> bool {
+        let is_last = self.carriers.contains(gateway) && self.carriers.len() == 1;
         self.record_loss(gateway);
         self.all_carriers.remove(gateway);
+        self.refusal_count += u32::from(is_last);
+        is_last
     }
 
     /// Returns whether this is the first report that counts. A carrier's own does not: it could

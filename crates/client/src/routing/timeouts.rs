@@ -16,6 +16,10 @@ const MAX_HEDGE_DELAY_MS: u64 = 8000;
 const MEAN_MULTIPLIER: u64 = 3;
 /// The most by which slow bundles, which a gateway can cause, stretch a wall-clock limit.
 const MAX_STRETCH_FACTOR: u64 = 5;
+/// The refusals of a bundle that are retried at once, because faulty gateways may have sent them.
+const IMMEDIATE_RETRY_COUNT: u32 = 2;
+/// The most times that the wait after a refusal doubles.
+const MAX_BACKOFF_DOUBLINGS: u32 = 3;
 
 #[derive(Clone, Copy)]
 pub(super) struct Timeouts {
@@ -33,6 +37,7 @@ pub(super) struct Timeouts {
     pub second_witness_ms: u64,
     /// The time for which reports about a finished bundle are collected.
     pub verdict_ms: u64,
+    round_ms: u64,
     dissemination: Deadline,
     receipt: Deadline,
     /// The start of the newest attempt that got its receipt in the usual time.
@@ -72,6 +77,7 @@ impl Timeouts {
             report_ms: HEARTBEAT_MS + round_trip_ms,
             second_witness_ms: 3 * round_ms / 2 + round_trip_ms,
             verdict_ms: 2 * round_ms + 200,
+            round_ms,
             timely_attempt_at_ms: 0,
             dissemination: Deadline {
                 block_count: 3,
@@ -103,6 +109,12 @@ impl Timeouts {
         if elapsed_ms <= self.receipt.min_ms {
             self.timely_attempt_at_ms = self.timely_attempt_at_ms.max(attempt.time_ms);
         }
+    }
+
+    /// Returns the wait before the upload of a bundle that has been refused `refusal_count` times.
+    pub fn get_backoff_ms(&self, refusal_count: u32) -> u64 {
+        let doubling_count = refusal_count.checked_sub(IMMEDIATE_RETRY_COUNT + 1);
+        doubling_count.map_or(0, |count| self.round_ms << count.min(MAX_BACKOFF_DOUBLINGS))
     }
 
     /// Returns whether the average bundle takes so long that it would be hedged.

@@ -14,8 +14,10 @@ use tokio::{
 
 use super::{
     SharedState,
+    admission::AdmissionLimit,
     link::{Link, LinkEvent},
     pending_bundle::PendingBundle,
+    window::CongestionWindow,
 };
 use crate::{
     endpoint::Endpoint,
@@ -30,6 +32,8 @@ struct Driver {
     endpoint: Arc<Endpoint>,
     shared: Arc<SharedState>,
     router: Router,
+    window: CongestionWindow,
+    admission: AdmissionLimit,
     started_at: Instant,
     bundles: BTreeMap<BundleId, PendingBundle>,
     links: BTreeMap<MemberIndex, Link>,
@@ -41,6 +45,7 @@ struct Driver {
 pub(super) async fn run_driver(
     endpoint: Arc<Endpoint>,
     shared: Arc<SharedState>,
+    admission: AdmissionLimit,
     mut bundles: mpsc::Receiver<PendingBundle>,
 ) {
     // A client that only reads opens no gateway connections.
@@ -52,7 +57,7 @@ pub(super) async fn run_driver(
         () = shared.start_signal.notified() => None,
     };
     let (event_sender, mut events) = mpsc::channel(EVENT_QUEUE_LENGTH);
-    let mut driver = Driver::new(endpoint, shared, event_sender);
+    let mut driver = Driver::new(endpoint, shared, admission, event_sender);
     first_bundle.into_iter().for_each(|bundle| driver.add_bundle(bundle));
     let mut ticker = interval(Duration::from_millis(POLL_INTERVAL_MS));
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -73,6 +78,7 @@ pub(super) async fn run_driver(
                 events.try_recv().into_iter().for_each(|event| _ = driver.handle_event(event));
             }
             driver.expire_bundles();
+            driver.update_admission();
             driver.apply_actions();
         }
     }
@@ -82,6 +88,7 @@ impl Driver {
     fn new(
         endpoint: Arc<Endpoint>,
         shared: Arc<SharedState>,
+        admission: AdmissionLimit,
         event_sender: mpsc::Sender<LinkEvent>,
     ) -> Self {
         let router = Router::new(RouterConfig {
@@ -90,8 +97,18 @@ impl Driver {
             timing: endpoint.network.genesis.timing,
             max_batch_weight: endpoint.network.genesis.max_batch_weight,
         });
-        let (started_at, bundles, links) = (Instant::now(), BTreeMap::new(), BTreeMap::new());
-        Self { endpoint, shared, router, started_at, bundles, links, link_count: 0, event_sender }
+        Self {
+            window: CongestionWindow::new(endpoint.network.genesis.timing),
+            endpoint,
+            shared,
+            router,
+            admission,
+            started_at: Instant::now(),
+            bundles: BTreeMap::new(),
+            links: BTreeMap::new(),
+            link_count: 0,
+            event_sender,
+        }
     }
 
     fn get_time_ms(&self) -> u64 {
@@ -100,6 +117,7 @@ impl Driver {
 
     fn add_bundle(&mut self, bundle: PendingBundle) {
         self.router.handle_bundle(bundle.id, bundle.weight);
+        self.window.add_bundle(bundle.weight, bundle.reserved_bytes);
         self.bundles.insert(bundle.id, bundle);
     }
 
@@ -134,7 +152,10 @@ impl Driver {
             }
         }
         if bundle.is_answered() {
-            self.router.handle_completion(self.get_time_ms(), id);
+            let (weight, latency_ms) = (bundle.weight, bundle.get_age_ms());
+            let now_ms = self.get_time_ms();
+            self.window.record_receipt(now_ms, weight, latency_ms);
+            self.router.handle_completion(now_ms, id);
             self.remove_bundle(id);
         }
     }
@@ -151,8 +172,19 @@ impl Driver {
     /// Frees the bundle's memory. Its unanswered transfers get the result `Unknown`.
     fn remove_bundle(&mut self, id: BundleId) {
         if let Some(bundle) = self.bundles.remove(&id) {
-            self.shared.free_bytes.add_permits(bundle.reserved_bytes);
+            self.window.remove_bundle(bundle.weight);
+            self.admission.release_bytes(bundle.reserved_bytes);
         }
+    }
+
+    fn update_admission(&mut self) {
+        let now_ms = self.get_time_ms();
+        let oldest_age_ms = self.bundles.values().next().map_or(0, PendingBundle::get_age_ms);
+        self.window.advance_time(now_ms, oldest_age_ms);
+        if self.window.is_limiting() {
+            self.router.handle_congestion(now_ms);
+        }
+        self.admission.set_limit(self.window.get_limit_bytes());
     }
 
     fn apply_actions(&mut self) {

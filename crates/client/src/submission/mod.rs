@@ -3,12 +3,15 @@
 //! The [`Submitter`] reserves memory for a transfer and queues it. The `bundler` task groups
 //! queued transfers and signs them on the blocking pool. The `driver` task feeds the bundles to
 //! the [`Router`](crate::routing::Router), carries out its actions through one `link` task for each
-//! gateway, and delivers the results that the links have verified.
+//! gateway, and delivers the results that the links have verified. Its congestion `window` sets the
+//! `admission` limit, so excess load waits or is refused before any work is spent on it.
 
+mod admission;
 mod bundler;
 mod driver;
 mod link;
 mod pending_bundle;
+mod window;
 
 use std::sync::{
     Arc,
@@ -18,6 +21,7 @@ use std::sync::{
 use pelham_types::{Height, MAX_PAYLOAD_BYTES};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, mpsc, oneshot, watch};
 
+use self::admission::AdmissionLimit;
 use crate::{ResultHandler, Statistics, SubmitError, Transfer, TransferResult, endpoint::Endpoint};
 
 /// The memory that a transfer is charged beyond its payload.
@@ -39,8 +43,8 @@ pub(crate) struct Submitter {
 }
 
 struct SharedState {
-    /// The unused part of `max_pending_bytes`.
-    free_bytes: Semaphore,
+    /// The unused part of the [`AdmissionLimit`].
+    free_bytes: Arc<Semaphore>,
     /// The greatest height of a delivered result.
     result_height: AtomicU64,
     /// Starts the driver before the first bundle.
@@ -60,11 +64,9 @@ impl Responder {
 
 impl Submitter {
     pub fn start(endpoint: &Arc<Endpoint>) -> Self {
-        let min_bytes = get_reserved_bytes(MAX_PAYLOAD_BYTES);
-        let free_bytes =
-            endpoint.options.max_pending_bytes.clamp(min_bytes, Semaphore::MAX_PERMITS);
+        let admission = AdmissionLimit::new(endpoint.options.max_pending_bytes);
         let shared = Arc::new(SharedState {
-            free_bytes: Semaphore::new(free_bytes),
+            free_bytes: admission.get_semaphore(),
             result_height: AtomicU64::new(0),
             start_signal: Notify::new(),
             statistics: watch::Sender::default(),
@@ -78,7 +80,12 @@ impl Submitter {
             transfer_receiver,
             bundles,
         ));
-        tokio::spawn(driver::run_driver(endpoint.clone(), shared.clone(), bundle_receiver));
+        tokio::spawn(driver::run_driver(
+            endpoint.clone(),
+            shared.clone(),
+            admission,
+            bundle_receiver,
+        ));
         Self { shared, transfers }
     }
 
@@ -135,6 +142,6 @@ fn check_transfer(transfer: &Transfer) -> Result<u32, SubmitError> {
     Ok(get_reserved_bytes(transfer.payload.len()) as u32)
 }
 
-fn get_reserved_bytes(payload_length: usize) -> usize {
+const fn get_reserved_bytes(payload_length: usize) -> usize {
     payload_length + TRANSFER_OVERHEAD_BYTES
 }

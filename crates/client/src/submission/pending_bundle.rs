@@ -94,6 +94,10 @@ impl PendingBundle {
         }
     }
 
+    pub fn get_age_ms(&self) -> u64 {
+        self.signed_at.elapsed().as_millis() as u64
+    }
+
     pub fn is_answered(&self) -> bool {
         self.unanswered_count == 0
     }
