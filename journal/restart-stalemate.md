@@ -45,7 +45,7 @@ must serve the last receipt. Before, k validators could be unable to vote withou
 Result on the same 600 schedules: no failure, and 208 runs pass through the stalemate. That is a
 third, because k is 1 at these sizes and one fault in six loses a disk.
 
-Wrong guess: at most one stalemate per run. 20 or so seeds then failed. A disk failure that is armed
+Wrong guess: at most one stalemate per run. At least 20 seeds then failed. A disk failure that is armed
 but not yet triggered fires when activity resumes, and restarts another validator. Now no process
 may be assisted twice, but a new one may be.
 
