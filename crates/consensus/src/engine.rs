@@ -305,7 +305,7 @@ impl Consensus {
         if !had_voted && round > first_round {
             step.voted_round = Some(round - 1);
         }
-        self.proposed_round = round;
+        (self.proposed_round, self.voter.proposed_at_us) = (round, context.now_us);
         self.sent_messages.clear();
         let proposal = Arc::new(self.build_proposal(context));
         self.send_message(context.now_us, step, ConsensusMessage::Proposal(proposal));

@@ -24,6 +24,9 @@ const MAX_VERIFIED_PER_TAG: usize = 2;
 pub struct Timeouts {
     /// How long to collect proposals after q have arrived. Covers the slowest honest link.
     pub grace_us: u64,
+    /// The grace period ends this long after the own proposal, at the latest. That proposal brings
+    /// every honest peer into the round, so a round trip and a tick cover all of their proposals.
+    pub collection_us: u64,
     /// How long after the first vote an undecided round counts as split.
     pub stall_us: u64,
     /// The time between a vote and the next votes of a split round.
@@ -36,6 +39,7 @@ pub struct Timeouts {
 pub(crate) struct Voter {
     timeouts: Timeouts,
     entered_at_us: u64,
+    pub proposed_at_us: u64,
     votes: Vec<CandidateKey>,
     first_vote_at_us: u64,
     /// When a split round last added tags, or the first vote or first adoption restarted the wait.
@@ -65,6 +69,7 @@ impl Voter {
         Self {
             timeouts,
             entered_at_us: now_us,
+            proposed_at_us: now_us,
             votes: Vec::new(),
             first_vote_at_us: now_us,
             split_wait_start_us: now_us,
@@ -100,10 +105,14 @@ impl Voter {
             let stall_at_us = self.first_vote_at_us + timeouts.stall_us;
             [Some(stall_at_us), Some(self.split_wait_start_us + timeouts.split_interval_us)]
         } else {
-            let grace_end_us =
-                election.quorum_proposed_at_us.map(|at_us| at_us + timeouts.grace_us);
-            [grace_end_us, Some(self.entered_at_us + timeouts.idle_round_us)]
+            [self.get_grace_end_us(election), Some(self.entered_at_us + timeouts.idle_round_us)]
         }
+    }
+
+    /// Returns the end of the grace period, once q validators have proposed.
+    fn get_grace_end_us(&self, election: &Election) -> Option<u64> {
+        let after_quorum_us = election.quorum_proposed_at_us? + self.timeouts.grace_us;
+        Some(after_quorum_us.min(self.proposed_at_us + self.timeouts.collection_us))
     }
 
     /// Returns the proposals to vote for now. The caller records each vote.
@@ -127,9 +136,9 @@ impl Voter {
     }
 
     fn is_collection_complete(&self, Inputs { context, election, verifier, .. }: &Inputs) -> bool {
-        let Some(quorum_at_us) = election.quorum_proposed_at_us else { return false };
+        let Some(grace_end_us) = self.get_grace_end_us(election) else { return false };
         let awaited = context.reachable.subtract(&election.proposers).subtract(&verifier.faulty);
-        (awaited.is_empty() || context.now_us >= quorum_at_us + self.timeouts.grace_us)
+        (awaited.is_empty() || context.now_us >= grace_end_us)
             && (!context.is_idle
                 || context.now_us >= self.entered_at_us + self.timeouts.idle_round_us)
     }

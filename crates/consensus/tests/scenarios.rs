@@ -50,6 +50,16 @@ fn first_vote_waits_for_the_grace_period_after_a_quorum() {
 }
 
 #[test]
+fn quorum_that_arrives_after_the_collection_timeout_needs_no_grace_period() {
+    let mut scenario = Scenario::new();
+    scenario.receive_proposals(2..4);
+    scenario.take_step(0);
+    assert_eq!(scenario.take_step(TIMEOUTS.collection_us).votes, []);
+    let lowest = scenario.receive_proposals(1..2);
+    assert_eq!(scenario.take_step(0).votes, lowest);
+}
+
+#[test]
 fn idle_round_waits_until_there_is_work() {
     let mut scenario = Scenario::new();
     let proposals = scenario.receive_proposals(0..5);

@@ -31,6 +31,7 @@ impl Settings {
             flush_interval_us: 2 * step_us,
             timeouts: Timeouts {
                 grace_us: tick_us / 2 + round_trip_us / 2,
+                collection_us: tick_us + round_trip_us,
                 stall_us: 8 * step_us,
                 split_interval_us: step_us,
                 idle_round_us: 1_000_000,

@@ -11,8 +11,13 @@ use pelham_types::{
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
-pub const TIMEOUTS: Timeouts =
-    Timeouts { grace_us: 100, stall_us: 10_000, split_interval_us: 200, idle_round_us: 5000 };
+pub const TIMEOUTS: Timeouts = Timeouts {
+    grace_us: 100,
+    collection_us: 20_000,
+    stall_us: 10_000,
+    split_interval_us: 200,
+    idle_round_us: 5000,
+};
 pub const UNIX_MS: u64 = 1_800_000_000_123;
 
 #[derive(Default)]
