@@ -11,7 +11,7 @@ use rand::Rng;
 use crate::{Store, error::Result};
 
 /// One of this many IDs is looked up. On average an author passes this many old IDs per detection.
-const SAMPLE_INTERVAL_IDS: usize = 16;
+const SAMPLE_INTERVAL_IDS: usize = 32;
 /// Every entry that a block may repeat is fewer than this many heights before it.
 const RETAINED_HEIGHTS: u64 = REPEAT_WINDOW_ROUNDS + BATCH_WINDOW_ROUNDS;
 

@@ -54,8 +54,8 @@ fn sample_finds_old_ids_at_any_position_and_never_reports_others() {
     };
     assert_eq!(count_detections(vec![recent.bundle, new.bundle.clone()]), 0);
     assert_eq!(count_detections(vec![new.bundle.clone(), old.bundle.clone()]), 800);
-    // One old ID is found with probability 1/16, and 16 evenly spaced ones with 64%.
-    let cases = [(0..1, 1, 25..75), (249..250, 1, 25..75), (0..250, 16, 460..570)];
+    // One old ID is found with probability 1/32, and 8 evenly spaced ones with 22%.
+    let cases = [(0..1, 1, 10..41), (249..250, 1, 10..41), (0..250, 32, 140..220)];
     for (positions, step, expected_counts) in cases {
         let mut bundle = new.bundle.clone();
         bundle.instructions.truncate(250);
