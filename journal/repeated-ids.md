@@ -31,7 +31,8 @@ The machine was shared, at load averages from 45 to 130.
 Every run with both certified all 100,000 and passed the checker. The largest process took 340-355 MB.
 One run of `mixed` with 11 of 40 validators had a p99 of 1,827 ms, and one of `censor` with 5 of 19
 had 6,066 ms. Those two and the 3,349 ms run ended at load averages near 120 or above. The executors
-of all validators together used only 0.3 and 0.06 cores in the two.
+of all validators together used only 0.3 and 0.06 cores in the two. Repeated at load averages of 86
+and 96, they had 557 and 1,571 ms.
 
 CPU per new transfer, from `cargo bench -p pelham-store --bench execution`:
 
