@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | `session` | one connection: request dispatch, heartbeats and the outgoing queue |
 //! | `submission` | admission of `Submit` and `Await` |
+//! | `load` | whether this gateway carries more than its share |
 //! | `waiters` | which connections wait for which bundle |
 //! | `outcomes` | the receipts of each newly certified block, and of repeated ids |
 //! | `reads` | look-ups, headers, balances, entries and payloads |
@@ -15,6 +16,7 @@
 
 #![forbid(unsafe_code)]
 
+mod load;
 mod metrics;
 mod outcomes;
 mod quota;
@@ -29,12 +31,13 @@ use parking_lot::Mutex;
 use pelham_bulk::Bulk;
 use pelham_store::{Store, StoreError};
 use pelham_types::{
-    EncodedBundle, Height, MemberIndex, Network, OPERATOR, client_protocol::Refusal,
+    Bundle, EncodedBundle, Height, MemberIndex, Network, OPERATOR, client_protocol::Refusal,
 };
 use tokio::{sync::watch, time::Instant};
 
 pub use self::metrics::{GatewayMetrics, LatencyHistogram};
 use self::{
+    load::LoadMeter,
     quota::{MemberQuota, Pacer, SharedReadQuota},
     waiters::Waiters,
 };
@@ -61,6 +64,7 @@ pub struct Gateway {
     sink: Arc<dyn BundleSink>,
     certified_height: watch::Receiver<Height>,
     waiters: Arc<Mutex<Waiters>>,
+    load: Arc<Mutex<LoadMeter>>,
     quotas: BTreeMap<MemberIndex, Arc<MemberQuota>>,
     shared_reads: SharedReadQuota,
     metrics: Mutex<GatewayMetrics>,
@@ -86,11 +90,14 @@ impl Gateway {
         height_sender.send_modify(|height| *height = store.get_certified_height());
 
         let waiters = Arc::new(Mutex::new(Waiters::default()));
-        let listener_waiters = Arc::clone(&waiters);
+        let load = Arc::new(Mutex::new(LoadMeter::new(network.bounds.validator_count)));
+        let (listener_waiters, listener_load) = (Arc::clone(&waiters), Arc::clone(&load));
         store.set_batch_listener(Box::new(move |batch| {
             // Its own batch is stored before it is sent, which shows nothing about dissemination.
             if batch.id.name.author != own_index {
                 listener_waiters.lock().record_dissemination(&batch.bundle_digests);
+                let weight = batch.batch.bundles.iter().map(Bundle::get_weight).sum();
+                listener_load.lock().record_peer_batch(weight);
             }
         }));
 
@@ -103,6 +110,7 @@ impl Gateway {
             sink,
             certified_height,
             waiters,
+            load,
             shared_reads: SharedReadQuota::new(),
             metrics: Mutex::default(),
             started_at: Instant::now(),

@@ -134,6 +134,9 @@ impl Gateway {
         }
         self.waiters.lock().record_queuing(&digest);
         self.bulk.cache_payloads(&encoded, payloads);
+        if self.load.lock().record_own_bundle(encoded.bundle.get_weight()) {
+            requester.send_message(&ServerMessage::Busy);
+        }
         Ok(Admission::Queued)
     }
 

@@ -108,6 +108,8 @@ pub enum ServerMessage {
     /// Some ids of the submitted bundle have the `Outcomes` that were just sent, so it was not
     /// disseminated. The client signs a new bundle with the other ids.
     PartlyExecuted,
+    /// The submitted bundle was queued, but the validator carries more than its share of the load.
+    Busy,
 }
 
 /// The result of reading a payload.

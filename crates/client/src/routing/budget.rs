@@ -2,7 +2,8 @@
 //!
 //! Every extra copy adds its weight to a debt. The debt's limit follows the client's *burst*: its
 //! pending weight, up to one second of its load. After a failure a heavy client can therefore
-//! repeat its burst once, and a light one, whose copies cost little, several times.
+//! repeat its burst once, and a light one, whose copies cost little, several times. Speculative
+//! copies have a small fixed limit, because all clients make them at once when a load starts.
 //!
 //! Completed bundles repay a fifth of their weight, which bounds the sustained overhead. A hedge is
 //! refunded if no earlier copy reached the block, because it then replaced a copy instead of
@@ -70,7 +71,7 @@ impl CopyBudget {
         // multiply the network's signature checks.
         let excess_weight = self.burst_weight.saturating_sub(48);
         match kind {
-            CopyKind::Speculative => 96 + (6 * excess_weight).min(768) + self.burst_weight / 2,
+            CopyKind::Speculative => 96 + (6 * excess_weight + self.burst_weight / 2).min(512),
             CopyKind::Hedge => 224 + (16 * excess_weight).min(2304) + self.burst_weight,
         }
     }

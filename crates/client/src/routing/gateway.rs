@@ -12,6 +12,8 @@ const PENALTY_DECAY_PER_SECOND: f32 = 0.9885;
 /// The range to which a gateway's `retry_after_ms` is clamped.
 const MIN_RETRY_MS: u64 = 20;
 const MAX_RETRY_MS: u64 = 250;
+/// The time for which a busy gateway ranks behind its equals.
+const BUSY_MS: u64 = 1000;
 
 #[derive(Clone, Copy)]
 pub(super) enum Fault {
@@ -56,6 +58,7 @@ pub(super) struct GatewayState {
     /// The last time at which a witness showed that it had not disseminated a bundle.
     pub caught_at_ms: u64,
     refusing_until_ms: u64,
+    busy_until_ms: u64,
     has_delivered: bool,
     penalty: f32,
 }
@@ -71,6 +74,7 @@ impl GatewayState {
             next_trial_at_ms: 0,
             caught_at_ms: 0,
             refusing_until_ms: 0,
+            busy_until_ms: 0,
             has_delivered: false,
             penalty: 0.0,
         }
@@ -87,6 +91,10 @@ impl GatewayState {
 
     pub fn is_refusing(&self, now_ms: u64) -> bool {
         now_ms < self.refusing_until_ms
+    }
+
+    pub fn is_busy(&self, now_ms: u64) -> bool {
+        now_ms < self.busy_until_ms
     }
 
     /// Lower is better: trusted gateways first, then the others by their penalty.
@@ -106,6 +114,10 @@ impl GatewayState {
             self.add_penalty(0.1);
         }
         self.refusing_until_ms = now_ms + retry_after_ms.clamp(MIN_RETRY_MS, MAX_RETRY_MS);
+    }
+
+    pub fn handle_busy(&mut self, now_ms: u64) {
+        self.busy_until_ms = now_ms + BUSY_MS;
     }
 
     pub fn handle_failure(&mut self, retry_at_ms: u64) {

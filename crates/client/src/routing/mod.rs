@@ -17,7 +17,8 @@
 //! | too few standby gateways are trusted | add one as a carrier, on trial, once a second |
 //! | the witness is silent, or has not seen the bundle in the usual time | await the bundle at another gateway |
 //! | the witness has not seen the bundle after 3 blocks, or there is no receipt after 8 blocks | blame the carriers, and submit to 1, 2, then 4 others |
-//! | another bundle's witness has caught the carriers not disseminating | the same, at once |
+//! | the witness reports the bundle, but neither it nor a carrier is trusted, or another bundle's witness has caught the carriers, or the receipt is late | discard the report, and ask another witness |
+//! | a gateway reports that it is busy | prefer other trusted gateways for a second |
 //!
 //! Every copy beyond the first is charged to a [`CopyBudget`], so a stall or an overload cannot
 //! multiply the load, and while no blocks are certified only the oldest bundle is copied at all.
@@ -47,7 +48,7 @@ use self::{
 /// The longest time between two calls of [`Router::poll_actions`].
 pub(crate) const POLL_INTERVAL_MS: u64 = 20;
 /// The weight up to which a bundle without a trusted carrier gets three carriers instead of two.
-const LIGHT_BUNDLE_WEIGHT: u32 = 64;
+const LIGHT_BUNDLE_WEIGHT: u32 = 32;
 /// The most carriers that one hedge adds.
 const MAX_HEDGE_CARRIERS: usize = 4;
 
@@ -68,6 +69,8 @@ pub(crate) enum GatewayEvent {
         certified_height: Height,
         is_ready: bool,
     },
+    /// The gateway accepted a bundle, but carries more than its share of the load.
+    Busy,
     Disseminated(BundleId),
     Outcomes {
         bundle: BundleId,
@@ -178,11 +181,14 @@ impl Router {
             GatewayEvent::Heartbeat { certified_height, is_ready } => {
                 return is_ready && self.pool.handle_heartbeat(now_ms, gateway, certified_height);
             }
+            GatewayEvent::Busy => self.pool[gateway].handle_busy(now_ms),
             GatewayEvent::Disseminated(bundle) => {
                 if let Some(route) = self.routes.get_mut(&bundle)
                     && route.record_dissemination(gateway)
+                    && !route.is_doubted
                 {
                     self.timeouts.record_dissemination(now_ms - route.attempt.time_ms);
+                    route.is_reporter_trusted = self.pool[gateway].is_trusted();
                 } else if let Some((_, route)) = self.finished_routes.get_mut(&bundle) {
                     route.record_dissemination(gateway);
                 }
@@ -199,11 +205,10 @@ impl Router {
                 self.statistics.refusal_count += 1;
                 self.budget.record_congestion(now_ms);
                 self.pool[gateway].handle_refusal(now_ms, retry_after_ms);
-                if let Some(route) = self.routes.get_mut(&bundle) {
-                    if route.record_refusal(gateway) {
-                        route.retry_at_ms =
-                            now_ms + self.timeouts.get_backoff_ms(route.refusal_count);
-                    }
+                if let Some(route) = self.routes.get_mut(&bundle)
+                    && route.record_refusal(gateway)
+                {
+                    route.retry_at_ms = now_ms + self.timeouts.get_backoff_ms(route.refusal_count);
                 }
             }
             GatewayEvent::Closed | GatewayEvent::Misbehaved => {
@@ -264,7 +269,22 @@ impl Router {
             }
         } else if self.is_late(route) {
             self.hedge_route(route);
+        } else if self.is_suspect(route) {
+            route.doubt_dissemination();
         }
+    }
+
+    /// Returns whether the witness may be covering for the carriers, because none of them is
+    /// trusted or another witness has caught them.
+    fn is_suspect(&self, route: &Route) -> bool {
+        let is_caught = |gateway| self.pool[gateway].caught_at_ms > route.attempt.time_ms;
+        let is_unproven = !route.is_reporter_trusted
+            && !route.carriers.iter().any(|gateway| self.pool[gateway].is_trusted());
+        route.is_disseminated
+            && route.hedge_count == 0
+            && !route.is_doubted
+            && !route.carriers.is_empty()
+            && (is_unproven || route.carriers.iter().all(is_caught))
     }
 
     fn is_late(&self, route: &Route) -> bool {
@@ -282,10 +302,7 @@ impl Router {
             )
         };
         if route.is_disseminated {
-            // This bundle's witness may be covering for carriers that another witness has caught.
-            let is_caught = |gateway| self.pool[gateway].caught_at_ms > attempt.time_ms;
-            let is_suspect = route.hedge_count == 0 && route.carriers.iter().all(is_caught);
-            return (is_suspect && !route.carriers.is_empty()) || is_overdue(self.now_ms);
+            return is_overdue(self.now_ms);
         }
         // A witness's silence about the bundle is evidence only up to its latest heartbeat.
         match route.witness {
@@ -322,6 +339,9 @@ impl Router {
         while route.carriers.len() < carrier_count && self.add_carrier(route, kind) {}
         self.statistics.hedge_count += route.carriers.len() as u64;
         route.hedge_count += 1;
+        if route.is_disseminated {
+            route.doubt_dissemination();
+        }
     }
 
     /// Replaces the route's carriers with the best other gateway. Returns false if there is none,
@@ -380,6 +400,7 @@ impl Router {
     fn ensure_witness(&mut self, route: &mut Route) {
         let responsive = self.pool.get_responsive();
         let mut excluded = route.all_carriers;
+        route.doubted_watchers.iter().for_each(|gateway| _ = excluded.insert(gateway));
         if let Some(witness) = route.witness.filter(|witness| responsive.contains(witness.gateway))
         {
             // An `Await` is far cheaper than a hedge, so one witness's silence is checked first.

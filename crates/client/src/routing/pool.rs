@@ -2,7 +2,7 @@
 //!
 //! Gateways are ranked by reputation, then by the configured order. The pool keeps responsive
 //! connections to the best `spread + STANDBY_COUNT`, where the spread follows the client's load.
-//! Bundles go to the best `spread` in turn.
+//! Bundles go to the best `spread` in turn, where a busy gateway ranks behind its equals.
 
 use std::ops::{Index, IndexMut};
 
@@ -128,6 +128,7 @@ impl GatewayPool {
         ranking.retain(|&gateway| {
             self.responsive.contains(gateway) && !self[gateway].is_refusing(now_ms)
         });
+        ranking.sort_by_key(|&gateway| (self[gateway].get_rank(), self[gateway].is_busy(now_ms)));
         self.usable = ranking;
         actions
     }

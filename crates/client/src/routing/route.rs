@@ -34,6 +34,11 @@ pub(super) struct Route {
     pub blamed_carriers: MemberSet,
     /// The witness that was replaced for lack of a report, until that report arrives.
     pub blamed_witness: Option<MemberIndex>,
+    /// The watchers at the time when a report of dissemination was discarded.
+    pub doubted_watchers: MemberSet,
+    pub is_doubted: bool,
+    /// Whether the first report of dissemination came from a trusted gateway.
+    pub is_reporter_trusted: bool,
 }
 
 /// The time and the certified height at which a set of carriers got the bundle.
@@ -72,6 +77,9 @@ impl Route {
             earlier_carriers: MemberSet::default(),
             blamed_carriers: MemberSet::default(),
             blamed_witness: None,
+            doubted_watchers: MemberSet::default(),
+            is_doubted: false,
+            is_reporter_trusted: false,
         }
     }
 
@@ -125,9 +133,16 @@ impl Route {
         let is_first = !self.is_disseminated
             && self.watchers.contains(reporter)
             && !self.carriers.contains(reporter)
-            && !self.blamed_carriers.contains(reporter);
+            && !self.blamed_carriers.contains(reporter)
+            && !self.doubted_watchers.contains(reporter);
         self.is_disseminated |= is_first;
         is_first
+    }
+
+    /// Discards the report of dissemination, so that another witness is asked.
+    pub fn doubt_dissemination(&mut self) {
+        (self.is_disseminated, self.witness) = (false, None);
+        (self.is_doubted, self.doubted_watchers) = (true, self.watchers);
     }
 
     /// Records which carriers' copies `reporter` saw in the block. Its own does not count.

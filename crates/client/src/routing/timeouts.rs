@@ -44,11 +44,13 @@ pub(super) struct Timeouts {
     timely_attempt_at_ms: u64,
 }
 
-/// Passes after both `block_count` and `min_ms`, or after `max_ms`, stretched by `mean_ms`.
+/// Passes after both `block_count` and `min_ms`, or after `max_ms`. Both stretch with `mean_ms`.
 #[derive(Clone, Copy)]
 struct Deadline {
     block_count: u64,
     min_ms: u64,
+    /// The percentage of `mean_ms` to which `min_ms` stretches.
+    min_percent: u64,
     max_ms: u64,
     mean_ms: Option<u64>,
 }
@@ -58,6 +60,11 @@ impl Deadline {
         let sample_ms = elapsed_ms.min(MAX_STRETCH_FACTOR * self.max_ms / MEAN_MULTIPLIER);
         self.mean_ms =
             Some(self.mean_ms.map_or(sample_ms, |mean_ms| (7 * mean_ms + sample_ms) / 8));
+    }
+
+    /// Certified heights advance in jumps on a loaded network, so a block count alone is noisy.
+    fn get_min_ms(&self) -> u64 {
+        self.min_ms.max(self.mean_ms.unwrap_or(0) * self.min_percent / 100)
     }
 
     fn get_limit_ms(&self) -> u64 {
@@ -81,12 +88,14 @@ impl Timeouts {
             timely_attempt_at_ms: 0,
             dissemination: Deadline {
                 block_count: 3,
+                min_percent: 250,
                 min_ms: 2 * round_ms + 2 * round_trip_ms + HEARTBEAT_MS,
                 max_ms: (4 * round_ms + 2 * round_trip_ms).max(500),
                 mean_ms: None,
             },
             receipt: Deadline {
                 block_count: 8,
+                min_percent: 130,
                 min_ms: 7 * round_ms + round_trip_ms + HEARTBEAT_MS,
                 max_ms: (12 * round_ms + round_trip_ms).max(1500),
                 mean_ms: None,
@@ -134,7 +143,8 @@ impl Timeouts {
     ) -> bool {
         let deadline = if is_disseminated { self.receipt } else { self.dissemination };
         let factor = 1 << hedge_count.saturating_sub(1).min(8);
-        (block_count >= deadline.block_count * factor && elapsed_ms >= deadline.min_ms * factor)
+        (block_count >= deadline.block_count * factor
+            && elapsed_ms >= deadline.get_min_ms() * factor)
             || elapsed_ms
                 >= (deadline.get_limit_ms() * factor).min(MAX_HEDGE_DELAY_MS.max(deadline.max_ms))
     }

@@ -125,6 +125,7 @@ impl LinkTask {
                 ServerMessage::Heartbeat { certified_height, is_ready } => {
                     GatewayEvent::Heartbeat { certified_height, is_ready }
                 }
+                ServerMessage::Busy => GatewayEvent::Busy,
                 ServerMessage::Disseminated => GatewayEvent::Disseminated(bundle),
                 ServerMessage::Outcomes { entries, carriers } => {
                     ranges = self.verify_entries(*entries).await?;

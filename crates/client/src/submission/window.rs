@@ -41,8 +41,8 @@ pub(super) struct CongestionWindow {
     bytes_per_weight: f64,
     /// The last time at which a receipt came within the target.
     timely_at_ms: u64,
-    /// The last time at which an unanswered bundle was older than the target.
-    overdue_at_ms: Option<u64>,
+    /// The last time at which a bundle was older than the target or, since then, the window was full.
+    congested_at_ms: Option<u64>,
 }
 
 impl CongestionWindow {
@@ -53,7 +53,7 @@ impl CongestionWindow {
             pending_weight: 0,
             bytes_per_weight: INITIAL_BYTES_PER_WEIGHT,
             timely_at_ms: 0,
-            overdue_at_ms: None,
+            congested_at_ms: None,
         }
     }
 
@@ -62,9 +62,9 @@ impl CongestionWindow {
         (self.limit_weight * self.bytes_per_weight) as usize
     }
 
-    /// Returns whether the client's load is being limited.
+    /// Returns whether congestion limits the client's load.
     pub fn is_limiting(&self) -> bool {
-        self.overdue_at_ms.is_some() && self.pending_weight as f64 >= 0.9 * self.limit_weight
+        self.congested_at_ms.is_some() && self.pending_weight as f64 >= 0.9 * self.limit_weight
     }
 
     pub fn add_bundle(&mut self, weight: u32, reserved_bytes: usize) {
@@ -92,14 +92,96 @@ impl CongestionWindow {
     /// Closes the unused part of the window if bundles are overdue and no receipt is timely. Faulty
     /// gateways cannot cause that while others carry some of the load.
     pub fn advance_time(&mut self, now_ms: u64, oldest_age_ms: u64) {
-        if oldest_age_ms > self.target_ms {
-            self.overdue_at_ms = Some(now_ms);
-            if now_ms > self.timely_at_ms + self.target_ms / 2 {
-                self.limit_weight =
-                    (self.pending_weight as f64).clamp(MIN_WEIGHT, self.limit_weight);
-            }
-        } else if self.overdue_at_ms.take_if(|time_ms| now_ms > *time_ms + RECOVERY_MS).is_some() {
+        let is_overdue = oldest_age_ms > self.target_ms;
+        if is_overdue && now_ms > self.timely_at_ms + self.target_ms / 2 {
+            self.limit_weight = (self.pending_weight as f64).clamp(MIN_WEIGHT, self.limit_weight);
+        }
+        if is_overdue || self.is_limiting() {
+            self.congested_at_ms = Some(now_ms);
+        } else if self.congested_at_ms.take_if(|time_ms| now_ms > *time_ms + RECOVERY_MS).is_some()
+        {
             self.limit_weight = self.limit_weight.max(INITIAL_WEIGHT);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const STEP_MS: u64 = 10;
+    const DURATION_MS: u64 = 40_000;
+
+    /// Offers each of `rates` (weight per second) through its own window to one queue that serves
+    /// `capacity` (weight per second) and answers `base_latency_ms` later. Returns each client's
+    /// answered rate and the highest latency, both over the second half of the run.
+    fn run_clients(rates: &[u64], capacity: u64, base_latency_ms: u64) -> (Vec<u64>, u64) {
+        let timing = Timing { round_trip_ms: 1, tick_ms: 25 };
+        let mut windows: Vec<_> = rates.iter().map(|_| CongestionWindow::new(timing)).collect();
+        let (mut sent_weights, mut answered) = (vec![0; rates.len()], vec![0; rates.len()]);
+        // Each bundle's client, weight, and times of sending and of the receipt.
+        let mut bundles = VecDeque::<(usize, u32, u64, u64)>::new();
+        let (mut idle_at_us, mut max_latency_ms) = (0, 0);
+        for now_ms in (0..DURATION_MS).step_by(STEP_MS as usize) {
+            while let Some((client, weight, sent_at_ms, _)) =
+                bundles.pop_front_if(|bundle| bundle.3 <= now_ms)
+            {
+                windows[client].record_receipt(now_ms, weight, now_ms - sent_at_ms);
+                windows[client].remove_bundle(weight);
+                if now_ms >= DURATION_MS / 2 {
+                    answered[client] += u64::from(weight);
+                    max_latency_ms = max_latency_ms.max(now_ms - sent_at_ms);
+                }
+            }
+            for (client, window) in windows.iter_mut().enumerate() {
+                let oldest = bundles.iter().find(|bundle| bundle.0 == client);
+                window.advance_time(now_ms, oldest.map_or(0, |bundle| now_ms - bundle.2));
+                let free_weight =
+                    (window.limit_weight as u64).saturating_sub(window.pending_weight);
+                let weight = free_weight.min(rates[client] * now_ms / 1000 - sent_weights[client]);
+                if weight > 0 {
+                    sent_weights[client] += weight;
+                    window.add_bundle(weight as u32, weight as usize);
+                    idle_at_us = idle_at_us.max(now_ms * 1000) + weight * 1_000_000 / capacity;
+                    let receipt_at_ms = idle_at_us / 1000 + base_latency_ms;
+                    bundles.push_back((client, weight as u32, now_ms, receipt_at_ms));
+                }
+            }
+        }
+        (answered.iter().map(|weight| weight * 2000 / DURATION_MS).collect(), max_latency_ms)
+    }
+
+    #[test]
+    fn overload_uses_the_capacity_at_the_target_latency_and_spares_small_clients() {
+        for factor in [2, 4, 20] {
+            let rates = [50_000 * factor, 30_000 * factor, 20_000 * factor, 500];
+            let (answered, max_latency_ms) = run_clients(&rates, 100_000, 250);
+            assert!(answered.iter().sum::<u64>() > 98_000, "x{factor}: {answered:?}");
+            assert!(answered[3] >= 495, "x{factor}: {answered:?}");
+            assert!(max_latency_ms < MIN_TARGET_MS * 5 / 4, "x{factor}: {max_latency_ms} ms");
+        }
+    }
+
+    #[test]
+    fn threefold_latency_does_not_limit_a_load_below_capacity() {
+        let (answered, max_latency_ms) = run_clients(&[62_000, 500], 1_000_000, 3 * 250);
+        assert_eq!(answered, [62_000, 500]);
+        assert!(max_latency_ms <= 3 * 250 + 2 * STEP_MS);
+    }
+
+    #[test]
+    fn outage_closes_the_window_and_recovery_restores_it() {
+        let mut window = CongestionWindow::new(Timing { round_trip_ms: 1, tick_ms: 25 });
+        window.add_bundle(5000, 5000 * INITIAL_BYTES_PER_WEIGHT as usize);
+        window.advance_time(MIN_TARGET_MS, MIN_TARGET_MS);
+        assert!(!window.is_limiting());
+        window.advance_time(2000, 2000);
+        assert!(window.is_limiting());
+        assert_eq!(window.get_limit_bytes(), 5000 * INITIAL_BYTES_PER_WEIGHT as usize);
+        window.remove_bundle(5000);
+        window.advance_time(2001 + RECOVERY_MS, 0);
+        assert_eq!(window.limit_weight, INITIAL_WEIGHT);
     }
 }
