@@ -1,0 +1,140 @@
+"""Records what clients send and receive under faults, and checks it against Pelham's claims.
+
+It uses only the command line, the connector's HTTP API and the files of `pelham-bench`. The seed
+fixes the transfers, the order of the faults and their targets, but not the processes' timing.
+"""
+
+import argparse
+import pickle
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+import bench_checks
+import cluster_checks
+import cluster_mutations
+from bench_run import BenchRecord, BenchScenario, record_bench_run
+from cluster_run import record_cluster_run
+from processes import Cluster
+from submitter import HAS_FAKETIME
+
+RecordT = TypeVar("RecordT")
+Check = Callable[[RecordT], Iterator[str]]
+
+MAX_PRINTED_VIOLATIONS = 3
+CLUSTER_SIZES = [6, 13]
+# The first scenario has no cut-off, so the short form needs no network namespace.
+BENCH_SCENARIOS = [
+    BenchScenario(6, "mixed", "disk"),
+    BenchScenario(6, "equivocate", "quorum"),
+    BenchScenario(6, "censor", "cut"),
+    BenchScenario(7, None, "restart"),
+    BenchScenario(9, "lie", "disk"),
+    BenchScenario(9, "flood", "cut"),
+    BenchScenario(13, "split", "none", attacker="insider"),
+    BenchScenario(13, "withhold", "disk"),
+    BenchScenario(13, "bad-shares", "none", attacker="alternate"),
+    BenchScenario(13, "silent", "cut"),
+    BenchScenario(24, "mixed", "none", attacker="traffic"),
+]
+
+
+def run_checks(
+    record: RecordT,
+    checks: Sequence[Check[RecordT]],
+    list_mutations: Callable[[RecordT], Sequence[tuple[Check[RecordT], str, RecordT]]],
+) -> bool:
+    """Returns whether each check accepts `record`, and reports all of its mutations."""
+    is_valid = True
+    for check in checks:
+        if violations := list(check(record)):
+            is_valid = False
+            print(f"  FAILED {check.__name__}, {len(violations)} violations. {check.__doc__}")
+            for violation in violations[:MAX_PRINTED_VIOLATIONS]:
+                print(f"    {violation}")
+    if not is_valid:
+        return False
+    mutations = [mutation for mutation in list_mutations(record) if mutation[0] in checks]
+    if unmutated := set(checks) - {check for check, _, _ in mutations}:
+        raise ValueError(f"these checks have no mutation: {unmutated}")
+    for check, name, mutated_record in mutations:
+        if next(check(mutated_record), None) is None:
+            raise ValueError(f"{check.__name__} accepts the mutation {name!r}")
+    print(f"  passed {len(checks)} checks, which report all {len(mutations)} mutations")
+    return True
+
+
+def check_cluster(arguments: argparse.Namespace, directory: Path, validator_count: int) -> bool:
+    print(f"cluster of {validator_count} validators", flush=True)
+    directory /= f"cluster-{validator_count}"
+    cluster = Cluster(arguments.program_directory / "pelham", directory, validator_count)
+    record = record_cluster_run(cluster, arguments.seed + validator_count, is_short=arguments.short)
+    (directory / "record.pickle").write_bytes(pickle.dumps(record))
+    print(f"  {cluster_checks.summarize_record(record)}")
+    checks = cluster_checks.SAFETY_CHECKS + (
+        [] if arguments.short else cluster_checks.TIMING_CHECKS
+    )
+    return run_checks(record, checks, cluster_mutations.list_mutations)
+
+
+def run_bench(arguments: argparse.Namespace, directory: Path, index: int) -> BenchRecord:
+    scenario, program = BENCH_SCENARIOS[index], arguments.program_directory / "pelham-bench"
+    return record_bench_run(program, directory / f"bench-{index}", scenario, arguments.seed)
+
+
+def check_bench(arguments: argparse.Namespace, record: BenchRecord) -> bool:
+    print(f"bench {BENCH_SCENARIOS.index(record.scenario)}: {record.scenario}")
+    print(f"  {bench_checks.summarize_record(record)}")
+    checks = bench_checks.SAFETY_CHECKS + ([] if arguments.short else bench_checks.TIMING_CHECKS)
+    return run_checks(record, checks, bench_checks.list_mutations)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument(
+        "--short",
+        action="store_true",
+        help="6 validators, 5 faults and one benchmark run, without the latency checks",
+    )
+    parser.add_argument("--only", choices=["cluster", "bench"], help="run one half")
+    parser.add_argument(
+        "--program-directory", type=Path, required=True, help="has pelham and pelham-bench"
+    )
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments, started_s = parse_arguments(), time.monotonic()
+    # SystemExit runs the cleanup that stops the validators.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    directory = Path(tempfile.mkdtemp(prefix="pelham-promises-"))
+    print(f"seed {arguments.seed}; a failed run keeps its logs and records in {directory}")
+    if not HAS_FAKETIME:
+        print("skipped expired transfers: faketime is missing")
+    limit = 1 if arguments.short else None
+    cluster_sizes = [] if arguments.only == "bench" else CLUSTER_SIZES[:limit]
+    bench_count = 0 if arguments.only == "cluster" else len(BENCH_SCENARIOS[:limit])
+    # The benchmark runs are recorded one at a time, beside the cluster runs.
+    pool = ThreadPoolExecutor(1)
+    try:
+        records = pool.map(partial(run_bench, arguments, directory), range(bench_count))
+        results = [check_cluster(arguments, directory, size) for size in cluster_sizes]
+        results += [check_bench(arguments, record) for record in records]
+    finally:
+        pool.shutdown(cancel_futures=True)
+    print(f"{sum(results)} of {len(results)} runs passed in {time.monotonic() - started_s:.0f} s")
+    if all(results):
+        shutil.rmtree(directory)
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

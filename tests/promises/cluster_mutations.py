@@ -1,0 +1,103 @@
+"""Changes to a valid record, each of which a given check must report."""
+
+import copy
+from collections.abc import Iterator
+from dataclasses import replace
+
+import cluster_checks as checks
+from cluster_checks import Check
+from record import Block, Entry, Record, Submission
+
+
+def replace_last_entry(record: Record, *entries: Entry) -> Record:
+    index = record.list_entries()[-1].height - 1
+    blocks = list(record.blocks)
+    blocks[index] = Block(blocks[index].header, [*blocks[index].entries[:-1], *entries])
+    return replace(record, blocks=blocks)
+
+
+def add_submission(record: Record, submission: Submission) -> Record:
+    return replace(record, submissions=[*record.submissions, submission])
+
+
+def mutate_ledger(record: Record) -> Iterator[tuple[Check, str, Record]]:
+    entry = record.list_entries()[-1]
+    yield checks.check_header_chain, "omitted entry", replace_last_entry(record)
+    first_block = Block(record.blocks[0].header | {"time_ms": 1}, record.blocks[0].entries)
+    forked = replace(record, blocks=[first_block, *record.blocks[1:]])
+    yield checks.check_header_chain, "changed header", forked
+    yield checks.check_finality, "reverted entry", replace_last_entry(record)
+    moved = replace(entry, position=entry.position + 1)
+    yield checks.check_finality, "reordered entry", replace_last_entry(record, moved)
+    yield checks.check_order, "early entry", replace_last_entry(record, replace(entry, height=1))
+    yield checks.check_uniqueness, "second entry", replace_last_entry(record, entry, moved)
+    forged = replace(entry, instruction=replace(entry.instruction, payload_length=7))
+    yield checks.check_authenticity, "forged entry", replace_last_entry(record, forged)
+    for outcome in {"settled", "insufficient_funds"} - {entry.outcome}:
+        changed = replace_last_entry(record, replace(entry, outcome=outcome))
+        yield checks.check_outcomes, f"wrong {outcome}", changed
+    first = record.list_entries()[0]
+    expired = replace(record, blocks=[Block({}, [replace(first, outcome="expired")])])
+    yield checks.check_outcomes, "wrong expired", expired
+
+
+def mutate_answers(record: Record) -> Iterator[tuple[Check, str, Record]]:
+    receipt = copy.deepcopy(record.receipts[0])
+    receipt["proof"]["certificate"] = record.genesis["election_seed"]
+    yield checks.check_receipts, "wrong certificate", replace(record, receipts=[receipt])
+    receipt = copy.deepcopy(record.receipts[0])
+    receipt["entry"]["instruction"]["amount_minor_units"] = "0"
+    yield checks.check_receipts, "wrong amount", replace(record, receipts=[receipt])
+
+    settled = next(item for item in record.submissions if item.outcome == "settled")
+    false_conflict = add_submission(record, replace(settled, outcome="conflict"))
+    yield checks.check_retries, "false conflict", false_conflict
+    changed = replace(settled, instruction=replace(settled.instruction, payload_length=7))
+    yield checks.check_retries, "missed conflict", add_submission(record, changed)
+
+    outage = next(outage for outage in record.outages if outage.is_pause)
+    longer = replace(record, outages=[replace(outage, finished_s=outage.finished_s + 100)])
+    yield checks.check_quorum, "receipt without a quorum", longer
+    shorter = replace(record, outages=[replace(outage, finished_s=outage.finished_s - 2)])
+    yield checks.check_resumption, "late resumption", shorter
+    late = replace(settled, finished_s=settled.started_s + 2.5)
+    yield checks.check_latency, "late answer", replace(record, submissions=[late], outages=[])
+    yield checks.check_data_directories, "failed audit", replace(record, errors=["invalid"])
+
+
+def mutate_reads(record: Record) -> Iterator[tuple[Check, str, Record]]:
+    block_read = next(read for read in record.block_reads if read.block.entries)
+    fork = replace(block_read, block=Block(block_read.block.header, []))
+    yield checks.check_agreement, "forked block", replace(record, block_reads=[fork])
+    absent = replace(record.lookups[-1], entry=None)
+    yield checks.check_lookups, "false absence", replace(record, lookups=[absent])
+
+    read = record.balance_reads[-1]
+    wrong = replace(read, balances=read.balances | {(0, "EUR"): read.balances[0, "EUR"] + 1})
+    yield checks.check_balances, "wrong balance", replace(record, balance_reads=[wrong])
+    stale = replace(read, options=replace(read.options, min_height=read.height + 1))
+    yield checks.check_balances, "stale read", replace(record, balance_reads=[stale])
+    options = replace(read.options, validator=record.restarts[-1].validator)
+    regressed = replace(read, options=options, height=1)
+    yield checks.check_restarts, "lost receipts", replace(record, balance_reads=[regressed])
+
+    stream = record.streams[0]
+    for name, entries in [
+        ("gap", stream.entries[1:]),
+        ("duplicate", [stream.entries[0], *stream.entries]),
+        ("wrong order", stream.entries[::-1]),
+    ]:
+        yield (
+            checks.check_streams,
+            name,
+            replace(record, streams=[replace(stream, entries=entries)]),
+        )
+    for name, payload_read in [
+        ("wrong bytes", replace(record.payload_reads[0], payload_hash="00")),
+        ("third party", replace(record.payload_reads[0], member=record.member_count)),
+    ]:
+        yield checks.check_payloads, name, replace(record, payload_reads=[payload_read])
+
+
+def list_mutations(record: Record) -> list[tuple[Check, str, Record]]:
+    return [*mutate_ledger(record), *mutate_answers(record), *mutate_reads(record)]

@@ -1,0 +1,120 @@
+"""Runs a cluster under load and faults, and returns the record of its clients."""
+
+import json
+import signal
+import threading
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack
+from functools import partial
+
+from faults import FaultInjector
+from processes import Cluster, Connector, wait_until
+from reader import Reader
+from record import ReadOptions, Record, Stream
+from submitter import Submitter
+
+CONNECTOR_COUNT = 4
+READER_COUNT = 3
+
+
+def record_cluster_run(cluster: Cluster, seed: int, *, is_short: bool) -> Record:
+    with ExitStack() as cleanup:
+        cleanup.callback(cluster.stop_cluster)
+        cluster.start_cluster()
+        record = Record(json.loads((cluster.directory / "genesis.json").read_bytes()))
+        pool = cleanup.enter_context(ThreadPoolExecutor(2 * CONNECTOR_COUNT + READER_COUNT))
+        connectors = []
+        for member in range(CONNECTOR_COUNT):
+            connectors.append(Connector(cluster, member))
+            cleanup.callback(connectors[-1].kill_process)
+        load_stop_event, stream_stop_event = threading.Event(), threading.Event()
+        cleanup.callback(load_stop_event.set)
+        cleanup.callback(stream_stop_event.set)
+
+        reader = Reader(cluster, connectors, record)
+        record.opening_height = read_latest_height(cluster)
+        stream_tasks = start_streams(pool, reader, stream_stop_event)
+        submitter = Submitter(cluster, connectors, record)
+        load_tasks = [pool.submit(submitter.run_load, seed, load_stop_event)]
+        for index in range(READER_COUNT):
+            load_tasks.append(pool.submit(reader.run_reads, seed + index, load_stop_event))
+        injector = FaultInjector(reader, seed)
+        injector.hold_fault()
+        for inject_fault in injector.list_faults(is_short=is_short):
+            print(f"  {inject_fault.__name__}", flush=True)
+            inject_fault()
+            cluster.wait_until_ready()
+            injector.wait_for_progress()
+            raise_task_errors(load_tasks + stream_tasks)
+        load_stop_event.set()
+        for task in load_tasks:
+            task.result()
+        read_final_state(reader)
+        raise_task_errors(stream_tasks)
+        audit_data_directories(cluster, record)
+    return record
+
+
+def raise_task_errors(tasks: list[Future[None]]) -> None:
+    for task in tasks:
+        if task.done():
+            task.result()
+
+
+def read_latest_height(cluster: Cluster) -> int:
+    """Returns the highest certified height of any validator."""
+    results = [
+        cluster.run_client_command(0, "balance", "--validator", index) for index in cluster.indexes
+    ]
+    return max(int(json.loads(result.stdout)["height"]) for result in results)
+
+
+def start_streams(
+    pool: ThreadPoolExecutor, reader: Reader, stop_event: threading.Event
+) -> list[Future[None]]:
+    tasks = []
+    for connector in reader.connectors:
+        follow_stream = reader.poll_pages if connector.member % 2 else reader.follow_events
+        stream = Stream(follow_stream.__name__, connector.member)
+        reader.record.streams.append(stream)
+        tasks.append(pool.submit(follow_stream, stream, stop_event))
+    return tasks
+
+
+def read_final_state(reader: Reader) -> None:
+    """Reads the whole ledger once, and its end and one member's payloads from each validator."""
+    record, height = reader.record, read_latest_height(reader.cluster)
+    record.blocks = [reader.fetch_block(index) for index in range(1, height + 1)]
+    for stream in record.streams:
+        wait_for_stream(stream, len(record.list_member_entries(stream.member)))
+
+    def read_validator(validator: int) -> None:
+        options, member = ReadOptions(validator, height), validator % CONNECTOR_COUNT
+        description = f"validator {validator} answers at height {height}"
+        wait_until(partial(reader.read_balances, options), description)
+        wait_until(partial(reader.read_block, options, height), description)
+        entries = record.list_member_entries(member)
+        for entry in entries[:: len(entries) // 4]:
+            key = entry.instruction.key
+            wait_until(partial(reader.lookup_transfer, options, member, key), description)
+        reader.watch_transfers(validator, member, entries)
+
+    with ThreadPoolExecutor(len(reader.cluster.indexes)) as pool:
+        list(pool.map(read_validator, reader.cluster.indexes))
+
+
+def wait_for_stream(stream: Stream, entry_count: int) -> None:
+    description = f"{stream.name} of member {stream.member} has {entry_count} entries"
+    wait_until(lambda: len(stream.entries) >= entry_count, description)
+
+
+def audit_data_directories(cluster: Cluster, record: Record) -> None:
+    cluster.wait_until_ready()
+    cluster.stop_validators(cluster.indexes, signal.SIGTERM)
+    for index in cluster.indexes:
+        directory = cluster.get_member_directory(index)
+        result = cluster.run_command("audit", "--config", directory / "validator.toml")
+        if result.returncode != 0:
+            record.errors.append(f"the audit of validator {index} failed: {result}")
+        for path in directory.glob("data/evidence-*"):
+            record.errors.append(f"{path} proves that an honest validator voted twice")

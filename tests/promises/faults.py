@@ -1,0 +1,197 @@
+"""The faults of a cluster run. Each ends with all validators and connectors running."""
+
+import random
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
+
+from processes import CLIENT_TIMEOUT_S, Cluster, Connector, wait_until
+from reader import Reader
+from record import Outage, ReadOptions, Record, Restart
+
+FAULT_DURATION_S = 1.0
+QUORUM_OUTAGE_DURATION_S = CLIENT_TIMEOUT_S + 0.5
+ROTATION_INTERVAL_S = 0.15
+
+
+class FaultInjector:
+    def __init__(self, reader: Reader, seed: int) -> None:
+        self.reader = reader
+        self.cluster: Cluster = reader.cluster
+        self.connectors: list[Connector] = reader.connectors
+        self.record: Record = reader.record
+        self.random = random.Random(seed)
+
+    def list_faults(self, *, is_short: bool) -> list[Callable[[], None]]:
+        faults: list[Callable[[], None]] = [
+            self.wipe_validator,
+            self.restore_without_recover,
+            self.kill_everything,
+            self.pause_below_quorum,
+            self.kill_connector,
+        ]
+        if not is_short:
+            faults += [
+                self.kill_validator,
+                self.rotate_pauses,
+                self.pause_down_to_quorum,
+                self.restore_with_recover,
+                self.kill_during_recovery,
+                self.kill_everything_and_wipe,
+                self.kill_below_quorum,
+                self.pause_connector,
+            ]
+        self.random.shuffle(faults)
+        return faults
+
+    def choose_validators(self, count: int) -> list[int]:
+        return self.random.sample(self.cluster.indexes, count)
+
+    def choose_validator(self) -> int:
+        """Returns the validator of a member that submits, which its connector prefers."""
+        return self.random.choice(self.connectors).member
+
+    def count_spare_validators(self) -> int:
+        return self.cluster.bounds.validator_count - self.cluster.bounds.quorum
+
+    def wait_for_progress(self) -> None:
+        """Waits for the receipt of a new transfer, which also has a height above all earlier."""
+        started_s, submissions = time.monotonic(), self.record.submissions
+        first_index = len(submissions)
+        height = max((item.entry.height for item in submissions if item.entry), default=0)
+        wait_until(
+            lambda: any(
+                item.started_s > started_s and item.entry and item.entry.height > height
+                for item in submissions[first_index:]
+            ),
+            "a new transfer is certified",
+        )
+
+    def hold_fault(self) -> None:
+        time.sleep(FAULT_DURATION_S)
+        self.wait_for_progress()
+
+    @contextmanager
+    def record_outage(self, *, is_quorum_lost: bool, is_pause: bool = False) -> Iterator[None]:
+        started_s = time.monotonic()
+        yield
+        self.record.outages.append(Outage(started_s, time.monotonic(), is_quorum_lost, is_pause))
+
+    def start_validators(self, indexes: Sequence[int], *options: str) -> None:
+        """Starts the validators, and records the first read that the first of them answers."""
+        for index in indexes:
+            self.record.restarts.append(Restart(index, time.monotonic()))
+            self.cluster.start_validator(index, *options)
+        wait_until(
+            lambda: self.reader.read_balances(ReadOptions(indexes[0], 0)),
+            f"validator {indexes[0]} answers after its restart",
+        )
+
+    def kill_validator(self) -> None:
+        index = self.choose_validator()
+        self.cluster.stop_validators([index], SIGKILL)
+        self.hold_fault()
+        self.start_validators([index])
+
+    def rotate_pauses(self) -> None:
+        for _ in range(12):
+            indexes = self.choose_validators(self.cluster.bounds.silenced_count)
+            self.cluster.signal_validators(indexes, SIGSTOP)
+            time.sleep(ROTATION_INTERVAL_S)
+            self.cluster.signal_validators(indexes, SIGCONT)
+
+    def pause_down_to_quorum(self) -> None:
+        indexes = self.choose_validators(self.count_spare_validators())
+        self.cluster.signal_validators(indexes, SIGSTOP)
+        self.hold_fault()
+        self.cluster.signal_validators(indexes, SIGCONT)
+
+    def replace_disk(self, index: int, backup: Path | None) -> None:
+        self.cluster.stop_validators([index], SIGKILL)
+        self.cluster.replace_data_directory(index, backup)
+
+    def wipe_validator(self) -> None:
+        index = self.choose_validator()
+        self.replace_disk(index, None)
+        self.start_validators([index])
+
+    def kill_during_recovery(self) -> None:
+        index = self.choose_validator()
+        self.replace_disk(index, None)
+        for _ in range(4):
+            self.cluster.start_validator(index)
+            time.sleep(self.random.uniform(0, 0.4))
+            self.cluster.stop_validators([index], SIGKILL)
+        self.start_validators([index])
+
+    def restore_validator(self, stop_signal: Signals, *options: str) -> None:
+        index = self.choose_validator()
+        self.cluster.stop_validators([index], stop_signal)
+        backup = self.cluster.copy_data_directory(index)
+        self.start_validators([index])
+        self.cluster.wait_until_ready()
+        self.hold_fault()
+        self.replace_disk(index, backup)
+        self.start_validators([index], *options)
+
+    def restore_with_recover(self) -> None:
+        self.restore_validator(SIGTERM, "--recover")
+
+    def restore_without_recover(self) -> None:
+        self.restore_validator(SIGKILL)
+
+    def kill_everything(self) -> None:
+        """Kills all validators and connectors, and restarts with `pelham cluster start`."""
+        self.cluster.stop_validators(self.cluster.indexes, SIGKILL)
+        with self.record_outage(is_quorum_lost=False):
+            for connector in self.connectors:
+                connector.kill_process()
+                connector.start_process()
+            self.record.restarts += [
+                Restart(index, time.monotonic()) for index in self.cluster.indexes
+            ]
+            self.cluster.start_cluster()
+
+    def kill_everything_and_wipe(self) -> None:
+        indexes = self.choose_validators(len(self.cluster.indexes))
+        self.cluster.stop_validators(indexes, SIGKILL)
+        with self.record_outage(is_quorum_lost=False):
+            self.cluster.replace_data_directory(indexes[0], None)
+            self.start_validators(indexes)
+
+    def pause_below_quorum(self) -> None:
+        """Leaves q - 1 validators running, and then exactly q."""
+        indexes = self.choose_validators(self.count_spare_validators() + 1)
+        self.cluster.signal_validators(indexes, SIGSTOP)
+        with self.record_outage(is_quorum_lost=True, is_pause=True):
+            time.sleep(QUORUM_OUTAGE_DURATION_S)
+        self.cluster.signal_validators(indexes[:1], SIGCONT)
+        self.wait_for_progress()
+        self.cluster.signal_validators(indexes[1:], SIGCONT)
+
+    def kill_below_quorum(self) -> None:
+        """Leaves q - 1 validators running, and then the q + 1 that a restart needs."""
+        indexes = self.choose_validators(self.count_spare_validators() + 1)
+        self.cluster.stop_validators(indexes, SIGKILL)
+        with self.record_outage(is_quorum_lost=False):
+            with self.record_outage(is_quorum_lost=True):
+                time.sleep(QUORUM_OUTAGE_DURATION_S)
+            self.start_validators(indexes[:2])
+        self.wait_for_progress()
+        self.start_validators(indexes[2:])
+
+    def kill_connector(self) -> None:
+        with self.record_outage(is_quorum_lost=False):
+            for connector in self.connectors:
+                connector.kill_process()
+                time.sleep(self.random.uniform(0, 0.3))
+                connector.start_process()
+
+    def pause_connector(self) -> None:
+        process = self.random.choice(self.connectors).process
+        with self.record_outage(is_quorum_lost=False):
+            process.send_signal(SIGSTOP)
+            time.sleep(2 * FAULT_DURATION_S)
+            process.send_signal(SIGCONT)

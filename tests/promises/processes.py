@@ -1,0 +1,190 @@
+"""A local cluster and its connectors, as processes that can be killed, paused and restarted."""
+
+import contextlib
+import http.client
+import json
+import os
+import select
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from ledger_model import OPERATOR, FaultBounds
+from record import JsonObject
+
+WAIT_TIMEOUT_S = 90
+# Shorter than a quorum outage, so that clients get `unknown` and must retry.
+CLIENT_TIMEOUT_S = 3
+CONNECTION_ERRORS = (OSError, http.client.HTTPException)
+
+
+def wait_until(condition: Callable[[], bool], description: str) -> None:
+    deadline_s = time.monotonic() + WAIT_TIMEOUT_S
+    while not condition():
+        if time.monotonic() > deadline_s:
+            raise TimeoutError(f"waited {WAIT_TIMEOUT_S} s until {description}")
+        time.sleep(0.05)
+
+
+def create_connection(url: str) -> http.client.HTTPConnection:
+    return http.client.HTTPConnection(urlsplit(url).netloc, timeout=WAIT_TIMEOUT_S)
+
+
+class Process:
+    """Signals go through a pidfd, so they never reach a process that reuses the pid."""
+
+    def __init__(self, pid: int, child: "subprocess.Popen[bytes] | None" = None) -> None:
+        self.pidfd = os.pidfd_open(pid)
+        self.child = child
+
+    def send_signal(self, number: signal.Signals) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self.pidfd, number)
+
+    def has_exited(self) -> bool:
+        poller = select.poll()
+        poller.register(self.pidfd, select.POLLIN)
+        return bool(poller.poll(0))
+
+    def wait_for_exit(self) -> None:
+        wait_until(self.has_exited, "a signaled process exits")
+        os.close(self.pidfd)
+        if self.child:
+            self.child.wait()
+
+
+class Cluster:
+    def __init__(self, program: Path, directory: Path, validator_count: int) -> None:
+        self.program = program
+        self.directory = directory
+        self.bounds = FaultBounds(validator_count)
+        self.indexes = range(validator_count)
+        self.validators: dict[int, Process] = {}
+        self.status_urls: dict[int, str] = {}
+
+    def get_member_directory(self, member: int) -> Path:
+        return self.directory / ("operator" if member == OPERATOR else f"members/{member}")
+
+    def run_command(
+        self, *arguments: object, prefix: Sequence[str] = ()
+    ) -> subprocess.CompletedProcess[str]:
+        command = [*prefix, str(self.program), *map(str, arguments), "--json"]
+        return subprocess.run(
+            command, capture_output=True, text=True, timeout=2 * WAIT_TIMEOUT_S, check=False
+        )
+
+    def run_client_command(
+        self, member: int, *arguments: object, prefix: Sequence[str] = ()
+    ) -> subprocess.CompletedProcess[str]:
+        config = self.get_member_directory(member) / "client.toml"
+        return self.run_command(*arguments, "--config", config, prefix=prefix)
+
+    def start_cluster(self) -> None:
+        """Starts all validators with `pelham cluster start`. None may be running."""
+        location = ("--directory", self.directory)
+        result = self.run_command("cluster", "start", *location, "--validators", len(self.indexes))
+        if result.returncode != 0:
+            raise RuntimeError(f"cluster start failed: {result}")
+        for status in json.loads(result.stdout)["validators"]:
+            self.validators[status["index"]] = Process(status["pid"])
+            self.status_urls[status["index"]] = status["status_url"]
+
+    def start_validator(self, index: int, *options: str) -> None:
+        directory = self.get_member_directory(index)
+        command = [str(self.program), "validator", "run", "--config", f"{directory}/validator.toml"]
+        with (directory / "validator.log").open("ab") as log:
+            child = subprocess.Popen([*command, *options], stdout=log, stderr=log)
+        self.validators[index] = Process(child.pid, child)
+
+    def signal_validators(self, indexes: Iterable[int], number: signal.Signals) -> None:
+        for index in indexes:
+            self.validators[index].send_signal(number)
+
+    def stop_validators(self, indexes: Sequence[int], number: signal.Signals) -> None:
+        self.signal_validators(indexes, number)
+        for index in indexes:
+            self.validators.pop(index).wait_for_exit()
+
+    def stop_cluster(self) -> None:
+        self.stop_validators(list(self.validators), signal.SIGKILL)
+        self.run_command("cluster", "stop", "--directory", self.directory)
+
+    def is_validator_ready(self, index: int) -> bool:
+        if self.validators[index].has_exited():
+            raise RuntimeError(f"validator {index} exited; see its validator.log")
+        with (
+            contextlib.closing(create_connection(self.status_urls[index])) as connection,
+            contextlib.suppress(*CONNECTION_ERRORS),
+        ):
+            connection.request("GET", "/readyz")
+            return connection.getresponse().status == 200
+        return False
+
+    def wait_until_ready(self) -> None:
+        wait_until(
+            lambda: all(map(self.is_validator_ready, self.indexes)), "all validators are ready"
+        )
+
+    def copy_data_directory(self, index: int) -> Path:
+        """Copies the data directory of a stopped validator, and returns the copy's path."""
+        directory = self.get_member_directory(index)
+        shutil.rmtree(directory / "backup", ignore_errors=True)
+        return Path(shutil.copytree(directory / "data", directory / "backup"))
+
+    def replace_data_directory(self, index: int, backup: Path | None) -> None:
+        data_directory = self.get_member_directory(index) / "data"
+        shutil.rmtree(data_directory)
+        if backup:
+            backup.rename(data_directory)
+        else:
+            data_directory.mkdir()
+
+
+class Connector:
+    def __init__(self, cluster: Cluster, member: int) -> None:
+        self.cluster = cluster
+        self.member = member
+        self.start_process()
+
+    def start_process(self) -> None:
+        directory = self.cluster.get_member_directory(self.member)
+        command = [str(self.cluster.program), "connector", "--config", f"{directory}/client.toml"]
+        options = ["--listen", "127.0.0.1:0", "--timeout", str(CLIENT_TIMEOUT_S), "--json"]
+        with (directory / "connector.log").open("ab") as log:
+            child = subprocess.Popen([*command, *options], stdout=subprocess.PIPE, stderr=log)
+        self.process = Process(child.pid, child)
+        assert child.stdout is not None
+        with child.stdout:
+            listening = json.loads(child.stdout.readline())
+        self.token = Path(listening["token_file"]).read_text().strip()
+        self.url: str | None = listening["url"]
+
+    def kill_process(self) -> None:
+        if self.url is not None:
+            # The port is free after the kill, so no later request may use it.
+            self.url = None
+            self.process.send_signal(signal.SIGKILL)
+            self.process.wait_for_exit()
+
+    def open_response(
+        self, path: str, body: JsonObject | None = None, headers: dict[str, str] | None = None
+    ) -> http.client.HTTPResponse:
+        if (url := self.url) is None:
+            raise ConnectionRefusedError(f"connector {self.member} is not running")
+        connection = create_connection(url)
+        headers = {"Authorization": f"Bearer {self.token}", "Connection": "close"} | (headers or {})
+        encoded_body = json.dumps(body) if body else None
+        connection.request("POST" if body else "GET", path, encoded_body, headers)
+        return connection.getresponse()
+
+    def send_request(self, path: str, body: JsonObject | None = None) -> tuple[int | None, bytes]:
+        """Returns the status and the body. The status is None if no complete response arrived."""
+        try:
+            with self.open_response(path, body) as response:
+                return response.status, response.read()
+        except CONNECTION_ERRORS:
+            return None, b""

@@ -1,0 +1,191 @@
+"""Certified reads and streams. A read may fail during a fault; every answer is recorded."""
+
+import base64
+import contextlib
+import json
+import random
+import subprocess
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+from blake3 import blake3
+
+from ledger_model import OPERATOR, TransferKey
+from processes import CLIENT_TIMEOUT_S, CONNECTION_ERRORS, Cluster, Connector
+from record import (
+    BalanceRead,
+    Block,
+    BlockRead,
+    Entry,
+    JsonObject,
+    Lookup,
+    PayloadRead,
+    ReadOptions,
+    Record,
+    Stream,
+    parse_balances,
+    parse_entry,
+)
+
+READ_INTERVAL_S = 0.1
+UNAVAILABLE_STATUSES = (None, 429, 503, 504)
+UNKNOWN_EXIT_CODE = 3
+
+
+class Reader:
+    def __init__(self, cluster: Cluster, connectors: list[Connector], record: Record) -> None:
+        self.cluster = cluster
+        self.connectors = connectors
+        self.record = record
+
+    def run_reads(self, seed: int, stop_event: threading.Event) -> None:
+        """Reads recent and old submissions, with their receipt's height as `min_height`."""
+        generator = random.Random(seed)
+        while not stop_event.wait(READ_INTERVAL_S):
+            if not (submissions := self.record.submissions):
+                continue
+            submission = generator.choice(generator.choice([submissions, submissions[-5:]]))
+            key, height = submission.instruction.key, 0
+            if submission.entry:
+                height = submission.entry.height
+            options = ReadOptions(generator.choice(self.cluster.indexes), height)
+            connector = generator.choice(self.connectors)
+            self.read_through_connector(connector, key, height)
+            match generator.randrange(3):
+                case 0:
+                    self.lookup_transfer(options, connector.member, key)
+                case 1:
+                    self.read_balances(options)
+                case _:
+                    self.read_block(options, height or None)
+
+    def run_read(
+        self, options: ReadOptions, member: int, *arguments: object
+    ) -> subprocess.CompletedProcess[str]:
+        return self.cluster.run_client_command(
+            member,
+            *arguments,
+            *("--validator", options.validator, "--min-height", options.min_height),
+            *("--timeout", CLIENT_TIMEOUT_S),
+        )
+
+    def read_json(self, options: ReadOptions, member: int, *arguments: object) -> JsonObject | None:
+        result = self.run_read(options, member, *arguments)
+        if not result.stdout and result.returncode != UNKNOWN_EXIT_CODE:
+            raise ValueError(f"a read failed with another exit code than 3: {result}")
+        return json.loads(result.stdout) if result.stdout else None
+
+    def read_balances(self, options: ReadOptions) -> bool:
+        started_s = time.monotonic()
+        if answer := self.read_json(options, 0, "balance", "--all"):
+            balances = parse_balances(answer["members"])
+            read = BalanceRead(options, started_s, answer["height"], balances)
+            self.record.balance_reads.append(read)
+        return answer is not None
+
+    def read_block(self, options: ReadOptions, height: int | None) -> bool:
+        if answer := self.read_json(options, 0, "block", *([height] if height else [])):
+            entries = [parse_entry(value) for value in answer.pop("transfers")]
+            del answer["header_digest"]
+            self.record.block_reads.append(BlockRead(options, Block(answer, entries)))
+        return answer is not None
+
+    def lookup_transfer(self, options: ReadOptions, member: int, key: TransferKey) -> bool:
+        debtor = "operator" if key[0] == OPERATOR else key[0]
+        if answer := self.read_json(options, member, "lookup", key[1], "--debtor", debtor):
+            entry = None if answer["outcome"] == "unknown" else parse_entry(answer)
+            height = entry.height if entry else answer["certified_height"]
+            self.record.lookups.append(Lookup(options, key, height, entry))
+        return answer is not None
+
+    def fetch_body(self, connector: Connector, path: str, *refusals: int) -> tuple[int, bytes]:
+        """Returns status 503 for every response that means that no validator answered."""
+        status, body = connector.send_request(path)
+        if status is None or status in UNAVAILABLE_STATUSES:
+            return 503, b""
+        if status not in (200, *refusals):
+            raise ValueError(f"GET {path} got status {status} with {body!r}")
+        return status, body
+
+    def read_through_connector(self, connector: Connector, key: TransferKey, height: int) -> None:
+        options, started_s = ReadOptions(None, height), time.monotonic()
+        query = f"debtor={'operator' if key[0] == OPERATOR else key[0]}&min_height={height}"
+        status, body = self.fetch_body(connector, f"/v1/transfers/{key[1]}?{query}", 404)
+        if status != 503:
+            entry = parse_entry(json.loads(body)) if status == 200 else None
+            self.record.lookups.append(Lookup(options, key, height, entry))
+        path = f"/v1/transfers/{key[1]}/payload?{query}"
+        status, body = self.fetch_body(connector, path, 403, 404)
+        if status == 200:
+            self.record_payload(connector.member, key, body)
+        status, body = self.fetch_body(connector, f"/v1/balances?min_height={height}")
+        if status == 200:
+            answer = json.loads(body)
+            read = BalanceRead(options, started_s, answer["height"], parse_balances([answer]))
+            self.record.balance_reads.append(read)
+
+    def fetch_block(self, height: int) -> Block:
+        status, body = self.fetch_body(self.connectors[0], f"/v1/blocks/{height}")
+        if status != 200:
+            raise ValueError(f"block {height} is unavailable although no fault is active")
+        answer = json.loads(body)
+        return Block(answer["proof"]["header"], list(map(parse_entry, answer["transfers"])))
+
+    def record_payload(self, member: int, key: TransferKey, payload: bytes) -> None:
+        self.record.payload_reads.append(PayloadRead(member, key, blake3(payload).hexdigest()))
+
+    def record_stream_entry(self, stream: Stream, value: JsonObject) -> None:
+        entry = parse_entry(value)
+        payload = base64.b64decode(value["payload_base64"])
+        self.record_payload(stream.member, entry.instruction.key, payload)
+        stream.entries.append(entry)
+
+    def poll_pages(self, stream: Stream, stop_event: threading.Event) -> None:
+        cursor = "1"
+        while not stop_event.wait(READ_INTERVAL_S):
+            path = f"/v1/transfers?payloads=true&rejected=true&wait_ms=300&cursor={cursor}"
+            status, body = self.fetch_body(self.connectors[stream.member], path)
+            if status == 200:
+                page = json.loads(body)
+                for value in page["transfers"]:
+                    self.record_stream_entry(stream, value)
+                cursor = page["next_cursor"]
+
+    def follow_events(self, stream: Stream, stop_event: threading.Event) -> None:
+        """Follows /v1/stream. It returns only once `stop_event` is set and the connector exits."""
+        headers: dict[str, str] = {}
+        path = "/v1/stream?payloads=true&rejected=true"
+        while not stop_event.wait(READ_INTERVAL_S):
+            with (
+                contextlib.suppress(*CONNECTION_ERRORS),
+                self.connectors[stream.member].open_response(path, headers=headers) as response,
+            ):
+                event: dict[str, str] = {}
+                for line in map(bytes.decode, response):
+                    if line != "\n":
+                        name, _, value = line.partition(":")
+                        event[name] = value.strip()
+                        continue
+                    if "data" in event:
+                        self.record_stream_entry(stream, json.loads(event["data"]))
+                    if "id" in event:
+                        headers["Last-Event-ID"] = event["id"]
+                    event = {}
+
+    def watch_transfers(self, validator: int, member: int, entries: list[Entry]) -> None:
+        """Reads as many transfers as `entries` has, with their payloads, from one validator."""
+        stream = Stream(f"watch --validator {validator}", member)
+        with tempfile.TemporaryDirectory(dir=self.cluster.directory) as directory:
+            result = self.run_read(
+                ReadOptions(validator, 0),
+                member,
+                *("watch", "--from", 1, "--count", len(entries), "--payload-directory", directory),
+            )
+            for line in result.stdout.splitlines():
+                entry = parse_entry(json.loads(line))
+                payload = Path(directory, f"{entry.height}-{entry.position}").read_bytes()
+                self.record_payload(member, entry.instruction.key, payload)
+                stream.entries.append(entry)
+        self.record.streams.append(stream)

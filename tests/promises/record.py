@@ -1,0 +1,177 @@
+"""Everything that clients sent and received in one cluster run. Times are monotonic seconds."""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+from ledger_model import Account, Instruction, TransferKey
+
+JsonObject = dict[str, Any]
+
+CURRENCY_EXPONENTS = {"EUR": 2, "GBP": 2, "JPY": 0, "USD": 2}
+
+
+@dataclass(frozen=True)
+class Entry:
+    instruction: Instruction
+    outcome: str
+    height: int
+    position: int
+
+    @property
+    def cursor(self) -> tuple[int, int]:
+        return (self.height, self.position)
+
+
+@dataclass(frozen=True)
+class Block:
+    header: JsonObject
+    entries: list[Entry]
+
+
+@dataclass(frozen=True)
+class Submission:
+    """One attempt. `entry` is None if the outcome is unknown, and the original for a conflict."""
+
+    instruction: Instruction
+    is_expired: bool
+    started_s: float
+    finished_s: float
+    outcome: str
+    entry: Entry | None
+
+
+@dataclass(frozen=True)
+class ReadOptions:
+    """`validator` is None for a read through a connector, which chooses one."""
+
+    validator: int | None
+    min_height: int
+
+
+@dataclass(frozen=True)
+class Lookup:
+    """`entry` is None if the ID was reported absent up to `height`."""
+
+    options: ReadOptions
+    key: TransferKey
+    height: int
+    entry: Entry | None
+
+
+@dataclass(frozen=True)
+class BalanceRead:
+    options: ReadOptions
+    started_s: float
+    height: int
+    balances: dict[Account, int]
+
+
+@dataclass(frozen=True)
+class BlockRead:
+    options: ReadOptions
+    block: Block
+
+
+@dataclass(frozen=True)
+class PayloadRead:
+    member: int
+    key: TransferKey
+    payload_hash: str
+
+
+@dataclass
+class Stream:
+    """The incoming and outgoing entries of `member`, over all connections of one consumer."""
+
+    name: str
+    member: int
+    entries: list[Entry] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class Outage:
+    """An interval that is outside the latency promise: validators or a connector are down.
+
+    If `is_quorum_lost` is true, fewer than q validators ran during the whole interval.
+    """
+
+    started_s: float
+    finished_s: float
+    is_quorum_lost: bool
+    is_pause: bool
+
+
+@dataclass(frozen=True)
+class Restart:
+    validator: int
+    started_s: float
+
+
+@dataclass
+class Record:
+    """Threads only append to the lists. `blocks` is the whole ledger, read after the load."""
+
+    genesis: JsonObject
+    opening_height: int = 0
+    blocks: list[Block] = field(default_factory=list)
+    submissions: list[Submission] = field(default_factory=list)
+    receipts: list[JsonObject] = field(default_factory=list)
+    lookups: list[Lookup] = field(default_factory=list)
+    balance_reads: list[BalanceRead] = field(default_factory=list)
+    block_reads: list[BlockRead] = field(default_factory=list)
+    payload_reads: list[PayloadRead] = field(default_factory=list)
+    streams: list[Stream] = field(default_factory=list)
+    outages: list[Outage] = field(default_factory=list)
+    restarts: list[Restart] = field(default_factory=list)
+    errors: list[str] = field(default_factory=list)
+
+    @property
+    def member_count(self) -> int:
+        return len(self.genesis["members"])
+
+    def list_entries(self) -> list[Entry]:
+        return [entry for block in self.blocks for entry in block.entries]
+
+    def index_entries(self) -> dict[TransferKey, Entry]:
+        return {entry.instruction.key: entry for entry in self.list_entries()}
+
+    def list_member_entries(self, member: int) -> list[Entry]:
+        return [
+            entry
+            for entry in self.list_entries()
+            if member in (entry.instruction.debtor, entry.instruction.creditor)
+        ]
+
+
+def format_amount(amount: int, currency: str) -> str:
+    exponent = CURRENCY_EXPONENTS[currency]
+    major, minor = divmod(amount, 10**exponent)
+    return f"{major}.{minor:0{exponent}}" if exponent else str(major)
+
+
+def parse_amount(text: str, currency: str) -> int:
+    major, _, minor = text.partition(".")
+    if len(minor) != CURRENCY_EXPONENTS[currency]:
+        raise ValueError(f"amount {text} does not have the decimal digits of {currency}")
+    return int(major + minor)
+
+
+def parse_entry(value: JsonObject) -> Entry:
+    instruction = Instruction(
+        debtor=value["debtor"],
+        id=value["id"],
+        creditor=value["creditor"],
+        currency=value["currency"],
+        amount=parse_amount(value["amount"], value["currency"]),
+        payload_length=value["payload_length"],
+        payload_hash=value["payload_hash"],
+    )
+    return Entry(instruction, value["outcome"], value["height"], value["position"])
+
+
+def parse_balances(members: list[JsonObject]) -> dict[Account, int]:
+    return {
+        (member["member"], currency): parse_amount(amount, currency)
+        for member in members
+        for currency, amount in member["balances"].items()
+    }
