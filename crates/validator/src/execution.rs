@@ -42,6 +42,10 @@ impl ExecutionQueue {
         self.blocks.len() >= MAX_QUEUED_BLOCKS
     }
 
+    pub fn is_executor_idle(&self) -> bool {
+        self.dispatched_height == self.executed_height
+    }
+
     pub fn has_batch(&self, id: BatchId) -> bool {
         self.store.get_batches(&[id]).iter().all(Option::is_some)
     }

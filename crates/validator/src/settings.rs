@@ -11,6 +11,8 @@ pub struct Settings {
     pub tick_us: u64,
     /// The longest time that ACKs, READYs and header shares wait for a consensus step.
     pub flush_interval_us: u64,
+    /// The longest time that a step waits for the execution of a block that was just finalized.
+    pub execution_wait_us: u64,
     /// The timeouts of a round.
     pub timeouts: Timeouts,
     /// How long missing data may still arrive in a frame before it is fetched.
@@ -29,6 +31,7 @@ impl Settings {
         Self {
             tick_us,
             flush_interval_us: 2 * step_us,
+            execution_wait_us: step_us / 2,
             timeouts: Timeouts {
                 grace_us: tick_us / 2 + round_trip_us / 2,
                 collection_us: tick_us + round_trip_us,

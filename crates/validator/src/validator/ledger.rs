@@ -21,7 +21,7 @@ impl Validator {
         self.tasks.push(ExecutionTask::Certificate(certified));
     }
 
-    pub(super) fn deliver_finalized_blocks(&mut self) {
+    pub(super) fn dispatch_finalized_blocks(&mut self, now_us: u64) {
         while !self.execution.is_full()
             && let Some(block) =
                 self.consensus.get_chain_mut().pop_finalized(&Batches(&self.availability))
@@ -30,6 +30,15 @@ impl Validator {
             self.execution.push(block);
         }
         self.follow_round();
+        let was_idle = self.execution.is_executor_idle();
+        self.execution.dispatch_blocks(&mut self.log, &mut self.tasks);
+        if self.execution.is_executor_idle() {
+            self.execution_wait_end_us = 0;
+        } else if was_idle
+            && self.execution.dispatched_height > self.certifier.get_certified_height()
+        {
+            self.execution_wait_end_us = now_us + self.settings.execution_wait_us;
+        }
     }
 
     pub(super) fn poll_requests(

@@ -58,6 +58,8 @@ pub struct Validator {
     sealable_round: Round,
     next_step_us: u64,
     next_flush_us: u64,
+    /// The next step waits until this time for the executor, so that its frame has the header share.
+    execution_wait_end_us: u64,
     /// Rounds stay fast until this time, for a peer that has just started.
     busy_until_us: u64,
     deadline_us: u64,
@@ -110,6 +112,7 @@ impl Validator {
             sealable_round: 0,
             next_step_us: 0,
             next_flush_us: 0,
+            execution_wait_end_us: 0,
             busy_until_us: 0,
             deadline_us: 0,
             ready_height: None,
@@ -193,7 +196,8 @@ impl Validator {
         if self.is_sync_required || self.certifier.has_work() {
             return now_us;
         }
-        let timers = [self.next_step_us, self.next_flush_us].into_iter();
+        let timers =
+            [self.next_step_us, self.next_flush_us, self.execution_wait_end_us].into_iter();
         let timers =
             timers.chain(self.consensus.iter_timers_us()).chain(self.fetcher.iter_timers_us());
         timers
@@ -227,7 +231,7 @@ impl Node for Validator {
         let now_us = now.monotonic_us;
         self.certifier.check_divergence()?;
         self.advance_restart();
-        self.deliver_finalized_blocks();
+        self.dispatch_finalized_blocks(now_us);
         let mut outbox = Outbox::default();
         self.send_next_frame(now, &mut outbox);
         let has_broadcast = !outbox.is_empty();
@@ -246,8 +250,7 @@ impl Node for Validator {
         if !has_broadcast && let Some(certified) = self.certifier.poll_certificate() {
             self.add_certificate(certified);
         }
-        self.deliver_finalized_blocks();
-        self.execution.dispatch_blocks(&mut self.log, &mut self.tasks);
+        self.dispatch_finalized_blocks(now_us);
         output.tasks = std::mem::take(&mut self.tasks);
         output.requests = self.poll_requests(now_us);
         self.deadline_us = self.compute_deadline_us(now_us);

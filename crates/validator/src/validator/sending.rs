@@ -22,7 +22,11 @@ impl Validator {
     pub(super) fn send_next_frame(&mut self, now: Now, outbox: &mut Outbox) {
         let now_us = now.monotonic_us;
         let Step { records, messages, voted_round } =
-            if now_us >= self.next_step_us { self.take_step(now) } else { Step::default() };
+            if now_us >= self.next_step_us.max(self.execution_wait_end_us) {
+                self.take_step(now)
+            } else {
+                Step::default()
+            };
         records.into_iter().for_each(|record| self.log.append_record(Record::Consensus(record)));
         self.sealable_round = voted_round.unwrap_or(self.sealable_round);
         if !messages.is_empty() {
