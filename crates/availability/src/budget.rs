@@ -2,8 +2,8 @@
 
 use pelham_types::MemberIndex;
 
-/// The capacity, in batches of the largest weight a second.
-const FULL_BATCHES_PER_SECOND: i64 = 150;
+/// The capacity, in batches of the largest weight a tick.
+const FULL_BATCHES_PER_TICK: u64 = 10;
 /// Unused capacity accumulates for this long, which absorbs the backlog after a cut-off.
 const BURST_US: i64 = 500_000;
 /// Each author's recorded usage loses a quarter at this interval.
@@ -23,8 +23,9 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    pub fn new(member_count: usize, max_batch_weight: u32) -> Self {
-        let weight_per_second = FULL_BATCHES_PER_SECOND * i64::from(max_batch_weight);
+    pub fn new(member_count: usize, max_batch_weight: u32, tick_ms: u64) -> Self {
+        let weight_per_second =
+            (FULL_BATCHES_PER_TICK * u64::from(max_batch_weight) * 1000 / tick_ms) as i64;
         let (tokens, usage) = (weight_per_second * BURST_US, vec![0; member_count]);
         Self { weight_per_second, tokens, refilled_at_us: 0, decayed_at_us: 0, usage }
     }
@@ -66,7 +67,7 @@ mod tests {
 
     #[test]
     fn flood_is_held_to_capacity_while_a_light_author_is_always_admitted() {
-        let mut budget = Budget::new(2, 1000);
+        let mut budget = Budget::new(2, 1500, 100);
         let mut flood_weight = 0;
         for now_us in (0..10_000_000).step_by(50_000) {
             budget.refill_tokens(now_us);

@@ -45,7 +45,11 @@ impl Inbox {
     pub fn new(network: Arc<Network>, own_index: MemberIndex) -> Self {
         let member_count = network.bounds.validator_count;
         Self {
-            budget: Budget::new(member_count, network.genesis.max_batch_weight),
+            budget: Budget::new(
+                member_count,
+                network.genesis.max_batch_weight,
+                network.genesis.timing.tick_ms,
+            ),
             waiting: Vec::new(),
             waiting_weights: vec![0; member_count],
             suspended_until_us: vec![0; member_count],
