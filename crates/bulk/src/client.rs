@@ -76,6 +76,10 @@ impl Client {
         until.is_some_and(|until| Instant::now() < until)
     }
 
+    pub fn is_connected(&self, peer: MemberIndex) -> bool {
+        !self.peers[usize::from(peer)].lock().idle_streams.is_empty()
+    }
+
     /// Returns `Unavailable` after a failure or a timeout.
     pub async fn send_request(&self, peer: MemberIndex, request: &PeerRequest) -> PeerResponse {
         let Some(state) = self.peers.get(usize::from(peer)) else {

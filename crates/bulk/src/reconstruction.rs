@@ -82,6 +82,15 @@ impl Bulk {
         collector.into_chunk_sets()
     }
 
+    /// Returns how many of the peers that a reconstruction asks first have no pooled connection.
+    pub(crate) fn count_cold_sources(&self) -> usize {
+        let sources = self.order_chunk_sources().into_iter();
+        let first_choices = sources.take(self.network.bounds.get_data_chunk_count());
+        first_choices
+            .filter(|&peer| peer != self.own_index && !self.client.is_connected(peer))
+            .count()
+    }
+
     /// Starts at this validator, so that the load is spread and connections are reused.
     fn order_chunk_sources(&self) -> Vec<MemberIndex> {
         let mut peers: Vec<_> = self.network.bounds.iter_members().collect();

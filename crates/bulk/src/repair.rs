@@ -3,13 +3,16 @@
 //! The store chooses the batches, newest first. Each step fetches their payloads, encodes them and
 //! stores this validator's chunks. The steps are paced by their estimated CPU time, peers'
 //! included, to a share of a core that falls as the ledger's load rises.
+//!
+//! A reconstruction that needs new connections waits for their CPU time beforehand. One withheld
+//! batch makes many validators reconstruct, and their TLS handshakes must not coincide.
 
 use std::time::Duration;
 
 use pelham_crypto::erasure::ErasureCode;
 use pelham_store::{MissingBatch, PayloadCommitment, RepairedBatch, Store, StoreError};
 use pelham_types::{Height, MemberIndex, client_protocol::PayloadResult};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{Bulk, authors::AuthorQuery, blocking::run_blocking, client::split_into_requests};
 
@@ -37,6 +40,9 @@ const BYTE_CPU_TIME: Duration = Duration::from_nanos(6);
 const CHUNK_REQUEST_CPU_TIME: Duration = Duration::from_micros(170);
 const CHUNK_CPU_TIME: Duration = Duration::from_micros(35);
 const RECONSTRUCTED_BYTE_CPU_TIME: Duration = Duration::from_nanos(8);
+/// For each first-choice source without a connection. A handshake takes 3 ms, and under attack a
+/// reconstruction asks three times as many peers as it needs. See journal/one-machine-attacks.md.
+const COLD_SOURCE_CPU_TIME: Duration = Duration::from_millis(9);
 
 /// Estimates the ledger's load. The estimate rises at once and falls slowly.
 struct LoadMeter {
@@ -69,6 +75,22 @@ impl LoadMeter {
         (MAX_CPU_SHARE * LIGHT_LOAD_PER_SECOND / self.entries_per_second)
             .clamp(MIN_CPU_SHARE, MAX_CPU_SHARE)
     }
+
+    /// Waits until repair's share of a core since `start` adds up to `cpu_time`.
+    async fn wait_for_cpu_time(
+        &mut self,
+        store: &Store,
+        mut cpu_time: Duration,
+        mut start: Instant,
+    ) {
+        while !cpu_time.is_zero() {
+            let cpu_share = self.sample_cpu_share(store);
+            let remaining = cpu_time.div_f64(cpu_share);
+            start += remaining.min(POLL_INTERVAL);
+            sleep_until(start).await;
+            cpu_time = remaining.saturating_sub(POLL_INTERVAL).mul_f64(cpu_share);
+        }
+    }
 }
 
 impl Bulk {
@@ -78,12 +100,10 @@ impl Bulk {
         let mut load_meter = LoadMeter::new(&self.store);
         let mut saved_at = Instant::now();
         loop {
-            let cpu_share = load_meter.sample_cpu_share(&self.store);
-            let weight_limit = (MAX_STEP_WEIGHT * (cpu_share / MAX_CPU_SHARE).sqrt()) as u32;
             let started_at = Instant::now();
-            match self.run_repair_step(weight_limit).await {
+            match self.run_repair_step(&mut load_meter).await {
                 Ok(Some(cpu_time)) => {
-                    sleep(cpu_time.div_f64(cpu_share).saturating_sub(started_at.elapsed())).await;
+                    load_meter.wait_for_cpu_time(&self.store, cpu_time, started_at).await;
                 }
                 Ok(None) => sleep(POLL_INTERVAL).await,
                 Err(error) => return error,
@@ -99,7 +119,12 @@ impl Bulk {
     }
 
     /// Returns the step's estimated CPU time, or `None` if there was nothing to repair.
-    async fn run_repair_step(&self, weight_limit: u32) -> Result<Option<Duration>, StoreError> {
+    async fn run_repair_step(
+        &self,
+        load_meter: &mut LoadMeter,
+    ) -> Result<Option<Duration>, StoreError> {
+        let cpu_share = load_meter.sample_cpu_share(&self.store);
+        let weight_limit = (MAX_STEP_WEIGHT * (cpu_share / MAX_CPU_SHARE).sqrt()) as u32;
         let store = self.store.clone();
         let batches = match run_blocking(move || store.plan_repair(weight_limit)).await {
             Ok(batches) if !batches.is_empty() => batches,
@@ -110,7 +135,7 @@ impl Bulk {
             }
         };
         let bundles: Vec<_> = batches.iter().flat_map(|batch| &batch.bundles).copied().collect();
-        let (fetched, cpu_time) = self.fetch_bundles(&bundles).await;
+        let (fetched, cpu_time) = self.fetch_bundles(&bundles, load_meter).await;
         let (store, code) = (self.store.clone(), self.network.erasure_code);
         let own_index = self.own_index;
         run_blocking(move || store_chunks(&store, code, own_index, &batches, &fetched)).await?;
@@ -121,6 +146,7 @@ impl Bulk {
     async fn fetch_bundles(
         &self,
         bundles: &[PayloadCommitment],
+        load_meter: &mut LoadMeter,
     ) -> (Vec<Option<PayloadResult>>, Duration) {
         let queries: Vec<_> = bundles.iter().map(AuthorQuery::for_bundle).collect();
         let mut answers = vec![None; bundles.len()];
@@ -131,6 +157,13 @@ impl Bulk {
         let peer_count = self.network.bounds.get_data_chunk_count() as u32;
         let mut reconstructed = Vec::with_capacity(missing.len());
         for group in split_into_requests(&missing, |bundle| bundle.payload_length) {
+            // The factor differs between validators, and averages 1.
+            let stagger =
+                0.5 + f64::from(self.own_index) / self.network.bounds.validator_count as f64;
+            let connect_time =
+                COLD_SOURCE_CPU_TIME.mul_f64(self.count_cold_sources() as f64 * stagger);
+            load_meter.wait_for_cpu_time(&self.store, connect_time, Instant::now()).await;
+            cpu_time += connect_time;
             reconstructed.extend(self.reconstruct_bundles(group).await);
             cpu_time += CHUNK_REQUEST_CPU_TIME * peer_count
                 + estimate_cpu_time(
