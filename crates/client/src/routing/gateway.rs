@@ -6,6 +6,7 @@ use pelham_types::Height;
 const DISTRUST_PENALTY: f32 = 3.0;
 /// Faults that a network-wide outage can cause raise the penalty no further.
 const MAX_MINOR_PENALTY: f32 = 2.0;
+const LATE_PENALTY: f32 = 0.5;
 const MAX_PENALTY: f32 = 16.0;
 /// The part of a penalty that remains after a second: a half-life of one minute.
 const PENALTY_DECAY_PER_SECOND: f32 = 0.9885;
@@ -125,13 +126,18 @@ impl GatewayState {
         self.add_minor_penalty();
     }
 
-    pub fn confirm_delivery(&mut self) {
+    /// `was_blamed` retracts the penalty for the bundle's lateness. Otherwise a few slow periods
+    /// would drive the client from proven gateways to unknown ones.
+    pub fn confirm_delivery(&mut self, was_blamed: bool) {
         self.has_delivered = true;
+        if was_blamed {
+            self.penalty = (self.penalty - LATE_PENALTY).max(0.0);
+        }
     }
 
     pub fn record_fault(&mut self, fault: Fault) {
         let penalty = match fault {
-            Fault::Late if self.has_delivered => 0.5,
+            Fault::Late if self.has_delivered => LATE_PENALTY,
             // One slow period makes many bundles late, so repeats have a limited effect.
             Fault::Late => return self.add_minor_penalty(),
             Fault::FailedTrial if self.has_delivered => return,

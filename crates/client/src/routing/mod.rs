@@ -430,7 +430,7 @@ impl Router {
             // A missing report may be the only honest one.
             if route.has_all_reports() || route.all_carriers.len() == 1 {
                 for gateway in route.get_confirmed_carriers().iter() {
-                    self.pool[gateway].confirm_delivery();
+                    self.pool[gateway].confirm_delivery(route.blamed_carriers.contains(gateway));
                 }
             }
             for (gateway, fault) in route.list_faults() {

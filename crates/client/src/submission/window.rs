@@ -13,8 +13,8 @@ use pelham_types::Timing;
 
 /// The window of a client that has seen no late receipt lately: about 32,000 transfers of 2 KB.
 const INITIAL_WEIGHT: f64 = 65_536.0;
-/// About 500 transfers of 2 KB.
-const MIN_WEIGHT: f64 = 1024.0;
+/// About 1,200 transfers of 2 KB.
+const MIN_WEIGHT: f64 = 2560.0;
 /// The ratio for transfers of 2 KB.
 const INITIAL_BYTES_PER_WEIGHT: f64 = 1152.0;
 /// The weight of the bundles over which that ratio is averaged.
@@ -29,7 +29,8 @@ const MAX_LATENCY_RATIO: f64 = 8.0;
 const HEADROOM_FACTOR: f64 = 4.0;
 /// The target latency in protocol steps. A healthy transfer takes about 8.
 const TARGET_STEP_COUNT: u64 = 28;
-const MIN_TARGET_MS: u64 = 1000;
+/// A wide-area network under full attack has a median latency of about 1 s.
+const MIN_TARGET_MS: u64 = 1500;
 /// The time without congestion after which the window is at least the initial one.
 const RECOVERY_MS: u64 = 10_000;
 
@@ -93,7 +94,8 @@ impl CongestionWindow {
     /// gateways cannot cause that while others carry some of the load.
     pub fn advance_time(&mut self, now_ms: u64, oldest_age_ms: u64) {
         let is_overdue = oldest_age_ms > self.target_ms;
-        if is_overdue && now_ms > self.timely_at_ms + self.target_ms / 2 {
+        if oldest_age_ms > self.target_ms * 4 / 3 && now_ms > self.timely_at_ms + self.target_ms / 2
+        {
             self.limit_weight = (self.pending_weight as f64).clamp(MIN_WEIGHT, self.limit_weight);
         }
         if is_overdue || self.is_limiting() {
@@ -177,11 +179,11 @@ mod tests {
         window.add_bundle(5000, 5000 * INITIAL_BYTES_PER_WEIGHT as usize);
         window.advance_time(MIN_TARGET_MS, MIN_TARGET_MS);
         assert!(!window.is_limiting());
-        window.advance_time(2000, 2000);
+        window.advance_time(2500, 2500);
         assert!(window.is_limiting());
         assert_eq!(window.get_limit_bytes(), 5000 * INITIAL_BYTES_PER_WEIGHT as usize);
         window.remove_bundle(5000);
-        window.advance_time(2001 + RECOVERY_MS, 0);
+        window.advance_time(2501 + RECOVERY_MS, 0);
         assert_eq!(window.limit_weight, INITIAL_WEIGHT);
     }
 }

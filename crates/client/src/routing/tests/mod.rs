@@ -52,6 +52,59 @@ fn print_attack_table() {
     }
 }
 
+/// A wide-area network whose rounds under attack take four times their configured length.
+fn build_slow_attack(seed: u64, transfers_per_second: u64) -> Scenario {
+    Scenario {
+        round_ms: 150,
+        tick_ms: 25,
+        round_trip_ms: 30,
+        empty_block_share: 0.1,
+        split_round_share: 0.2,
+        duration_ms: 20_000,
+        ..build_attack(seed, Behavior::Mixed, transfers_per_second)
+    }
+}
+
+/// Returns the latencies of all seeds together, and the hedges for each bundle.
+fn merge_reports(reports: &[Report]) -> (Report, f64) {
+    let mut latencies_ms: Vec<_> = reports.iter().flat_map(|x| x.latencies_ms.clone()).collect();
+    latencies_ms.sort_unstable();
+    let hedge_count: u64 = reports.iter().map(|x| x.statistics.hedge_count).sum();
+    let hedge_share = hedge_count as f64 / latencies_ms.len() as f64;
+    (Report { latencies_ms, ..Report::default() }, hedge_share)
+}
+
+#[test]
+#[ignore = "prints the table in journal/overload.md"]
+fn print_slow_attack_table() {
+    for (rate, seed_count) in [(5, 192), (50, 192), (250, 192), (2500, 48)] {
+        for byzantine in [Behavior::Honest, Behavior::Mixed] {
+            let run = |seed| Scenario { byzantine, ..build_slow_attack(seed, rate) }.run();
+            let reports: Vec<_> = (0..seed_count).map(run).collect();
+            let (all, hedge_share) = merge_reports(&reports);
+            let late_count =
+                all.latencies_ms.iter().filter(|&&latency_ms| latency_ms > 2000).count();
+            println!(
+                "{rate:4}/s {byzantine:?}: p50 {} p99 {} max {} late {:.2}% hedges {:.1}% load x{:.2}",
+                all.get_percentile_ms(50),
+                all.get_percentile_ms(99),
+                all.get_percentile_ms(100),
+                100.0 * late_count as f64 / all.latencies_ms.len() as f64,
+                100.0 * hedge_share,
+                reports.iter().map(Report::get_amplification).sum::<f64>() / seed_count as f64,
+            );
+        }
+    }
+}
+
+#[test]
+fn split_rounds_do_not_cause_a_cascade_of_hedges() {
+    let reports: Vec<_> = (0..12).map(|seed| build_slow_attack(seed, 2500).run()).collect();
+    let (all, hedge_share) = merge_reports(&reports);
+    assert!(hedge_share < 0.05, "{hedge_share} hedges for each bundle");
+    assert!(all.get_percentile_ms(99) < 2000, "p99 is {} ms", all.get_percentile_ms(99));
+}
+
 #[test]
 fn one_seed_replays_exactly() {
     let scenario = build_attack(7, Behavior::Intermittent, 50);

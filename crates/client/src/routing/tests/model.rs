@@ -41,7 +41,18 @@ pub enum Behavior {
     Unresponsive,
     /// Refuses every request.
     Refusing,
+    /// Each gateway has one of `MIXED_BEHAVIORS`. The client's own is honest for 3 seeds in 4.
+    Mixed,
 }
+
+const MIXED_BEHAVIORS: [Behavior; 6] = [
+    Behavior::Dropping,
+    Behavior::Honest,
+    Behavior::Withholding,
+    Behavior::Dropping,
+    Behavior::Honest,
+    Behavior::Intermittent,
+];
 
 #[derive(Clone)]
 pub struct Scenario {
@@ -49,6 +60,7 @@ pub struct Scenario {
     pub round_ms: u64,
     /// The genesis file's tick. A network that lacks CPU has longer rounds than two of these.
     pub tick_ms: u64,
+    pub round_trip_ms: u64,
     pub duration_ms: u64,
     pub transfers_per_second: u64,
     /// The behavior of the client's own gateway, which has index 0, and of the next 32.
@@ -57,6 +69,8 @@ pub struct Scenario {
     pub silence_period_ms: Option<u64>,
     /// The share of blocks that are empty, as a Byzantine proposer's may be.
     pub empty_block_share: f64,
+    /// The share of rounds that take twice as long, and are certified only with a later round.
+    pub split_round_share: f64,
     /// The most time by which honest gateways, lacking CPU, delay a bundle at random.
     pub max_queue_delay_ms: u64,
     /// The period in which no round completes.
@@ -106,6 +120,8 @@ struct Model {
     router: Router,
     now_ms: u64,
     height: Height,
+    certified_height: Height,
+    is_round_split: bool,
     silenced: MemberSet,
     links: BTreeMap<MemberIndex, Link>,
     bundles: Vec<BundleState>,
@@ -123,11 +139,13 @@ impl Scenario {
             seed,
             round_ms: 120,
             tick_ms: 60,
+            round_trip_ms: 1,
             duration_ms: 30_000,
             transfers_per_second: 50,
             byzantine: Behavior::Honest,
             silence_period_ms: None,
             empty_block_share: 0.0,
+            split_round_share: 0.0,
             max_queue_delay_ms: 0,
             stall_ms: 0..0,
             round_capacity_weight: u64::MAX,
@@ -150,7 +168,15 @@ impl Scenario {
     }
 
     fn get_behavior(&self, gateway: MemberIndex) -> Behavior {
-        if gateway < 33 { self.byzantine } else { Behavior::Honest }
+        match self.byzantine {
+            _ if gateway >= 33 => Behavior::Honest,
+            Behavior::Mixed if gateway == 0 && !self.seed.is_multiple_of(4) => Behavior::Honest,
+            Behavior::Mixed => {
+                MIXED_BEHAVIORS
+                    [(usize::from(gateway) + self.seed as usize / 4) % MIXED_BEHAVIORS.len()]
+            }
+            behavior => behavior,
+        }
     }
 }
 
@@ -170,7 +196,7 @@ impl Model {
         let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
         let mut gateway_order: Vec<_> = (0..GATEWAY_COUNT).collect();
         gateway_order[1..].shuffle(&mut rng);
-        let timing = Timing { round_trip_ms: 1, tick_ms: scenario.tick_ms };
+        let timing = Timing { round_trip_ms: scenario.round_trip_ms, tick_ms: scenario.tick_ms };
         let max_batch_weight = Genesis::DEFAULT_MAX_BATCH_WEIGHT;
         Self {
             router: Router::new(RouterConfig {
@@ -183,6 +209,8 @@ impl Model {
             rng,
             now_ms: 0,
             height: 1,
+            certified_height: 1,
+            is_round_split: false,
             silenced: MemberSet::default(),
             links: BTreeMap::new(),
             bundles: Vec::new(),
@@ -231,8 +259,16 @@ impl Model {
     }
 
     fn run_round(&mut self) {
+        let (was_split, split_share) = (self.is_round_split, self.scenario.split_round_share);
+        self.is_round_split = !was_split && split_share > 0.0 && self.rng.random_bool(split_share);
+        if self.is_round_split {
+            return;
+        }
         self.height += 1;
-        if !self.rng.random_bool(self.scenario.empty_block_share) {
+        if !was_split {
+            self.certified_height = self.height;
+        }
+        if !was_split && !self.rng.random_bool(self.scenario.empty_block_share) {
             for bundle in self.bundles.iter_mut().filter(|bundle| bundle.carriers.is_none()) {
                 let included = bundle.copies.iter().filter(|copy| copy.1 <= self.height);
                 let carriers: MemberSet = included.map(|copy| copy.0).collect();
@@ -310,7 +346,8 @@ impl Model {
             false
         });
         if self.now_ms.is_multiple_of(HEARTBEAT_MS) || link.blocked_until_ms == self.now_ms {
-            let certified_height = self.height * if behavior == Behavior::Lying { 10 } else { 1 };
+            let certified_height =
+                self.certified_height * if behavior == Behavior::Lying { 10 } else { 1 };
             events.push(GatewayEvent::Heartbeat { certified_height, is_ready: true });
         }
         self.links.insert(gateway, link);
