@@ -17,20 +17,20 @@ const EAGER_VERIFICATION_BUNDLES: usize = 64;
 const MAX_SEALING_LAG_BLOCKS: u64 = 6;
 
 impl Validator {
-    /// Takes a consensus step at each multiple of the tick on the own clock, and broadcasts a
-    /// frame with everything that is pending.
+    /// Takes a consensus step if a tick has passed, and broadcasts a frame if the step has
+    /// messages or if other messages have waited for the flush interval.
     pub(super) fn send_next_frame(&mut self, now: Now, outbox: &mut Outbox) {
         let now_us = now.monotonic_us;
-        let is_tick_due = now_us >= self.next_step_us;
-        let Step { records, messages, voted_round } = if is_tick_due {
-            self.next_step_us = (now_us + 1).next_multiple_of(self.settings.tick_us);
-            self.take_step(now)
-        } else {
-            Step::default()
-        };
+        let Step { records, messages, voted_round } =
+            if now_us >= self.next_step_us.max(self.execution_wait_end_us) {
+                self.take_step(now)
+            } else {
+                Step::default()
+            };
         records.into_iter().for_each(|record| self.log.append_record(Record::Consensus(record)));
         self.sealable_round = voted_round.unwrap_or(self.sealable_round);
         if !messages.is_empty() {
+            self.next_step_us = now_us + self.settings.tick_us;
             self.counters.step_count += 1;
             tracing::debug!(
                 round = self.consensus.get_round(),
@@ -43,12 +43,13 @@ impl Validator {
                 fetch_count = self.fetcher.get_request_count(),
                 "step"
             );
-        } else if !is_tick_due || !self.has_pending_output() {
+        } else if now_us < self.next_flush_us || !self.has_pending_output() {
             if self.availability.get_new_bundle_count() >= EAGER_VERIFICATION_BUNDLES {
                 self.accept_batches(now_us);
             }
             return;
         }
+        self.next_flush_us = now_us + self.settings.flush_interval_us;
         self.flush_frame(now_us, messages.into_iter().map(Message::Consensus).collect(), outbox);
     }
 
