@@ -182,9 +182,6 @@ impl Consensus {
         peer: MemberIndex,
         notarization: Notarization,
     ) -> bool {
-        if notarization.block.round == self.get_round() {
-            self.notarize_round(now_us);
-        }
         if notarization.block.round < self.get_round() {
             return true;
         }

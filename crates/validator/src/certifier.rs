@@ -153,9 +153,10 @@ impl Certifier {
         !self.claims.is_empty() || self.shares.values().any(has_quorum)
     }
 
-    /// Returns a new highest certificate. A peer's is verified only if the shares do not suffice.
+    /// Returns a new highest certificate. Verifying a peer's costs less than combining shares, so
+    /// it is tried first.
     pub fn poll_certificate(&mut self) -> Option<CertifiedHeader> {
-        let certified = self.combine_highest_header().or_else(|| self.verify_highest_claim())?;
+        let certified = self.verify_highest_claim().or_else(|| self.combine_highest_header())?;
         let height = certified.header.height;
         (self.highest, self.is_highest_sent) = (Some(certified), false);
         self.shares.retain(|header, _| header.height > height);
