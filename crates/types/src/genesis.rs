@@ -157,9 +157,9 @@ impl FaultBounds {
         self.byzantine_count + 1
     }
 
-    /// Returns the number of chunks that reconstruct a bundle's payloads.
+    /// Returns q - f - k: the number of chunks that reconstruct a bundle's payloads.
     pub fn get_data_chunk_count(&self) -> usize {
-        1
+        self.quorum - self.byzantine_count - self.silenced_count
     }
 
     /// Iterates over all member indexes.
