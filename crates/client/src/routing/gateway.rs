@@ -10,9 +10,11 @@ const LATE_PENALTY: f32 = 0.5;
 const MAX_PENALTY: f32 = 16.0;
 /// The part of a penalty that remains after a second: a half-life of one minute.
 const PENALTY_DECAY_PER_SECOND: f32 = 0.9885;
-/// The range to which a gateway's `retry_after_ms` is clamped.
+/// The range to which the pause after a refusal is clamped.
 const MIN_RETRY_MS: u64 = 20;
-const MAX_RETRY_MS: u64 = 250;
+const MAX_RETRY_MS: u64 = 500;
+/// A delivered bundle raises its carrier's load limit by its weight divided by this.
+const LIMIT_GROWTH_DIVISOR: u32 = 4;
 /// The time for which a busy gateway ranks behind its equals.
 const BUSY_MS: u64 = 1000;
 
@@ -52,6 +54,8 @@ pub(super) struct GatewayState {
     pub needed_at_ms: u64,
     /// The weight of the bundles that it carries and that are not yet disseminated.
     pub load_weight: u32,
+    /// The most `load_weight` that it is expected to accept. A refusal halves it.
+    load_limit_weight: u32,
     /// The pool's selection counter when it last became a carrier, and a witness.
     pub carrier_turn: u64,
     pub witness_turn: u64,
@@ -70,6 +74,7 @@ impl GatewayState {
             connection: Connection::Closed { retry_at_ms: 0 },
             needed_at_ms: 0,
             load_weight: 0,
+            load_limit_weight: u32::MAX,
             carrier_turn: 0,
             witness_turn: 0,
             next_trial_at_ms: 0,
@@ -94,6 +99,11 @@ impl GatewayState {
         now_ms < self.refusing_until_ms
     }
 
+    /// Returns whether `weight` is within its load limit. One bundle at a time always is.
+    pub fn is_within_limit(&self, weight: u32) -> bool {
+        self.load_weight == 0 || self.load_weight + weight <= self.load_limit_weight
+    }
+
     pub fn is_busy(&self, now_ms: u64) -> bool {
         now_ms < self.busy_until_ms
     }
@@ -113,6 +123,7 @@ impl GatewayState {
     pub fn handle_refusal(&mut self, now_ms: u64, retry_after_ms: u64) {
         if !self.is_refusing(now_ms) {
             self.add_penalty(0.1);
+            self.load_limit_weight = self.load_limit_weight.min(self.load_weight) / 2;
         }
         self.refusing_until_ms = now_ms + retry_after_ms.clamp(MIN_RETRY_MS, MAX_RETRY_MS);
     }
@@ -128,8 +139,10 @@ impl GatewayState {
 
     /// `was_blamed` retracts the penalty for the bundle's lateness. Otherwise a few slow periods
     /// would drive the client from proven gateways to unknown ones.
-    pub fn confirm_delivery(&mut self, was_blamed: bool) {
+    pub fn confirm_delivery(&mut self, weight: u32, was_blamed: bool) {
         self.has_delivered = true;
+        self.load_limit_weight =
+            self.load_limit_weight.saturating_add(weight / LIMIT_GROWTH_DIVISOR);
         if was_blamed {
             self.penalty = (self.penalty - LATE_PENALTY).max(0.0);
         }

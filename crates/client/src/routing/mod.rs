@@ -204,7 +204,9 @@ impl Router {
             GatewayEvent::Refused { bundle, retry_after_ms } => {
                 self.statistics.refusal_count += 1;
                 self.budget.record_congestion(now_ms);
-                self.pool[gateway].handle_refusal(now_ms, retry_after_ms);
+                // The queue empties once a round, and loaded rounds are longer than configured.
+                let pause_ms = retry_after_ms.max(self.timeouts.get_mean_dissemination_ms());
+                self.pool[gateway].handle_refusal(now_ms, pause_ms);
                 if let Some(route) = self.routes.get_mut(&bundle)
                     && route.record_refusal(gateway)
                 {
@@ -430,7 +432,8 @@ impl Router {
             // A missing report may be the only honest one.
             if route.has_all_reports() || route.all_carriers.len() == 1 {
                 for gateway in route.get_confirmed_carriers().iter() {
-                    self.pool[gateway].confirm_delivery(route.blamed_carriers.contains(gateway));
+                    self.pool[gateway]
+                        .confirm_delivery(route.weight, route.blamed_carriers.contains(gateway));
                 }
             }
             for (gateway, fault) in route.list_faults() {

@@ -190,9 +190,10 @@ impl GatewayPool {
         self.iter_usable(excluded).filter(move |&gateway| self.has_room(gateway, weight))
     }
 
-    /// A gateway gets at most one batch's worth of undisseminated bundles.
+    /// A gateway gets at most one batch's worth of undisseminated bundles, and less after a refusal.
     fn has_room(&self, gateway: MemberIndex, weight: u32) -> bool {
         self[gateway].load_weight + weight <= self.config.max_batch_weight
+            && self[gateway].is_within_limit(weight)
     }
 
     fn is_preferred(&self, gateway: MemberIndex) -> bool {

@@ -120,6 +120,11 @@ impl Timeouts {
         }
     }
 
+    /// Returns the time that recent bundles took to reach a witness, which is about a round.
+    pub fn get_mean_dissemination_ms(&self) -> u64 {
+        self.dissemination.mean_ms.unwrap_or(0)
+    }
+
     /// Returns the wait before the upload of a bundle that has been refused `refusal_count` times.
     pub fn get_backoff_ms(&self, refusal_count: u32) -> u64 {
         let doubling_count = refusal_count.checked_sub(IMMEDIATE_RETRY_COUNT + 1);
