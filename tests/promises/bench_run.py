@@ -25,7 +25,7 @@ RUN_TIMEOUT_S = 300
 
 @dataclass(frozen=True)
 class BenchScenario:
-    """`faults` is `cut`, `disk`, `quorum`, `restart` or `none`: see `list_fault_rows`."""
+    """`faults` names a script in `list_fault_rows`."""
 
     validator_count: int
     strategy: str | None
@@ -114,6 +114,7 @@ def list_fault_rows(scenario: BenchScenario) -> list[tuple[int, str, str]]:
         "none": [],
         "cut": [(1000, "cut", silenced), (3000, "heal", silenced)],
         "disk": [(500, "snapshot", "0"), (1500, "restore", "0"), (3000, "wipe", "0")],
+        "damage": [(0, "loss", everyone), (800, "corrupt", "0"), (2500, "full-disk", "0")],
         "quorum": [(OUTAGE_START_MS, "cut", blocking), (OUTAGE_END_MS, "heal", blocking)],
         "restart": [(1500, "power-loss", everyone), (2000, "start", everyone)],
     }[scenario.faults]

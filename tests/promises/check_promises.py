@@ -10,6 +10,7 @@ import shutil
 import signal
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -23,6 +24,7 @@ import cluster_mutations
 from bench_run import BenchRecord, BenchScenario, record_bench_run
 from cluster_run import record_cluster_run
 from processes import Cluster
+from stall_monitor import report_stalls
 from submitter import HAS_FAKETIME
 
 RecordT = TypeVar("RecordT")
@@ -36,6 +38,7 @@ BENCH_SCENARIOS = [
     BenchScenario(6, "equivocate", "quorum"),
     BenchScenario(6, "censor", "cut"),
     BenchScenario(7, None, "restart"),
+    BenchScenario(8, "mixed", "damage"),
     BenchScenario(9, "lie", "disk"),
     BenchScenario(9, "flood", "cut"),
     BenchScenario(13, "split", "none", attacker="insider"),
@@ -123,12 +126,14 @@ def main() -> int:
     cluster_sizes = [] if arguments.only == "bench" else CLUSTER_SIZES[:limit]
     bench_count = 0 if arguments.only == "cluster" else len(BENCH_SCENARIOS[:limit])
     # The benchmark runs are recorded one at a time, beside the cluster runs.
-    pool = ThreadPoolExecutor(1)
+    pool, stop_event = ThreadPoolExecutor(1), threading.Event()
+    threading.Thread(target=report_stalls, args=(directory, stop_event)).start()
     try:
         records = pool.map(partial(run_bench, arguments, directory), range(bench_count))
         results = [check_cluster(arguments, directory, size) for size in cluster_sizes]
         results += [check_bench(arguments, record) for record in records]
     finally:
+        stop_event.set()
         pool.shutdown(cancel_futures=True)
     print(f"{sum(results)} of {len(results)} runs passed in {time.monotonic() - started_s:.0f} s")
     if all(results):

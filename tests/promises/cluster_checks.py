@@ -210,7 +210,8 @@ def check_latency(record: Record) -> Iterator[str]:
     """Promise 6: outside outages and the 2 s after them, every answer takes under 2 s."""
     for submission in list_timed_submissions(record):
         if submission.finished_s - submission.started_s >= LATENCY_LIMIT_S or not submission.entry:
-            yield f"late: {submission}"
+            span = f"from {submission.started_s:.1f} to {submission.finished_s:.1f}"
+            yield f"{submission.instruction.key} took {span} and got {submission.outcome}"
 
 
 def check_resumption(record: Record) -> Iterator[str]:

@@ -3,6 +3,7 @@
 import json
 import signal
 import threading
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
@@ -52,6 +53,7 @@ def record_cluster_run(cluster: Cluster, seed: int, *, is_short: bool) -> Record
         read_final_state(reader)
         raise_task_errors(stream_tasks)
         audit_data_directories(cluster, record)
+        read_payloads_from_quorum(reader)
     return record
 
 
@@ -99,8 +101,12 @@ def read_final_state(reader: Reader) -> None:
             wait_until(partial(reader.lookup_transfer, options, member, key), description)
         reader.watch_transfers(validator, member, entries)
 
-    with ThreadPoolExecutor(len(reader.cluster.indexes)) as pool:
-        list(pool.map(read_validator, reader.cluster.indexes))
+    run_for_each_validator(reader.cluster, read_validator)
+
+
+def run_for_each_validator(cluster: Cluster, function: Callable[[int], None]) -> None:
+    with ThreadPoolExecutor(len(cluster.indexes)) as pool:
+        list(pool.map(function, cluster.indexes))
 
 
 def wait_for_stream(stream: Stream, entry_count: int) -> None:
@@ -109,12 +115,24 @@ def wait_for_stream(stream: Stream, entry_count: int) -> None:
 
 
 def audit_data_directories(cluster: Cluster, record: Record) -> None:
-    cluster.wait_until_ready()
+    cluster.wait_until_repaired()
     cluster.stop_validators(cluster.indexes, signal.SIGTERM)
-    for index in cluster.indexes:
+
+    def audit_validator(index: int) -> None:
         directory = cluster.get_member_directory(index)
         result = cluster.run_command("audit", "--config", directory / "validator.toml")
         if result.returncode != 0:
             record.errors.append(f"the audit of validator {index} failed: {result}")
         for path in directory.glob("data/evidence-*"):
             record.errors.append(f"{path} proves that an honest validator voted twice")
+
+    run_for_each_validator(cluster, audit_validator)
+
+
+def read_payloads_from_quorum(reader: Reader) -> None:
+    """Reads payloads with empty caches and f + k validators killed. The wiped ones still run."""
+    cluster, bounds = reader.cluster, reader.cluster.bounds
+    cluster.start_cluster()
+    killed_count = bounds.byzantine_count + bounds.silenced_count
+    cluster.stop_validators(cluster.indexes[-killed_count:], signal.SIGKILL)
+    reader.watch_transfers(0, 0, reader.record.list_member_entries(0))

@@ -113,21 +113,30 @@ class Cluster:
         self.stop_validators(list(self.validators), signal.SIGKILL)
         self.run_command("cluster", "stop", "--directory", self.directory)
 
-    def is_validator_ready(self, index: int) -> bool:
+    def fetch_status(self, index: int, path: str) -> str | None:
+        """Returns the body of a monitoring endpoint if its status is 200."""
         if self.validators[index].has_exited():
             raise RuntimeError(f"validator {index} exited; see its validator.log")
         with (
             contextlib.closing(create_connection(self.status_urls[index])) as connection,
             contextlib.suppress(*CONNECTION_ERRORS),
         ):
-            connection.request("GET", "/readyz")
-            return connection.getresponse().status == 200
-        return False
+            connection.request("GET", path)
+            response = connection.getresponse()
+            return response.read().decode() if response.status == 200 else None
+        return None
 
     def wait_until_ready(self) -> None:
         wait_until(
-            lambda: all(map(self.is_validator_ready, self.indexes)), "all validators are ready"
+            lambda: all(self.fetch_status(index, "/readyz") for index in self.indexes),
+            "all validators are ready",
         )
+
+    def wait_until_repaired(self) -> None:
+        def is_repaired(index: int) -> bool:
+            return "\npelham_unrepaired_batches 0\n" in (self.fetch_status(index, "/metrics") or "")
+
+        wait_until(lambda: all(map(is_repaired, self.indexes)), "all chunks are repaired")
 
     def copy_data_directory(self, index: int) -> Path:
         """Copies the data directory of a stopped validator, and returns the copy's path."""
