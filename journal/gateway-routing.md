@@ -26,7 +26,7 @@ bandwidth limit, and its latency starts when a bundle is signed. Each row is 120
 | only heartbeats | 940, 2,020; 2,140 | 1.18 | 990, 1,190; 2,030 | 1.10 |
 | refuse everything | 940, 1,180; 1,540 | 1.14 | 990, 1,170; 1,870 | 1.06 |
 
-"Load" is the disseminated weight for each unit offered. The constants were tuned on these same seeds.
+[overload.md](overload.md) has the figures after later changes. "Load" is the disseminated weight for each unit offered. The constants were tuned on these same seeds.
 At 2 transfers/s the median run's p99 is at most 940 ms, but the worst of 120 misses 2 s against liars (4,320 ms), heartbeat-only
 gateways (3,420 ms) and refusers (2,080 ms). That is the price of the small budget described below; with the earlier one the worst was 2,020 ms.
 Colluding liars and withholders can still push single transfers past 2 s: a witness cannot see whether a batch has reached a quorum.
