@@ -35,5 +35,10 @@ reconstruction. One machine, 30,000/s for 15 s, `split` with `alternate` at 150 
 | starts at 0, halves each second | 139,000 of 450,000 | 44% of all CPU samples |
 | starts high, falls 15% a second | all, p99 1,271 ms | 7% |
 
-Another benchmark shared the machine during the first run, which made it worse. It is the only change
-between the two.
+Another benchmark shared the machine during the first run, which made it worse, so the table
+overstates this change's own gain.
+
+That was not enough. At 5,000/s the share was 4%, and it rose to 50% once the load stopped, on each of
+120 validators that share 32 cores. Under `equivocate` with `alternate` the disk served 33,000 chunk reads
+a second and reads timed out. The mistake was to treat all missing chunks alike. A validator that merely
+missed a batch is not among its q holders, so only one that lost its disk now repairs quickly.

@@ -18,6 +18,9 @@ use crate::{Bulk, authors::AuthorQuery, blocking::run_blocking, client::split_in
 
 /// The share of a core up to [`LIGHT_LOAD_PER_SECOND`].
 const MAX_CPU_SHARE: f64 = 0.5;
+/// The same on a validator that never lost its disk. It never ACKed the batches that it missed, so
+/// availability does not depend on its chunks, and an attacker makes every validator miss some.
+const ROUTINE_CPU_SHARE: f64 = 0.01;
 /// Above this rate of entries, the share is inversely proportional to the rate.
 const LIGHT_LOAD_PER_SECOND: f64 = 400.0;
 const MIN_CPU_SHARE: f64 = 0.002;
@@ -50,30 +53,33 @@ struct LoadMeter {
     height: Height,
     entry_count: u64,
     entries_per_second: f64,
+    has_recovered: Box<dyn Fn() -> bool + Send>,
 }
 
 impl LoadMeter {
-    fn new(store: &Store) -> Self {
+    fn new(store: &Store, has_recovered: Box<dyn Fn() -> bool + Send>) -> Self {
         Self {
             sampled_at: Instant::now(),
             height: store.get_executed_height(),
             entry_count: store.get_executed_entry_count(),
             entries_per_second: INITIAL_LOAD_PER_SECOND,
+            has_recovered,
         }
     }
 
     /// Returns the share of a core that repair may use. A stalled ledger does not count as idle.
     fn sample_cpu_share(&mut self, store: &Store) -> f64 {
-        let (sample, elapsed) = (Self::new(store), self.sampled_at.elapsed());
-        if elapsed >= LOAD_SAMPLE_INTERVAL && sample.height > self.height {
-            let rate = (sample.entry_count - self.entry_count) as f64 / elapsed.as_secs_f64();
-            *self = Self {
-                entries_per_second: rate.max(self.entries_per_second * LOAD_RETENTION),
-                ..sample
-            };
+        let (height, elapsed) = (store.get_executed_height(), self.sampled_at.elapsed());
+        if elapsed >= LOAD_SAMPLE_INTERVAL && height > self.height {
+            let entry_count = store.get_executed_entry_count();
+            let rate = (entry_count - self.entry_count) as f64 / elapsed.as_secs_f64();
+            self.entries_per_second = rate.max(self.entries_per_second * LOAD_RETENTION);
+            (self.sampled_at, self.height, self.entry_count) =
+                (Instant::now(), height, entry_count);
         }
-        (MAX_CPU_SHARE * LIGHT_LOAD_PER_SECOND / self.entries_per_second)
-            .clamp(MIN_CPU_SHARE, MAX_CPU_SHARE)
+        let max_share = if (self.has_recovered)() { MAX_CPU_SHARE } else { ROUTINE_CPU_SHARE };
+        (max_share * LIGHT_LOAD_PER_SECOND / self.entries_per_second)
+            .clamp(MIN_CPU_SHARE, max_share)
     }
 
     /// Waits until repair's share of a core since `start` adds up to `cpu_time`.
@@ -96,8 +102,12 @@ impl LoadMeter {
 impl Bulk {
     /// Repairs chunks for as long as the validator runs. Returns only if a write fails.
     /// [`Store::get_unrepaired_batch_count`] reports the remaining work.
-    pub async fn run_repair(&self) -> StoreError {
-        let mut load_meter = LoadMeter::new(&self.store);
+    /// Repair is fast only while `has_recovered` says that the validator has lost a disk.
+    pub async fn run_repair(
+        &self,
+        has_recovered: impl Fn() -> bool + Send + 'static,
+    ) -> StoreError {
+        let mut load_meter = LoadMeter::new(&self.store, Box::new(has_recovered));
         let mut saved_at = Instant::now();
         loop {
             let started_at = Instant::now();

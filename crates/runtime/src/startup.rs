@@ -193,8 +193,11 @@ impl Setup {
             Gateway::new(network.clone(), self.keys.index, store.clone(), bulk.clone(), sink);
         board.attach_services(store.clone(), gateway.clone());
         tokio::spawn(service.serve_connections(bulk.clone(), gateway));
-        let (repairer, inbox) = (bulk.clone(), inbox.clone());
-        tokio::spawn(async move { inbox.request_stop(Err(repairer.run_repair().await.into())) });
+        let (repairer, inbox, board) = (bulk.clone(), inbox.clone(), board.clone());
+        let has_recovered = move || board.has_recovered();
+        tokio::spawn(async move {
+            inbox.request_stop(Err(repairer.run_repair(has_recovered).await.into()))
+        });
         Ok(bulk)
     }
 

@@ -94,6 +94,8 @@ pub struct Counters {
 pub struct Status {
     /// The stage.
     pub phase: Phase,
+    /// Whether this data directory has ever replaced a lost or old one.
+    pub has_recovered: bool,
     /// The current round.
     pub round: Round,
     /// The highest height that is known to be finalized.

@@ -72,6 +72,10 @@ impl StatusBoard {
         self.services.get_or_init(|| (store, gateway));
     }
 
+    pub fn has_recovered(&self) -> bool {
+        self.get_snapshot().is_some_and(|snapshot| snapshot.status.has_recovered)
+    }
+
     pub fn count_malformed_frame(&self) {
         self.malformed_frame_count.fetch_add(1, Ordering::Relaxed);
     }

@@ -271,6 +271,7 @@ impl Node for Validator {
         peer_rounds[usize::from(self.own_index)] = self.consensus.get_round();
         Status {
             phase: self.get_phase(),
+            has_recovered: self.restart.get_state().first_signing_round > 1,
             round: self.consensus.get_round(),
             finalized_height: self.consensus.get_chain().get_finalized_round(),
             executed_height: self.execution.executed_height,
