@@ -185,9 +185,9 @@ impl Member {
 impl Genesis {
     /// The only format version so far.
     pub const FORMAT_VERSION: u32 = 1;
-    /// The default for `max_batch_weight`: about 1,200 transfers of 2 KB. Each flooding author can make
+    /// The default for `max_batch_weight`: about 2,000 transfers of 2 KB. Each flooding author can make
     /// every validator receive this much a round, so it is no larger than peak load needs.
-    pub const DEFAULT_MAX_BATCH_WEIGHT: u32 = 2560;
+    pub const DEFAULT_MAX_BATCH_WEIGHT: u32 = 4096;
 
     /// Returns the network id.
     pub fn compute_network_id(&self) -> Digest {
