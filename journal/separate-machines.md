@@ -1,0 +1,61 @@
+# Tuning on 120 separate machines
+
+All runs: 120 virtual machines in three sites 30 ms apart, 30,000 transfers/s unless stated, one run each.
+Their traffic goes through user-space tunnels that take about half a core of each two-core machine, and
+some hosts steal up to half of a machine's CPU time. Differences under about 15% are noise.
+
+## The slowest honest machine sets the pace
+
+Without faults a round took 80 ms. With 33 silent validators and `alternate` it took 260 ms, though no
+machine was saturated. We logged the time of every step on every validator. The 77th sender was nearly
+always one of the same five machines, which had 30-47% CPU steal. With no spare validator, such a machine
+is an eleventh silenced one.
+
+We first suspected page faults from the allocator returning memory. Turning that off
+(`MIMALLOC_PURGE_DELAY=-1`) changed nothing: p99 1,760 against 1,580 ms, with the same machines stolen from.
+Later runs on that cluster left out the nine machines with the most steal.
+
+## Changes
+
+| run | change | strategy, attacker | seconds | p50 | p99 | max, ms | rounds/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | | none | 20 | 387 | 528 | 800 | 12.4 |
+| 2 | tick 45 ms instead of 25 | none | 15 | 475 | 648 | 927 | 9.6 |
+| 3 | | mixed, alternate | 25 | 1,449 | 17,465 | 25,281 | 3.7 |
+| 4 | [repeated IDs](repeated-ids.md) bounded | mixed, alternate | 18 | 1,046 | 1,793 | 4,571 | 4.6 |
+| 5 | | silent, alternate | 18 | 1,119 | 2,966 | 3,861 | 3.8 |
+| 6 | grace period capped; first client window | silent, alternate | 18 | 827 | 1,580 | 2,892 | 6.2 |
+| 7 | allocator keeps memory | mixed, alternate | 18 | 1,004 | 2,035 | 6,767 | 5.2 |
+| 8 | nine machines replaced; one missed the start | mixed, alternate | 30 | 757 | 3,113 | 4,936 | 6.9 |
+| 9 | | mixed, traffic | 30 | 1,226 | 2,365 | 16,319 | 4.5 |
+| 10 | wait for the header share; fewer bundles; [no hedge cascade](overload.md) | mixed, traffic | 30 | 1,177 | 1,880 | 3,613 | 4.4 |
+| 11 | batch weight 2,560 instead of 8,192 | mixed, traffic | 30 | 1,192 | 1,842 | 5,227 | 4.6 |
+
+Runs 6 and 10 each hold more than one change, so those gains are not separated. Run 9 lost its auditing
+machine to a timeout, and run 11 ended with 17 transfers unanswered after a drain of 4 s.
+
+**The grace period.** It started at the q-th proposal. Under full attack that is already the last honest one,
+so every round waited 27 ms for nothing. It now also ends a round trip and a tick after the own proposal, by
+which time every honest peer has answered it. In the step logs the median vote followed the median proposal
+by about 58 ms instead of 90.
+
+**The header share.** The last finalize vote and the last proposal arrive in the same frames. The vote left a
+few milliseconds before execution ended, so the share waited a whole step. A step now waits up to half a step for
+the executor. We expected 110 ms from this, and p50 fell by 50.
+
+**The batch weight** was a wrong guess. We expected junk batches to dominate the time to rejoin, but rounds
+were as long at 2,560 as at 8,192. An attacker that moves every 150 ms sets the pace itself: each group needs a
+probe, its backlog, an fsync and a send, about 100 ms, before it counts. Since 2,560 capped throughput at 470,000/s,
+the default is 4,096.
+
+## Not tried
+
+- Propose on q + f ACKs without waiting for READYs. It would save a step without faults and nothing under attack.
+- Sign the header with the finalize vote. It would save a step, and needs execution that can be undone.
+- Tell clients when the next batch is sealed. It would save about half a round of client linger.
+
+## Mistakes in the method
+
+Back-to-back runs shared their keys. One machine that finished early started the next run's validator, joined the
+old ledger, and carried a valid notarization of round 200 into the new one, which then had no blocks to fetch.
+Three runs were lost before the script waited for every machine.
