@@ -15,7 +15,9 @@ const GROUP_WIDTH_US: u64 = 6000;
 /// The least lead that is not send jitter.
 const MIN_LEAD_US: u64 = 1000;
 /// The number of validators with the most similar timing that a frame's size is compared with.
-const PEER_COUNT: usize = 9;
+const PEER_COUNT: usize = 5;
+/// The bytes that a proposal adds to a frame at n = 120.
+const PROPOSAL_BYTES: f64 = 1550.0;
 
 /// Returns one candidate's value, or `None` if it was not observed. The second argument has all of
 /// the round's candidates.
@@ -39,13 +41,14 @@ pub struct Detector {
     measure: Measure,
 }
 
-pub const DETECTORS: [Detector; 11] = [
+pub const DETECTORS: [Detector; 12] = [
     Detector::new("first_large_sender", Reference::Round, |seen, _| {
         Some((seen.start_us + u64::from(seen.first_large_us?)) as f64)
     }),
     Detector::new("earliest_sender", Reference::Round, measure_start),
     Detector::new("most_bytes", Reference::Round, measure_bytes),
     Detector::new("more_bytes_than_peers", Reference::Round, measure_bytes_against_peers),
+    Detector::new("proposal_sized_excess", Reference::Round, measure_excess_against_proposal),
     Detector::new("precedes_votes", Reference::Round, measure_time_to_first_vote),
     Detector::new("leads_a_group", Reference::Round, measure_group_position),
     Detector::new("earlier_than_usual", Reference::Validator, measure_start),
@@ -205,6 +208,12 @@ fn measure_bytes_against_peers(seen: &Observation, all: &[Observation]) -> Optio
     });
     let sizes = peers.iter().take(PEER_COUNT).map(|peer| peer.frame_bytes).collect();
     Some(f64::from(find_median(sizes, Ord::cmp)?) - f64::from(seen.frame_bytes))
+}
+
+/// Ranks the far larger frames of validators that rejoin after a cut-off below a proposal's.
+fn measure_excess_against_proposal(seen: &Observation, all: &[Observation]) -> Option<f64> {
+    let excess_bytes = -measure_bytes_against_peers(seen, all)?;
+    Some((excess_bytes.max(1.0) / PROPOSAL_BYTES).ln().abs())
 }
 
 fn measure_time_to_first_vote(seen: &Observation, all: &[Observation]) -> Option<f64> {
