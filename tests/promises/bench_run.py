@@ -143,6 +143,7 @@ def record_bench_run(
         ),
         "--outcomes": directory / "outcomes.csv",
         "--logs": directory / "logs",
+        "--directory": directory,
     }
     if fault_rows := list_fault_rows(scenario):
         header = "at_ms,action,validators"
