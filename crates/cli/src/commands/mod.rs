@@ -86,6 +86,8 @@ impl Command {
 fn block_on(command: impl Future<Output = anyhow::Result<Exit>>) -> anyhow::Result<Exit> {
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(command);
-    runtime.shutdown_background();
+    // A thread that still runs while the process's exit handlers do can abort it, which would
+    // replace the exit code. The timeout covers blocking work, such as a DNS lookup.
+    runtime.shutdown_timeout(std::time::Duration::from_millis(500));
     result
 }
