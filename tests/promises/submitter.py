@@ -22,7 +22,7 @@ COMMAND_INTERVAL_REQUESTS = 10
 MAX_PENDING_REQUESTS = 512
 OPENING_BALANCE_MAJOR_UNITS = 10**9
 # A transfer expires 10 minutes after its client's clock, so this one is expired on arrival.
-EXPIRED_CLOCK_PREFIX = ("faketime", "--exclude-monotonic", "-f", "-660")
+EXPIRED_CLOCK_PREFIX = ("faketime", "-m", "--exclude-monotonic", "-f", "-660")
 HAS_FAKETIME = shutil.which("faketime") is not None
 HTTP_STATUSES = {"settled": 200, "conflict": 409, "unknown": 504}
 EXIT_CODES = {"settled": 0, "unknown": 3}

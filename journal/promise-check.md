@@ -1,0 +1,79 @@
+# Checking the promises from outside
+
+Model-written, by a model that wrote none of the code under test before this check. The harness is
+`tests/promises/`. It uses only the command line, the connector and the benchmark's files, and its
+ledger model was written from `docs/ledger.md`. Every check must also report deliberate changes to
+the record that it has just accepted: 27 or 28 for a cluster run, and 11 for a benchmark run.
+
+All runs used 6 cores of a shared 32-core machine whose load average was between 50 and 950.
+
+## Claims
+
+A cluster run has 13 faults, 4,000 to 7,000 entries, and 22 (n = 6) or 38 (n = 13) restarts. Nine
+were checked (five at n = 6, four at n = 13), and 34 benchmark runs at n = 6 to 24, with seeds 1 to 3.
+Four of the cluster runs and 12 benchmark runs had their data in tmpfs. Three more runs ended early with
+the errors under [Defects](#defects). Only the last 14 runs had the fixes.
+
+| claim | source | check | result |
+| --- | --- | --- | --- |
+| A certified transfer is never reverted or reordered | promise 1 | every answer against the final ledger; a transfer sent after a receipt is in a later block | held |
+| A receipt verifies offline | promise 1, receipts | every Merkle path and header; 3 certificates a run with `py_ecc` | held |
+| All validators apply the same blocks; a read is a certified prefix with its height | promise 2 | blocks, lookups and balances from each validator during faults, against the hash chain and the model | held |
+| `min_height` is respected, and absence is never false | cli, connector | every read | held |
+| An ID is applied at most once; a retry gets the first outcome, a change gets `conflict` | promise 3, connector | 21% of submissions reuse an ID, half of them a recent one, also across connector kills | held |
+| Outcomes follow the rule table; nothing is invented | ledger | replay of all 8 outcomes; every entry matched with a submission | held |
+| Without a quorum nothing is certified or forked | promise 4 | q - 1 running, by pause, kill and cut-off | held |
+| A restarted, wiped or restored validator never answers from below an earlier receipt | protocol | its first read after the start, and all later ones | held |
+| No second vote, also without `--recover` | protocol | no evidence file, and `pelham audit` of every directory | held |
+| A stream has each transfer exactly once, in order | connector, client | pages and events resumed across connector kills; `watch` on each validator | held |
+| Payloads are exact, reach only their two parties, and survive f + k lost validators | ledger | 22,000 to 63,000 reads a run; the last with empty caches, after repair (four runs) | held |
+| Exit codes, HTTP statuses, CSV formats and report figures are as specified | cli, connector, bench | every answer; counts, rate and percentiles recomputed from the outcomes file | held, but see defect 2 |
+| Transfers expire after 10 minutes | client | a clock 11 minutes behind; once, a real outage of 619 s | held; the client reports `unknown` until a retry fetches `expired` |
+| Certificates resume within 2 s of the q-th validator | testing | exactly q running after a pause | 0.09 to 0.62 s in 7 runs; **3.98 and 2.12 s** in 2 |
+| Every transfer is final in under 2 s | promise 6 | every attempt outside an outage | held in 7 of 9 cluster runs, and 24 of the 28 benchmark runs within the fault bounds |
+| Throughput under attack; the hidden proposer | promises 5, 7 | not checked here | see `docs/attacks.md` |
+
+The late runs had maxima of 2.5 and 2.8 s (cluster), and 2.2 to 11.6 s (benchmark). The machine is
+the likely cause, but that is not proved for each of them. Two independent clusters stalled in the
+same 2.4 s. A probe, added for this reason, saw single fsyncs of up to 2.3 s and wake-ups that
+were 2.4 s late. The 11.6 s run got 1.1 cores for 24 validators. The seed that resumed after 3.98 s resumed after 0.09 s on tmpfs, and 12 more outages there resumed
+after 0.05 to 0.45 s. The latency checks have not yet run on an idle machine.
+
+## Defects
+
+**1. Slow fsyncs stopped finalization.** While the shared disk needed 1 to 2 s for an fsync, a
+benchmark cluster was not ready after 120 s, and a `watch` did not end within 180 s. (On a copy in
+tmpfs the same `watch` took 1 s.) My first guess was plain starvation. But with a delay injected
+into every fsync, rounds advanced and none finalized: the stall timeout, 84 ms in a local cluster,
+expired during the fsync of a validator's own vote, so everyone voted twice in every round.
+
+| fsync | one transfer, before | after |
+| --- | --- | --- |
+| 50 ms | 1.2 s | not run |
+| 100 ms | none in 15 s | 4.5 s |
+| 200 ms | none in 15 s | 9.0 s |
+| 300 ms | none in 45 s; 7.3 s in a second run | 15.3 s |
+| 800 ms | none in 45 s | none in 40 s |
+
+These are single runs at n = 6. The stall timeout now doubles after 10 rounds without a finalization.
+I considered, but did not build, a floor on the timeout, which only moves the limit, and extending it
+by the validator's own delay, which lets an attacker lengthen it with a pause. The choice leaves
+rounds under attack unchanged, except with probability 0.3^10. It restores progress, not latency.
+Above 600 ms the links also drop in every fsync, and that is not fixed.
+
+**2. `pelham transfer` could abort after printing its outcome.** It happened once in a harness run,
+and in 2 of 1,500 commands under `faketime`, against 0 of 1,500 without. The command exited while
+its runtime's threads still ran, and now joins them. The harness also used the single-threaded
+`faketime` library. Both are changed, so the cause is not isolated, and the 1,500 were not repeated.
+
+## The docs, from an empty directory
+
+With `cargo install --git` from a local URL, the commands of the cli, files, connector and ceremony
+pages worked, and so did the README's `pelham` commands. The systemd steps of the operations page were read, not run. These were corrected:
+
+- The connector refuses a batch that repeats an id, which was not stated.
+- The ceremony ended without funding, never defined a card, and did not say that validators on one
+  machine need different status addresses.
+- The installation steps mixed two working directories, and the sample files' source was not given.
+- `--balances` keeps the four default currencies, so they appear in `final_balances`.
+- The ledger page suggested that a client can see a height fall after a crash.
