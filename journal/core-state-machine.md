@@ -70,3 +70,13 @@ first bundle releases the vote at once. An idle network makes one block a second
 
 The first blocks had millisecond timestamps. While writing the traffic attacker we saw that this names
 the proposer: its burst left in that millisecond. Timestamps are now whole seconds.
+
+## Slow disks and the stall timeout
+
+The stall timeout was 8 steps, which is 84 ms on a small local cluster. The black-box check found that with
+100 ms fsyncs every validator then votes twice in every round: rounds advance, and none finalizes.
+
+Commit 24518c3 doubled the timeout after ten unfinalized rounds. With fsyncs of 100, 200 and 300 ms a
+transfer then took 4.5, 9 and 15 s. We replaced it, because an attacker that cuts the proposer's burst leaves
+65% of rounds unfinalized and could inflate that timeout. The timeout is fixed again, with a floor of 320 ms,
+which is its value for machines 30 ms apart.

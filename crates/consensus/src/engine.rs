@@ -61,10 +61,6 @@ pub struct Consensus {
     verifier: Verifier,
     election: Election,
     voter: Voter,
-    /// The finalized round when the current round began.
-    last_finalized_round: Round,
-    /// The rounds in which this validator has voted since `last_finalized_round` changed.
-    unfinalized_count: u32,
     chain: Chain,
     /// The first round in which this validator may sign. `None` until it knows its log is current.
     first_signing_round: Option<Round>,
@@ -94,8 +90,6 @@ impl Consensus {
             timeouts,
             election: Election::new(network.bounds, Notarization::from_network_id(network.id)),
             voter: Voter::new(timeouts, 0),
-            last_finalized_round: executed.round,
-            unfinalized_count: 0,
             verifier: Verifier { network, cryptography, faulty: MemberSet::default() },
             chain: Chain::new(executed),
             first_signing_round: None,
@@ -114,8 +108,6 @@ impl Consensus {
             Record::Notarization(notarization) if notarization.block.round >= self.get_round() => {
                 self.enter_next_round(0, notarization);
                 self.unlogged_notarizations.clear();
-                // The log has no finalizations, so its rounds must not count.
-                self.unfinalized_count = 0;
             }
             Record::Notarization(_) => {}
             Record::Vote(proposal, block) => {
@@ -237,23 +229,13 @@ impl Consensus {
             self.chain.add_notarized_block(block, body);
         }
         self.election = Election::new(self.verifier.network.bounds, notarization);
-        self.count_unfinalized_rounds();
-        self.voter = Voter::new(self.timeouts.extend_stall(self.unfinalized_count), now_us);
+        self.voter = Voter::new(self.timeouts, now_us);
         self.restored_votes.clear();
         self.unlogged_notarizations.push(notarization);
         let oldest_round = self.get_round().saturating_sub(FINALIZE_WINDOW_ROUNDS);
         self.own_finalize_votes.retain(|(block, _)| block.round >= oldest_round);
         self.finalize_tallies.retain(|round, _| *round >= oldest_round);
         self.chain.prune_gap(self.get_round());
-    }
-
-    fn count_unfinalized_rounds(&mut self) {
-        let finalized_round = self.chain.get_finalized_round();
-        if finalized_round > self.last_finalized_round {
-            (self.last_finalized_round, self.unfinalized_count) = (finalized_round, 0);
-        } else if self.voter.has_voted() {
-            self.unfinalized_count = self.unfinalized_count.saturating_add(1);
-        }
     }
 
     /// Adds blocks that a peer returned, newest first. Returns the number that were needed.

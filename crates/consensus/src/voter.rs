@@ -18,12 +18,8 @@ const SPLIT_TAG_COUNT: usize = 3;
 const MAX_ADOPTED_PER_STEP: usize = 3;
 /// Bounds the verification that an equivocating proposer can cause.
 const MAX_VERIFIED_PER_TAG: usize = 2;
-/// The stall timeout is fixed for this many rounds without a finalization. Byzantine proposers win
-/// that many in a row with probability 0.3^10, so a longer run means slow disks or links.
-const FIXED_STALL_ROUNDS: u32 = 10;
-const MAX_STALL_US: u64 = 4_000_000;
 
-/// The timeouts of a round. They are fixed, except as [`Timeouts::extend_stall`] specifies.
+/// The fixed timeouts of a round. None doubles, and none is derived from peers' behavior.
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
     /// How long to collect proposals after q have arrived. Covers the slowest honest link.
@@ -37,17 +33,6 @@ pub struct Timeouts {
     pub split_interval_us: u64,
     /// The least length of a round while there is nothing to settle.
     pub idle_round_us: u64,
-}
-
-impl Timeouts {
-    /// Doubles `stall_us` for each of `unfinalized_count` rounds beyond `FIXED_STALL_ROUNDS`. If
-    /// votes take longer than `stall_us` to be synced and delivered, every validator votes twice in
-    /// every round, and none would ever finalize.
-    pub(crate) fn extend_stall(self, unfinalized_count: u32) -> Self {
-        let factor = 2u64.saturating_pow(unfinalized_count.saturating_sub(FIXED_STALL_ROUNDS));
-        let extended_us = self.stall_us.saturating_mul(factor).min(MAX_STALL_US);
-        Self { stall_us: self.stall_us.max(extended_us), ..self }
-    }
 }
 
 /// A validator's own votes in one round: at most n under rule 4, and one for each of n tags.

@@ -93,26 +93,6 @@ fn split_or_stalled_round_adds_the_three_lowest_tags() {
 }
 
 #[test]
-fn stall_timeout_doubles_after_ten_unfinalized_rounds_until_a_finalization() {
-    let mut scenario = Scenario::new();
-    let mut parent = scenario.get_genesis();
-    for (index, factor) in [1; 11].into_iter().chain([2, 4, 1]).enumerate() {
-        for peer in 0..5 {
-            let proposal = scenario.build_proposal(peer, parent, UNIX_MS, &[]);
-            scenario.receive_message(peer, ConsensusMessage::Proposal(proposal));
-        }
-        let block = scenario.take_step(0).votes[0].block.compute_id();
-        assert_eq!(scenario.take_step(factor * TIMEOUTS.stall_us - 1).votes, [], "index {index}");
-        assert_eq!(scenario.take_step(1).votes.len(), 3, "index {index}");
-        if factor == 4 {
-            let message = ConsensusMessage::Finalize(parent.block);
-            (0..4).for_each(|peer| scenario.receive_message(peer, message.clone()));
-        }
-        parent = scenario.build_notarization(block);
-    }
-}
-
-#[test]
 fn repeated_adoptions_do_not_delay_the_votes_of_a_split_round() {
     let (mut scenario, proposals) = vote_for_lowest_tag();
     let [first, second] = [1, 2]

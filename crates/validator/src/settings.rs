@@ -4,6 +4,10 @@ use pelham_consensus::Timeouts;
 use pelham_store::StoreConfig;
 use pelham_types::Timing;
 
+/// A vote must be fsynced and delivered within the stall timeout. Otherwise every validator votes
+/// twice in every round, and none finalizes. Disks do not get faster with a shorter tick.
+const MIN_STALL_US: u64 = 320_000;
+
 /// Timeouts, all derived from the genesis timing. Safety depends on none of them.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -35,7 +39,7 @@ impl Settings {
             timeouts: Timeouts {
                 grace_us: tick_us / 2 + round_trip_us / 2,
                 collection_us: tick_us + round_trip_us,
-                stall_us: 8 * step_us,
+                stall_us: (8 * step_us).max(MIN_STALL_US),
                 split_interval_us: step_us,
                 idle_round_us: 1_000_000,
             },
