@@ -53,7 +53,8 @@ while its best detector, on complete rounds, scored 90% to 92%. It now revises i
 With both changes it scored 85% and 78% in the two stalled runs, and 89.8% of 127 rounds in a run
 without stalls. The revision was not measured alone. **So the target of over 90% is met without
 silencing, and is not yet shown with it.** Sending the control's proposal in a frame of its own would
-pass easily, and was rejected because it would prove less about the attacker.
+pass easily, and was rejected because it would prove less about the attacker. A later detector is in
+[one-machine-attacks.md](one-machine-attacks.md#the-size-leak).
 
 ## Finding the timing leak
 

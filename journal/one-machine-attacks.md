@@ -1,0 +1,90 @@
+# Attacks on one machine
+
+## Problem
+
+With 120 validators on 32 cores at 30,000 transfers/s, `silent` and `split` met the 2 s limit and
+`mixed` did not: p99 was 4 to 11 s, worst in the first seconds.
+
+The machine was shared with builds and other clusters, which took 2 to 10 cores even from a run at
+the highest scheduler priority. Five runs of one binary gave p99 from 1.6 to 8.9 s, so only counts
+and large differences mean much. All runs have 33 Byzantine and 10 silenced validators.
+
+## Cause: chunk repair opened 12,000 connections
+
+The first 3 s of a profile had TLS handshakes and Reed-Solomon decoding on the service threads, although
+no client was reading payloads. The kernel's counters showed 26,000 accepted connections, against
+14,000 with repair switched off, of which about 11,500 precede the load.
+
+A withheld batch makes dozens of validators repair at the same moment. Its author does not serve the
+payloads, so each of them reconstructs, and with Byzantine and silenced sources that takes about 100
+new connections. The pacing counted requests but not handshakes, and it waited *after* a step, so
+the first step was free on every validator.
+
+| `mixed` at 30,000/s | attacker | seconds | p99, ms | worst 5 s | service threads, cores |
+| --- | --- | --- | --- | --- | --- |
+| before | `traffic` | 15 | 11,272 | 4,445 | 6.1 |
+| before | `alternate` | 15, 15, 12 | 7,242; 6,115; 4,151 | 14,310; 12,662; 16,082 | 5.7; 5.5; 5.5 |
+| no repair | `alternate` | 12 | 2,070; 1,345 | 22,689; 23,225 | 2.8; 2.4 |
+| no repair, no purging by the allocator | `alternate` | 12 | 1,099; 1,329 | 26,347; 22,869 | 2.5; 2.4 |
+| connections paid for in advance | `traffic` | 25 | 1,875 | 21,156 | 2.9 |
+| the same, under `strace` and beside 8 busy cores | `traffic` | 20 | 8,897 | 17,760 | 3.2 |
+| the same | `alternate` | 10 | 1,615; 6,062; 4,284; 2,284 | 24,926; 16,437; 15,606; 21,539 | 2.9; 3.4; 3.4; 3.1 |
+
+One run of `split` with `alternate` before the fix, at a load average of 110, got 17.4 cores and had p99 4,231 ms.
+
+**Choice.** A reconstruction first waits for 9 ms of its CPU share for each source without a
+connection, times a factor that differs between validators. By itself that saves 2.5 to 3 cores.
+
+That was not enough at *low* load, where repair's share rose toward half a core on each of 120
+validators. At 5,000/s under `equivocate`, p99 was 5,579 ms, 148 transfers were unanswered, and most of
+the sampled reads timed out, which the benchmark reports as violations. A `withhold` run had not
+finished after 137 s. Only a validator that has lost its disk now gets the large share. The next
+runs, of 10 s with `alternate`:
+
+| strategy at 5,000/s | p99, ms | worst bank, ms | other cores |
+| --- | --- | --- | --- |
+| `equivocate` | 1,457 | 2,400 | 2.0 |
+| `withhold` | 1,070 | 2,269 | 3.9 |
+| `bad-shares` | 1,446 | 1,726 | 4.6 |
+| `flood` | 2,861 | 3,146 | 6.6 |
+
+## Wrong guesses, and what was left alone
+
+- **The allocator's purging.** The first pair of runs suggested a factor of two. The second pair was
+  equal, so the first was noise.
+- **Writing the log ahead of the sync.** All validators write 0.6 to 1.7 MB in the same step, to one
+  disk with one queue. On a loaded run `pwrite` and `fdatasync` took 40 and 56 ms at the 90th
+  percentile, with the disk over 90% busy at 750 MB/s. A variant wrote complete pages while it waited
+  for the next step. Alternating runs gave p99 932 and 1,642 ms with it, and 1,661 and 1,259 ms
+  without. I/O wait fell from 12-14% to 8-11%. That is no demonstrated gain, so it was not kept.
+- **Finding bad shares one by one** costs 6 cores while all 33 members of `bad-shares` start, and p99
+  stays under 2 s. Bisection was not built.
+- **The flood's budget.** In `mixed` the junk adds 14% to the ledger's entries. Under `flood` it fills the
+  budget of 158,000 weight units a second, which is 10 MB/s for each validator and 1.2 GB/s for the
+  one disk. The budget is a multiple of `max_batch_weight`, which is already at its minimum here. A
+  lower multiple would cap honest throughput on separate machines. A genesis parameter of its own
+  would solve it, and was not built.
+
+## The size leak
+
+On a capture of 143 rounds under `mixed`, the attacker found 91.0% and its best detector 93.8%. In 6 of
+that detector's 7 wrong rankings the proposer was 11th to 14th, behind far larger frames.
+
+| detector, on that capture | found |
+| --- | --- |
+| bytes over the median of the 9 validators with the most similar timing | 135 |
+| of 5 | 138 |
+| of 9, 5 or 3, weighting the previous step three times | 137, 136, 135 |
+| excess over 9 or 5 closest to one proposal, by difference | 135, 135 |
+| the same by ratio | 137, 139 |
+| distance to the nearest size among 9 | 112 |
+
+The ratio over 5 was added as `proposal_sized_excess`. It was selected on that capture, so the figure in
+[the attack tables](../docs/attacks.md) comes from a new one.
+
+## Rebuilding a disk
+
+The one run (n = 40) had normal priority beside a 120-validator run at the highest. Its load phase,
+which ended before the wipe, had p99 19.8 s, presumably for that reason. The ledger took 5 s and the
+chunks 85 s. For the first 57 s of those, repair waited for its load estimate to decay and for the CPU
+time of its first connections.
