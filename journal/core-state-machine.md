@@ -79,4 +79,5 @@ The stall timeout was 8 steps, which is 84 ms on a small local cluster. The blac
 Commit 24518c3 doubled the timeout after ten unfinalized rounds. With fsyncs of 100, 200 and 300 ms a
 transfer then took 4.5, 9 and 15 s. We replaced it, because an attacker that cuts the proposer's burst leaves
 65% of rounds unfinalized and could inflate that timeout. The timeout is fixed again, with a floor of 320 ms,
-which is its value for machines 30 ms apart.
+which is its value for machines 30 ms apart. The same transfers now take 2.7, 3.2 and 4.8 s (one run each).
+Slower disks than that still settle nothing until `tick_ms` is raised.

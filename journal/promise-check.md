@@ -55,10 +55,8 @@ expired during the fsync of a validator's own vote, so everyone voted twice in e
 | 300 ms | none in 45 s; 7.3 s in a second run | 15.3 s |
 | 800 ms | none in 45 s | none in 40 s |
 
-These are single runs at n = 6. The stall timeout now doubles after 10 rounds without a finalization.
-I considered, but did not build, a floor on the timeout, which only moves the limit, and extending it
-by the validator's own delay, which lets an attacker lengthen it with a pause. The choice leaves
-rounds under attack unchanged, except with probability 0.3^10. It restores progress, not latency.
+These are single runs at n = 6. "After" is commit 24518c3, which doubled the stall timeout after 10 rounds
+without a finalization. A fixed floor has [replaced it](core-state-machine.md#slow-disks-and-the-stall-timeout).
 Above 600 ms the links also drop in every fsync, and that is not fixed.
 
 **2. `pelham transfer` could abort after printing its outcome.** It happened once in a harness run,
