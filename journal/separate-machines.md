@@ -59,3 +59,29 @@ the default is 4,096.
 Back-to-back runs shared their keys. One machine that finished early started the next run's validator, joined the
 old ledger, and carried a valid notarization of round 200 into the new one, which then had no blocks to fetch.
 Three runs were lost before the script waited for every machine.
+
+## The three-minute runs, and the miss
+
+With commit e5decdc, `mixed` and `split` under `traffic` had p99 1,756 and 1,574 ms. `mixed` under `alternate` had
+2,980 ms, with a worst window of 17,400/s, although shorter runs of it had reached about 1 s in most seconds.
+
+One honest machine had 420 s of CPU steal in the 520 s that included that run, 14 times the median. To test that
+explanation we replaced the ten machines with the most steal and kept the keys and the seed. p99 was 3,367 ms, and the
+worst window 11,500/s. Steal had moved: another honest machine now lost 22-52% in each 20 s, and the two slowest windows
+were its two worst. The two runs' median latencies per second have a correlation of 0.04, so the slow periods do not follow
+the attack schedule. We did not run it a third time.
+
+That points at the hosts, but two things keep it from being the whole answer. `traffic` passed on the same machines
+minutes before and after. And only `alternate` holds a group for seconds, after which ten validators that every step needs
+fetch up to 24 blocks at once and hash and fsync them on their frame threads. `mixed` doubles those bytes with junk.
+
+Next: log the steps of a long `alternate` run and see whether the 77th sender is a rejoined validator. If so, verify and
+write fetched batches off the frame thread, or shrink the fetch window while the validator is voting. Under `traffic` a
+starved machine may matter less because the attacker often silences it anyway.
+
+## The ceiling
+
+On four-core machines 450,000/s had p99 991 ms, with a batch weight of 2,560. The run at 550,000/s missed its start time and
+was not repeated. At 680,000/s and 1,200,000/s, with weight 4,096, hedges were 30% of bundles and the service threads' CPU
+nearly tripled, so wasted copies are the first thing to remove. Under `mixed` with `alternate`, 200,000/s fell behind after 6 s
+(p99 12 s), before the client's per-gateway limit existed; 100,000/s had p99 1,014 ms after it.
