@@ -85,3 +85,9 @@ On four-core machines 450,000/s had p99 991 ms, with a batch weight of 2,560. Th
 was not repeated. At 680,000/s and 1,200,000/s, with weight 4,096, hedges were 30% of bundles and the service threads' CPU
 nearly tripled, so wasted copies are the first thing to remove. Under `mixed` with `alternate`, 200,000/s fell behind after 6 s
 (p99 12 s), before the client's per-gateway limit existed; 100,000/s had p99 1,014 ms after it.
+
+## MTU 1500 with 1% loss
+
+The run without faults missed its start time. Under `mixed` with `alternate`, p99 was 6,070 ms and nothing was certified in the
+worst 5 s; p99 was 5-8 s for transfers of the first seven seconds and 1.4-3.5 s after ten. With no spare validator every step needs all
+5,852 links, so at 1% loss nearly every step waits for a retransmission. That is an explanation, not a measurement.
