@@ -63,7 +63,24 @@ runs, of 10 s with `alternate`:
   budget of 158,000 weight units a second, which is 10 MB/s for each validator and 1.2 GB/s for the
   one disk. The budget is a multiple of `max_batch_weight`, which is already at its minimum here. A
   lower multiple would cap honest throughput on separate machines. A genesis parameter of its own
-  would solve it, and was not built.
+  should solve it, and was not built. The final run of `flood`, while the hypervisor was taking CPU
+  time, had p99 18.8 s, with 5.2 cores on service threads and 3.7 on executors. It was not profiled.
+
+## The collapse in 60 s runs
+
+All four 60 s runs of `mixed` at 30,000/s collapsed, after 49, 55, 50 and 25 s; a fifth was stopped
+at its start. [The attack tables](../docs/attacks.md) have their figures. Before the collapse most
+seconds had p99 of 0.7 to 1.8 s.
+
+The first guess was the ID index, whose first large merges start at about 48 s. Against it, the run
+without faults passed those merges with p99 under 700 ms, and the last collapse began at 25 s. In the
+two monitored runs steal time rose from under 6% to 14-39% at the onset, and writes fell from 700 MB/s
+to as little as 230. Dropping the guest's page cache first did not help. The host's write cache is the
+likely limit, unconfirmed. Writing fewer bytes would be the remedy: a validator logs about 5.5 MB/s.
+The 30 s runs were made after this finding, to stay under that limit. `split` and `silent` with
+`traffic` still missed, with up to 9% and 17% steal time. Whether that attacker or the host was the
+cause was not separated. The first `timing-leak` run was cut to 15 s and was not significant, so it was
+repeated at the script's 30 s.
 
 ## The size leak
 
@@ -85,6 +102,7 @@ The ratio over 5 was added as `proposal_sized_excess`. It was selected on that c
 ## Rebuilding a disk
 
 The one run (n = 40) had normal priority beside a 120-validator run at the highest. Its load phase,
-which ended before the wipe, had p99 19.8 s, presumably for that reason. The ledger took 5 s and the
+which ended before the wipe, had p99 19.8 s. The cause was not established; that binary also
+predates the floor on the stall timeout for slow fsyncs. The ledger took 5 s and the
 chunks 85 s. For the first 57 s of those, repair waited for its load estimate to decay and for the CPU
 time of its first connections.
