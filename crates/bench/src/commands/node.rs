@@ -3,6 +3,8 @@
 use std::{fs, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
+use pelham_config::LogFormat;
+use pelham_runtime::start_logging;
 use pelham_storage::DiskFileSystem;
 use pelham_types::MemberIndex;
 use pelham_validator::create_first_log;
@@ -50,6 +52,7 @@ pub fn run_node(arguments: &Arguments) -> Result<()> {
         arguments.start_at
     );
     fs::create_dir_all(results).with_context(|| format!("cannot create {}", results.display()))?;
+    let _log_writer = start_logging(LogFormat::Text);
     let scratch = ScratchDirectory::create(scenario.directory.as_deref())?;
     let directory = scratch.get_path().join("cluster");
     copy_directory(cluster, &directory)

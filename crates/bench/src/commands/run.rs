@@ -4,6 +4,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use pelham_cluster::{Addresses, Cluster, ClusterOptions};
+use pelham_config::LogFormat;
+use pelham_runtime::start_logging;
 
 use super::print_report;
 use crate::{
@@ -43,6 +45,7 @@ pub fn run_cluster(arguments: &Arguments) -> Result<ExitCode> {
         let hosts = (0..arguments.validators).map(build_host).collect();
         options.addresses = Addresses::Hosts { hosts, base_port: BASE_PORT };
     }
+    let _log_writer = start_logging(LogFormat::Text);
     let scratch = ScratchDirectory::create(arguments.scenario.directory.as_deref())?;
     let directory = scratch.get_path().join("cluster");
     let _port_reservations = Cluster::create(&directory, &options)?;

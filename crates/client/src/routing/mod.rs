@@ -92,8 +92,20 @@ pub(crate) enum GatewayEvent {
 pub(crate) enum Action {
     Connect(MemberIndex),
     Disconnect(MemberIndex),
-    Submit { bundle: BundleId, gateway: MemberIndex },
+    Submit { bundle: BundleId, gateway: MemberIndex, reason: SubmitReason },
     Await { bundle: BundleId, gateway: MemberIndex },
+}
+
+/// Why a gateway becomes a carrier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SubmitReason {
+    First,
+    /// No carrier is trusted, or the gateway is on trial.
+    Speculative,
+    /// The earlier carriers are silent, closed or refusing.
+    Failover,
+    /// The dissemination or the receipt is late.
+    Hedge,
 }
 
 /// A client's counters since its creation, and the state of its connections.
@@ -265,10 +277,9 @@ impl Router {
         }
         let has_live_carrier = !route.carriers.intersect(&self.pool.get_responsive()).is_empty();
         if !route.is_disseminated && !has_live_carrier {
-            let is_first = !route.has_started;
-            if self.start_attempt(route, CopyKind::Hedge) && !is_first {
-                self.statistics.failover_count += 1;
-            }
+            let reason =
+                if route.has_started { SubmitReason::Failover } else { SubmitReason::First };
+            self.start_attempt(route, CopyKind::Hedge, reason);
         } else if self.is_late(route) {
             self.hedge_route(route);
         } else if self.is_suspect(route) {
@@ -321,7 +332,7 @@ impl Router {
         let is_network_live =
             self.pool.get_height() > route.attempt.height && !self.pool.is_stalled();
         let kind = if is_network_live { CopyKind::Hedge } else { CopyKind::Speculative };
-        let is_hedged = self.start_attempt(route, kind);
+        let is_hedged = self.start_attempt(route, kind, SubmitReason::Hedge);
         // Blame diverts new bundles, which matters most when there is no budget for hedges.
         if is_hedged || is_network_live {
             for gateway in suspects.iter().filter(|&gateway| route.blamed_carriers.insert(gateway))
@@ -338,8 +349,9 @@ impl Router {
         // A late receipt has used up more time than a late dissemination.
         let doubling_count = route.hedge_count.min(8) + u32::from(route.is_disseminated);
         let carrier_count = MAX_HEDGE_CARRIERS.min(1 << doubling_count);
-        while route.carriers.len() < carrier_count && self.add_carrier(route, kind) {}
-        self.statistics.hedge_count += route.carriers.len() as u64;
+        while route.carriers.len() < carrier_count
+            && self.add_carrier(route, kind, SubmitReason::Hedge)
+        {}
         route.hedge_count += 1;
         if route.is_disseminated {
             route.doubt_dissemination();
@@ -348,7 +360,7 @@ impl Router {
 
     /// Replaces the route's carriers with the best other gateway. Returns false if there is none,
     /// or no budget.
-    fn start_attempt(&mut self, route: &mut Route, kind: CopyKind) -> bool {
+    fn start_attempt(&mut self, route: &mut Route, kind: CopyKind, reason: SubmitReason) -> bool {
         let is_lost = self.timeouts.is_lost(route.attempt, self.now_ms, self.pool.get_height());
         let gateway = (self.pool.select_carrier(route.weight, route.all_carriers))
             .or_else(|| self.pool.select_carrier(route.weight, route.carriers));
@@ -362,7 +374,7 @@ impl Router {
             route.hedge_weight += route.weight;
         }
         route.start_attempt(self.now_ms, self.pool.get_height());
-        self.submit_bundle(route, gateway);
+        self.submit_bundle(route, gateway, reason);
         true
     }
 
@@ -373,30 +385,33 @@ impl Router {
         let carrier_count = if route.weight <= LIGHT_BUNDLE_WEIGHT { 3 } else { 2 };
         while route.carriers.len() < carrier_count
             && !route.carriers.iter().any(|gateway| self.pool[gateway].is_trusted())
-            && self.add_carrier(route, CopyKind::Speculative)
-        {
-            self.statistics.speculative_count += 1;
-        }
+            && self.add_carrier(route, CopyKind::Speculative, SubmitReason::Speculative)
+        {}
         if route.attempt.time_ms == self.now_ms
             && route.all_carriers.len() == 1
             && let Some(gateway) = self.pool.select_trial(route.weight, route.all_carriers)
             && self.budget.try_spend(CopyKind::Speculative, route.weight)
         {
-            self.statistics.speculative_count += 1;
-            self.submit_bundle(route, gateway);
+            self.submit_bundle(route, gateway, SubmitReason::Speculative);
         }
     }
 
-    fn add_carrier(&mut self, route: &mut Route, kind: CopyKind) -> bool {
+    fn add_carrier(&mut self, route: &mut Route, kind: CopyKind, reason: SubmitReason) -> bool {
         let gateway = (self.pool.select_extra_carrier(route.weight, route.all_carriers))
             .filter(|_| self.budget.try_spend(kind, route.weight));
-        gateway.inspect(|&gateway| self.submit_bundle(route, gateway)).is_some()
+        gateway.inspect(|&gateway| self.submit_bundle(route, gateway, reason)).is_some()
     }
 
-    fn submit_bundle(&mut self, route: &mut Route, gateway: MemberIndex) {
+    fn submit_bundle(&mut self, route: &mut Route, gateway: MemberIndex, reason: SubmitReason) {
+        match reason {
+            SubmitReason::First => {}
+            SubmitReason::Speculative => self.statistics.speculative_count += 1,
+            SubmitReason::Failover => self.statistics.failover_count += 1,
+            SubmitReason::Hedge => self.statistics.hedge_count += 1,
+        }
         route.add_carrier(gateway);
         self.pool.record_submission(gateway, route.weight);
-        self.actions.push(Action::Submit { bundle: route.id, gateway });
+        self.actions.push(Action::Submit { bundle: route.id, gateway, reason });
     }
 
     fn ensure_witness(&mut self, route: &mut Route) {

@@ -4,7 +4,7 @@
 //! bundler therefore emits one bundle per round for each gateway in use, evenly spaced, plus any
 //! that the size limits force. A transfer that arrives after a longer gap is sent at once.
 
-use std::{num::NonZero, sync::Arc, thread, time::Duration};
+use std::{iter, num::NonZero, sync::Arc, thread, time::Duration};
 
 use pelham_types::Bundle;
 use tokio::{
@@ -26,21 +26,26 @@ pub(super) async fn run_bundler(
     let max_transfers = endpoint.options.max_bundle_transfers.clamp(1, Bundle::MAX_INSTRUCTIONS);
     let workers = Arc::new(Semaphore::new(thread::available_parallelism().map_or(1, NonZero::get)));
     let mut next_id: BundleId = 1;
-    let mut queue = Vec::new();
-    while transfers.recv_many(&mut queue, usize::MAX).await > 0 {
+    let mut next_bundle_at = Instant::now();
+    while let Some(first) = transfers.recv().await {
+        let arrived_at = Instant::now();
+        if arrived_at < next_bundle_at {
+            sleep_until(next_bundle_at).await;
+        }
         let started_at = Instant::now();
-        for group in split_into_groups(queue.drain(..), max_transfers) {
+        let others = (0..transfers.len()).map_while(|_| transfers.try_recv().ok());
+        for group in split_into_groups(iter::once(first).chain(others), max_transfers) {
             let Ok(worker) = Arc::clone(&workers).acquire_owned().await else { return };
             let Ok(slot) = bundles.clone().reserve_owned().await else { return };
             let (endpoint, id) = (Arc::clone(&endpoint), next_id);
             next_id += 1;
             tokio::task::spawn_blocking(move || {
-                slot.send(PendingBundle::sign(&endpoint, id, group));
+                slot.send(PendingBundle::sign(&endpoint, id, group, arrived_at));
                 drop(worker);
             });
         }
         let spread = statistics.borrow().target_gateway_count.max(1);
-        sleep_until(started_at + round / spread as u32).await;
+        next_bundle_at = started_at + round / spread as u32;
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    fmt::Arguments,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -126,8 +127,9 @@ impl Driver {
         if self.links.get(&gateway).is_none_or(|link| link.serial != serial) {
             return false;
         }
+        self.record_event(gateway, event);
         match event {
-            GatewayEvent::Outcomes { bundle, .. } => self.deliver_results(bundle, &ranges),
+            GatewayEvent::Outcomes { bundle, .. } => self.deliver_results(bundle, gateway, &ranges),
             GatewayEvent::PartlyExecuted(id) => {
                 if let Some(bundle) = self.bundles.get_mut(&id)
                     && bundle.sign_unanswered(&self.endpoint)
@@ -142,7 +144,22 @@ impl Driver {
         self.router.handle_event(self.get_time_ms(), gateway, event)
     }
 
-    fn deliver_results(&mut self, id: BundleId, ranges: &[Arc<ProvedRange>]) {
+    /// Adds `event` to the history of the bundle that it names.
+    fn record_event(&mut self, gateway: MemberIndex, event: GatewayEvent) {
+        let mut record = |id, text: Arguments<'_>| {
+            self.bundles.get_mut(&id).into_iter().for_each(|x| x.record_event(text, gateway));
+        };
+        match event {
+            GatewayEvent::Disseminated(id) => record(id, format_args!("Disseminated")),
+            GatewayEvent::Refused { bundle, .. } => record(bundle, format_args!("Refused")),
+            GatewayEvent::Outcomes { bundle, carriers } => {
+                record(bundle, format_args!("Outcomes{carriers:?}"));
+            }
+            _ => {}
+        }
+    }
+
+    fn deliver_results(&mut self, id: BundleId, gateway: MemberIndex, ranges: &[Arc<ProvedRange>]) {
         let Some(bundle) = self.bundles.get_mut(&id) else { return };
         let member = self.endpoint.member;
         for range in ranges {
@@ -152,6 +169,7 @@ impl Driver {
             }
         }
         if bundle.is_answered() {
+            bundle.log_completion(member, gateway);
             let (weight, latency_ms) = (bundle.weight, bundle.get_age_ms());
             let now_ms = self.get_time_ms();
             self.window.record_receipt(now_ms, weight, latency_ms);
@@ -197,11 +215,15 @@ impl Driver {
                     self.links.insert(gateway, link);
                 }
                 Action::Disconnect(gateway) => drop(self.links.remove(&gateway)),
-                Action::Submit { bundle, gateway } => {
-                    self.links[&gateway].send_message(self.bundles[&bundle].submit_message.clone());
+                Action::Submit { bundle, gateway, reason } => {
+                    let bundle = self.bundles.get_mut(&bundle).expect("the bundle is unfinished");
+                    bundle.record_event(format_args!("{reason:?}"), gateway);
+                    self.links[&gateway].send_message(bundle.submit_message.clone());
                 }
                 Action::Await { bundle, gateway } => {
-                    self.links[&gateway].send_message(self.bundles[&bundle].await_message.clone());
+                    let bundle = self.bundles.get_mut(&bundle).expect("the bundle is unfinished");
+                    bundle.record_event(format_args!("Await"), gateway);
+                    self.links[&gateway].send_message(bundle.await_message.clone());
                 }
             }
         }

@@ -9,6 +9,7 @@
 mod admission;
 mod bundler;
 mod driver;
+mod history;
 mod link;
 mod pending_bundle;
 mod window;

@@ -1,5 +1,7 @@
 //! A signed bundle, and the callers that wait for its transfers.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use pelham_types::{Bundle, Instruction, client_protocol::ClientRequest, wire};
 use tokio::time::Instant;
@@ -17,6 +19,10 @@ pub(super) struct PendingBundle {
     pub weight: u32,
     pub reserved_bytes: usize,
     pub signed_at: Instant,
+    /// The time from the arrival of its first transfer to `signed_at`.
+    pub linger: Duration,
+    /// The events so far, for the debug log.
+    pub history: String,
     pub submit_message: Bytes,
     pub await_message: Bytes,
     /// Sorted by transfer id, which need not be unique. An answered transfer has no responder.
@@ -26,7 +32,12 @@ pub(super) struct PendingBundle {
 
 impl PendingBundle {
     /// Hashes, encodes and signs `group`, which must fit in one bundle.
-    pub fn sign(endpoint: &Endpoint, id: BundleId, group: Vec<(Transfer, Responder)>) -> Self {
+    pub fn sign(
+        endpoint: &Endpoint,
+        id: BundleId,
+        group: Vec<(Transfer, Responder)>,
+        arrived_at: Instant,
+    ) -> Self {
         let options = &endpoint.options;
         let expiry_ms = u64::try_from(options.expiry.as_millis()).unwrap_or(u64::MAX);
         let expires_at_ms = (group.first().and_then(|(transfer, _)| transfer.expires_at_ms))
@@ -47,6 +58,8 @@ impl PendingBundle {
             weight,
             reserved_bytes,
             signed_at: Instant::now(),
+            linger: arrived_at.elapsed(),
+            history: String::new(),
             submit_message,
             await_message,
             unanswered_count: transfers.len(),

@@ -396,7 +396,7 @@ impl Model {
                     assert!(self.links.insert(gateway, link).is_none());
                 }
                 Action::Disconnect(gateway) => assert!(self.links.remove(&gateway).is_some()),
-                Action::Submit { bundle, gateway } | Action::Await { bundle, gateway } => {
+                Action::Submit { bundle, gateway, .. } | Action::Await { bundle, gateway } => {
                     assert!(!self.bundles[bundle as usize].is_answered);
                     self.links.get_mut(&gateway).unwrap().requests.push(action);
                 }

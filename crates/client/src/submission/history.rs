@@ -1,0 +1,39 @@
+//! The debug log of each bundle: one line at its completion, with the target `pelham_client::bundle`.
+
+use std::fmt::{Arguments, Write};
+
+use pelham_types::MemberIndex;
+use tracing::Level;
+
+use super::pending_bundle::PendingBundle;
+use crate::endpoint::get_unix_time_ms;
+
+const LOG_TARGET: &str = "pelham_client::bundle";
+/// The length from which further events of a bundle are not recorded.
+const MAX_HISTORY_BYTES: usize = 2048;
+
+impl PendingBundle {
+    /// Appends `AGE_MS:EVENT@GATEWAY` to the bundle's history, if the log is enabled.
+    pub fn record_event(&mut self, event: Arguments<'_>, gateway: MemberIndex) {
+        if tracing::enabled!(target: LOG_TARGET, Level::DEBUG)
+            && self.history.len() < MAX_HISTORY_BYTES
+        {
+            let age_ms = self.get_age_ms();
+            write!(self.history, "{age_ms}:{event}@{gateway} ").ok();
+        }
+    }
+
+    /// Logs the bundle, whose last result has just arrived from `gateway`.
+    pub fn log_completion(&self, member: MemberIndex, gateway: MemberIndex) {
+        tracing::debug!(
+            target: LOG_TARGET,
+            member,
+            weight = self.weight,
+            signed_unix_ms = get_unix_time_ms().saturating_sub(self.get_age_ms()),
+            linger_ms = self.linger.as_millis() as u64,
+            receipt_ms = self.get_age_ms(),
+            receipt_gateway = gateway,
+            events = self.history.trim_end(),
+        );
+    }
+}
