@@ -1,81 +1,190 @@
-//! Shares a validator's capacity among the authors of batches.
+//! Limits the rate at which a validator ACKs each author's batches.
+//!
+//! Every author has a token bucket, and all buckets refill at one *fair rate*. An author below that
+//! rate never waits. The fair rate follows the demand of all but the f heaviest authors, which
+//! Byzantine authors cannot raise above the honest demand. So honest load of any size passes once
+//! clients have spread it over gateways, and a flood gets a bounded multiple of it.
+//!
+//! Validators see the same demand and admit each author's batches in order, so they admit the same
+//! batches. See journal/admission.md.
 
-use pelham_types::MemberIndex;
+use pelham_types::{FaultBounds, MemberIndex};
 
-/// The capacity, in batches of the largest weight a tick.
-const FULL_BATCHES_PER_TICK: u64 = 10;
-/// Unused capacity accumulates for this long, which absorbs the backlog after a cut-off.
-const BURST_US: i64 = 500_000;
-/// Each author's recorded usage loses a quarter at this interval.
-const DECAY_INTERVAL_US: u64 = 250_000;
+/// The least capacity for all authors together. 30,000 transfers of 2 KB a second weigh 75,000.
+const MIN_CAPACITY_PER_SECOND: u64 = 100_000;
+/// The least limit on one author: four clients that each send their maximum for one gateway.
+const MIN_AUTHOR_LIMIT_PER_SECOND: u64 = 8_800;
+/// The ratio of each limit to the demand that Byzantine authors cannot inflate.
+const HEADROOM_FACTOR: u64 = 4;
+/// The time constant of the demand estimate, and the time for which unused tokens accumulate.
+const WINDOW_US: u64 = 500_000;
+const MICROS_PER_SECOND: u64 = 1_000_000;
 
-/// A token bucket of batch weight with max-min fairness.
-///
-/// Below capacity it admits everything. At capacity the authors that have used the least go
-/// first, so 33 authors that flood delay only each other.
-pub(crate) struct Budget {
-    weight_per_second: i64,
-    /// Millionths of a weight unit. Negative after light authors have overdrawn it.
+#[derive(Clone, Copy)]
+struct Bucket {
+    /// Millionths of a weight unit. Negative while the author's latest batch is not paid for.
     tokens: i64,
+    /// The charged weight per second, as an exponential moving average.
+    usage_per_second: u64,
+}
+
+/// One token bucket of batch weight for each author.
+pub(crate) struct Budget {
+    byzantine_count: usize,
+    buckets: Vec<Bucket>,
     refilled_at_us: u64,
-    decayed_at_us: u64,
-    usage: Vec<u64>,
 }
 
 impl Budget {
-    pub fn new(member_count: usize, max_batch_weight: u32, tick_ms: u64) -> Self {
-        let weight_per_second =
-            (FULL_BATCHES_PER_TICK * u64::from(max_batch_weight) * 1000 / tick_ms) as i64;
-        let (tokens, usage) = (weight_per_second * BURST_US, vec![0; member_count]);
-        Self { weight_per_second, tokens, refilled_at_us: 0, decayed_at_us: 0, usage }
+    pub fn new(bounds: FaultBounds) -> Self {
+        let tokens = (MIN_AUTHOR_LIMIT_PER_SECOND * WINDOW_US) as i64;
+        let buckets = vec![Bucket { tokens, usage_per_second: 0 }; bounds.validator_count];
+        Self { byzantine_count: bounds.byzantine_count, buckets, refilled_at_us: 0 }
     }
 
-    pub fn refill_tokens(&mut self, now_us: u64) {
-        let elapsed_us = (now_us - self.refilled_at_us).min(2 * BURST_US as u64) as i64;
-        let burst = self.weight_per_second * BURST_US;
-        self.tokens = (self.tokens + self.weight_per_second * elapsed_us).min(burst);
-        self.refilled_at_us = now_us;
-        if now_us >= self.decayed_at_us + DECAY_INTERVAL_US {
-            self.usage.iter_mut().for_each(|usage| *usage -= usage.div_ceil(4));
-            self.decayed_at_us = now_us;
+    /// Refills the buckets at the fair rate. `waiting_weights` has each author's unadmitted weight.
+    pub fn refill_tokens(&mut self, now_us: u64, waiting_weights: &[u32], is_overloaded: bool) {
+        let elapsed_us = now_us - std::mem::replace(&mut self.refilled_at_us, now_us);
+        for Bucket { usage_per_second, .. } in &mut self.buckets {
+            *usage_per_second = *usage_per_second * WINDOW_US / (WINDOW_US + elapsed_us);
+        }
+        let get_demand =
+            |(bucket, &weight): (&Bucket, &u32)| bucket.usage_per_second + convert_to_rate(weight);
+        let demands = self.buckets.iter().zip(waiting_weights).map(get_demand).collect();
+        let rate = compute_fair_rate(demands, self.byzantine_count, is_overloaded);
+        for Bucket { tokens, .. } in &mut self.buckets {
+            let refill = rate.saturating_mul(elapsed_us);
+            *tokens = tokens.saturating_add_unsigned(refill).min((rate * WINDOW_US) as i64);
         }
     }
 
-    /// Returns the author's recent usage if it were charged `weight`. The lowest goes first.
-    pub fn get_priority(&self, author: MemberIndex, weight: u32) -> u64 {
-        self.usage[usize::from(author)] + u64::from(weight)
+    /// Returns whether `author`'s next batch may be admitted, whatever its weight.
+    pub fn has_tokens(&self, author: MemberIndex) -> bool {
+        self.buckets[usize::from(author)].tokens > 0
     }
 
-    /// Charges `weight` if there are tokens. An author with under half of `heaviest_priority` may
-    /// overdraw, because the heavy authors that wait take each token as soon as it appears.
-    pub fn try_spend(&mut self, author: MemberIndex, weight: u32, heaviest_priority: u64) -> bool {
-        let priority = self.get_priority(author, weight);
-        let overdraft =
-            if 2 * priority <= heaviest_priority { self.weight_per_second * BURST_US } else { 0 };
-        let is_admitted = self.tokens > -overdraft;
-        if is_admitted {
-            self.tokens -= i64::from(weight) * 1_000_000;
-            self.usage[usize::from(author)] = priority;
-        }
-        is_admitted
+    /// Charges `weight` to `author`. The debt is at most one batch, so the backlog that arrives
+    /// after a cut-off does not delay the author's new batches.
+    pub fn charge_author(&mut self, author: MemberIndex, weight: u32) {
+        let bucket = &mut self.buckets[usize::from(author)];
+        let cost = i64::from(weight) * MICROS_PER_SECOND as i64;
+        bucket.tokens = bucket.tokens.min(bucket.tokens.max(0) - cost);
+        bucket.usage_per_second += convert_to_rate(weight);
     }
+}
+
+fn convert_to_rate(weight: u32) -> u64 {
+    u64::from(weight) * MICROS_PER_SECOND / WINDOW_US
+}
+
+/// Returns the weight per second that each author may use, given each author's demand.
+///
+/// Half of the capacity is open to any author. The other half is only for authors within the limit
+/// on one author, so that a few flooders do not fill it.
+fn compute_fair_rate(mut demands: Vec<u64>, byzantine_count: usize, is_overloaded: bool) -> u64 {
+    demands.sort_unstable();
+    let trusted = &demands[..demands.len() - byzantine_count];
+    let capacity = MIN_CAPACITY_PER_SECOND.max(HEADROOM_FACTOR * trusted.iter().sum::<u64>());
+    let capacity = if is_overloaded { capacity / HEADROOM_FACTOR } else { capacity };
+    let author_limit =
+        MIN_AUTHOR_LIMIT_PER_SECOND.max(HEADROOM_FACTOR * trusted[trusted.len() - 1]);
+    author_limit.clamp(
+        compute_max_min_share(&demands, MIN_CAPACITY_PER_SECOND.min(capacity) / 2),
+        compute_max_min_share(&demands, capacity),
+    )
+}
+
+/// Returns the share at which the ascending `demands`, each cut to the share, sum to `capacity`.
+/// The heaviest author gets all that the others leave.
+fn compute_max_min_share(demands: &[u64], capacity: u64) -> u64 {
+    let (mut remaining, mut share) = (capacity, 0);
+    for (index, &demand) in demands.iter().enumerate() {
+        share = remaining / (demands.len() - index) as u64;
+        if demand > share {
+            break;
+        }
+        remaining -= demand;
+    }
+    share
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn flood_is_held_to_capacity_while_a_light_author_is_always_admitted() {
-        let mut budget = Budget::new(2, 1500, 100);
-        let mut flood_weight = 0;
-        for now_us in (0..10_000_000).step_by(50_000) {
-            budget.refill_tokens(now_us);
-            while budget.try_spend(0, 1000, budget.get_priority(0, 1000)) {
-                flood_weight += 1000;
+    const ROUND_US: u64 = 125_000;
+    const FULL_BATCH_WEIGHT: u32 = 4096;
+
+    /// Each of 120 authors offers one batch a round for 20 s. Returns, for each author, the admitted
+    /// weight per second and the number of rounds in which it waited.
+    fn simulate_load(
+        get_weight: impl Fn(MemberIndex) -> u32,
+        is_overloaded: bool,
+    ) -> Vec<(u32, u32)> {
+        let mut budget = Budget::new(FaultBounds::new(120, 33, 10).unwrap());
+        let weights: Vec<_> = (0..120).map(get_weight).collect();
+        let mut totals = vec![(0, 0); 120];
+        for now_us in (0..20_000_000).step_by(ROUND_US as usize) {
+            budget.refill_tokens(now_us, &weights, is_overloaded);
+            for (author, (&weight, total)) in (0..).zip(weights.iter().zip(&mut totals)) {
+                if budget.has_tokens(author) {
+                    budget.charge_author(author, weight);
+                    total.0 += weight;
+                } else {
+                    total.1 += 1;
+                }
             }
-            assert!(budget.try_spend(1, 100, budget.get_priority(0, 1000)));
         }
-        assert!((1_400_000..=1_575_000).contains(&flood_weight), "{flood_weight}");
+        totals.into_iter().map(|(weight, wait_count)| (weight / 20, wait_count)).collect()
+    }
+
+    /// The first `flooder_count` authors flood, the next one has a busy client, and the rest are light.
+    fn simulate_flood(flooder_count: MemberIndex, is_overloaded: bool) -> (u32, u32) {
+        let get_weight = |author: MemberIndex| match author.cmp(&flooder_count) {
+            std::cmp::Ordering::Less => FULL_BATCH_WEIGHT,
+            std::cmp::Ordering::Equal => 250,
+            std::cmp::Ordering::Greater => 20,
+        };
+        let totals = simulate_load(get_weight, is_overloaded);
+        let (flooders, honest) = totals.split_at(flooder_count.into());
+        (flooders.iter().map(|total| total.0).sum(), honest.iter().map(|total| total.1).sum())
+    }
+
+    #[test]
+    fn flooders_get_the_remaining_capacity_and_delay_no_honest_author() {
+        for (flooder_count, expected_per_second) in [(33, 70_000..90_000), (3, 24_000..33_000)] {
+            let (flood_per_second, honest_wait_count) = simulate_flood(flooder_count, false);
+            assert!(expected_per_second.contains(&flood_per_second), "{flood_per_second}");
+            assert_eq!(honest_wait_count, 0);
+        }
+    }
+
+    #[test]
+    fn overload_reduces_the_flood() {
+        let (flood_per_second, _) = simulate_flood(33, true);
+        assert!(flood_per_second < 20_000, "{flood_per_second}");
+    }
+
+    #[test]
+    fn honest_load_never_waits() {
+        let loads: [fn(MemberIndex) -> u32; 4] = [
+            |author| 700 + 10 * u32::from(author),
+            |author| if author < 30 { 275 } else { 0 },
+            |author| if author < 50 { 275 } else { 0 },
+            |author| if author == 0 { FULL_BATCH_WEIGHT } else { 0 },
+        ];
+        for (index, get_weight) in loads.into_iter().enumerate() {
+            let totals = simulate_load(get_weight, false);
+            assert!(totals.iter().all(|total| total.1 == 0), "load {index}: {totals:?}");
+        }
+    }
+
+    #[test]
+    fn backlog_leaves_a_debt_of_one_batch() {
+        let mut budget = Budget::new(FaultBounds::new(120, 33, 10).unwrap());
+        (0..100).for_each(|_| budget.charge_author(0, 500));
+        assert!(!budget.has_tokens(0));
+        budget.refill_tokens(ROUND_US, &[0; 120], false);
+        assert!(budget.has_tokens(0));
     }
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use pelham_types::{
-    BATCH_WINDOW_ROUNDS, Batch, BatchId, BatchName, Bundle, Digest, EncodedBundle, FaultBounds,
+    BATCH_WINDOW_ROUNDS, Batch, BatchId, BatchName, Digest, EncodedBundle, FaultBounds,
     HashedBatch, MemberIndex, MemberSet, Network, Round, frame::AvailabilityMessage,
 };
 
@@ -189,14 +189,24 @@ impl Availability {
     /// fsync the result before it sends the next result of [`Self::take_messages`].
     ///
     /// If `has_old_id` is true for a batch, its author's batches are dropped for a while.
+    /// `is_overloaded` says that execution does not keep up, which reduces the capacity.
     pub fn accept_batches(
         &mut self,
         now_us: u64,
+        is_overloaded: bool,
         has_old_id: impl FnMut(&Batch) -> bool,
     ) -> Vec<AcceptedBatch> {
-        let batches = self.inbox.verify_batches(now_us, has_old_id);
+        let is_available = |name| self.slots.get(name).is_some_and(|slot| slot.available.is_some());
+        let batches = self.inbox.verify_batches(now_us, is_overloaded, is_available, has_old_id);
         batches.iter().for_each(|accepted| self.mark_stored(accepted.batch.id));
         batches
+    }
+
+    /// Charges a fetched batch to its author's budget, unless it was fetched to catch up.
+    pub fn charge_fetched_batch(&mut self, batch: &Batch) {
+        if self.progress.unsettled.contains(&batch.name) {
+            self.inbox.charge_fetched_batch(batch);
+        }
     }
 
     fn mark_stored(&mut self, id: BatchId) {
@@ -221,13 +231,11 @@ impl Availability {
 
     /// Returns whether peers have not kept up with this validator's earlier batches.
     fn has_backlog(&self, round: Round) -> bool {
-        let sum_weights =
-            |own: &OwnBatch| own.batch.bundles.iter().map(Bundle::get_weight).sum::<u32>();
         let recent = self.own_batches.range(round.saturating_sub(UNACKED_WINDOW_ROUNDS)..);
         let unacked = recent.filter(|(_, own)| self.get_available_digest(own.batch.name).is_none());
         let max_weight = self.network.genesis.max_batch_weight;
-        unacked.map(|(_, own)| sum_weights(own)).sum::<u32>() > max_weight
-            || self.own_batches.values().map(sum_weights).sum::<u32>()
+        unacked.map(|(_, own)| own.batch.get_weight()).sum::<u32>() > max_weight
+            || self.own_batches.values().map(|own| own.batch.get_weight()).sum::<u32>()
                 >= MAX_UNSETTLED_OWN_BATCHES * max_weight
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pelham_crypto::{erasure::Chunk, signature::verify_batch};
-use pelham_types::{Batch, Bundle, HashedBatch, MemberIndex, MemberSet, Network, Round};
+use pelham_types::{Batch, BatchName, Bundle, HashedBatch, MemberIndex, MemberSet, Network, Round};
 
 use crate::budget::Budget;
 
@@ -35,7 +35,7 @@ pub(crate) struct Inbox {
     waiting: Vec<WaitingBatch>,
     waiting_weights: Vec<u32>,
     suspended_until_us: Vec<u64>,
-    /// The number of bundles that have arrived since the last verification.
+    /// The number of admissible bundles that have arrived since the last verification.
     pub new_bundle_count: usize,
     /// Authors that sent an invalid batch. Their later batches are ignored.
     pub faulty: MemberSet,
@@ -45,11 +45,7 @@ impl Inbox {
     pub fn new(network: Arc<Network>, own_index: MemberIndex) -> Self {
         let member_count = network.bounds.validator_count;
         Self {
-            budget: Budget::new(
-                member_count,
-                network.genesis.max_batch_weight,
-                network.genesis.timing.tick_ms,
-            ),
+            budget: Budget::new(network.bounds),
             waiting: Vec::new(),
             waiting_weights: vec![0; member_count],
             suspended_until_us: vec![0; member_count],
@@ -75,7 +71,9 @@ impl Inbox {
             <= MAX_WAITING_BATCHES_PER_AUTHOR * self.network.genesis.max_batch_weight
         {
             *waiting_weight += weight;
-            self.new_bundle_count += chunks.len();
+            if self.budget.has_tokens(batch.name.author) {
+                self.new_bundle_count += chunks.len();
+            }
             self.waiting.push(WaitingBatch { batch, chunks, weight });
         }
     }
@@ -93,7 +91,7 @@ impl Inbox {
         {
             return None;
         }
-        let weight = batch.bundles.iter().map(Bundle::get_weight).fold(0, u32::saturating_add);
+        let weight = batch.get_weight();
         (1..=self.network.genesis.max_batch_weight).contains(&weight).then_some(weight)
     }
 
@@ -104,24 +102,55 @@ impl Inbox {
         }
     }
 
-    /// Removes the batches that the budget admits, and returns the valid ones.
+    /// Charges the author of a batch that became available without reaching this inbox.
+    pub fn charge_fetched_batch(&mut self, batch: &Batch) {
+        self.budget.charge_author(batch.name.author, batch.get_weight());
+    }
+
+    /// Removes the batches that the budget admits, and those for which `is_available` is true.
+    ///
+    /// An available batch must be stored anyway. It is charged too, or its author could use
+    /// different validators' tokens for different batches.
+    fn take_admitted(&mut self, is_available: impl Fn(BatchName) -> bool) -> Vec<WaitingBatch> {
+        let mut admitted = Vec::new();
+        // The batches that need this validator's ACK get the tokens first.
+        for is_forced in [false, true] {
+            admitted.extend(self.waiting.extract_if(.., |waiting| {
+                let name = waiting.batch.name;
+                let is_admitted = is_available(name) == is_forced
+                    && (is_forced || self.budget.has_tokens(name.author));
+                if is_admitted {
+                    self.budget.charge_author(name.author, waiting.weight);
+                    self.waiting_weights[usize::from(name.author)] -= waiting.weight;
+                }
+                is_admitted
+            }));
+        }
+        admitted
+    }
+
+    /// Removes the admitted batches, and returns the valid ones.
     pub fn verify_batches(
         &mut self,
         now_us: u64,
+        is_overloaded: bool,
+        is_available: impl Fn(BatchName) -> bool,
         mut has_old_id: impl FnMut(&Batch) -> bool,
     ) -> Vec<AcceptedBatch> {
         self.new_bundle_count = 0;
-        let admitted = take_admitted(&mut self.waiting, &mut self.budget, now_us);
+        self.budget.refill_tokens(now_us, &self.waiting_weights, is_overloaded);
         let mut batches = Vec::new();
-        for WaitingBatch { batch, chunks, weight } in admitted {
-            let author = usize::from(batch.name.author);
-            self.waiting_weights[author] -= weight;
-            if now_us < self.suspended_until_us[author] {
-                continue;
-            }
-            if has_old_id(&batch) {
-                self.suspended_until_us[author] = now_us + SUSPENSION_US;
-                continue;
+        for WaitingBatch { batch, chunks, .. } in self.take_admitted(&is_available) {
+            if !is_available(batch.name) {
+                let suspended_until_us =
+                    &mut self.suspended_until_us[usize::from(batch.name.author)];
+                if now_us < *suspended_until_us {
+                    continue;
+                }
+                if has_old_id(&batch) {
+                    *suspended_until_us = now_us + SUSPENSION_US;
+                    continue;
+                }
             }
             let batch = Arc::new(HashedBatch::new(&self.network.id, batch));
             batches.push(AcceptedBatch { batch, chunks });
@@ -160,20 +189,4 @@ impl Inbox {
         });
         signatures.collect::<Option<Vec<_>>>().is_some_and(|signatures| verify_batch(&signatures))
     }
-}
-
-fn take_admitted(
-    waiting: &mut Vec<WaitingBatch>,
-    budget: &mut Budget,
-    now_us: u64,
-) -> Vec<WaitingBatch> {
-    budget.refill_tokens(now_us);
-    let get_priority =
-        |waiting: &WaitingBatch| budget.get_priority(waiting.batch.name.author, waiting.weight);
-    waiting.sort_by_cached_key(get_priority);
-    let heaviest_priority = waiting.last().map_or(0, get_priority);
-    let is_admitted = |waiting: &mut WaitingBatch| {
-        budget.try_spend(waiting.batch.name.author, waiting.weight, heaviest_priority)
-    };
-    waiting.extract_if(.., is_admitted).collect()
 }

@@ -66,7 +66,7 @@ impl Scenario {
         message: &AvailabilityMessage,
     ) -> Vec<AvailabilityMessage> {
         peers.for_each(|peer| self.availability.handle_message(peer, message.clone()));
-        self.availability.accept_batches(0, |_| false);
+        self.availability.accept_batches(0, false, |_| false);
         self.availability.take_messages()
     }
 }
@@ -185,7 +185,7 @@ fn old_id_suspends_the_author_for_ten_seconds() {
     let accepted_counts = arrivals.map(|(round, now_us, has_old_id)| {
         let (_, message) = scenario.build_batch(round, scenario.build_bundle(1, 1), 0);
         scenario.availability.handle_message(AUTHOR, message);
-        scenario.availability.accept_batches(now_us, |_| has_old_id).len()
+        scenario.availability.accept_batches(now_us, false, |_| has_old_id).len()
     });
     assert_eq!(accepted_counts, [0, 0, 1]);
     assert!(scenario.availability.get_faulty().is_empty());

@@ -44,6 +44,13 @@ pub struct Batch {
     pub bundles: Vec<Bundle>,
 }
 
+impl Batch {
+    /// Returns the sum of the bundles' weights.
+    pub fn get_weight(&self) -> u32 {
+        self.bundles.iter().map(Bundle::get_weight).fold(0, u32::saturating_add)
+    }
+}
+
 /// A batch with its digests, which are computed once.
 #[derive(Debug)]
 pub struct HashedBatch {

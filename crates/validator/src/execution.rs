@@ -46,6 +46,10 @@ impl ExecutionQueue {
         self.dispatched_height == self.executed_height
     }
 
+    pub fn is_executor_full(&self) -> bool {
+        self.dispatched_height >= self.executed_height + MAX_DISPATCHED_BLOCKS
+    }
+
     pub fn has_batch(&self, id: BatchId) -> bool {
         self.store.get_batches(&[id]).iter().all(Option::is_some)
     }
@@ -59,7 +63,7 @@ impl ExecutionQueue {
 
     /// Appends a task for each leading block whose batches are all stored.
     pub fn dispatch_blocks(&mut self, log: &mut ValidatorLog, tasks: &mut Vec<ExecutionTask>) {
-        while self.dispatched_height < self.executed_height + MAX_DISPATCHED_BLOCKS
+        while !self.is_executor_full()
             && let Some(block) = self.blocks.front().cloned()
             && let Some(batches) = self.store.get_batches(&block.batches).into_iter().collect()
         {

@@ -1,18 +1,21 @@
 //! Floods honest validators with the most expensive traffic that does not get the sender ignored.
 //!
 //! Some members reuse their own transfer IDs, to make the executor read the ID index from disk.
+//! Others are *paced*: they obey the window of unACKed weight, so no validator drops their junk, and
+//! the coalition ACKs it. They send it to few honest validators, so that the rest must fetch it.
 
 use std::sync::Arc;
 
 use pelham_crypto::erasure::EncodedData;
 use pelham_types::{
-    Batch, BatchName, BlockId, Bundle, Digest, Header, Instruction, MemberIndex, Round, TransferId,
+    Batch, BatchName, BlockId, Bundle, Digest, EncodedBundle, Header, Height, Instruction,
+    MemberIndex, MemberSet, Round, TransferId,
     frame::{AvailabilityMessage, ConsensusMessage, Message},
     peer_protocol::PeerRequest,
 };
 use rand::Rng;
 
-use super::{Behavior, Context, Parcel};
+use super::{Behavior, Context, Parcel, Withhold};
 use crate::Coalition;
 
 const FUTURE_MESSAGE_COUNT: u64 = 8;
@@ -27,6 +30,12 @@ const SPARSE_ID_COUNT: usize = 4;
 #[derive(Default)]
 pub(crate) struct Flood {
     flooded_round: Round,
+    queued_round: Round,
+    withhold: Withhold,
+}
+
+fn is_paced(author: MemberIndex) -> bool {
+    author % 5 == 4
 }
 
 /// Returns the age in rounds, and the count, of the IDs that `author` reuses in odd rounds.
@@ -72,6 +81,17 @@ fn build_junk_batch(coalition: &Coalition, round: Round) -> (Batch, EncodedData)
     )
 }
 
+fn build_junk_parcels(coalition: &Coalition, round: Round, recipients: MemberSet) -> Vec<Parcel> {
+    let (batch, chunks) = build_junk_batch(coalition, round);
+    let batch = Arc::new(batch);
+    let build_parcel = |peer| {
+        let chunks = vec![chunks.get_chunk(peer); batch.bundles.len()];
+        let message = AvailabilityMessage::Batch(batch.clone(), chunks);
+        Parcel::for_peer(peer, Message::Availability(message))
+    };
+    recipients.iter().map(build_parcel).collect()
+}
+
 fn build_future_messages(context: &mut Context, round: Round) -> Vec<Message> {
     let share = context.coalition.cryptography.sign_share(&Digest::ZERO);
     let build_messages = |_| {
@@ -102,9 +122,30 @@ fn build_future_messages(context: &mut Context, round: Round) -> Vec<Message> {
 }
 
 impl Behavior for Flood {
+    /// A paced member leaves its junk to the inner validator, which obeys the window.
+    fn prepare_poll(&mut self, context: &mut Context) {
+        let (coalition, round) = (context.coalition, context.status.round);
+        if !is_paced(coalition.own_index) || round <= self.queued_round {
+            return;
+        }
+        let mut queue = context.bundle_queue.lock();
+        if queue.has_capacity(coalition.own_index, coalition.network.genesis.max_batch_weight) {
+            self.queued_round = round;
+            let (batch, chunks) = build_junk_batch(coalition, round);
+            for bundle in batch.bundles {
+                let digest = bundle.compute_digest(&coalition.network.id);
+                let encoded = EncodedBundle { bundle, digest, chunks: chunks.clone() };
+                queue.push(Arc::new(encoded), Height::MAX);
+            }
+        }
+    }
+
     fn rewrite_parcel(&mut self, context: &mut Context, parcel: Parcel) -> Vec<Parcel> {
         let round = context.status.round;
         if matches!(parcel.message, Message::Availability(AvailabilityMessage::Batch(..))) {
+            if is_paced(context.coalition.own_index) {
+                return self.withhold.rewrite_parcel(context, parcel);
+            }
             return Vec::new();
         }
         if !matches!(parcel.message, Message::Statement(_)) || round <= self.flooded_round {
@@ -118,15 +159,9 @@ impl Behavior for Flood {
                 .into_iter()
                 .map(|message| Parcel { recipients, message }),
         );
-        let (batch, chunks) = build_junk_batch(context.coalition, round);
-        let batch = Arc::new(batch);
-        parcels.extend(recipients.iter().map(|peer| {
-            let message = AvailabilityMessage::Batch(
-                batch.clone(),
-                vec![chunks.get_chunk(peer); batch.bundles.len()],
-            );
-            Parcel::for_peer(peer, Message::Availability(message))
-        }));
+        if !is_paced(context.coalition.own_index) {
+            parcels.extend(build_junk_parcels(context.coalition, round, recipients));
+        }
         for peer in
             context.coalition.shuffle_honest(context.rng).into_iter().take(REQUESTS_PER_ROUND)
         {

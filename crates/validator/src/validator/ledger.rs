@@ -110,6 +110,7 @@ impl Validator {
             if !self.fetcher.remove_batch(&batch.id) {
                 break;
             }
+            self.availability.charge_fetched_batch(&batch.batch);
             self.log.append_batch(Arc::new(batch), &[]);
             is_useful = true;
         }

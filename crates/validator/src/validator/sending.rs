@@ -122,7 +122,9 @@ impl Validator {
         let has_old_id = |batch: &_| {
             self.execution.store.sample_old_ids(batch, &mut self.sampling_rng).unwrap_or(false)
         };
-        for AcceptedBatch { batch, chunks } in self.availability.accept_batches(now_us, has_old_id)
+        let is_overloaded = self.execution.is_executor_full();
+        for AcceptedBatch { batch, chunks } in
+            self.availability.accept_batches(now_us, is_overloaded, has_old_id)
         {
             self.is_sync_required |= self.fetcher.remove_batch(&batch.id);
             self.log.append_batch(batch, &chunks);
