@@ -75,6 +75,15 @@ impl ExecutionQueue {
         }
     }
 
+    /// Returns whether the executor is idle, and the next block lacks nothing but an fsync.
+    pub fn is_waiting_for_sync(&self, log: &ValidatorLog) -> bool {
+        let next_block = self.blocks.front().filter(|_| self.is_executor_idle());
+        next_block.is_some_and(|block| {
+            let mut stored = block.batches.iter().zip(self.store.get_batches(&block.batches));
+            stored.all(|(id, stored)| stored.is_some() || log.has_unsynced_batch(*id))
+        })
+    }
+
     /// Returns the missing batches of the blocks that have entered the fetch window, each once.
     pub fn take_missing_batches(&mut self) -> Vec<(Height, BatchId)> {
         let mut missing = Vec::new();

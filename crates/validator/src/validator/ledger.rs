@@ -60,12 +60,12 @@ impl Validator {
             }
         }
         for (height, id) in self.execution.take_missing_batches() {
-            if self.log.has_unsynced_batch(id) {
-                self.is_sync_required = true;
-            } else {
+            if !self.log.has_unsynced_batch(id) {
                 self.fetcher.add_missing_batch(now_us, id, Some(height), anyone);
             }
         }
+        // A fetched batch normally shares the next frame's fsync.
+        self.is_sync_required |= self.execution.is_waiting_for_sync(&self.log);
         self.fetcher.poll_requests(&FetchContext {
             now_us,
             links: self.links,
@@ -114,7 +114,6 @@ impl Validator {
             self.log.append_batch(Arc::new(batch), &[]);
             is_useful = true;
         }
-        self.is_sync_required |= is_useful;
         is_useful
     }
 }

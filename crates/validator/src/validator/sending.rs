@@ -126,7 +126,7 @@ impl Validator {
         for AcceptedBatch { batch, chunks } in
             self.availability.accept_batches(now_us, is_overloaded, has_old_id)
         {
-            self.is_sync_required |= self.fetcher.remove_batch(&batch.id);
+            self.fetcher.remove_batch(&batch.id);
             self.log.append_batch(batch, &chunks);
         }
     }
@@ -183,6 +183,13 @@ impl Validator {
     pub(super) fn send_restart_messages(&mut self, now_us: u64, outbox: &mut Outbox) {
         if let Some((nonce, peers)) = self.restart.poll_query(now_us, self.links) {
             outbox.push_shared(peers.subtract(&self.new_links), vec![Message::RestartQuery(nonce)]);
+        }
+        // An answer needs an fsync, so a flood of queries must share those of the broadcasts.
+        if self.queries.is_empty() || (outbox.is_empty() && now_us < self.next_flush_us) {
+            return;
+        }
+        if outbox.is_empty() {
+            self.next_flush_us = now_us + self.settings.flush_interval_us;
         }
         let queries = std::mem::take(&mut self.queries);
         if self.restart.get_state().is_recovering {
