@@ -37,7 +37,7 @@ impl Settings {
             flush_interval_us: 2 * step_us,
             execution_wait_us: step_us / 2,
             timeouts: Timeouts {
-                grace_us: tick_us / 2 + round_trip_us / 2,
+                grace_us: tick_us.max(round_trip_us) / 2,
                 collection_us: tick_us + round_trip_us,
                 stall_us: (8 * step_us).max(MIN_STALL_US),
                 split_interval_us: step_us,
