@@ -51,6 +51,7 @@ struct Progress {
     /// The open names that are stored or available, and not settled.
     unsettled: BTreeSet<BatchName>,
     missing: Vec<MissingBatch>,
+    newly_proposable: Vec<BatchId>,
 }
 
 impl Progress {
@@ -65,7 +66,10 @@ impl Progress {
         if count == self.bounds.get_weak_quorum() {
             self.mark_available(slot, id);
         }
-        slot.is_proposable |= count == self.bounds.quorum;
+        if count == self.bounds.quorum {
+            slot.is_proposable = true;
+            self.newly_proposable.push(id);
+        }
     }
 
     fn mark_available(&mut self, slot: &mut Slot, id: BatchId) {
@@ -99,12 +103,20 @@ impl Availability {
     /// Starts in round 1. It stores batches but sends nothing until [`Self::start_signing`].
     pub fn new(network: Arc<Network>, own_index: MemberIndex) -> Self {
         let bounds = network.bounds;
-        let (unsent_acks, unsent_readies, unsettled, missing) = Default::default();
+        let (unsent_acks, unsent_readies, unsettled, missing, newly_proposable) =
+            Default::default();
         Self {
             own_index,
             slots: Slots::new(bounds.validator_count),
             inbox: Inbox::new(network.clone(), own_index),
-            progress: Progress { bounds, unsent_acks, unsent_readies, unsettled, missing },
+            progress: Progress {
+                bounds,
+                unsent_acks,
+                unsent_readies,
+                unsettled,
+                missing,
+                newly_proposable,
+            },
             own_batches: BTreeMap::new(),
             last_sealed_round: 0,
             first_signing_round: None,
@@ -330,6 +342,11 @@ impl Availability {
     /// Returns the batches that became available since the last call and were not stored then.
     pub fn take_missing_batches(&mut self) -> Vec<MissingBatch> {
         std::mem::take(&mut self.progress.missing)
+    }
+
+    /// Returns the batches that have got q READYs since the last call.
+    pub fn take_proposable_batches(&mut self) -> Vec<BatchId> {
+        std::mem::take(&mut self.progress.newly_proposable)
     }
 
     /// Records that a finalized block includes `batches`.

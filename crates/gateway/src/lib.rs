@@ -10,6 +10,7 @@
 //! | `submission` | admission of `Submit` and `Await` |
 //! | `load` | whether this gateway carries more than its share |
 //! | `waiters` | which connections wait for which bundle |
+//! | `progress` | which recent bundles are in a stored batch, and in one that a quorum holds |
 //! | `outcomes` | the receipts of each newly certified block, and of repeated ids |
 //! | `reads` | look-ups, headers, balances, entries and payloads |
 //! | `quota` | each member's share of memory and CPU time |
@@ -19,6 +20,7 @@
 mod load;
 mod metrics;
 mod outcomes;
+mod progress;
 mod quota;
 mod reads;
 mod session;
@@ -31,7 +33,8 @@ use parking_lot::Mutex;
 use pelham_bulk::Bulk;
 use pelham_store::{Store, StoreError};
 use pelham_types::{
-    Bundle, EncodedBundle, Height, MemberIndex, Network, OPERATOR, client_protocol::Refusal,
+    BatchId, Bundle, EncodedBundle, Height, MemberIndex, Network, OPERATOR,
+    client_protocol::Refusal,
 };
 use tokio::{sync::watch, time::Instant};
 
@@ -95,7 +98,7 @@ impl Gateway {
         store.set_batch_listener(Box::new(move |batch| {
             // Its own batch is stored before it is sent, which shows nothing about dissemination.
             if batch.id.name.author != own_index {
-                listener_waiters.lock().record_dissemination(&batch.bundle_digests);
+                listener_waiters.lock().record_stored_batch(batch);
                 let weight = batch.batch.bundles.iter().map(Bundle::get_weight).sum();
                 listener_load.lock().record_peer_batch(weight);
             }
@@ -118,6 +121,11 @@ impl Gateway {
         let heights = gateway.certified_height.clone();
         tokio::spawn(outcomes::push_outcomes(Arc::downgrade(&gateway), heights));
         gateway
+    }
+
+    /// Reports to the clients that await their bundles that the batches `ids` have q READYs.
+    pub fn record_proposable_batches(&self, ids: &[BatchId]) {
+        ids.iter().for_each(|&id| self.waiters.lock().record_proposable_batch(id));
     }
 
     /// Returns the counters since the start, and the current gauges.

@@ -171,7 +171,7 @@ impl Gateway {
             Ok(Admission::Executed(digest)) => {
                 if let Some(waiter) = self.waiters.lock().remove_waiter(digest, requester) {
                     // Old blocks take time to read, in which the client should not hedge.
-                    requester.send_message(&ServerMessage::Disseminated);
+                    requester.send_message(&ServerMessage::Available);
                     tokio::spawn(Arc::clone(self).answer_from_index(waiter, MemberSet::default()));
                 }
             }

@@ -1,28 +1,24 @@
 //! The requests that wait for a bundle, by the bundle's digest.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use pelham_types::{Digest, TransferId, client_protocol::ServerMessage};
+use pelham_types::{BatchId, Digest, HashedBatch, TransferId};
 use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
-use crate::session::Requester;
+use crate::{
+    progress::{ProgressTracker, Stage},
+    session::Requester,
+};
 
 /// The time after which a request is forgotten. Clients repeat theirs sooner.
 const WAITER_LIFETIME: Duration = Duration::from_secs(30);
 /// The time for which a second `Submit` of a queued bundle does not queue it again.
 const REQUEUE_DELAY: Duration = Duration::from_secs(2);
-/// The size of one generation of recently disseminated digests.
-const GENERATION_CAPACITY: usize = 7 * 1024;
 
 #[derive(Default)]
 pub(crate) struct Waiters {
     bundles: HashMap<Digest, AwaitedBundle>,
-    /// The digests in the latest batches of other validators, newer generation first.
-    disseminated: [HashSet<Digest>; 2],
+    progress: ProgressTracker,
 }
 
 #[derive(Default)]
@@ -47,8 +43,8 @@ impl Waiters {
 
     /// Adds `waiter`, which replaces an earlier one of the same connection.
     pub fn insert_waiter(&mut self, digest: Digest, waiter: Waiter) {
-        if self.is_disseminated(&digest) {
-            waiter.requester.send_message(&ServerMessage::Disseminated);
+        if let Some(stage) = self.progress.get_stage(&digest) {
+            waiter.requester.send_message(&stage.to_message());
         }
         self.remove_waiter(digest, &waiter.requester);
         self.bundles.entry(digest).or_default().waiters.push(waiter);
@@ -83,21 +79,16 @@ impl Waiters {
         }
     }
 
-    /// Reports to their waiters that another validator's batch has the bundles with `digests`.
-    pub fn record_dissemination(&mut self, digests: &[Digest]) {
-        for digest in digests {
-            if self.disseminated[0].len() == GENERATION_CAPACITY {
-                self.disseminated.swap(0, 1);
-                self.disseminated[0].clear();
-            }
-            if self.disseminated[0].insert(*digest)
-                && let Some(bundle) = self.bundles.get(digest)
-            {
-                for waiter in &bundle.waiters {
-                    waiter.requester.send_message(&ServerMessage::Disseminated);
-                }
-            }
-        }
+    /// Reports to their waiters that another validator's `batch` has the bundles.
+    pub fn record_stored_batch(&mut self, batch: &HashedBatch) {
+        let report = |digest: &Digest, stage| report_stage(&self.bundles, digest, stage);
+        self.progress.record_stored(batch.id, &batch.bundle_digests, report);
+    }
+
+    /// Reports to the waiters of its bundles that batch `id` has q READYs.
+    pub fn record_proposable_batch(&mut self, id: BatchId) {
+        let report = |digest: &Digest, stage| report_stage(&self.bundles, digest, stage);
+        self.progress.record_proposable(id, report);
     }
 
     /// Forgets old requests and those of closed connections.
@@ -109,9 +100,11 @@ impl Waiters {
             !bundle.waiters.is_empty() || bundle.is_queued()
         });
     }
+}
 
-    fn is_disseminated(&self, digest: &Digest) -> bool {
-        self.disseminated.iter().any(|generation| generation.contains(digest))
+fn report_stage(bundles: &HashMap<Digest, AwaitedBundle>, digest: &Digest, stage: Stage) {
+    for waiter in bundles.get(digest).into_iter().flat_map(|bundle| &bundle.waiters) {
+        waiter.requester.send_message(&stage.to_message());
     }
 }
 

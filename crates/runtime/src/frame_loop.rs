@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use pelham_bulk::Bulk;
+use pelham_gateway::Gateway;
 use pelham_network::mesh::{Mesh, MeshEvent};
 use pelham_types::{MemberIndex, frame::decode_frame};
 use pelham_validator::{Input, Node, Output, Transmission};
@@ -24,6 +25,7 @@ pub(crate) struct FrameLoop<'a> {
     pub prover: &'a TicketProver,
     pub execution: &'a Execution,
     pub bulk: &'a Arc<Bulk>,
+    pub gateway: &'a Gateway,
     pub evidence: &'a Arc<EvidenceStore>,
     pub board: &'a StatusBoard,
 }
@@ -83,7 +85,8 @@ impl FrameLoop<'_> {
         self.prover.refill_cache();
     }
 
-    fn start_background_work(&self, Output { requests, evidence, .. }: Output) {
+    fn start_background_work(&self, Output { requests, evidence, proposable_batches, .. }: Output) {
+        self.gateway.record_proposable_batches(&proposable_batches);
         for (request_id, peer, request) in requests {
             let (bulk, inbox) = (self.bulk.clone(), self.inbox.clone());
             tokio::spawn(async move {

@@ -112,7 +112,7 @@ impl Setup {
             seed: rand::random(),
             settings: Settings::from_timing(network.genesis.timing),
         })?;
-        let bulk = self.start_services(&validator, &store, &board, &mut hooks)?;
+        let (bulk, gateway) = self.start_services(&validator, &store, &board, &mut hooks)?;
         let execution = Execution::start(executor, inbox)?;
         let shared_prover = prover.clone();
         process::spawn_thread("prover", inbox, move || {
@@ -128,6 +128,7 @@ impl Setup {
             prover: &prover,
             execution: &execution,
             bulk: &bulk,
+            gateway: &gateway,
             evidence: &evidence,
             board: &board,
         };
@@ -165,7 +166,7 @@ impl Setup {
         store: &Arc<Store>,
         board: &Arc<StatusBoard>,
         hooks: &mut Hooks,
-    ) -> Result<Arc<Bulk>, RuntimeError> {
+    ) -> Result<(Arc<Bulk>, Arc<Gateway>), RuntimeError> {
         let Self { config, network, identity, inbox, .. } = self;
         let address = config.service_listen_address.as_ref();
         let address = address.unwrap_or(&self.get_member().service_address);
@@ -179,12 +180,11 @@ impl Setup {
             store: store.clone(),
             response_filter: hooks.response_filter.take(),
         });
-        let Timing { tick_ms, round_trip_ms } = network.genesis.timing;
         let mut sink: Arc<dyn BundleSink> = Arc::new(QueueSink {
             queue: validator.get_bundle_queue(),
             inbox: inbox.clone(),
             board: board.clone(),
-            retry_after_ms: (2 * tick_ms).max(round_trip_ms) as u32,
+            retry_after_ms: network.genesis.timing.get_round_ms() as u32,
         });
         if let Some(wrap_sink) = hooks.wrap_bundle_sink.take() {
             sink = wrap_sink(sink);
@@ -192,13 +192,13 @@ impl Setup {
         let gateway =
             Gateway::new(network.clone(), self.keys.index, store.clone(), bulk.clone(), sink);
         board.attach_services(store.clone(), gateway.clone());
-        tokio::spawn(service.serve_connections(bulk.clone(), gateway));
+        tokio::spawn(service.serve_connections(bulk.clone(), gateway.clone()));
         let (repairer, inbox, board) = (bulk.clone(), inbox.clone(), board.clone());
         let has_recovered = move || board.has_recovered();
         tokio::spawn(async move {
             inbox.request_stop(Err(repairer.run_repair(has_recovered).await.into()))
         });
-        Ok(bulk)
+        Ok((bulk, gateway))
     }
 
     fn start_mesh(&self) -> Result<Mesh, NetworkError> {

@@ -58,8 +58,8 @@ pub enum ClientRequest {
     /// Disseminates `bundle` with its concatenated `payloads`, unless one of its ids has a
     /// certified outcome. Answered like `Await`, or by `Outcomes` and then `PartlyExecuted`.
     Submit { bundle: Bundle, payloads: Bytes },
-    /// Waits for the outcomes of the member's bundle. Answered by `Disseminated`, and by
-    /// `Outcomes` until every id has one.
+    /// Waits for the outcomes of the member's bundle. Answered by `Disseminated`, `Available`,
+    /// and `Outcomes` until every id has one.
     Await { bundle_digest: Digest, ids: Vec<TransferId> },
     /// Returns a transfer's receipt.
     Lookup { debtor: MemberIndex, id: TransferId, min_height: Height },
@@ -88,7 +88,7 @@ pub struct BlockEntries {
 pub enum ServerMessage {
     /// Answers `Subscribe`. `is_ready` is false while the validator is starting or catching up.
     Heartbeat { certified_height: Height, is_ready: bool },
-    /// The validator has stored another validator's batch with the bundle, or knows its outcomes.
+    /// The validator has stored another validator's batch with the bundle.
     Disseminated,
     /// The first outcomes of some of a bundle's ids. An entry whose instruction differs from the
     /// submitted one proves a conflict. `carriers` authored the block's batches with the bundle.
@@ -110,6 +110,9 @@ pub enum ServerMessage {
     PartlyExecuted,
     /// The submitted bundle was queued, but the validator carries more than its share of the load.
     Busy,
+    /// A quorum holds another validator's batch with the bundle, so that it no longer depends on
+    /// that validator; or the bundle has outcomes. Implies `Disseminated`.
+    Available,
 }
 
 /// The result of reading a payload.

@@ -83,6 +83,13 @@ pub struct Timing {
     pub tick_ms: u64,
 }
 
+impl Timing {
+    /// Returns the length of the shortest round: two steps, each a tick or a one-way trip.
+    pub fn get_round_ms(&self) -> u64 {
+        (2 * self.tick_ms).max(self.round_trip_ms)
+    }
+}
+
 /// n, f and k, and the thresholds that follow from them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FaultBounds {

@@ -2,7 +2,7 @@
 
 use pelham_store::ExecutionTask;
 use pelham_types::{
-    Evidence, Header, Height, MemberIndex, MemberSet, Round,
+    BatchId, Evidence, Header, Height, MemberIndex, MemberSet, Round,
     frame::Message,
     peer_protocol::{PeerRequest, PeerResponse},
 };
@@ -59,6 +59,8 @@ pub struct Output {
     pub tasks: Vec<ExecutionTask>,
     /// Proofs of misbehavior to store.
     pub evidence: Vec<Evidence>,
+    /// The batches that have just got q READYs, for the gateway's reports to clients.
+    pub proposable_batches: Vec<BatchId>,
 }
 
 /// A validator's stage since its start.

@@ -17,6 +17,8 @@ const MAX_RETRY_MS: u64 = 500;
 const LIMIT_GROWTH_DIVISOR: u32 = 4;
 /// The time for which a busy gateway ranks behind its equals.
 const BUSY_MS: u64 = 1000;
+/// The same after silence or lag. An attacker that has silenced a gateway may well do so again.
+const UNSTABLE_MS: u64 = 10_000;
 
 #[derive(Clone, Copy)]
 pub(super) enum Fault {
@@ -64,6 +66,7 @@ pub(super) struct GatewayState {
     pub caught_at_ms: u64,
     refusing_until_ms: u64,
     busy_until_ms: u64,
+    unstable_until_ms: u64,
     has_delivered: bool,
     penalty: f32,
 }
@@ -81,6 +84,7 @@ impl GatewayState {
             caught_at_ms: 0,
             refusing_until_ms: 0,
             busy_until_ms: 0,
+            unstable_until_ms: 0,
             has_delivered: false,
             penalty: 0.0,
         }
@@ -108,6 +112,10 @@ impl GatewayState {
         now_ms < self.busy_until_ms
     }
 
+    pub fn is_unstable(&self, now_ms: u64) -> bool {
+        now_ms < self.unstable_until_ms
+    }
+
     /// Lower is better: trusted gateways first, then the others by their penalty.
     pub fn get_rank(&self) -> u32 {
         if self.is_trusted() { 0 } else { 1 + self.penalty.round() as u32 }
@@ -130,6 +138,11 @@ impl GatewayState {
 
     pub fn handle_busy(&mut self, now_ms: u64) {
         self.busy_until_ms = now_ms + BUSY_MS;
+    }
+
+    /// Records that the gateway is silent or behind the others.
+    pub fn record_instability(&mut self, now_ms: u64) {
+        self.unstable_until_ms = now_ms + UNSTABLE_MS;
     }
 
     pub fn handle_failure(&mut self, retry_at_ms: u64) {

@@ -41,7 +41,7 @@ use self::{
     budget::{CopyBudget, CopyKind},
     gateway::Fault,
     pool::GatewayPool,
-    route::Route,
+    route::{Route, Stage},
     timeouts::Timeouts,
 };
 
@@ -51,6 +51,8 @@ pub(crate) const POLL_INTERVAL_MS: u64 = 20;
 const LIGHT_BUNDLE_WEIGHT: u32 = 32;
 /// The most carriers that one hedge adds.
 const MAX_HEDGE_CARRIERS: usize = 4;
+/// The times that the receipt of an available bundle may be overdue before the bundle is hedged.
+const MAX_OVERDUE_COUNT: u32 = 3;
 
 pub(crate) type BundleId = u64;
 
@@ -71,7 +73,10 @@ pub(crate) enum GatewayEvent {
     },
     /// The gateway accepted a bundle, but carries more than its share of the load.
     Busy,
+    /// The gateway has the bundle in another validator's batch.
     Disseminated(BundleId),
+    /// A quorum holds such a batch.
+    Available(BundleId),
     Outcomes {
         bundle: BundleId,
         carriers: MemberSet,
@@ -195,15 +200,10 @@ impl Router {
             }
             GatewayEvent::Busy => self.pool[gateway].handle_busy(now_ms),
             GatewayEvent::Disseminated(bundle) => {
-                if let Some(route) = self.routes.get_mut(&bundle)
-                    && route.record_dissemination(gateway)
-                    && !route.is_doubted
-                {
-                    self.timeouts.record_dissemination(now_ms - route.attempt.time_ms);
-                    route.is_reporter_trusted = self.pool[gateway].is_trusted();
-                } else if let Some((_, route)) = self.finished_routes.get_mut(&bundle) {
-                    route.record_dissemination(gateway);
-                }
+                self.handle_stage(now_ms, gateway, bundle, Stage::Disseminated);
+            }
+            GatewayEvent::Available(bundle) => {
+                self.handle_stage(now_ms, gateway, bundle, Stage::Available);
             }
             GatewayEvent::Outcomes { bundle, carriers } => {
                 let finished = self.finished_routes.get_mut(&bundle).map(|(_, route)| route);
@@ -214,16 +214,7 @@ impl Router {
             // The claim is unproven or about a replaced bundle, so the timeouts decide.
             GatewayEvent::PartlyExecuted(_) => {}
             GatewayEvent::Refused { bundle, retry_after_ms } => {
-                self.statistics.refusal_count += 1;
-                self.budget.record_congestion(now_ms);
-                // The queue empties once a round, and loaded rounds are longer than configured.
-                let pause_ms = retry_after_ms.max(self.timeouts.get_mean_dissemination_ms());
-                self.pool[gateway].handle_refusal(now_ms, pause_ms);
-                if let Some(route) = self.routes.get_mut(&bundle)
-                    && route.record_refusal(gateway)
-                {
-                    route.retry_at_ms = now_ms + self.timeouts.get_backoff_ms(route.refusal_count);
-                }
+                self.handle_refusal(now_ms, gateway, bundle, retry_after_ms);
             }
             GatewayEvent::Closed | GatewayEvent::Misbehaved => {
                 if matches!(event, GatewayEvent::Misbehaved) {
@@ -270,20 +261,73 @@ impl Router {
         std::mem::take(&mut self.actions)
     }
 
-    /// Starts the first attempt, a failover or a hedge, if one is due.
+    fn handle_stage(&mut self, now_ms: u64, reporter: MemberIndex, id: BundleId, stage: Stage) {
+        if let Some(route) = self.routes.get_mut(&id)
+            && route.record_stage(reporter, stage)
+            && !route.is_doubted
+        {
+            self.timeouts.record_stage(stage, now_ms - route.attempt.time_ms);
+            route.is_reporter_trusted = self.pool[reporter].is_trusted();
+        } else if let Some((_, route)) = self.finished_routes.get_mut(&id) {
+            route.record_stage(reporter, stage);
+        }
+    }
+
+    fn handle_refusal(
+        &mut self,
+        now_ms: u64,
+        gateway: MemberIndex,
+        id: BundleId,
+        retry_after_ms: u64,
+    ) {
+        self.statistics.refusal_count += 1;
+        // A gateway that is catching up says nothing about the network's load.
+        if !self.pool[gateway].is_unstable(now_ms) {
+            self.budget.record_congestion(now_ms);
+        }
+        // The queue empties once a round, and loaded rounds are longer than configured.
+        let pause_ms = retry_after_ms.max(self.timeouts.get_mean_dissemination_ms());
+        self.pool[gateway].handle_refusal(now_ms, pause_ms);
+        if let Some(route) = self.routes.get_mut(&id)
+            && route.record_refusal(gateway)
+        {
+            route.retry_at_ms = now_ms + self.timeouts.get_backoff_ms(route.refusal_count);
+        }
+    }
+
+    /// Starts the first attempt, a failover or a hedge, or asks for a confirmation, if one is due.
     fn ensure_progress(&mut self, route: &mut Route) {
         if self.now_ms < route.retry_at_ms {
             return;
         }
         let has_live_carrier = !route.carriers.intersect(&self.pool.get_responsive()).is_empty();
-        if !route.is_disseminated && !has_live_carrier {
+        if !route.was_available && !has_live_carrier {
             let reason =
                 if route.has_started { SubmitReason::Failover } else { SubmitReason::First };
             self.start_attempt(route, CopyKind::Hedge, reason);
-        } else if self.is_late(route) {
+        } else if !self.is_late(route) {
+            if self.is_suspect(route) {
+                self.request_confirmation(route);
+            }
+        } else if route.stage == Stage::Available
+            && route.overdue_count < MAX_OVERDUE_COUNT
+            && self.has_trusted_carrier(route)
+        {
+            route.overdue_count += 1;
+            self.request_confirmation(route);
+        } else {
             self.hedge_route(route);
-        } else if self.is_suspect(route) {
-            route.doubt_dissemination();
+        }
+    }
+
+    fn has_trusted_carrier(&self, route: &Route) -> bool {
+        route.carriers.iter().any(|gateway| self.pool[gateway].is_trusted())
+    }
+
+    /// Discards the witnesses' reports if there is another gateway to ask.
+    fn request_confirmation(&mut self, route: &mut Route) {
+        if self.pool.has_witness(route.watchers) {
+            route.discard_reports();
         }
     }
 
@@ -291,34 +335,25 @@ impl Router {
     /// trusted or another witness has caught them.
     fn is_suspect(&self, route: &Route) -> bool {
         let is_caught = |gateway| self.pool[gateway].caught_at_ms > route.attempt.time_ms;
-        let is_unproven = !route.is_reporter_trusted
-            && !route.carriers.iter().any(|gateway| self.pool[gateway].is_trusted());
-        route.is_disseminated
+        let is_unproven = !route.is_reporter_trusted && !self.has_trusted_carrier(route);
+        route.stage == Stage::Available
             && route.hedge_count == 0
             && !route.is_doubted
             && !route.carriers.is_empty()
             && (is_unproven || route.carriers.iter().all(is_caught))
     }
 
+    /// Returns whether the route's next stage, or its receipt, is overdue.
     fn is_late(&self, route: &Route) -> bool {
         let attempt = &route.attempt;
         let block_count = self.pool.get_height().saturating_sub(attempt.height);
         // A backlog gets the usual time to drain after a stall.
         let started_at_ms = attempt.time_ms.max(self.pool.get_stall_ended_at_ms());
         let is_overdue = |time_ms: u64| {
-            let elapsed_ms = time_ms.saturating_sub(started_at_ms);
-            self.timeouts.is_overdue(
-                route.is_disseminated,
-                route.hedge_count,
-                elapsed_ms,
-                block_count,
-            )
+            self.timeouts.is_overdue(route, time_ms.saturating_sub(started_at_ms), block_count)
         };
-        if route.is_disseminated {
-            return is_overdue(self.now_ms);
-        }
         // A witness's silence about the bundle is evidence only up to its latest heartbeat.
-        match route.witness {
+        match route.witness.filter(|_| route.stage < Stage::Available) {
             Some(witness) => {
                 let heard_at_ms = self.pool[witness.gateway].get_heard_at_ms();
                 heard_at_ms > witness.since_ms + self.timeouts.report_ms && is_overdue(heard_at_ms)
@@ -338,7 +373,7 @@ impl Router {
             for gateway in suspects.iter().filter(|&gateway| route.blamed_carriers.insert(gateway))
             {
                 self.pool[gateway].record_fault(Fault::Late);
-                if is_network_live && !route.is_disseminated {
+                if is_network_live && route.stage < Stage::Available {
                     self.pool[gateway].caught_at_ms = self.now_ms;
                 }
             }
@@ -346,22 +381,23 @@ impl Router {
         if !is_hedged {
             return;
         }
-        // A late receipt has used up more time than a late dissemination.
-        let doubling_count = route.hedge_count.min(8) + u32::from(route.is_disseminated);
+        // A bundle that fails in a later stage has used up more time.
+        let doubling_count = route.hedge_count.min(8)
+            + u32::from(route.stage > Stage::Submitted || route.is_doubted);
         let carrier_count = MAX_HEDGE_CARRIERS.min(1 << doubling_count);
         while route.carriers.len() < carrier_count
             && self.add_carrier(route, kind, SubmitReason::Hedge)
         {}
         route.hedge_count += 1;
-        if route.is_disseminated {
-            route.doubt_dissemination();
+        if route.stage == Stage::Available {
+            route.discard_reports();
         }
     }
 
     /// Replaces the route's carriers with the best other gateway. Returns false if there is none,
     /// or no budget.
     fn start_attempt(&mut self, route: &mut Route, kind: CopyKind, reason: SubmitReason) -> bool {
-        let is_lost = self.timeouts.is_lost(route.attempt, self.now_ms, self.pool.get_height());
+        let is_lost = self.timeouts.is_lost(route, self.now_ms, self.pool.get_height());
         let gateway = (self.pool.select_carrier(route.weight, route.all_carriers))
             .or_else(|| self.pool.select_carrier(route.weight, route.carriers));
         let Some(gateway) = gateway else { return false };
@@ -384,7 +420,7 @@ impl Router {
         }
         let carrier_count = if route.weight <= LIGHT_BUNDLE_WEIGHT { 3 } else { 2 };
         while route.carriers.len() < carrier_count
-            && !route.carriers.iter().any(|gateway| self.pool[gateway].is_trusted())
+            && !self.has_trusted_carrier(route)
             && self.add_carrier(route, CopyKind::Speculative, SubmitReason::Speculative)
         {}
         if route.attempt.time_ms == self.now_ms
@@ -421,12 +457,13 @@ impl Router {
         if let Some(witness) = route.witness.filter(|witness| responsive.contains(witness.gateway))
         {
             // An `Await` is far cheaper than a hedge, so one witness's silence is checked first.
-            let is_due = self.now_ms >= witness.since_ms + self.timeouts.second_witness_ms;
+            let is_due =
+                self.now_ms >= witness.since_ms + self.timeouts.get_second_witness_ms(route.stage);
             excluded.insert(witness.gateway);
-            if route.is_disseminated || route.blamed_witness.is_some() || !is_due {
+            if route.stage == Stage::Available || route.has_second_witness || !is_due {
                 return;
             }
-            route.blamed_witness = Some(witness.gateway);
+            (route.has_second_witness, route.blamed_witness) = (true, Some(witness.gateway));
         }
         let gateway = (self.pool.select_witness(excluded))
             .or_else(|| self.pool.select_witness(route.carriers));

@@ -2,7 +2,8 @@
 //!
 //! Gateways are ranked by reputation, then by the configured order. The pool keeps responsive
 //! connections to the best `spread + STANDBY_COUNT`, where the spread follows the client's load.
-//! Bundles go to the best `spread` in turn, where a busy gateway ranks behind its equals.
+//! Bundles go to the best `spread` in turn, where a gateway ranks behind its equals while it is
+//! busy, and for some time after it was silent or behind the others.
 
 use std::ops::{Index, IndexMut};
 
@@ -11,7 +12,7 @@ use pelham_types::{Height, MemberIndex, MemberSet};
 use super::{
     Action, POLL_INTERVAL_MS, RouterConfig,
     gateway::{Connection, GatewayState},
-    route::Route,
+    route::{Route, Stage},
     spread::SpreadEstimator,
     timeouts::Timeouts,
 };
@@ -24,6 +25,8 @@ const RETENTION_MS: u64 = 2000;
 const STANDBY_COUNT: usize = 3;
 /// The gateways beyond the spread that should be trusted.
 const TRUSTED_STANDBY_COUNT: usize = 2;
+/// A gateway that is further behind the median height seals no batches.
+const MAX_LAG_BLOCKS: u64 = 6;
 /// The least time between two trials of one gateway.
 const TRIAL_INTERVAL_MS: u64 = 1000;
 
@@ -128,7 +131,12 @@ impl GatewayPool {
         ranking.retain(|&gateway| {
             self.responsive.contains(gateway) && !self[gateway].is_refusing(now_ms)
         });
-        ranking.sort_by_key(|&gateway| (self[gateway].get_rank(), self[gateway].is_busy(now_ms)));
+        ranking.sort_by_key(|&gateway| {
+            let state = &self[gateway];
+            // An attacker silences only honest gateways, so instability must not favor unproven ones.
+            let is_unstable = state.is_trusted() && state.is_unstable(now_ms);
+            (state.get_rank(), is_unstable, state.is_busy(now_ms))
+        });
         self.usable = ranking;
         actions
     }
@@ -136,7 +144,7 @@ impl GatewayPool {
     pub fn count_loads<'a>(&mut self, routes: impl Iterator<Item = &'a Route>) {
         self.gateways.iter_mut().for_each(|state| state.load_weight = 0);
         for route in routes {
-            let weight = if route.is_disseminated { 0 } else { route.weight };
+            let weight = if route.stage == Stage::Submitted { route.weight } else { 0 };
             route.carriers.iter().for_each(|gateway| self[gateway].load_weight += weight);
             route.watchers.iter().for_each(|gateway| self[gateway].needed_at_ms = self.now_ms);
         }
@@ -170,6 +178,10 @@ impl GatewayPool {
             (is_due && !excluded.contains(gateway) && self.has_room(gateway, weight))
                 .then_some(gateway)
         })
+    }
+
+    pub fn has_witness(&self, excluded: MemberSet) -> bool {
+        self.iter_usable(excluded).next().is_some()
     }
 
     /// Witnesses take turns, so that one lying witness cannot cover for a carrier.
@@ -232,6 +244,14 @@ impl GatewayPool {
         }
         if let Some(last_index) = heights.len().checked_sub(1) {
             self.height = *heights.select_nth_unstable(last_index / 2).1;
+        }
+        for (gateway, state) in (0..).zip(&mut self.gateways) {
+            if let Connection::Open { certified_height, .. } = state.connection
+                && (!self.responsive.contains(gateway)
+                    || certified_height + MAX_LAG_BLOCKS < self.height)
+            {
+                state.record_instability(self.now_ms);
+            }
         }
     }
 

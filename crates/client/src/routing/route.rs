@@ -13,7 +13,12 @@ pub(super) struct Route {
     pub refusal_count: u32,
     /// The time before which a refused bundle is not submitted again.
     pub retry_at_ms: u64,
-    pub is_disseminated: bool,
+    /// The furthest stage that the witnesses have reported since their reports were last discarded.
+    pub stage: Stage,
+    /// Whether a witness has reported [`Stage::Available`] during the current attempt.
+    pub was_available: bool,
+    /// The times that the current attempt's receipt was overdue although the bundle was available.
+    pub overdue_count: u32,
     /// The carriers of the current attempt whose connections are still open.
     pub carriers: MemberSet,
     /// Every gateway that received the bundle and did not refuse it.
@@ -34,11 +39,22 @@ pub(super) struct Route {
     pub blamed_carriers: MemberSet,
     /// The witness that was replaced for lack of a report, until that report arrives.
     pub blamed_witness: Option<MemberIndex>,
-    /// The watchers at the time when a report of dissemination was discarded.
+    pub has_second_witness: bool,
+    /// The watchers at the time when the witnesses' reports were last discarded.
     pub doubted_watchers: MemberSet,
     pub is_doubted: bool,
-    /// Whether the first report of dissemination came from a trusted gateway.
+    /// Whether the report of `stage` came from a trusted gateway.
     pub is_reporter_trusted: bool,
+}
+
+/// How far a bundle has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stage {
+    Submitted,
+    /// It is in a batch. That batch fails if its author withholds it or is silenced.
+    Disseminated,
+    /// A quorum holds the batch, so another copy would not be executed sooner.
+    Available,
 }
 
 /// The time and the certified height at which a set of carriers got the bundle.
@@ -64,7 +80,9 @@ impl Route {
             hedge_count: 0,
             refusal_count: 0,
             retry_at_ms: 0,
-            is_disseminated: false,
+            stage: Stage::Submitted,
+            was_available: false,
+            overdue_count: 0,
             carriers: MemberSet::default(),
             all_carriers: MemberSet::default(),
             holders: MemberSet::default(),
@@ -77,6 +95,7 @@ impl Route {
             earlier_carriers: MemberSet::default(),
             blamed_carriers: MemberSet::default(),
             blamed_witness: None,
+            has_second_witness: false,
             doubted_watchers: MemberSet::default(),
             is_doubted: false,
             is_reporter_trusted: false,
@@ -86,6 +105,7 @@ impl Route {
     pub fn start_attempt(&mut self, time_ms: u64, height: Height) {
         self.has_started = true;
         self.attempt = Attempt { time_ms, height };
+        (self.was_available, self.overdue_count) = (false, 0);
         self.earlier_carriers = self.all_carriers;
         self.carriers = MemberSet::default();
     }
@@ -126,22 +146,25 @@ impl Route {
         is_last
     }
 
-    /// Returns whether this is the first report that counts. A carrier's own does not: it could
-    /// hide that it dropped the bundle.
-    pub fn record_dissemination(&mut self, reporter: MemberIndex) -> bool {
+    /// Returns whether the report raises `stage`. A carrier's own does not: it could hide that it
+    /// dropped the bundle.
+    pub fn record_stage(&mut self, reporter: MemberIndex, stage: Stage) -> bool {
         self.blamed_witness.take_if(|witness| *witness == reporter);
-        let is_first = !self.is_disseminated
+        let is_raised = stage > self.stage
             && self.watchers.contains(reporter)
             && !self.carriers.contains(reporter)
             && !self.blamed_carriers.contains(reporter)
             && !self.doubted_watchers.contains(reporter);
-        self.is_disseminated |= is_first;
-        is_first
+        if is_raised {
+            self.stage = stage;
+            self.was_available |= stage == Stage::Available;
+        }
+        is_raised
     }
 
-    /// Discards the report of dissemination, so that another witness is asked.
-    pub fn doubt_dissemination(&mut self) {
-        (self.is_disseminated, self.witness) = (false, None);
+    /// Discards the witnesses' reports, so that another witness is asked.
+    pub fn discard_reports(&mut self) {
+        (self.stage, self.witness) = (Stage::Submitted, None);
         (self.is_doubted, self.doubted_watchers) = (true, self.watchers);
     }
 

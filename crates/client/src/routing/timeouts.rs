@@ -7,7 +7,7 @@
 
 use pelham_types::{BATCH_WINDOW_ROUNDS, Height, Timing, client_protocol::HEARTBEAT_INTERVAL};
 
-use super::route::Attempt;
+use super::route::{Attempt, Route, Stage};
 
 const HEARTBEAT_MS: u64 = HEARTBEAT_INTERVAL.as_millis() as u64;
 /// The longest wall-clock wait between two hedges of one bundle.
@@ -33,12 +33,11 @@ pub(super) struct Timeouts {
     pub reconnect_ms: u64,
     /// The time within which a witness reports a bundle that it already has.
     pub report_ms: u64,
-    /// The time after which a witness that has not reported a bundle is joined by another.
-    pub second_witness_ms: u64,
     /// The time for which reports about a finished bundle are collected.
     pub verdict_ms: u64,
     round_ms: u64,
     dissemination: Deadline,
+    availability: Deadline,
     receipt: Deadline,
     /// The start of the newest attempt that got its receipt in the usual time.
     timely_attempt_at_ms: u64,
@@ -73,16 +72,14 @@ impl Deadline {
 }
 
 impl Timeouts {
-    pub fn new(Timing { round_trip_ms, tick_ms }: Timing) -> Self {
-        // A round is two steps, and a step takes a tick or a one-way trip.
-        let round_ms = (2 * tick_ms).max(round_trip_ms);
+    pub fn new(timing: Timing) -> Self {
+        let (round_ms, round_trip_ms) = (timing.get_round_ms(), timing.round_trip_ms);
         Self {
             silence_ms: 3 * HEARTBEAT_MS,
             connect_ms: 100 + 4 * round_trip_ms,
             close_ms: 1000 + 4 * round_trip_ms,
             reconnect_ms: 500,
             report_ms: HEARTBEAT_MS + round_trip_ms,
-            second_witness_ms: 3 * round_ms / 2 + round_trip_ms,
             verdict_ms: 2 * round_ms + 200,
             round_ms,
             timely_attempt_at_ms: 0,
@@ -93,21 +90,34 @@ impl Timeouts {
                 max_ms: (4 * round_ms + 2 * round_trip_ms).max(500),
                 mean_ms: None,
             },
+            availability: Deadline {
+                block_count: 4,
+                min_percent: 170,
+                min_ms: 3 * round_ms + 2 * round_trip_ms + HEARTBEAT_MS,
+                max_ms: (6 * round_ms + 2 * round_trip_ms).max(750),
+                mean_ms: None,
+            },
             receipt: Deadline {
-                block_count: 8,
+                block_count: 7,
                 min_percent: 130,
-                min_ms: 7 * round_ms + round_trip_ms + HEARTBEAT_MS,
+                min_ms: 6 * round_ms + round_trip_ms + HEARTBEAT_MS,
                 max_ms: (12 * round_ms + round_trip_ms).max(1500),
                 mean_ms: None,
             },
         }
     }
 
-    /// Records the time from a bundle's last attempt to the report of its dissemination.
-    pub fn record_dissemination(&mut self, elapsed_ms: u64) {
-        self.dissemination.record_sample(elapsed_ms);
-        // The receipt follows after at least as long again, and no receipt may have come yet.
-        self.receipt.mean_ms = self.receipt.mean_ms.max(self.dissemination.mean_ms.map(|x| 2 * x));
+    /// Records the time from a bundle's last attempt to the first report of `stage`.
+    pub fn record_stage(&mut self, stage: Stage, elapsed_ms: u64) {
+        match stage {
+            Stage::Submitted => {}
+            Stage::Disseminated => self.dissemination.record_sample(elapsed_ms),
+            Stage::Available => self.availability.record_sample(elapsed_ms),
+        }
+        // Each stage takes at least this much longer, and the later ones may have no sample yet.
+        let scale = |deadline: Deadline| deadline.mean_ms.map(|mean_ms| mean_ms * 3 / 2);
+        self.availability.mean_ms = self.availability.mean_ms.max(scale(self.dissemination));
+        self.receipt.mean_ms = self.receipt.mean_ms.max(scale(self.availability));
     }
 
     /// Records the receipt of a bundle whose last attempt was `attempt`. Time lost to a gateway
@@ -115,7 +125,7 @@ impl Timeouts {
     pub fn record_receipt(&mut self, attempt: Attempt, now_ms: u64) {
         let elapsed_ms = now_ms - attempt.time_ms;
         self.receipt.record_sample(elapsed_ms);
-        if elapsed_ms <= self.receipt.min_ms {
+        if elapsed_ms <= self.receipt.get_min_ms() {
             self.timely_attempt_at_ms = self.timely_attempt_at_ms.max(attempt.time_ms);
         }
     }
@@ -138,28 +148,45 @@ impl Timeouts {
             .any(|deadline| deadline.mean_ms > Some(deadline.max_ms))
     }
 
-    /// Returns whether the next hedge is due. From the third on, each waits twice as long.
-    pub fn is_overdue(
-        &self,
-        is_disseminated: bool,
-        hedge_count: u32,
-        elapsed_ms: u64,
-        block_count: u64,
-    ) -> bool {
-        let deadline = if is_disseminated { self.receipt } else { self.dissemination };
-        let factor = 1 << hedge_count.saturating_sub(1).min(8);
-        (block_count >= deadline.block_count * factor
-            && elapsed_ms >= deadline.get_min_ms() * factor)
-            || elapsed_ms
-                >= (deadline.get_limit_ms() * factor).min(MAX_HEDGE_DELAY_MS.max(deadline.max_ms))
+    /// Returns the time after which a witness that has not reported the stage after `stage` is
+    /// joined by another. That is shortly before the stage is overdue.
+    pub fn get_second_witness_ms(&self, stage: Stage) -> u64 {
+        self.get_deadline(stage).get_min_ms().saturating_sub(self.report_ms) * 9 / 10
     }
 
-    /// Returns whether `attempt` has almost certainly failed: much later ones succeed promptly, or
-    /// a batch sealed at its time can no longer enter a block.
-    pub fn is_lost(&self, attempt: Attempt, now_ms: u64, height: Height) -> bool {
-        let is_overtaken = self.timely_attempt_at_ms > attempt.time_ms + self.dissemination.max_ms;
-        let is_expired = height.saturating_sub(attempt.height) > 2 * BATCH_WINDOW_ROUNDS
-            && now_ms > attempt.time_ms + 2 * self.receipt.max_ms;
-        is_expired || (is_overtaken && !self.is_network_slow())
+    /// Returns whether the next stage of `route` is overdue. From the third hedge on each waits
+    /// twice as long, and each overdue receipt extends the deadline by half.
+    pub fn is_overdue(&self, route: &Route, elapsed_ms: u64, block_count: u64) -> bool {
+        let deadline = self.get_deadline(route.stage);
+        let extension_count = if route.stage == Stage::Available { route.overdue_count } else { 0 };
+        let half_count =
+            u64::from(2 + extension_count) << route.hedge_count.saturating_sub(1).min(8);
+        let scale = |value: u64| value * half_count / 2;
+        (block_count >= scale(deadline.block_count) && elapsed_ms >= scale(deadline.get_min_ms()))
+            || elapsed_ms
+                >= scale(deadline.get_limit_ms()).min(MAX_HEDGE_DELAY_MS.max(deadline.max_ms))
+    }
+
+    /// Returns the deadline of the event that follows `stage`.
+    fn get_deadline(&self, stage: Stage) -> Deadline {
+        match stage {
+            Stage::Submitted => self.dissemination,
+            Stage::Disseminated => self.availability,
+            Stage::Available => self.receipt,
+        }
+    }
+
+    /// Returns whether the route's attempt has almost certainly failed: much later ones succeed,
+    /// its batch has long lacked a quorum, or a batch sealed at its time has expired.
+    pub fn is_lost(&self, route: &Route, now_ms: u64, height: Height) -> bool {
+        let Attempt { time_ms, height: attempt_height } = route.attempt;
+        let block_count = height.saturating_sub(attempt_height);
+        let is_overtaken = self.timely_attempt_at_ms > time_ms + self.dissemination.get_limit_ms();
+        let is_withheld = route.stage == Stage::Disseminated
+            && block_count >= 2 * self.availability.block_count
+            && now_ms > time_ms + self.availability.get_limit_ms();
+        let is_expired =
+            block_count > 2 * BATCH_WINDOW_ROUNDS && now_ms > time_ms + 2 * self.receipt.max_ms;
+        is_expired || ((is_overtaken || is_withheld) && !self.is_network_slow())
     }
 }

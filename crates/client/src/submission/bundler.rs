@@ -21,8 +21,7 @@ pub(super) async fn run_bundler(
     mut transfers: mpsc::UnboundedReceiver<(Transfer, Responder)>,
     bundles: mpsc::Sender<PendingBundle>,
 ) {
-    let timing = endpoint.network.genesis.timing;
-    let round = Duration::from_millis(2 * timing.tick_ms + timing.round_trip_ms);
+    let round = Duration::from_millis(endpoint.network.genesis.timing.get_round_ms());
     let max_transfers = endpoint.options.max_bundle_transfers.clamp(1, Bundle::MAX_INSTRUCTIONS);
     let workers = Arc::new(Semaphore::new(thread::available_parallelism().map_or(1, NonZero::get)));
     let mut next_id: BundleId = 1;

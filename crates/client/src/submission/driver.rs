@@ -151,6 +151,7 @@ impl Driver {
         };
         match event {
             GatewayEvent::Disseminated(id) => record(id, format_args!("Disseminated")),
+            GatewayEvent::Available(id) => record(id, format_args!("Available")),
             GatewayEvent::Refused { bundle, .. } => record(bundle, format_args!("Refused")),
             GatewayEvent::Outcomes { bundle, carriers } => {
                 record(bundle, format_args!("Outcomes{carriers:?}"));

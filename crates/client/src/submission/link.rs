@@ -127,6 +127,7 @@ impl LinkTask {
                 }
                 ServerMessage::Busy => GatewayEvent::Busy,
                 ServerMessage::Disseminated => GatewayEvent::Disseminated(bundle),
+                ServerMessage::Available => GatewayEvent::Available(bundle),
                 ServerMessage::Outcomes { entries, carriers } => {
                     ranges = self.verify_entries(*entries).await?;
                     GatewayEvent::Outcomes { bundle, carriers }

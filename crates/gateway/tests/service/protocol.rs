@@ -48,7 +48,7 @@ async fn repeated_submit_is_queued_once_and_answered_with_the_original_entries()
 
     fixture.certify_block(Vec::new());
     for request in [build_submit(&bundle), build_await(&fixture, &bundle)] {
-        assert_eq!(client.exchange_request(request).await, ServerMessage::Disseminated);
+        assert_eq!(client.exchange_request(request).await, ServerMessage::Available);
         let (height, instructions, _) = read_outcomes(&fixture, &mut client).await;
         assert_eq!((height, &instructions), (1, &expected.1));
     }
@@ -84,14 +84,14 @@ async fn bundle_with_one_certified_id_is_answered_and_not_queued() {
     let (old, new) = (old.bundle.instructions, new.bundle.instructions);
     let mixed = fixture.chain.lock().sign_bundle(2, vec![new[0], old[1], new[1]], Vec::new());
     let mut client = fixture.connect_raw(2).await;
-    assert_eq!(client.exchange_request(build_submit(&mixed)).await, ServerMessage::Disseminated);
+    assert_eq!(client.exchange_request(build_submit(&mixed)).await, ServerMessage::Available);
     assert_eq!(read_outcomes(&fixture, &mut client).await.1, [old[1]]);
     assert_eq!(client.read_message().await, ServerMessage::PartlyExecuted);
     assert!(fixture.sink.bundles.lock().is_empty());
 }
 
 #[tokio::test]
-async fn await_reports_dissemination_and_gets_outcomes_only_with_a_certificate() {
+async fn await_reports_each_stage_and_gets_outcomes_only_with_a_certificate() {
     let fixture = Fixture::start().await;
     let (filler, bundle) = (fixture.generate_bundle(3, 1), fixture.generate_bundle(2, 4));
     let mut client = fixture.connect_raw(2).await;
@@ -100,6 +100,9 @@ async fn await_reports_dissemination_and_gets_outcomes_only_with_a_certificate()
     fixture.chain.lock().add_block(vec![vec![filler], vec![bundle.clone()], vec![bundle.clone()]]);
     fixture.validator.lock().execute_heights(&fixture.chain.lock(), 1..=1, true).unwrap();
     assert_eq!(client.read_message().await, ServerMessage::Disseminated);
+    let batch_ids = fixture.chain.lock().get_block(1).block.batches.clone();
+    fixture.gateway.record_proposable_batches(&batch_ids);
+    assert_eq!(client.read_message().await, ServerMessage::Available);
 
     let id = bundle.bundle.instructions[0].id;
     let lookup = client.exchange_request(ClientRequest::Lookup { debtor: 2, id, min_height: 0 });

@@ -252,6 +252,7 @@ impl Node for Validator {
         }
         self.dispatch_finalized_blocks(now_us);
         output.tasks = std::mem::take(&mut self.tasks);
+        output.proposable_batches = self.availability.take_proposable_batches();
         output.requests = self.poll_requests(now_us);
         self.deadline_us = self.compute_deadline_us(now_us);
         Ok(output)

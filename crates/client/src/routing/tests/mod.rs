@@ -2,11 +2,13 @@
 
 mod model;
 
+use std::thread;
+
 use self::model::{Behavior, GATEWAY_COUNT, Report, Scenario};
 
 const SEED_COUNT: u64 = 20;
 const LARGEST_BANK_RATE: u64 = 8100;
-const BYZANTINE_BEHAVIORS: [Behavior; 8] = [
+const BYZANTINE_BEHAVIORS: [Behavior; 9] = [
     Behavior::Silent,
     Behavior::Dropping,
     Behavior::Intermittent,
@@ -15,6 +17,7 @@ const BYZANTINE_BEHAVIORS: [Behavior; 8] = [
     Behavior::Lying,
     Behavior::Unresponsive,
     Behavior::Refusing,
+    Behavior::Defecting,
 ];
 
 fn build_attack(seed: u64, byzantine: Behavior, transfers_per_second: u64) -> Scenario {
@@ -27,14 +30,20 @@ fn build_attack(seed: u64, byzantine: Behavior, transfers_per_second: u64) -> Sc
     }
 }
 
+/// Runs the scenario of each seed on a thread of its own.
+fn run_seeds(seed_count: u64, build_scenario: impl Fn(u64) -> Scenario) -> Vec<Report> {
+    let scenarios = (0..seed_count).map(build_scenario);
+    let threads: Vec<_> = scenarios.map(|scenario| thread::spawn(|| scenario.run())).collect();
+    threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+}
+
 #[test]
 #[ignore = "prints the table in journal/gateway-routing.md"]
 fn print_attack_table() {
     for rate in [2, 50, LARGEST_BANK_RATE] {
         for behavior in [Behavior::Honest].into_iter().chain(BYZANTINE_BEHAVIORS) {
             let seed_count = if rate == LARGEST_BANK_RATE { 12 } else { 120 };
-            let reports: Vec<Report> =
-                (0..seed_count).map(|seed| build_attack(seed, behavior, rate).run()).collect();
+            let reports = run_seeds(seed_count, |seed| build_attack(seed, behavior, rate));
             let mut p99: Vec<_> = reports.iter().map(|x| x.get_percentile_ms(99)).collect();
             p99.sort_unstable();
             println!(
@@ -78,14 +87,21 @@ fn merge_reports(reports: &[Report]) -> (Report, f64) {
 #[ignore = "prints the table in journal/overload.md"]
 fn print_slow_attack_table() {
     for (rate, seed_count) in [(5, 192), (50, 192), (250, 192), (2500, 48)] {
-        for byzantine in [Behavior::Honest, Behavior::Mixed] {
-            let run = |seed| Scenario { byzantine, ..build_slow_attack(seed, rate) }.run();
-            let reports: Vec<_> = (0..seed_count).map(run).collect();
+        for (byzantine, is_alternating) in [
+            (Behavior::Honest, false),
+            (Behavior::Honest, true),
+            (Behavior::Mixed, false),
+            (Behavior::Defecting, false),
+        ] {
+            let build =
+                |seed| Scenario { byzantine, is_alternating, ..build_slow_attack(seed, rate) };
+            let reports = run_seeds(seed_count, build);
             let (all, hedge_share) = merge_reports(&reports);
             let late_count =
                 all.latencies_ms.iter().filter(|&&latency_ms| latency_ms > 2000).count();
             println!(
-                "{rate:4}/s {byzantine:?}: p50 {} p99 {} max {} late {:.2}% hedges {:.1}% load x{:.2}",
+                "{rate:4}/s {byzantine:?}, alternating {is_alternating}: p50 {} p99 {} max {} \
+                 late {:.2}% hedges {:.1}% load x{:.2}",
                 all.get_percentile_ms(50),
                 all.get_percentile_ms(99),
                 all.get_percentile_ms(100),

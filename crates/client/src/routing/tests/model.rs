@@ -1,7 +1,7 @@
 //! A seeded model of a network of gateways, around one real router.
 //!
-//! A gateway seals its bundles at the start of a round. Others see the batch half a round later,
-//! and it is certified four rounds later, or after further rounds if their blocks are empty.
+//! A gateway seals its bundles at the start of a round. Others see the batch half a round later.
+//! It is available after a further round, and certified four rounds later, or after further rounds if their blocks are empty.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,7 +35,9 @@ pub enum Behavior {
     Delaying,
     /// Shows its batches to too few validators for them to enter a block.
     Withholding,
-    /// Drops every bundle, reports it as disseminated, and inflates its height.
+    /// Is honest for a time of up to 10 s, and then withholding.
+    Defecting,
+    /// Drops every bundle, reports it as available, and inflates its height.
     Lying,
     /// Drops every bundle, and sends nothing but heartbeats.
     Unresponsive,
@@ -67,6 +69,9 @@ pub struct Scenario {
     pub byzantine: Behavior,
     /// The time for which each random set of 10 honest gateways is cut off.
     pub silence_period_ms: Option<u64>,
+    /// Cuts off the client's own gateway and the first standby in turn, instead of random sets.
+    /// Their last batch then lacks a quorum until they return, and they take time to catch up.
+    pub is_alternating: bool,
     /// The share of blocks that are empty, as a Byzantine proposer's may be.
     pub empty_block_share: f64,
     /// The share of rounds that take twice as long, and are certified only with a later round.
@@ -99,7 +104,8 @@ struct Link {
     blocked_until_ms: u64,
     requests: Vec<Action>,
     watched: BTreeSet<BundleId>,
-    reported: BTreeSet<BundleId>,
+    reported_disseminated: BTreeSet<BundleId>,
+    reported_available: BTreeSet<BundleId>,
 }
 
 #[derive(Default)]
@@ -109,9 +115,16 @@ struct BundleState {
     is_answered: bool,
     /// The authors of the batches that other gateways have seen, and since when.
     seen: Vec<(MemberIndex, u64)>,
-    /// Each copy's author and the least height that can include it.
-    copies: Vec<(MemberIndex, Height)>,
+    copies: Vec<SealedCopy>,
     carriers: Option<MemberSet>,
+}
+
+/// A copy of a bundle in a batch that can reach a quorum.
+struct SealedCopy {
+    author: MemberIndex,
+    available_at_ms: u64,
+    /// The least height that can include it.
+    min_height: Height,
 }
 
 struct Model {
@@ -123,6 +136,10 @@ struct Model {
     certified_height: Height,
     is_round_split: bool,
     silenced: MemberSet,
+    /// The groups that an alternating attacker cuts off in turn.
+    victims: [MemberSet; 2],
+    /// The gateways that seal nothing, each until a time, because they were cut off.
+    catching_up: BTreeMap<MemberIndex, u64>,
     links: BTreeMap<MemberIndex, Link>,
     bundles: Vec<BundleState>,
     /// Accepted copies, each with the time from which its gateway may seal it.
@@ -144,6 +161,7 @@ impl Scenario {
             transfers_per_second: 50,
             byzantine: Behavior::Honest,
             silence_period_ms: None,
+            is_alternating: false,
             empty_block_share: 0.0,
             split_round_share: 0.0,
             max_queue_delay_ms: 0,
@@ -165,6 +183,13 @@ impl Scenario {
         let (unanswered_count, statistics) =
             (model.count_unanswered(), model.router.get_statistics());
         Report { unanswered_count, statistics, ..model.report }
+    }
+
+    fn is_withholding(&self, gateway: MemberIndex, now_ms: u64) -> bool {
+        match self.get_behavior(gateway) {
+            Behavior::Defecting => now_ms > (u64::from(gateway) * 7 + self.seed) % 10 * 1000 + 1000,
+            behavior => behavior == Behavior::Withholding,
+        }
     }
 
     fn get_behavior(&self, gateway: MemberIndex) -> Behavior {
@@ -198,7 +223,10 @@ impl Model {
         gateway_order[1..].shuffle(&mut rng);
         let timing = Timing { round_trip_ms: scenario.round_trip_ms, tick_ms: scenario.tick_ms };
         let max_batch_weight = Genesis::DEFAULT_MAX_BATCH_WEIGHT;
+        let standby = gateway_order.iter().copied().find(|&gateway| gateway >= 33);
         Self {
+            victims: [standby.into_iter().collect(), [0].into_iter().collect()],
+            catching_up: BTreeMap::new(),
             router: Router::new(RouterConfig {
                 member: 0,
                 gateway_order,
@@ -248,13 +276,32 @@ impl Model {
 
     fn move_silence(&mut self) {
         let Some(period_ms) = self.scenario.silence_period_ms else { return };
-        if self.now_ms % period_ms == STEP_MS {
+        if self.now_ms % period_ms == STEP_MS && self.scenario.is_alternating {
+            self.swap_victims(period_ms);
+        } else if self.now_ms % period_ms == STEP_MS {
             let mut honest: Vec<_> = (33..GATEWAY_COUNT).collect();
             honest.shuffle(&mut self.rng);
             self.silenced = honest[..SILENCED_COUNT].iter().copied().collect();
         }
         for (_, link) in self.links.iter_mut().filter(|item| self.silenced.contains(*item.0)) {
             link.blocked_until_ms = link.blocked_until_ms.max(self.now_ms) + 2 * STEP_MS;
+        }
+    }
+
+    /// The new victims' batches of the last step wait for their return.
+    fn swap_victims(&mut self, period_ms: u64) {
+        let (round_ms, catch_up_ms) = (self.scenario.round_ms, period_ms / 4);
+        self.victims.swap(0, 1);
+        self.silenced = self.victims[0];
+        let ready_at_ms = self.now_ms + period_ms + catch_up_ms;
+        self.catching_up.extend(self.silenced.iter().map(|gateway| (gateway, ready_at_ms)));
+        for copy in self.bundles.iter_mut().flat_map(|bundle| &mut bundle.copies) {
+            if self.silenced.contains(copy.author)
+                && copy.available_at_ms > self.now_ms + round_ms / 2
+            {
+                copy.available_at_ms += period_ms;
+                copy.min_height += period_ms / round_ms;
+            }
         }
     }
 
@@ -270,19 +317,24 @@ impl Model {
         }
         if !was_split && !self.rng.random_bool(self.scenario.empty_block_share) {
             for bundle in self.bundles.iter_mut().filter(|bundle| bundle.carriers.is_none()) {
-                let included = bundle.copies.iter().filter(|copy| copy.1 <= self.height);
-                let carriers: MemberSet = included.map(|copy| copy.0).collect();
+                let included = bundle.copies.iter().filter(|copy| copy.min_height <= self.height);
+                let carriers: MemberSet = included.map(|copy| copy.author).collect();
                 bundle.carriers = (!carriers.is_empty()).then_some(carriers);
             }
         }
         let is_sealed = |(gateway, _, time_ms): &mut (MemberIndex, BundleId, u64)| {
-            *time_ms <= self.now_ms && !self.silenced.contains(*gateway)
+            let ready_at_ms = self.catching_up.get(gateway).copied().unwrap_or(0);
+            ready_at_ms.max(*time_ms) <= self.now_ms && !self.silenced.contains(*gateway)
         };
         for (gateway, id, _) in self.queue.extract_if(.., is_sealed) {
             let bundle = &mut self.bundles[id as usize];
             bundle.seen.push((gateway, self.now_ms + self.scenario.round_ms / 2));
-            if self.scenario.get_behavior(gateway) != Behavior::Withholding {
-                bundle.copies.push((gateway, self.height + CERTIFICATION_ROUNDS));
+            if !self.scenario.is_withholding(gateway, self.now_ms) {
+                bundle.copies.push(SealedCopy {
+                    author: gateway,
+                    available_at_ms: self.now_ms + 3 * self.scenario.round_ms / 2,
+                    min_height: self.height + CERTIFICATION_ROUNDS,
+                });
             }
         }
     }
@@ -335,8 +387,13 @@ impl Model {
         link.watched.retain(|&id| {
             let bundle = &self.bundles[id as usize];
             let is_seen = bundle.seen.iter().any(|seen| seen.0 != gateway && seen.1 <= self.now_ms);
-            if (is_seen || behavior == Behavior::Lying) && link.reported.insert(id) {
+            if (is_seen || behavior == Behavior::Lying) && link.reported_disseminated.insert(id) {
                 events.push(GatewayEvent::Disseminated(id));
+            }
+            let is_available = (bundle.copies.iter())
+                .any(|copy| copy.author != gateway && copy.available_at_ms <= self.now_ms);
+            if (is_available || behavior == Behavior::Lying) && link.reported_available.insert(id) {
+                events.push(GatewayEvent::Available(id));
             }
             let Some(mut carriers) = bundle.carriers else { return true };
             if behavior == Behavior::Lying {
@@ -365,7 +422,7 @@ impl Model {
             Behavior::Honest if self.scenario.max_queue_delay_ms > 0 => {
                 self.rng.random_range(0..self.scenario.max_queue_delay_ms)
             }
-            Behavior::Honest | Behavior::Withholding => 0,
+            Behavior::Honest | Behavior::Withholding | Behavior::Defecting => 0,
             Behavior::Intermittent if self.rng.random_bool(0.5) => 0,
             Behavior::Delaying => 1000,
             _ => return true,

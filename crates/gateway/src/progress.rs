@@ -1,0 +1,138 @@
+//! How far the recent bundles in other validators' batches have got.
+//!
+//! A stored batch can still fail: its author may have sent it to too few validators, or may have
+//! been silenced before a quorum had it. A batch with q READYs cannot, because every honest
+//! validator will propose it.
+
+use std::collections::{BTreeMap, HashMap};
+
+use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, Digest, Round, client_protocol::ServerMessage};
+
+/// The number of bundles in one generation of `ProgressTracker::stages`.
+const GENERATION_CAPACITY: usize = 7 * 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Stage {
+    /// This validator has stored a batch with the bundle.
+    Disseminated,
+    /// Such a batch has q READYs.
+    Available,
+}
+
+/// A batch for which one of the two events has occurred. They come in either order.
+enum PartialBatch {
+    Stored { bundle_digests: Vec<Digest> },
+    Proposable,
+}
+
+#[derive(Default)]
+pub(crate) struct ProgressTracker {
+    /// By bundle digest, newer generation first.
+    stages: [HashMap<Digest, Stage>; 2],
+    /// The batches of the last [`BATCH_WINDOW_ROUNDS`] rounds.
+    batches: BTreeMap<BatchId, PartialBatch>,
+}
+
+impl Stage {
+    pub fn to_message(self) -> ServerMessage {
+        match self {
+            Self::Disseminated => ServerMessage::Disseminated,
+            Self::Available => ServerMessage::Available,
+        }
+    }
+}
+
+impl ProgressTracker {
+    pub fn get_stage(&self, digest: &Digest) -> Option<Stage> {
+        self.stages.iter().find_map(|generation| generation.get(digest)).copied()
+    }
+
+    /// Records that batch `id` is stored, and calls `report` for each bundle whose stage rises.
+    pub fn record_stored(
+        &mut self,
+        id: BatchId,
+        bundle_digests: &[Digest],
+        report: impl FnMut(&Digest, Stage),
+    ) {
+        let stage = if let Some(PartialBatch::Proposable) = self.batches.remove(&id) {
+            Stage::Available
+        } else {
+            self.insert_batch(id, PartialBatch::Stored { bundle_digests: bundle_digests.to_vec() });
+            Stage::Disseminated
+        };
+        self.raise_stages(bundle_digests, stage, report);
+    }
+
+    /// Records that batch `id` has q READYs, and calls `report` for each bundle whose stage rises.
+    pub fn record_proposable(&mut self, id: BatchId, report: impl FnMut(&Digest, Stage)) {
+        match self.batches.remove(&id) {
+            Some(PartialBatch::Stored { bundle_digests }) => {
+                self.raise_stages(&bundle_digests, Stage::Available, report);
+            }
+            _ => self.insert_batch(id, PartialBatch::Proposable),
+        }
+    }
+
+    fn insert_batch(&mut self, id: BatchId, batch: PartialBatch) {
+        self.batches.insert(id, batch);
+        let last_round: Round = self.batches.last_key_value().map_or(0, |(id, _)| id.name.round);
+        while let Some(oldest) = self.batches.first_entry()
+            && oldest.key().name.round + BATCH_WINDOW_ROUNDS < last_round
+        {
+            oldest.remove();
+        }
+    }
+
+    fn raise_stages(
+        &mut self,
+        digests: &[Digest],
+        stage: Stage,
+        mut report: impl FnMut(&Digest, Stage),
+    ) {
+        for digest in digests {
+            if self.get_stage(digest) >= Some(stage) {
+                continue;
+            }
+            if self.stages[0].len() == GENERATION_CAPACITY {
+                self.stages.swap(0, 1);
+                self.stages[0].clear();
+            }
+            self.stages[0].insert(*digest, stage);
+            report(digest, stage);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_types::BatchName;
+
+    use super::*;
+
+    const BUNDLE: Digest = Digest([1; 32]);
+
+    fn build_id(round: Round, digest_byte: u8) -> BatchId {
+        BatchId { name: BatchName { round, author: 1 }, digest: Digest([digest_byte; 32]) }
+    }
+
+    #[test]
+    fn bundle_is_available_once_its_batch_is_both_stored_and_proposable() {
+        let (mut tracker, mut stages) = (ProgressTracker::default(), Vec::new());
+        tracker.record_stored(build_id(1, 7), &[BUNDLE], |_, stage| stages.push(stage));
+        // The author's conflicting batch with the same name need not have the bundle.
+        tracker.record_proposable(build_id(1, 8), |_, stage| stages.push(stage));
+        assert_eq!(stages, [Stage::Disseminated]);
+        tracker.record_proposable(build_id(2, 9), |_, stage| stages.push(stage));
+        tracker.record_stored(build_id(2, 9), &[BUNDLE], |_, stage| stages.push(stage));
+        tracker.record_stored(build_id(3, 9), &[BUNDLE], |_, stage| stages.push(stage));
+        assert_eq!(stages, [Stage::Disseminated, Stage::Available]);
+        assert_eq!(tracker.get_stage(&BUNDLE), Some(Stage::Available));
+    }
+
+    #[test]
+    fn expired_batches_are_removed() {
+        let mut tracker = ProgressTracker::default();
+        (1..200).for_each(|round| tracker.record_stored(build_id(round, 0), &[BUNDLE], |_, _| ()));
+        assert_eq!(tracker.batches.len() as u64, BATCH_WINDOW_ROUNDS + 1);
+    }
+}
