@@ -3,8 +3,8 @@
 use pelham_types::MemberIndex;
 
 use crate::behaviors::{
-    BadShares, Behavior, CensorGateway, ConflictingData, Flood, ProposalAttack, ProposalTactic,
-    RestartLies, Unhelpful, Withhold,
+    BadShares, Behavior, CensorGateway, ConflictingData, FalseFinality, Flood, ProposalAttack,
+    ProposalTactic, RestartLies, Unhelpful, Withhold,
 };
 
 /// How the Byzantine validators misbehave. `Withhold`, `Flood` and `Lie` also do what `Split` does.
@@ -30,6 +30,9 @@ pub enum Strategy {
     Flood,
     /// Lies in restart answers and catch-up responses.
     Lie,
+    /// Equivocates so that notarized blocks are abandoned, and claims that every block with an
+    /// honest early share is finalized.
+    FalseFinality,
     /// Draws an attack on the election in each round, and divides the other roles among members.
     Mixed,
 }
@@ -61,6 +64,13 @@ impl Strategy {
             }
             Self::Lie => {
                 vec![Box::new(Unhelpful), attack(&[ReleaseLate]), Box::new(RestartLies::default())]
+            }
+            Self::FalseFinality => {
+                vec![
+                    Box::new(Unhelpful),
+                    attack(&[Equivocate, ReleaseLate]),
+                    Box::new(FalseFinality::default()),
+                ]
             }
             Self::Mixed => {
                 // An invalid message gets its sender ignored, so most members send none.

@@ -29,7 +29,7 @@ impl Body {
 /// The blocks above the last one that was delivered for execution.
 pub struct Chain {
     delivered: BlockId,
-    highest_finalized_round: Round,
+    highest_finalized: BlockId,
     /// The known finalized blocks. Whenever a body is known, its parent is listed too.
     finalized: BTreeMap<Round, Digest>,
     bodies: BTreeMap<BlockId, Body>,
@@ -38,7 +38,7 @@ pub struct Chain {
 impl Chain {
     pub(crate) fn new(delivered: BlockId) -> Self {
         let (finalized, bodies) = Default::default();
-        Self { delivered, highest_finalized_round: delivered.round, finalized, bodies }
+        Self { delivered, highest_finalized: delivered, finalized, bodies }
     }
 
     /// Returns the round of the last block that [`Chain::pop_finalized`] returned.
@@ -48,7 +48,12 @@ impl Chain {
 
     /// Returns the highest round that is known to be finalized.
     pub fn get_finalized_round(&self) -> Round {
-        self.highest_finalized_round
+        self.highest_finalized.round
+    }
+
+    /// Returns the highest block that is known to be finalized.
+    pub fn get_highest_finalized(&self) -> BlockId {
+        self.highest_finalized
     }
 
     /// Records that `id`, and therefore each of its ancestors, is finalized.
@@ -56,7 +61,7 @@ impl Chain {
     /// # Panics
     /// If another block of that round is finalized, which takes more than f Byzantine validators.
     pub fn add_finalized(&mut self, mut id: BlockId) {
-        self.highest_finalized_round = self.highest_finalized_round.max(id.round);
+        self.highest_finalized = self.highest_finalized.max(id);
         while id.round > self.delivered.round {
             if let Some(known) = self.finalized.insert(id.round, id.digest) {
                 assert_eq!(known, id.digest, "two blocks are finalized in round {}", id.round);
@@ -125,11 +130,28 @@ impl Chain {
         }
     }
 
+    /// Returns `tip` and its ancestors above the delivered block, oldest first. Returns `None` if
+    /// one of them is unknown, or if `tip` does not descend from the delivered block.
+    pub fn list_branch(&self, mut tip: BlockId) -> Option<Vec<BlockId>> {
+        let mut branch = Vec::new();
+        while tip.round > self.delivered.round {
+            branch.push(tip);
+            tip = self.bodies.get(&tip)?.get_block().get_parent_id();
+        }
+        branch.reverse();
+        (tip == self.delivered).then_some(branch)
+    }
+
+    /// Returns the undelivered block `id`, if it and its batch digests are known.
+    pub fn get_full_block(&self, id: BlockId, batches: &dyn BatchView) -> Option<Arc<FullBlock>> {
+        self.complete_block(id, self.bodies.get(&id)?.get_block(), batches)
+    }
+
     /// Returns the next finalized block, in height order.
     pub fn pop_finalized(&mut self, batches: &dyn BatchView) -> Option<Arc<FullBlock>> {
         let round = self.delivered.round + 1;
         let id = BlockId { round, digest: *self.finalized.get(&round)? };
-        let block = self.complete_block(id, self.bodies.get(&id)?.get_block(), batches)?;
+        let block = self.get_full_block(id, batches)?;
         self.delivered = id;
         self.finalized.remove(&round);
         self.bodies = self.bodies.split_off(&BlockId { round: round + 1, digest: Digest::ZERO });
@@ -159,7 +181,7 @@ impl Chain {
             {
                 self.bodies.remove(&id);
             }
-            if newest < self.highest_finalized_round {
+            if newest < self.highest_finalized.round {
                 self.finalized.remove(&newest);
             }
         }

@@ -136,6 +136,12 @@ impl Consensus {
         self.election.get_parent()
     }
 
+    /// Returns the block that is most likely to be finalized with this validator's finalize vote:
+    /// its only vote of the current round, and otherwise the highest notarized block.
+    pub fn get_likely_tip(&self) -> BlockId {
+        self.voter.get_only_vote().unwrap_or(self.get_notarization().block)
+    }
+
     /// Returns the validators that have sent an invalid share, ticket or notarization.
     pub fn get_faulty(&self) -> MemberSet {
         self.verifier.faulty

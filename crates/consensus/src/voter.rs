@@ -91,6 +91,11 @@ impl Voter {
         self.votes.iter().all(|key| key.id == block)
     }
 
+    /// Returns the block that this validator has voted for, if there is exactly one.
+    pub fn get_only_vote(&self) -> Option<BlockId> {
+        self.votes.first().map(|key| key.id).filter(|block| self.may_finalize(*block))
+    }
+
     pub fn record_vote(&mut self, now_us: u64, key: CandidateKey) {
         if self.votes.is_empty() {
             (self.first_vote_at_us, self.split_wait_start_us) = (now_us, now_us);

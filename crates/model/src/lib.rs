@@ -9,6 +9,9 @@
 //!   notarized. That covers every order of tags, every timeout and every message delay.
 //! - It may leave its round on any notarization of that round or a later one. It then sends a
 //!   finalize vote, unless it remembers a vote for the other block.
+//! - It signs a block's header together with its finalize vote, and once it knows that the block
+//!   is finalized. q finalize votes are therefore also a settlement certificate. Peers' early shares
+//!   are their finalize votes, so it takes q of them to make a validator sign without its own.
 //! - One honest validator may lose its disk, any number of times. It takes R from the q lowest answers, the
 //!   Byzantine one being 0, and signs nothing up to round R + 2.
 //!
@@ -29,6 +32,8 @@ pub struct Rules {
     pub quorum: u8,
     /// Whether a vote for one block forbids a finalize vote for the other.
     pub has_finalize_rule: bool,
+    /// The number of peers' early shares on which a validator signs without its own finalize vote.
+    pub cosigning_threshold: u8,
     /// The number of answers that a recovering validator waits for.
     pub answer_count: u8,
     /// A recovering validator signs nothing up to R plus this.
@@ -37,8 +42,13 @@ pub struct Rules {
 
 impl Rules {
     /// The rules that validators follow.
-    pub const PROTOCOL: Self =
-        Self { quorum: 4, has_finalize_rule: true, answer_count: 4, bound_margin: 2 };
+    pub const PROTOCOL: Self = Self {
+        quorum: 4,
+        has_finalize_rule: true,
+        cosigning_threshold: 4,
+        answer_count: 4,
+        bound_margin: 2,
+    };
 }
 
 /// The extent of a search.
@@ -50,8 +60,8 @@ pub struct Scope {
     pub has_disk_loss: bool,
 }
 
-/// Returns the number of reachable states, or one in which a finalized block conflicts with a
-/// notarized block of the same or a later round.
+/// Returns the number of reachable states, or one in which a finalized or certified block conflicts
+/// with a notarized block of the same or a later round.
 pub fn search_states(rules: Rules, scope: Scope) -> Result<usize, State> {
     assert!((1..=MAX_ROUND_COUNT).contains(&scope.round_count), "round_count is out of range");
     let mut state_count = 0;

@@ -92,7 +92,13 @@ impl State {
             (0..2 * scope.round_count).filter(|block| self.votes.has_quorum(*block, rules));
         notarized
             .flat_map(|block| std::iter::successors(Some(block), |block| self.get_parent(*block)))
-            .any(|ancestor| self.finalize_votes.has_quorum(ancestor ^ 1, rules))
+            .any(|ancestor| self.is_certifiable(ancestor ^ 1, rules))
+    }
+
+    /// Returns whether `block` is finalized, or every honest validator may co-sign its header.
+    fn is_certifiable(&self, block: Block, rules: Rules) -> bool {
+        self.finalize_votes.counts[usize::from(block)]
+            >= rules.quorum.min(rules.cosigning_threshold)
     }
 
     pub(crate) fn iter_successors(self, rules: Rules, scope: Scope) -> impl Iterator<Item = Self> {

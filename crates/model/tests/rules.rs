@@ -25,6 +25,14 @@ fn finalize_vote_after_another_vote_forks() {
 }
 
 #[test]
+fn cosigning_on_fewer_than_q_early_shares_forks() {
+    let scope = Scope { has_disk_loss: false, ..SCOPE };
+    for cosigning_threshold in [2, 3] {
+        assert!(search_states(Rules { cosigning_threshold, ..Rules::PROTOCOL }, scope).is_err());
+    }
+}
+
+#[test]
 fn recovery_bound_of_r_plus_1_forks() {
     assert!(search_states(Rules { bound_margin: 1, ..Rules::PROTOCOL }, SCOPE).is_err());
 }

@@ -61,8 +61,8 @@ fn run_executor(
             Ok(Command::Finish) => break,
             Err(mpsc::RecvError) => return Ok(()),
         };
-        if let Some(header) = executor.handle_task(task)? {
-            inbox.push_input(Input::Executed(header));
+        if let Some(result) = executor.handle_task(task)? {
+            inbox.push_input(Input::Executed(result));
         }
         // A closed channel means that a job has failed, which stops the validator.
         if iter::from_fn(|| executor.take_job()).any(|job| jobs.send(job).is_err()) {

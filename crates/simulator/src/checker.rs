@@ -1,11 +1,14 @@
 //! The safety invariants, checked against what validators send and execute.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::successors,
+};
 
-use pelham_store::ExecutionTask;
+use pelham_store::{ExecutionResult, ExecutionTask};
 use pelham_types::{
     BatchName, BlockId, Digest, Header, Height, MemberIndex, MemberSet, Round, TransferId,
-    frame::{AvailabilityMessage, ConsensusMessage, Message},
+    frame::{AvailabilityMessage, ConsensusMessage, Message, ShareKind},
 };
 
 /// A broken promise.
@@ -16,6 +19,10 @@ pub enum Violation {
     Fork(Height),
     #[error("validator {0} sent a finalize vote and voted for another block of round {1}")]
     ConflictingVotes(MemberIndex, Round),
+    #[error("validator {0} sent an early share at height {1} without a finalize vote")]
+    UnboundEarlyShare(MemberIndex, Height),
+    #[error("a block of round {0} was treated as final with fewer than q finalize votes")]
+    FinalizedWithoutQuorum(Round),
     #[error("validator {0} ACKed two digests for {1:?}")]
     ConflictingAcks(MemberIndex, BatchName),
     #[error("a block of round {0} was notarized with fewer than q votes")]
@@ -51,13 +58,20 @@ pub enum Violation {
 /// Everything that validators have sent, across all of their restarts.
 pub(crate) struct Checker {
     quorum: usize,
+    /// The headers of the final chain: those that were committed, or that could be certified.
     headers: BTreeMap<Height, Header>,
+    /// The header of each block that was executed or signed, whether or not it was finalized.
+    block_headers: BTreeMap<BlockId, Header>,
+    parents: BTreeMap<BlockId, BlockId>,
+    final_blocks: BTreeSet<BlockId>,
     voters: BTreeMap<BlockId, MemberSet>,
     finalize_votes: BTreeMap<(Round, MemberIndex), Digest>,
     ackers: BTreeMap<BatchName, BTreeMap<Digest, MemberSet>>,
     header_signers: BTreeMap<Header, MemberSet>,
     /// Notarizations that a validator used, checked once all of that poll's messages are recorded.
     unchecked_parents: BTreeSet<BlockId>,
+    /// Likewise, the shares that it sent.
+    unchecked_shares: Vec<(Header, ShareKind)>,
     pub certified_height: Height,
 }
 
@@ -68,6 +82,10 @@ impl Checker {
         Self {
             quorum,
             headers,
+            block_headers: BTreeMap::new(),
+            parents: BTreeMap::new(),
+            final_blocks: BTreeSet::new(),
+            unchecked_shares: Vec::new(),
             voters,
             finalize_votes,
             ackers,
@@ -83,7 +101,27 @@ impl Checker {
         rounds.chunk_by(Round::eq).filter(|votes| votes.len() >= self.quorum).count() as u64
     }
 
-    pub fn check_header(&mut self, header: Header) -> Result<(), Violation> {
+    pub fn check_result(&mut self, result: ExecutionResult) -> Result<(), Violation> {
+        match result {
+            ExecutionResult::Prepared(header) => self.check_block_header(header),
+            ExecutionResult::Committed(header) => self.check_final_header(header),
+        }
+    }
+
+    fn check_block_header(&mut self, header: Header) -> Result<(), Violation> {
+        let known = self.block_headers.entry(header.get_block_id()).or_insert(header);
+        (*known == header).then_some(()).ok_or(Violation::Fork(header.height))
+    }
+
+    /// Returns the number of headers that honest validators signed and that were then abandoned.
+    pub fn count_abandoned_headers(&self) -> u64 {
+        let is_abandoned =
+            |header: &&Header| self.headers.get(&header.height).is_some_and(|last| last != *header);
+        self.header_signers.keys().filter(is_abandoned).count() as u64
+    }
+
+    fn check_final_header(&mut self, header: Header) -> Result<(), Violation> {
+        self.check_block_header(header)?;
         let known = self.headers.entry(header.height).or_insert(header);
         (*known == header).then_some(()).ok_or(Violation::Fork(header.height))
     }
@@ -99,6 +137,7 @@ impl Checker {
             }
             Message::Consensus(ConsensusMessage::Vote(proposal, _)) => {
                 let block = proposal.block.compute_id();
+                self.parents.insert(block, proposal.block.get_parent_id());
                 self.voters.entry(block).or_default().insert(sender);
                 return self.check_votes(sender, block.round);
             }
@@ -114,11 +153,67 @@ impl Checker {
                     self.check_ack(sender, BatchName { round: *round, author }, digest)?;
                 }
             }
-            Message::HeaderShare(header, _) => {
-                self.header_signers.entry(**header).or_default().insert(sender);
-                return self.check_header(**header);
+            Message::HeaderShare(header, _, kind) => {
+                return self.check_share(sender, **header, *kind);
             }
             _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_share(
+        &mut self,
+        sender: MemberIndex,
+        header: Header,
+        kind: ShareKind,
+    ) -> Result<(), Violation> {
+        self.header_signers.entry(header).or_default().insert(sender);
+        self.unchecked_shares.push((header, kind));
+        if kind == ShareKind::Early
+            && self.finalize_votes.get(&(header.height, sender)) != Some(&header.block_digest)
+        {
+            return Err(Violation::UnboundEarlyShare(sender, header.height));
+        }
+        self.check_block_header(header)
+    }
+
+    /// Checks that `block` or a descendant has q finalize votes, counting those of `presumed`.
+    fn check_finality(&mut self, block: BlockId, presumed: MemberSet) -> Result<(), Violation> {
+        if self.final_blocks.contains(&block) {
+            return Ok(());
+        }
+        let mut finalizers: BTreeMap<BlockId, MemberSet> = BTreeMap::new();
+        for (&(round, sender), &digest) in self.finalize_votes.range((block.round, 0)..) {
+            finalizers.entry(BlockId { round, digest }).or_insert(presumed).insert(sender);
+        }
+        for (finalized, _) in finalizers.iter().filter(|(_, senders)| senders.len() >= self.quorum)
+        {
+            let mut ancestors = successors(Some(*finalized), |id| self.parents.get(id).copied());
+            if ancestors.find(|id| id.round == block.round) == Some(block) {
+                let ancestors = successors(Some(*finalized), |id| self.parents.get(id).copied());
+                let new: Vec<_> =
+                    ancestors.take_while(|id| !self.final_blocks.contains(id)).collect();
+                self.final_blocks.extend(new);
+                return Ok(());
+            }
+        }
+        Err(Violation::FinalizedWithoutQuorum(block.round))
+    }
+
+    /// Checks that final shares are for finalized blocks, and that a header is on the final chain
+    /// as soon as the `byzantine` validators could complete its certificate.
+    pub fn check_shares(
+        &mut self,
+        byzantine: MemberSet,
+        presumed: MemberSet,
+    ) -> Result<(), Violation> {
+        for (header, kind) in std::mem::take(&mut self.unchecked_shares) {
+            let is_certifiable =
+                self.header_signers[&header].len() + byzantine.len() >= self.quorum;
+            if is_certifiable || kind == ShareKind::Final {
+                self.check_finality(header.get_block_id(), presumed)?;
+                self.check_final_header(header)?;
+            }
         }
         Ok(())
     }
@@ -166,9 +261,12 @@ impl Checker {
                     if lacks_quorum(self.header_signers.get(&certified.header)) {
                         return Err(Violation::CertifiedWithoutQuorum(certified.header.height));
                     }
+                    self.check_final_header(certified.header)?;
                     self.certified_height = self.certified_height.max(certified.header.height);
                 }
+                ExecutionTask::Prepare { .. } => {}
                 ExecutionTask::Block { block, .. } => {
+                    self.check_finality(block.block.compute_id(), presumed)?;
                     for id in &block.batches {
                         if lacks_quorum(
                             self.ackers.get(&id.name).and_then(|ackers| ackers.get(&id.digest)),

@@ -5,8 +5,8 @@ use std::{collections::VecDeque, sync::Arc};
 use parking_lot::Mutex;
 use pelham_faultfs::{MemoryFileSystem, Snapshot};
 use pelham_storage::{Access, FileSystem};
-use pelham_store::{ExecutionTask, Executor, Store, StoreError};
-use pelham_types::{Header, Height, Round};
+use pelham_store::{ExecutionResult, ExecutionTask, Executor, Store, StoreError};
+use pelham_types::{Height, Round};
 use pelham_validator::{BundleQueue, Input, Node};
 use rand::{Rng, seq::IndexedRandom};
 
@@ -20,7 +20,7 @@ pub(crate) struct Process {
     pub tasks: VecDeque<ExecutionTask>,
     /// The time of the next scheduled poll.
     pub poll_at_us: u64,
-    /// When the executor last finished a block.
+    /// When the executor last executed a block. Committing a prepared one takes no time.
     pub executed_at_us: u64,
     /// The highest certified height, anywhere, when the process started.
     pub certified_height_at_start: Height,
@@ -141,11 +141,14 @@ impl Machine {
         Some(())
     }
 
-    /// Runs the tasks and background jobs that are due. Returns the new headers, and the time at
+    /// Runs the tasks and background jobs that are due. Returns their results, and the time at
     /// which to continue if tasks remain.
-    pub fn run_tasks(&mut self, now_us: u64) -> Result<(Vec<Header>, Option<u64>), StoreError> {
-        let mut headers = Vec::new();
-        let Some(process) = &mut self.process else { return Ok((headers, None)) };
+    pub fn run_tasks(
+        &mut self,
+        now_us: u64,
+    ) -> Result<(Vec<ExecutionResult>, Option<u64>), StoreError> {
+        let mut results = Vec::new();
+        let Some(process) = &mut self.process else { return Ok((results, None)) };
         loop {
             while !self.are_jobs_suspended
                 && let Some(job) = process.executor.take_job()
@@ -154,11 +157,12 @@ impl Machine {
             }
             let due_us = process.executed_at_us + self.block_execution_us;
             let Some(task) = process.tasks.pop_front_if(|_| due_us <= now_us) else {
-                return Ok((headers, (!process.tasks.is_empty()).then_some(due_us)));
+                return Ok((results, (!process.tasks.is_empty()).then_some(due_us)));
             };
-            if let Some(header) = process.executor.handle_task(task)? {
+            let execution_count = process.executor.get_execution_count();
+            results.extend(process.executor.handle_task(task)?);
+            if process.executor.get_execution_count() > execution_count {
                 process.executed_at_us = now_us;
-                headers.push(header);
             }
         }
     }

@@ -55,6 +55,7 @@ struct Summary {
     stalemate_count: u64,
     round_count: u64,
     finalized_round_count: u64,
+    abandoned_header_count: u64,
     latencies_steps: Vec<f32>,
 }
 
@@ -65,6 +66,7 @@ impl Summary {
         self.stalemate_count += other.stalemate_count;
         self.round_count += other.round_count;
         self.finalized_round_count += other.finalized_round_count;
+        self.abandoned_header_count += other.abandoned_header_count;
         self.latencies_steps.extend(other.latencies_steps);
     }
 
@@ -80,9 +82,10 @@ impl Summary {
         let finalized_percent = 100 * self.finalized_round_count / (*round_count).max(1);
         println!(
             "{:<14} {seed_count:>6} {failed_count:>6} {stalemate_count:>10} {round_count:>8} \
-             {:>8}%  {}",
+             {:>8}% {:>9}  {}",
             format!("{family:?}"),
             finalized_percent.min(100),
+            self.abandoned_header_count,
             percentiles.join(" / ")
         );
     }
@@ -104,6 +107,7 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Result<(Family, Summary), Genes
             stalemate_count: report.has_stalemate.into(),
             round_count: report.certified_height,
             finalized_round_count: report.finalized_round_count,
+            abandoned_header_count: report.abandoned_header_count,
             latencies_steps: report
                 .bundles
                 .iter()
@@ -132,7 +136,8 @@ fn main() -> anyhow::Result<ExitCode> {
         summaries.entry(family).or_default().merge(summary);
     }
     println!(
-        "family          seeds failed stalemates   rounds finalized  steps: p50 / p99 / p99.99 / max"
+        "family          seeds failed stalemates   rounds finalized abandoned  \
+         steps: p50 / p99 / p99.99 / max"
     );
     summaries.iter_mut().for_each(|(family, summary)| summary.print_row(*family));
     let has_failed = summaries.values().any(|summary| summary.failed_count > 0);

@@ -3,7 +3,7 @@
 //! They are planted around the validator, in its genesis, disk, input and output, so that
 //! production code has no switch for them.
 
-use pelham_types::frame::{ConsensusMessage, Message};
+use pelham_types::frame::{ConsensusMessage, Message, ShareKind};
 use pelham_validator::{Input, Output};
 
 /// A bug in every honest validator.
@@ -15,6 +15,10 @@ pub enum PlantedBug {
     SkippedFsync,
     /// A finalize vote follows every notarization, whatever the validator voted for.
     UnconditionalFinalize,
+    /// An early share is sent for every header, whatever the validator voted for.
+    UnconditionalEarlyShare,
+    /// Peers' early shares are taken as final ones, so f + 1 of them cause co-signing.
+    TrustedEarlyShares,
     /// The statements in restart answers are ignored, so an old disk is taken as current.
     IgnoredStatements,
     /// Start-up creates a first log on an empty disk, and ignores statements.
@@ -29,6 +33,9 @@ impl PlantedBug {
     /// `incarnation` is 1 for a validator's first start.
     pub(crate) fn modify_input(self, input: &mut Input, incarnation: u64) {
         let Input::Frame(_, messages) = input else { return };
+        if self == Self::TrustedEarlyShares {
+            set_share_kinds(messages, ShareKind::Final);
+        }
         messages.retain_mut(|message| {
             let Message::RestartAnswer(answer) = message else { return true };
             if matches!(self, Self::IgnoredStatements | Self::FirstLogAtStartup) {
@@ -41,6 +48,11 @@ impl PlantedBug {
     pub(crate) fn modify_output(self, output: &mut Output) {
         match self {
             Self::SingleCatchUp => output.requests.retain(|(id, _, _)| *id < 8),
+            Self::UnconditionalEarlyShare => {
+                for transmission in &mut output.transmissions {
+                    set_share_kinds(&mut transmission.shared, ShareKind::Early);
+                }
+            }
             Self::UnconditionalFinalize => {
                 for transmission in &mut output.transmissions {
                     if let Some(Message::Consensus(ConsensusMessage::Proposal(proposal))) =
@@ -52,6 +64,14 @@ impl PlantedBug {
                 }
             }
             _ => {}
+        }
+    }
+}
+
+fn set_share_kinds(messages: &mut [Message], new_kind: ShareKind) {
+    for message in messages {
+        if let Message::HeaderShare(_, _, kind) = message {
+            *kind = new_kind;
         }
     }
 }

@@ -9,6 +9,8 @@ pub struct Report {
     pub certified_height: Height,
     /// The number of rounds in which q honest validators sent a finalize vote.
     pub finalized_round_count: u64,
+    /// The number of headers that an honest validator signed early, and that were abandoned.
+    pub abandoned_header_count: u64,
     /// Each bundle's times, in the order of certification.
     pub bundles: Vec<BundleTiming>,
     /// Whether the run ended in the restart stalemate, and finished only after it was resolved.

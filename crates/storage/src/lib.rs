@@ -15,5 +15,5 @@ pub mod state_file;
 
 pub use error::{IoContext, Result, StorageError};
 pub use file_system::{Access, DiskFileSystem, File, FileSystem, PAGE_BYTES};
-pub use id_index::{IdIndex, IdIndexConfig, IdIndexReader, IdIndexStatistics, Job};
+pub use id_index::{IdIndex, IdIndexConfig, IdIndexReader, IdIndexStatistics, Job, StagedEntries};
 pub use log::{Log, LogLocation, LogPosition, LogReader, Synced};

@@ -147,12 +147,13 @@ impl Auditor<'_> {
         let is_linked = record.block.get_parent_id() == self.ledger.get_last_block();
         self.require(is_linked, "the block's parent is not the previous block")?;
         for batch in &record.batches {
-            let is_repeat = self.recent_batches.record_inclusion(height, batch.id);
+            let is_repeat = self.recent_batches.contains(&batch.id);
             self.require(is_repeat || !batch.is_skipped, "a new batch was skipped")?;
         }
         let batches = self.check_batches(&record.list_executed_batches())?;
         self.check_signatures(&batches)?;
         let bundles = iter_bundles(&batches);
+        self.recent_batches.record_block(height, record.batches.iter().map(|batch| batch.id));
         let execution = self.ledger.execute_block(&record.block, bundles, &mut self.index)?;
         self.require(execution.header == summary.header, "the header differs from the replay")?;
         self.check_totals(&execution.entries)?;

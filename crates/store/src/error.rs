@@ -28,8 +28,8 @@ pub enum StoreError {
     )]
     WrongValidator { found: MemberIndex, expected: MemberIndex },
     #[error(
-        "the task for height {height} does not extend the last executed block {last_block:?} with \
-         the batches that its block lists"
+        "the task for height {height} does not extend the last executed block {last_block:?}, or a \
+         prepared one, with the batches that its block lists"
     )]
     InvalidTask { height: Height, last_block: BlockId },
     #[error(

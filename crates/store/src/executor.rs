@@ -2,15 +2,14 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use pelham_ledger::TransferIndex;
-use pelham_storage::{IdIndex, Job, LogPosition, StorageError};
-use pelham_types::{Bundle, CertifiedHeader, FullBlock, Header, Height, MemberIndex, TransferId};
+use pelham_storage::{IdIndex, Job, LogPosition};
+use pelham_types::{BlockId, CertifiedHeader, FullBlock, Header, Height};
 
 use crate::{
     Checkpoint, ExecutedBlock, Store, StoreConfig, StoreError, StoredBatch,
+    branch::{Branch, PreparedBlock},
     checkpoint::SavedState,
     error::Result,
-    executed_block::iter_bundles,
     history::{BatchReference, HistoryWriter},
     recent_batches::RecentBatches,
 };
@@ -21,7 +20,15 @@ const MAX_EARLY_CERTIFICATES: usize = 8192;
 /// Work for the [`Executor`].
 #[derive(Clone, Debug)]
 pub enum ExecutionTask {
-    /// The next finalized block.
+    /// A block that may never be finalized, whose parent is prepared or is the last finalized
+    /// block. It replaces the prepared blocks above that parent. The caller bounds their number.
+    Prepare {
+        /// The block.
+        block: Arc<FullBlock>,
+        /// The block's batches, in its order.
+        batches: Vec<StoredBatch>,
+    },
+    /// The next finalized block. Unless it is the first prepared block, all of those are dropped.
     Block {
         /// The block.
         block: Arc<FullBlock>,
@@ -34,12 +41,23 @@ pub enum ExecutionTask {
     Certificate(CertifiedHeader),
 }
 
+/// The header that a task produced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExecutionResult {
+    /// The header that the block has if it is finalized.
+    Prepared(Header),
+    /// The header of a finalized block, which is now in the store.
+    Committed(Header),
+}
+
 /// Executes blocks and records certificates. After an error it must be dropped.
 pub struct Executor {
     store: Arc<Store>,
     config: StoreConfig,
     state: SavedState,
-    index: DiskIndex,
+    index: IdIndex,
+    branch: Branch,
+    execution_count: u64,
     /// False until the first block, because restoring reads the log, which is attached later.
     has_restored_ids: bool,
     history_writer: HistoryWriter,
@@ -54,8 +72,6 @@ pub struct StoreJob {
     job: Job,
 }
 
-struct DiskIndex(IdIndex);
-
 impl Executor {
     pub(crate) fn open(
         store: Arc<Store>,
@@ -69,7 +85,9 @@ impl Executor {
             store,
             config,
             state,
-            index: DiskIndex(index),
+            index,
+            branch: Branch::default(),
+            execution_count: 0,
             has_restored_ids: false,
             recent_batches: RecentBatches::default(),
             early_certificates: BTreeMap::new(),
@@ -82,11 +100,20 @@ impl Executor {
         Checkpoint { block: ledger.get_last_block(), replay_position: *replay_position }
     }
 
+    /// Returns the number of times that a block was executed, tentatively or not.
+    pub fn get_execution_count(&self) -> u64 {
+        self.execution_count
+    }
+
     /// Carries out `task`, and returns the header if it was a block.
-    pub fn handle_task(&mut self, task: ExecutionTask) -> Result<Option<Header>> {
+    pub fn handle_task(&mut self, task: ExecutionTask) -> Result<Option<ExecutionResult>> {
         self.store.clone().detect_damage(|| match task {
+            ExecutionTask::Prepare { block, batches } => {
+                Ok(Some(ExecutionResult::Prepared(self.prepare_block(&block, &batches)?)))
+            }
             ExecutionTask::Block { block, batches, replay_position } => {
-                self.handle_block(&block, batches, replay_position).map(Some)
+                let header = self.handle_block(&block, batches, replay_position)?;
+                Ok(Some(ExecutionResult::Committed(header)))
             }
             ExecutionTask::Certificate(certified) => {
                 self.handle_certificate(certified).map(|()| None)
@@ -97,13 +124,13 @@ impl Executor {
     /// Queues a checkpoint of the current state. The next [`StoreJob`] makes it durable.
     pub fn start_checkpoint(&mut self) -> Result<()> {
         let store = self.store.clone();
-        Ok(self.index.0.checkpoint(self.state.encode(), move || store.history.sync_files())?)
+        Ok(self.index.checkpoint(self.state.encode(), move || store.history.sync_files())?)
     }
 
     /// Returns the pending disk work, unless there is none or an earlier job is still running.
     /// Call it after each task.
     pub fn take_job(&mut self) -> Option<StoreJob> {
-        Some(StoreJob { job: self.index.0.take_job()?, store: self.store.clone() })
+        Some(StoreJob { job: self.index.take_job()?, store: self.store.clone() })
     }
 
     fn handle_block(
@@ -112,18 +139,20 @@ impl Executor {
         mut batches: Vec<StoredBatch>,
         replay_position: LogPosition,
     ) -> Result<Header> {
-        let (height, last_block) = (block.block.round, self.state.ledger.get_last_block());
-        if block.block.get_parent_id() != last_block
-            || !batches.iter().map(|batch| &batch.id).eq(&block.batches)
-        {
-            return Err(StoreError::InvalidTask { height, last_block });
-        }
+        let id = block.block.compute_id();
+        self.check_task(block, &batches, self.state.ledger.get_last_block())?;
+        let prepared = match self.branch.pop_block(id) {
+            Some(prepared) => prepared,
+            None => {
+                self.prepare_block(block, &batches)?;
+                self.branch.pop_block(id).expect("the block has replaced the branch")
+            }
+        };
         self.adopt_late_chunks(&mut batches);
-        self.retain_recent_ids(height)?;
         let previous_interval = self.compute_checkpoint_interval();
-        let header = self.execute_block(block, batches)?;
+        let header = self.commit_block(block, &batches, prepared)?;
         self.state.replay_position = replay_position;
-        if let Some(certified) = self.early_certificates.remove(&height) {
+        if let Some(certified) = self.early_certificates.remove(&header.height) {
             self.handle_certificate(certified)?;
         }
         if self.compute_checkpoint_interval() > previous_interval {
@@ -142,12 +171,13 @@ impl Executor {
         (phase + blocks + entries) as u64
     }
 
-    /// Keeps in memory the IDs that the block at `height` and later ones may repeat.
-    fn retain_recent_ids(&mut self, height: Height) -> Result<()> {
+    /// Keeps in memory the IDs that the next blocks may repeat.
+    fn retain_recent_ids(&mut self) -> Result<()> {
+        let height = self.state.get_executed_height() + 1;
         if !std::mem::replace(&mut self.has_restored_ids, true) {
-            self.index.0.restore_retained(self.store.iter_retained_ids(height));
+            self.index.restore_retained(self.store.iter_retained_ids(height));
         }
-        self.index.0.retain_values_from(self.store.get_first_retained_sequence(height)?);
+        self.index.retain_values_from(self.store.get_first_retained_sequence(height)?);
         Ok(())
     }
 
@@ -161,21 +191,57 @@ impl Executor {
         }
     }
 
-    fn execute_block(&mut self, block: &FullBlock, batches: Vec<StoredBatch>) -> Result<Header> {
-        let (block, ledger) = (&block.block, &mut self.state.ledger);
-        let (mut references, mut executed) = (Vec::with_capacity(batches.len()), Vec::new());
-        for batch in batches {
-            let StoredBatch { id, location, has_chunks, .. } = batch;
-            let is_skipped = self.recent_batches.record_inclusion(block.round, id);
-            references.push(BatchReference { id, location, has_chunks, is_skipped });
-            executed.extend((!is_skipped).then_some(batch));
-        }
-        let contents = self.store.load_batches(&executed)?;
-        let execution = ledger.execute_block(block, iter_bundles(&contents), &mut self.index)?;
+    /// Checks that `block` is a child of `parent` and lists `batches`.
+    fn check_task(
+        &self,
+        block: &FullBlock,
+        batches: &[StoredBatch],
+        parent: BlockId,
+    ) -> Result<()> {
+        let is_valid = block.block.get_parent_id() == parent
+            && batches.iter().map(|batch| &batch.id).eq(&block.batches);
+        let (height, last_block) = (block.block.round, self.state.ledger.get_last_block());
+        is_valid.then_some(()).ok_or(StoreError::InvalidTask { height, last_block })
+    }
+
+    /// Executes `block` in memory, and makes it the last block of the branch.
+    fn prepare_block(&mut self, block: &FullBlock, batches: &[StoredBatch]) -> Result<Header> {
+        self.branch.drop_blocks_from(block.block.round);
+        let parent = self.branch.get_ledger(&self.state.ledger).get_last_block();
+        self.check_task(block, batches, parent)?;
+        self.retain_recent_ids()?;
+        let is_new = |batch: &&StoredBatch| {
+            !self.recent_batches.contains(&batch.id) && !self.branch.has_executed(&batch.id)
+        };
+        let new_batches: Vec<_> = batches.iter().filter(is_new).cloned().collect();
+        let contents = self.store.load_batches(&new_batches)?;
+        let batch_ids = new_batches.iter().map(|batch| batch.id).collect();
+        self.execution_count += 1;
+        self.branch.push_block(&self.state.ledger, &mut self.index, block, batch_ids, contents)
+    }
+
+    /// Writes the results of `block` to the index and the history, and shows them to readers.
+    fn commit_block(
+        &mut self,
+        block: &FullBlock,
+        batches: &[StoredBatch],
+        prepared: PreparedBlock,
+    ) -> Result<Header> {
+        let build_reference = |&StoredBatch { id, location, has_chunks, .. }| BatchReference {
+            id,
+            location,
+            has_chunks,
+            is_skipped: !prepared.has_executed(&id),
+        };
+        let references = batches.iter().map(build_reference).collect();
+        let PreparedBlock { ledger, execution, new_ids, contents, .. } = prepared;
         let (header, balances) = (execution.header, ledger.get_balances().clone());
-        let history = &self.store.history;
+        self.state.ledger = ledger;
+        self.recent_batches.record_block(header.height, block.batches.iter().copied());
+        self.index.commit_staged(new_ids)?;
+        let (history, block) = (&self.store.history, &block.block);
         self.history_writer.append_block(history, block, references, &execution, &balances)?;
-        self.index.0.publish();
+        self.index.publish();
         self.store.publish_block(ExecutedBlock::new(execution, &contents, Some(balances)));
         Ok(header)
     }
@@ -210,23 +276,5 @@ impl StoreJob {
     /// Works until nothing is pending. An error must stop the validator.
     pub fn run(self) -> Result<()> {
         self.store.detect_damage(|| Ok(self.job.run()?))
-    }
-}
-
-impl TransferIndex for DiskIndex {
-    type Error = StorageError;
-
-    fn insert_if_absent(
-        &mut self,
-        debtor: MemberIndex,
-        id: TransferId,
-        sequence: u64,
-    ) -> pelham_storage::Result<bool> {
-        self.0.insert_if_absent(debtor, id.as_u128(), sequence)
-    }
-
-    fn prefetch_bundle(&mut self, bundle: &Bundle) {
-        let ids = bundle.instructions.iter().map(|instruction| instruction.id.as_u128());
-        self.0.prefetch_ids(bundle.debtor, ids);
     }
 }

@@ -9,6 +9,8 @@
 //! - The files are synced only by checkpoints. After a crash the store reopens at its last
 //!   checkpoint, and the validator feeds it the later blocks again. Opening reads a constant
 //!   amount of data, and all caches have a size limit.
+//! - Execution has two phases. *Preparing* a block computes its results in memory, and may precede
+//!   its finalization. Only *committing* it changes the index, the files and what reads return.
 //! - A *certified* height has been executed here, and it or a later executed height has a
 //!   certificate. Reads for clients never go above it.
 //!
@@ -18,6 +20,7 @@
 
 mod audit;
 mod batch_record;
+mod branch;
 mod cache;
 mod checkpoint;
 mod error;
@@ -44,7 +47,7 @@ pub use cache::BoundedCache;
 pub use checkpoint::Checkpoint;
 pub use error::StoreError;
 pub use executed_block::{ExecutedBlock, ExecutedBundle, PayloadCommitment};
-pub use executor::{ExecutionTask, Executor, StoreJob};
+pub use executor::{ExecutionResult, ExecutionTask, Executor, StoreJob};
 pub use open::{StoreConfig, discard_store, open_store, open_store_with_config};
 pub use peer_requests::{MAX_RESPONSE_BYTES, ResponseBudget};
 pub use repair::{MissingBatch, RepairedBatch};

@@ -11,11 +11,16 @@ use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, Height};
 pub struct RecentBatches(BTreeSet<BatchId>);
 
 impl RecentBatches {
-    /// Records that the block at `height` includes `id`, and returns whether an earlier one did.
-    pub fn record_inclusion(&mut self, height: Height, id: BatchId) -> bool {
-        while self.0.first().is_some_and(|old| old.name.round + BATCH_WINDOW_ROUNDS < height) {
+    /// Returns whether a committed block included `id`.
+    pub fn contains(&self, id: &BatchId) -> bool {
+        self.0.contains(id)
+    }
+
+    /// Records that the block at `height` includes `ids`.
+    pub fn record_block(&mut self, height: Height, ids: impl Iterator<Item = BatchId>) {
+        self.0.extend(ids);
+        while self.0.first().is_some_and(|old| old.name.round + BATCH_WINDOW_ROUNDS <= height) {
             self.0.pop_first();
         }
-        !self.0.insert(id)
     }
 }

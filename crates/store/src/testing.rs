@@ -14,8 +14,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    ExecutionTask, Executor, LOG_NAME, Store, StoreConfig, StoredBatch, decode_batch_record_id,
-    encode_batch_record, error::Result, open_store_with_config,
+    ExecutionResult, ExecutionTask, Executor, LOG_NAME, Store, StoreConfig, StoredBatch,
+    decode_batch_record_id, encode_batch_record, error::Result, open_store_with_config,
 };
 
 /// The currency of the generated transfers.
@@ -57,6 +57,7 @@ pub struct TestChain {
     blocks: Vec<TestBlock>,
     ledger: Ledger,
     index: MemoryIndex,
+    seed: u64,
     rng: ChaCha8Rng,
 }
 
@@ -79,7 +80,18 @@ impl TestChain {
         let keys = DevelopmentNetwork::generate(bounds, &mut rng);
         let network = Arc::new(Network::new(keys.genesis.clone()).expect("a valid genesis"));
         let (ledger, index) = (Ledger::new(&network), MemoryIndex::default());
-        Self { keys, network, blocks: Vec::new(), ledger, index, rng }
+        Self { keys, network, blocks: Vec::new(), ledger, index, seed, rng }
+    }
+
+    /// Returns a chain with the same blocks up to `height`, whose later ones are drawn from `seed`.
+    /// Those blocks must not repeat a batch.
+    pub fn copy_prefix(&self, height: Height, seed: u64) -> Self {
+        let mut chain = Self::new(self.network.bounds.validator_count, self.seed);
+        chain.rng = ChaCha8Rng::seed_from_u64(seed);
+        for block in &self.blocks[..height as usize] {
+            chain.add_block(block.batches.iter().map(|(_, bundles)| bundles.clone()).collect());
+        }
+        chain
     }
 
     /// Returns the height of the last block.
@@ -232,10 +244,10 @@ impl TestValidator {
     }
 
     /// Carries out `task` and the job that follows from it.
-    pub fn run_task(&mut self, task: ExecutionTask) -> Result<Option<Header>> {
-        let header = self.executor.handle_task(task)?;
+    pub fn run_task(&mut self, task: ExecutionTask) -> Result<Option<ExecutionResult>> {
+        let result = self.executor.handle_task(task)?;
         self.executor.take_job().map_or(Ok(()), |job| job.run())?;
-        Ok(header)
+        Ok(result)
     }
 
     /// Executes `heights`, and asserts that the headers equal the chain's.
@@ -247,7 +259,7 @@ impl TestValidator {
     ) -> Result<()> {
         for block in heights.map(|height| chain.get_block(height)) {
             let task = self.log_block(block, has_chunks)?;
-            assert_eq!(self.run_task(task)?, Some(block.header));
+            assert_eq!(self.run_task(task)?, Some(ExecutionResult::Committed(block.header)));
         }
         Ok(())
     }

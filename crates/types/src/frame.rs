@@ -23,7 +23,7 @@ pub enum Message {
     /// Dissemination of batches.
     Availability(AvailabilityMessage),
     /// The sender's signature share on a header.
-    HeaderShare(Box<Header>, SignatureShare),
+    HeaderShare(Box<Header>, SignatureShare, ShareKind),
     /// The sender's highest settlement certificate.
     Certified(Box<CertifiedHeader>),
     /// The sender's statement on the votes and finalize votes before it in this frame.
@@ -32,6 +32,15 @@ pub enum Message {
     RestartQuery(u128),
     /// The answer to a [`Message::RestartQuery`].
     RestartAnswer(Box<RestartAnswer>),
+}
+
+/// Why a validator signed a header. Both kinds are the same signature, and combine with each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum ShareKind {
+    /// The sender has sent a finalize vote for the header's block, which may yet be abandoned.
+    Early,
+    /// The sender knows that the header's block is finalized.
+    Final,
 }
 
 /// A message of the agreement protocol.

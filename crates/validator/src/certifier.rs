@@ -1,9 +1,8 @@
 //! Signs headers and combines settlement certificates.
 //!
-//! A validator signs the headers that it has computed. It also co-signs a header that f + 1 peers
-//! have signed, because one of them is honest: otherwise certificates would stop whenever the
-//! attacker swaps a current validator for one that is behind on execution. It halts if its own
-//! result later differs.
+//! [`SigningState`] decides what is signed. Shares of both kinds count toward a certificate, but
+//! only f + 1 final ones prove that a block is finalized. A validator halts if its own result
+//! differs from a header that f + 1 validators have signed for the same block.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -13,17 +12,21 @@ use std::{
 use pelham_consensus::ShareSet;
 use pelham_crypto::threshold::SignatureShare;
 use pelham_types::{
-    CertifiedHeader, Cryptography, Header, Height, MemberIndex, MemberSet, Network, frame::Message,
+    CertifiedHeader, Cryptography, Header, Height, MemberIndex, MemberSet, Network,
+    frame::{Message, ShareKind},
 };
 
-use crate::ValidatorError;
+use crate::{ValidatorError, signing::SigningState};
 
 /// The number of each validator's most recent shares that are kept.
 const SHARES_PER_VALIDATOR: usize = 16;
-/// After a burst of blocks only the newest are signed. A later certificate covers the others.
-const MAX_SHARES_PER_FRAME: usize = 4;
-/// Bounds the headers kept for comparison. The executor also compares every certified header.
-const MAX_KNOWN_HEADERS: usize = 256;
+
+/// The shares on one header.
+#[derive(Default)]
+struct HeaderShares {
+    all: ShareSet,
+    final_signers: MemberSet,
+}
 
 /// The header shares and certificates of one validator.
 pub(crate) struct Certifier {
@@ -31,17 +34,14 @@ pub(crate) struct Certifier {
     own_index: MemberIndex,
     cryptography: Arc<dyn Cryptography>,
     /// The shares on headers above the highest certificate.
-    shares: BTreeMap<Header, ShareSet>,
+    shares: BTreeMap<Header, HeaderShares>,
     /// Each validator's most recent shares, oldest first.
     recent_shares: Vec<VecDeque<(Header, SignatureShare)>>,
-    /// Headers that this validator computed or that f + 1 validators signed.
-    known_headers: BTreeMap<Height, Header>,
-    unsigned: BTreeMap<Height, Header>,
+    pub signing: SigningState,
     /// Each peer's latest certificate, unverified.
     claims: BTreeMap<MemberIndex, CertifiedHeader>,
     highest: Option<CertifiedHeader>,
     is_highest_sent: bool,
-    diverged_height: Option<Height>,
     faulty: MemberSet,
 }
 
@@ -57,12 +57,10 @@ impl Certifier {
             own_index,
             cryptography,
             shares: BTreeMap::new(),
-            known_headers: BTreeMap::new(),
-            unsigned: BTreeMap::new(),
+            signing: SigningState::default(),
             claims: BTreeMap::new(),
             highest: None,
             is_highest_sent: true,
-            diverged_height: None,
             faulty: MemberSet::default(),
         }
     }
@@ -77,47 +75,36 @@ impl Certifier {
 
     /// Fails if this validator's result contradicts that of f + 1 validators.
     pub fn check_divergence(&self) -> Result<(), ValidatorError> {
-        self.diverged_height.map_or(Ok(()), |height| Err(ValidatorError::Diverged(height)))
+        self.signing.diverged_height.map_or(Ok(()), |height| Err(ValidatorError::Diverged(height)))
     }
 
-    /// Queues a header that an honest validator has computed, for signing.
-    pub fn add_known_header(&mut self, header: Header) {
-        match self.known_headers.insert(header.height, header) {
-            Some(known) if known != header => self.diverged_height = Some(header.height),
-            None if header.height > self.get_certified_height() => {
-                self.unsigned.insert(header.height, header);
-            }
-            _ => {}
-        }
-        if self.known_headers.len() > MAX_KNOWN_HEADERS {
-            self.known_headers.pop_first();
-        }
-        if self.unsigned.len() > MAX_SHARES_PER_FRAME {
-            self.unsigned.pop_first();
-        }
-    }
-
-    /// Records a share. Returns whether it is the one that gives `header` f + 1 signers.
+    /// Records a share. Returns whether it is the one that gives `header` f + 1 final shares.
     pub fn add_share(
         &mut self,
         signer: MemberIndex,
         header: Header,
         share: SignatureShare,
+        kind: ShareKind,
     ) -> bool {
         if header.height <= self.get_certified_height() {
             return false;
         }
+        let weak_quorum = self.network.bounds.get_weak_quorum();
         let shares = self.shares.entry(header).or_default();
-        if !shares.insert(signer, share) {
-            return false;
+        let is_finalized = kind == ShareKind::Final
+            && shares.final_signers.insert(signer)
+            && shares.final_signers.len() == weak_quorum;
+        if shares.all.insert(signer, share) {
+            if shares.all.get_signers().len() == weak_quorum {
+                self.signing.add_header(header);
+            }
+            self.recent_shares[usize::from(signer)].push_back((header, share));
+            self.evict_oldest_share(signer);
         }
-        let is_supported = shares.get_signers().len() == self.network.bounds.get_weak_quorum();
-        self.recent_shares[usize::from(signer)].push_back((header, share));
-        self.evict_oldest_share(signer);
-        if is_supported {
-            self.add_known_header(header);
+        if is_finalized {
+            self.signing.add_finalized(header.get_block_id());
         }
-        is_supported
+        is_finalized
     }
 
     fn evict_oldest_share(&mut self, signer: MemberIndex) {
@@ -126,8 +113,9 @@ impl Certifier {
             && let Some((header, _)) = recent.pop_front()
             && let Some(shares) = self.shares.get_mut(&header)
         {
-            shares.remove(signer);
-            if shares.get_signers().is_empty() {
+            shares.all.remove(signer);
+            shares.final_signers.remove(signer);
+            if shares.all.get_signers().is_empty() {
                 self.shares.remove(&header);
             }
         }
@@ -147,8 +135,8 @@ impl Certifier {
 
     /// Returns whether [`Certifier::poll_certificate`] has anything to try.
     pub fn has_work(&self) -> bool {
-        let has_quorum = |shares: &ShareSet| {
-            shares.get_signers().subtract(&self.faulty).len() >= self.network.bounds.quorum
+        let has_quorum = |shares: &HeaderShares| {
+            shares.all.get_signers().subtract(&self.faulty).len() >= self.network.bounds.quorum
         };
         !self.claims.is_empty() || self.shares.values().any(has_quorum)
     }
@@ -161,7 +149,6 @@ impl Certifier {
         (self.highest, self.is_highest_sent) = (Some(certified), false);
         self.shares.retain(|header, _| header.height > height);
         self.claims.retain(|_, claim| claim.header.height > height);
-        self.unsigned = self.unsigned.split_off(&(height + 1));
         Some(certified)
     }
 
@@ -180,36 +167,53 @@ impl Certifier {
     fn combine_highest_header(&mut self) -> Option<CertifiedHeader> {
         let quorum = self.network.bounds.quorum;
         let complete =
-            self.shares.iter_mut().filter(|(_, shares)| shares.get_signers().len() >= quorum);
+            self.shares.iter_mut().filter(|(_, shares)| shares.all.get_signers().len() >= quorum);
         complete.rev().find_map(|(&header, shares)| {
             let message = header.compute_digest(&self.network.id);
             let certificate =
-                shares.combine(&*self.cryptography, &message, quorum, &mut self.faulty)?;
+                shares.all.combine(&*self.cryptography, &message, quorum, &mut self.faulty)?;
             Some(CertifiedHeader { header, certificate })
         })
     }
 
     pub fn has_unsent_messages(&self) -> bool {
-        !self.unsigned.is_empty() || !self.is_highest_sent
+        self.signing.has_unsent_share(self.get_certified_height()) || !self.is_highest_sent
     }
 
-    /// Signs the queued headers, and returns the shares and any new certificate.
+    /// Returns whether a share missed the frame of its finalize vote, and is still needed.
+    pub fn has_late_share(&self) -> bool {
+        self.signing.has_late_share(self.get_certified_height()) && !self.has_work()
+    }
+
+    /// Returns any new certificate, and the shares that have become allowed.
     pub fn take_messages(&mut self) -> Vec<Message> {
         let is_sent = std::mem::replace(&mut self.is_highest_sent, true);
         let mut messages = Vec::from_iter(self.build_certificate_message().filter(|_| !is_sent));
-        for header in std::mem::take(&mut self.unsigned).into_values() {
-            let share = self.cryptography.sign_share(&header.compute_digest(&self.network.id));
-            self.add_share(self.own_index, header, share);
-            messages.push(Message::HeaderShare(Box::new(header), share));
+        for (header, kind) in self.signing.take_unsent_shares(self.get_certified_height()) {
+            let share = self.sign_header(&header);
+            self.add_share(self.own_index, header, share, kind);
+            messages.push(Message::HeaderShare(Box::new(header), share, kind));
         }
         messages
+    }
+
+    /// Returns the own share on `header`. A final share reuses the signature of the early one.
+    fn sign_header(&self, header: &Header) -> SignatureShare {
+        let mut own_shares = self.recent_shares[usize::from(self.own_index)].iter();
+        match own_shares.find(|(signed, _)| signed == header) {
+            Some((_, share)) => *share,
+            None => self.cryptography.sign_share(&header.compute_digest(&self.network.id)),
+        }
     }
 
     /// Returns the highest certificate and the own shares above it, for a reconnected peer.
     pub fn list_current_messages(&self) -> Vec<Message> {
         let own_shares = self.recent_shares[usize::from(self.own_index)].iter();
         let pending = own_shares.filter(|(header, _)| header.height > self.get_certified_height());
-        let pending = pending.map(|&(header, share)| Message::HeaderShare(Box::new(header), share));
+        let pending = pending.filter_map(|&(header, share)| {
+            let kind = self.signing.get_allowed_kind(header.get_block_id())?;
+            Some(Message::HeaderShare(Box::new(header), share, kind))
+        });
         self.build_certificate_message().into_iter().chain(pending).collect()
     }
 

@@ -1,9 +1,14 @@
-//! Holds finalized blocks until their batches are on disk and the executor has room.
+//! Holds finalized blocks until their batches are on disk and the executor has room, and
+//! chooses the blocks that it executes before they are finalized.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
+use pelham_consensus::{BatchView, Chain};
 use pelham_store::{ExecutionTask, Store};
-use pelham_types::{BatchId, FullBlock, Height};
+use pelham_types::{BatchId, BlockId, FullBlock, Height};
 
 use crate::log::ValidatorLog;
 
@@ -13,6 +18,11 @@ const MAX_QUEUED_BLOCKS: usize = 256;
 const FETCH_WINDOW_BLOCKS: usize = 24;
 /// The most blocks that the executor holds.
 const MAX_DISPATCHED_BLOCKS: u64 = 8;
+/// The highest prepared block is at most this far above the executed height.
+const MAX_PREPARED_DEPTH: u64 = 12;
+/// Bounds the work that Byzantine proposers can waste. Two cover a validator's first vote and the
+/// block that is notarized in its place.
+const MAX_PREPARATIONS_PER_HEIGHT: u8 = 2;
 
 /// Finalized blocks, in height order, on their way to the executor.
 pub(crate) struct ExecutionQueue {
@@ -20,6 +30,9 @@ pub(crate) struct ExecutionQueue {
     blocks: VecDeque<Arc<FullBlock>>,
     /// The number of leading `blocks` whose missing batches have been reported.
     checked_count: usize,
+    /// The executor's branch of prepared blocks, from the height after `dispatched_height`.
+    prepared: VecDeque<BlockId>,
+    preparation_counts: BTreeMap<Height, u8>,
     pub dispatched_height: Height,
     pub executed_height: Height,
     /// The highest queued or executed block that includes a batch.
@@ -32,6 +45,8 @@ impl ExecutionQueue {
             store,
             blocks: VecDeque::new(),
             checked_count: 0,
+            prepared: VecDeque::new(),
+            preparation_counts: BTreeMap::new(),
             dispatched_height: executed_height,
             executed_height,
             last_nonempty_height: 0,
@@ -70,6 +85,10 @@ impl ExecutionQueue {
             self.blocks.pop_front();
             self.checked_count = self.checked_count.saturating_sub(1);
             self.dispatched_height = block.block.round;
+            self.preparation_counts.remove(&self.dispatched_height);
+            if self.prepared.pop_front().is_some_and(|id| id != block.block.compute_id()) {
+                self.prepared.clear();
+            }
             let replay_position = log.advance_replay_position(self.dispatched_height);
             tasks.push(ExecutionTask::Block { block, batches, replay_position });
         }
@@ -82,6 +101,40 @@ impl ExecutionQueue {
             let mut stored = block.batches.iter().zip(self.store.get_batches(&block.batches));
             stored.all(|(id, stored)| stored.is_some() || log.has_unsynced_batch(*id))
         })
+    }
+
+    /// Appends a task for each block up to `tip` that is not prepared, as far as their batches are
+    /// stored. Finalized blocks go first, so nothing is prepared while one waits.
+    pub fn prepare_blocks(
+        &mut self,
+        chain: &Chain,
+        tip: BlockId,
+        available: &dyn BatchView,
+        tasks: &mut Vec<ExecutionTask>,
+    ) {
+        if !self.blocks.is_empty()
+            || tip.round > self.executed_height + MAX_PREPARED_DEPTH
+            || self.prepared.contains(&tip)
+        {
+            return;
+        }
+        for (depth, id) in chain.list_branch(tip).into_iter().flatten().enumerate() {
+            if self.prepared.get(depth) == Some(&id) {
+                continue;
+            }
+            let count = self.preparation_counts.entry(id.round).or_default();
+            if *count < MAX_PREPARATIONS_PER_HEIGHT
+                && let Some(block) = chain.get_full_block(id, available)
+                && let Some(batches) = self.store.get_batches(&block.batches).into_iter().collect()
+            {
+                *count += 1;
+                self.prepared.truncate(depth);
+                self.prepared.push_back(id);
+                tasks.push(ExecutionTask::Prepare { block, batches });
+            } else {
+                return;
+            }
+        }
     }
 
     /// Returns the missing batches of the blocks that have entered the fetch window, each once.

@@ -5,7 +5,8 @@
 //! [`pelham_storage::FileSystem`], so the simulator runs the same code as a real process.
 //!
 //! A validator sends one frame to each peer when a consensus step completes, and at most one step
-//! per tick. Batches, ACKs, READYs and header shares travel in those frames.
+//! per tick. Batches, ACKs, READYs and header shares travel in those frames. A header share
+//! that misses the frame of its finalize vote gets a frame of its own.
 
 #![forbid(unsafe_code)]
 
@@ -19,6 +20,7 @@ mod outbox;
 mod peer_selector;
 mod restart;
 mod settings;
+mod signing;
 mod startup;
 mod statements;
 mod validator;

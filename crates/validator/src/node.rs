@@ -1,8 +1,8 @@
 //! The interface between a validator and its driver: the process runtime or the simulator.
 
-use pelham_store::ExecutionTask;
+use pelham_store::{ExecutionResult, ExecutionTask};
 use pelham_types::{
-    BatchId, Evidence, Header, Height, MemberIndex, MemberSet, Round,
+    BatchId, Evidence, Height, MemberIndex, MemberSet, Round,
     frame::Message,
     peer_protocol::{PeerRequest, PeerResponse},
 };
@@ -31,8 +31,8 @@ pub enum Input {
     LinkUp(MemberIndex),
     /// A peer is unreachable until the next `LinkUp`.
     LinkDown(MemberIndex),
-    /// The executor finished a block.
-    Executed(Header),
+    /// The executor prepared or committed a block.
+    Executed(ExecutionResult),
     /// A peer answered a bulk request.
     Response(RequestId, PeerResponse),
 }

@@ -36,7 +36,7 @@ impl Behavior for BadShares {
         }
         match &mut parcel.message {
             Message::Consensus(ConsensusMessage::Vote(_, share))
-            | Message::HeaderShare(_, share) => {
+            | Message::HeaderShare(_, share, _) => {
                 *share = coalition.cryptography.sign_share(&Digest(rng.random()));
             }
             Message::Consensus(ConsensusMessage::Proposal(proposal)) if has_bad_ticket => {

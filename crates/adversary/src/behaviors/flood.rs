@@ -10,7 +10,7 @@ use pelham_crypto::erasure::EncodedData;
 use pelham_types::{
     Batch, BatchName, BlockId, Bundle, Digest, EncodedBundle, Header, Height, Instruction,
     MemberIndex, MemberSet, Round, TransferId,
-    frame::{AvailabilityMessage, ConsensusMessage, Message},
+    frame::{AvailabilityMessage, ConsensusMessage, Message, ShareKind},
     peer_protocol::PeerRequest,
 };
 use rand::Rng;
@@ -112,7 +112,7 @@ fn build_future_messages(context: &mut Context, round: Round) -> Vec<Message> {
                 round,
                 digests: vec![(0, digest); 8],
             }),
-            Message::HeaderShare(Box::new(header), share),
+            Message::HeaderShare(Box::new(header), share, ShareKind::Final),
         ]
     };
     (0..FUTURE_MESSAGE_COUNT)

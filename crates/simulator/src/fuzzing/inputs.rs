@@ -57,8 +57,8 @@ fn replay_inputs(hostile_inputs: Vec<(usize, Input)>, final_poll_count: usize) -
 
 fn poll_validator(validator: &mut Validator, executor: &mut Executor, now: Now) {
     for task in validator.poll_output(now).expect("a peer cannot stop a validator").tasks {
-        if let Some(header) = executor.handle_task(task).expect("a peer cannot stop an executor") {
-            validator.handle_input(now, Input::Executed(header));
+        if let Some(result) = executor.handle_task(task).expect("a peer cannot stop an executor") {
+            validator.handle_input(now, Input::Executed(result));
         }
     }
 }

@@ -150,6 +150,7 @@ impl Simulation {
         Ok(Report {
             certified_height: self.checker.certified_height,
             finalized_round_count: self.checker.count_finalized_rounds(),
+            abandoned_header_count: self.checker.count_abandoned_headers(),
             bundles: self.workload.timings,
             has_stalemate: self.stalemate_ended_at_us.is_some(),
             bursts: self.bursts,

@@ -3,7 +3,7 @@
 use pelham_crypto::hash_value;
 use pelham_types::{
     MemberIndex,
-    frame::{AvailabilityMessage, ConsensusMessage, Message},
+    frame::{AvailabilityMessage, ConsensusMessage, Message, ShareKind},
 };
 use pelham_validator::{Output, Phase, Transmission};
 
@@ -29,7 +29,9 @@ impl Simulation {
             }
         }
         // A validator counts its own messages, even if it has no link to send them on.
-        self.checker.check_quorums(&output.tasks, self.byzantine.iter().chain([index]).collect())
+        let presumed = self.byzantine.iter().chain([index]).collect();
+        self.checker.check_quorums(&output.tasks, presumed)?;
+        self.checker.check_shares(self.byzantine, presumed)
     }
 
     fn check_status(&mut self, index: MemberIndex, output: &Output) -> Result<(), Violation> {
@@ -94,7 +96,7 @@ fn is_commitment(message: &Message) -> bool {
     match message {
         Message::Consensus(message) => !matches!(message, ConsensusMessage::Notarization(_)),
         Message::Availability(message) => matches!(message, AvailabilityMessage::Acks { .. }),
-        Message::Statement(_) => true,
+        Message::Statement(_) | Message::HeaderShare(_, _, ShareKind::Early) => true,
         _ => false,
     }
 }

@@ -151,16 +151,16 @@ impl Simulation {
         let machine = &mut self.machines[usize::from(index)];
         let Some(process) = machine.get_active_process() else { return Ok(()) };
         let store = process.store.clone();
-        let (headers, resume_at_us) = match machine.run_tasks(self.now_us) {
+        let (results, resume_at_us) = match machine.run_tasks(self.now_us) {
             Ok(result) => result,
             Err(error) => return self.handle_error(index, error),
         };
         resume_at_us
             .into_iter()
             .for_each(|at_us| self.schedule_event(at_us, Event::Execute(index)));
-        for header in headers {
-            self.checker.check_header(header)?;
-            self.deliver_input(index, Input::Executed(header));
+        for result in results {
+            self.checker.check_result(result)?;
+            self.deliver_input(index, Input::Executed(result));
         }
         while self.honest.contains(index) && self.observed_height < store.get_certified_height() {
             match store.get_block(self.observed_height + 1) {

@@ -37,6 +37,20 @@ fn finalize_vote_after_another_vote_is_caught() {
 }
 
 #[test]
+fn early_share_without_a_finalize_vote_is_caught() {
+    assert_caught(PlantedBug::UnconditionalEarlyShare, Family::BurstCut, |violation| {
+        matches!(violation, Violation::UnboundEarlyShare(..))
+    });
+}
+
+#[test]
+fn cosigning_on_early_shares_alone_is_caught() {
+    assert_caught(PlantedBug::TrustedEarlyShares, Family::BurstCut, |violation| {
+        matches!(violation, Violation::FinalizedWithoutQuorum(_))
+    });
+}
+
+#[test]
 fn voting_after_a_restore_or_wipe_is_caught() {
     for bug in [PlantedBug::IgnoredStatements, PlantedBug::FirstLogAtStartup] {
         assert_caught(bug, Family::Restore, |violation| {

@@ -27,6 +27,7 @@ mod prefetcher;
 mod ranges;
 mod run;
 mod run_set;
+mod staging;
 mod view;
 
 use std::collections::VecDeque;
@@ -42,6 +43,7 @@ use self::manifest::Manifest;
 use self::memtable::{MAX_CAPACITY, Memtable, Probe};
 use self::prefetcher::Prefetcher;
 use self::ranges::IdRanges;
+pub use self::staging::StagedEntries;
 pub use self::view::IdIndexReader;
 use self::view::{FrozenMemtable, View};
 use crate::{FileSystem, Result, StorageError};
@@ -163,29 +165,15 @@ impl IdIndex {
     /// Writes to disk only if jobs have fallen more than eight tasks behind.
     pub fn get_or_insert(&mut self, debtor: u16, id: u128, value: u64) -> Result<Option<u64>> {
         self.scheduler.check_health()?;
-        let permutation = &self.reader.permutation;
-        let key =
-            (self.prefetcher.take_key(debtor, id, permutation, &self.view, &self.older_ranges))
-                .unwrap_or_else(|| permutation.compute_key(debtor, id));
+        let key = self.compute_key(debtor, id);
         let slot_index = match self.view.active.find_key(&key) {
             Probe::Found { value, .. } => return Ok(Some(value)),
             Probe::Vacant { slot_index } => slot_index,
         };
-        if self.older_ranges.contains_id(debtor, id)
-            && let Some(existing) = self.probe_older_entries(&key, id)?
-        {
+        if let Some(existing) = self.probe_older_entries(&key, id)? {
             return Ok(Some(existing));
         }
-        let is_full = self.view.active.insert_entry(
-            &Entry { key, value },
-            self.view.active_count,
-            slot_index,
-        );
-        self.view.active_count += 1;
-        self.active_ranges.include_id(debtor, id);
-        if is_full {
-            self.freeze_memtable()?;
-        }
+        self.insert_entry(&Entry { key, value }, id, slot_index)?;
         Ok(None)
     }
 
@@ -275,7 +263,24 @@ impl IdIndex {
         }
     }
 
+    fn compute_key(&mut self, debtor: u16, id: u128) -> Key {
+        let permutation = &self.reader.permutation;
+        (self.prefetcher.take_key(debtor, id, permutation, &self.view, &self.older_ranges))
+            .unwrap_or_else(|| permutation.compute_key(debtor, id))
+    }
+
+    /// Stores the new `entry` of `id` in the active memtable's vacant slot `slot_index`.
+    fn insert_entry(&mut self, entry: &Entry, id: u128, slot_index: usize) -> Result<()> {
+        let is_full = self.view.active.insert_entry(entry, self.view.active_count, slot_index);
+        self.view.active_count += 1;
+        self.active_ranges.include_id(entry.key.debtor, id);
+        if is_full { self.freeze_memtable() } else { Ok(()) }
+    }
+
     fn probe_older_entries(&self, key: &Key, id: u128) -> Result<Option<u64>> {
+        if !self.older_ranges.contains_id(key.debtor, id) {
+            return Ok(None);
+        }
         self.view.runs.get_candidates(key, id).for_each(|run| run.record_probe());
         self.view.get_older_value(key, id)
     }

@@ -8,6 +8,7 @@ mod peer_requests;
 mod reads;
 mod recovery;
 mod repair;
+mod tentative;
 
 use std::sync::Arc;
 

@@ -18,8 +18,8 @@ impl Validator {
             match message {
                 Message::Consensus(message) => self.handle_consensus_message(now_us, peer, message),
                 Message::Availability(message) => self.availability.handle_message(peer, message),
-                Message::HeaderShare(header, share) => {
-                    if self.certifier.add_share(peer, *header, share) {
+                Message::HeaderShare(header, share, kind) => {
+                    if self.certifier.add_share(peer, *header, share, kind) {
                         self.consensus.get_chain_mut().add_finalized(header.get_block_id());
                     }
                 }

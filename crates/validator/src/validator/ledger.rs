@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pelham_availability::MissingBatch;
-use pelham_store::ExecutionTask;
+use pelham_store::{ExecutionResult, ExecutionTask};
 use pelham_types::{
     Batch, CertifiedHeader, HashedBatch, MemberIndex, MemberSet,
     peer_protocol::{MAX_RESPONSE_BLOCKS, PeerRequest, PeerResponse},
@@ -21,7 +21,23 @@ impl Validator {
         self.tasks.push(ExecutionTask::Certificate(certified));
     }
 
+    pub(super) fn handle_execution_result(&mut self, result: ExecutionResult) {
+        let (ExecutionResult::Prepared(header) | ExecutionResult::Committed(header)) = result;
+        self.certifier.signing.add_header(header);
+        if let ExecutionResult::Committed(_) = result {
+            self.execution.executed_height = header.height;
+            self.certifier.signing.add_finalized(header.get_block_id());
+        }
+    }
+
+    /// Starts tentative execution. No step ever waits for it.
+    pub(super) fn prepare_likely_blocks(&mut self) {
+        let (chain, tip) = (self.consensus.get_chain(), self.consensus.get_likely_tip());
+        self.execution.prepare_blocks(chain, tip, &Batches(&self.availability), &mut self.tasks);
+    }
+
     pub(super) fn dispatch_finalized_blocks(&mut self, now_us: u64) {
+        self.certifier.signing.add_finalized(self.consensus.get_chain().get_highest_finalized());
         while !self.execution.is_full()
             && let Some(block) =
                 self.consensus.get_chain_mut().pop_finalized(&Batches(&self.availability))
@@ -32,7 +48,8 @@ impl Validator {
         self.follow_round();
         let was_idle = self.execution.is_executor_idle();
         self.execution.dispatch_blocks(&mut self.log, &mut self.tasks);
-        if self.execution.is_executor_idle() {
+        let has_header = self.certifier.signing.has_final_header(self.execution.dispatched_height);
+        if has_header || self.execution.is_executor_idle() {
             self.execution_wait_end_us = 0;
         } else if was_idle
             && self.execution.dispatched_height > self.certifier.get_certified_height()

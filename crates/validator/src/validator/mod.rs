@@ -219,10 +219,7 @@ impl Node for Validator {
                 self.links.remove(peer);
                 self.new_links.remove(peer);
             }
-            Input::Executed(header) => {
-                self.execution.executed_height = header.height;
-                self.certifier.add_known_header(header);
-            }
+            Input::Executed(result) => self.handle_execution_result(result),
             Input::Response(id, response) => self.handle_response(now.monotonic_us, id, response),
         }
     }
@@ -251,6 +248,7 @@ impl Node for Validator {
             self.add_certificate(certified);
         }
         self.dispatch_finalized_blocks(now_us);
+        self.prepare_likely_blocks();
         output.tasks = std::mem::take(&mut self.tasks);
         output.proposable_batches = self.availability.take_proposable_batches();
         output.requests = self.poll_requests(now_us);

@@ -4,7 +4,7 @@ use pelham_availability::AcceptedBatch;
 use pelham_consensus::{Step, StepContext};
 use pelham_types::{
     Round,
-    frame::{Message, RestartAnswer},
+    frame::{ConsensusMessage, Message, RestartAnswer},
 };
 
 use super::{Batches, Validator};
@@ -28,6 +28,11 @@ impl Validator {
                 Step::default()
             };
         records.into_iter().for_each(|record| self.log.append_record(Record::Consensus(record)));
+        for message in &messages {
+            if let ConsensusMessage::Finalize(block) = message {
+                self.certifier.signing.add_finalize_vote(*block);
+            }
+        }
         self.sealable_round = voted_round.unwrap_or(self.sealable_round);
         if !messages.is_empty() {
             self.next_step_us = now_us + self.settings.tick_us;
@@ -44,7 +49,10 @@ impl Validator {
                 "step"
             );
         } else if now_us < self.next_flush_us || !self.has_pending_output() {
-            if self.availability.get_new_bundle_count() >= EAGER_VERIFICATION_BUNDLES {
+            if self.certifier.has_late_share() {
+                let recipients = self.links.subtract(&self.new_links);
+                outbox.push_shared(recipients, self.certifier.take_messages());
+            } else if self.availability.get_new_bundle_count() >= EAGER_VERIFICATION_BUNDLES {
                 self.accept_batches(now_us);
             }
             return;
@@ -66,9 +74,12 @@ impl Validator {
         step
     }
 
+    /// The round after a block with batches is never slow, because its votes carry that block's
+    /// certificate and final shares to the validators that could not combine the early ones.
     fn is_idle(&self, now_us: u64) -> bool {
         !self.availability.has_unsettled_batches()
             && self.execution.last_nonempty_height <= self.certifier.get_certified_height()
+            && self.execution.last_nonempty_height + 1 < self.consensus.get_round()
             && now_us >= self.busy_until_us
             && self.get_phase() == Phase::Ready
             && self.bundle_queue.lock().is_empty()

@@ -1,0 +1,106 @@
+//! The first phase of execution: blocks whose results exist only in memory.
+//!
+//! Preparing a block reads the committed state and changes none of it, so a branch that is never
+//! finalized is simply dropped.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use pelham_ledger::{Execution, Ledger, TransferIndex};
+use pelham_storage::{IdIndex, StagedEntries, StorageError};
+use pelham_types::{
+    BatchId, BlockId, Bundle, FullBlock, HashedBatch, Header, Height, MemberIndex, TransferId,
+};
+
+use crate::{error::Result, executed_block::iter_bundles};
+
+/// An executed block that is not committed.
+pub struct PreparedBlock {
+    /// The state after the block.
+    pub ledger: Ledger,
+    pub execution: Execution,
+    pub new_ids: StagedEntries,
+    /// The batches that no earlier block included, in ascending order.
+    batch_ids: Vec<BatchId>,
+    /// The content of each of `batch_ids`.
+    pub contents: Vec<Arc<HashedBatch>>,
+}
+
+/// A chain of prepared blocks, whose first is a child of the last committed block.
+#[derive(Default)]
+pub struct Branch(VecDeque<PreparedBlock>);
+
+/// The committed IDs, those of a block's prepared ancestors, and the block's own.
+struct BranchIndex<'a> {
+    committed: &'a mut IdIndex,
+    ancestors: Vec<&'a StagedEntries>,
+    new_ids: StagedEntries,
+}
+
+impl PreparedBlock {
+    /// Returns whether the block executed the batch `id`, rather than skipped or omitted it.
+    pub fn has_executed(&self, id: &BatchId) -> bool {
+        self.batch_ids.binary_search(id).is_ok()
+    }
+}
+
+impl Branch {
+    pub fn has_executed(&self, id: &BatchId) -> bool {
+        self.0.iter().any(|block| block.has_executed(id))
+    }
+
+    /// Drops the blocks at `height` and above.
+    pub fn drop_blocks_from(&mut self, height: Height) {
+        self.0.retain(|block| block.execution.header.height < height);
+    }
+
+    /// Executes `block`, a child of the last block, on the `contents` of `batch_ids`.
+    pub fn push_block(
+        &mut self,
+        committed: &Ledger,
+        index: &mut IdIndex,
+        block: &FullBlock,
+        batch_ids: Vec<BatchId>,
+        contents: Vec<Arc<HashedBatch>>,
+    ) -> Result<Header> {
+        let mut ledger = self.get_ledger(committed).clone();
+        let id_count = iter_bundles(&contents).map(|bundle| bundle.instructions.len()).sum();
+        let mut index = BranchIndex {
+            committed: index,
+            ancestors: self.0.iter().map(|ancestor| &ancestor.new_ids).collect(),
+            new_ids: StagedEntries::with_capacity(id_count),
+        };
+        let execution = ledger.execute_block(&block.block, iter_bundles(&contents), &mut index)?;
+        let (header, new_ids) = (execution.header, index.new_ids);
+        self.0.push_back(PreparedBlock { ledger, execution, new_ids, batch_ids, contents });
+        Ok(header)
+    }
+
+    /// Removes and returns the first block, if it is `id`.
+    pub fn pop_block(&mut self, id: BlockId) -> Option<PreparedBlock> {
+        self.0.pop_front_if(|block| block.ledger.get_last_block() == id)
+    }
+
+    /// Returns the state after the last block, or `committed` if there is none.
+    pub fn get_ledger<'a>(&'a self, committed: &'a Ledger) -> &'a Ledger {
+        self.0.back().map_or(committed, |block| &block.ledger)
+    }
+}
+
+impl TransferIndex for BranchIndex<'_> {
+    type Error = StorageError;
+
+    fn insert_if_absent(
+        &mut self,
+        debtor: MemberIndex,
+        id: TransferId,
+        sequence: u64,
+    ) -> pelham_storage::Result<bool> {
+        let key = (debtor, id.as_u128());
+        self.committed.stage_if_absent(&mut self.new_ids, &self.ancestors, key, sequence)
+    }
+
+    fn prefetch_bundle(&mut self, bundle: &Bundle) {
+        let ids = bundle.instructions.iter().map(|instruction| instruction.id.as_u128());
+        self.committed.prefetch_ids(bundle.debtor, ids);
+    }
+}
