@@ -212,8 +212,8 @@ impl Setup {
         let Timing { tick_ms, round_trip_ms } = genesis.timing;
         Mesh::start(MeshConfig {
             round_trip_ms,
-            tick_ms,
-            drain_interval_ms: (tick_ms / 8).clamp(1, 10),
+            // A long tick implies scarce CPU: 1 ms at a tick of 25 ms, and 7 ms at 60.
+            drain_interval_ms: (tick_ms.saturating_sub(18) / 6).clamp(1, 10),
             ..MeshConfig::new(
                 self.keys.index.into(),
                 self.identity.clone(),

@@ -58,7 +58,6 @@ fn start_mesh(arguments: &Arguments, own_index: u8) -> Result<Mesh> {
     Ok(Mesh::start(MeshConfig {
         transport: if arguments.tcp { Transport::Tcp } else { Transport::Udp },
         round_trip_ms: 0,
-        tick_ms: arguments.tick_ms,
         drain_interval_ms: arguments.drain_interval_ms,
         ..MeshConfig::new(
             own_index.into(),

@@ -39,9 +39,6 @@ pub struct MeshConfig {
     pub transport: Transport,
     /// The longest round trip between two validators. Default 80.
     pub round_trip_ms: u64,
-    /// The usual interval between two flushes. Acknowledgements wait about twice as long, between
-    /// 85 and 125 ms, for a frame to carry them. Default 50.
-    pub tick_ms: u64,
     /// The shortest interval between two wake-ups for input. Longer intervals save CPU and delay a
     /// frame by half the interval on average. Default 4, at most 20.
     pub drain_interval_ms: u64,
@@ -65,7 +62,6 @@ impl MeshConfig {
             peers,
             transport: Transport::default(),
             round_trip_ms: 80,
-            tick_ms: 50,
             drain_interval_ms: 4,
             max_input_bytes_per_second: 1_000_000_000,
         }
@@ -82,7 +78,6 @@ impl MeshConfig {
         let ranges = [
             ("the number of peers", self.peers.len() as u64, 1..=u64::from(u16::MAX)),
             ("round_trip_ms", self.round_trip_ms, 0..=60_000),
-            ("tick_ms", self.tick_ms, 0..=60_000),
             ("drain_interval_ms", self.drain_interval_ms, 0..=20),
             ("max_input_bytes_per_second", self.max_input_bytes_per_second, 1 << 20..=1 << 40),
         ];

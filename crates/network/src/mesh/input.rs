@@ -26,6 +26,8 @@ use super::{Mesh, MeshConfig, MeshEvent};
 
 /// About the least that a datagram occupies in a socket buffer.
 const MIN_BUFFER_COST_BYTES: usize = 2048;
+/// A datagram occupies at most this multiple of its estimated cost in a socket buffer.
+const MAX_BUFFER_OVERHEAD_FACTOR: usize = 3;
 /// The CPU time of a frame or short packet, as the bytes that take as long to read and decrypt.
 const ITEM_COST_BYTES: usize = 8192;
 /// Packets below this length are short. A link sends full packets of at least 1,230 bytes.
@@ -95,10 +97,11 @@ impl Mesh {
         }
     }
 
+    /// Returns whether a socket held enough that it may have overflowed.
     pub(super) fn drain_sockets(
         &mut self,
         handle_event: &mut impl FnMut(MeshEvent<'_>),
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         let started_at_us = self.read_clock().now_us;
         while let Some(index) =
             self.throttled.iter().position(|&(_, time_us)| time_us <= started_at_us)
@@ -108,23 +111,27 @@ impl Mesh {
         }
         let ids = self.poller.list_readable_sockets()?;
         let mut buffer = mem::take(&mut self.receive_buffer);
-        let result =
-            ids.into_iter().try_for_each(|id| self.drain_socket(id, &mut buffer, handle_event));
+        let result = ids.into_iter().try_fold(0, |max_bytes: usize, id| {
+            io::Result::Ok(max_bytes.max(self.drain_socket(id, &mut buffer, handle_event)?))
+        });
         self.receive_buffer = buffer;
         self.drained_at_us = started_at_us;
-        result
+        Ok(result? * MAX_BUFFER_OVERHEAD_FACTOR >= self.buffer_bytes)
     }
 
+    /// Returns the estimated buffer space that the input occupied.
     fn drain_socket(
         &mut self,
         id: SocketId,
         buffer: &mut [u8],
         handle_event: &mut impl FnMut(MeshEvent<'_>),
-    ) -> io::Result<()> {
+    ) -> io::Result<usize> {
+        let mut total_bytes = 0;
         for _ in 0..MAX_READS_PER_DRAIN {
             let Some((size_bytes, source)) = self.read_socket(id, buffer) else { break };
             let clock = self.read_clock();
             let mut cost = ReadCost { size_bytes, item_count: 0 };
+            total_bytes += cost.get_buffer_bytes();
             let sender_index =
                 self.handle_packets(clock, &mut buffer[..size_bytes], &mut cost, handle_event);
             let payer_index = match id {
@@ -139,12 +146,13 @@ impl Mesh {
             };
             if let Some(resume_at_us) = resume_at_us {
                 self.throttled.push((id, resume_at_us));
-                return self
-                    .find_socket(id)
-                    .map_or(Ok(()), |socket| self.poller.registry.deregister_socket(socket));
+                if let Some(socket) = self.find_socket(id) {
+                    self.poller.registry.deregister_socket(socket)?;
+                }
+                break;
             }
         }
-        Ok(())
+        Ok(total_bytes)
     }
 
     /// Reads whole packets. Returns their length and, for UDP, their source.
@@ -202,7 +210,11 @@ impl Mesh {
             self.deadlines_us[peer_index] = 0;
             bytes = rest;
         }
-        (peer.link.get_largest_number() > previous_number).then_some(peer_index)
+        let is_fresh = peer.link.get_largest_number() > previous_number;
+        if is_fresh {
+            self.detector.handle_packet(clock.now_us, peer_index);
+        }
+        is_fresh.then_some(peer_index)
     }
 
     /// Returns the time until which socket `id` is to be left unread, if any.

@@ -12,8 +12,8 @@
 //!   a backlog above 16 MiB, the link goes down and drops its backlog. The application answers each
 //!   `LinkUp` by sending its whole current state. `LinkUp` and `LinkDown` alternate, and describe
 //!   only the outgoing direction: frames can arrive from a peer whose link is down.
-//! - After an outage of 150 ms or any longer time, frames flow in both directions within one probe
-//!   interval (20 ms), three drain intervals and one round trip. That needs no handshake.
+//! - After an outage of 150 ms or any longer time, frames flow in both directions within 50 ms and
+//!   one round trip, if the drain interval is at most 10 ms. That needs no handshake.
 //!   [`Transport::Tcp`] meets this only while it has a standby connection.
 //! - A peer that floods, lies in its acknowledgements or restarts in a loop uses bounded memory,
 //!   input rate and retransmissions, and causes at most one `LinkUp` every 600 ms.
@@ -21,6 +21,7 @@
 
 mod cipher;
 mod config;
+mod cut_off;
 mod frame;
 mod handshake;
 mod input;
@@ -29,6 +30,8 @@ mod link;
 mod peer;
 mod poller;
 mod session;
+#[cfg(test)]
+mod step_model;
 mod tcp;
 mod udp;
 
@@ -39,11 +42,12 @@ use std::{io, mem};
 use rand::seq::SliceRandom;
 
 pub use self::config::{MeshConfig, MeshPeer, Transport};
+use self::cut_off::{CutOffAction, CutOffDetector};
 use self::frame::FrameEncoder;
 use self::handshake::{Handshake, HandshakeThread};
 use self::input::{PeerLimits, create_stray_limiter};
 use self::limiter::RateLimiter;
-use self::link::{LinkClock, LinkTiming};
+use self::link::{Link, LinkClock, LinkTiming, SILENCE_US};
 use self::peer::Peer;
 pub use self::poller::Waker;
 use self::poller::{Poller, SocketId};
@@ -91,7 +95,10 @@ pub struct Mesh {
     /// This validator's own entry never has keys.
     peers: Vec<Peer>,
     port: UdpPort,
+    /// The size of each socket's receive buffer.
+    buffer_bytes: usize,
     stray_limiter: RateLimiter,
+    detector: CutOffDetector,
     /// When each peer next needs service. Kept apart from `peers`, because every drain scans it.
     deadlines_us: Vec<u64>,
     /// The sockets that exceeded their input rate, each with the time at which to read it again.
@@ -121,14 +128,16 @@ impl Mesh {
         let port = UdpPort::bind(listener.local_addr()?, poller.registry.clone())
             .map_err(build_bind_error)?;
         let buffer_bytes = port.get_buffer_bytes()?;
-        let timing = LinkTiming::new(config.round_trip_ms, config.tick_ms);
+        let timing = LinkTiming::new(config.round_trip_ms, config.drain_interval_ms);
         let peers = (0..peer_count)
             .map(|index| Peer::new(&config, index, timing, PeerLimits::new(&config, buffer_bytes)))
             .collect();
         Ok(Self {
             peers,
             port,
+            buffer_bytes,
             stray_limiter: create_stray_limiter(buffer_bytes),
+            detector: CutOffDetector::new(peer_count, config.own_index, timing, rand::random()),
             deadlines_us: vec![u64::MAX; peer_count],
             throttled: Vec::new(),
             flush_order: (0..peer_count).collect(),
@@ -200,11 +209,11 @@ impl Mesh {
         if self.has_discarded_backlog {
             self.discard_datagrams();
         }
-        self.drain_sockets(handle_event)?;
-        if pause_us > self.timing.silence_us {
-            self.peers.iter_mut().for_each(|peer| peer.link.report_pause());
-            self.deadlines_us.fill(0);
+        let may_have_overflowed = self.drain_sockets(handle_event)?;
+        if self.has_discarded_backlog || (may_have_overflowed && pause_us > SILENCE_US) {
+            self.update_links(Link::request_resend);
         }
+        self.run_detector();
         for peer_index in 0..self.peers.len() {
             if self.deadlines_us[peer_index] <= self.drained_at_us {
                 let clock = self.read_clock();
@@ -213,6 +222,24 @@ impl Mesh {
             }
         }
         Ok(())
+    }
+
+    fn run_detector(&mut self) {
+        match self.detector.poll_action(self.read_clock()) {
+            Some(CutOffAction::Probe(peer_index)) => {
+                self.peers[peer_index].link.request_ack();
+                self.deadlines_us[peer_index] = 0;
+            }
+            Some(CutOffAction::Announce { since_us }) => {
+                self.update_links(|link| link.report_cut_off(since_us));
+            }
+            None => {}
+        }
+    }
+
+    fn update_links(&mut self, update_link: impl Fn(&mut Link)) {
+        self.peers.iter_mut().for_each(|peer| update_link(&mut peer.link));
+        self.deadlines_us.fill(0);
     }
 
     fn read_clock(&self) -> LinkClock {
@@ -224,11 +251,9 @@ impl Mesh {
         let timeout_us = u64::try_from(timeout.as_micros()).unwrap_or(u64::MAX);
         let return_at_us = self.read_clock().now_us.saturating_add(timeout_us);
         let resume_times_us = self.throttled.iter().map(|&(_, resume_at_us)| resume_at_us);
-        let timer_at_us = self.deadlines_us.iter().copied().chain(resume_times_us).min();
-        let phases = [
-            (self.drained_at_us + self.drain_interval_us, false),
-            (timer_at_us.unwrap_or(u64::MAX), true),
-        ];
+        let timer_at_us = (self.deadlines_us.iter().copied().chain(resume_times_us))
+            .fold(self.detector.get_deadline_us(), u64::min);
+        let phases = [(self.drained_at_us + self.drain_interval_us, false), (timer_at_us, true)];
         for (end_us, is_input_awaited) in phases {
             let wait_us = end_us.min(return_at_us).saturating_sub(self.read_clock().now_us);
             if self.poller.wait_for_event(Duration::from_micros(wait_us), is_input_awaited)? {

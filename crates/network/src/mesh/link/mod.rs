@@ -9,7 +9,7 @@
 //! gap appears or the peer asks for one.
 //!
 //! **Outages.** A link sends a packet at least every heartbeat interval, and every
-//! [`PROBE_INTERVAL_US`] while the peer is silent. Both sides probe, so each hears the other within
+//! probe interval while the peer is silent. Both sides probe, so each hears the other within
 //! one probe interval and half a round trip of an outage's end. It then at once resends its
 //! backlog or reports `LinkUp`, and those frames arrive half a round trip later.
 //!
@@ -22,11 +22,14 @@ mod receiver;
 mod sender;
 #[cfg(test)]
 mod tests;
+mod timing;
 
 use self::packet::{Ack, Header};
 use self::path::{CongestionWindow, PacketSize};
 use self::receiver::Receiver;
 use self::sender::Sender;
+use self::timing::{HEARTBEAT_US, MIN_OUTAGE_US, RETENTION_US};
+pub(super) use self::timing::{LinkClock, LinkTiming, SILENCE_US};
 use super::frame::FrameEncoder;
 use super::{MAX_FRAME_BYTES, MeshEvent};
 
@@ -34,47 +37,9 @@ use super::{MAX_FRAME_BYTES, MeshEvent};
 const REORDER_WINDOW_BYTES: u64 = 4 << 20;
 /// The unacknowledged bytes above which the link goes down.
 const MAX_RETAINED_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
-/// The longest outage that loses no frames, and the shortest interval between two `LinkUp` events.
-const RETENTION_US: u64 = 600_000;
 /// The link goes down when a frame stays unacknowledged this much longer than the stall timeout,
 /// however the peer paces its acknowledgements.
 const MAX_LAG_US: u64 = 4_000_000;
-const PROBE_INTERVAL_US: u64 = 20_000;
-
-/// The timeouts that depend on the configuration.
-#[derive(Clone, Copy)]
-pub(super) struct LinkTiming {
-    /// The longest interval between two outgoing packets.
-    heartbeat_us: u64,
-    /// The time without incoming packets after which the peer is silent.
-    pub(super) silence_us: u64,
-    /// The time without incoming packets, or without progress, after which the link goes down.
-    pub(super) stall_us: u64,
-    /// The variation in one-way delay that is not taken for loss.
-    jitter_us: u64,
-}
-
-impl LinkTiming {
-    pub(super) fn new(round_trip_ms: u64, tick_ms: u64) -> Self {
-        // A flush may be a tick late. The cap starts probes before a 150 ms outage has ended.
-        let heartbeat_us = 1000 * (2 * tick_ms + 5).clamp(85, 125);
-        Self {
-            heartbeat_us,
-            silence_us: heartbeat_us + 15_000,
-            stall_us: RETENTION_US + heartbeat_us + 1000 * round_trip_ms,
-            jitter_us: 15_000 + 1000 * round_trip_ms / 8,
-        }
-    }
-}
-
-/// The two times that a link needs. Timeouts use `drained_at_us`, so that a pause of this process
-/// is never blamed on the peer.
-#[derive(Clone, Copy)]
-pub(super) struct LinkClock {
-    pub(super) now_us: u64,
-    /// All packets that arrived before this time have been handled.
-    pub(super) drained_at_us: u64,
-}
 
 /// The incoming packet with the highest number.
 #[derive(Clone, Copy)]
@@ -113,9 +78,13 @@ pub(super) struct Link {
     is_probe_reply_due: bool,
     /// The peer was silent, and has sent no acknowledgement since.
     is_resuming: bool,
+    /// When a packet last ended a period of [`MIN_OUTAGE_US`] without any.
+    resumed_at_us: u64,
     has_outage_ended: bool,
-    /// The next packet reports a pause of this process.
-    has_paused: bool,
+    is_ack_requested: bool,
+    is_resend_requested: bool,
+    /// The packet with the latest request to resend, until the peer is next heard.
+    resend_request_number: Option<u64>,
 }
 
 impl Link {
@@ -137,8 +106,11 @@ impl Link {
             is_ack_due: true,
             is_probe_reply_due: false,
             is_resuming: false,
+            resumed_at_us: 0,
             has_outage_ended: false,
-            has_paused: false,
+            is_ack_requested: false,
+            is_resend_requested: false,
+            resend_request_number: None,
         }
     }
 
@@ -212,26 +184,34 @@ impl Link {
     }
 
     fn handle_latest_header(&mut self, clock: LinkClock, number: u64, header: &Header) {
-        let now_us = clock.now_us;
+        let (now_us, resend_request_number) = (clock.now_us, self.resend_request_number.take());
         if self.is_peer_silent(clock) {
-            (self.is_resuming, self.is_ack_due) = (true, true);
+            // A peer that answers a request to resend has the current acknowledgement.
+            let is_answer = (header.ack.as_ref().zip(resend_request_number))
+                .is_some_and(|(ack, number)| ack.largest_number >= number);
+            self.is_ack_due |= !is_answer;
+            self.is_resuming = true;
             self.progress_at_us = now_us;
+        }
+        if self.latest.is_none_or(|latest| now_us >= latest.received_at_us + MIN_OUTAGE_US) {
+            self.resumed_at_us = now_us;
         }
         self.latest =
             Some(LatestPacket { number, sent_at_us: header.sent_at_us, received_at_us: now_us });
         self.is_ack_due |= header.is_ack_urgent;
-        self.is_probe_reply_due |= header.is_ack_urgent && header.is_receiver_silent;
+        self.is_probe_reply_due |= header.is_receiver_silent && !self.is_resuming;
         let Some(ack) = &header.ack else { return };
         let outcome = self.sender.handle_ack(now_us, ack, self.timing.jitter_us);
         if outcome.has_advanced {
             self.progress_at_us = now_us;
         }
-        if header.has_sender_paused
+        if header.is_resend_requested
             || (self.is_resuming && (outcome.lost_bytes > 0 || header.is_receiver_silent))
         {
             // An outage, not congestion. Waiting for proof that it also took the most recent
-            // packets would cost another round trip.
-            self.sender.mark_all_lost();
+            // packets would cost another round trip. Those sent since it ended are on their way.
+            let is_recent = now_us < self.resumed_at_us + self.timing.answer_timeout_us;
+            self.sender.mark_period_lost(0..if is_recent { self.resumed_at_us } else { u64::MAX });
         } else if !header.is_receiver_silent {
             self.window.handle_outcome(&outcome);
         }
@@ -242,9 +222,21 @@ impl Link {
         self.is_resuming = false;
     }
 
-    /// Asks the peer to resend what is still missing after the backlog of a pause has been read.
-    pub(super) fn report_pause(&mut self) {
-        (self.has_paused, self.is_ack_due) = (true, true);
+    /// Asks the peer for an immediate acknowledgement.
+    pub(super) fn request_ack(&mut self) {
+        (self.is_ack_requested, self.is_ack_due) = (true, true);
+    }
+
+    /// Asks the peer to resend all that the next acknowledgement doesn't cover.
+    pub(super) fn request_resend(&mut self) {
+        (self.is_resend_requested, self.is_ack_due) = (true, true);
+        self.resend_request_number = Some(self.next_number);
+    }
+
+    /// Repairs both directions after a cut-off of this validator that began after `since_us`.
+    pub(super) fn report_cut_off(&mut self, since_us: u64) {
+        self.sender.mark_period_lost(since_us..u64::MAX);
+        self.request_resend();
     }
 
     /// Reports the changes of the link's state that are due.
@@ -270,9 +262,7 @@ impl Link {
     }
 
     fn is_peer_silent(&self, clock: LinkClock) -> bool {
-        self.latest.is_none_or(|latest| {
-            clock.drained_at_us >= latest.received_at_us + self.timing.silence_us
-        })
+        self.latest.is_none_or(|latest| clock.drained_at_us >= latest.received_at_us + SILENCE_US)
     }
 
     fn is_stalled(&self, clock: LinkClock) -> bool {
@@ -295,10 +285,9 @@ impl Link {
         if self.is_ack_due {
             return 0;
         }
-        let silent_at_us =
-            self.latest.map_or(0, |latest| latest.received_at_us + self.timing.silence_us);
-        let probe_at_us = silent_at_us.max(self.sent_at_us + PROBE_INTERVAL_US);
-        probe_at_us.min(self.sent_at_us + self.timing.heartbeat_us)
+        let silent_at_us = self.latest.map_or(0, |latest| latest.received_at_us + SILENCE_US);
+        let probe_at_us = silent_at_us.max(self.sent_at_us + self.timing.probe_interval_us);
+        probe_at_us.min(self.sent_at_us + HEARTBEAT_US)
     }
 
     /// Returns the size of a full packet on a route that carries `route_packet_bytes`.
@@ -331,9 +320,11 @@ impl Link {
             sent_at_us: clock.now_us,
             stream_start: self.sender.get_stream_start(),
             data_offset: range.as_ref().map_or(0, |range| range.start),
-            is_ack_urgent: is_receiver_silent || (is_window_filling && in_flight_bytes > 0),
+            is_ack_urgent: std::mem::take(&mut self.is_ack_requested)
+                || is_receiver_silent
+                || (is_window_filling && in_flight_bytes > 0),
             is_receiver_silent,
-            has_sender_paused: std::mem::take(&mut self.has_paused),
+            is_resend_requested: std::mem::take(&mut self.is_resend_requested),
             ack: self.latest.filter(|_| has_ack).map(|latest| self.build_ack(clock, latest)),
         };
         let start_index = output.len();

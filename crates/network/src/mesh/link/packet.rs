@@ -21,8 +21,8 @@ pub(super) struct Header {
     pub(super) is_ack_urgent: bool,
     /// The sender has stopped receiving packets from the receiver.
     pub(super) is_receiver_silent: bool,
-    /// The sender has just read the backlog of a pause, during which its socket may have overflowed.
-    pub(super) has_sender_paused: bool,
+    /// The sender was cut off or its socket overflowed, so what `ack` doesn't cover is lost.
+    pub(super) is_resend_requested: bool,
     /// Present in the first packet of a burst and in short packets, once there is a packet to
     /// acknowledge.
     pub(super) ack: Option<Ack>,

@@ -143,14 +143,16 @@ impl Sender {
         outcome
     }
 
-    /// Schedules all segments in flight for retransmission.
-    pub(super) fn mark_all_lost(&mut self) {
-        while let Some(segment) = self.in_flight.pop_front() {
+    /// Schedules the segments in flight that were sent within `period_us` for retransmission.
+    pub(super) fn mark_period_lost(&mut self, period_us: Range<u64>) {
+        let [start_index, end_index] = [period_us.start, period_us.end]
+            .map(|time_us| self.in_flight.partition_point(|segment| segment.sent_at_us < time_us));
+        for segment in self.in_flight.drain(start_index..end_index).collect::<Vec<_>>() {
+            self.in_flight_bytes -= segment.range.end - segment.range.start;
             if segment.range.end > self.acked_offset {
                 self.mark_lost(segment.range);
             }
         }
-        self.in_flight_bytes = 0;
     }
 
     fn mark_lost(&mut self, range: Range<u64>) {

@@ -127,7 +127,7 @@ impl Simulation {
     /// Returns a simulation that has run for about a second.
     fn start(seed: u64, scenario: Scenario) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let timing = LinkTiming::new(scenario.round_trip_ms, scenario.tick_ms);
+        let timing = LinkTiming::new(scenario.round_trip_ms, DRAIN_INTERVAL_MS);
         let nodes = [1, 0].map(|peer_index| Node {
             link: Link::new(peer_index, timing),
             application: Application::default(),
@@ -192,8 +192,8 @@ impl Simulation {
             let (number, plaintext) = entry.remove();
             node.link.handle_packet(clock, number, &plaintext, &mut handle_event);
         }
-        if clock.now_us > clock.drained_at_us + node.link.timing.silence_us {
-            node.link.report_pause();
+        if clock.now_us > clock.drained_at_us + SILENCE_US {
+            node.link.request_resend();
         }
         (clock.drained_at_us, node.drained_at_us) = (clock.now_us, clock.now_us);
         node.link.handle_timeout(clock, &mut handle_event);
