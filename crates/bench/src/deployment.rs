@@ -13,7 +13,7 @@ use pelham_crypto::ring::RingSecretKey;
 use pelham_types::{Currency, MemberIndex, MemberSet, Network, ValidatorKeys};
 
 use crate::{
-    options::Scenario,
+    options::{PayloadLossOptions, Scenario},
     system::{Capture, Firewall, Scope, find_interface},
     workload::{OpeningBalance, Shard, build_default_balances, read_balances},
 };
@@ -90,6 +90,7 @@ impl Deployment {
             service_port: resolve_address(&members[first_local].service_address)?.port(),
             cluster,
         };
+        deployment.check_lost_holders(&scenario.payload_loss)?;
         deployment.local.iter().try_for_each(|index| deployment.configure_listeners(index))?;
         Ok(deployment)
     }
@@ -128,6 +129,21 @@ impl Deployment {
             _ => Scope::Ports { mesh_port: self.mesh_port, service_port: self.service_port },
         };
         Firewall::install(self.addresses.clone(), scope)
+    }
+
+    fn check_lost_holders(&self, options: &PayloadLossOptions) -> Result<()> {
+        let sets = options.deleted_holders.iter().chain(&options.silenced_holders);
+        let lost: MemberSet = sets.flat_map(MemberSet::iter).collect();
+        ensure!(
+            lost.is_empty() || self.is_whole_cluster(),
+            "--deleted-holders needs all validators on one machine; use `run`"
+        );
+        ensure!(
+            lost.subtract(&self.local).is_empty() && !self.honest.subtract(&lost).is_empty(),
+            "--deleted-holders and --silenced-holders must be below {}, and spare an honest validator",
+            self.addresses.len()
+        );
+        Ok(())
     }
 
     fn check_distinct_addresses(&self, purpose: &str) -> Result<()> {

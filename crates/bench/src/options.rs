@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use clap::{Args, ValueEnum};
 use pelham_adversary::{Control, Strategy};
+use pelham_types::{MemberIndex, MemberSet};
 
 use crate::workload::LoadShape;
 
@@ -26,6 +27,8 @@ pub struct Scenario {
     pub load: LoadOptions,
     #[command(flatten, next_help_heading = "Attack")]
     pub attack: AttackOptions,
+    #[command(flatten, next_help_heading = "Payload loss")]
+    pub payload_loss: PayloadLossOptions,
     #[command(flatten, next_help_heading = "Tuning")]
     pub tuning: TuningOptions,
 }
@@ -86,6 +89,16 @@ pub struct AttackOptions {
 }
 
 #[derive(Clone, Debug, Args)]
+pub struct PayloadLossOptions {
+    /// After the checks, delete these validators' disks and read every certified payload
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_index_range)]
+    pub deleted_holders: Option<MemberSet>,
+    /// Pause these validators during those reads
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_index_range, requires = "deleted_holders")]
+    pub silenced_holders: Option<MemberSet>,
+}
+
+#[derive(Clone, Debug, Args)]
 pub struct TuningOptions {
     /// Override the genesis file's tick_ms
     #[arg(long, value_name = "MS")]
@@ -143,5 +156,13 @@ impl AttackOptions {
     /// Returns whether the validators report their rounds to the benchmark.
     pub fn needs_probes(&self) -> bool {
         self.attacker.is_some() || self.needs_capture()
+    }
+}
+
+fn parse_index_range(text: &str) -> Result<MemberSet, &'static str> {
+    let parse_index = |text: &str| text.parse::<u8>().ok().map(MemberIndex::from);
+    match text.split_once('-').map(|(first, last)| (parse_index(first), parse_index(last))) {
+        Some((Some(first), Some(last))) if first <= last => Ok((first..=last).collect()),
+        _ => Err("expected two ascending validator indexes, such as 87-119"),
     }
 }

@@ -98,6 +98,23 @@ fn validators_recover_from_disk_faults_and_power_loss() {
 }
 
 #[test]
+fn payloads_need_exactly_two_of_six_holders() {
+    let directory = tempdir().unwrap();
+    let arguments = "--rate 200 --duration 1 --silenced-holders 2-2 --deleted-holders 3-5";
+    let report = run_bench(directory.path(), arguments).unwrap();
+    assert_eq!(report["checks"]["recovered_payload_count"], 200);
+
+    let _guard = lock_machine();
+    let arguments =
+        "run --json --rate 200 --duration 1 --silenced-holders 1-1 --deleted-holders 2-5";
+    let output = build_command(directory.path(), arguments).output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    let violation = report["violations"][0].as_str().unwrap();
+    assert!(violation.starts_with("the certified payloads of member"), "{violation}");
+}
+
+#[test]
 fn nothing_is_certified_while_a_quorum_is_cut_off() {
     let faults = "at_ms,action,validators\n500,cut,0 1 2\n4000,heal,0 1 2";
     let directory = create_files(&[("faults.csv", faults)]);

@@ -5,6 +5,7 @@
 
 mod audit;
 mod model;
+mod payloads;
 mod reader;
 mod tallies;
 mod violations;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, future::join_all, stream};
 use pelham_client::{
-    CertifiedEntry, Client, Cursor, Lookup, PayloadResult, ReadError, ReadOptions,
+    CertifiedBlock, CertifiedEntry, Client, Cursor, Lookup, PayloadResult, ReadError, ReadOptions,
 };
 use pelham_types::{Entry, Header, Height, MemberIndex, MemberSet};
 use tokio::time::{Instant, sleep};
@@ -29,7 +29,7 @@ const HEADER_SAMPLE_STEP: Height = 32;
 const HEADER_SAMPLE_COUNT: usize = 4;
 /// The number of transfers that are looked up and whose payloads are read, on all machines.
 const TRANSFER_SAMPLE_COUNT: usize = 240;
-const CONCURRENT_READ_COUNT: usize = 16;
+pub(super) const CONCURRENT_READ_COUNT: usize = 16;
 
 pub struct Checker<'a> {
     pub deployment: &'a Deployment,
@@ -184,8 +184,10 @@ impl Checker<'_> {
         let mut blocks =
             stream::iter(1..=last_height).map(spawn_read).buffered(CONCURRENT_READ_COUNT);
         while let Some(block) = blocks.next().await {
-            let (header, entries) = block??;
-            audit.check_block(&header, &entries);
+            let CertifiedBlock { proof, entries } = block??;
+            let entries: Vec<Entry> =
+                entries.iter().map(CertifiedEntry::get_entry).copied().collect();
+            audit.check_block(&proof.header, &entries);
             findings.add_count("replayed_entry_count", entries.len());
         }
         findings.add_count("replayed_block_count", last_height as usize);
@@ -199,7 +201,7 @@ impl Checker<'_> {
 }
 
 /// Returns each of `validators` in turn, or `None`, which lets the client choose.
-fn pick_validator(validators: &[MemberIndex], turn: usize) -> Option<MemberIndex> {
+pub(super) fn pick_validator(validators: &[MemberIndex], turn: usize) -> Option<MemberIndex> {
     turn.checked_rem(validators.len()).map(|index| validators[index])
 }
 
@@ -220,15 +222,14 @@ fn compare_sample(
     Ok(())
 }
 
-async fn read_block(
+pub(super) async fn read_block(
     client: Client,
     height: Height,
     validator: Option<MemberIndex>,
-) -> Result<(Header, Vec<Entry>)> {
+) -> Result<CertifiedBlock> {
     let options = ReadOptions { validator, min_height: height };
-    let block = (retry_read(|| client.get_block(height, options)).await)
-        .with_context(|| format!("the certified block at height {height} cannot be read"))?;
-    Ok((block.proof.header, block.entries.iter().map(CertifiedEntry::get_entry).copied().collect()))
+    (retry_read(|| client.get_block(height, options)).await)
+        .with_context(|| format!("the certified block at height {height} cannot be read"))
 }
 
 /// Repeats `read` until it succeeds or [`CATCH_UP_TIMEOUT`] has passed.

@@ -22,7 +22,10 @@ use pelham_types::{MemberIndex, MemberSet};
 use serde::Serialize;
 
 use self::script::Fault;
-pub use self::script::{Action, Script};
+pub use self::{
+    disk::wipe_disk,
+    script::{Action, Script},
+};
 use crate::{
     deployment::Deployment,
     fleet::{Fleet, FleetState},

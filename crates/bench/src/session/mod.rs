@@ -1,6 +1,7 @@
 //! One machine's part of a run: start, fund, load and attack, drain, check, stop.
 
 mod meter;
+mod payload_loss;
 mod setup;
 
 use std::{
@@ -120,14 +121,24 @@ impl Session<'_> {
         let start_us = self.prepare_cluster()?;
         let Measurement { answers, drained_at_us, reads, mut resources, rounds, restarts } =
             self.measure_load(load, attack, start_us)?;
-        let mut findings = self.check_ledger(&answers, launched_at_ms)?;
+        let checker = Checker {
+            deployment: &self.deployment,
+            clients: &self.clients,
+            reader: self.clients.get_client(self.deployment.local.iter().next().unwrap_or(0)),
+            workload: &self.workload,
+            answers: &answers,
+            earliest_submission_ms: launched_at_ms,
+        };
+        let mut findings = self.check_ledger(&checker)?;
         if let Some(path) = &self.scenario.outcomes {
             write_outcomes(path, &self.workload, &answers)?;
         }
         self.wait_for_other_machines(start_us, &mut findings);
         resources.update_peak_memory(&self.fleet);
-        let mut fleet = self.fleet.lock();
-        fleet.kill_all().into_iter().for_each(|crash| findings.violations.add_message(crash));
+        let max_silenced_count = self.fleet.lock().get_max_silenced_count();
+        self.check_payload_loss(&checker, &mut findings)?;
+        let crashes = self.fleet.lock().kill_all();
+        crashes.into_iter().for_each(|crash| findings.violations.add_message(crash));
         Ok(Record {
             setup: self.describe_setup(start_us),
             validators: self.deployment.local,
@@ -135,7 +146,7 @@ impl Session<'_> {
             reads,
             client_counters: self.clients.collect_counters(),
             rounds,
-            max_silenced_count: fleet.get_max_silenced_count(),
+            max_silenced_count,
             restarts,
             resources,
             findings,
@@ -247,8 +258,8 @@ impl Session<'_> {
     }
 
     /// Ends all pauses and cut-offs, and checks the validators that are running.
-    fn check_ledger(&self, answers: &[Answer], earliest_submission_ms: u64) -> Result<Findings> {
-        let Deployment { honest, local, .. } = *self.deployment;
+    fn check_ledger(&self, checker: &Checker<'_>) -> Result<Findings> {
+        let honest = self.deployment.honest;
         let mut fleet = self.fleet.lock();
         fleet.change_state(|state| {
             (state.targets, state.paused, state.filter) =
@@ -268,14 +279,6 @@ impl Session<'_> {
             thread::sleep(get_time_until(self.get_drain_deadline_us(start_us)));
         }
         eprintln!("checking the ledger");
-        let checker = Checker {
-            deployment: &self.deployment,
-            clients: &self.clients,
-            reader: self.clients.get_client(local.iter().next().unwrap_or(0)),
-            workload: &self.workload,
-            answers,
-            earliest_submission_ms,
-        };
         Ok(self.runtime.block_on(checker.run_checks(validators)))
     }
 
