@@ -14,6 +14,7 @@ use super::{
 
 /// The most payloads in one read.
 const PAGE_LENGTH: usize = 128;
+const CONCURRENT_PAGE_COUNT: usize = 2;
 
 /// The certified entries that have payloads, by debtor.
 pub struct PayloadEntries(BTreeMap<MemberIndex, Vec<CertifiedEntry>>);
@@ -45,19 +46,19 @@ impl Checker<'_> {
         Ok(PayloadEntries(entries))
     }
 
-    /// Reads the payload of each of `entries` from one of `validators`, until a read fails. The
-    /// client compares each payload with the hash in its certified entry.
+    /// Reads the payload of each of `entries` from `validator`, until a read fails. The client
+    /// compares each payload with the hash in its certified entry.
+    ///
+    /// One validator does all reconstructions, because holders throttle many busy peers as a flood.
     pub async fn check_payloads(
         &self,
         entries: &PayloadEntries,
-        validators: &[MemberIndex],
+        validator: MemberIndex,
         findings: &mut Findings,
     ) {
         let pages = entries.0.values().flat_map(|entries| entries.chunks(PAGE_LENGTH));
-        let reads = pages
-            .enumerate()
-            .map(|(turn, page)| self.read_page(page, pick_validator(validators, turn)));
-        let mut results = stream::iter(reads).buffer_unordered(CONCURRENT_READ_COUNT);
+        let reads = pages.map(|page| self.read_page(page, validator));
+        let mut results = stream::iter(reads).buffer_unordered(CONCURRENT_PAGE_COUNT);
         while let Some(result) = results.next().await {
             match result {
                 Ok(count) => findings.add_count("recovered_payload_count", count),
@@ -67,13 +68,9 @@ impl Checker<'_> {
     }
 
     /// Returns the number of payloads read. All entries of `page` have one debtor.
-    async fn read_page(
-        &self,
-        page: &[CertifiedEntry],
-        validator: Option<MemberIndex>,
-    ) -> Result<usize> {
+    async fn read_page(&self, page: &[CertifiedEntry], validator: MemberIndex) -> Result<usize> {
         let (debtor, cursor) = (page[0].get_entry().debtor, page[0].get_cursor());
-        let options = ReadOptions { validator, min_height: 0 };
+        let options = ReadOptions { validator: Some(validator), min_height: 0 };
         let payloads = self.clients.get_client(debtor).get_payloads(page, options).await;
         let payloads = payloads.with_context(|| {
             format!("the certified payloads of member {debtor} from {cursor:?} cannot be read")
