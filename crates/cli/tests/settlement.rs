@@ -240,7 +240,7 @@ fn tampered_receipts_and_forged_bundles_fail() {
     assert!(matches!(runtime.block_on(response), ServerMessage::Outcomes { .. }));
 }
 
-/// Submits `bundle` to validator 0, and returns the first response.
+/// Submits `bundle` to validator 0, and returns the first response other than `Sealed`.
 async fn submit_raw_bundle(
     network: &Network,
     identity: &Identity,
@@ -252,8 +252,13 @@ async fn submit_raw_bundle(
     let (mut reader, mut writer) = connection.await.unwrap().split(MAX_MESSAGE_BYTES);
     let request = ClientRequest::Submit { bundle, payloads: Default::default() };
     writer.write_message(&wire::encode_message(&(1u64, request))).await.unwrap();
-    let response = reader.read_message().await.unwrap().unwrap();
-    wire::decode_message::<(u64, _)>(&response).unwrap().1
+    loop {
+        let response = reader.read_message().await.unwrap().unwrap();
+        match wire::decode_message::<(u64, _)>(&response).unwrap().1 {
+            ServerMessage::Sealed { .. } => {}
+            message => return message,
+        }
+    }
 }
 
 #[test]

@@ -97,7 +97,9 @@ impl Gateway {
         let (listener_waiters, listener_load) = (Arc::clone(&waiters), Arc::clone(&load));
         store.set_batch_listener(Box::new(move |batch| {
             // Its own batch is stored before it is sent, which shows nothing about dissemination.
-            if batch.id.name.author != own_index {
+            if batch.id.name.author == own_index {
+                listener_waiters.lock().record_own_batch(batch);
+            } else {
                 listener_waiters.lock().record_stored_batch(batch);
                 let weight = batch.batch.bundles.iter().map(Bundle::get_weight).sum();
                 listener_load.lock().record_peer_batch(weight);

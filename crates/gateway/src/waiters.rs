@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use pelham_types::{BatchId, Digest, HashedBatch, TransferId};
+use pelham_types::{BatchId, Digest, HashedBatch, TransferId, client_protocol::ServerMessage};
 use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
 use crate::{
@@ -76,6 +76,18 @@ impl Waiters {
     pub fn record_queuing(&mut self, digest: &Digest) {
         if let Some(bundle) = self.bundles.get_mut(digest) {
             bundle.queued_at = Some(Instant::now());
+        }
+    }
+
+    /// Tells the waiters of the bundles in this validator's `batch` how long those were queued.
+    pub fn record_own_batch(&self, batch: &HashedBatch) {
+        let round = batch.id.name.round;
+        for bundle in batch.bundle_digests.iter().filter_map(|digest| self.bundles.get(digest)) {
+            let Some(queued_at) = bundle.queued_at else { continue };
+            let queued_ms = u16::try_from(queued_at.elapsed().as_millis()).unwrap_or(u16::MAX);
+            for waiter in &bundle.waiters {
+                waiter.requester.send_message(&ServerMessage::Sealed { round, queued_ms });
+            }
         }
     }
 

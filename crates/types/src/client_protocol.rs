@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use crate::{
     Bundle, CertifiedBalances, Digest, EntryRange, HeaderProof, Height, MemberIndex, MemberSet,
-    Receipt, TransferId,
+    Receipt, Round, TransferId,
 };
 
 /// The largest request: a full bundle with its payloads.
@@ -113,6 +113,8 @@ pub enum ServerMessage {
     /// A quorum holds another validator's batch with the bundle, so that it no longer depends on
     /// that validator; or the bundle has outcomes. Implies `Disseminated`.
     Available,
+    /// The submitted bundle is in the validator's own batch of `round`, after `queued_ms` in its queue.
+    Sealed { round: Round, queued_ms: u16 },
 }
 
 /// The result of reading a payload.

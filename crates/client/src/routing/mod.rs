@@ -35,7 +35,7 @@ mod timeouts;
 
 use std::collections::BTreeMap;
 
-use pelham_types::{Height, MemberIndex, MemberSet, Timing};
+use pelham_types::{Height, MemberIndex, MemberSet, Round, Timing};
 
 use self::{
     budget::{CopyBudget, CopyKind},
@@ -73,6 +73,12 @@ pub(crate) enum GatewayEvent {
     },
     /// The gateway accepted a bundle, but carries more than its share of the load.
     Busy,
+    /// The gateway has put the bundle in its own batch of `round`, after `queued_ms` in its queue.
+    Sealed {
+        bundle: BundleId,
+        round: Round,
+        queued_ms: u16,
+    },
     /// The gateway has the bundle in another validator's batch.
     Disseminated(BundleId),
     /// A quorum holds such a batch.
@@ -211,6 +217,8 @@ impl Router {
                     route.record_carriers(gateway, carriers);
                 }
             }
+            // A carrier could hide that it dropped the bundle.
+            GatewayEvent::Sealed { .. } => {}
             // The claim is unproven or about a replaced bundle, so the timeouts decide.
             GatewayEvent::PartlyExecuted(_) => {}
             GatewayEvent::Refused { bundle, retry_after_ms } => {

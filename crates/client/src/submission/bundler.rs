@@ -1,10 +1,10 @@
 //! Groups transfers into bundles.
 //!
 //! Every validator checks every bundle's signature, and a gateway seals one batch a round. The
-//! bundler therefore emits one bundle per round for each gateway in use, evenly spaced, plus any
-//! that the size limits force. A transfer that arrives after a longer gap is sent at once.
+//! bundler therefore emits about one bundle per round for each gateway in use, plus any that the
+//! size limits force. A transfer that arrives after a longer gap is sent at once.
 
-use std::{iter, num::NonZero, sync::Arc, thread, time::Duration};
+use std::{iter, num::NonZero, sync::Arc, thread};
 
 use pelham_types::Bundle;
 use tokio::{
@@ -12,26 +12,30 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{Responder, pending_bundle::PendingBundle};
-use crate::{Statistics, Transfer, endpoint::Endpoint, routing::BundleId};
+use super::{
+    Responder, SharedState,
+    pacer::{Pacer, Seal},
+    pending_bundle::{BundleTimes, PendingBundle},
+};
+use crate::{Transfer, endpoint::Endpoint, routing::BundleId};
 
 pub(super) async fn run_bundler(
     endpoint: Arc<Endpoint>,
-    statistics: watch::Receiver<Statistics>,
+    shared: Arc<SharedState>,
     mut transfers: mpsc::UnboundedReceiver<(Transfer, Responder)>,
     bundles: mpsc::Sender<PendingBundle>,
 ) {
-    let round = Duration::from_millis(endpoint.network.genesis.timing.get_round_ms());
     let max_transfers = endpoint.options.max_bundle_transfers.clamp(1, Bundle::MAX_INSTRUCTIONS);
     let workers = Arc::new(Semaphore::new(thread::available_parallelism().map_or(1, NonZero::get)));
     let mut next_id: BundleId = 1;
-    let mut next_bundle_at = Instant::now();
+    let mut pacer = Pacer::new(endpoint.network.genesis.timing);
+    let mut seals = shared.last_seal.subscribe();
     while let Some(first) = transfers.recv().await {
         let arrived_at = Instant::now();
-        if arrived_at < next_bundle_at {
-            sleep_until(next_bundle_at).await;
-        }
-        let started_at = Instant::now();
+        let gateway_count = shared.statistics.borrow().target_gateway_count;
+        wait_for_turn(&mut pacer, &mut seals, gateway_count).await;
+        let times = BundleTimes { arrived_at, formed_at: Instant::now() };
+        pacer.record_bundle(times.formed_at);
         let others = (0..transfers.len()).map_while(|_| transfers.try_recv().ok());
         for group in split_into_groups(iter::once(first).chain(others), max_transfers) {
             let Ok(worker) = Arc::clone(&workers).acquire_owned().await else { return };
@@ -39,12 +43,27 @@ pub(super) async fn run_bundler(
             let (endpoint, id) = (Arc::clone(&endpoint), next_id);
             next_id += 1;
             tokio::task::spawn_blocking(move || {
-                slot.send(PendingBundle::sign(&endpoint, id, group, arrived_at));
+                slot.send(PendingBundle::sign(&endpoint, id, group, times));
                 drop(worker);
             });
         }
-        let spread = statistics.borrow().target_gateway_count.max(1);
-        next_bundle_at = started_at + round / spread as u32;
+    }
+}
+
+/// Waits until the time that `pacer` sets, which each reported seal may change.
+async fn wait_for_turn(
+    pacer: &mut Pacer,
+    seals: &mut watch::Receiver<Option<Seal>>,
+    gateway_count: usize,
+) {
+    loop {
+        seals.borrow_and_update().inspect(|&seal| pacer.record_seal(seal));
+        let next_time = pacer.get_next_time(gateway_count);
+        let Some(next_time) = next_time.filter(|time| *time > Instant::now()) else { return };
+        tokio::select! {
+            () = sleep_until(next_time) => return,
+            Ok(()) = seals.changed() => {}
+        }
     }
 }
 

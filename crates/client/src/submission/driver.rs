@@ -17,6 +17,7 @@ use super::{
     SharedState,
     admission::AdmissionLimit,
     link::{Link, LinkEvent},
+    pacer::Seal,
     pending_bundle::PendingBundle,
     window::CongestionWindow,
 };
@@ -130,6 +131,15 @@ impl Driver {
         self.record_event(gateway, event);
         match event {
             GatewayEvent::Outcomes { bundle, .. } => self.deliver_results(bundle, gateway, &ranges),
+            GatewayEvent::Sealed { bundle, round, queued_ms } => {
+                if let Some(bundle) = self.bundles.get(&bundle)
+                    && bundle.first_carrier == Some(gateway)
+                {
+                    let queue_time = Duration::from_millis(queued_ms.into());
+                    let time = bundle.times.formed_at + queue_time;
+                    self.shared.last_seal.send_replace(Some(Seal { round, time }));
+                }
+            }
             GatewayEvent::PartlyExecuted(id) => {
                 if let Some(bundle) = self.bundles.get_mut(&id)
                     && bundle.sign_unanswered(&self.endpoint)
@@ -150,6 +160,7 @@ impl Driver {
             self.bundles.get_mut(&id).into_iter().for_each(|x| x.record_event(text, gateway));
         };
         match event {
+            GatewayEvent::Sealed { bundle, .. } => record(bundle, format_args!("Sealed")),
             GatewayEvent::Disseminated(id) => record(id, format_args!("Disseminated")),
             GatewayEvent::Available(id) => record(id, format_args!("Available")),
             GatewayEvent::Refused { bundle, .. } => record(bundle, format_args!("Refused")),
@@ -219,6 +230,7 @@ impl Driver {
                 Action::Submit { bundle, gateway, reason } => {
                     let bundle = self.bundles.get_mut(&bundle).expect("the bundle is unfinished");
                     bundle.record_event(format_args!("{reason:?}"), gateway);
+                    bundle.first_carrier.get_or_insert(gateway);
                     self.links[&gateway].send_message(bundle.submit_message.clone());
                 }
                 Action::Await { bundle, gateway } => {

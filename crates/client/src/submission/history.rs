@@ -30,7 +30,7 @@ impl PendingBundle {
             member,
             weight = self.weight,
             signed_unix_ms = get_unix_time_ms().saturating_sub(self.get_age_ms()),
-            linger_ms = self.linger.as_millis() as u64,
+            linger_ms = (self.signed_at - self.times.arrived_at).as_millis() as u64,
             receipt_ms = self.get_age_ms(),
             receipt_gateway = gateway,
             events = self.history.trim_end(),

@@ -126,6 +126,9 @@ impl LinkTask {
                     GatewayEvent::Heartbeat { certified_height, is_ready }
                 }
                 ServerMessage::Busy => GatewayEvent::Busy,
+                ServerMessage::Sealed { round, queued_ms } => {
+                    GatewayEvent::Sealed { bundle, round, queued_ms }
+                }
                 ServerMessage::Disseminated => GatewayEvent::Disseminated(bundle),
                 ServerMessage::Available => GatewayEvent::Available(bundle),
                 ServerMessage::Outcomes { entries, carriers } => {

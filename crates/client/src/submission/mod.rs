@@ -1,7 +1,7 @@
 //! The path of a transfer through the client.
 //!
 //! The [`Submitter`] reserves memory for a transfer and queues it. The `bundler` task groups
-//! queued transfers and signs them on the blocking pool. The `driver` task feeds the bundles to
+//! queued transfers, at the times that its `pacer` sets, and signs them on the blocking pool. The `driver` task feeds the bundles to
 //! the [`Router`](crate::routing::Router), carries out its actions through one `link` task for each
 //! gateway, and delivers the results that the links have verified. Its congestion `window` sets the
 //! `admission` limit, so excess load waits or is refused before any work is spent on it.
@@ -11,6 +11,7 @@ mod bundler;
 mod driver;
 mod history;
 mod link;
+mod pacer;
 mod pending_bundle;
 mod window;
 
@@ -22,7 +23,7 @@ use std::sync::{
 use pelham_types::{Height, MAX_PAYLOAD_BYTES};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, mpsc, oneshot, watch};
 
-use self::admission::AdmissionLimit;
+use self::{admission::AdmissionLimit, pacer::Seal};
 use crate::{ResultHandler, Statistics, SubmitError, Transfer, TransferResult, endpoint::Endpoint};
 
 /// The memory that a transfer is charged beyond its payload.
@@ -51,6 +52,8 @@ struct SharedState {
     /// Starts the driver before the first bundle.
     start_signal: Notify,
     statistics: watch::Sender<Statistics>,
+    /// The latest seal that a first carrier has reported, for the `pacer`.
+    last_seal: watch::Sender<Option<Seal>>,
 }
 
 impl Responder {
@@ -71,13 +74,13 @@ impl Submitter {
             result_height: AtomicU64::new(0),
             start_signal: Notify::new(),
             statistics: watch::Sender::default(),
+            last_seal: watch::Sender::default(),
         });
         let (transfers, transfer_receiver) = mpsc::unbounded_channel();
         let (bundles, bundle_receiver) = mpsc::channel(BUNDLE_QUEUE_LENGTH);
-        let statistics = shared.statistics.subscribe();
         tokio::spawn(bundler::run_bundler(
             endpoint.clone(),
-            statistics,
+            shared.clone(),
             transfer_receiver,
             bundles,
         ));

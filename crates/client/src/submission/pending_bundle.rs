@@ -1,9 +1,7 @@
 //! A signed bundle, and the callers that wait for its transfers.
 
-use std::time::Duration;
-
 use bytes::Bytes;
-use pelham_types::{Bundle, Instruction, client_protocol::ClientRequest, wire};
+use pelham_types::{Bundle, Instruction, MemberIndex, client_protocol::ClientRequest, wire};
 use tokio::time::Instant;
 
 use super::{Responder, get_reserved_bytes};
@@ -13,14 +11,21 @@ use crate::{
     routing::BundleId,
 };
 
+/// When a bundle's first transfer arrived, and when the bundler took its transfers.
+#[derive(Clone, Copy)]
+pub(super) struct BundleTimes {
+    pub arrived_at: Instant,
+    pub formed_at: Instant,
+}
+
 pub(super) struct PendingBundle {
     /// Also the request id of both messages.
     pub id: BundleId,
     pub weight: u32,
     pub reserved_bytes: usize,
     pub signed_at: Instant,
-    /// The time from the arrival of its first transfer to `signed_at`.
-    pub linger: Duration,
+    pub times: BundleTimes,
+    pub first_carrier: Option<MemberIndex>,
     /// The events so far, for the debug log.
     pub history: String,
     pub submit_message: Bytes,
@@ -36,7 +41,7 @@ impl PendingBundle {
         endpoint: &Endpoint,
         id: BundleId,
         group: Vec<(Transfer, Responder)>,
-        arrived_at: Instant,
+        times: BundleTimes,
     ) -> Self {
         let options = &endpoint.options;
         let expiry_ms = u64::try_from(options.expiry.as_millis()).unwrap_or(u64::MAX);
@@ -58,7 +63,8 @@ impl PendingBundle {
             weight,
             reserved_bytes,
             signed_at: Instant::now(),
-            linger: arrived_at.elapsed(),
+            times,
+            first_carrier: None,
             history: String::new(),
             submit_message,
             await_message,

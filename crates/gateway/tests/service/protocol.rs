@@ -20,6 +20,11 @@ fn build_await(fixture: &Fixture, TestBundle { bundle, .. }: &TestBundle) -> Cli
     ClientRequest::Await { bundle_digest: bundle.compute_digest(&fixture.network.id), ids }
 }
 
+async fn expect_seal(client: &mut RawClient) {
+    let message = client.read_message().await;
+    assert!(matches!(message, ServerMessage::Sealed { .. }), "{message:?}");
+}
+
 /// Reads and verifies one `Outcomes` message, and returns its height, instructions and carriers.
 async fn read_outcomes(
     fixture: &Fixture,
@@ -43,6 +48,7 @@ async fn repeated_submit_is_queued_once_and_answered_with_the_original_entries()
     wait_until(|| fixture.gateway.get_metrics().repeated_bundle_count == 1).await;
     assert_eq!(fixture.sink.bundles.lock().len(), 1);
     fixture.certify_queued_bundles();
+    expect_seal(&mut client).await;
     let expected = (1, bundle.bundle.instructions.clone(), [0].into_iter().collect());
     assert_eq!(read_outcomes(&fixture, &mut client).await, expected);
 
@@ -70,6 +76,7 @@ async fn bundle_whose_ids_repeat_after_queuing_gets_the_entries_of_both_blocks()
     wait_until(|| fixture.sink.bundles.lock().len() == 1).await;
     fixture.certify_block(vec![first]);
     fixture.certify_queued_bundles();
+    expect_seal(&mut client).await;
     for expected in [(1, vec![old[0], old[2]]), (2, vec![new[0], new[1]])] {
         let (height, instructions, _) = read_outcomes(&fixture, &mut client).await;
         assert_eq!((height, instructions), expected);
@@ -236,6 +243,7 @@ async fn member_that_does_not_read_is_paused_while_another_is_served() {
     client.send_request(build_submit(&fixture.generate_bundle(3, 5))).await;
     wait_until(|| fixture.sink.bundles.lock().len() == 1).await;
     fixture.certify_queued_bundles();
+    expect_seal(&mut client).await;
     assert_eq!(read_outcomes(&fixture, &mut client).await.0, 2);
     let header = client.exchange_request(ClientRequest::Header { height: None, min_height: 2 });
     assert!(matches!(header.await, ServerMessage::Header(_)));

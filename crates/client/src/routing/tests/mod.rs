@@ -47,12 +47,13 @@ fn print_attack_table() {
             let mut p99: Vec<_> = reports.iter().map(|x| x.get_percentile_ms(99)).collect();
             p99.sort_unstable();
             println!(
-                "{rate:5}/s {:13} p99 of median seed {:5}, of worst {:5}, max {:5}, load x{:.2}, \
+                "{rate:5}/s {:13} p99 of median seed {:5}, of worst {:5}, max {:5}, late {:.3}%, load x{:.2}, \
                  connections {}, unanswered {}",
                 format!("{behavior:?}"),
                 p99[p99.len() / 2],
                 p99[p99.len() - 1],
                 reports.iter().map(|x| x.get_percentile_ms(100)).max().unwrap(),
+                merge_reports(&reports).0.get_late_percent(),
                 reports.iter().map(Report::get_amplification).sum::<f64>() / seed_count as f64,
                 reports.iter().map(|x| x.max_connection_count).max().unwrap(),
                 reports.iter().map(|x| x.unanswered_count).sum::<usize>(),
@@ -97,15 +98,13 @@ fn print_slow_attack_table() {
                 |seed| Scenario { byzantine, is_alternating, ..build_slow_attack(seed, rate) };
             let reports = run_seeds(seed_count, build);
             let (all, hedge_share) = merge_reports(&reports);
-            let late_count =
-                all.latencies_ms.iter().filter(|&&latency_ms| latency_ms > 2000).count();
             println!(
                 "{rate:4}/s {byzantine:?}, alternating {is_alternating}: p50 {} p99 {} max {} \
                  late {:.2}% hedges {:.1}% load x{:.2}",
                 all.get_percentile_ms(50),
                 all.get_percentile_ms(99),
                 all.get_percentile_ms(100),
-                100.0 * late_count as f64 / all.latencies_ms.len() as f64,
+                all.get_late_percent(),
                 100.0 * hedge_share,
                 reports.iter().map(Report::get_amplification).sum::<f64>() / seed_count as f64,
             );

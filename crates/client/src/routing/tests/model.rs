@@ -210,6 +210,12 @@ impl Report {
         self.latencies_ms[(self.latencies_ms.len() - 1) * percent / 100]
     }
 
+    /// Returns the percentage of bundles that took over 2 s.
+    pub fn get_late_percent(&self) -> f64 {
+        let late_count = self.latencies_ms.iter().filter(|&&latency_ms| latency_ms > 2000).count();
+        100.0 * late_count as f64 / self.latencies_ms.len() as f64
+    }
+
     /// Returns the disseminated weight for each unit of offered weight.
     pub fn get_amplification(&self) -> f64 {
         self.queued_weight as f64 / self.offered_weight as f64
