@@ -16,7 +16,8 @@ use pelham_types::{
 use serde::Serialize;
 
 use crate::{
-    LOG_NAME, StoreError, StoredBatch,
+    LOG_NAME, ResponseBudget, StoreError, StoredBatch,
+    batch_record::{RecordedBatch, read_batches},
     checkpoint::{INDEX_NAME, SavedState},
     executed_block::iter_bundles,
     history::{BlockRecord, History},
@@ -171,15 +172,15 @@ impl Auditor<'_> {
         &mut self,
         stored: &[StoredBatch],
     ) -> Result<Vec<Arc<HashedBatch>>, AuditError> {
-        let locations: Vec<_> = stored.iter().map(|batch| batch.location).collect();
+        let budget = &mut ResponseBudget::new(usize::MAX);
+        let records = read_batches(&self.log, &Vec::from_iter(stored), budget)?;
         let mut batches = Vec::with_capacity(stored.len());
-        for (stored, record) in stored.iter().zip(self.log.read_many(&locations)?) {
-            let recorded = stored.decode_batch(&record)?;
+        for (stored, RecordedBatch { batch: recorded, chunks }) in stored.iter().zip(records) {
             let batch = HashedBatch::new(&self.network.id, recorded.batch);
             let is_matching =
                 batch.id == stored.id && batch.bundle_digests == recorded.bundle_digests;
             self.require(is_matching, "a batch does not match its digest")?;
-            for (bundle, chunk) in batch.batch.bundles.iter().zip(stored.decode_chunks(&record)?) {
+            for (bundle, chunk) in batch.batch.bundles.iter().zip(chunks) {
                 let (code, length) = (&self.network.erasure_code, bundle.get_payload_length());
                 let is_valid =
                     code.verify_chunk(&bundle.chunk_root, self.own_index, length, &chunk);

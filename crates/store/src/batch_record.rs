@@ -1,22 +1,28 @@
 //! A batch's record in the validator's log.
 //!
-//! The record is the Borsh encoding of the tag, the format version, the batch's id, whether it has
-//! chunks, the bundles' digests, the batch, and this validator's chunks.
+//! The record is the Borsh encoding of the tag, the format version, the batch's id and whether it
+//! has chunks, followed by one entry for each bundle. An entry holds the bundle with its digest and
+//! this validator's chunk, or refers to an entry of an earlier record that does. Clients send a
+//! bundle to several gateways, so it often arrives in several batches.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
-use borsh::BorshDeserialize;
-use pelham_crypto::erasure::Chunk;
-use pelham_storage::{LogLocation, StorageError};
-use pelham_types::{BatchId, HashedBatch, wire};
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_crypto::{Digest, erasure::Chunk, signature::Signature};
+use pelham_storage::{Log, LogLocation, LogReader, StorageError};
+use pelham_types::{Batch, BatchId, Bundle, HashedBatch, Instruction, wire::append_value};
 
-use crate::error::Result;
+use crate::{ResponseBudget, cache::BoundedCache, error::Result};
 
 /// The name of the validator's log.
 pub const LOG_NAME: &str = "log";
 /// The first byte of a batch's record. Other records of the log start with other bytes.
 pub const BATCH_RECORD_TAG: u8 = 0;
-const RECORD_PREFIX: [u8; 2] = [BATCH_RECORD_TAG, 1];
+const RECORD_PREFIX: [u8; 2] = [BATCH_RECORD_TAG, 2];
+/// Holds about 8,000 bundles, or 6 s at 30,000 transfers a second.
+const SOURCE_CACHE_BYTES: usize = 2 << 20;
+/// An entry is referred to only if its record is at most this many times longer than it.
+const MAX_READ_AMPLIFICATION: usize = 8;
 
 /// A batch whose record is synced.
 #[derive(Clone, Debug)]
@@ -31,42 +37,306 @@ pub struct StoredBatch {
     pub cached: Option<Arc<HashedBatch>>,
 }
 
-/// Appends the record of `batch` to `buffer`. `chunks` has this validator's chunk of each bundle,
-/// or is empty if the batch was fetched without chunks.
-pub fn encode_batch_record(buffer: &mut Vec<u8>, batch: &HashedBatch, chunks: &[Chunk]) {
-    let has_chunks = chunks.len() == batch.batch.bundles.len();
-    let HashedBatch { id, bundle_digests, batch } = batch;
-    wire::append_value(buffer, &(RECORD_PREFIX, id, has_chunks, bundle_digests, batch, chunks));
+/// The content of a record, with its references resolved.
+pub(crate) struct RecordedBatch {
+    pub batch: HashedBatch,
+    /// Empty if the batch was fetched without chunks.
+    pub chunks: Vec<Chunk>,
+}
+
+/// The address of an entry that holds a bundle.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+struct Reference {
+    location: LogLocation,
+    entry_index: u32,
+}
+
+enum Entry {
+    Inline(Box<(Digest, Bundle, Option<Chunk>)>),
+    Reference(Reference),
+}
+
+/// An entry that later records may refer to. The bundle's digest does not cover its signature.
+#[derive(Clone, Copy, Debug)]
+struct Source {
+    reference: Reference,
+    signature: Signature,
+    has_chunk: bool,
+}
+
+/// Appends batches to one log, and writes a recently written bundle only once.
+#[derive(Debug)]
+pub struct BatchWriter {
+    sources: BoundedCache<Digest, Source>,
+}
+
+impl Default for BatchWriter {
+    fn default() -> Self {
+        Self { sources: BoundedCache::new(SOURCE_CACHE_BYTES) }
+    }
+}
+
+impl BatchWriter {
+    /// Appends `batch`, which is durable after the next sync of `log`. `chunks` has this validator's
+    /// verified chunk of each bundle, or is empty if the batch was fetched without chunks.
+    pub fn append_batch(
+        &mut self,
+        log: &mut Log,
+        batch: Arc<HashedBatch>,
+        chunks: &[Chunk],
+    ) -> StoredBatch {
+        let has_chunks = chunks.len() == batch.batch.bundles.len();
+        let bundles = batch.bundle_digests.iter().zip(&batch.batch.bundles);
+        let mut inline_lengths = Vec::new();
+        let location = log.append_with(|buffer| {
+            append_value(buffer, &(RECORD_PREFIX, batch.id, has_chunks));
+            for (index, (digest, bundle)) in bundles.clone().enumerate() {
+                let source = self.sources.get(digest).filter(|source| {
+                    source.signature == bundle.signature && (source.has_chunk || !has_chunks)
+                });
+                append_value(buffer, &source.map(|source| source.reference));
+                let start = buffer.len();
+                if source.is_none() {
+                    append_bundle(buffer, digest, bundle, chunks.get(index));
+                }
+                inline_lengths.push(buffer.len() - start);
+            }
+        });
+        for (entry_index, ((digest, bundle), length)) in (0..).zip(bundles.zip(inline_lengths)) {
+            if location.get_length() <= MAX_READ_AMPLIFICATION * length {
+                let (reference, signature) =
+                    (Reference { location, entry_index }, bundle.signature);
+                self.sources.insert(
+                    *digest,
+                    Source { reference, signature, has_chunk: has_chunks },
+                    0,
+                );
+            }
+        }
+        StoredBatch { id: batch.id, location, has_chunks, cached: Some(batch) }
+    }
+}
+
+/// Each instruction's integers are in LEB128, and its currency is omitted if it repeats.
+fn append_bundle(buffer: &mut Vec<u8>, digest: &Digest, bundle: &Bundle, chunk: Option<&Chunk>) {
+    let Bundle { debtor, expires_at_ms, instructions, chunk_root, signature } = bundle;
+    let instruction_count = instructions.len() as u32;
+    append_value(
+        buffer,
+        &(digest, debtor, expires_at_ms, chunk_root, signature, chunk, instruction_count),
+    );
+    let mut previous_currency = None;
+    for Instruction { id, creditor, currency, amount, payload_length, payload_hash } in instructions
+    {
+        let has_currency = previous_currency.replace(currency) != Some(currency);
+        let flagged_length = u64::from(*payload_length) << 1 | u64::from(has_currency);
+        for integer in [flagged_length, (*creditor).into(), amount.cast_unsigned()] {
+            leb128::write::unsigned(buffer, integer).expect("writing to a Vec cannot fail");
+        }
+        append_value(buffer, &(id, payload_hash));
+        if has_currency {
+            append_value(buffer, currency);
+        }
+    }
+}
+
+fn decode_integer<T: TryFrom<u64>>(bytes: &mut &[u8]) -> io::Result<T> {
+    let integer = leb128::read::unsigned(bytes).map_err(io::Error::other)?;
+    integer.try_into().map_err(|_| io::ErrorKind::InvalidData.into())
+}
+
+fn decode_entry(bytes: &mut &[u8]) -> io::Result<Entry> {
+    if let Some(reference) = BorshDeserialize::deserialize(bytes)? {
+        return Ok(Entry::Reference(reference));
+    }
+    let (digest, debtor, expires_at_ms, chunk_root, signature, chunk) =
+        BorshDeserialize::deserialize(bytes)?;
+    let instruction_count = u32::deserialize(bytes)? as usize;
+    let mut instructions: Vec<Instruction> =
+        Vec::with_capacity(instruction_count.min(Bundle::MAX_INSTRUCTIONS));
+    for _ in 0..instruction_count {
+        let flagged_length: u64 = decode_integer(bytes)?;
+        let payload_length = (flagged_length >> 1) as u32;
+        let (creditor, amount) =
+            (decode_integer(bytes)?, decode_integer::<u64>(bytes)?.cast_signed());
+        let (id, payload_hash) = BorshDeserialize::deserialize(bytes)?;
+        let currency = match instructions.last() {
+            Some(previous) if flagged_length & 1 == 0 => previous.currency,
+            _ => BorshDeserialize::deserialize(bytes)?,
+        };
+        instructions.push(Instruction {
+            id,
+            creditor,
+            currency,
+            amount,
+            payload_length,
+            payload_hash,
+        });
+    }
+    let bundle = Bundle { debtor, expires_at_ms, instructions, chunk_root, signature };
+    Ok(Entry::Inline(Box::new((digest, bundle, chunk))))
+}
+
+fn decode_header(bytes: &mut &[u8]) -> Option<(BatchId, bool)> {
+    *bytes = bytes.strip_prefix(&RECORD_PREFIX)?;
+    BorshDeserialize::deserialize(bytes).ok()
 }
 
 /// Returns the batch's id and whether the record has chunks, or `None` for another record type.
-pub fn decode_batch_record_id(record: &[u8]) -> Option<(BatchId, bool)> {
-    BorshDeserialize::deserialize(&mut record.strip_prefix(&RECORD_PREFIX)?).ok()
+pub fn decode_batch_record_id(mut record: &[u8]) -> Option<(BatchId, bool)> {
+    decode_header(&mut record)
+}
+
+/// Returns the batch's id, whether the record has chunks, and its entries.
+fn decode_record(mut record: &[u8]) -> Option<(BatchId, bool, Vec<Entry>)> {
+    let (id, has_chunks) = decode_header(&mut record)?;
+    let mut entries = Vec::new();
+    while !record.is_empty() {
+        entries.push(decode_entry(&mut record).ok()?);
+    }
+    Some((id, has_chunks, entries))
+}
+
+fn iter_source_locations(entries: &[Entry]) -> impl Iterator<Item = LogLocation> {
+    entries.iter().filter_map(|entry| match entry {
+        Entry::Inline(_) => None,
+        Entry::Reference(reference) => Some(reference.location),
+    })
+}
+
+/// Reads `batches` from `log`. Returns fewer once the records that they refer to exhaust `budget`.
+pub(crate) fn read_batches(
+    log: &LogReader,
+    batches: &[&StoredBatch],
+    budget: &mut ResponseBudget,
+) -> Result<Vec<RecordedBatch>> {
+    let locations: Vec<_> = batches.iter().map(|batch| batch.location).collect();
+    let (mut decoded, mut source_locations) = (Vec::new(), Vec::new());
+    for (batch, record) in batches.iter().zip(log.read_many(&locations)?) {
+        let record = decode_record(&record).filter(|(id, ..)| *id == batch.id);
+        let (_, has_chunks, entries) = record.ok_or_else(|| batch.create_damage_error())?;
+        if !budget.try_spend(iter_source_locations(&entries).map(LogLocation::get_length).sum()) {
+            break;
+        }
+        source_locations.extend(iter_source_locations(&entries));
+        decoded.push((batch, has_chunks, entries));
+    }
+    let mut sources = log.read_many(&source_locations)?.into_iter();
+    let resolve_batch = |(batch, has_chunks, entries): (&&StoredBatch, _, _)| {
+        let recorded = resolve_entries(batch.id, has_chunks, entries, &mut sources);
+        Ok(recorded.ok_or_else(|| batch.create_damage_error())?)
+    };
+    decoded.into_iter().map(resolve_batch).collect()
+}
+
+/// Takes one record from `sources` for each reference in `entries`.
+fn resolve_entries(
+    id: BatchId,
+    has_chunks: bool,
+    entries: Vec<Entry>,
+    sources: &mut impl Iterator<Item = impl AsRef<[u8]>>,
+) -> Option<RecordedBatch> {
+    let (mut bundle_digests, mut bundles, mut chunks) = (Vec::new(), Vec::new(), Vec::new());
+    for mut entry in entries {
+        if let Entry::Reference(Reference { entry_index, .. }) = entry {
+            let (.., source_entries) = decode_record(sources.next()?.as_ref())?;
+            entry = source_entries.into_iter().nth(entry_index as usize)?;
+        }
+        let Entry::Inline(content) = entry else { return None };
+        let (digest, bundle, chunk) = *content;
+        bundle_digests.push(digest);
+        bundles.push(bundle);
+        if has_chunks {
+            chunks.push(chunk?);
+        }
+    }
+    let batch = Arc::new(Batch { name: id.name, bundles });
+    Some(RecordedBatch { batch: HashedBatch { batch, id, bundle_digests }, chunks })
 }
 
 impl StoredBatch {
-    /// Decodes the batch from the `record` at `location`.
-    pub(crate) fn decode_batch(&self, mut record: &[u8]) -> Result<HashedBatch> {
-        self.decode_prefix(&mut record)
-    }
-
-    /// Decodes the chunks from the `record` at `location`.
-    pub(crate) fn decode_chunks(&self, mut record: &[u8]) -> Result<Vec<Chunk>> {
-        self.decode_prefix(&mut record)?;
-        borsh::from_slice(record).map_err(|_| self.create_damage_error().into())
-    }
-
-    fn decode_prefix(&self, record: &mut &[u8]) -> Result<HashedBatch> {
-        match <([u8; 2], BatchId, bool, _, _)>::deserialize(record) {
-            Ok((RECORD_PREFIX, id, _, bundle_digests, batch)) if id == self.id => {
-                Ok(HashedBatch { batch, id, bundle_digests })
-            }
-            _ => Err(self.create_damage_error().into()),
-        }
-    }
-
     fn create_damage_error(&self) -> StorageError {
         let Self { location, id, .. } = self;
         StorageError::damaged(LOG_NAME, format!("{location:?} does not hold {:?}", id.name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_crypto::erasure::ErasureCode;
+    use pelham_faultfs::MemoryFileSystem;
+    use pelham_types::{BatchName, CurrencyCode, TransferId};
+
+    use super::*;
+
+    fn build_bundle(seed: u8, instruction_count: usize) -> Bundle {
+        let build_instruction = |index: usize| Instruction {
+            id: TransferId::from_u128(index as u128),
+            creditor: [0, 119, u16::MAX][index % 3],
+            currency: CurrencyCode([*b"EUR", *b"EUR", *b"USD"][index % 3]),
+            amount: [0, -1, 12_345, i64::MAX, i64::MIN][index % 5],
+            payload_length: [0, 2048, u32::MAX][index % 3],
+            payload_hash: Digest([seed; 32]),
+        };
+        let instructions = (0..instruction_count).map(build_instruction).collect();
+        let (chunk_root, signature) = (Digest([seed; 32]), Signature([seed; 64]));
+        Bundle { debtor: 1, expires_at_ms: 2, instructions, chunk_root, signature }
+    }
+
+    /// Writes each list of bundles, with or without chunks, and checks what is read back.
+    fn write_batches(batches: &[(&[&Bundle], bool)]) -> (LogReader, Vec<StoredBatch>) {
+        let mut log = Log::create(MemoryFileSystem::new(0), LOG_NAME).unwrap();
+        let (mut writer, mut stored) = (BatchWriter::default(), Vec::new());
+        for (round, &(bundles, has_chunks)) in (1..).zip(batches) {
+            let build_chunk =
+                |bundle: &&Bundle| ErasureCode::new(2, 6).encode(&bundle.chunk_root.0).get_chunk(3);
+            let chunks: Vec<_> = bundles.iter().filter(|_| has_chunks).map(build_chunk).collect();
+            let bundles = bundles.iter().copied().cloned().collect();
+            let batch = Arc::new(Batch { name: BatchName { round, author: 0 }, bundles });
+            let hashed = Arc::new(HashedBatch::new(&Digest::ZERO, batch));
+            let written = writer.append_batch(&mut log, hashed.clone(), &chunks);
+            log.sync().unwrap();
+            let budget = &mut ResponseBudget::new(1);
+            let recorded = read_batches(&log.get_reader(), &[&written], budget).unwrap().remove(0);
+            assert_eq!(recorded.batch.batch, hashed.batch);
+            assert_eq!(recorded.batch.bundle_digests, hashed.bundle_digests);
+            assert_eq!(recorded.chunks, chunks);
+            stored.push(written);
+        }
+        (log.get_reader(), stored)
+    }
+
+    #[test]
+    fn repeated_bundle_is_a_reference_only_if_its_source_is_equivalent_and_cheap_to_read() {
+        let (large, other, small) =
+            (build_bundle(1, 100), build_bundle(2, 100), build_bundle(3, 2));
+        let resigned = Bundle { signature: Signature([9; 64]), ..large.clone() };
+        let cases = [
+            ("same bundle", true, &large, true, true),
+            ("fetched repeat", true, &large, false, true),
+            ("source without chunks", false, &large, true, false),
+            ("other signature", true, &resigned, true, false),
+            ("small part of its source", true, &small, true, false),
+        ];
+        for (case, has_source_chunks, repeated, has_chunks, expected) in cases {
+            let source = (&[&other, &large, &small][..], has_source_chunks);
+            let (_, stored) = write_batches(&[source, (&[repeated], has_chunks)]);
+            assert_eq!(stored[1].location.get_length() < 100, expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn references_count_against_the_read_budget() {
+        let (first, second) = (build_bundle(1, 100), build_bundle(2, 100));
+        let (log, stored) = write_batches(&[
+            (&[&first], true),
+            (&[&second, &first], true),
+            (&[&first, &second], true),
+        ]);
+        let batches: Vec<_> = stored.iter().collect();
+        for (limit_bytes, expected_count) in [(1000, 2), (usize::MAX, 3)] {
+            let recorded = read_batches(&log, &batches, &mut ResponseBudget::new(limit_bytes));
+            assert_eq!(recorded.unwrap().len(), expected_count);
+        }
     }
 }

@@ -41,7 +41,7 @@ pub mod testing;
 
 pub use audit::{AuditError, AuditReport, audit_directory};
 pub use batch_record::{
-    BATCH_RECORD_TAG, LOG_NAME, StoredBatch, decode_batch_record_id, encode_batch_record,
+    BATCH_RECORD_TAG, BatchWriter, LOG_NAME, StoredBatch, decode_batch_record_id,
 };
 pub use cache::BoundedCache;
 pub use checkpoint::Checkpoint;

@@ -12,7 +12,7 @@ use pelham_types::{
     },
 };
 
-use crate::{Store, StoreError, StoredBatch, error::Result};
+use crate::{Store, StoreError, StoredBatch, batch_record::read_batches, error::Result};
 
 /// A response takes no further item once it has reached this size.
 pub const MAX_RESPONSE_BYTES: usize = 2 << 20;
@@ -109,8 +109,8 @@ impl<'a> BatchFinder<'a> {
         if !self.read_budget.try_spend(batch.location.get_length()) {
             return Ok(Vec::new());
         }
-        let record = self.store.get_log()?.read(batch.location)?;
-        Ok(batch.decode_chunks(&record)?.into_iter().map(Some).collect())
+        let recorded = read_batches(self.store.get_log()?, &[&batch], &mut self.read_budget)?;
+        Ok(recorded.into_iter().flat_map(|recorded| recorded.chunks).map(Some).collect())
     }
 }
 
@@ -178,7 +178,7 @@ impl Store {
             stored.extend(finder.find_batch(height, id)?);
         }
         let mut budget = ResponseBudget::new(MAX_RESPONSE_BYTES);
-        let batches: Vec<Arc<Batch>> = (self.load_batches(&stored)?.iter())
+        let batches: Vec<Arc<Batch>> = (self.load_leading_batches(&stored, MAX_READ_BYTES)?.iter())
             .map(|hashed| hashed.batch.clone())
             .take_while(|batch| budget.try_spend_value(batch))
             .collect();

@@ -10,7 +10,8 @@ use pelham_storage::{FileSystem, IdIndexReader, LogReader, StorageError, state_f
 use pelham_types::{BatchId, BlockId, FullBlock, HashedBatch, Height, Network};
 
 use crate::{
-    BoundedCache, ExecutedBlock, StoreConfig, StoreError, StoredBatch,
+    BoundedCache, ExecutedBlock, ResponseBudget, StoreConfig, StoreError, StoredBatch,
+    batch_record::read_batches,
     checkpoint::SavedState,
     error::Result,
     history::History,
@@ -147,18 +148,29 @@ impl Store {
 
     /// Returns the content of `batches`, and reads from the log those that are not cached.
     pub(crate) fn load_batches(&self, batches: &[StoredBatch]) -> Result<Vec<Arc<HashedBatch>>> {
-        let uncached = batches.iter().filter(|batch| batch.cached.is_none());
-        let locations: Vec<_> = uncached.map(|batch| batch.location).collect();
-        let records = match locations.is_empty() {
+        self.load_leading_batches(batches, usize::MAX)
+    }
+
+    /// Like [`Self::load_batches`], but stops after `max_source_bytes` of referenced records.
+    pub(crate) fn load_leading_batches(
+        &self,
+        batches: &[StoredBatch],
+        max_source_bytes: usize,
+    ) -> Result<Vec<Arc<HashedBatch>>> {
+        let uncached: Vec<_> = batches.iter().filter(|batch| batch.cached.is_none()).collect();
+        let recorded = match uncached.is_empty() {
             true => Vec::new(),
-            false => self.get_log()?.read_many(&locations)?,
+            false => read_batches(
+                self.get_log()?,
+                &uncached,
+                &mut ResponseBudget::new(max_source_bytes),
+            )?,
         };
-        let mut records = records.into_iter();
-        let load_batch = |batch: &StoredBatch| match &batch.cached {
-            Some(cached) => Ok(cached.clone()),
-            None => Ok(Arc::new(batch.decode_batch(&records.next().unwrap_or_default())?)),
-        };
-        batches.iter().map(load_batch).collect()
+        let mut loaded = recorded.into_iter().map(|recorded| Arc::new(recorded.batch));
+        Ok(batches
+            .iter()
+            .map_while(|batch| batch.cached.clone().or_else(|| loaded.next()))
+            .collect())
     }
 
     /// Runs `operation`. If that finds one of the store's own files damaged, the next start

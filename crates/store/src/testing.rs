@@ -14,8 +14,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    ExecutionResult, ExecutionTask, Executor, LOG_NAME, Store, StoreConfig, StoredBatch,
-    decode_batch_record_id, encode_batch_record, error::Result, open_store_with_config,
+    BatchWriter, ExecutionResult, ExecutionTask, Executor, LOG_NAME, Store, StoreConfig,
+    StoredBatch, decode_batch_record_id, error::Result, open_store_with_config,
 };
 
 /// The currency of the generated transfers.
@@ -69,6 +69,7 @@ pub struct TestValidator {
     pub executor: Executor,
     own_index: MemberIndex,
     log: Log,
+    batch_writer: BatchWriter,
     logged_batches: BTreeMap<BatchId, StoredBatch>,
 }
 
@@ -221,7 +222,14 @@ impl TestValidator {
         };
         store.insert_batches(logged_batches.values().cloned());
         store.attach_log(log.get_reader());
-        Ok(Self { store, executor, own_index, log, logged_batches })
+        Ok(Self {
+            store,
+            executor,
+            own_index,
+            log,
+            batch_writer: BatchWriter::default(),
+            logged_batches,
+        })
     }
 
     /// Logs the batches of `block` that the log lacks, and returns the task that executes it.
@@ -230,8 +238,7 @@ impl TestValidator {
             self.logged_batches.remove(&batch.id).unwrap_or_else(|| {
                 let chunks = bundles.iter().filter(|_| has_chunks);
                 let chunks: Vec<_> = chunks.map(|x| x.chunks.get_chunk(self.own_index)).collect();
-                let location = self.log.append_with(|x| encode_batch_record(x, batch, &chunks));
-                StoredBatch { id: batch.id, location, has_chunks, cached: Some(batch.clone()) }
+                self.batch_writer.append_batch(&mut self.log, batch.clone(), &chunks)
             })
         };
         let batches: Vec<_> = block.batches.iter().map(&mut log_batch).collect();

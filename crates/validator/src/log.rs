@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::erasure::Chunk;
 use pelham_storage::{Log, LogPosition, StorageError, Synced};
-use pelham_store::{Store, StoredBatch, encode_batch_record};
+use pelham_store::{BatchWriter, Store, StoredBatch};
 use pelham_types::{
     BATCH_WINDOW_ROUNDS, BatchId, FullBlock, HashedBatch, Height, MemberIndex, Notarization, Round,
     Statement, wire,
@@ -53,6 +53,7 @@ impl Record {
 /// The log's writer. It hands batches and blocks to the store once they are durable.
 pub(crate) struct ValidatorLog {
     log: Log,
+    batch_writer: BatchWriter,
     store: Arc<Store>,
     unsynced_batches: Vec<StoredBatch>,
     unsynced_blocks: Vec<Arc<FullBlock>>,
@@ -63,7 +64,14 @@ pub(crate) struct ValidatorLog {
 impl ValidatorLog {
     /// `summaries` starts with the position from which the log was replayed.
     pub fn new(log: Log, store: Arc<Store>, summaries: VecDeque<(Round, LogPosition)>) -> Self {
-        Self { log, store, unsynced_batches: Vec::new(), unsynced_blocks: Vec::new(), summaries }
+        Self {
+            log,
+            batch_writer: BatchWriter::default(),
+            store,
+            unsynced_batches: Vec::new(),
+            unsynced_blocks: Vec::new(),
+            summaries,
+        }
     }
 
     pub fn append_record(&mut self, record: Record) {
@@ -79,9 +87,7 @@ impl ValidatorLog {
 
     /// Appends `batch` with this validator's chunks, or with none if it was fetched.
     pub fn append_batch(&mut self, batch: Arc<HashedBatch>, chunks: &[Chunk]) {
-        let location = self.log.append_with(|buffer| encode_batch_record(buffer, &batch, chunks));
-        let (id, has_chunks) = (batch.id, !chunks.is_empty());
-        self.unsynced_batches.push(StoredBatch { id, location, has_chunks, cached: Some(batch) });
+        self.unsynced_batches.push(self.batch_writer.append_batch(&mut self.log, batch, chunks));
     }
 
     pub fn has_unsynced_batch(&self, id: BatchId) -> bool {
