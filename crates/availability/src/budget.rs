@@ -42,8 +42,9 @@ impl Budget {
         Self { byzantine_count: bounds.byzantine_count, buckets, refilled_at_us: 0 }
     }
 
-    /// Refills the buckets at the fair rate. `waiting_weights` has each author's unadmitted weight.
-    pub fn refill_tokens(&mut self, now_us: u64, waiting_weights: &[u32], is_overloaded: bool) {
+    /// Refills the buckets at the fair rate. `waiting_weights` has each author's unadmitted weight,
+    /// and `capacity_percent` is the share of the capacity that the validators sustain.
+    pub fn refill_tokens(&mut self, now_us: u64, waiting_weights: &[u32], capacity_percent: u64) {
         let elapsed_us = now_us - std::mem::replace(&mut self.refilled_at_us, now_us);
         for Bucket { usage_per_second, .. } in &mut self.buckets {
             *usage_per_second = *usage_per_second * WINDOW_US / (WINDOW_US + elapsed_us);
@@ -51,7 +52,7 @@ impl Budget {
         let get_demand =
             |(bucket, &weight): (&Bucket, &u32)| bucket.usage_per_second + convert_to_rate(weight);
         let demands = self.buckets.iter().zip(waiting_weights).map(get_demand).collect();
-        let rate = compute_fair_rate(demands, self.byzantine_count, is_overloaded);
+        let rate = compute_fair_rate(demands, self.byzantine_count, capacity_percent);
         for Bucket { tokens, .. } in &mut self.buckets {
             let refill = rate.saturating_mul(elapsed_us);
             *tokens = tokens.saturating_add_unsigned(refill).min((rate * WINDOW_US) as i64);
@@ -79,13 +80,15 @@ fn convert_to_rate(weight: u32) -> u64 {
 
 /// Returns the weight per second that each author may use, given each author's demand.
 ///
-/// Half of the capacity is open to any author. The other half is only for authors within the limit
-/// on one author, so that a few flooders do not fill it.
-fn compute_fair_rate(mut demands: Vec<u64>, byzantine_count: usize, is_overloaded: bool) -> u64 {
+/// Half of the least capacity is open to any author. The rest is only for authors within the limit
+/// on one author, so that a few flooders do not fill it. `capacity_percent` scales the part of the
+/// capacity that is left for the f heaviest authors.
+fn compute_fair_rate(mut demands: Vec<u64>, byzantine_count: usize, capacity_percent: u64) -> u64 {
     demands.sort_unstable();
     let trusted = &demands[..demands.len() - byzantine_count];
-    let capacity = MIN_CAPACITY_PER_SECOND.max(HEADROOM_FACTOR * trusted.iter().sum::<u64>());
-    let capacity = if is_overloaded { capacity / HEADROOM_FACTOR } else { capacity };
+    let trusted_demand: u64 = trusted.iter().sum();
+    let capacity = MIN_CAPACITY_PER_SECOND.max(HEADROOM_FACTOR * trusted_demand);
+    let capacity = trusted_demand + (capacity - trusted_demand) * capacity_percent / 100;
     let author_limit =
         MIN_AUTHOR_LIMIT_PER_SECOND.max(HEADROOM_FACTOR * trusted[trusted.len() - 1]);
     author_limit.clamp(
@@ -119,13 +122,13 @@ mod tests {
     /// weight per second and the number of rounds in which it waited.
     fn simulate_load(
         get_weight: impl Fn(MemberIndex) -> u32,
-        is_overloaded: bool,
+        capacity_percent: u64,
     ) -> Vec<(u32, u32)> {
         let mut budget = Budget::new(FaultBounds::new(120, 33, 10).unwrap());
         let weights: Vec<_> = (0..120).map(get_weight).collect();
         let mut totals = vec![(0, 0); 120];
         for now_us in (0..20_000_000).step_by(ROUND_US as usize) {
-            budget.refill_tokens(now_us, &weights, is_overloaded);
+            budget.refill_tokens(now_us, &weights, capacity_percent);
             for (author, (&weight, total)) in (0..).zip(weights.iter().zip(&mut totals)) {
                 if budget.has_tokens(author) {
                     budget.charge_author(author, weight);
@@ -139,13 +142,13 @@ mod tests {
     }
 
     /// The first `flooder_count` authors flood, the next one has a busy client, and the rest are light.
-    fn simulate_flood(flooder_count: MemberIndex, is_overloaded: bool) -> (u32, u32) {
+    fn simulate_flood(flooder_count: MemberIndex, capacity_percent: u64) -> (u32, u32) {
         let get_weight = |author: MemberIndex| match author.cmp(&flooder_count) {
             std::cmp::Ordering::Less => FULL_BATCH_WEIGHT,
             std::cmp::Ordering::Equal => 250,
             std::cmp::Ordering::Greater => 20,
         };
-        let totals = simulate_load(get_weight, is_overloaded);
+        let totals = simulate_load(get_weight, capacity_percent);
         let (flooders, honest) = totals.split_at(flooder_count.into());
         (flooders.iter().map(|total| total.0).sum(), honest.iter().map(|total| total.1).sum())
     }
@@ -153,7 +156,7 @@ mod tests {
     #[test]
     fn flooders_get_the_remaining_capacity_and_delay_no_honest_author() {
         for (flooder_count, expected_per_second) in [(33, 70_000..90_000), (3, 24_000..33_000)] {
-            let (flood_per_second, honest_wait_count) = simulate_flood(flooder_count, false);
+            let (flood_per_second, honest_wait_count) = simulate_flood(flooder_count, 100);
             assert!(expected_per_second.contains(&flood_per_second), "{flood_per_second}");
             assert_eq!(honest_wait_count, 0);
         }
@@ -161,8 +164,9 @@ mod tests {
 
     #[test]
     fn overload_reduces_the_flood() {
-        let (flood_per_second, _) = simulate_flood(33, true);
-        assert!(flood_per_second < 20_000, "{flood_per_second}");
+        let (flood_per_second, _) = simulate_flood(33, 40);
+        // 40% of the 84,000 that honest authors leave, plus the first batch of each flooder.
+        assert!((33_600..41_000).contains(&flood_per_second), "{flood_per_second}");
     }
 
     #[test]
@@ -174,7 +178,7 @@ mod tests {
             |author| if author == 0 { FULL_BATCH_WEIGHT } else { 0 },
         ];
         for (index, get_weight) in loads.into_iter().enumerate() {
-            let totals = simulate_load(get_weight, false);
+            let totals = simulate_load(get_weight, 100);
             assert!(totals.iter().all(|total| total.1 == 0), "load {index}: {totals:?}");
         }
     }
@@ -184,7 +188,7 @@ mod tests {
         let mut budget = Budget::new(FaultBounds::new(120, 33, 10).unwrap());
         (0..100).for_each(|_| budget.charge_author(0, 500));
         assert!(!budget.has_tokens(0));
-        budget.refill_tokens(ROUND_US, &[0; 120], false);
+        budget.refill_tokens(ROUND_US, &[0; 120], 100);
         assert!(budget.has_tokens(0));
     }
 }

@@ -12,6 +12,7 @@ use pelham_types::{
 
 use crate::{
     AcceptedBatch,
+    congestion::Congestion,
     inbox::Inbox,
     slots::{Slot, Slots},
 };
@@ -91,6 +92,7 @@ pub struct Availability {
     own_index: MemberIndex,
     slots: Slots,
     inbox: Inbox,
+    congestion: Congestion,
     progress: Progress,
     own_batches: BTreeMap<Round, OwnBatch>,
     last_sealed_round: Round,
@@ -109,6 +111,7 @@ impl Availability {
             own_index,
             slots: Slots::new(bounds.validator_count),
             inbox: Inbox::new(network.clone(), own_index),
+            congestion: Congestion::new(bounds.validator_count),
             progress: Progress {
                 bounds,
                 unsent_acks,
@@ -160,6 +163,7 @@ impl Availability {
                     self.inbox.push(batch, chunks);
                 }
             }
+            AvailabilityMessage::Overloaded => self.congestion.add_report(peer),
             AvailabilityMessage::Acks { round, digests } => {
                 let row = self.slots.get_row_mut(round);
                 for (author, digest) in digests {
@@ -201,17 +205,30 @@ impl Availability {
     /// fsync the result before it sends the next result of [`Self::take_messages`].
     ///
     /// If `has_old_id` is true for a batch, its author's batches are dropped for a while.
-    /// `is_overloaded` says that execution does not keep up, which reduces the capacity.
     pub fn accept_batches(
         &mut self,
         now_us: u64,
-        is_overloaded: bool,
         has_old_id: impl FnMut(&Batch) -> bool,
     ) -> Vec<AcceptedBatch> {
+        self.congestion.advance_time(now_us);
+        let capacity_percent = self.congestion.get_capacity_percent();
         let is_available = |name| self.slots.get(name).is_some_and(|slot| slot.available.is_some());
-        let batches = self.inbox.verify_batches(now_us, is_overloaded, is_available, has_old_id);
+        let batches = self.inbox.verify_batches(now_us, capacity_percent, is_available, has_old_id);
         batches.iter().for_each(|accepted| self.mark_stored(accepted.batch.id));
         batches
+    }
+
+    /// Records time that this validator has spent on verification and fsyncs.
+    pub fn record_busy_time(&mut self, duration_us: u64) {
+        self.congestion.record_busy_time(duration_us);
+    }
+
+    /// Returns the report to broadcast if this validator is overloaded.
+    pub fn report_overload(&mut self, is_executor_full: bool) -> Option<AvailabilityMessage> {
+        (is_executor_full || self.congestion.is_busy()).then(|| {
+            self.congestion.add_report(self.own_index);
+            AvailabilityMessage::Overloaded
+        })
     }
 
     /// Charges a fetched batch to its author's budget, unless it was fetched to catch up.

@@ -133,12 +133,12 @@ impl Inbox {
     pub fn verify_batches(
         &mut self,
         now_us: u64,
-        is_overloaded: bool,
+        capacity_percent: u64,
         is_available: impl Fn(BatchName) -> bool,
         mut has_old_id: impl FnMut(&Batch) -> bool,
     ) -> Vec<AcceptedBatch> {
         self.new_bundle_count = 0;
-        self.budget.refill_tokens(now_us, &self.waiting_weights, is_overloaded);
+        self.budget.refill_tokens(now_us, &self.waiting_weights, capacity_percent);
         let mut batches = Vec::new();
         for WaitingBatch { batch, chunks, .. } in self.take_admitted(&is_available) {
             if !is_available(batch.name) {

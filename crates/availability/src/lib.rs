@@ -12,6 +12,7 @@
 #![forbid(unsafe_code)]
 
 mod budget;
+mod congestion;
 mod engine;
 mod inbox;
 mod queue;

@@ -66,7 +66,7 @@ impl Scenario {
         message: &AvailabilityMessage,
     ) -> Vec<AvailabilityMessage> {
         peers.for_each(|peer| self.availability.handle_message(peer, message.clone()));
-        self.availability.accept_batches(0, false, |_| false);
+        self.availability.accept_batches(0, |_| false);
         self.availability.take_messages()
     }
 }
@@ -185,10 +185,29 @@ fn old_id_suspends_the_author_for_ten_seconds() {
     let accepted_counts = arrivals.map(|(round, now_us, has_old_id)| {
         let (_, message) = scenario.build_batch(round, scenario.build_bundle(1, 1), 0);
         scenario.availability.handle_message(AUTHOR, message);
-        scenario.availability.accept_batches(now_us, false, |_| has_old_id).len()
+        scenario.availability.accept_batches(now_us, |_| has_old_id).len()
     });
     assert_eq!(accepted_counts, [0, 0, 1]);
     assert!(scenario.availability.get_faulty().is_empty());
+}
+
+#[test]
+fn batch_beyond_the_budget_waits_until_it_is_available_or_tokens_are_refilled() {
+    let mut scenario = Scenario::new();
+    scenario.availability.advance_round(30);
+    let mut waiting_ids = Vec::new();
+    for round in 1..=30 {
+        let (id, batch) = scenario.build_batch(round, scenario.build_bundle(1, 184), 0);
+        if scenario.receive_message(5..6, &batch).is_empty() {
+            waiting_ids.push(id);
+        }
+    }
+    assert_eq!(waiting_ids.len(), 8, "the first 4,400 of 6,000 weight units pass");
+    assert!(scenario.availability.get_faulty().is_empty());
+
+    let id = waiting_ids[3];
+    assert!(scenario.receive_message(1..3, &build_explicit_ready(id)).contains(&build_ack(id)));
+    assert_eq!(scenario.availability.accept_batches(1_000_000, |_| false).len(), 7);
 }
 
 #[test]

@@ -77,6 +77,8 @@ pub enum AvailabilityMessage {
         /// The author and digest of each other batch.
         digests: Vec<(MemberIndex, Digest)>,
     },
+    /// The sender's disk, CPU or executor does not keep up with the batches.
+    Overloaded,
 }
 
 /// What a peer knows about a validator that has just started.

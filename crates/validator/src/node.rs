@@ -33,6 +33,8 @@ pub enum Input {
     LinkDown(MemberIndex),
     /// The executor prepared or committed a block.
     Executed(ExecutionResult),
+    /// The previous [`Node::poll_output`] took this many microseconds.
+    BusyTime(u64),
     /// A peer answered a bulk request.
     Response(RequestId, PeerResponse),
 }

@@ -1,8 +1,9 @@
 //! Floods honest validators with the most expensive traffic that does not get the sender ignored.
 //!
 //! Some members reuse their own transfer IDs, to make the executor read the ID index from disk.
-//! Others are *paced*: they obey the window of unACKed weight, so no validator drops their junk, and
+//! Most are *paced*: they obey the window of unACKed weight, so no validator drops their junk, and
 //! the coalition ACKs it. They send it to few honest validators, so that the rest must fetch it.
+//! No member reports overload, which would reduce the budget for junk.
 
 use std::sync::Arc;
 
@@ -34,8 +35,9 @@ pub(crate) struct Flood {
     withhold: Withhold,
 }
 
+/// Paced junk costs more to store and execute, and unpaced junk more to receive.
 fn is_paced(author: MemberIndex) -> bool {
-    author % 5 == 4
+    author % 4 != 1
 }
 
 /// Returns the age in rounds, and the count, of the IDs that `author` reuses in odd rounds.
@@ -146,6 +148,9 @@ impl Behavior for Flood {
             if is_paced(context.coalition.own_index) {
                 return self.withhold.rewrite_parcel(context, parcel);
             }
+            return Vec::new();
+        }
+        if parcel.message == Message::Availability(AvailabilityMessage::Overloaded) {
             return Vec::new();
         }
         if !matches!(parcel.message, Message::Statement(_)) || round <= self.flooded_round {

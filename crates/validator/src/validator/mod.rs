@@ -220,6 +220,7 @@ impl Node for Validator {
                 self.new_links.remove(peer);
             }
             Input::Executed(result) => self.handle_execution_result(result),
+            Input::BusyTime(duration_us) => self.availability.record_busy_time(duration_us),
             Input::Response(id, response) => self.handle_response(now.monotonic_us, id, response),
         }
     }

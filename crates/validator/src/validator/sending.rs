@@ -110,6 +110,8 @@ impl Validator {
         let sealed_round = self.seal_batch();
         shared.extend(self.availability.take_messages().into_iter().map(Message::Availability));
         if !shared.is_empty() {
+            let report = self.availability.report_overload(self.execution.is_executor_full());
+            shared.extend(report.map(Message::Availability));
             let sequence = self.statements.advance_sequence(self.get_highest_round());
             self.log.append_record(Record::Sequence(sequence));
             self.statements.append_statement(&mut shared);
@@ -133,9 +135,7 @@ impl Validator {
         let has_old_id = |batch: &_| {
             self.execution.store.sample_old_ids(batch, &mut self.sampling_rng).unwrap_or(false)
         };
-        let is_overloaded = self.execution.is_executor_full();
-        for AcceptedBatch { batch, chunks } in
-            self.availability.accept_batches(now_us, is_overloaded, has_old_id)
+        for AcceptedBatch { batch, chunks } in self.availability.accept_batches(now_us, has_old_id)
         {
             self.fetcher.remove_batch(&batch.id);
             self.log.append_batch(batch, &chunks);

@@ -1,0 +1,102 @@
+//! Reduces the capacity while most validators are overloaded.
+//!
+//! A validator's own load must not decide. Under full attack an honest batch needs every honest ACK
+//! and junk needs only q - f, so one slow validator that throttled would delay only honest authors.
+//! Each validator therefore reports its overload, and all of them follow the majority.
+
+use pelham_types::MemberIndex;
+
+/// A validator is overloaded if verification and fsyncs take more than this share of its time.
+/// 120 validators on 32 cores reach 50% while they meet their targets. See journal/admission.md.
+const MAX_BUSY_PERCENT: u64 = 60;
+/// The time constant of the busy share, and the time for which a report counts.
+const WINDOW_US: u64 = 500_000;
+const FULL_CAPACITY_PPM: u64 = 1_000_000;
+const MIN_CAPACITY_PPM: u64 = 400_000;
+const DECREASE_PPM_PER_SECOND: u64 = 600_000;
+const INCREASE_PPM_PER_SECOND: u64 = 100_000;
+
+/// Tracks which validators are overloaded, and the share of the capacity that is usable.
+pub(crate) struct Congestion {
+    /// The busy time within about the last [`WINDOW_US`].
+    busy_us: u64,
+    /// The time until which each validator's latest report counts.
+    reported_until_us: Vec<u64>,
+    capacity_ppm: u64,
+    updated_at_us: u64,
+}
+
+impl Congestion {
+    pub fn new(member_count: usize) -> Self {
+        let reported_until_us = vec![0; member_count];
+        Self { busy_us: 0, reported_until_us, capacity_ppm: FULL_CAPACITY_PPM, updated_at_us: 0 }
+    }
+
+    pub fn record_busy_time(&mut self, duration_us: u64) {
+        self.busy_us += duration_us.min(WINDOW_US);
+    }
+
+    pub fn is_busy(&self) -> bool {
+        100 * self.busy_us > MAX_BUSY_PERCENT * WINDOW_US
+    }
+
+    /// Records that `sender` is overloaded.
+    pub fn add_report(&mut self, sender: MemberIndex) {
+        self.reported_until_us[usize::from(sender)] = self.updated_at_us + WINDOW_US;
+    }
+
+    pub fn advance_time(&mut self, now_us: u64) {
+        let previous_us = std::mem::replace(&mut self.updated_at_us, now_us);
+        let elapsed_us = now_us - previous_us;
+        self.busy_us = self.busy_us * WINDOW_US / (WINDOW_US + elapsed_us);
+        let reports = self.reported_until_us.iter().filter(|until_us| **until_us > previous_us);
+        let get_change =
+            |ppm_per_second: u64| ppm_per_second * elapsed_us.min(WINDOW_US) / 1_000_000;
+        let capacity_ppm = if 2 * reports.count() > self.reported_until_us.len() {
+            self.capacity_ppm.saturating_sub(get_change(DECREASE_PPM_PER_SECOND))
+        } else {
+            self.capacity_ppm + get_change(INCREASE_PPM_PER_SECOND)
+        };
+        self.capacity_ppm = capacity_ppm.clamp(MIN_CAPACITY_PPM, FULL_CAPACITY_PPM);
+    }
+
+    pub fn get_capacity_percent(&self) -> u64 {
+        100 * self.capacity_ppm / FULL_CAPACITY_PPM
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs steps of 50 ms for `duration_s`, in which `reporter_count` validators are overloaded.
+    fn run_steps(congestion: &mut Congestion, duration_s: u64, reporter_count: MemberIndex) -> u64 {
+        for _ in 0..20 * duration_s {
+            (0..reporter_count).for_each(|sender| congestion.add_report(sender));
+            congestion.advance_time(congestion.updated_at_us + 50_000);
+        }
+        congestion.get_capacity_percent()
+    }
+
+    #[test]
+    fn capacity_falls_only_while_a_majority_reports_overload() {
+        let mut congestion = Congestion::new(120);
+        assert_eq!(run_steps(&mut congestion, 10, 60), 100);
+        assert_eq!(run_steps(&mut congestion, 2, 61), 40);
+        assert_eq!(run_steps(&mut congestion, 8, 60), 100);
+    }
+
+    #[test]
+    fn validator_is_busy_only_above_the_limit() {
+        for (busy_percent, expected) in
+            [(MAX_BUSY_PERCENT - 5, false), (MAX_BUSY_PERCENT + 5, true)]
+        {
+            let mut congestion = Congestion::new(4);
+            for step in 1..100 {
+                congestion.record_busy_time(500 * busy_percent);
+                congestion.advance_time(50_000 * step);
+            }
+            assert_eq!(congestion.is_busy(), expected, "{busy_percent}%");
+        }
+    }
+}
