@@ -3,8 +3,7 @@
 //! Staging tests an ID against the index and earlier staged entries, and records it outside the
 //! index. Committing inserts the entries without searching the runs again.
 
-use std::collections::HashSet;
-use std::hash::{BuildHasherDefault, Hash, Hasher};
+use hashbrown::HashTable;
 
 use super::IdIndex;
 use super::key::{Entry, Key};
@@ -20,18 +19,31 @@ const PREFETCH_DISTANCE: usize = 16;
 pub struct StagedEntries {
     /// Each entry with its ID, in the order of staging.
     entries: Vec<(Entry, u128)>,
-    keys: HashSet<Key, BuildHasherDefault<KeyHasher>>,
+    /// The index in `entries` of each key. Four bytes a slot keep the table in the L2 cache. A key
+    /// is already uniform and secret, so it is its own hash.
+    indexes: HashTable<u32>,
 }
-
-/// A key is already uniform and secret, so it is its own hash.
-#[derive(Default)]
-struct KeyHasher(u64);
 
 impl StagedEntries {
     /// Returns an empty set with room for `entry_count` entries.
     pub fn with_capacity(entry_count: usize) -> Self {
-        let keys = HashSet::with_capacity_and_hasher(entry_count, BuildHasherDefault::default());
-        Self { entries: Vec::with_capacity(entry_count), keys }
+        Self {
+            entries: Vec::with_capacity(entry_count),
+            indexes: HashTable::with_capacity(entry_count),
+        }
+    }
+
+    #[inline]
+    fn contains_key(&self, key: &Key) -> bool {
+        self.indexes.find(key.low, |index| self.entries[*index as usize].0.key == *key).is_some()
+    }
+
+    #[inline]
+    fn push_entry(&mut self, entry: Entry, id: u128) {
+        let index = u32::try_from(self.entries.len()).expect("fewer than 2^32 entries are staged");
+        let get_hash = |index: &u32| self.entries[*index as usize].0.key.low;
+        self.indexes.insert_unique(entry.key.low, index, get_hash);
+        self.entries.push((entry, id));
     }
 }
 
@@ -47,11 +59,11 @@ impl IdIndex {
     ) -> Result<bool> {
         let key = self.compute_key(debtor, id);
         let is_new = matches!(self.view.active.find_key(&key), Probe::Vacant { .. })
-            && !earlier.iter().any(|earlier| earlier.keys.contains(&key))
-            && self.probe_older_entries(&key, id)?.is_none()
-            && staged.keys.insert(key);
+            && !staged.contains_key(&key)
+            && !earlier.iter().any(|earlier| earlier.contains_key(&key))
+            && self.probe_older_entries(&key, id)?.is_none();
         if is_new {
-            staged.entries.push((Entry { key, value }, id));
+            staged.push_entry(Entry { key, value }, id);
         }
         Ok(is_new)
     }
@@ -70,25 +82,5 @@ impl IdIndex {
             self.insert_entry(entry, *id, slot_index)?;
         }
         Ok(())
-    }
-}
-
-impl Hash for Key {
-    fn hash<State: Hasher>(&self, state: &mut State) {
-        state.write_u64(self.low);
-    }
-}
-
-impl Hasher for KeyHasher {
-    fn write(&mut self, _: &[u8]) {
-        unreachable!("a key is hashed with write_u64");
-    }
-
-    fn write_u64(&mut self, word: u64) {
-        self.0 = word;
-    }
-
-    fn finish(&self) -> u64 {
-        self.0
     }
 }
