@@ -30,6 +30,8 @@ pub(super) enum Fault {
     FailedTrial,
     /// As a witness, it never reported a bundle that was executed.
     MissingReport,
+    /// As a witness, it reported a copy as available that was not in the block.
+    FalseReport,
     /// It sent an invalid proof or message.
     InvalidMessage,
 }
@@ -169,7 +171,7 @@ impl GatewayState {
             Fault::FailedTrial if self.has_delivered => return,
             Fault::FailedTrial => 1.0,
             Fault::MissingReport => 2.0,
-            Fault::Undelivered => 4.0,
+            Fault::Undelivered | Fault::FalseReport => 4.0,
             Fault::InvalidMessage => MAX_PENALTY,
         };
         self.has_delivered = false;

@@ -6,19 +6,21 @@
 //!
 //! - A **carrier** of a bundle is a gateway that was asked to disseminate it.
 //! - Its **witness** is another gateway that was only asked to await it. The witness reports when
-//!   the bundle arrives in a batch, returns the receipts too, and names the batches' authors.
+//!   the bundle is *disseminated*, in a batch, and when it is *available*, in a batch that a quorum
+//!   holds. It returns the receipts too, and names the batches' authors.
 //! - A gateway is **trusted** once it has delivered a bundle, as the sole carrier or according to
 //!   another gateway, until it is blamed for a late one.
 //!
 //! | condition | action |
 //! | --- | --- |
-//! | a bundle is new, or its carriers are silent, closed or refusing before dissemination | submit it to the best usable gateway |
+//! | a bundle is new, or its carriers are silent, closed or refusing before it is available | submit it to the best usable gateway |
 //! | no carrier is trusted | add carriers, up to 3 for a light bundle and 2 for a heavy one |
 //! | too few standby gateways are trusted | add one as a carrier, on trial, once a second |
-//! | the witness is silent, or has not seen the bundle in the usual time | await the bundle at another gateway |
-//! | the witness has not seen the bundle after 3 blocks, or there is no receipt after 8 blocks | blame the carriers, and submit to 1, 2, then 4 others |
-//! | the witness reports the bundle, but neither it nor a carrier is trusted, or another bundle's witness has caught the carriers, or the receipt is late | discard the report, and ask another witness |
-//! | a gateway reports that it is busy | prefer other trusted gateways for a second |
+//! | the witness is silent, or its next report is almost overdue | await the bundle at another gateway |
+//! | the bundle is not disseminated after 3 blocks, or not available after 4 | blame the carriers, and submit to 1, 2, then 4 others |
+//! | the witness reports it available, but neither it nor a carrier is trusted, or another bundle's witness has caught the carriers | discard the report, and ask another witness |
+//! | there is no receipt after 7 blocks | the same, up to 3 times if a carrier is trusted; then hedge |
+//! | a gateway reports that it is busy, or was silent or behind | prefer other trusted gateways for 1 s, or for 10 s |
 //!
 //! Every copy beyond the first is charged to a [`CopyBudget`], so a stall or an overload cannot
 //! multiply the load, and while no blocks are certified only the oldest bundle is copied at all.
@@ -272,9 +274,10 @@ impl Router {
     fn handle_stage(&mut self, now_ms: u64, reporter: MemberIndex, id: BundleId, stage: Stage) {
         if let Some(route) = self.routes.get_mut(&id)
             && route.record_stage(reporter, stage)
-            && !route.is_doubted
         {
-            self.timeouts.record_stage(stage, now_ms - route.attempt.time_ms);
+            if !route.is_doubted {
+                self.timeouts.record_stage(stage, route.attempt, now_ms);
+            }
             route.is_reporter_trusted = self.pool[reporter].is_trusted();
         } else if let Some((_, route)) = self.finished_routes.get_mut(&id) {
             route.record_stage(reporter, stage);
@@ -309,7 +312,7 @@ impl Router {
             return;
         }
         let has_live_carrier = !route.carriers.intersect(&self.pool.get_responsive()).is_empty();
-        if !route.was_available && !has_live_carrier {
+        if route.guarantors.is_empty() && !has_live_carrier {
             let reason =
                 if route.has_started { SubmitReason::Failover } else { SubmitReason::First };
             self.start_attempt(route, CopyKind::Hedge, reason);
@@ -336,6 +339,7 @@ impl Router {
     fn request_confirmation(&mut self, route: &mut Route) {
         if self.pool.has_witness(route.watchers) {
             route.discard_reports();
+            route.is_confirming = true;
         }
     }
 
@@ -345,8 +349,7 @@ impl Router {
         let is_caught = |gateway| self.pool[gateway].caught_at_ms > route.attempt.time_ms;
         let is_unproven = !route.is_reporter_trusted && !self.has_trusted_carrier(route);
         route.stage == Stage::Available
-            && route.hedge_count == 0
-            && !route.is_doubted
+            && !route.is_confirming
             && !route.carriers.is_empty()
             && (is_unproven || route.carriers.iter().all(is_caught))
     }

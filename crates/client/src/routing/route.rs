@@ -15,8 +15,9 @@ pub(super) struct Route {
     pub retry_at_ms: u64,
     /// The furthest stage that the witnesses have reported since their reports were last discarded.
     pub stage: Stage,
-    /// Whether a witness has reported [`Stage::Available`] during the current attempt.
-    pub was_available: bool,
+    /// The witnesses whose report of [`Stage::Available`] counted in this attempt, and earlier.
+    pub guarantors: MemberSet,
+    earlier_guarantors: MemberSet,
     /// The times that the current attempt's receipt was overdue although the bundle was available.
     pub overdue_count: u32,
     /// The carriers of the current attempt whose connections are still open.
@@ -43,6 +44,8 @@ pub(super) struct Route {
     /// The watchers at the time when the witnesses' reports were last discarded.
     pub doubted_watchers: MemberSet,
     pub is_doubted: bool,
+    /// Whether the current attempt's availability has been put to another witness.
+    pub is_confirming: bool,
     /// Whether the report of `stage` came from a trusted gateway.
     pub is_reporter_trusted: bool,
 }
@@ -81,7 +84,8 @@ impl Route {
             refusal_count: 0,
             retry_at_ms: 0,
             stage: Stage::Submitted,
-            was_available: false,
+            guarantors: MemberSet::default(),
+            earlier_guarantors: MemberSet::default(),
             overdue_count: 0,
             carriers: MemberSet::default(),
             all_carriers: MemberSet::default(),
@@ -98,6 +102,7 @@ impl Route {
             has_second_witness: false,
             doubted_watchers: MemberSet::default(),
             is_doubted: false,
+            is_confirming: false,
             is_reporter_trusted: false,
         }
     }
@@ -105,7 +110,9 @@ impl Route {
     pub fn start_attempt(&mut self, time_ms: u64, height: Height) {
         self.has_started = true;
         self.attempt = Attempt { time_ms, height };
-        (self.was_available, self.overdue_count) = (false, 0);
+        self.earlier_guarantors = std::mem::take(&mut self.guarantors);
+        self.overdue_count = 0;
+        (self.is_confirming, self.has_second_witness) = (false, false);
         self.earlier_carriers = self.all_carriers;
         self.carriers = MemberSet::default();
     }
@@ -157,7 +164,9 @@ impl Route {
             && !self.doubted_watchers.contains(reporter);
         if is_raised {
             self.stage = stage;
-            self.was_available |= stage == Stage::Available;
+            if stage == Stage::Available {
+                self.guarantors.insert(reporter);
+            }
         }
         is_raised
     }
@@ -208,6 +217,8 @@ impl Route {
             let is_blamed = self.blamed_carriers.contains(gateway);
             (gateway, if is_blamed { Fault::Undelivered } else { Fault::FailedTrial })
         });
-        carrier_faults.chain(self.blamed_witness.map(|gateway| (gateway, Fault::MissingReport)))
+        let liars = if self.is_rescued() { self.earlier_guarantors } else { MemberSet::default() };
+        (carrier_faults.chain(liars.iter().map(|gateway| (gateway, Fault::FalseReport))))
+            .chain(self.blamed_witness.map(|gateway| (gateway, Fault::MissingReport)))
     }
 }

@@ -41,6 +41,8 @@ pub(super) struct Timeouts {
     receipt: Deadline,
     /// The start of the newest attempt that got its receipt in the usual time.
     timely_attempt_at_ms: u64,
+    /// The start of the newest attempt that became available.
+    available_attempt_at_ms: u64,
 }
 
 /// Passes after both `block_count` and `min_ms`, or after `max_ms`. Both stretch with `mean_ms`.
@@ -83,6 +85,7 @@ impl Timeouts {
             verdict_ms: 2 * round_ms + 200,
             round_ms,
             timely_attempt_at_ms: 0,
+            available_attempt_at_ms: 0,
             dissemination: Deadline {
                 block_count: 3,
                 min_percent: 250,
@@ -108,11 +111,15 @@ impl Timeouts {
     }
 
     /// Records the time from a bundle's last attempt to the first report of `stage`.
-    pub fn record_stage(&mut self, stage: Stage, elapsed_ms: u64) {
+    pub fn record_stage(&mut self, stage: Stage, attempt: Attempt, now_ms: u64) {
+        let elapsed_ms = now_ms - attempt.time_ms;
         match stage {
             Stage::Submitted => {}
             Stage::Disseminated => self.dissemination.record_sample(elapsed_ms),
-            Stage::Available => self.availability.record_sample(elapsed_ms),
+            Stage::Available => {
+                self.availability.record_sample(elapsed_ms);
+                self.available_attempt_at_ms = self.available_attempt_at_ms.max(attempt.time_ms);
+            }
         }
         // Each stage takes at least this much longer, and the later ones may have no sample yet.
         let scale = |deadline: Deadline| deadline.mean_ms.map(|mean_ms| mean_ms * 3 / 2);
@@ -162,7 +169,12 @@ impl Timeouts {
         let half_count =
             u64::from(2 + extension_count) << route.hedge_count.saturating_sub(1).min(8);
         let scale = |value: u64| value * half_count / 2;
-        (block_count >= scale(deadline.block_count) && elapsed_ms >= scale(deadline.get_min_ms()))
+        // Batches reach a quorum also while split rounds certify no block.
+        let is_overtaken = route.stage < Stage::Available
+            && self.available_attempt_at_ms
+                > route.attempt.time_ms + self.get_mean_dissemination_ms();
+        ((is_overtaken || block_count >= scale(deadline.block_count))
+            && elapsed_ms >= scale(deadline.get_min_ms()))
             || elapsed_ms
                 >= scale(deadline.get_limit_ms()).min(MAX_HEDGE_DELAY_MS.max(deadline.max_ms))
     }

@@ -121,6 +121,23 @@ fn split_rounds_do_not_cause_a_cascade_of_hedges() {
 }
 
 #[test]
+fn slow_receipts_of_available_bundles_cause_no_hedges() {
+    let build = |seed| Scenario { byzantine: Behavior::Honest, ..build_slow_attack(seed, 250) };
+    let (all, hedge_share) = merge_reports(&run_seeds(SEED_COUNT, build));
+    assert!(all.get_percentile_ms(100) > 2000, "no receipt was slow");
+    assert!(hedge_share < 0.003, "{hedge_share} hedges for each bundle");
+}
+
+#[test]
+fn batch_without_a_quorum_is_copied_before_its_receipt_is_late() {
+    for (byzantine, is_alternating) in [(Behavior::Defecting, false), (Behavior::Honest, true)] {
+        let build = |seed| Scenario { is_alternating, ..build_attack(seed, byzantine, 50) };
+        let p99_ms = merge_reports(&run_seeds(SEED_COUNT, build)).0.get_percentile_ms(99);
+        assert!(p99_ms < 1300, "{byzantine:?}: p99 is {p99_ms} ms");
+    }
+}
+
+#[test]
 fn one_seed_replays_exactly() {
     let scenario = build_attack(7, Behavior::Intermittent, 50);
     assert_eq!(scenario.clone().run(), scenario.run());
