@@ -121,8 +121,8 @@ impl Drop for HandshakeThread {
 
 fn get_protocol(transport: Transport) -> &'static str {
     match transport {
-        Transport::Udp => "pelham-mesh-udp/1",
-        Transport::Tcp => "pelham-mesh-tcp/1",
+        Transport::Udp => "pelham-mesh-udp/2",
+        Transport::Tcp => "pelham-mesh-tcp/2",
     }
 }
 

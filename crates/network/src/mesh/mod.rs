@@ -82,6 +82,8 @@ pub struct LinkStatus {
     pub sent_bytes: u64,
     /// The part of `sent_bytes` in retransmissions.
     pub retransmitted_bytes: u64,
+    /// The part of `sent_bytes` in parity packets, which only links with random loss send.
+    pub parity_bytes: u64,
     /// The number of packets sent.
     pub sent_packet_count: u64,
     /// The bytes of all authentic packets received.

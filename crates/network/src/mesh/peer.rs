@@ -5,7 +5,7 @@ use std::net::{SocketAddr, UdpSocket};
 use super::cipher::{ENVELOPE_BYTES, Envelope, OVERHEAD_BYTES};
 use super::handshake::SessionKeys;
 use super::input::PeerLimits;
-use super::link::{Link, LinkClock, LinkTiming, Transmit};
+use super::link::{Content, Link, LinkClock, LinkTiming, Transmit};
 use super::session::Session;
 use super::tcp::ConnectionSet;
 use super::udp::{MAX_BATCH_BYTES, UdpPort, UdpRoute};
@@ -180,7 +180,7 @@ impl Burst<'_> {
         }
         connections.send_packets(&[]);
         while let Some(transmit) = self.append_packet(MAX_BATCH_BYTES) {
-            if transmit.has_data {
+            if transmit.content != Content::Empty {
                 connections.send_packets(self.buffer);
                 self.buffer.clear();
             }
@@ -215,8 +215,10 @@ impl Burst<'_> {
         let size_bytes = (self.buffer.len() - start_index) as u64;
         self.counters.sent_packet_count += 1;
         self.counters.sent_bytes += size_bytes;
-        if transmit.is_retransmission {
-            self.counters.retransmitted_bytes += size_bytes;
+        match transmit.content {
+            Content::Retransmission => self.counters.retransmitted_bytes += size_bytes,
+            Content::Parity => self.counters.parity_bytes += size_bytes,
+            Content::Empty | Content::NewData => {}
         }
         Some(transmit)
     }

@@ -13,13 +13,14 @@ use rand_chacha::ChaCha8Rng;
 use super::MeshEvent;
 use super::cut_off::{CutOffAction, CutOffDetector};
 use super::frame::FrameEncoder;
-use super::link::{Link, LinkClock, LinkTiming};
+use super::link::{Content, Link, LinkClock, LinkTiming};
 
 const SITE_COUNT: usize = 3;
 const TICK_MS: u64 = 25;
 /// The time from the completion of a step to its flush.
 const FSYNC_MS: u64 = 4;
-const WARM_UP_MS: u64 = 1000;
+/// The time in which links measure their loss. Cut-offs begin 500 ms before its end.
+const WARM_UP_MS: u64 = 3000;
 
 #[derive(Clone, Copy, Debug)]
 struct Scenario {
@@ -56,6 +57,9 @@ const DEFAULT: Scenario = Scenario {
     duration_ms: 3000,
 };
 
+/// An MTU of 1,500 bytes.
+const SMALL_PACKETS: Scenario = Scenario { packet_bytes: 1422, packet_cost_us: 5, ..DEFAULT };
+
 #[derive(Debug, Default)]
 struct Totals {
     step_count: u64,
@@ -63,6 +67,7 @@ struct Totals {
     empty_packet_count: u64,
     sent_bytes: u64,
     retransmitted_bytes: u64,
+    parity_bytes: u64,
     announcement_count: u64,
     cut_off_count: u64,
     /// The sum of the times from the end of a cut-off until its whole group has rejoined.
@@ -127,7 +132,7 @@ impl Model {
             nodes,
             in_flight,
             period_index: 0,
-            period_end_ms: WARM_UP_MS / 2,
+            period_end_ms: WARM_UP_MS - 500,
             release: None,
             totals,
         };
@@ -297,9 +302,11 @@ impl Model {
         {
             let size_bytes = plaintext.len() as u64;
             self.totals.packet_count += 1;
-            self.totals.empty_packet_count += u64::from(!transmit.has_data);
+            self.totals.empty_packet_count += u64::from(transmit.content == Content::Empty);
             self.totals.sent_bytes += size_bytes;
-            self.totals.retransmitted_bytes += size_bytes * u64::from(transmit.is_retransmission);
+            self.totals.retransmitted_bytes +=
+                size_bytes * u64::from(transmit.content == Content::Retransmission);
+            self.totals.parity_bytes += size_bytes * u64::from(transmit.content == Content::Parity);
             let plaintext = std::mem::take(&mut plaintext);
             let packet = Packet { sender_index: index, number: transmit.number, plaintext };
             let is_lost = is_remote && self.random.random_bool(loss_rate);
@@ -330,9 +337,20 @@ fn each_byzantine_peer_causes_at_most_one_early_announcement() {
 }
 
 #[test]
-fn fault_free_network_sends_no_announcement_or_retransmission() {
-    let totals = Model::run_scenario(0, Scenario { cut_off_ms: None, ..DEFAULT });
-    assert_eq!((totals.announcement_count, totals.retransmitted_bytes), (0, 0));
+fn fault_free_network_sends_no_announcement_retransmission_or_parity() {
+    let totals = Model::run_scenario(0, Scenario { cut_off_ms: None, ..SMALL_PACKETS });
+    assert_eq!(
+        (totals.announcement_count, totals.retransmitted_bytes, totals.parity_bytes),
+        (0, 0, 0)
+    );
+}
+
+#[test]
+fn one_percent_loss_barely_slows_steps_and_only_loss_causes_parity() {
+    let baseline = Model::run_scenario(0, SMALL_PACKETS);
+    let totals = Model::run_scenario(0, Scenario { loss_rate: 0.01, ..SMALL_PACKETS });
+    assert_eq!(baseline.parity_bytes, 0);
+    assert!(totals.step_count >= baseline.step_count * 85 / 100, "{totals:?} against {baseline:?}");
 }
 
 /// `SCENARIO` selects scenarios by the ends of their names, separated by semicolons.
@@ -374,13 +392,14 @@ fn print_figures() {
             let get_mean = |total: u64| total / step_count / base.validator_count as u64;
             println!(
                 "{name}: {} ms per step, {} ms to rejoin; per validator and step {} packets ({} empty), \
-                 {} KB ({} retransmitted); {} announcements",
+                 {} KB ({} retransmitted, {} parity); {} announcements",
                 base.duration_ms / step_count,
                 totals.rejoin_ms / totals.cut_off_count.max(1),
                 get_mean(totals.packet_count),
                 get_mean(totals.empty_packet_count),
                 get_mean(totals.sent_bytes) / 1000,
                 get_mean(totals.retransmitted_bytes) / 1000,
+                get_mean(totals.parity_bytes) / 1000,
                 totals.announcement_count,
             );
         }

@@ -5,8 +5,9 @@
 //! what it has of the old stream. Restarting a stream therefore takes no round trip.
 //!
 //! **Loss.** There is no retransmission timer, and so no backoff. Bytes are sent again only when an
-//! [`Ack`] shows that the peer would have read them. Acknowledgements ride on frames, except when a
-//! gap appears or the peer asks for one.
+//! acknowledgement shows that the peer would have read them. Acknowledgements ride on frames, except when a
+//! gap exists or the peer asks for one. If the peer reports random loss, each burst ends with
+//! [`parity`] packets or else with an empty *trailer*, which reveals the loss of its last packets.
 //!
 //! **Outages.** A link sends a packet at least every heartbeat interval, and every
 //! probe interval while the peer is silent. Both sides probe, so each hears the other within
@@ -16,7 +17,11 @@
 //! **Replay.** Only a packet with a new highest number counts as a sign of life or an
 //! acknowledgement. Older ones can only fill gaps in the stream.
 
+mod incoming;
+mod loss;
+mod outgoing;
 mod packet;
+mod parity;
 mod path;
 mod receiver;
 mod sender;
@@ -24,11 +29,13 @@ mod sender;
 mod tests;
 mod timing;
 
-use self::packet::{Ack, Header};
+use self::loss::LossMeter;
+pub(super) use self::outgoing::{Content, Transmit};
+use self::parity::{ParityDecoder, ParityEncoder};
 use self::path::{CongestionWindow, PacketSize};
 use self::receiver::Receiver;
 use self::sender::Sender;
-use self::timing::{HEARTBEAT_US, MIN_OUTAGE_US, RETENTION_US};
+use self::timing::RETENTION_US;
 pub(super) use self::timing::{LinkClock, LinkTiming, SILENCE_US};
 use super::frame::FrameEncoder;
 use super::{MAX_FRAME_BYTES, MeshEvent};
@@ -49,14 +56,6 @@ struct LatestPacket {
     received_at_us: u64,
 }
 
-/// Describes a packet that [`Link::poll_transmit`] wrote.
-pub(super) struct Transmit {
-    /// Never repeats within a link.
-    pub(super) number: u64,
-    pub(super) has_data: bool,
-    pub(super) is_retransmission: bool,
-}
-
 pub(super) struct Link {
     peer_index: usize,
     timing: LinkTiming,
@@ -64,6 +63,11 @@ pub(super) struct Link {
     receiver: Receiver,
     window: CongestionWindow,
     packet_size: PacketSize,
+    encoder: ParityEncoder,
+    decoder: ParityDecoder,
+    loss_meter: LossMeter,
+    /// The loss of outgoing packets, as the peer has measured it.
+    reported_loss_permille: u8,
     latest: Option<LatestPacket>,
     next_number: u64,
     sent_at_us: u64,
@@ -74,13 +78,17 @@ pub(super) struct Link {
     has_overflowed: bool,
     earliest_up_us: u64,
     is_ack_due: bool,
+    is_trailer_due: bool,
+    /// When to send an acknowledgement because of missing packets, or `u64::MAX`.
+    gap_report_at_us: u64,
     /// The next packet carries no data, so that it also passes a path that drops large packets.
     is_probe_reply_due: bool,
     /// The peer was silent, and has sent no acknowledgement since.
     is_resuming: bool,
-    /// When a packet last ended a period of [`MIN_OUTAGE_US`] without any.
+    /// When a packet last ended a period of [`timing::MIN_OUTAGE_US`] without any.
     resumed_at_us: u64,
     has_outage_ended: bool,
+    /// This request and the next apply to all packets of the next burst.
     is_ack_requested: bool,
     is_resend_requested: bool,
     /// The packet with the latest request to resend, until the peer is next heard.
@@ -96,6 +104,10 @@ impl Link {
             receiver: Receiver::default(),
             window: CongestionWindow::new(),
             packet_size: PacketSize::default(),
+            encoder: ParityEncoder::default(),
+            decoder: ParityDecoder::new(),
+            loss_meter: LossMeter::default(),
+            reported_loss_permille: 0,
             latest: None,
             next_number: 0,
             sent_at_us: 0,
@@ -104,6 +116,8 @@ impl Link {
             has_overflowed: false,
             earliest_up_us: 0,
             is_ack_due: true,
+            is_trailer_due: false,
+            gap_report_at_us: u64::MAX,
             is_probe_reply_due: false,
             is_resuming: false,
             resumed_at_us: 0,
@@ -162,66 +176,6 @@ impl Link {
         self.sender.release_frames();
     }
 
-    /// Handles the plaintext of an authentic packet.
-    pub(super) fn handle_packet(
-        &mut self,
-        clock: LinkClock,
-        number: u64,
-        plaintext: &[u8],
-        handle_event: &mut impl FnMut(MeshEvent<'_>),
-    ) {
-        let Some((header, data)) = Header::decode_packet(plaintext) else { return };
-        if self.latest.is_none_or(|latest| number > latest.number) {
-            self.handle_latest_header(clock, number, &header);
-            self.report_link_up(clock, handle_event);
-        }
-        let (peer_index, had_gap) = (self.peer_index, self.receiver.has_gap());
-        self.receiver.handle_stream_start(header.stream_start);
-        self.receiver.handle_data(header.data_offset, data, &mut |frame| {
-            handle_event(MeshEvent::Frame(peer_index, frame));
-        });
-        self.is_ack_due |= self.receiver.has_gap() && (!had_gap || header.ack.is_some());
-    }
-
-    fn handle_latest_header(&mut self, clock: LinkClock, number: u64, header: &Header) {
-        let (now_us, resend_request_number) = (clock.now_us, self.resend_request_number.take());
-        if self.is_peer_silent(clock) {
-            // A peer that answers a request to resend has the current acknowledgement.
-            let is_answer = (header.ack.as_ref().zip(resend_request_number))
-                .is_some_and(|(ack, number)| ack.largest_number >= number);
-            self.is_ack_due |= !is_answer;
-            self.is_resuming = true;
-            self.progress_at_us = now_us;
-        }
-        if self.latest.is_none_or(|latest| now_us >= latest.received_at_us + MIN_OUTAGE_US) {
-            self.resumed_at_us = now_us;
-        }
-        self.latest =
-            Some(LatestPacket { number, sent_at_us: header.sent_at_us, received_at_us: now_us });
-        self.is_ack_due |= header.is_ack_urgent;
-        self.is_probe_reply_due |= header.is_receiver_silent && !self.is_resuming;
-        let Some(ack) = &header.ack else { return };
-        let outcome = self.sender.handle_ack(now_us, ack, self.timing.jitter_us);
-        if outcome.has_advanced {
-            self.progress_at_us = now_us;
-        }
-        if header.is_resend_requested
-            || (self.is_resuming && (outcome.lost_bytes > 0 || header.is_receiver_silent))
-        {
-            // An outage, not congestion. Waiting for proof that it also took the most recent
-            // packets would cost another round trip. Those sent since it ended are on their way.
-            let is_recent = now_us < self.resumed_at_us + self.timing.answer_timeout_us;
-            self.sender.mark_period_lost(0..if is_recent { self.resumed_at_us } else { u64::MAX });
-        } else if !header.is_receiver_silent {
-            self.window.handle_outcome(&outcome);
-        }
-        self.packet_size.handle_outcome(now_us, ack.largest_number, &outcome);
-        let has_lost_data =
-            outcome.lost_bytes > 0 || (!self.is_up && self.sender.get_stream_start() > 0);
-        self.has_outage_ended |= has_lost_data && (self.is_resuming || header.is_receiver_silent);
-        self.is_resuming = false;
-    }
-
     /// Asks the peer for an immediate acknowledgement.
     pub(super) fn request_ack(&mut self) {
         (self.is_ack_requested, self.is_ack_due) = (true, true);
@@ -273,81 +227,5 @@ impl Link {
                 .sender
                 .get_oldest_queue_time_us()
                 .is_some_and(|time_us| has_expired(time_us + MAX_LAG_US))
-    }
-
-    /// Returns when to call [`Self::handle_timeout`] and [`Self::poll_transmit`], unless a packet
-    /// arrives first.
-    pub(super) fn get_deadline_us(&self) -> u64 {
-        if self.has_overflowed { 0 } else { self.get_send_deadline_us() }
-    }
-
-    fn get_send_deadline_us(&self) -> u64 {
-        if self.is_ack_due {
-            return 0;
-        }
-        let silent_at_us = self.latest.map_or(0, |latest| latest.received_at_us + SILENCE_US);
-        let probe_at_us = silent_at_us.max(self.sent_at_us + self.timing.probe_interval_us);
-        probe_at_us.min(self.sent_at_us + HEARTBEAT_US)
-    }
-
-    /// Returns the size of a full packet on a route that carries `route_packet_bytes`.
-    pub(super) fn limit_packet_bytes(&self, route_packet_bytes: usize) -> usize {
-        self.packet_size.limit_packet_bytes(route_packet_bytes)
-    }
-
-    /// Appends the plaintext of the next packet, at most `packet_bytes`, to `output`. Returns
-    /// `None` if there is nothing to send. A burst is a series of calls with the same `clock`.
-    pub(super) fn poll_transmit(
-        &mut self,
-        clock: LinkClock,
-        packet_bytes: usize,
-        output: &mut Vec<u8>,
-    ) -> Option<Transmit> {
-        let window_bytes = self.window.get_window_bytes();
-        let in_flight_bytes = self.sender.get_in_flight_bytes();
-        let may_send_data =
-            !std::mem::take(&mut self.is_probe_reply_due) && in_flight_bytes < window_bytes;
-        let range = self.sender.find_next_range().filter(|_| may_send_data);
-        if range.is_none() && clock.now_us < self.get_send_deadline_us() {
-            return None;
-        }
-        let is_short =
-            range.as_ref().is_none_or(|range| range.end - range.start < packet_bytes as u64 / 2);
-        let has_ack = is_short || clock.now_us != self.sent_at_us;
-        let is_receiver_silent = self.is_peer_silent(clock);
-        let is_window_filling = in_flight_bytes + packet_bytes as u64 >= window_bytes;
-        let header = Header {
-            sent_at_us: clock.now_us,
-            stream_start: self.sender.get_stream_start(),
-            data_offset: range.as_ref().map_or(0, |range| range.start),
-            is_ack_urgent: std::mem::take(&mut self.is_ack_requested)
-                || is_receiver_silent
-                || (is_window_filling && in_flight_bytes > 0),
-            is_receiver_silent,
-            is_resend_requested: std::mem::take(&mut self.is_resend_requested),
-            ack: self.latest.filter(|_| has_ack).map(|latest| self.build_ack(clock, latest)),
-        };
-        let start_index = output.len();
-        header.encode_into(output);
-        let header_bytes = output.len() - start_index;
-        let number = self.next_number;
-        self.next_number += 1;
-        (self.sent_at_us, self.is_ack_due) = (clock.now_us, false);
-        let has_data = range.is_some();
-        let is_retransmission = range.is_some_and(|range| {
-            let end = range.end.min(range.start + (packet_bytes - header_bytes) as u64);
-            self.sender.write_segment(clock.now_us, number, header_bytes, range.start..end, output)
-        });
-        Some(Transmit { number, has_data, is_retransmission })
-    }
-
-    fn build_ack(&self, clock: LinkClock, latest: LatestPacket) -> Ack {
-        Ack {
-            largest_number: latest.number,
-            horizon_us: latest.sent_at_us
-                + clock.drained_at_us.saturating_sub(latest.received_at_us),
-            next_offset: self.receiver.get_next_offset(),
-            ranges: self.receiver.list_ranges(),
-        }
     }
 }

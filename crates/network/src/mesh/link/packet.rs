@@ -1,4 +1,4 @@
-//! The plaintext of a packet: a Borsh-encoded [`Header`], then stream bytes to the end.
+//! The body of a packet: a Borsh-encoded [`Header`], then stream bytes to the end.
 
 use std::ops::Range;
 
@@ -15,7 +15,7 @@ pub(super) struct Header {
     pub(super) sent_at_us: u64,
     /// The offset of the first frame since the sender's latest `LinkUp`. Earlier bytes are abandoned.
     pub(super) stream_start: u64,
-    /// The offset of the bytes that follow the header.
+    /// The offset of the bytes that follow the header or, if none do, of the first unsent byte.
     pub(super) data_offset: u64,
     /// The sender asks for an acknowledgement that doesn't wait for a frame.
     pub(super) is_ack_urgent: bool,
@@ -23,8 +23,8 @@ pub(super) struct Header {
     pub(super) is_receiver_silent: bool,
     /// The sender was cut off or its socket overflowed, so what `ack` doesn't cover is lost.
     pub(super) is_resend_requested: bool,
-    /// Present in the first packet of a burst and in short packets, once there is a packet to
-    /// acknowledge.
+    /// Present in the first packet of a burst, in short packets and in packets with parity, once
+    /// there is a packet to acknowledge.
     pub(super) ack: Option<Ack>,
 }
 
@@ -41,6 +41,10 @@ pub(super) struct Ack {
     pub(super) next_offset: u64,
     /// The lowest ranges of stream bytes received above `next_offset`.
     pub(super) ranges: Vec<Range<u64>>,
+    /// The recent rate of random packet loss.
+    pub(super) loss_permille: u8,
+    /// Packets overtake each other, so only `horizon_us` proves a loss.
+    pub(super) has_reordering: bool,
 }
 
 impl Header {

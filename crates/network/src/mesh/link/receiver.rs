@@ -18,6 +18,8 @@ const MAX_RESERVED_BYTES: usize = 512 << 10;
 pub(super) struct Receiver {
     stream_start: u64,
     next_offset: u64,
+    /// The peer has sent all bytes below this offset.
+    sent_offset: u64,
     /// Segments that start above `next_offset`, by offset. They may overlap.
     segments: BTreeMap<u64, Vec<u8>>,
     segment_cost_bytes: usize,
@@ -30,7 +32,7 @@ impl Receiver {
     }
 
     pub(super) fn has_gap(&self) -> bool {
-        !self.segments.is_empty()
+        self.sent_offset > self.next_offset
     }
 
     pub(super) fn list_ranges(&self) -> Vec<Range<u64>> {
@@ -62,6 +64,7 @@ impl Receiver {
         data: &[u8],
         handle_frame: &mut impl FnMut(&[u8]),
     ) {
+        self.sent_offset = self.sent_offset.max(offset);
         if offset > self.next_offset {
             return self.buffer_segment(offset, data);
         }

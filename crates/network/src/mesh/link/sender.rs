@@ -7,7 +7,8 @@ use std::sync::Arc;
 use super::REORDER_WINDOW_BYTES;
 use super::packet::Ack;
 
-/// Each queued byte permits this many retransmitted bytes. With [`RETRANSMIT_BYTES_PER_MS`], this
+/// Each queued byte permits this many bytes of retransmission
+/// and parity. With [`RETRANSMIT_BYTES_PER_MS`], this
 /// bounds the traffic that a peer can cause with false reports of loss.
 const RETRANSMIT_FACTOR: u64 = 3;
 const RETRANSMIT_BYTES_PER_MS: u64 = 256;
@@ -66,6 +67,10 @@ impl Sender {
         self.stream_start
     }
 
+    pub(super) fn get_sent_offset(&self) -> u64 {
+        self.sent_offset
+    }
+
     pub(super) fn get_retained_bytes(&self) -> u64 {
         self.queued_offset - self.acked_offset
     }
@@ -120,7 +125,8 @@ impl Sender {
         self.lost.retain(|range| !is_acked(range));
         while let Some(SentSegment { range, packet_bytes, .. }) =
             self.in_flight.pop_front_if(|segment| {
-                segment.number <= ack.largest_number
+                (segment.number <= ack.largest_number
+                    && (!ack.has_reordering || is_acked(&segment.range)))
                     || segment.sent_at_us + jitter_us < ack.horizon_us
             })
         {
@@ -162,6 +168,15 @@ impl Sender {
         }
     }
 
+    /// Returns whether retransmissions and parity are within their common limit.
+    pub(super) fn has_credit(&self) -> bool {
+        self.retransmit_credit_bytes > 0
+    }
+
+    pub(super) fn charge_credit(&mut self, size_bytes: u64) {
+        self.retransmit_credit_bytes -= size_bytes as i64;
+    }
+
     fn add_credit(&mut self, credit_bytes: u64) {
         self.retransmit_credit_bytes =
             MAX_RETRANSMIT_CREDIT_BYTES.min(self.retransmit_credit_bytes + credit_bytes as i64);
@@ -170,9 +185,7 @@ impl Sender {
     /// Returns the bytes to transmit next: lost ones first, then new ones.
     pub(super) fn find_next_range(&self) -> Option<Range<u64>> {
         let range = match self.lost.front() {
-            Some(lost) if self.retransmit_credit_bytes > 0 => {
-                lost.start.max(self.acked_offset)..lost.end
-            }
+            Some(lost) if self.has_credit() => lost.start.max(self.acked_offset)..lost.end,
             _ => {
                 self.sent_offset..self.flushed_offset.min(self.acked_offset + REORDER_WINDOW_BYTES)
             }
@@ -200,7 +213,7 @@ impl Sender {
         let size_bytes = range.end - range.start;
         let is_retransmission = range.start < self.sent_offset;
         if is_retransmission {
-            self.retransmit_credit_bytes -= size_bytes as i64;
+            self.charge_credit(size_bytes);
             self.lost[0].start = range.end;
             self.lost.pop_front_if(|lost| lost.is_empty());
         } else {

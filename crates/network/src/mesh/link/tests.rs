@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::packet::{Ack, Header};
+use super::parity::Prefix;
 use super::*;
 
 const DRAIN_INTERVAL_MS: u64 = 4;
@@ -84,6 +86,7 @@ struct Node {
     packet_count: u64,
     sent_bytes: u64,
     retransmission_count: u64,
+    parity_count: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -141,6 +144,7 @@ impl Simulation {
             packet_count: 0,
             sent_bytes: 0,
             retransmission_count: 0,
+            parity_count: 0,
         });
         let duration_ms = random.random_range(1000..1100);
         let mut simulation = Self { scenario, random, now_ms: 0, nodes };
@@ -221,7 +225,8 @@ impl Simulation {
             assert!(packet.len() <= packet_bytes);
             node.packet_count += 1;
             node.sent_bytes += packet.len() as u64;
-            node.retransmission_count += u64::from(transmit.is_retransmission);
+            node.retransmission_count += u64::from(transmit.content == Content::Retransmission);
+            node.parity_count += u64::from(transmit.content == Content::Parity);
             let is_lost = node.is_output_dropped
                 || packet.len() > scenario.path_packet_bytes
                 || self.random.random_bool(scenario.loss_rate);
@@ -403,6 +408,40 @@ fn delivers_stream_prefixes_under_random_faults() {
 }
 
 #[test]
+fn parity_keeps_frames_intact_under_loss_duplication_and_reordering() {
+    for seed in 0..60 {
+        let scenario = Scenario {
+            loss_rate: 0.03,
+            duplication_rate: [0.0, 0.01][seed as usize % 2],
+            jitter_ms: seed % 20,
+            tick_ms: 10,
+            max_frame_bytes: [100, 5000, 80_000][seed as usize % 3],
+            ..DEFAULT
+        };
+        let mut simulation = Simulation::start(seed, scenario);
+        simulation.run_for(2000);
+        simulation.assert_caught_up_within(1500, &format!("seed {seed}"));
+        assert!(simulation.nodes[0].parity_count > 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn trailer_reveals_lost_frame_within_one_round_trip() {
+    for (seed, scenario) in list_timing_scenarios() {
+        let scenario = Scenario { route_packet_bytes: 60_000, max_frame_bytes: 100, ..scenario };
+        let mut simulation =
+            Simulation::start(seed, Scenario { loss_rate: 0.05, tick_ms: 50, ..scenario });
+        simulation.run_for(10_000);
+        simulation.scenario = Scenario { tick_ms: 10_000, path_packet_bytes: 1000, ..scenario };
+        simulation.run_for(500);
+        simulation.send_frame(0, 5000);
+        simulation.scenario.path_packet_bytes = usize::MAX;
+        let limit_ms = 3 * (scenario.round_trip_ms / 2 + DRAIN_INTERVAL_MS);
+        simulation.assert_caught_up_within(limit_ms, &format!("seed {seed}"));
+    }
+}
+
+#[test]
 fn delivers_largest_frame() {
     let mut simulation = Simulation::start(0, Scenario { loss_rate: 0.01, ..DEFAULT });
     simulation.send_frame(0, MAX_FRAME_BYTES);
@@ -456,6 +495,8 @@ fn lying_peer_causes_bounded_traffic_memory_and_restarts() {
                 horizon_us: random.random(),
                 next_offset,
                 ranges: vec![],
+                loss_permille: random.random(),
+                has_reordering: random.random(),
             };
             let header = Header {
                 stream_start: random.random_range(0..number),
@@ -465,7 +506,7 @@ fn lying_peer_causes_bounded_traffic_memory_and_restarts() {
                 ack: Some(ack),
                 ..Header::default()
             };
-            let mut packet = borsh::to_vec(&header).unwrap();
+            let mut packet = borsh::to_vec(&(Prefix::Unprotected, header)).unwrap();
             let index = random.random_range(0..packet.len());
             packet[index] ^= u8::from(seed >= 10) * random.random::<u8>();
             simulation.nodes[0].inbox.insert((simulation.now_ms, number), (number, packet));
