@@ -19,7 +19,7 @@
 //! | the witness is silent, or its next report is almost overdue | await the bundle at another gateway |
 //! | the bundle is not disseminated after 3 blocks, or not available after 4 | blame the carriers, and submit to 1, 2, then 4 others |
 //! | the witness reports it available, but neither it nor a carrier is trusted, or another bundle's witness has caught the carriers | discard the report, and ask another witness |
-//! | there is no receipt after 7 blocks | the same, up to 3 times if a carrier is trusted; then hedge |
+//! | there is no receipt after 7 blocks | the same, up to 3 times if the witness or a carrier is trusted; then hedge |
 //! | a gateway reports that it is busy, or was silent or behind | prefer other trusted gateways for 1 s, or for 10 s |
 //!
 //! Every copy beyond the first is charged to a [`CopyBudget`], so a stall or an overload cannot
@@ -28,6 +28,7 @@
 
 mod budget;
 mod gateway;
+mod interface;
 mod pool;
 mod route;
 mod spread;
@@ -37,8 +38,10 @@ mod timeouts;
 
 use std::collections::BTreeMap;
 
-use pelham_types::{Height, MemberIndex, MemberSet, Round, Timing};
+use pelham_types::MemberIndex;
 
+pub use self::interface::Statistics;
+pub(crate) use self::interface::{Action, BundleId, GatewayEvent, RouterConfig, SubmitReason};
 use self::{
     budget::{CopyBudget, CopyKind},
     gateway::Fault,
@@ -55,90 +58,6 @@ const LIGHT_BUNDLE_WEIGHT: u32 = 32;
 const MAX_HEDGE_CARRIERS: usize = 4;
 /// The times that the receipt of an available bundle may be overdue before the bundle is hedged.
 const MAX_OVERDUE_COUNT: u32 = 3;
-
-pub(crate) type BundleId = u64;
-
-pub(crate) struct RouterConfig {
-    pub member: MemberIndex,
-    /// All gateways, in order of preference among equals.
-    pub gateway_order: Vec<MemberIndex>,
-    pub timing: Timing,
-    pub max_batch_weight: u32,
-}
-
-/// Something that arrived on a gateway's connection, or the connection's end.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum GatewayEvent {
-    Heartbeat {
-        certified_height: Height,
-        is_ready: bool,
-    },
-    /// The gateway accepted a bundle, but carries more than its share of the load.
-    Busy,
-    /// The gateway has put the bundle in its own batch of `round`, after `queued_ms` in its queue.
-    Sealed {
-        bundle: BundleId,
-        round: Round,
-        queued_ms: u16,
-    },
-    /// The gateway has the bundle in another validator's batch.
-    Disseminated(BundleId),
-    /// A quorum holds such a batch.
-    Available(BundleId),
-    Outcomes {
-        bundle: BundleId,
-        carriers: MemberSet,
-    },
-    /// The gateway did not disseminate the bundle, because some of its ids have outcomes.
-    PartlyExecuted(BundleId),
-    Refused {
-        bundle: BundleId,
-        retry_after_ms: u64,
-    },
-    Closed,
-    /// The connection was closed because of an invalid message.
-    Misbehaved,
-}
-
-/// `Submit` and `Await` name only unfinished bundles and connected gateways.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Action {
-    Connect(MemberIndex),
-    Disconnect(MemberIndex),
-    Submit { bundle: BundleId, gateway: MemberIndex, reason: SubmitReason },
-    Await { bundle: BundleId, gateway: MemberIndex },
-}
-
-/// Why a gateway becomes a carrier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum SubmitReason {
-    First,
-    /// No carrier is trusted, or the gateway is on trial.
-    Speculative,
-    /// The earlier carriers are silent, closed or refusing.
-    Failover,
-    /// The dissemination or the receipt is late.
-    Hedge,
-}
-
-/// A client's counters since its creation, and the state of its connections.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Statistics {
-    /// Bundles signed.
-    pub bundle_count: u64,
-    /// Copies sent because a gateway had not yet delivered a bundle.
-    pub speculative_count: u64,
-    /// Copies sent because the earlier gateways were silent, closed or refusing.
-    pub failover_count: u64,
-    /// Copies sent because dissemination or the receipt was late.
-    pub hedge_count: u64,
-    /// Refusals by overloaded or starting gateways.
-    pub refusal_count: u64,
-    /// Gateways that are connected, ready and accepting bundles now.
-    pub usable_gateway_count: usize,
-    /// The number of gateways over which the current load is spread.
-    pub target_gateway_count: usize,
-}
 
 pub(crate) struct Router {
     timeouts: Timeouts,
@@ -322,7 +241,7 @@ impl Router {
             }
         } else if route.stage == Stage::Available
             && route.overdue_count < MAX_OVERDUE_COUNT
-            && self.has_trusted_carrier(route)
+            && (route.is_reporter_trusted || self.has_trusted_carrier(route))
         {
             route.overdue_count += 1;
             self.request_confirmation(route);
