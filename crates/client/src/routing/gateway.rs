@@ -17,7 +17,7 @@ const MAX_RETRY_MS: u64 = 500;
 const LIMIT_GROWTH_DIVISOR: u32 = 4;
 /// The time for which a busy gateway ranks behind its equals.
 const BUSY_MS: u64 = 1000;
-/// The same after silence or lag. An attacker that has silenced a gateway may well do so again.
+/// The same after a long silence, lag or a late bundle, whose cause may well recur.
 const UNSTABLE_MS: u64 = 10_000;
 
 #[derive(Clone, Copy)]
@@ -142,7 +142,7 @@ impl GatewayState {
         self.busy_until_ms = now_ms + BUSY_MS;
     }
 
-    /// Records that the gateway is silent or behind the others.
+    /// Records that the gateway is silent, behind the others, or late with a bundle.
     pub fn record_instability(&mut self, now_ms: u64) {
         self.unstable_until_ms = now_ms + UNSTABLE_MS;
     }

@@ -2,6 +2,9 @@
 
 use pelham_types::{Height, MemberIndex, MemberSet, Round, Timing};
 
+/// The `retry_after_ms` of a refusal by a gateway that is starting or catching up.
+pub(crate) const NOT_READY_RETRY_MS: u64 = u64::MAX;
+
 pub(crate) type BundleId = u64;
 
 pub(crate) struct RouterConfig {

@@ -20,7 +20,7 @@
 //! | the bundle is not disseminated after 3 blocks, or not available after 4 | blame the carriers, and submit to 1, 2, then 4 others |
 //! | the witness reports it available, but neither it nor a carrier is trusted, or another bundle's witness has caught the carriers | discard the report, and ask another witness |
 //! | there is no receipt after 7 blocks | the same, up to 3 times if the witness or a carrier is trusted; then hedge |
-//! | a gateway reports that it is busy, or was silent or behind | prefer other trusted gateways for 1 s, or for 10 s |
+//! | a gateway reports that it is busy, or was long silent, behind or blamed | prefer other trusted gateways for 1 s, or for 10 s |
 //!
 //! Every copy beyond the first is charged to a [`CopyBudget`], so a stall or an overload cannot
 //! multiply the load, and while no blocks are certified only the oldest bundle is copied at all.
@@ -41,7 +41,9 @@ use std::collections::BTreeMap;
 use pelham_types::MemberIndex;
 
 pub use self::interface::Statistics;
-pub(crate) use self::interface::{Action, BundleId, GatewayEvent, RouterConfig, SubmitReason};
+pub(crate) use self::interface::{
+    Action, BundleId, GatewayEvent, NOT_READY_RETRY_MS, RouterConfig, SubmitReason,
+};
 use self::{
     budget::{CopyBudget, CopyKind},
     gateway::Fault,
@@ -212,7 +214,7 @@ impl Router {
     ) {
         self.statistics.refusal_count += 1;
         // A gateway that is catching up says nothing about the network's load.
-        if !self.pool[gateway].is_unstable(now_ms) {
+        if retry_after_ms != NOT_READY_RETRY_MS {
             self.budget.record_congestion(now_ms);
         }
         // The queue empties once a round, and loaded rounds are longer than configured.
@@ -303,6 +305,7 @@ impl Router {
             for gateway in suspects.iter().filter(|&gateway| route.blamed_carriers.insert(gateway))
             {
                 self.pool[gateway].record_fault(Fault::Late);
+                self.pool[gateway].record_instability(self.now_ms);
                 if is_network_live && route.stage < Stage::Available {
                     self.pool[gateway].caught_at_ms = self.now_ms;
                 }

@@ -3,7 +3,7 @@
 //! Gateways are ranked by reputation, then by the configured order. The pool keeps responsive
 //! connections to the best `spread + STANDBY_COUNT`, where the spread follows the client's load.
 //! Bundles go to the best `spread` in turn, where a gateway ranks behind its equals while it is
-//! busy, and for some time after it was silent or behind the others.
+//! busy, and for some time after a long silence, lag or a late bundle.
 
 use std::ops::{Index, IndexMut};
 
@@ -27,6 +27,9 @@ const STANDBY_COUNT: usize = 3;
 const TRUSTED_STANDBY_COUNT: usize = 2;
 /// A gateway that is further behind the median height seals no batches.
 const MAX_LAG_BLOCKS: u64 = 6;
+/// The silence from which a gateway is unstable. If brief ones counted, an attacker that moves fast
+/// would make all honest gateways unstable, and drive clients to Byzantine ones.
+const LONG_SILENCE_MS: u64 = 800;
 /// The least time between two trials of one gateway.
 const TRIAL_INTERVAL_MS: u64 = 1000;
 
@@ -245,10 +248,11 @@ impl GatewayPool {
         if let Some(last_index) = heights.len().checked_sub(1) {
             self.height = *heights.select_nth_unstable(last_index / 2).1;
         }
-        for (gateway, state) in (0..).zip(&mut self.gateways) {
-            if let Connection::Open { certified_height, .. } = state.connection
-                && (!self.responsive.contains(gateway)
-                    || certified_height + MAX_LAG_BLOCKS < self.height)
+        for state in &mut self.gateways {
+            if let Connection::Open { heard_at_ms, certified_height } = state.connection
+                && (self.now_ms > heard_at_ms + LONG_SILENCE_MS
+                    || (self.now_ms <= heard_at_ms + self.timeouts.silence_ms
+                        && certified_height + MAX_LAG_BLOCKS < self.height))
             {
                 state.record_instability(self.now_ms);
             }

@@ -17,7 +17,7 @@ use tokio::{sync::mpsc, task::AbortHandle, time::timeout};
 use crate::{
     endpoint::Endpoint,
     proof::ProvedRange,
-    routing::{BundleId, GatewayEvent},
+    routing::{BundleId, GatewayEvent, NOT_READY_RETRY_MS},
 };
 
 /// The time within which a gateway must accept one message's bytes.
@@ -140,7 +140,7 @@ impl LinkTask {
                     GatewayEvent::Refused { bundle, retry_after_ms: retry_after_ms.into() }
                 }
                 ServerMessage::Refused(Refusal::NotReady) => {
-                    GatewayEvent::Refused { bundle, retry_after_ms: u64::MAX }
+                    GatewayEvent::Refused { bundle, retry_after_ms: NOT_READY_RETRY_MS }
                 }
                 ServerMessage::Refused(refusal) => return Err(LinkError::Refused(refusal)),
                 _ => return Err(LinkError::UnexpectedMessage),

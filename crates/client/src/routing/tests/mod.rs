@@ -138,6 +138,18 @@ fn batch_without_a_quorum_is_copied_before_its_receipt_is_late() {
 }
 
 #[test]
+fn fast_moving_attacker_does_not_drive_clients_to_byzantine_gateways() {
+    // The Byzantine gateways 0 to 32 behave well here, and only the others are ever silenced.
+    let build =
+        |seed| Scenario { silence_period_ms: Some(150), own_gateway: 119, ..Scenario::new(seed) };
+    let reports = run_seeds(SEED_COUNT, build);
+    let byzantine_weight: u64 =
+        reports.iter().flat_map(|x| x.weight_by_gateway.range(..33)).map(|x| x.1).sum();
+    let total_weight: u64 = reports.iter().map(|x| x.queued_weight).sum();
+    assert!(byzantine_weight * 120 < total_weight * 33, "{byzantine_weight} of {total_weight}");
+}
+
+#[test]
 fn one_seed_replays_exactly() {
     let scenario = build_attack(7, Behavior::Intermittent, 50);
     assert_eq!(scenario.clone().run(), scenario.run());

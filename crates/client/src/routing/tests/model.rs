@@ -65,7 +65,8 @@ pub struct Scenario {
     pub round_trip_ms: u64,
     pub duration_ms: u64,
     pub transfers_per_second: u64,
-    /// The behavior of the client's own gateway, which has index 0, and of the next 32.
+    pub own_gateway: MemberIndex,
+    /// The behavior of gateways 0 to 32.
     pub byzantine: Behavior,
     /// The time for which each random set of 10 honest gateways is cut off.
     pub silence_period_ms: Option<u64>,
@@ -159,6 +160,7 @@ impl Scenario {
             round_trip_ms: 1,
             duration_ms: 30_000,
             transfers_per_second: 50,
+            own_gateway: 0,
             byzantine: Behavior::Honest,
             silence_period_ms: None,
             is_alternating: false,
@@ -226,15 +228,16 @@ impl Model {
     fn new(scenario: Scenario) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
         let mut gateway_order: Vec<_> = (0..GATEWAY_COUNT).collect();
+        gateway_order.swap(0, scenario.own_gateway.into());
         gateway_order[1..].shuffle(&mut rng);
         let timing = Timing { round_trip_ms: scenario.round_trip_ms, tick_ms: scenario.tick_ms };
         let max_batch_weight = Genesis::DEFAULT_MAX_BATCH_WEIGHT;
         let standby = gateway_order.iter().copied().find(|&gateway| gateway >= 33);
         Self {
-            victims: [standby.into_iter().collect(), [0].into_iter().collect()],
+            victims: [standby.into_iter().collect(), [scenario.own_gateway].into_iter().collect()],
             catching_up: BTreeMap::new(),
             router: Router::new(RouterConfig {
-                member: 0,
+                member: scenario.own_gateway,
                 gateway_order,
                 timing,
                 max_batch_weight,
