@@ -22,7 +22,7 @@ pub struct Outage {
     pub ended_at_us: u64,
 }
 
-fn run_command(line: &str) -> Result<()> {
+pub fn run_command(line: &str) -> Result<()> {
     let mut words = line.split_whitespace();
     let program = words.next().context("the command is empty")?;
     let status = Command::new(program)
@@ -37,6 +37,10 @@ pub fn enter_namespace(arguments: &Arguments) -> Result<()> {
     unshare(CloneFlags::CLONE_NEWNET)
         .context("cannot create a network namespace; run under `unshare -r`")?;
     run_command(&format!("ip link set lo up mtu {}", arguments.mtu))?;
+    run_command(&format!("ip route add local {}/24 dev lo", get_ip_address(0)))?;
+    if arguments.round_trip_ms > 0 {
+        crate::delay::start_relays(arguments)?;
+    }
     run_command(
         "nft add table ip mesh ; add chain ip mesh input { type filter hook input priority 0 ; }",
     )?;
@@ -48,13 +52,19 @@ pub fn enter_namespace(arguments: &Arguments) -> Result<()> {
             arguments.loss_percent
         ))?;
     }
-    if matches!(arguments.fault, Some(Fault::Cut)) {
-        run_command(
-            "nft add set ip mesh cut { type ipv4_addr ; } ; \
-             add rule ip mesh input ip saddr @cut drop ; add rule ip mesh input ip daddr @cut drop",
-        )?;
-    }
-    Ok(())
+    let first_index = match arguments.fault {
+        Some(Fault::Cut) => 0,
+        Some(Fault::Partition) => arguments.validators / 3 * 2,
+        Some(Fault::Pause) | None => return Ok(()),
+    };
+    // The set holds the last bytes of addresses. The third rule serves `monitor_address`.
+    let [source, destination] = ["saddr", "daddr"].map(|field| format!("ip {field} & 0.0.0.255"));
+    run_command(&format!(
+        "nft add set ip mesh cut {{ type ipv4_addr ; }} ; \
+         add rule ip mesh input {source} @cut {destination} >= 0.0.0.{first_index} drop ; \
+         add rule ip mesh input {destination} @cut {source} >= 0.0.0.{first_index} drop ; \
+         add rule ip mesh input {source} @cut {destination} @cut drop"
+    ))
 }
 
 /// Silences two groups in turn for the benchmark's duration.
@@ -93,8 +103,9 @@ pub fn run_faults(arguments: &Arguments, children: &[Child]) -> Result<Vec<Outag
     is_finished.store(true, Ordering::Relaxed);
     for (group, monitor) in monitors {
         let checks = monitor.join().ok().context("the monitor thread panicked")??;
-        for outage in
-            outages.iter_mut().filter(|outage| outage.group == group && matches!(fault, Fault::Cut))
+        for outage in outages
+            .iter_mut()
+            .filter(|outage| outage.group == group && !matches!(fault, Fault::Pause))
         {
             let later_checks = checks.iter().filter(|(time_us, _)| *time_us > outage.ended_at_us);
             let last_failure = later_checks.take_while(|(_, is_reachable)| !is_reachable).last();
@@ -129,10 +140,9 @@ fn silence_group(
     next: &Range<u8>,
 ) -> Result<()> {
     match fault {
-        Fault::Cut => {
-            let additions = next
-                .clone()
-                .map(|index| format!("add element ip mesh cut {{ {} }} ;", get_ip_address(index)));
+        Fault::Cut | Fault::Partition => {
+            let additions =
+                next.clone().map(|index| format!("add element ip mesh cut {{ 0.0.0.{index} }} ;"));
             run_command(&format!("nft flush set ip mesh cut ; {}", additions.collect::<String>()))?;
         }
         Fault::Pause => {

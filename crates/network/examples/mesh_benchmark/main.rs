@@ -3,6 +3,7 @@
 //! The benchmark moves itself into a new network namespace, so it needs root or `unshare -r`, and
 //! the programs `ip` and `nft`. `docs/network.md` has example commands.
 
+mod delay;
 mod faults;
 mod report;
 mod validator;
@@ -35,7 +36,9 @@ struct Arguments {
     busy_ms: u64,
     #[arg(long, default_value_t = 65_536)]
     mtu: u32,
-
+    /// The round trip to add between any two validators, which needs `/dev/net/tun`.
+    #[arg(long, default_value_t = 0)]
+    round_trip_ms: u64,
     /// The share of packets to drop at random.
     #[arg(long, default_value_t = 0)]
     loss_percent: u8,
@@ -62,6 +65,8 @@ struct Arguments {
 enum Fault {
     /// Drop all packets from and to the group.
     Cut,
+    /// Drop the packets between the group and the last third of the validators.
+    Partition,
     /// Send SIGSTOP to the group.
     Pause,
 }
@@ -73,7 +78,14 @@ fn read_clock_us() -> u64 {
 }
 
 fn get_ip_address(index: u8) -> String {
-    format!("127.0.1.{index}")
+    format!("10.0.1.{index}")
+}
+
+impl Arguments {
+    /// Returns the address under which the other validators know validator `index`.
+    fn get_public_ip_address(&self, index: u8) -> String {
+        if self.round_trip_ms == 0 { get_ip_address(index) } else { format!("10.0.2.{index}") }
+    }
 }
 
 fn main() -> Result<()> {

@@ -10,11 +10,12 @@ pub fn print_report(logs: &[Log], window_us: &Range<u64>, outages: &[Outage], ti
         logs.iter().filter_map(|log| compute_rate(&log.samples, window_us, read_total)).sum()
     };
     println!(
-        "{:.2} cores, {:.0} packets/s, {:.0} MB/s ({:.1} retransmitted), {:.0} handshakes/s, {} links isolated",
+        "{:.2} cores, {:.0} packets/s, {:.0} MB/s ({:.1} retransmitted, {:.1} parity), {:.0} handshakes/s, {} links isolated",
         sum_rates(|sample| sample.cpu_us) / 1e6,
         sum_rates(|sample| sample.sent_packet_count),
         sum_rates(|sample| sample.sent_bytes) / 1e6,
         sum_rates(|sample| sample.retransmitted_bytes) / 1e6,
+        sum_rates(|sample| sample.parity_bytes) / 1e6,
         sum_rates(|sample| sample.handshake_count) / 2.0,
         logs.iter()
             .filter_map(|log| log.samples.iter().map(|sample| sample.isolated_count).max())

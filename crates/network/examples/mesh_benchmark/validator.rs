@@ -14,6 +14,7 @@ use pelham_network::mesh::{Mesh, MeshConfig, MeshEvent, MeshPeer, Transport};
 
 use crate::{Arguments, get_ip_address, read_clock_us};
 
+const PORT: u16 = 7000;
 const STARTUP_TIMEOUT_US: u64 = 12_000_000;
 const SAMPLE_INTERVAL_US: u64 = 250_000;
 
@@ -30,6 +31,7 @@ pub struct Sample {
     pub cpu_us: u64,
     pub sent_bytes: u64,
     pub retransmitted_bytes: u64,
+    pub parity_bytes: u64,
     pub sent_packet_count: u64,
     pub handshake_count: u64,
     /// The current number, not a total.
@@ -48,21 +50,20 @@ fn create_identity(index: u8) -> Identity {
 }
 
 fn start_mesh(arguments: &Arguments, own_index: u8) -> Result<Mesh> {
-    let get_address = |index| format!("{}:7000", get_ip_address(index));
     let peers = (0..arguments.validators)
         .map(|index| MeshPeer {
-            address: get_address(index),
+            address: format!("{}:{PORT}", arguments.get_public_ip_address(index)),
             public_key: create_identity(index).get_public_key(),
         })
         .collect();
     Ok(Mesh::start(MeshConfig {
         transport: if arguments.tcp { Transport::Tcp } else { Transport::Udp },
-        round_trip_ms: 0,
+        round_trip_ms: arguments.round_trip_ms,
         drain_interval_ms: arguments.drain_interval_ms,
         ..MeshConfig::new(
             own_index.into(),
             create_identity(own_index),
-            get_address(own_index),
+            format!("{}:{PORT}", get_ip_address(own_index)),
             peers,
         )
     })?)
@@ -163,6 +164,7 @@ impl Node {
         for status in (0..self.log.arrivals.len()).map(|index| self.mesh.get_link_status(index)) {
             sample.sent_bytes += status.sent_bytes;
             sample.retransmitted_bytes += status.retransmitted_bytes;
+            sample.parity_bytes += status.parity_bytes;
             sample.sent_packet_count += status.sent_packet_count;
             sample.handshake_count += status.handshake_count;
             sample.isolated_count += u64::from(status.is_isolated);

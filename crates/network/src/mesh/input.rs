@@ -115,7 +115,7 @@ impl Mesh {
             io::Result::Ok(max_bytes.max(self.drain_socket(id, &mut buffer, handle_event)?))
         });
         self.receive_buffer = buffer;
-        self.drained_at_us = started_at_us;
+        self.drain_clock.record_drain(started_at_us);
         Ok(result? * MAX_BUFFER_OVERHEAD_FACTOR >= self.buffer_bytes)
     }
 
@@ -169,7 +169,11 @@ impl Mesh {
                 self.deadlines_us[index] = 0;
                 let connections = self.peers[index].connections.as_mut()?;
                 return Some((
-                    connections.receive_packets(self.drained_at_us, connection_id, buffer)?,
+                    connections.receive_packets(
+                        self.drain_clock.started_at_us,
+                        connection_id,
+                        buffer,
+                    )?,
                     None,
                 ));
             }

@@ -22,6 +22,7 @@
 mod cipher;
 mod config;
 mod cut_off;
+mod drain_clock;
 mod frame;
 mod handshake;
 mod input;
@@ -43,6 +44,7 @@ use rand::seq::SliceRandom;
 
 pub use self::config::{MeshConfig, MeshPeer, Transport};
 use self::cut_off::{CutOffAction, CutOffDetector};
+use self::drain_clock::DrainClock;
 use self::frame::FrameEncoder;
 use self::handshake::{Handshake, HandshakeThread};
 use self::input::{PeerLimits, create_stray_limiter};
@@ -109,7 +111,7 @@ pub struct Mesh {
     poller: Poller,
     handshake_thread: HandshakeThread,
     started_at: Instant,
-    drained_at_us: u64,
+    drain_clock: DrainClock,
     drain_interval_us: u64,
     timing: LinkTiming,
     has_discarded_backlog: bool,
@@ -146,7 +148,7 @@ impl Mesh {
             handshake_thread: HandshakeThread::start(&config, listener, poller.get_waker())?,
             poller,
             started_at: Instant::now(),
-            drained_at_us: 0,
+            drain_clock: DrainClock::default(),
             drain_interval_us: 1000 * config.drain_interval_ms,
             timing,
             has_discarded_backlog: false,
@@ -204,7 +206,7 @@ impl Mesh {
         for (peer_index, handshake) in self.handshake_thread.take_handshakes() {
             self.handle_handshake(peer_index, handshake, handle_event)?;
         }
-        let pause_us = self.read_clock().now_us - self.drained_at_us;
+        let pause_us = self.read_clock().now_us - self.drain_clock.started_at_us;
         // After a pause this long, all peers have abandoned the streams that the sockets hold. A
         // process that is always this slow must still receive something, hence not twice in a row.
         self.has_discarded_backlog = pause_us > self.timing.stall_us && !self.has_discarded_backlog;
@@ -217,7 +219,7 @@ impl Mesh {
         }
         self.run_detector();
         for peer_index in 0..self.peers.len() {
-            if self.deadlines_us[peer_index] <= self.drained_at_us {
+            if self.deadlines_us[peer_index] <= self.drain_clock.started_at_us {
                 let clock = self.read_clock();
                 self.peers[peer_index].handle_timeout(clock, handle_event);
                 self.send_packets(peer_index);
@@ -246,7 +248,7 @@ impl Mesh {
 
     fn read_clock(&self) -> LinkClock {
         let now_us = self.started_at.elapsed().as_micros() as u64;
-        LinkClock { now_us, drained_at_us: self.drained_at_us }
+        LinkClock { now_us, drained_at_us: self.drain_clock.drained_at_us }
     }
 
     fn wait_for_work(&self, timeout: Duration) -> Result<(), NetworkError> {
@@ -255,7 +257,8 @@ impl Mesh {
         let resume_times_us = self.throttled.iter().map(|&(_, resume_at_us)| resume_at_us);
         let timer_at_us = (self.deadlines_us.iter().copied().chain(resume_times_us))
             .fold(self.detector.get_deadline_us(), u64::min);
-        let phases = [(self.drained_at_us + self.drain_interval_us, false), (timer_at_us, true)];
+        let phases =
+            [(self.drain_clock.started_at_us + self.drain_interval_us, false), (timer_at_us, true)];
         for (end_us, is_input_awaited) in phases {
             let wait_us = end_us.min(return_at_us).saturating_sub(self.read_clock().now_us);
             if self.poller.wait_for_event(Duration::from_micros(wait_us), is_input_awaited)? {

@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::MeshEvent;
 use super::cut_off::{CutOffAction, CutOffDetector};
+use super::drain_clock::DrainClock;
 use super::frame::FrameEncoder;
 use super::link::{Content, Link, LinkClock, LinkTiming};
 
@@ -39,6 +40,8 @@ struct Scenario {
     /// Whether a cut-off spares the links to Byzantine validators.
     are_byzantine_links_spared: bool,
     has_detector: bool,
+    /// How long the last honest validator's machine is suspended in each second.
+    suspension_ms: u64,
     duration_ms: u64,
 }
 
@@ -54,6 +57,7 @@ const DEFAULT: Scenario = Scenario {
     is_dropped_on_arrival: false,
     are_byzantine_links_spared: false,
     has_detector: true,
+    suspension_ms: 0,
     duration_ms: 3000,
 };
 
@@ -88,7 +92,7 @@ struct Node {
     queue_end_us: u64,
     /// The highest step of each validator's frames.
     steps: Vec<u64>,
-    drained_at_ms: u64,
+    drain_clock: DrainClock,
     next_step_ms: u64,
     flush_at_ms: Option<u64>,
 }
@@ -119,7 +123,7 @@ impl Model {
             inbox: VecDeque::new(),
             queue_end_us: 0,
             steps: vec![0; validator_count],
-            drained_at_ms: 0,
+            drain_clock: DrainClock::default(),
             next_step_ms: 200 + random.random_range(0..TICK_MS),
             flush_at_ms: None,
         };
@@ -222,12 +226,19 @@ impl Model {
     }
 
     fn read_clock(&self, index: usize) -> LinkClock {
-        let drained_at_us = 1000 * self.nodes[index].drained_at_ms;
+        let drained_at_us = self.nodes[index].drain_clock.drained_at_us;
         LinkClock { now_us: 1000 * self.now_ms, drained_at_us }
     }
 
     fn run_node(&mut self, index: usize) {
         let now_ms = self.now_ms;
+        if index == self.get_honest_count() - 1 && now_ms % 1000 < self.scenario.suspension_ms {
+            let node = &mut self.nodes[index];
+            node.queue_end_us = node
+                .queue_end_us
+                .max(1000 * (now_ms - now_ms % 1000 + self.scenario.suspension_ms));
+            return;
+        }
         if let Some(flush_at_ms) = self.nodes[index].flush_at_ms {
             if now_ms >= flush_at_ms {
                 self.broadcast_frame(index);
@@ -235,7 +246,7 @@ impl Model {
             return;
         }
         let node = &self.nodes[index];
-        if now_ms >= node.drained_at_ms + self.scenario.drain_interval_ms {
+        if now_ms >= node.drain_clock.started_at_us / 1000 + self.scenario.drain_interval_ms {
             self.drain_inbox(index);
         }
         if index < self.get_honest_count() && now_ms >= self.nodes[index].next_step_ms {
@@ -263,7 +274,7 @@ impl Model {
     /// Mirrors `Mesh::poll`.
     fn drain_inbox(&mut self, index: usize) {
         let mut clock = self.read_clock(index);
-        let Node { links, detector, inbox, steps, drained_at_ms, .. } = &mut self.nodes[index];
+        let Node { links, detector, inbox, steps, drain_clock, .. } = &mut self.nodes[index];
         let mut handle_event = |event: MeshEvent<'_>| {
             if let MeshEvent::Frame(peer_index, frame) = event {
                 steps[peer_index] = u64::from_le_bytes(*frame.first_chunk().unwrap());
@@ -275,7 +286,8 @@ impl Model {
             links[sender_index].handle_packet(clock, number, &plaintext, &mut handle_event);
             detector.handle_packet(clock.now_us, sender_index);
         }
-        (*drained_at_ms, clock.drained_at_us) = (self.now_ms, clock.now_us);
+        drain_clock.record_drain(clock.now_us);
+        clock.drained_at_us = drain_clock.drained_at_us;
         match self.scenario.has_detector.then(|| detector.poll_action(clock)).flatten() {
             Some(CutOffAction::Probe(peer_index)) => links[peer_index].request_ack(),
             Some(CutOffAction::Announce { since_us }) => {
@@ -343,6 +355,13 @@ fn fault_free_network_sends_no_announcement_retransmission_or_parity() {
         (totals.announcement_count, totals.retransmitted_bytes, totals.parity_bytes),
         (0, 0, 0)
     );
+}
+
+#[test]
+fn suspended_machine_causes_no_retransmission() {
+    let totals =
+        Model::run_scenario(0, Scenario { cut_off_ms: None, suspension_ms: 150, ..DEFAULT });
+    assert_eq!((totals.announcement_count, totals.retransmitted_bytes), (0, 0));
 }
 
 #[test]
