@@ -7,8 +7,8 @@
 use pelham_types::MemberIndex;
 
 /// A validator is overloaded if verification and fsyncs take more than this share of its time.
-/// 120 validators on 32 cores reach 50% while they meet their targets. See journal/admission.md.
-const MAX_BUSY_PERCENT: u64 = 60;
+/// 120 validators on 32 cores reach 56% while they meet their targets. See journal/admission.md.
+const MAX_BUSY_PERCENT: u64 = 70;
 /// The time constant of the busy share, and the time for which a report counts.
 const WINDOW_US: u64 = 500_000;
 const FULL_CAPACITY_PPM: u64 = 1_000_000;
