@@ -17,6 +17,8 @@ pub struct Settings {
     pub flush_interval_us: u64,
     /// The longest time that a step waits for the execution of a block that was just finalized.
     pub execution_wait_us: u64,
+    /// The longest time that a proposal waits for the previous round's frames after a cut-off.
+    pub backlog_wait_us: u64,
     /// The timeouts of a round.
     pub timeouts: Timeouts,
     /// How long missing data may still arrive in a frame before it is fetched.
@@ -36,6 +38,7 @@ impl Settings {
             tick_us,
             flush_interval_us: 2 * step_us,
             execution_wait_us: step_us / 2,
+            backlog_wait_us: round_trip_us + tick_us / 2,
             timeouts: Timeouts {
                 grace_us: tick_us.max(round_trip_us) / 2,
                 collection_us: tick_us + round_trip_us,

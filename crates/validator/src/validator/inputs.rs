@@ -46,6 +46,7 @@ impl Validator {
         if let ConsensusMessage::Proposal(proposal) = &message {
             self.peer_rounds[usize::from(peer)] = proposal.block.round;
         }
+        self.backlog_wait.record_message(peer, &message);
         self.consensus.handle_message(now_us, peer, message);
         self.follow_round();
     }

@@ -16,6 +16,7 @@ use rand_chacha::ChaCha12Rng;
 
 use crate::{
     Counters, Input, Node, Now, Output, Phase, Settings, Status, ValidatorError, ValidatorSetup,
+    backlog::BacklogWait,
     certifier::Certifier,
     execution::ExecutionQueue,
     fetcher::Fetcher,
@@ -56,6 +57,7 @@ pub struct Validator {
     is_sync_required: bool,
     /// The highest round that may name this validator's next batch.
     sealable_round: Round,
+    backlog_wait: BacklogWait,
     next_step_us: u64,
     next_flush_us: u64,
     /// The next step waits until this time for the executor, so that its frame has the header share.
@@ -110,6 +112,7 @@ impl Validator {
             tasks: Vec::new(),
             is_sync_required: false,
             sealable_round: 0,
+            backlog_wait: BacklogWait::new(bounds, settings.backlog_wait_us),
             next_step_us: 0,
             next_flush_us: 0,
             execution_wait_end_us: 0,
@@ -196,8 +199,7 @@ impl Validator {
         if self.is_sync_required || self.certifier.has_work() {
             return now_us;
         }
-        let timers =
-            [self.next_step_us, self.next_flush_us, self.execution_wait_end_us].into_iter();
+        let timers = [self.get_next_step_us(), self.next_flush_us].into_iter();
         let timers =
             timers.chain(self.consensus.iter_timers_us()).chain(self.fetcher.iter_timers_us());
         timers

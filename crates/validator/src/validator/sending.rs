@@ -21,12 +21,9 @@ impl Validator {
     /// messages or if other messages have waited for the flush interval.
     pub(super) fn send_next_frame(&mut self, now: Now, outbox: &mut Outbox) {
         let now_us = now.monotonic_us;
+        self.backlog_wait.update_wait(now_us, self.consensus.get_round());
         let Step { records, messages, voted_round } =
-            if now_us >= self.next_step_us.max(self.execution_wait_end_us) {
-                self.take_step(now)
-            } else {
-                Step::default()
-            };
+            if now_us >= self.get_next_step_us() { self.take_step(now) } else { Step::default() };
         records.into_iter().for_each(|record| self.log.append_record(Record::Consensus(record)));
         for message in &messages {
             if let ConsensusMessage::Finalize(block) = message {
@@ -59,6 +56,10 @@ impl Validator {
         }
         self.next_flush_us = now_us + self.settings.flush_interval_us;
         self.flush_frame(now_us, messages.into_iter().map(Message::Consensus).collect(), outbox);
+    }
+
+    pub(super) fn get_next_step_us(&self) -> u64 {
+        self.next_step_us.max(self.execution_wait_end_us).max(self.backlog_wait.get_end_us())
     }
 
     fn take_step(&mut self, now: Now) -> Step {
