@@ -10,12 +10,18 @@
 
 use pelham_types::{FaultBounds, MemberIndex};
 
-/// The least capacity for all authors together. 30,000 transfers of 2 KB a second weigh 75,000.
-const MIN_CAPACITY_PER_SECOND: u64 = 100_000;
-/// The least limit on one author: four clients that each send their maximum for one gateway.
-const MIN_AUTHOR_LIMIT_PER_SECOND: u64 = 8_800;
-/// The ratio of each limit to the demand that Byzantine authors cannot inflate.
-const HEADROOM_FACTOR: u64 = 4;
+/// The least capacity for the f heaviest authors together, which carry about 55,000 a second at
+/// 30,000 transfers of 2 KB a second. A network with larger batches has more.
+const BASE_CAPACITY_PER_SECOND: u64 = 70_000;
+const BASE_FULL_BATCHES_PER_SECOND: u64 = 14;
+/// Above that, their capacity as a share of the other authors' demand.
+const CAPACITY_PERCENT_OF_TRUSTED: u64 = 150;
+/// The least limit on one author: six clients that each send their maximum for one gateway.
+const MIN_AUTHOR_LIMIT_PER_SECOND: u64 = 13_200;
+/// Above that, the ratio of the limit to the demand of the (f + 1)-th heaviest author.
+const AUTHOR_LIMIT_FACTOR: u64 = 4;
+/// The limit on one author applies only when all authors together use more than this.
+const UNRESTRICTED_PER_SECOND: u64 = 50_000;
 /// The time constant of the demand estimate, and the time for which unused tokens accumulate.
 const WINDOW_US: u64 = 500_000;
 const MICROS_PER_SECOND: u64 = 1_000_000;
@@ -31,15 +37,23 @@ struct Bucket {
 /// One token bucket of batch weight for each author.
 pub(crate) struct Budget {
     byzantine_count: usize,
+    min_capacity_per_second: u64,
     buckets: Vec<Bucket>,
     refilled_at_us: u64,
 }
 
 impl Budget {
-    pub fn new(bounds: FaultBounds) -> Self {
+    pub fn new(bounds: FaultBounds, max_batch_weight: u32) -> Self {
         let tokens = (MIN_AUTHOR_LIMIT_PER_SECOND * WINDOW_US) as i64;
         let buckets = vec![Bucket { tokens, usage_per_second: 0 }; bounds.validator_count];
-        Self { byzantine_count: bounds.byzantine_count, buckets, refilled_at_us: 0 }
+        let min_capacity_per_second =
+            BASE_CAPACITY_PER_SECOND + BASE_FULL_BATCHES_PER_SECOND * u64::from(max_batch_weight);
+        Self {
+            byzantine_count: bounds.byzantine_count,
+            min_capacity_per_second,
+            buckets,
+            refilled_at_us: 0,
+        }
     }
 
     /// Refills the buckets at the fair rate. `waiting_weights` has each author's unadmitted weight,
@@ -52,11 +66,25 @@ impl Budget {
         let get_demand =
             |(bucket, &weight): (&Bucket, &u32)| bucket.usage_per_second + convert_to_rate(weight);
         let demands = self.buckets.iter().zip(waiting_weights).map(get_demand).collect();
-        let rate = compute_fair_rate(demands, self.byzantine_count, capacity_percent);
+        let rate = self.compute_fair_rate(demands, capacity_percent);
         for Bucket { tokens, .. } in &mut self.buckets {
             let refill = rate.saturating_mul(elapsed_us);
             *tokens = tokens.saturating_add_unsigned(refill).min((rate * WINDOW_US) as i64);
         }
+    }
+
+    /// Returns the weight per second that each author may use, given each author's demand.
+    fn compute_fair_rate(&self, mut demands: Vec<u64>, capacity_percent: u64) -> u64 {
+        demands.sort_unstable();
+        let trusted = &demands[..demands.len() - self.byzantine_count];
+        let trusted_demand: u64 = trusted.iter().sum();
+        let heavy_capacity =
+            self.min_capacity_per_second.max(trusted_demand * CAPACITY_PERCENT_OF_TRUSTED / 100);
+        let capacity = trusted_demand + heavy_capacity * capacity_percent / 100;
+        let author_limit =
+            MIN_AUTHOR_LIMIT_PER_SECOND.max(AUTHOR_LIMIT_FACTOR * trusted[trusted.len() - 1]);
+        let unrestricted_rate = compute_max_min_share(&demands, UNRESTRICTED_PER_SECOND);
+        author_limit.max(unrestricted_rate).min(compute_max_min_share(&demands, capacity))
     }
 
     /// Returns whether `author`'s next batch may be admitted, whatever its weight.
@@ -76,25 +104,6 @@ impl Budget {
 
 fn convert_to_rate(weight: u32) -> u64 {
     u64::from(weight) * MICROS_PER_SECOND / WINDOW_US
-}
-
-/// Returns the weight per second that each author may use, given each author's demand.
-///
-/// Half of the least capacity is open to any author. The rest is only for authors within the limit
-/// on one author, so that a few flooders do not fill it. `capacity_percent` scales the part of the
-/// capacity that is left for the f heaviest authors.
-fn compute_fair_rate(mut demands: Vec<u64>, byzantine_count: usize, capacity_percent: u64) -> u64 {
-    demands.sort_unstable();
-    let trusted = &demands[..demands.len() - byzantine_count];
-    let trusted_demand: u64 = trusted.iter().sum();
-    let capacity = MIN_CAPACITY_PER_SECOND.max(HEADROOM_FACTOR * trusted_demand);
-    let capacity = trusted_demand + (capacity - trusted_demand) * capacity_percent / 100;
-    let author_limit =
-        MIN_AUTHOR_LIMIT_PER_SECOND.max(HEADROOM_FACTOR * trusted[trusted.len() - 1]);
-    author_limit.clamp(
-        compute_max_min_share(&demands, MIN_CAPACITY_PER_SECOND.min(capacity) / 2),
-        compute_max_min_share(&demands, capacity),
-    )
 }
 
 /// Returns the share at which the ascending `demands`, each cut to the share, sum to `capacity`.
@@ -124,7 +133,7 @@ mod tests {
         get_weight: impl Fn(MemberIndex) -> u32,
         capacity_percent: u64,
     ) -> Vec<(u32, u32)> {
-        let mut budget = Budget::new(FaultBounds::new(120, 33, 10).unwrap());
+        let mut budget = Budget::new(FaultBounds::new(120, 33, 10).unwrap(), FULL_BATCH_WEIGHT);
         let weights: Vec<_> = (0..120).map(get_weight).collect();
         let mut totals = vec![(0, 0); 120];
         for now_us in (0..20_000_000).step_by(ROUND_US as usize) {
@@ -155,7 +164,7 @@ mod tests {
 
     #[test]
     fn flooders_get_the_remaining_capacity_and_delay_no_honest_author() {
-        for (flooder_count, expected_per_second) in [(33, 70_000..90_000), (3, 24_000..33_000)] {
+        for (flooder_count, expected_per_second) in [(33, 120_000..140_000), (3, 36_000..42_000)] {
             let (flood_per_second, honest_wait_count) = simulate_flood(flooder_count, 100);
             assert!(expected_per_second.contains(&flood_per_second), "{flood_per_second}");
             assert_eq!(honest_wait_count, 0);
@@ -165,13 +174,14 @@ mod tests {
     #[test]
     fn overload_reduces_the_flood() {
         let (flood_per_second, _) = simulate_flood(33, 40);
-        // 40% of the 84,000 that honest authors leave, plus the first batch of each flooder.
-        assert!((33_600..41_000).contains(&flood_per_second), "{flood_per_second}");
+        // 40% of 127,000, plus the first batch of each flooder.
+        assert!((50_000..60_000).contains(&flood_per_second), "{flood_per_second}");
     }
 
     #[test]
     fn honest_load_never_waits() {
-        let loads: [fn(MemberIndex) -> u32; 4] = [
+        let loads: [fn(MemberIndex) -> u32; 5] = [
+            |author| if author < 8 { 1200 } else { 40 },
             |author| 700 + 10 * u32::from(author),
             |author| if author < 30 { 275 } else { 0 },
             |author| if author < 50 { 275 } else { 0 },
@@ -185,7 +195,7 @@ mod tests {
 
     #[test]
     fn backlog_leaves_a_debt_of_one_batch() {
-        let mut budget = Budget::new(FaultBounds::new(120, 33, 10).unwrap());
+        let mut budget = Budget::new(FaultBounds::new(120, 33, 10).unwrap(), FULL_BATCH_WEIGHT);
         (0..100).for_each(|_| budget.charge_author(0, 500));
         assert!(!budget.has_tokens(0));
         budget.refill_tokens(ROUND_US, &[0; 120], 100);

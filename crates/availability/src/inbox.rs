@@ -45,7 +45,7 @@ impl Inbox {
     pub fn new(network: Arc<Network>, own_index: MemberIndex) -> Self {
         let member_count = network.bounds.validator_count;
         Self {
-            budget: Budget::new(network.bounds),
+            budget: Budget::new(network.bounds, network.genesis.max_batch_weight),
             waiting: Vec::new(),
             waiting_weights: vec![0; member_count],
             suspended_until_us: vec![0; member_count],

@@ -197,17 +197,17 @@ fn batch_beyond_the_budget_waits_until_it_is_available_or_tokens_are_refilled() 
     scenario.availability.advance_round(30);
     let mut waiting_ids = Vec::new();
     for round in 1..=30 {
-        let (id, batch) = scenario.build_batch(round, scenario.build_bundle(1, 184), 0);
+        let (id, batch) = scenario.build_batch(round, scenario.build_bundle(1, 256), 0);
         if scenario.receive_message(5..6, &batch).is_empty() {
             waiting_ids.push(id);
         }
     }
-    assert_eq!(waiting_ids.len(), 8, "the first 4,400 of 6,000 weight units pass");
+    assert_eq!(waiting_ids.len(), 5, "6,600 tokens admit 25 batches of weight 272");
     assert!(scenario.availability.get_faulty().is_empty());
 
     let id = waiting_ids[3];
     assert!(scenario.receive_message(1..3, &build_explicit_ready(id)).contains(&build_ack(id)));
-    assert_eq!(scenario.availability.accept_batches(1_000_000, |_| false).len(), 7);
+    assert_eq!(scenario.availability.accept_batches(1_000_000, |_| false).len(), 4);
 }
 
 #[test]
