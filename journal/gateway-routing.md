@@ -74,10 +74,12 @@ With the final policy, one run on the shared machine gave p50 579 ms, p99 1,037 
 
     pelham-bench run --validators 24 --rate 2000 --duration 20 --tick-ms 60 --byzantine 6 --strategy mixed --attacker alternate
 
-## Not built
+## Later changes
 
-A hint of the gateway's next seal time could save the mean half round that a transfer waits in the client of a bank with 10 to 1,000 transfers/s.
-A missed hint costs a whole round, and rounds vary under attack. It has not been measured.
+[availability-reports.md](availability-reports.md) replaced the deadline for the receipt with one for a quorum, and has the current figures.
+[bundle-timing.md](bundle-timing.md) times bundles by the gateway's seals.
+
+## Not built
 
 A gateway could prove that its batch was executed, with the block's batch list and the preimage of the batch's digest, in a few kilobytes. That would replace the
 reports about carriers, which liars can dispute.
