@@ -3,7 +3,8 @@
 //! A gateway seals one batch a round. A bundle that is formed at an arbitrary time waits half a
 //! round for that, after its transfers have waited half a round for the bundle. Gateways therefore
 //! report how long each bundle was queued, and the pacer forms the next one just before the next
-//! seal. Missing a seal costs a round, so it expects the shortest of the recent rounds.
+//! seal. Missing a seal costs a round, so the margin grows with the variation of recent rounds.
+//! Bundles follow the mean round whether or not the latest report has arrived, which bounds their rate.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -12,8 +13,12 @@ use tokio::time::Instant;
 
 /// The number of round lengths that are remembered.
 const SAMPLE_COUNT: usize = 8;
-/// The time by which a bundle precedes the expected seal, unless rounds are very short.
-const MAX_MARGIN: Duration = Duration::from_millis(12);
+/// The time by which a bundle precedes the expected seal if all rounds are equal.
+const BASE_MARGIN: Duration = Duration::from_millis(10);
+/// The time that a round takes beyond its ticks and round trip, and can still be predicted.
+const ROUND_SLACK: Duration = Duration::from_millis(24);
+/// The most rounds after a reported seal for which seals are predicted.
+const MAX_PREDICTED_ROUNDS: u32 = 3;
 
 /// A gateway's report that it has put a bundle in its batch of `round`.
 #[derive(Clone, Copy)]
@@ -26,7 +31,7 @@ pub(super) struct Seal {
 pub(super) struct Pacer {
     /// The shortest round that the genesis timing allows.
     min_round: Duration,
-    /// The longest time between two bundles. Longer rounds are too irregular to predict.
+    /// The longest time between two bundles. Seals of longer rounds are not predicted.
     max_gap: Duration,
     last_seal: Option<Seal>,
     round_lengths: VecDeque<Duration>,
@@ -36,7 +41,7 @@ pub(super) struct Pacer {
 impl Pacer {
     pub fn new(timing: Timing) -> Self {
         let min_round = Duration::from_millis(timing.get_round_ms());
-        let max_gap = min_round + Duration::from_millis(timing.round_trip_ms) + 2 * MAX_MARGIN;
+        let max_gap = min_round + Duration::from_millis(timing.round_trip_ms) + ROUND_SLACK;
         Self {
             min_round,
             max_gap,
@@ -68,13 +73,20 @@ impl Pacer {
             // The bundles are frequent enough that timing them would gain less than the margin.
             return Some(formed_at + self.min_round / gateway_count as u32);
         }
-        let round = self.round_lengths.iter().copied().min().unwrap_or_default();
-        let interval =
-            round.clamp(self.min_round, self.max_gap) - MAX_MARGIN.min(self.min_round / 4);
-        // Unless the last bundle was timed by a later seal than the reported one.
-        let timed_at = (self.last_seal.map(|seal| seal.time + interval))
-            .filter(|timed_at| *timed_at > formed_at + self.min_round / 2);
-        Some(timed_at.unwrap_or(formed_at + interval).min(formed_at + self.max_gap))
+        let total: Duration = self.round_lengths.iter().sum();
+        let mean_round = total.checked_div(self.round_lengths.len() as u32).unwrap_or(self.max_gap);
+        let period = mean_round.clamp(self.min_round, self.max_gap);
+        let timed_at = self.predict_time(formed_at, period).filter(|_| period < self.max_gap);
+        Some(timed_at.unwrap_or(formed_at + period).min(formed_at + self.max_gap))
+    }
+
+    /// Returns the time to form a bundle for the first seal that the last bundle is not for.
+    fn predict_time(&self, formed_at: Instant, period: Duration) -> Option<Instant> {
+        let (seal, shortest_round) = (self.last_seal?, *self.round_lengths.iter().min()?);
+        let margin = (BASE_MARGIN + period.saturating_sub(shortest_round)).min(period / 3);
+        (1..=MAX_PREDICTED_ROUNDS)
+            .map(|round_count| seal.time + round_count * period - margin)
+            .find(|time| *time > formed_at + period / 2)
     }
 }
 
@@ -99,8 +111,28 @@ mod tests {
                 pacer.record_seal(Seal { round: round_count.into(), time: sealed_at });
                 formed_at = pacer.get_next_time(1).unwrap();
             }
-            assert_eq!(waits[5..], [12; 15], "phase {phase_ms} ms");
+            assert_eq!(waits[5..], [10; 15], "phase {phase_ms} ms");
         }
+    }
+
+    #[test]
+    fn irregular_rounds_and_late_reports_cause_one_bundle_a_round() {
+        let (origin, mut pacer) = (Instant::now(), Pacer::new(TIMING));
+        let get_time = |time_ms| origin + Duration::from_millis(time_ms);
+        // Rounds take 50 to 95 ms, and 70 ms on average. A report takes 30 ms.
+        let get_seal_ms = |round: u64| 70 * round + [0, 25, 5, 10, 20, 0, 15][round as usize % 7];
+        let (mut round, mut bundle_count) = (1, 0);
+        for now_ms in 0..7000 {
+            if now_ms == get_seal_ms(round) + 30 {
+                pacer.record_seal(Seal { round, time: get_time(get_seal_ms(round)) });
+                round += 1;
+            }
+            if pacer.get_next_time(1).is_none_or(|time| time <= get_time(now_ms)) {
+                pacer.record_bundle(get_time(now_ms));
+                bundle_count += 1;
+            }
+        }
+        assert!((95..=105).contains(&bundle_count), "{bundle_count} bundles in 100 rounds");
     }
 
     #[test]
