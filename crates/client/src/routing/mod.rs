@@ -171,6 +171,9 @@ impl Router {
             }
             self.actions.push(action);
         }
+        // The means of a client that uses several gateways describe the network.
+        self.timeouts
+            .limit_stretch(self.pool.get_block_ms().filter(|_| self.pool.get_spread() == 1));
         let mut routes = std::mem::take(&mut self.routes);
         self.pool.count_loads(routes.values());
         let pending_weight = routes.values().map(|route| u64::from(route.weight)).sum();

@@ -5,7 +5,10 @@
 //! Bundles go to the best `spread` in turn, where a gateway ranks behind its equals while it is
 //! busy, and for some time after a long silence, lag or a late bundle.
 
-use std::ops::{Index, IndexMut};
+use std::{
+    collections::VecDeque,
+    ops::{Index, IndexMut},
+};
 
 use pelham_types::{Height, MemberIndex, MemberSet};
 
@@ -19,6 +22,8 @@ use super::{
 
 /// The gap between two blocks from which the network counts as stalled. An idle one is faster.
 const STALL_MS: u64 = 1500;
+/// The number of rises of the height over which the time between blocks is averaged.
+const HEIGHT_SAMPLE_COUNT: usize = 8;
 /// The time for which a connection outlasts the need for it.
 const RETENTION_MS: u64 = 2000;
 /// The connections beyond the spread. Twice as many are opened while no gateway is trusted.
@@ -43,6 +48,8 @@ pub(super) struct GatewayPool {
     height: Height,
     height_changed_at_ms: u64,
     stall_ended_at_ms: u64,
+    /// The times at which `height` last rose, with the new heights. Oldest first.
+    height_samples: VecDeque<(u64, Height)>,
     estimator: SpreadEstimator,
     turn: u64,
     now_ms: u64,
@@ -60,6 +67,7 @@ impl GatewayPool {
             height: 0,
             height_changed_at_ms: 0,
             stall_ended_at_ms: 0,
+            height_samples: VecDeque::new(),
             turn: 0,
             now_ms: 0,
         }
@@ -85,6 +93,12 @@ impl GatewayPool {
     /// Returns the median of the certified heights that the responsive gateways claim.
     pub fn get_height(&self) -> Height {
         self.height
+    }
+
+    /// Returns the mean time between recent blocks.
+    pub fn get_block_ms(&self) -> Option<u64> {
+        let (first, last) = (self.height_samples.front()?, self.height_samples.back()?);
+        (last.0 - first.0).checked_div(last.1 - first.1)
     }
 
     /// Returns whether this heartbeat made the connection usable for the first time.
@@ -247,6 +261,7 @@ impl GatewayPool {
         }
         if let Some(last_index) = heights.len().checked_sub(1) {
             self.height = *heights.select_nth_unstable(last_index / 2).1;
+            self.sample_height();
         }
         for state in &mut self.gateways {
             if let Connection::Open { heard_at_ms, certified_height } = state.connection
@@ -256,6 +271,17 @@ impl GatewayPool {
             {
                 state.record_instability(self.now_ms);
             }
+        }
+    }
+
+    fn sample_height(&mut self) {
+        // The median falls when gateways that inflated it are replaced.
+        self.height_samples.retain(|&(_, height)| height <= self.height);
+        if self.height_samples.back().is_none_or(|&(_, height)| height < self.height) {
+            if self.height_samples.len() == HEIGHT_SAMPLE_COUNT {
+                self.height_samples.pop_front();
+            }
+            self.height_samples.push_back((self.now_ms, self.height));
         }
     }
 

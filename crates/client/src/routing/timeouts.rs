@@ -54,6 +54,8 @@ struct Deadline {
     min_percent: u64,
     max_ms: u64,
     mean_ms: Option<u64>,
+    /// The most to which `min_ms` stretches.
+    stretch_limit_ms: u64,
 }
 
 impl Deadline {
@@ -65,7 +67,8 @@ impl Deadline {
 
     /// Certified heights advance in jumps on a loaded network, so a block count alone is noisy.
     fn get_min_ms(&self) -> u64 {
-        self.min_ms.max(self.mean_ms.unwrap_or(0) * self.min_percent / 100)
+        let stretched_ms = self.mean_ms.unwrap_or(0) * self.min_percent / 100;
+        self.min_ms.max(stretched_ms.min(self.stretch_limit_ms))
     }
 
     fn get_limit_ms(&self) -> u64 {
@@ -92,6 +95,7 @@ impl Timeouts {
                 min_ms: 2 * round_ms + 2 * round_trip_ms + HEARTBEAT_MS,
                 max_ms: (4 * round_ms + 2 * round_trip_ms).max(500),
                 mean_ms: None,
+                stretch_limit_ms: u64::MAX,
             },
             availability: Deadline {
                 block_count: 4,
@@ -99,6 +103,7 @@ impl Timeouts {
                 min_ms: 3 * round_ms + 2 * round_trip_ms + HEARTBEAT_MS,
                 max_ms: (6 * round_ms + 2 * round_trip_ms).max(750),
                 mean_ms: None,
+                stretch_limit_ms: u64::MAX,
             },
             receipt: Deadline {
                 block_count: 7,
@@ -106,6 +111,7 @@ impl Timeouts {
                 min_ms: 6 * round_ms + round_trip_ms + HEARTBEAT_MS,
                 max_ms: (12 * round_ms + round_trip_ms).max(1500),
                 mean_ms: None,
+                stretch_limit_ms: u64::MAX,
             },
         }
     }
@@ -125,6 +131,15 @@ impl Timeouts {
         let scale = |deadline: Deadline| deadline.mean_ms.map(|mean_ms| mean_ms * 3 / 2);
         self.availability.mean_ms = self.availability.mean_ms.max(scale(self.dissemination));
         self.receipt.mean_ms = self.receipt.mean_ms.max(scale(self.availability));
+    }
+
+    /// Keeps the deadlines before availability within one block of their block counts, at
+    /// `block_ms` for each. Otherwise a client's only carrier, by becoming slow, would extend them.
+    pub fn limit_stretch(&mut self, block_ms: Option<u64>) {
+        for deadline in [&mut self.dissemination, &mut self.availability] {
+            deadline.stretch_limit_ms =
+                block_ms.map_or(u64::MAX, |block_ms| (deadline.block_count + 1) * block_ms);
+        }
     }
 
     /// Records the receipt of a bundle whose last attempt was `attempt`. Time lost to a gateway

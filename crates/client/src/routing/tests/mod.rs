@@ -150,6 +150,14 @@ fn fast_moving_attacker_does_not_drive_clients_to_byzantine_gateways() {
 }
 
 #[test]
+fn gateway_that_slows_down_gradually_is_replaced() {
+    let build = |seed| Scenario { byzantine: Behavior::Slowing, ..build_slow_attack(seed, 250) };
+    let all = merge_reports(&run_seeds(SEED_COUNT, build)).0;
+    assert!(all.get_percentile_ms(50) < 1100, "p50 is {} ms", all.get_percentile_ms(50));
+    assert!(all.get_percentile_ms(99) < 2000, "p99 is {} ms", all.get_percentile_ms(99));
+}
+
+#[test]
 fn one_seed_replays_exactly() {
     let scenario = build_attack(7, Behavior::Intermittent, 50);
     assert_eq!(scenario.clone().run(), scenario.run());

@@ -33,6 +33,8 @@ pub enum Behavior {
     Intermittent,
     /// Seals each bundle a second late.
     Delaying,
+    /// Seals each bundle late by a tenth of the elapsed time.
+    Slowing,
     /// Shows its batches to too few validators for them to enter a block.
     Withholding,
     /// Is honest for a time of up to 10 s, and then withholding.
@@ -434,6 +436,7 @@ impl Model {
             Behavior::Honest | Behavior::Withholding | Behavior::Defecting => 0,
             Behavior::Intermittent if self.rng.random_bool(0.5) => 0,
             Behavior::Delaying => 1000,
+            Behavior::Slowing => self.now_ms / 10,
             _ => return true,
         };
         self.report.queued_weight += get_weight(id);
