@@ -173,9 +173,9 @@ mod tests {
 
     #[test]
     fn overload_reduces_the_flood() {
-        let (flood_per_second, _) = simulate_flood(33, 40);
-        // 40% of 127,000, plus the first batch of each flooder.
-        assert!((50_000..60_000).contains(&flood_per_second), "{flood_per_second}");
+        let (flood_per_second, _) = simulate_flood(33, 50);
+        // 50% of 127,000, plus the first batch of each flooder.
+        assert!((63_000..73_000).contains(&flood_per_second), "{flood_per_second}");
     }
 
     #[test]

@@ -4,15 +4,18 @@
 //! and junk needs only q - f, so one slow validator that throttled would delay only honest authors.
 //! Each validator therefore reports its overload, and all of them follow the majority.
 
-use pelham_types::MemberIndex;
+use pelham_types::{MemberIndex, Timing};
 
 /// A validator is overloaded if verification and fsyncs take more than this share of its time.
 /// 120 validators on 32 cores reach 56% while they meet their targets. See journal/admission.md.
 const MAX_BUSY_PERCENT: u64 = 70;
+/// Rounds are slow if they take this much longer than two ticks and a round trip. A moving attacker
+/// alone adds about as much.
+const MAX_ROUND_EXCESS_US: u64 = 100_000;
 /// The time constant of the busy share, and the time for which a report counts.
 const WINDOW_US: u64 = 500_000;
 const FULL_CAPACITY_PPM: u64 = 1_000_000;
-const MIN_CAPACITY_PPM: u64 = 400_000;
+const MIN_CAPACITY_PPM: u64 = 500_000;
 const DECREASE_PPM_PER_SECOND: u64 = 600_000;
 const INCREASE_PPM_PER_SECOND: u64 = 100_000;
 
@@ -20,6 +23,10 @@ const INCREASE_PPM_PER_SECOND: u64 = 100_000;
 pub(crate) struct Congestion {
     /// The busy time within about the last [`WINDOW_US`].
     busy_us: u64,
+    /// A moving average of the duration of a round.
+    round_us: u64,
+    round_started_at_us: u64,
+    max_round_us: u64,
     /// The time until which each validator's latest report counts.
     reported_until_us: Vec<u64>,
     capacity_ppm: u64,
@@ -27,9 +34,27 @@ pub(crate) struct Congestion {
 }
 
 impl Congestion {
-    pub fn new(member_count: usize) -> Self {
-        let reported_until_us = vec![0; member_count];
-        Self { busy_us: 0, reported_until_us, capacity_ppm: FULL_CAPACITY_PPM, updated_at_us: 0 }
+    pub fn new(member_count: usize, timing: Timing) -> Self {
+        Self {
+            busy_us: 0,
+            round_us: 0,
+            round_started_at_us: 0,
+            max_round_us: 1000 * (2 * timing.tick_ms + timing.round_trip_ms) + MAX_ROUND_EXCESS_US,
+            reported_until_us: vec![0; member_count],
+            capacity_ppm: FULL_CAPACITY_PPM,
+            updated_at_us: 0,
+        }
+    }
+
+    /// Records that a round began at about the time of the latest [`Self::advance_time`].
+    pub fn start_round(&mut self) {
+        let start_us = std::mem::replace(&mut self.round_started_at_us, self.updated_at_us);
+        let duration_us = (self.updated_at_us - start_us).min(2 * self.max_round_us);
+        self.round_us = (3 * self.round_us + duration_us) / 4;
+    }
+
+    pub fn are_rounds_slow(&self) -> bool {
+        self.round_us > self.max_round_us
     }
 
     pub fn record_busy_time(&mut self, duration_us: u64) {
@@ -69,6 +94,8 @@ impl Congestion {
 mod tests {
     use super::*;
 
+    const TIMING: Timing = Timing { tick_ms: 25, round_trip_ms: 30 };
+
     /// Runs steps of 50 ms for `duration_s`, in which `reporter_count` validators are overloaded.
     fn run_steps(congestion: &mut Congestion, duration_s: u64, reporter_count: MemberIndex) -> u64 {
         for _ in 0..20 * duration_s {
@@ -80,10 +107,21 @@ mod tests {
 
     #[test]
     fn capacity_falls_only_while_a_majority_reports_overload() {
-        let mut congestion = Congestion::new(120);
+        let mut congestion = Congestion::new(120, TIMING);
         assert_eq!(run_steps(&mut congestion, 10, 60), 100);
-        assert_eq!(run_steps(&mut congestion, 2, 61), 40);
+        assert_eq!(run_steps(&mut congestion, 2, 61), 50);
         assert_eq!(run_steps(&mut congestion, 8, 60), 100);
+    }
+
+    #[test]
+    fn one_long_round_does_not_make_rounds_slow() {
+        let mut congestion = Congestion::new(4, TIMING);
+        let are_slow = [80_000, 80_000, 9_000_000, 300_000, 300_000, 80_000].map(|duration_us| {
+            congestion.advance_time(congestion.updated_at_us + duration_us);
+            congestion.start_round();
+            congestion.are_rounds_slow()
+        });
+        assert_eq!(are_slow, [false, false, false, false, true, false]);
     }
 
     #[test]
@@ -91,7 +129,7 @@ mod tests {
         for (busy_percent, expected) in
             [(MAX_BUSY_PERCENT - 5, false), (MAX_BUSY_PERCENT + 5, true)]
         {
-            let mut congestion = Congestion::new(4);
+            let mut congestion = Congestion::new(4, TIMING);
             for step in 1..100 {
                 congestion.record_busy_time(500 * busy_percent);
                 congestion.advance_time(50_000 * step);

@@ -111,7 +111,7 @@ impl Availability {
             own_index,
             slots: Slots::new(bounds.validator_count),
             inbox: Inbox::new(network.clone(), own_index),
-            congestion: Congestion::new(bounds.validator_count),
+            congestion: Congestion::new(bounds.validator_count, network.genesis.timing),
             progress: Progress {
                 bounds,
                 unsent_acks,
@@ -144,6 +144,7 @@ impl Availability {
         if !self.slots.advance_round(round) {
             return;
         }
+        self.congestion.start_round();
         let (slots, progress) = (&self.slots, &mut self.progress);
         progress.unsettled.retain(|name| slots.is_open(name.round));
         progress.unsent_acks.retain(|id| slots.is_open(id.name.round));
@@ -223,9 +224,11 @@ impl Availability {
         self.congestion.record_busy_time(duration_us);
     }
 
-    /// Returns the report to broadcast if this validator is overloaded.
+    /// Returns the report to broadcast if this validator is overloaded. Call it after
+    /// [`Self::accept_batches`]. Slow rounds alone are no overload, because an attacker causes them.
     pub fn report_overload(&mut self, is_executor_full: bool) -> Option<AvailabilityMessage> {
-        (is_executor_full || self.congestion.is_busy()).then(|| {
+        let is_slowed_by_flood = self.congestion.are_rounds_slow() && self.inbox.is_flooded();
+        (is_executor_full || is_slowed_by_flood || self.congestion.is_busy()).then(|| {
             self.congestion.add_report(self.own_index);
             AvailabilityMessage::Overloaded
         })

@@ -60,6 +60,12 @@ impl Inbox {
         self.waiting.is_empty()
     }
 
+    /// Returns whether more than f / 2 authors, and more than one, have batches that wait for tokens.
+    pub fn is_flooded(&self) -> bool {
+        let author_count = self.waiting_weights.iter().filter(|weight| **weight > 0).count();
+        author_count > (self.network.bounds.byzantine_count / 2).max(1)
+    }
+
     /// Queues a batch, unless it breaks a size limit or too much of its author's weight waits.
     pub fn push(&mut self, batch: Arc<Batch>, chunks: Vec<Chunk>) {
         let Some(weight) = self.check_limits(&batch, &chunks) else {

@@ -77,7 +77,7 @@ pub enum AvailabilityMessage {
         /// The author and digest of each other batch.
         digests: Vec<(MemberIndex, Digest)>,
     },
-    /// The sender's disk, CPU or executor does not keep up with the batches.
+    /// The sender's disk, CPU, executor or network does not keep up with the batches.
     Overloaded,
 }
 
