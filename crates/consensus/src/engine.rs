@@ -50,8 +50,6 @@ pub struct Step {
     pub records: Vec<Record>,
     /// What to send to every peer.
     pub messages: Vec<ConsensusMessage>,
-    /// The highest round in which this step cast the first vote, or that it left without one.
-    pub voted_round: Option<Round>,
 }
 
 /// One validator's view of the agreement protocol.
@@ -307,10 +305,6 @@ impl Consensus {
         if self.proposed_round == round {
             return;
         }
-        let had_voted = self.proposed_round + 1 == round && self.sent_messages.len() > 1;
-        if !had_voted && round > first_round {
-            step.voted_round = Some(round - 1);
-        }
         (self.proposed_round, self.voter.proposed_at_us) = (round, context.now_us);
         self.sent_messages.clear();
         let proposal = Arc::new(self.build_proposal(context));
@@ -345,9 +339,6 @@ impl Consensus {
         let Self { election, verifier, chain, .. } = self;
         let choices = self.voter.choose_votes(&mut Inputs { context, election, verifier, chain });
         for Choice { key, proposal, block } in choices {
-            if !self.voter.has_voted() {
-                step.voted_round = Some(key.id.round);
-            }
             self.voter.record_vote(context.now_us, key);
             self.chain.add_full_block(key.id, block.clone());
             step.records.push(Record::Vote(proposal.clone(), block));

@@ -11,7 +11,7 @@ pub(crate) struct BacklogWait {
     /// All peers of a quorum, except k that may have been silenced in this validator's place.
     required_count: usize,
     timeout_us: u64,
-    /// For each peer, the highest round whose vote, and therefore whose batch, has been read.
+    /// For each peer, the highest round whose frames have all been read.
     read_rounds: Vec<Round>,
     round: Round,
     end_us: u64,

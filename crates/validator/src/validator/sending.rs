@@ -22,15 +22,18 @@ impl Validator {
     pub(super) fn send_next_frame(&mut self, now: Now, outbox: &mut Outbox) {
         let now_us = now.monotonic_us;
         self.backlog_wait.update_wait(now_us, self.consensus.get_round());
-        let Step { records, messages, voted_round } =
+        let Step { records, messages } =
             if now_us >= self.get_next_step_us() { self.take_step(now) } else { Step::default() };
         records.into_iter().for_each(|record| self.log.append_record(Record::Consensus(record)));
         for message in &messages {
-            if let ConsensusMessage::Finalize(block) = message {
-                self.certifier.signing.add_finalize_vote(*block);
+            match message {
+                ConsensusMessage::Proposal(proposal) => self.sealable_round = proposal.block.round,
+                ConsensusMessage::Finalize(block) => {
+                    self.certifier.signing.add_finalize_vote(*block);
+                }
+                ConsensusMessage::Vote(..) | ConsensusMessage::Notarization(_) => {}
             }
         }
-        self.sealable_round = voted_round.unwrap_or(self.sealable_round);
         if !messages.is_empty() {
             self.next_step_us = now_us + self.settings.tick_us;
             self.counters.step_count += 1;
@@ -149,8 +152,9 @@ impl Validator {
             && !self.bundle_queue.lock().is_empty()
     }
 
-    /// Seals a batch, normally with the round's first vote: its ACKs then travel with the next
-    /// proposals and its READYs with the next votes, just before the proposals that include it.
+    /// Seals a batch, normally with the proposal of round r. ACKs and READYs need two of the three
+    /// steps before the proposals of r + 2, so one late step does not cost the batch a round.
+    /// See `journal/step-timing.md`.
     fn seal_batch(&mut self) -> Option<Round> {
         let can_seal = self.can_seal();
         let mut queue = self.bundle_queue.lock();
