@@ -75,6 +75,14 @@ On separate machines the flood slowed rounds to 0.5 s while the frame thread was
 network was the likely limit. Slow rounds alone cannot be the signal, because the attacker causes them. They count
 only while over f / 2 authors wait for tokens. A flood that stays just under the fair rate evades this signal.
 
+Halving every author's rate was not enough on separate machines: `flood` at 30,000/s still had p99 6.4 s, 3 rounds
+a second and 20,000 hedges, with two honest machines at 25 to 45% steal time. A deeper cut for all would delay honest
+gateways and cause more hedges. So all authors now lose at most a quarter, and backlogged ones up to 85% of the rest.
+The tables above predate that change.
+
+One run on one machine with `--max-batch-weight 4096`, four times its default, and with the busy signal switched
+off, stopped certifying after about 8 s and did not finish its checks within 100 s. The cause was not established.
+
 ## Not built: ignoring an author that exceeds the window
 
 A receiver cannot prove the excess after a lost session or the author's restart. A penalty would also only turn the

@@ -22,6 +22,8 @@ const MIN_AUTHOR_LIMIT_PER_SECOND: u64 = 13_200;
 const AUTHOR_LIMIT_FACTOR: u64 = 4;
 /// The limit on one author applies only when all authors together use more than this.
 const UNRESTRICTED_PER_SECOND: u64 = 50_000;
+/// Overload reduces every author's rate by this share of the reduction for backlogged authors.
+const GENERAL_REDUCTION_PERCENT: u64 = 30;
 /// The time constant of the demand estimate, and the time for which unused tokens accumulate.
 const WINDOW_US: u64 = 500_000;
 const MICROS_PER_SECOND: u64 = 1_000_000;
@@ -38,6 +40,8 @@ struct Bucket {
 pub(crate) struct Budget {
     byzantine_count: usize,
     min_capacity_per_second: u64,
+    /// An author whose debt and waiting batches weigh more is backlogged.
+    max_backlog_weight: u32,
     buckets: Vec<Bucket>,
     refilled_at_us: u64,
 }
@@ -51,13 +55,15 @@ impl Budget {
         Self {
             byzantine_count: bounds.byzantine_count,
             min_capacity_per_second,
+            max_backlog_weight: max_batch_weight / 2,
             buckets,
             refilled_at_us: 0,
         }
     }
 
     /// Refills the buckets at the fair rate. `waiting_weights` has each author's unadmitted weight,
-    /// and `capacity_percent` is the share of the capacity that the validators sustain.
+    /// and `capacity_percent` is the share of the fair rate that backlogged authors get. An honest
+    /// gateway is seldom backlogged, because its clients move to other gateways.
     pub fn refill_tokens(&mut self, now_us: u64, waiting_weights: &[u32], capacity_percent: u64) {
         let elapsed_us = now_us - std::mem::replace(&mut self.refilled_at_us, now_us);
         for Bucket { usage_per_second, .. } in &mut self.buckets {
@@ -66,9 +72,13 @@ impl Budget {
         let get_demand =
             |(bucket, &weight): (&Bucket, &u32)| bucket.usage_per_second + convert_to_rate(weight);
         let demands = self.buckets.iter().zip(waiting_weights).map(get_demand).collect();
-        let rate = self.compute_fair_rate(demands, capacity_percent);
-        for Bucket { tokens, .. } in &mut self.buckets {
-            let refill = rate.saturating_mul(elapsed_us);
+        let general_percent = 100 - (100 - capacity_percent) * GENERAL_REDUCTION_PERCENT / 100;
+        let rate = self.compute_fair_rate(demands, general_percent);
+        for (Bucket { tokens, .. }, &weight) in self.buckets.iter_mut().zip(waiting_weights) {
+            let backlog_weight = i64::from(weight) - (*tokens).min(0) / MICROS_PER_SECOND as i64;
+            let is_backlogged = backlog_weight > i64::from(self.max_backlog_weight);
+            let percent = if is_backlogged { capacity_percent } else { 100 };
+            let refill = (rate * percent / 100).saturating_mul(elapsed_us);
             *tokens = tokens.saturating_add_unsigned(refill).min((rate * WINDOW_US) as i64);
         }
     }
@@ -172,10 +182,11 @@ mod tests {
     }
 
     #[test]
-    fn overload_reduces_the_flood() {
-        let (flood_per_second, _) = simulate_flood(33, 50);
-        // 50% of 127,000, plus the first batch of each flooder.
-        assert!((63_000..73_000).contains(&flood_per_second), "{flood_per_second}");
+    fn overload_reduces_the_flood_and_delays_no_honest_author() {
+        let (flood_per_second, honest_wait_count) = simulate_flood(33, 15);
+        // 15% of 75% of 127,000, plus the first batch of each flooder.
+        assert!((14_000..22_000).contains(&flood_per_second), "{flood_per_second}");
+        assert_eq!(honest_wait_count, 0);
     }
 
     #[test]

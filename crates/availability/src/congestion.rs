@@ -15,7 +15,7 @@ const MAX_ROUND_EXCESS_US: u64 = 100_000;
 /// The time constant of the busy share, and the time for which a report counts.
 const WINDOW_US: u64 = 500_000;
 const FULL_CAPACITY_PPM: u64 = 1_000_000;
-const MIN_CAPACITY_PPM: u64 = 500_000;
+const MIN_CAPACITY_PPM: u64 = 150_000;
 const DECREASE_PPM_PER_SECOND: u64 = 600_000;
 const INCREASE_PPM_PER_SECOND: u64 = 100_000;
 
@@ -109,8 +109,8 @@ mod tests {
     fn capacity_falls_only_while_a_majority_reports_overload() {
         let mut congestion = Congestion::new(120, TIMING);
         assert_eq!(run_steps(&mut congestion, 10, 60), 100);
-        assert_eq!(run_steps(&mut congestion, 2, 61), 50);
-        assert_eq!(run_steps(&mut congestion, 8, 60), 100);
+        assert_eq!(run_steps(&mut congestion, 2, 61), 15);
+        assert_eq!(run_steps(&mut congestion, 10, 60), 100);
     }
 
     #[test]
