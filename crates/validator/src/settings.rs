@@ -19,6 +19,10 @@ pub struct Settings {
     pub execution_wait_us: u64,
     /// The longest time that a proposal waits for the previous round's frames after a cut-off.
     pub backlog_wait_us: u64,
+    /// Whether a batch leaves with the round's proposal, a step before it must. Over long links
+    /// validators are up to a step apart, and a fifth of the batches that leave with the vote miss
+    /// their round. Over short links the extra step only adds delay. See `journal/step-timing.md`.
+    pub is_sealing_with_proposal: bool,
     /// The timeouts of a round.
     pub timeouts: Timeouts,
     /// How long missing data may still arrive in a frame before it is fetched.
@@ -39,6 +43,7 @@ impl Settings {
             flush_interval_us: 2 * step_us,
             execution_wait_us: step_us / 2,
             backlog_wait_us: round_trip_us + tick_us / 2,
+            is_sealing_with_proposal: round_trip_us >= tick_us,
             timeouts: Timeouts {
                 grace_us: tick_us.max(round_trip_us) / 2,
                 collection_us: tick_us + round_trip_us,

@@ -27,11 +27,15 @@ impl Validator {
         records.into_iter().for_each(|record| self.log.append_record(Record::Consensus(record)));
         for message in &messages {
             match message {
-                ConsensusMessage::Proposal(proposal) => self.sealable_round = proposal.block.round,
+                ConsensusMessage::Proposal(proposal) => {
+                    let is_deferred = !self.settings.is_sealing_with_proposal;
+                    self.sealable_round = proposal.block.round - Round::from(is_deferred);
+                }
+                ConsensusMessage::Vote(proposal, _) => self.sealable_round = proposal.block.round,
                 ConsensusMessage::Finalize(block) => {
                     self.certifier.signing.add_finalize_vote(*block);
                 }
-                ConsensusMessage::Vote(..) | ConsensusMessage::Notarization(_) => {}
+                ConsensusMessage::Notarization(_) => {}
             }
         }
         if !messages.is_empty() {
@@ -152,9 +156,8 @@ impl Validator {
             && !self.bundle_queue.lock().is_empty()
     }
 
-    /// Seals a batch, normally with the proposal of round r. ACKs and READYs need two of the three
-    /// steps before the proposals of r + 2, so one late step does not cost the batch a round.
-    /// See `journal/step-timing.md`.
+    /// Seals the batch of round r, normally in the frame of that round's proposal or first vote.
+    /// Its ACKs and READYs take two more steps, and the proposals of r + 2 include it.
     fn seal_batch(&mut self) -> Option<Round> {
         let can_seal = self.can_seal();
         let mut queue = self.bundle_queue.lock();
