@@ -10,6 +10,8 @@ All figures come from `mesh_benchmark`, 6,000-byte frames, on a shared 32-core v
 load average ranged from 12 to 300. CPU figures for one build varied by 40%. The kernel had no
 `netem`, so round trips above zero were only simulated. Times are p50 / p99 / max in ms.
 
+[Rejoining](rejoining.md) and [packet loss](packet-loss.md) record later changes to the timers and to loss recovery.
+
 ## Datagrams or TCP with a standby
 
 Both run the same link state machine and cipher, so the TCP figures don't include TLS records.

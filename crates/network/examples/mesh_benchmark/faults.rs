@@ -52,11 +52,10 @@ pub fn enter_namespace(arguments: &Arguments) -> Result<()> {
             arguments.loss_percent
         ))?;
     }
-    let first_index = match arguments.fault {
-        Some(Fault::Cut) => 0,
-        Some(Fault::Partition) => arguments.validators / 3 * 2,
-        Some(Fault::Pause) | None => return Ok(()),
-    };
+    if matches!(arguments.fault, Some(Fault::Pause) | None) {
+        return Ok(());
+    }
+    let first_index = arguments.get_first_unreachable_index();
     // The set holds the last bytes of addresses. The third rule serves `monitor_address`.
     let [source, destination] = ["saddr", "daddr"].map(|field| format!("ip {field} & 0.0.0.255"));
     run_command(&format!(

@@ -82,6 +82,11 @@ fn get_ip_address(index: u8) -> String {
 }
 
 impl Arguments {
+    /// Returns the lowest index among the validators that a silenced one can't reach.
+    fn get_first_unreachable_index(&self) -> u8 {
+        if matches!(self.fault, Some(Fault::Partition)) { self.validators / 3 * 2 } else { 0 }
+    }
+
     /// Returns the address under which the other validators know validator `index`.
     fn get_public_ip_address(&self, index: u8) -> String {
         if self.round_trip_ms == 0 { get_ip_address(index) } else { format!("10.0.2.{index}") }
@@ -112,7 +117,7 @@ fn main() -> Result<()> {
     let logs = (children.into_iter())
         .map(|child| Ok(borsh::from_slice(&child.wait_with_output()?.stdout)?))
         .collect::<Result<Vec<validator::Log>>>()?;
-    report::print_report(&logs, &window_us, &outages, arguments.tick_ms);
+    report::print_report(&logs, &window_us, &outages, &arguments);
     Ok(())
 }
 

@@ -2,10 +2,16 @@
 
 use std::ops::Range;
 
+use crate::Arguments;
 use crate::faults::Outage;
 use crate::validator::{Arrival, Log, Sample};
 
-pub fn print_report(logs: &[Log], window_us: &Range<u64>, outages: &[Outage], tick_ms: u64) {
+pub fn print_report(
+    logs: &[Log],
+    window_us: &Range<u64>,
+    outages: &[Outage],
+    arguments: &Arguments,
+) {
     let sum_rates = |read_total: fn(&Sample) -> u64| -> f64 {
         logs.iter().filter_map(|log| compute_rate(&log.samples, window_us, read_total)).sum()
     };
@@ -30,14 +36,21 @@ pub fn print_report(logs: &[Log], window_us: &Range<u64>, outages: &[Outage], ti
         .map(|arrival| arrival.received_at_us - arrival.sent_at_us);
     print_distribution("frame delay", delays_us.collect());
 
+    let is_observer = |index: usize| {
+        !is_ever_silenced(index) && index >= arguments.get_first_unreachable_index().into()
+    };
     let mut rejoin_times_us = Vec::new();
     for outage in outages {
         let is_rejoining = |index: usize| outage.group.contains(&(index as u8));
         for (sender, receiver, arrivals) in list_links(logs) {
-            if (is_rejoining(sender) && !is_ever_silenced(receiver))
-                || (is_rejoining(receiver) && !is_ever_silenced(sender))
+            if (is_rejoining(sender) && is_observer(receiver))
+                || (is_rejoining(receiver) && is_observer(sender))
             {
-                rejoin_times_us.push(measure_rejoin_us(arrivals, outage.ended_at_us, tick_ms));
+                rejoin_times_us.push(measure_rejoin_us(
+                    arrivals,
+                    outage.ended_at_us,
+                    arguments.tick_ms,
+                ));
             }
         }
     }

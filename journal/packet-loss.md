@@ -1,0 +1,45 @@
+# Random packet loss
+
+## Problem
+
+At MTU 1500 with 1% loss between sites, p99 under attack was 6 s. A step then needs about 3,900 lossy links with
+11 packets each, so it waits for the worst of 400 repairs, and a lost last packet waited for a heartbeat.
+
+## Results
+
+The model (`step_model.rs`, n = 120, 150 ms cut-offs, 15,000-byte frames):
+
+| case | ms per step | KB per validator and step |
+| --- | --- | --- |
+| no loss | 57-59 | 1,552-1,597 |
+| 1% loss, before | 147 | 1,540 |
+| parity, loss measured over 2,048 packets after 1 s of warm-up | 92 | 1,777 |
+| parity, 8,192 packets plus one standard deviation, after 3 s | 62 | 1,948 |
+| 1% loss and 500 ms cut-offs, before and after | 166, 55 | 1,433, 1,766 |
+| 60,000-byte packets and 1% loss, before and after trailers and repeated gap reports | 140, 120 | 1,512, 1,581 |
+
+The first estimator probably left some links unprotected, and the worst link sets the pace; its warm-up changed too, so the two effects
+are not separated. Large packets get no parity, which would double their bytes, and stay slow under loss.
+
+Real processes on a shared machine (n = 24, 30 ms round trip, MTU 1500, 1% loss, 25 ms tick). The first build ignores
+the reported loss, so it sends neither parity nor trailers. Times are p50 / p99 / max in ms.
+
+| case | without | with |
+| --- | --- | --- |
+| frame delay | 16.5 / 68 / 148 | 16.5 / 20 / 52 |
+| cores; MB/s | 3.0; 351 | 4.0; 471 |
+| frame delay under 150 ms cut-offs | 17 / 70 / 128 | 17 / 25 / 51 |
+| rejoin | 36 / 87 / 130 | 28 / 53 / 84 |
+
+The model ran with a limit of 25 decodes a second, as did these processes.
+Encoding 11 + 3 packets takes 2.6 us. Decoding takes 276 us, so each peer may cause only 15 decodes a second: 14% of
+the frame thread for 33 Byzantine peers. A code over GF(2^8) should be far cheaper for groups this small, and was not tried.
+Segmentation and receive offload were already in use; `sendmmsg` was not tried.
+
+## What the tests caught
+
+- A late parity packet of an older group applied its counts to the current group, and produced a corrupt frame. The seeded
+  test with loss, duplication and reordering found it before it was committed.
+- Parity for retransmissions let a lying peer exceed its traffic bound. Both now share one credit.
+- Reordering by 2 ms, with no loss, already cut a 4 MB/s link to a fifth: overtaken packets counted as congestion. A receiver that
+  sees reordering now tells the sender to judge loss by time alone.
