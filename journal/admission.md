@@ -67,6 +67,9 @@ To slow the disk, `dd` loops wrote to it beside the cluster. Each pair is one bi
 | `mixed`, 30,000/s, 1 writer | 60% | 1,518 | 1,074 |
 | 40 validators, 120,000/s offered, no faults | 60% | 12,812 (51,800/s) | 12,993 (45,500/s) |
 
+With 3 writers and only the signal for slow rounds, nothing was reported and p99 was 4,147 ms: at 2.3 rounds a
+second the flooders stayed under the fair rate.
+
 A healthy run at 30,000/s is up to 59% busy, so 60% throttled honest gateways and the limit is 70%. One run of the
 third row at 70% still reported overload, and had p99 1,965 ms. The reports guard against collapse, and cost
 latency near the limit.
@@ -78,10 +81,12 @@ only while over f / 2 authors wait for tokens. A flood that stays just under the
 Halving every author's rate was not enough on separate machines: `flood` at 30,000/s still had p99 6.4 s, 3 rounds
 a second and 20,000 hedges, with two honest machines at 25 to 45% steal time. A deeper cut for all would delay honest
 gateways and cause more hedges. So all authors now lose at most a quarter, and backlogged ones up to 85% of the rest.
-The tables above predate that change.
+The tables above predate that change (9094ecf), which was not measured on separate machines. With it, one machine
+had p99 1,137 and 1,047 ms under `flood` at 5,000/s, and 967 ms under `mixed` at 30,000/s, all without steal time.
 
 One run on one machine with `--max-batch-weight 4096`, four times its default, and with the busy signal switched
-off, stopped certifying after about 8 s and did not finish its checks within 100 s. The cause was not established.
+off, stopped certifying after about 8 s and did not finish its checks within 100 s. That was 48f4572, and the cause was not
+established. On 9094ecf, with the signal on, the same case had p99 2,380 ms.
 
 ## Not built: ignoring an author that exceeds the window
 

@@ -7,7 +7,7 @@
 use pelham_types::{MemberIndex, Timing};
 
 /// A validator is overloaded if verification and fsyncs take more than this share of its time.
-/// 120 validators on 32 cores reach 56% while they meet their targets. See journal/admission.md.
+/// 120 validators on 32 cores reach 59% while they meet their targets. See journal/admission.md.
 const MAX_BUSY_PERCENT: u64 = 70;
 /// Rounds are slow if they take this much longer than two ticks and a round trip. A moving attacker
 /// alone adds about as much.
