@@ -203,11 +203,13 @@ impl Validator {
         if let Some((nonce, peers)) = self.restart.poll_query(now_us, self.links) {
             outbox.push_shared(peers.subtract(&self.new_links), vec![Message::RestartQuery(nonce)]);
         }
-        // An answer needs an fsync, so a flood of queries must share those of the broadcasts.
-        if self.queries.is_empty() || (outbox.is_empty() && now_us < self.next_flush_us) {
+        // An answer needs an fsync, so a flood of queries must share those of the flushes. That
+        // includes a flush that sends nothing, because it also advances `next_flush_us`.
+        let is_sync_due = self.is_sync_required || !outbox.is_empty();
+        if self.queries.is_empty() || (!is_sync_due && now_us < self.next_flush_us) {
             return;
         }
-        if outbox.is_empty() {
+        if !is_sync_due {
             self.next_flush_us = now_us + self.settings.flush_interval_us;
         }
         let queries = std::mem::take(&mut self.queries);
