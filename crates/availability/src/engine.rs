@@ -364,9 +364,13 @@ impl Availability {
         std::mem::take(&mut self.progress.missing)
     }
 
-    /// Returns the batches that have got q READYs since the last call.
+    /// Returns the batches that have got q READYs since the last call, if at least half of their
+    /// inclusion window remains. An author chooses its batch's round, so it can time the READYs to
+    /// arrive just before the batch expires.
     pub fn take_proposable_batches(&mut self) -> Vec<BatchId> {
-        std::mem::take(&mut self.progress.newly_proposable)
+        let mut ids = std::mem::take(&mut self.progress.newly_proposable);
+        ids.retain(|id| id.name.round + BATCH_WINDOW_ROUNDS / 2 >= self.slots.get_current_round());
+        ids
     }
 
     /// Records that a finalized block includes `batches`.

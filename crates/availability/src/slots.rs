@@ -36,6 +36,10 @@ impl Slots {
         Self { member_count, current_round: 1, rows: BTreeMap::new() }
     }
 
+    pub fn get_current_round(&self) -> Round {
+        self.current_round
+    }
+
     /// Returns whether `round` is above the previous current round.
     pub fn advance_round(&mut self, round: Round) -> bool {
         let is_later = round > self.current_round;

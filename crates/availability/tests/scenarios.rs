@@ -192,6 +192,20 @@ fn old_id_suspends_the_author_for_ten_seconds() {
 }
 
 #[test]
+fn batch_is_reported_to_clients_only_in_the_first_half_of_its_inclusion_window() {
+    for (current_round, is_reported) in [(1, true), (17, true), (18, false), (33, false)] {
+        let mut scenario = Scenario::new();
+        scenario.availability.advance_round(current_round);
+        let (id, batch) = scenario.build_batch(1, scenario.build_bundle(1, 1), 0);
+        scenario.receive_message(5..6, &batch);
+        scenario.receive_message(1..4, &build_explicit_ready(id));
+        assert_eq!(scenario.availability.list_proposable(current_round.max(2)), [id]);
+        let expected = Vec::from_iter(is_reported.then_some(id));
+        assert_eq!(scenario.availability.take_proposable_batches(), expected, "{current_round}");
+    }
+}
+
+#[test]
 fn batch_beyond_the_budget_waits_until_it_is_available_or_tokens_are_refilled() {
     let mut scenario = Scenario::new();
     scenario.availability.advance_round(30);

@@ -2,7 +2,7 @@
 //!
 //! A stored batch can still fail: its author may have sent it to too few validators, or may have
 //! been silenced before a quorum had it. A batch with q READYs cannot, because every honest
-//! validator will propose it.
+//! validator will propose it. The validator reports only batches that are far from their expiry.
 
 use std::collections::{BTreeMap, HashMap};
 
