@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use pelham_storage::{IdIndex, Job, LogPosition};
+use pelham_storage::{IdIndex, Job, LogPosition, StorageError};
 use pelham_types::{BlockId, CertifiedHeader, FullBlock, Header, Height};
 
 use crate::{
@@ -214,7 +214,12 @@ impl Executor {
             !self.recent_batches.contains(&batch.id) && !self.branch.has_executed(&batch.id)
         };
         let new_batches: Vec<_> = batches.iter().filter(is_new).cloned().collect();
-        let contents = self.store.load_batches(&new_batches)?;
+        // A referenced record may precede the replay position, so only a full replay finds its damage.
+        let contents = self.store.load_batches(&new_batches).inspect_err(|error| {
+            if matches!(error, StoreError::Storage(StorageError::Damaged { .. })) {
+                self.store.request_rebuild(error);
+            }
+        })?;
         let batch_ids = new_batches.iter().map(|batch| batch.id).collect();
         self.execution_count += 1;
         self.branch.push_block(&self.state.ledger, &mut self.index, block, batch_ids, contents)

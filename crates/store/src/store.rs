@@ -179,15 +179,21 @@ impl Store {
         operation().inspect_err(|error| {
             if let StoreError::Storage(StorageError::Damaged { file, .. }) = error
                 && file.starts_with(STORE_PREFIX)
-                && !self.is_marked_damaged.swap(true, Ordering::Relaxed)
             {
-                let reason = error.to_string();
-                let file_system = &*self.file_system;
-                match state_file::write_value(file_system, DAMAGE_MARKER_NAME, 1, &reason) {
-                    Ok(()) => tracing::error!("{reason}; restart the validator to rebuild it"),
-                    Err(write_error) => tracing::error!("{reason}, and {write_error}"),
-                }
+                self.request_rebuild(error);
             }
         })
+    }
+
+    /// Makes the next start discard the store's files, and so replay the whole log.
+    pub(crate) fn request_rebuild(&self, cause: &StoreError) {
+        if self.is_marked_damaged.swap(true, Ordering::Relaxed) {
+            return;
+        }
+        let reason = cause.to_string();
+        match state_file::write_value(&*self.file_system, DAMAGE_MARKER_NAME, 1, &reason) {
+            Ok(()) => tracing::error!("{reason}; restart the validator to rebuild it"),
+            Err(write_error) => tracing::error!("{reason}, and {write_error}"),
+        }
     }
 }

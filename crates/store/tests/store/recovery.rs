@@ -110,6 +110,25 @@ fn a_corrupt_log_record_is_never_served() {
 }
 
 #[test]
+fn a_corrupt_referenced_record_that_stops_execution_is_found_by_the_next_replay() {
+    let mut chain = TestChain::new(6, 1);
+    let bundle = chain.generate_bundle(0, 100, 10);
+    chain.add_block(vec![vec![bundle.clone()]]);
+    let (disk, mut validator) = execute_chain(&chain, true);
+    chain.add_block(vec![vec![bundle]]);
+    validator.log_block(chain.get_block(2), true).unwrap();
+    drop(validator);
+    assert!(disk.corrupt_byte("log.00000000.segment", 6000));
+
+    // The corrupt record precedes the replay position, and the reference to it follows.
+    let execution_error = open_validator(&disk, &chain).unwrap().catch_up(&chain, true).err();
+    for error in [execution_error, open_validator(&disk, &chain).err()] {
+        let message = error.expect("the damage is reported").to_string();
+        assert!(message.contains("log.00000000.segment is damaged"), "{message}");
+    }
+}
+
+#[test]
 fn another_validators_or_networks_directory_is_refused_and_kept() {
     let chain = build_chain(3);
     let (disk, _) = execute_chain(&chain, true);
