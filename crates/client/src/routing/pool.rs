@@ -267,7 +267,7 @@ impl GatewayPool {
             if let Connection::Open { heard_at_ms, certified_height } = state.connection
                 && (self.now_ms > heard_at_ms + LONG_SILENCE_MS
                     || (self.now_ms <= heard_at_ms + self.timeouts.silence_ms
-                        && certified_height + MAX_LAG_BLOCKS < self.height))
+                        && certified_height < self.height.saturating_sub(MAX_LAG_BLOCKS)))
             {
                 state.record_instability(self.now_ms);
             }
@@ -346,5 +346,26 @@ impl Index<MemberIndex> for GatewayPool {
 impl IndexMut<MemberIndex> for GatewayPool {
     fn index_mut(&mut self, gateway: MemberIndex) -> &mut GatewayState {
         &mut self.gateways[usize::from(gateway)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_types::Timing;
+
+    use super::*;
+
+    #[test]
+    fn gateway_that_claims_the_maximum_height_is_not_lagging() {
+        let timing = Timing { tick_ms: 25, round_trip_ms: 30 };
+        let config =
+            RouterConfig { member: 0, gateway_order: vec![0, 1, 2], timing, max_batch_weight: 512 };
+        let mut pool = GatewayPool::new(config, Timeouts::new(timing));
+        for (gateway, height) in (0..).zip([100, 100, Height::MAX]) {
+            pool.handle_heartbeat(10, gateway, height);
+        }
+        pool.poll_connections(10);
+        assert_eq!(pool.get_height(), 100);
+        assert!(!pool[2].is_unstable(10));
     }
 }
