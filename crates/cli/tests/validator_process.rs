@@ -98,15 +98,17 @@ fn audit_accepts_a_stopped_validator_and_detects_damage() {
     let keyless = "audit --directory cluster/members/0/data --genesis cluster/genesis.json";
     test.run_command(&format!("{keyless} --validator 0")).expect_exit(0);
     test.run_command(&format!("{keyless} --validator 1")).expect_error(2, "belongs to validator 0");
-    // Changes the transfer's amount, 725 minor units after its currency code, wherever it is stored.
-    let pattern = [b"EUR".as_slice(), &725_i64.to_le_bytes()].concat();
+    // Changes the transfer's amount in the log: 725 minor units in LEB128, before the currency code.
+    let (pattern, mut damaged_count) = (b"\xd5\x05EUR", 0);
     for file in fs::read_dir(test.cluster.get_data_directory(0)).unwrap().flatten() {
         let mut content = fs::read(file.path()).unwrap();
         if let Some(offset) = content.windows(pattern.len()).position(|bytes| bytes == pattern) {
-            content[offset + 3] += 1;
+            content[offset] += 1;
             fs::write(file.path(), content).unwrap();
+            damaged_count += 1;
         }
     }
+    assert!(damaged_count > 0, "no file holds the amount");
     assert_eq!(test.run_command(audit).expect_json(1)["valid"], false);
 }
 
