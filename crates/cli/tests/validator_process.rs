@@ -85,7 +85,8 @@ fn wiped_and_restored_validators_recover() {
 #[test]
 fn audit_accepts_a_stopped_validator_and_detects_damage() {
     let mut test = TestCluster::start();
-    let height = test.run_as(0, PAY).expect_json(0)["height"].as_u64().unwrap();
+    let transfer = test.run_as(0, PAY).expect_json(0);
+    let height = transfer["height"].as_u64().unwrap();
     test.run_as(0, &format!("balance --validator 0 --min-height {height}")).expect_exit(0);
     let audit = "audit --config cluster/members/0/validator.toml --json";
     test.run_command(audit).expect_error(2, "in use by another process");
@@ -98,8 +99,9 @@ fn audit_accepts_a_stopped_validator_and_detects_damage() {
     let keyless = "audit --directory cluster/members/0/data --genesis cluster/genesis.json";
     test.run_command(&format!("{keyless} --validator 0")).expect_exit(0);
     test.run_command(&format!("{keyless} --validator 1")).expect_error(2, "belongs to validator 0");
-    // Changes the transfer's amount in the log: 725 minor units in LEB128, before the currency code.
-    let (pattern, mut damaged_count) = (b"\xd5\x05EUR", 0);
+    // Changes the transfer's amount in the log: 725 minor units in LEB128, before the transfer's ID.
+    let id: pelham_types::TransferId = transfer["id"].as_str().unwrap().parse().unwrap();
+    let (pattern, mut damaged_count) = ([b"\xd5\x05".as_slice(), id.as_bytes()].concat(), 0);
     for file in fs::read_dir(test.cluster.get_data_directory(0)).unwrap().flatten() {
         let mut content = fs::read(file.path()).unwrap();
         if let Some(offset) = content.windows(pattern.len()).position(|bytes| bytes == pattern) {
