@@ -32,6 +32,12 @@ fn full_size_network_passes_under_full_attack() {
     run_scenario(Scenario { strategy: Some(Strategy::Mixed), ..scenario });
 }
 
+/// Two restarted validators voted twice in every idle round, so that none was finalized.
+#[test]
+fn idle_network_finalizes_while_validators_wait_for_a_certificate() {
+    run_scenario(Scenario::new(2163, 10, 4 * SECOND_US).unwrap().with_faults(Family::Chaos));
+}
+
 /// Each hash map has its own random keys, so this also fails if their order reaches any message.
 #[test]
 fn same_seed_gives_the_same_trace() {

@@ -84,8 +84,12 @@ impl Validator {
 
     /// The round after a block with batches is never slow, because its votes carry that block's
     /// certificate and final shares to the validators that could not combine the early ones.
+    ///
+    /// Nor is a round slow while certificates lag. Peers that are not idle vote at once, reach the
+    /// stall timeout and vote again, so slow rounds alone might never be finalized.
     fn is_idle(&self, now_us: u64) -> bool {
         !self.availability.has_unsettled_batches()
+            && self.consensus.get_round() <= self.certifier.get_certified_height() + 2
             && self.execution.last_nonempty_height <= self.certifier.get_certified_height()
             && self.execution.last_nonempty_height + 1 < self.consensus.get_round()
             && now_us >= self.busy_until_us
