@@ -36,7 +36,11 @@ impl ClusterOptions {
             addresses: Addresses::Loopback,
             timing: Timing {
                 round_trip_ms: 1,
-                tick_ms: compute_tick_ms(validator_count, core_count),
+                tick_ms: compute_tick_ms(
+                    validator_count,
+                    core_count,
+                    pelham_crypto::has_vector_kernels(),
+                ),
             },
             max_batch_weight: batch_weight.clamp(min_weight, Genesis::DEFAULT_MAX_BATCH_WEIGHT),
             worker_thread_count: NonZeroUsize::new((core_count / validator_count).clamp(1, 4)),
@@ -57,9 +61,11 @@ impl ClusterOptions {
 }
 
 /// Scales the tick with the CPU time of one step on all validators. A validator's step has a fixed
-/// cost for cryptography, and an equal cost for frames at n = 120.
-fn compute_tick_ms(validator_count: usize, core_count: usize) -> u64 {
-    (validator_count * (validator_count + 120) / (15 * core_count)).clamp(10, 1000) as u64
+/// cost for cryptography, and an equal cost for frames at n = 120. Without the vector kernels a
+/// step takes a third longer. See `journal/baseline.md`.
+fn compute_tick_ms(validator_count: usize, core_count: usize, has_vector_kernels: bool) -> u64 {
+    let divisor = core_count * if has_vector_kernels { 60 } else { 45 };
+    (4 * validator_count * (validator_count + 120) / divisor).clamp(10, 1000) as u64
 }
 
 #[cfg(test)]
@@ -70,7 +76,8 @@ mod tests {
     fn tick_scales_with_validators_per_core() {
         let cases = [(6, 32, 10), (6, 2, 25), (120, 32, 60), (240, 32, 180), (240, 1, 1000)];
         for (validator_count, core_count, expected_ms) in cases {
-            assert_eq!(compute_tick_ms(validator_count, core_count), expected_ms);
+            assert_eq!(compute_tick_ms(validator_count, core_count, true), expected_ms);
         }
+        assert_eq!(compute_tick_ms(120, 32, false), 80);
     }
 }

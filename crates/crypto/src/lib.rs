@@ -24,3 +24,4 @@ pub mod threshold;
 
 pub use error::CryptoError;
 pub use hash::{Digest, hash_bytes, hash_value};
+pub use multiscalar::has_vector_kernels;

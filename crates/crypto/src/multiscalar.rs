@@ -16,6 +16,11 @@ pub const RISTRETTO_IDENTITY: EncodedPoint = [0; 32];
 /// A scalar and the point that it multiplies.
 pub type Term = (Scalar, EncodedPoint);
 
+/// Returns whether curve arithmetic uses the AVX-512 kernels on this processor.
+pub fn has_vector_kernels() -> bool {
+    detect_kernels().is_some()
+}
+
 /// Returns the token for the AVX-512 kernels, unless the processor or the build excludes them.
 pub fn detect_kernels() -> Option<Ifma> {
     Ifma::detect().filter(|_| !cfg!(feature = "library-arithmetic"))
