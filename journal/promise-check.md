@@ -3,9 +3,10 @@
 Model-written, by a model that wrote none of the code under test before this check. The harness is
 `tests/promises/`. It uses only the command line, the connector and the benchmark's files, and its
 ledger model was written from `docs/ledger.md`. Every check must also report deliberate changes to
-the record that it has just accepted: 27 or 28 for a cluster run, and 11 for a benchmark run.
+the record that it has just accepted: 27 or 28 for a cluster run, and 11 for a benchmark run (12 in the
+[second check](#second-check)).
 
-All runs used 6 cores of a shared 32-core machine whose load average was between 50 and 950.
+All runs of the first check used 6 cores of a shared 32-core machine whose load average was between 50 and 950.
 
 ## Claims
 
@@ -37,7 +38,7 @@ The late runs had maxima of 2.5 and 2.8 s (cluster), and 2.2 to 11.6 s (benchmar
 the likely cause, but that is not proved for each of them. Two independent clusters stalled in the
 same 2.4 s. A probe, added for this reason, saw single fsyncs of up to 2.3 s and wake-ups that
 were 2.4 s late. The 11.6 s run got 1.1 cores for 24 validators. The seed that resumed after 3.98 s resumed after 0.09 s on tmpfs, and 12 more outages there resumed
-after 0.05 to 0.45 s. The latency checks have not yet run on an idle machine.
+after 0.05 to 0.45 s. The [second check](#second-check) had no late run.
 
 ## Defects
 
@@ -75,3 +76,50 @@ pages worked, and so did the README's `pelham` commands. The systemd steps of th
 - The installation steps mixed two working directories, and the sample files' source was not given.
 - `--balances` keeps the four default currencies, so they appear in `final_balances`.
 - The ledger page suggested that a client can see a height fall after a crash.
+
+## Second check
+
+Commit 75d3365, after early header shares, log records with references, parity packets, the admission
+budget and availability reports. The checking model wrote none of that code. No run was repeated.
+
+| new or changed claim | what a client sees | coverage |
+| --- | --- | --- |
+| A header certified by early shares is on the final chain | receipts | new: `false-finality` with `alternate`, kills, power loss on k and on all, packet loss with a cut-off, and q - 1 reachable |
+| No read or receipt shows a tentative block | receipts, reads | the same six runs; reads during faults are checked only in the cluster runs, which have no Byzantine validator |
+| Payloads survive f deleted disks and k paused validators | payload reads | new: `--deleted-holders`; the count of recovered payloads must equal the count from the trace and the outcomes |
+| A repeated bundle is logged as a reference | reads and audits after restarts | the existing cluster checks; they do not count references |
+| An availability report cannot change a result; honest authors pass the admission budget | outcomes, latency | the existing `censor`, `withhold`, `flood` and `mixed` runs, all far below the budget |
+| Parity repairs random loss | latency | the runs with 1% loss; they do not show whether parity was sent |
+| Bundle timing, the bundle log, rejoin times, the budget's rates | | not checked here |
+
+`tests/promises/run` passed 21 of 21 runs with seed 1 (151 s) and with seed 7 (155 s), latency checks
+included. Both ran at once, beside the model check, builds and the fuzzers, on 32 cores with a load average up to 37.
+
+| runs | highest latency outside outages | resumption with q validators |
+| --- | --- | --- |
+| 4 cluster runs | 0.32 s | 0.06 to 0.10 s |
+| 30 benchmark runs within the fault bounds | 0.39 s | |
+
+Two runs at n = 120 had 33 Byzantine validators and the `alternate` attacker. They used the harness with
+`ROW_INTERVAL_US` = 200 and `TRACE_DURATION_US` = 20,000,000: 5,000 submissions/s for 20 s, with about
+14,000 retries and 8,000 conflicts. Three validators crashed at 3 s, one was wiped at 9 s, and two were killed at
+13 s. Both records passed all 7 checks, so the model gave every outcome and final balance.
+
+| strategy | crash at 3 s | packet loss | transfer IDs | unanswered | p50 / p99 / max, ms | slowest restart |
+| --- | --- | --- | --- | --- | --- | --- |
+| `mixed` | kill | none | 77,918 | 0 | 494 / 1,042 / 1,887 | 1.1 s |
+| `false-finality` | power loss | 1% | 77,926 | 0 | 488 / 719 / 1,068 | 1.4 s |
+
+The first of them exposed a defect in the harness. The "late receipt" mutation set a fixed time of 9 s,
+which is not late in a 20 s trace. It now sets exactly 2 s after the submission, and the saved record
+was checked again.
+
+The model check found no fork, with the state counts of `docs/testing.md`: 42,234,251 (3 rounds with disk
+loss) and 24,302,378 (4 rounds). In 90 s each, the fuzzers found no failure in 3,405,565 (`wire`), 257,225
+(`disk`) and 15,481 (`inputs`) executions. No target gives malformed entries to the decoder of batch
+records: `wire` decodes only their prefix, and the edits of `disk` fail the log's checksum first.
+
+`audit_accepts_a_stopped_validator_and_detects_damage` is at least as strict with its LEB128 pattern as at
+ba274ad. It still changes 725 to 726 and requires exit code 1 with `valid` false, and it now also
+requires a match. In a real data directory the pattern occurs once, in the log segment, and the
+transfer's ID occurs in no other file. The log's checksum reports the damage, so this test does not reach the audit's replay.

@@ -48,6 +48,12 @@ def get_time_span_us(answers: list[Answer]) -> tuple[int, int]:
     return answers[0][0].submit_at_us, min(int(row["certified_at_us"]) for _, row in answers)
 
 
+def count_payloads(record: BenchRecord) -> int:
+    """Returns the number of certified transfer IDs whose original has `payload_bytes` above 0."""
+    originals = filter(None, map(find_original, group_answers(record).values()))
+    return sum(row.payload_bytes > 0 for row, _ in originals)
+
+
 def check_rows(record: BenchRecord) -> Iterator[str]:
     """Each submission has one row, with its own values and a certified answer."""
     if len(record.outcomes) != len(record.trace):
@@ -100,6 +106,14 @@ def check_outage(record: BenchRecord) -> Iterator[str]:
             is_sent_since = submit_at_us > (OUTAGE_START_MS + FAULT_DELAY_MS) * 1000
             if is_sent_since and certified_at_us < OUTAGE_END_MS * 1000:
                 yield f"{key} was certified at {certified_at_us} us"
+
+
+def check_payload_recovery(record: BenchRecord) -> Iterator[str]:
+    """With f disks deleted and k validators paused, each nonempty payload is read back."""
+    if record.scenario.faults == "holders":
+        recovered_count = record.report["checks"]["recovered_payload_count"]
+        if recovered_count != (expected_count := count_payloads(record)):
+            yield f"recovered_payload_count is {recovered_count}, expected {expected_count}"
 
 
 def check_report(record: BenchRecord) -> Iterator[str]:
@@ -157,6 +171,12 @@ def list_mutations(record: BenchRecord) -> list[tuple[BenchCheck, str, BenchReco
     balances = record.report["final_balances"] | {"EUR": [1] * record.scenario.validator_count}
     outage = replace(record, scenario=replace(record.scenario, faults="quorum"))
     attack = replace(record, scenario=replace(record.scenario, faults="none"))
+    late_us = str(int(settled["submit_at_us"]) + LATENCY_LIMIT_US)
+    lost_payloads = replace(
+        record,
+        scenario=replace(record.scenario, faults="holders"),
+        report=record.report | {"checks": {"recovered_payload_count": count_payloads(record) - 1}},
+    )
 
     def replace_report(**changes: object) -> BenchRecord:
         return replace(record, report=record.report | changes)
@@ -169,16 +189,24 @@ def list_mutations(record: BenchRecord) -> list[tuple[BenchCheck, str, BenchReco
         (check_replay, "wrong outcome", replace_outcome(record, settled, outcome="expired")),
         (check_replay, "wrong balance", replace_report(final_balances=balances)),
         (check_outage, "early receipt", replace_outcome(outage, settled, certified_at_us="0")),
+        (check_payload_recovery, "lost payload", lost_payloads),
         (check_report, "wrong count", replace_report(certified_count=0)),
         (check_report, "wrong rate", replace_report(certified_per_second=1e6)),
         (check_report, "violation", replace_report(violations=["fork"])),
         (
             check_attack_latency,
             "late receipt",
-            replace_outcome(attack, settled, certified_at_us="9000000"),
+            replace_outcome(attack, settled, certified_at_us=late_us),
         ),
     ]
 
 
-SAFETY_CHECKS: list[BenchCheck] = [check_rows, check_ids, check_replay, check_outage, check_report]
+SAFETY_CHECKS: list[BenchCheck] = [
+    check_rows,
+    check_ids,
+    check_replay,
+    check_outage,
+    check_payload_recovery,
+    check_report,
+]
 TIMING_CHECKS: list[BenchCheck] = [check_attack_latency]

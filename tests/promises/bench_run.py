@@ -108,10 +108,19 @@ def list_fault_rows(scenario: BenchScenario) -> list[tuple[int, str, str]]:
     def join_indexes(count: int) -> str:
         return " ".join(map(str, range(count)))
 
+    def list_crash_rows(action: str) -> list[tuple[int, str, str]]:
+        """Crashes the same k validators twice, and starts them 300 ms after each crash."""
+        crashes = [(at_ms, action, silenced) for at_ms in (1000, 2700)]
+        return sorted(crashes + [(at_ms + 300, "start", silenced) for at_ms, _, _ in crashes])
+
     silenced, everyone = join_indexes(bounds.silenced_count), join_indexes(bounds.validator_count)
     blocking = join_indexes(bounds.validator_count - bounds.quorum + 1)
     return {
         "none": [],
+        "holders": [],
+        "kill": list_crash_rows("kill"),
+        "power-loss": list_crash_rows("power-loss"),
+        "loss": [(0, "loss", everyone), (1500, "cut", silenced), (2500, "heal", silenced)],
         "cut": [(1000, "cut", silenced), (3000, "heal", silenced)],
         "disk": [(500, "snapshot", "0"), (1500, "restore", "0"), (3000, "wipe", "0")],
         "damage": [(0, "loss", everyone), (800, "corrupt", "0"), (2500, "full-disk", "0")],
@@ -148,8 +157,13 @@ def record_bench_run(
     if fault_rows := list_fault_rows(scenario):
         header = "at_ms,action,validators"
         options["--faults"] = write_csv(directory / "faults.csv", header, fault_rows)
+    bounds = FaultBounds(scenario.validator_count)
+    if scenario.faults == "holders":
+        lost_count = bounds.byzantine_count + bounds.silenced_count
+        options["--deleted-holders"] = f"0-{bounds.byzantine_count - 1}"
+        options["--silenced-holders"] = f"{bounds.byzantine_count}-{lost_count - 1}"
     if scenario.strategy:
-        options["--byzantine"] = FaultBounds(scenario.validator_count).byzantine_count
+        options["--byzantine"] = bounds.byzantine_count
         options["--strategy"] = scenario.strategy
     if scenario.attacker:
         options["--attacker"] = scenario.attacker

@@ -46,6 +46,13 @@ BENCH_SCENARIOS = [
     BenchScenario(13, "bad-shares", "none", attacker="alternate"),
     BenchScenario(13, "silent", "cut"),
     BenchScenario(24, "mixed", "none", attacker="traffic"),
+    BenchScenario(13, "false-finality", "none", attacker="alternate"),
+    BenchScenario(13, "false-finality", "kill"),
+    BenchScenario(24, "false-finality", "power-loss"),
+    BenchScenario(9, "false-finality", "restart"),
+    BenchScenario(13, "false-finality", "loss"),
+    BenchScenario(6, "false-finality", "quorum"),
+    BenchScenario(13, None, "holders"),
 ]
 
 
