@@ -123,3 +123,6 @@ records: `wire` decodes only their prefix, and the edits of `disk` fail the log'
 ba274ad. It still changes 725 to 726 and requires exit code 1 with `valid` false, and it now also
 requires a match. In a real data directory the pattern occurs once, in the log segment, and the
 transfer's ID occurs in no other file. The log's checksum reports the damage, so this test does not reach the audit's replay.
+
+`--short` passed three times in 48 to 50 s, against 25 s in the first check. In one timed run, 26 s of
+that was the wait for chunk repair after the last fault.
