@@ -10,6 +10,9 @@ pub struct BoundedCache<Key, Value> {
     sizes_by_age: VecDeque<(Key, usize)>,
     size_bytes: usize,
     capacity_bytes: usize,
+    /// The number of values that are kept beyond `capacity_bytes`, within `max_bytes`.
+    min_count: usize,
+    max_bytes: usize,
 }
 
 impl<Key: Copy + Ord, Value: Clone> BoundedCache<Key, Value> {
@@ -20,7 +23,14 @@ impl<Key: Copy + Ord, Value: Clone> BoundedCache<Key, Value> {
             sizes_by_age: VecDeque::new(),
             size_bytes: 0,
             capacity_bytes,
+            min_count: 1,
+            max_bytes: capacity_bytes,
         }
+    }
+
+    /// Lets the cache grow up to `max_bytes` to hold its newest `min_count` values.
+    pub fn with_min_count(self, min_count: usize, max_bytes: usize) -> Self {
+        Self { min_count, max_bytes, ..self }
     }
 
     /// Returns the value of `key`.
@@ -36,6 +46,7 @@ impl<Key: Copy + Ord, Value: Clone> BoundedCache<Key, Value> {
         let size_bytes = heap_bytes + 2 * size_of::<(Key, Value, usize)>();
         self.size_bytes += size_bytes;
         while self.size_bytes > self.capacity_bytes
+            && (self.values.len() >= self.min_count || self.size_bytes > self.max_bytes)
             && let Some((oldest_key, oldest_bytes)) = self.sizes_by_age.pop_front()
         {
             self.values.remove(&oldest_key);
@@ -57,5 +68,14 @@ mod tests {
         assert_eq!([0, 1, 2, 3].map(|key| cache.get(&key)), [None, None, Some(2), Some(3)]);
         cache.insert(4, 4, 9000);
         assert_eq!([3, 4].map(|key| cache.get(&key)), [None, Some(4)]);
+    }
+
+    #[test]
+    fn keeps_the_minimum_count_within_the_maximum_size() {
+        let mut cache = BoundedCache::new(1500).with_min_count(3, 6000);
+        (0..4u8).for_each(|key| cache.insert(key, key, 1000));
+        assert_eq!([0, 1, 2, 3].map(|key| cache.get(&key)), [None, Some(1), Some(2), Some(3)]);
+        cache.insert(4, 4, 4500);
+        assert_eq!([2, 3, 4].map(|key| cache.get(&key)), [None, Some(3), Some(4)]);
     }
 }

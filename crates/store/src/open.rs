@@ -27,6 +27,9 @@ pub struct StoreConfig {
     pub checkpoint_entry_count: u64,
     /// The size limit of the cache of recently executed blocks, and of that of rebuilt blocks.
     pub block_cache_bytes: usize,
+    /// The number of recently executed blocks that are cached even at 16 times that size. Hedged
+    /// bundles are answered from them, and rebuilding large blocks makes an overload persist.
+    pub min_cached_block_count: usize,
     /// The size limit of the pending batches that are kept in memory.
     pub pending_cache_bytes: usize,
     /// The parameters of the ID index.
@@ -39,6 +42,7 @@ impl Default for StoreConfig {
             checkpoint_block_count: 256,
             checkpoint_entry_count: 400_000,
             block_cache_bytes: 16 << 20,
+            min_cached_block_count: 24,
             pending_cache_bytes: 128 << 20,
             index: IdIndexConfig::default(),
         }
@@ -52,6 +56,7 @@ impl StoreConfig {
             checkpoint_block_count: 12,
             checkpoint_entry_count: 512,
             block_cache_bytes: 16 << 10,
+            min_cached_block_count: 1,
             pending_cache_bytes: 16 << 10,
             index: IdIndexConfig { memtable_capacity: 64 },
         }

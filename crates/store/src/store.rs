@@ -58,7 +58,10 @@ impl Store {
             index,
             repair: Repair::open(file_system.clone(), state.get_executed_height())?,
             pending: Mutex::new(Pending::new(config.pending_cache_bytes)),
-            recent_blocks: Mutex::new(BoundedCache::new(config.block_cache_bytes)),
+            recent_blocks: Mutex::new(
+                BoundedCache::new(config.block_cache_bytes)
+                    .with_min_count(config.min_cached_block_count, 16 * config.block_cache_bytes),
+            ),
             rebuilt_blocks: Mutex::new(BoundedCache::new(config.block_cache_bytes)),
             file_system,
             log: OnceLock::new(),
