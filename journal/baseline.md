@@ -55,3 +55,20 @@ Without faults the baseline is almost as fast, and its 31 s above does not recur
 
 Most changes between the two commits concern [attacks](adversary-and-tail.md), [overload](overload.md)
 and [separate machines](separate-machines.md), which this comparison does not exercise.
+
+## Against e0ce910
+
+The same kind of machine and command, at 30,000/s for 15 s with seed 1, alternately after one warm-up each.
+
+| commit | p50 ms | p99 ms | cores | memory MB | disk MB/s |
+| --- | --- | --- | --- | --- | --- |
+| 87b7fee | 662; 670; 596 | 1,053; 1,032; 906 | 28.8; 29.0; 28.6 | 348; 373; 330 | 5.5 |
+| e0ce910 | 628; 592; 533 | 896; 864; 801 | 28.5; 28.0; 27.1 | 218; 230; 220 | 4.8 |
+
+The median p99 is 16% lower, and the ranges do not overlap. The baseline's warm-up fell behind and gave no report, as did two of five runs in an earlier series.
+
+That earlier series, against cd5b423, showed a regression: p99 was 1,300 to 2,249 ms against the baseline's 939 to 1,369. We first blamed the
+new reduction of the ACK budget under overload, but without it p99 was worse: 2,761 to 9,421 against 2,216 to 2,695 ms. The delay was in the
+first seconds, and before the largest bank's bundles were signed. Without the vector kernels the machine is saturated at a tick of 60 ms, and
+probably the load generator starves. On cd5b423 a tick of 80 ms gave 1,933, 889 and 865 ms against 2,398, 2,132 and 1,050, and is now the default on such processors.
+So the gain above includes a longer tick, which helps older code too: ba274ad had 7,090, 1,023 and 939 ms with it, and 1,840, 1,604 and 1,143 without.

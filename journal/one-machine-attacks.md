@@ -106,3 +106,10 @@ which ended before the wipe, had p99 19.8 s. The cause was not established; that
 predates the floor on the stall timeout for slow fsyncs. The ledger took 5 s and the
 chunks 85 s. For the first 57 s of those, repair waited for its load estimate to decay and for the CPU
 time of its first connections.
+
+## The collapse, with a monitor
+
+After the work in [admission](admission.md) and [log bytes](log-and-frame-bytes.md), three of eight back-to-back runs of 60 s or more still collapsed, after 44, 45 and 48 s.
+One had no faults. That is near the ID index's first split at 48 s, but two came before it. Two more runs were monitored. One stayed healthy.
+The other passed the splits, and in its last seconds the mean write took 67 ms instead of 2, at half the throughput and 69% I/O wait, with no steal. So the disk itself slows
+down. We did not catch an early collapse with the monitor on.

@@ -51,8 +51,8 @@ the default is 4,096.
 ## Not tried
 
 - Propose on q + f ACKs without waiting for READYs. It would save a step without faults and nothing under attack.
-- Sign the header with the finalize vote. It would save a step, and needs execution that can be undone.
-- Tell clients when the next batch is sealed. It would save about half a round of client linger.
+
+Two other ideas from this list were built later: [early header shares](early-header-shares.md) and [bundle timing](bundle-timing.md).
 
 ## Mistakes in the method
 
@@ -91,3 +91,43 @@ nearly tripled, so wasted copies are the first thing to remove. Under `mixed` wi
 The run without faults missed its start time. Under `mixed` with `alternate`, p99 was 6,070 ms and nothing was certified in the
 worst 5 s; p99 was 5-8 s for transfers of the first seven seconds and 1.4-3.5 s after ten. With no spare validator every step needs all
 5,852 links, so at 1% loss nearly every step waits for a retransmission. That is an explanation, not a measurement.
+
+## The miss explained
+
+We logged each validator's steps, and each bundle's history in the client. Both earlier suspects were real but secondary. Two
+machines with 33-41% steal accounted for a third of the time by which the 77th sender trailed the median, but no round took over 440 ms.
+Shrinking the fetch window changed nothing. The slow transfers were in batches that never got q ACKs: their author had been cut off
+just after its burst, and the ten that rejoined could get their chunks from nobody else. The client had been told "disseminated", and
+waited 1 to 2 s before it hedged. We had been looking for slow rounds. One log line per bundle showed the cause at once.
+
+| commit | what it added | `mixed`, `alternate`: p50 / p99 ms | `mixed`, moving | no faults |
+| --- | --- | --- | --- | --- |
+| ba274ad | | 790 / 1,661 | 988 / 1,476 | 388 / 538 |
+| 4b4ed50 | [availability reports](availability-reports.md), [early shares](early-header-shares.md), [admission](admission.md), [rejoining](rejoining.md), shorter grace | 717 / 1,281 | 864 / 1,613 | 304 / 492 |
+| e184fd7 | [backlog wait](step-timing.md), and clients no longer flee to never-silenced Byzantine gateways | 460 / 926 | 720 / 1,125 | 280 / 425 |
+| the same, sealing with the proposal | | 476 / 901 | 724 / 1,164 | 300 / 378 |
+
+The first three rows ran on different machines, for 12 to 50 s, so they show the trend and not each gain. The linked files measure the gains alone.
+[Parity packets](packet-loss.md) took the run with MTU 1500 and 1% loss from p99 6,070 to 1,700 ms, together with the changes above.
+
+`flood` at 30,000/s collapsed on these machines three times while it passed on one machine, with p99 10.8, 11.5 and 6.4 s. A budget that was a multiple of the honest
+demand admitted several times the honest entries. Only a deep cut of backlogged authors, triggered by slow rounds, brought it to 1,287 ms.
+
+## The block cache and the ceiling
+
+At 600,000/s and above, and once at 300,000/s on machines that had just started, throughput fell to between 250,000 and 400,000/s and stayed there. Service threads
+took 0.4 to 0.7 cores. We had blamed the hedges' wasted copies. A profile showed block hashing instead. The cache of recent blocks held 16 MiB,
+which is two blocks at that rate, so every hedge of an executed bundle made its gateway rebuild a block from the log. That delayed its other
+clients, which hedged in turn. The cache now holds at least 24 blocks, up to 256 MiB. These are single runs on the same machines:
+
+| offered | cache | certified/s | p99 ms | hedges | service threads, cores | memory MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 600,000/s | 16 MiB | 396,000 | 15,622 | 92,513 | 0.54 | 1,361 |
+| | 24 blocks | 576,000 | 1,027 | 1,179 | 0.16 | 1,480 |
+| 1,200,000/s | 16 MiB | 392,000 | | 78,125 | 0.68 | 1,795 |
+| | 24 blocks | 454,000 | | 41,526 | 0.22 | 1,816 |
+| 250,000/s, `mixed`, `alternate` | 16 MiB | 240,000 | 1,449 | 5,445 | 0.13 | 1,075 |
+| | 24 blocks | 233,000 | 1,814 | 2,619 | 0.11 | 1,259 |
+
+The last run was worse, with two honest machines above 30% steal against none before. The collapse at 300,000/s did not recur, but the machines
+were warm by then, so a cold start at that rate is untested with the larger cache. Runs now have their own keys, so that they cannot mix.
