@@ -4,7 +4,7 @@
 
 use pelham_types::{MemberIndex, MemberSet};
 
-use super::detectors::{DETECTORS, Rankings};
+use super::{detectors::DETECTORS, ranker::Rankings};
 
 const QUANTILE_COUNT: usize = 12;
 /// The first ranks have a bin each, before the quantiles' bins.

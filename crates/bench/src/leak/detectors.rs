@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
+use pelham_crypto::Digest;
 use pelham_types::{MemberIndex, MemberSet};
 
-use super::{Observation, find_median};
+use super::{Observation, collect_validators, find_median};
 
 /// The weight of one round in a validator's baseline, once the baseline has enough rounds.
 const BASELINE_WEIGHT: f64 = 1.0 / 64.0;
@@ -18,12 +19,15 @@ const MIN_LEAD_US: u64 = 1000;
 const PEER_COUNT: usize = 5;
 /// The bytes that a proposal adds to a frame at n = 120.
 const PROPOSAL_BYTES: f64 = 1550.0;
+/// The bytes that one ACK adds to a frame.
+const ACK_BYTES: usize = size_of::<MemberIndex>() + size_of::<Digest>();
 
 /// Returns one candidate's value, or `None` if it was not observed. The second argument has all of
 /// the round's candidates.
 type Measure = fn(&Observation, &[Observation]) -> Option<f64>;
 
-/// What a value is compared with, after the round's median has been subtracted from it.
+/// What a value is compared with. The round's median is first subtracted from it, except from a
+/// remainder.
 #[derive(Clone, Copy)]
 enum Reference {
     /// The other candidates' values. The lowest is the most suspect.
@@ -33,6 +37,9 @@ enum Reference {
     Validator,
     /// The values of earlier proposers. The closest to their median is the most suspect.
     Proposers,
+    /// The values of earlier rounds, which are remainders below [`ACK_BYTES`]. The one that most
+    /// often belonged to a proposer is the most suspect.
+    Remainders,
 }
 
 pub struct Detector {
@@ -41,7 +48,7 @@ pub struct Detector {
     measure: Measure,
 }
 
-pub const DETECTORS: [Detector; 12] = [
+pub const DETECTORS: [Detector; 13] = [
     Detector::new("first_large_sender", Reference::Round, |seen, _| {
         Some((seen.start_us + u64::from(seen.first_large_us?)) as f64)
     }),
@@ -60,10 +67,11 @@ pub const DETECTORS: [Detector; 12] = [
         Some(-f64::from(seen.gap_after_us?))
     }),
     Detector::new("bytes_like_proposers", Reference::Proposers, measure_bytes),
+    // The number of ACKs is most of the noise in a frame's size, and does not change this value.
+    Detector::new("remainder_like_proposers", Reference::Remainders, |seen, _| {
+        Some(f64::from(seen.frame_bytes % ACK_BYTES as u32))
+    }),
 ];
-
-/// For each detector, the candidates from the most suspect to the least.
-pub type Rankings = [Vec<MemberIndex>; DETECTORS.len()];
 
 #[derive(Clone, Copy, Default)]
 struct Baseline {
@@ -72,20 +80,20 @@ struct Baseline {
     mean_deviation: f64,
 }
 
-/// What one detector has learned from earlier rounds.
-#[derive(Clone)]
-struct History {
+/// How often one remainder was seen.
+#[derive(Clone, Copy, Default)]
+struct RemainderCounts {
+    candidate_count: u32,
+    proposer_count: u32,
+}
+
+/// One detector, with what it has learned from earlier rounds.
+pub struct History {
+    detector: &'static Detector,
     /// By validator.
     baselines: Vec<Baseline>,
     proposer_values: VecDeque<f64>,
-    hit_count: u64,
-}
-
-/// Applies all detectors to one round after another, and follows the best one so far.
-pub struct Ranker {
-    suspect_count: usize,
-    /// By detector.
-    histories: Vec<History>,
+    remainders: [RemainderCounts; ACK_BYTES],
 }
 
 impl Detector {
@@ -98,6 +106,9 @@ impl Detector {
         let measure = |seen| (self.measure)(seen, candidates);
         let values: Vec<_> =
             candidates.iter().filter_map(|seen| Some((seen.validator, measure(seen)?))).collect();
+        if matches!(self.reference, Reference::Remainders) {
+            return values;
+        }
         let median = find_median(values.iter().map(|(_, value)| *value).collect(), f64::total_cmp);
         let subtract_median = |(validator, value)| (validator, value - median.unwrap_or(0.0));
         values.into_iter().map(subtract_median).collect()
@@ -120,70 +131,59 @@ impl Baseline {
     }
 }
 
+impl RemainderCounts {
+    /// Returns the proposers' share. A rare remainder starts at one proposer in a round.
+    fn estimate_proposer_share(&self, round_size: usize) -> f64 {
+        f64::from(self.proposer_count + 1) / (f64::from(self.candidate_count) + round_size as f64)
+    }
+}
+
 impl History {
-    fn add_round(&mut self, values: &[(MemberIndex, f64)], proposer: Option<MemberIndex>) {
-        for &(validator, value) in values {
-            self.baselines[usize::from(validator)].add_value(value);
-            if Some(validator) == proposer {
-                self.proposer_values.push_front(value);
-                self.proposer_values.truncate(PROPOSER_HISTORY_LENGTH);
+    pub fn new(detector: &'static Detector) -> Self {
+        Self {
+            detector,
+            baselines: vec![Baseline::default(); MemberSet::CAPACITY],
+            proposer_values: VecDeque::new(),
+            remainders: [RemainderCounts::default(); ACK_BYTES],
+        }
+    }
+
+    pub fn add_round(&mut self, candidates: &[Observation], proposer: Option<MemberIndex>) {
+        for (validator, value) in self.detector.measure_round(candidates) {
+            let is_proposer = Some(validator) == proposer;
+            match self.detector.reference {
+                Reference::Validator => self.baselines[usize::from(validator)].add_value(value),
+                Reference::Proposers if is_proposer => {
+                    self.proposer_values.push_front(value);
+                    self.proposer_values.truncate(PROPOSER_HISTORY_LENGTH);
+                }
+                Reference::Remainders => {
+                    let counts = &mut self.remainders[value as usize];
+                    counts.candidate_count += 1;
+                    counts.proposer_count += u32::from(is_proposer);
+                }
+                Reference::Round | Reference::Proposers => {}
             }
         }
     }
 
-    /// Returns the validators of `values`, from the most suspect to the least.
-    fn rank_values(&self, reference: Reference, values: &[(MemberIndex, f64)]) -> Vec<MemberIndex> {
+    /// Returns the candidates from the most suspect to the least. Those without a value come last.
+    pub fn rank_candidates(&self, candidates: &[Observation]) -> Vec<MemberIndex> {
         let typical_value = find_median(self.proposer_values.clone().into(), f64::total_cmp);
-        let compare_value = |&(validator, value): &(MemberIndex, f64)| match reference {
+        let compare_value = |&(validator, value): &(MemberIndex, f64)| match self.detector.reference
+        {
             Reference::Round => value,
             Reference::Validator => self.baselines[usize::from(validator)].normalize_value(value),
             Reference::Proposers => (value - typical_value.unwrap_or(0.0)).abs(),
+            Reference::Remainders => {
+                -self.remainders[value as usize].estimate_proposer_share(candidates.len())
+            }
         };
-        let mut values = values.to_vec();
+        let mut values = self.detector.measure_round(candidates);
         values.sort_by(|left, right| compare_value(left).total_cmp(&compare_value(right)));
-        values.into_iter().map(|(validator, _)| validator).collect()
-    }
-}
-
-impl Ranker {
-    pub fn new(suspect_count: usize) -> Self {
-        let baselines = vec![Baseline::default(); MemberSet::CAPACITY];
-        let history = History { baselines, proposer_values: VecDeque::new(), hit_count: 0 };
-        Self { suspect_count, histories: vec![history; DETECTORS.len()] }
-    }
-
-    /// Returns the suspects of the detector that has found the most proposers so far.
-    pub fn choose_suspects(&self, candidates: &[Observation]) -> Vec<MemberIndex> {
-        let best = (0..DETECTORS.len()).rev().max_by_key(|index| self.histories[*index].hit_count);
-        let mut suspects = self.rank_candidates(best.unwrap_or(0), candidates);
-        suspects.truncate(self.suspect_count);
-        suspects
-    }
-
-    /// Returns the rankings, which do not depend on `proposer`, and then learns from the round.
-    pub fn learn_round(
-        &mut self,
-        candidates: &[Observation],
-        proposer: Option<MemberIndex>,
-    ) -> Rankings {
-        let rankings: Rankings =
-            std::array::from_fn(|index| self.rank_candidates(index, candidates));
-        for ((detector, history), ranking) in
-            DETECTORS.iter().zip(&mut self.histories).zip(&rankings)
-        {
-            let mut suspects = ranking.iter().take(self.suspect_count);
-            history.hit_count += u64::from(suspects.any(|suspect| Some(*suspect) == proposer));
-            history.add_round(&detector.measure_round(candidates), proposer);
-        }
-        rankings
-    }
-
-    /// Candidates without a value come last.
-    fn rank_candidates(&self, index: usize, candidates: &[Observation]) -> Vec<MemberIndex> {
-        let values = DETECTORS[index].measure_round(candidates);
-        let mut ranking = self.histories[index].rank_values(DETECTORS[index].reference, &values);
+        let mut ranking: Vec<_> = values.into_iter().map(|(validator, _)| validator).collect();
         let ranked = ranking.iter().copied().collect();
-        ranking.extend(super::collect_validators(candidates).subtract(&ranked).iter());
+        ranking.extend(collect_validators(candidates).subtract(&ranked).iter());
         ranking
     }
 }

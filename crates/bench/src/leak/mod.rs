@@ -11,6 +11,7 @@
 mod classifier;
 mod detectors;
 mod features;
+mod ranker;
 mod score;
 mod tracker;
 
@@ -21,8 +22,8 @@ use pelham_types::{MemberIndex, MemberSet, Round};
 
 use crate::statistics::find_median;
 
-pub use detectors::Ranker;
 pub use features::{read_features, write_features};
+pub use ranker::Ranker;
 pub use score::{AttackerReport, Score, score_attacker, score_classifier};
 pub use tracker::{Flush, RoundTracker};
 

@@ -203,6 +203,20 @@ mod tests {
     }
 
     #[test]
+    fn size_leak_that_is_smaller_than_one_ack_is_found() {
+        let mut log = build_log(1, |_| {});
+        for record in log.rounds.values_mut() {
+            for seen in &mut record.observations {
+                let is_proposer = Some(seen.validator) == record.proposer;
+                seen.frame_bytes = seen.frame_bytes * 34 + u32::from(is_proposer);
+            }
+        }
+        let report = score_attacker(&log, 4);
+        assert!(report.score.hit_rate > 0.9, "{report:?}");
+        assert!(!report.detectors["more_bytes_than_usual"].is_significant(1), "{report:?}");
+    }
+
+    #[test]
     fn classifier_learns_a_leak_that_no_detector_expects() {
         let [training, test] = [1, 2].map(|seed| [build_log(seed, |seen| seen.start_us += 3000)]);
         assert!(score_classifier(&training, &test, 4).hit_rate > 0.9);
