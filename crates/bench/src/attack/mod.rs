@@ -45,7 +45,7 @@ enum Attacker {
     /// Strikes at a round's first vote, and again when half have voted and every proposal that can
     /// still win is out.
     Traffic {
-        ranker: Ranker,
+        ranker: Box<Ranker>,
         next_strike: Option<(Round, u64)>,
     },
 }
@@ -83,7 +83,7 @@ impl Attacker {
         let pattern = match options.attacker {
             None => return Self::Absent,
             Some(AttackerKind::Traffic) if deployment.is_whole_cluster() => {
-                let ranker = Ranker::new(victim_count);
+                let ranker = Box::new(Ranker::new(victim_count));
                 return Self::Traffic { ranker, next_strike: None };
             }
             Some(AttackerKind::Insider) if deployment.is_whole_cluster() => {
