@@ -85,17 +85,19 @@ impl Election {
         self.add_copy(CandidateKey::new(&proposal.block), sender, proposal);
     }
 
+    /// Adds a vote for `proposal`, whose block has `id`.
     pub fn add_vote(
         &mut self,
         sender: MemberIndex,
+        id: BlockId,
         proposal: Arc<Proposal>,
         share: SignatureShare,
     ) {
         if self.vote_counts[usize::from(sender)] == 2 * self.bounds.validator_count {
             return;
         }
-        let (key, weak_quorum) =
-            (CandidateKey::new(&proposal.block), self.bounds.get_weak_quorum());
+        let key = CandidateKey { rank: proposal.block.tag.get_rank(), id };
+        let weak_quorum = self.bounds.get_weak_quorum();
         let votes = &mut self.add_copy(key, sender, proposal).votes;
         if !votes.insert(sender, share) {
             return;

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_types::{
-    Block, BlockId, Cryptography, FullBlock, MemberIndex, MemberSet, Network, Notarization,
-    Proposal, Round, Tally, frame::ConsensusMessage,
+    Block, BlockId, CastVote, Cryptography, FullBlock, MemberIndex, MemberSet, Network,
+    Notarization, Proposal, Round, Tally, frame::ConsensusMessage,
 };
 
 use crate::{
@@ -155,25 +155,38 @@ impl Consensus {
         &mut self.chain
     }
 
-    /// Handles a peer's message.
+    /// Handles a peer's message. Returns the vote that it casts, valid or not, for the peer's
+    /// statement.
     ///
     /// Proposals and votes carry the notarization that opens their round, so nothing is ever
     /// buffered for a future round: the validator verifies the notarization and skips ahead.
-    pub fn handle_message(&mut self, now_us: u64, peer: MemberIndex, message: ConsensusMessage) {
+    pub fn handle_message(
+        &mut self,
+        now_us: u64,
+        peer: MemberIndex,
+        message: ConsensusMessage,
+    ) -> Option<CastVote> {
         match message {
             ConsensusMessage::Proposal(proposal) => {
                 if self.admit_proposal(now_us, peer, &proposal) {
                     self.election.add_proposal(now_us, peer, proposal);
                 }
+                None
             }
             ConsensusMessage::Vote(proposal, share) => {
+                let block = proposal.block.compute_id();
                 if self.admit_proposal(now_us, peer, &proposal) {
-                    self.election.add_vote(peer, proposal, share);
+                    self.election.add_vote(peer, block, proposal, share);
                 }
+                Some(CastVote { block, is_finalize: false })
             }
-            ConsensusMessage::Finalize(block) => self.add_finalize_vote(peer, block),
+            ConsensusMessage::Finalize(block) => {
+                self.add_finalize_vote(peer, block);
+                Some(CastVote { block, is_finalize: true })
+            }
             ConsensusMessage::Notarization(notarization) => {
                 self.handle_notarization(now_us, peer, notarization);
+                None
             }
         }
     }

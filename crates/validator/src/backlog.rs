@@ -6,13 +6,19 @@
 
 use pelham_types::{FaultBounds, MemberIndex, Round, frame::ConsensusMessage};
 
+/// How far a peer's frames have been read. Within a round, its proposal precedes its votes.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct PeerProgress {
+    round: Round,
+    has_voted: bool,
+}
+
 /// Tracks how far each peer's frames have been read. Nothing in it depends on a tag.
 pub(crate) struct BacklogWait {
     /// All peers of a quorum, except k that may have been silenced in this validator's place.
     required_count: usize,
     timeout_us: u64,
-    /// For each peer, the highest round whose frames have all been read.
-    read_rounds: Vec<Round>,
+    peers: Vec<PeerProgress>,
     round: Round,
     end_us: u64,
 }
@@ -22,20 +28,25 @@ impl BacklogWait {
         Self {
             required_count: bounds.quorum - bounds.silenced_count - 1,
             timeout_us,
-            read_rounds: vec![0; bounds.validator_count],
+            peers: vec![PeerProgress::default(); bounds.validator_count],
             round: 1,
             end_us: 0,
         }
     }
 
     pub fn record_message(&mut self, peer: MemberIndex, message: &ConsensusMessage) {
-        let round = match message {
-            ConsensusMessage::Vote(proposal, _) => proposal.block.round,
-            ConsensusMessage::Proposal(proposal) => proposal.block.round.saturating_sub(1),
+        let (round, has_voted) = match message {
+            ConsensusMessage::Proposal(proposal) => (proposal.block.round, false),
+            ConsensusMessage::Vote(proposal, _) => (proposal.block.round, true),
             ConsensusMessage::Finalize(_) | ConsensusMessage::Notarization(_) => return,
         };
-        let read_round = &mut self.read_rounds[usize::from(peer)];
-        *read_round = round.max(*read_round);
+        let progress = &mut self.peers[usize::from(peer)];
+        *progress = PeerProgress { round, has_voted }.max(*progress);
+    }
+
+    /// Returns the highest round in which each peer has sent a proposal or a vote.
+    pub fn list_peer_rounds(&self) -> Vec<Round> {
+        self.peers.iter().map(|progress| progress.round).collect()
     }
 
     /// Starts the wait if `round` is new, and ends it once enough peers' frames have been read.
@@ -43,10 +54,15 @@ impl BacklogWait {
         if round > self.round {
             (self.round, self.end_us) = (round, now_us + self.timeout_us);
         }
-        let current = self.read_rounds.iter().filter(|read_round| **read_round >= round - 1);
-        if current.count() >= self.required_count {
+        if now_us < self.end_us && self.count_current_peers() >= self.required_count {
             self.end_us = 0;
         }
+    }
+
+    /// Counts the peers whose frames of the previous round have all been read.
+    fn count_current_peers(&self) -> usize {
+        let required = PeerProgress { round: self.round - 1, has_voted: true };
+        self.peers.iter().filter(|progress| **progress >= required).count()
     }
 
     /// Returns the time before which the validator takes no step.

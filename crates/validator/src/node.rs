@@ -108,7 +108,7 @@ pub struct Status {
     pub executed_height: Height,
     /// The highest height whose certificate this validator has seen.
     pub certified_height: Height,
-    /// The highest round in which each validator has sent a proposal.
+    /// The highest round in which each validator has sent a proposal or a vote.
     pub peer_rounds: Vec<Round>,
     /// The peers whose links are up.
     pub links: MemberSet,

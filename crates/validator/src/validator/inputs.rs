@@ -2,7 +2,7 @@
 
 use pelham_types::{
     MemberIndex,
-    frame::{ConsensusMessage, Message, RestartAnswer},
+    frame::{Message, RestartAnswer},
 };
 
 use super::Validator;
@@ -14,9 +14,12 @@ impl Validator {
     pub(super) fn handle_frame(&mut self, now_us: u64, peer: MemberIndex, messages: Vec<Message>) {
         let mut votes = Vec::new();
         for message in messages {
-            votes.extend(message.get_cast_vote());
             match message {
-                Message::Consensus(message) => self.handle_consensus_message(now_us, peer, message),
+                Message::Consensus(message) => {
+                    self.backlog_wait.record_message(peer, &message);
+                    votes.extend(self.consensus.handle_message(now_us, peer, message));
+                    self.follow_round();
+                }
                 Message::Availability(message) => self.availability.handle_message(peer, message),
                 Message::HeaderShare(header, share, kind) => {
                     if self.certifier.add_share(peer, *header, share, kind) {
@@ -35,20 +38,6 @@ impl Validator {
                 Message::RestartAnswer(answer) => self.handle_restart_answer(now_us, peer, &answer),
             }
         }
-    }
-
-    fn handle_consensus_message(
-        &mut self,
-        now_us: u64,
-        peer: MemberIndex,
-        message: ConsensusMessage,
-    ) {
-        if let ConsensusMessage::Proposal(proposal) = &message {
-            self.peer_rounds[usize::from(peer)] = proposal.block.round;
-        }
-        self.backlog_wait.record_message(peer, &message);
-        self.consensus.handle_message(now_us, peer, message);
-        self.follow_round();
     }
 
     fn handle_restart_answer(&mut self, now_us: u64, peer: MemberIndex, answer: &RestartAnswer) {

@@ -67,7 +67,6 @@ pub struct Validator {
     deadline_us: u64,
     /// The height whose execution shows that the store has every certificate from before the start.
     ready_height: Option<Height>,
-    peer_rounds: Vec<Round>,
     counters: Counters,
 }
 
@@ -119,7 +118,6 @@ impl Validator {
             busy_until_us: 0,
             deadline_us: 0,
             ready_height: None,
-            peer_rounds: vec![0; bounds.validator_count],
             counters: Counters::default(),
             network,
         };
@@ -269,7 +267,7 @@ impl Node for Validator {
             self.availability.get_faulty(),
             self.certifier.get_faulty(),
         ];
-        let mut peer_rounds = self.peer_rounds.clone();
+        let mut peer_rounds = self.backlog_wait.list_peer_rounds();
         peer_rounds[usize::from(self.own_index)] = self.consensus.get_round();
         Status {
             phase: self.get_phase(),

@@ -3,7 +3,7 @@
 use pelham_availability::AcceptedBatch;
 use pelham_consensus::{Step, StepContext};
 use pelham_types::{
-    Round,
+    MemberSet, Round,
     frame::{ConsensusMessage, Message, RestartAnswer},
 };
 
@@ -17,59 +17,33 @@ const EAGER_VERIFICATION_BUNDLES: usize = 64;
 const MAX_SEALING_LAG_BLOCKS: u64 = 6;
 
 impl Validator {
-    /// Takes a consensus step if a tick has passed, and broadcasts a frame if the step has
-    /// messages or if other messages have waited for the flush interval.
+    /// Broadcasts a frame if a consensus step has messages, if other messages have waited for the
+    /// flush interval, or if a header share has missed the frame of its finalize vote.
     pub(super) fn send_next_frame(&mut self, now: Now, outbox: &mut Outbox) {
         let now_us = now.monotonic_us;
         self.backlog_wait.update_wait(now_us, self.consensus.get_round());
-        let Step { records, messages } =
-            if now_us >= self.get_next_step_us() { self.take_step(now) } else { Step::default() };
-        records.into_iter().for_each(|record| self.log.append_record(Record::Consensus(record)));
-        for message in &messages {
-            match message {
-                ConsensusMessage::Proposal(proposal) => {
-                    let is_deferred = !self.settings.is_sealing_with_proposal;
-                    self.sealable_round = proposal.block.round - Round::from(is_deferred);
-                }
-                ConsensusMessage::Vote(proposal, _) => self.sealable_round = proposal.block.round,
-                ConsensusMessage::Finalize(block) => {
-                    self.certifier.signing.add_finalize_vote(*block);
-                }
-                ConsensusMessage::Notarization(_) => {}
-            }
+        let messages =
+            if now_us >= self.get_next_step_us() { self.take_step(now) } else { Vec::new() };
+        if !messages.is_empty() || (now_us >= self.next_flush_us && self.has_pending_output()) {
+            self.flush_frame(now_us, messages, outbox);
+        } else if self.certifier.has_late_share() {
+            outbox.push_shared(self.get_frame_recipients(), self.certifier.take_messages());
+        } else if self.availability.get_new_bundle_count() >= EAGER_VERIFICATION_BUNDLES {
+            self.accept_batches(now_us);
         }
-        if !messages.is_empty() {
-            self.next_step_us = now_us + self.settings.tick_us;
-            self.counters.step_count += 1;
-            tracing::debug!(
-                round = self.consensus.get_round(),
-                message_count = messages.len(),
-                finalized = self.consensus.get_chain().get_finalized_round(),
-                executed = self.execution.executed_height,
-                certified = self.certifier.get_certified_height(),
-                link_count = self.links.len(),
-                link_up_count = self.counters.link_up_count,
-                fetch_count = self.fetcher.get_request_count(),
-                "step"
-            );
-        } else if now_us < self.next_flush_us || !self.has_pending_output() {
-            if self.certifier.has_late_share() {
-                let recipients = self.links.subtract(&self.new_links);
-                outbox.push_shared(recipients, self.certifier.take_messages());
-            } else if self.availability.get_new_bundle_count() >= EAGER_VERIFICATION_BUNDLES {
-                self.accept_batches(now_us);
-            }
-            return;
-        }
-        self.next_flush_us = now_us + self.settings.flush_interval_us;
-        self.flush_frame(now_us, messages.into_iter().map(Message::Consensus).collect(), outbox);
     }
 
     pub(super) fn get_next_step_us(&self) -> u64 {
         self.next_step_us.max(self.execution_wait_end_us).max(self.backlog_wait.get_end_us())
     }
 
-    fn take_step(&mut self, now: Now) -> Step {
+    /// Omits the peers with a new session, which get the same content as part of the current state.
+    fn get_frame_recipients(&self) -> MemberSet {
+        self.links.subtract(&self.new_links)
+    }
+
+    /// Takes a consensus step and logs its records. Returns the messages to broadcast.
+    fn take_step(&mut self, now: Now) -> Vec<Message> {
         let context = StepContext {
             now_us: now.monotonic_us,
             unix_ms: now.unix_ms,
@@ -77,9 +51,43 @@ impl Validator {
             reachable: self.links,
             is_idle: self.is_idle(now.monotonic_us),
         };
-        let step = self.consensus.take_step(&context);
+        let Step { records, messages } = self.consensus.take_step(&context);
         self.follow_round();
-        step
+        records.into_iter().for_each(|record| self.log.append_record(Record::Consensus(record)));
+        messages.iter().for_each(|message| self.record_own_message(message));
+        if !messages.is_empty() {
+            self.next_step_us = now.monotonic_us + self.settings.tick_us;
+            self.report_step(messages.len());
+        }
+        messages.into_iter().map(Message::Consensus).collect()
+    }
+
+    /// Permits the batch or the early share that may leave with `message`.
+    fn record_own_message(&mut self, message: &ConsensusMessage) {
+        match message {
+            ConsensusMessage::Proposal(proposal) => {
+                let is_deferred = !self.settings.is_sealing_with_proposal;
+                self.sealable_round = proposal.block.round - Round::from(is_deferred);
+            }
+            ConsensusMessage::Vote(proposal, _) => self.sealable_round = proposal.block.round,
+            ConsensusMessage::Finalize(block) => self.certifier.signing.add_finalize_vote(*block),
+            ConsensusMessage::Notarization(_) => {}
+        }
+    }
+
+    fn report_step(&mut self, message_count: usize) {
+        self.counters.step_count += 1;
+        tracing::debug!(
+            round = self.consensus.get_round(),
+            message_count,
+            finalized = self.consensus.get_chain().get_finalized_round(),
+            executed = self.execution.executed_height,
+            certified = self.certifier.get_certified_height(),
+            link_count = self.links.len(),
+            link_up_count = self.counters.link_up_count,
+            fetch_count = self.fetcher.get_request_count(),
+            "step"
+        );
     }
 
     /// The round after a block with batches is never slow, because its votes carry that block's
@@ -88,10 +96,10 @@ impl Validator {
     /// Nor is a round slow while certificates lag. Peers that are not idle vote at once, reach the
     /// stall timeout and vote again, so slow rounds alone might never be finalized.
     fn is_idle(&self, now_us: u64) -> bool {
+        let idle_rounds =
+            self.execution.last_nonempty_height + 2..=self.certifier.get_certified_height() + 2;
         !self.availability.has_unsettled_batches()
-            && self.consensus.get_round() <= self.certifier.get_certified_height() + 2
-            && self.execution.last_nonempty_height <= self.certifier.get_certified_height()
-            && self.execution.last_nonempty_height + 1 < self.consensus.get_round()
+            && idle_rounds.contains(&self.consensus.get_round())
             && now_us >= self.busy_until_us
             && self.get_phase() == Phase::Ready
             && self.bundle_queue.lock().is_empty()
@@ -103,11 +111,13 @@ impl Validator {
             || self.log.has_unsynced_records()
             || (self.restart.is_signing() && self.certifier.has_unsent_messages())
             || self.can_seal()
+            || !self.queries.is_empty()
     }
 
     /// Logs everything that is pending, and broadcasts it after the consensus messages in `shared`.
     /// That order lets a peer enter the sender's round before it reads the rest.
     fn flush_frame(&mut self, now_us: u64, mut shared: Vec<Message>, outbox: &mut Outbox) {
+        self.next_flush_us = now_us + self.settings.flush_interval_us;
         self.is_sync_required = true;
         self.accept_batches(now_us);
         if self.statements.has_unlogged() {
@@ -129,8 +139,7 @@ impl Validator {
             self.statements.append_statement(&mut shared);
         }
         shared.extend(self.certifier.take_messages());
-        // The peers with a new session get the same content as part of the current state.
-        let recipients = self.links.subtract(&self.new_links);
+        let recipients = self.get_frame_recipients();
         let build_batch = |peer| {
             let message = self.availability.build_batch_message(sealed_round?, peer)?;
             Some((peer, Message::Availability(message)))
@@ -207,14 +216,10 @@ impl Validator {
         if let Some((nonce, peers)) = self.restart.poll_query(now_us, self.links) {
             outbox.push_shared(peers.subtract(&self.new_links), vec![Message::RestartQuery(nonce)]);
         }
-        // An answer needs an fsync, so a flood of queries must share those of the flushes. That
-        // includes a flush that sends nothing, because it also advances `next_flush_us`.
+        // An answer needs an fsync, so a flood of queries must share those of the flushes.
         let is_sync_due = self.is_sync_required || !outbox.is_empty();
-        if self.queries.is_empty() || (!is_sync_due && now_us < self.next_flush_us) {
+        if self.queries.is_empty() || !is_sync_due {
             return;
-        }
-        if !is_sync_due {
-            self.next_flush_us = now_us + self.settings.flush_interval_us;
         }
         let queries = std::mem::take(&mut self.queries);
         if self.restart.get_state().is_recovering {
