@@ -15,7 +15,7 @@ pub struct Report {
     pub bundles: Vec<BundleTiming>,
     /// Whether the run ended in the restart stalemate, and finished only after it was resolved.
     pub has_stalemate: bool,
-    /// What a traffic observer sees of the honest validators' proposals and first votes.
+    /// What a traffic observer sees of the honest validators' transmissions.
     pub bursts: Vec<Burst>,
     /// A hash of the time, sender, recipients and shared content of every transmission.
     pub trace_digest: Digest,
@@ -30,19 +30,32 @@ pub struct BundleTiming {
     pub certified_at_us: u64,
 }
 
-/// The frames that carry one validator's proposal or first vote.
+/// The frames of one transmission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Burst {
-    /// The round.
+    /// The round of the sender's latest proposal.
     pub round: Round,
-    /// Whether it is the first vote rather than the proposal.
-    pub is_vote: bool,
+    /// What the frames carry.
+    pub kind: BurstKind,
     /// The validator.
     pub sender: MemberIndex,
     /// When the frames left.
     pub sent_at_us: u64,
     /// A hash of each frame's destination and size.
     pub shape_digest: Digest,
+}
+
+/// The content of a [`Burst`]. A transmission with a proposal and a first vote counts as both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BurstKind {
+    /// The round's proposal.
+    Proposal,
+    /// The round's first vote.
+    FirstVote,
+    /// An early share that missed the frame of its finalize vote.
+    LateShare,
+    /// Anything else.
+    Other,
 }
 
 impl BundleTiming {

@@ -1,6 +1,6 @@
 //! The fuzz targets, on random bytes.
 
-use pelham_simulator::fuzzing::{fuzz_disk, fuzz_inputs, fuzz_wire};
+use pelham_simulator::fuzzing::{fuzz_disk, fuzz_inputs, fuzz_records, fuzz_wire};
 use proptest::{collection::vec, prelude::*};
 
 proptest! {
@@ -14,6 +14,11 @@ proptest! {
     #[test]
     fn damaged_disk_is_refused_or_gives_a_prefix(bytes in vec(any::<u8>(), 6..24)) {
         fuzz_disk(&bytes);
+    }
+
+    #[test]
+    fn edited_batch_record_is_refused_or_rewritable(inputs in vec(vec(any::<u8>(), 1..20), 10)) {
+        inputs.iter().for_each(|bytes| fuzz_records(bytes));
     }
 
     #[test]

@@ -2,9 +2,12 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
-use pelham_crypto::{erasure::EncodedData, ring::Tag};
+use pelham_crypto::{
+    erasure::{Chunk, EncodedData},
+    ring::Tag,
+};
 use pelham_ledger::{Ledger, MemoryIndex};
-use pelham_storage::{FileSystem, Log, LogPosition, StorageError};
+use pelham_storage::{FileSystem, Log, LogPosition, LogReader, StorageError};
 use pelham_types::{
     Batch, BatchId, BatchName, Bundle, CertifiedHeader, CurrencyCode, Entry, FaultBounds,
     FullBlock, HashedBatch, Header, Height, Instruction, MemberIndex, Network, OPERATOR,
@@ -14,8 +17,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    BatchWriter, ExecutionResult, ExecutionTask, Executor, LOG_NAME, Store, StoreConfig,
-    StoredBatch, decode_batch_record_id, error::Result, open_store_with_config,
+    BatchWriter, ExecutionResult, ExecutionTask, Executor, LOG_NAME, ResponseBudget, Store,
+    StoreConfig, StoredBatch, batch_record::read_batches, decode_batch_record_id, error::Result,
+    open_store_with_config,
 };
 
 /// The currency of the generated transfers.
@@ -283,4 +287,13 @@ impl TestValidator {
         self.executor.start_checkpoint()?;
         self.executor.take_job().map_or(Ok(()), |job| job.run())
     }
+}
+
+/// Reads the record of `batch`, and the entries that it refers to.
+pub fn read_batch_record(
+    log: &LogReader,
+    batch: &StoredBatch,
+) -> Result<(HashedBatch, Vec<Chunk>)> {
+    let recorded = read_batches(log, &[batch], &mut ResponseBudget::new(usize::MAX))?.remove(0);
+    Ok((recorded.batch, recorded.chunks))
 }

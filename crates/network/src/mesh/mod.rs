@@ -24,6 +24,8 @@ mod config;
 mod cut_off;
 mod drain_clock;
 mod frame;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod handshake;
 mod input;
 mod limiter;

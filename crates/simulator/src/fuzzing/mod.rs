@@ -5,6 +5,7 @@
 
 mod disk;
 mod inputs;
+mod records;
 mod wire;
 
 use std::sync::{Arc, LazyLock};
@@ -12,8 +13,9 @@ use std::sync::{Arc, LazyLock};
 pub use disk::fuzz_disk;
 pub use inputs::fuzz_inputs;
 use pelham_faultfs::{MemoryFileSystem, Snapshot};
-use pelham_types::frame::Message;
+use pelham_types::frame::{AvailabilityMessage, Message};
 use pelham_validator::Input;
+pub use records::fuzz_records;
 pub use wire::fuzz_wire;
 
 use crate::{Scenario, simulation::recording::Recording};
@@ -25,16 +27,18 @@ const HOSTILE_PEER: u16 = 5;
 static RECORDING: LazyLock<Recording> =
     LazyLock::new(|| Recording::new(Scenario::new(0, 6, 500_000).expect("6 validators are valid")));
 
-/// The hostile peer's recorded messages, each with the index of its input.
+/// The hostile peer's recorded messages, each with the index of its input. The first is an overload
+/// report, which a run without faults lacks.
 static MESSAGES: LazyLock<Vec<(usize, Message)>> = LazyLock::new(|| {
     let frames =
         RECORDING.inputs.iter().enumerate().filter_map(|(index, (_, input))| match input {
             Input::Frame(HOSTILE_PEER, messages) => Some((index, messages)),
             _ => None,
         });
-    frames
-        .flat_map(|(index, messages)| messages.iter().map(move |message| (index, message.clone())))
-        .collect()
+    let recorded = frames
+        .flat_map(|(index, messages)| messages.iter().map(move |message| (index, message.clone())));
+    let report = Message::Availability(AvailabilityMessage::Overloaded);
+    std::iter::once((RECORDING.inputs.len() / 2, report)).chain(recorded).collect()
 });
 
 /// A change to one of several byte strings.

@@ -1,7 +1,6 @@
-//! Fuzzes the decoders of frames, requests, responses and log records.
+//! Fuzzes the decoders of frames, requests, responses and consensus records.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_store::decode_batch_record_id;
 use pelham_types::{
     client_protocol::{ClientRequest, ServerMessage},
     frame::decode_frame,
@@ -14,7 +13,6 @@ use super::{Edit, MESSAGES};
 /// Checks that no decoder panics, and that whatever decodes has only that one encoding.
 pub fn fuzz_wire(bytes: &[u8]) {
     check_decoders(&[&[WIRE_VERSION], bytes].concat());
-    decode_batch_record_id(bytes);
     for edit in Edit::parse_list(bytes).take(4) {
         let mut encoded = wire::encode_message(&MESSAGES[edit.target % MESSAGES.len()].1);
         edit.apply(&mut encoded);

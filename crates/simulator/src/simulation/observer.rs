@@ -8,7 +8,7 @@ use pelham_types::{
 use pelham_validator::{Output, Phase, Transmission};
 
 use super::Simulation;
-use crate::{Burst, Violation};
+use crate::{Burst, BurstKind, Violation};
 
 impl Simulation {
     pub(super) fn observe_output(
@@ -65,29 +65,39 @@ impl Simulation {
 
     fn record_transmission(&mut self, sender: MemberIndex, transmission: &Transmission) {
         let Some(process) = &mut self.machines[usize::from(sender)].process else { return };
+        let mut contents = Vec::new();
         for message in &transmission.shared {
             if message.get_cast_vote().is_some() {
                 process.voted_at_us = self.now_us;
             }
-            let (round, is_vote, highest_round) = match message {
+            let (round, kind, highest_round) = match message {
                 Message::RestartQuery(nonce) => {
                     process.restart_nonce = Some(*nonce);
                     continue;
                 }
                 Message::Consensus(ConsensusMessage::Proposal(proposal)) => {
-                    (proposal.block.round, false, &mut process.proposed_round)
+                    (proposal.block.round, BurstKind::Proposal, &mut process.proposed_round)
                 }
                 Message::Consensus(ConsensusMessage::Vote(proposal, _)) => {
-                    (proposal.block.round, true, &mut process.voted_round)
+                    (proposal.block.round, BurstKind::FirstVote, &mut process.voted_round)
                 }
                 _ => continue,
             };
             if std::mem::replace(highest_round, round) < round {
-                let shape_digest = hash_value("shape", &measure_frames(transmission));
-                let sent_at_us = self.now_us;
-                self.bursts.push(Burst { round, is_vote, sender, sent_at_us, shape_digest });
+                contents.push((round, kind));
             }
         }
+        if contents.is_empty() {
+            let kind = match transmission.shared[..] {
+                [Message::HeaderShare(_, _, ShareKind::Early), ..] => BurstKind::LateShare,
+                _ => BurstKind::Other,
+            };
+            contents.push((process.proposed_round, kind));
+        }
+        let (sent_at_us, shape_digest) =
+            (self.now_us, hash_value("shape", &measure_frames(transmission)));
+        let build_burst = |(round, kind)| Burst { round, kind, sender, sent_at_us, shape_digest };
+        self.bursts.extend(contents.into_iter().map(build_burst));
     }
 }
 

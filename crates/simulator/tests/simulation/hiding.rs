@@ -1,12 +1,24 @@
 //! The time, size and destination of a round's proposals and first votes do not depend on its tags.
+//! Unless the round is split, neither do those of any other frame before its notarization.
 
 use pelham_adversary::{Control, Strategy};
-use pelham_simulator::{Burst, Election, Family, Scenario};
-use pelham_types::Round;
+use pelham_simulator::{Burst, BurstKind, Election, Family, Fault, Report, Scenario};
+use pelham_types::{MemberSet, Round};
 
 use crate::{SECOND_US, run_scenario};
 
 const ROUNDS: [Round; 4] = [3, 6, 9, 12];
+
+/// Returns the proposals and first votes of `round`, and every transmission that precedes the
+/// round's notarization.
+fn list_round_bursts(report: &Report, round: Round) -> Vec<&Burst> {
+    let notarized_index = report.bursts.iter().position(|burst| burst.round > round).unwrap();
+    let (before, after) = report.bursts.split_at(notarized_index);
+    let is_proposal_or_vote = |burst: &&Burst| {
+        burst.round == round && matches!(burst.kind, BurstKind::Proposal | BurstKind::FirstVote)
+    };
+    before.iter().chain(after.iter().filter(is_proposal_or_vote)).collect()
+}
 
 /// Returns, for each of [`ROUNDS`], whether other tags in that round change its bursts.
 fn find_leaks(scenario: &Scenario) -> [bool; 4] {
@@ -15,10 +27,11 @@ fn find_leaks(scenario: &Scenario) -> [bool; 4] {
         let election = Election { exception: Some((round, 1000)), ..scenario.election };
         let changed = run_scenario(Scenario { election, ..scenario.clone() });
         assert_ne!(baseline.trace_digest, changed.trace_digest);
-        let [before, after] = [&baseline, &changed].map(|report| {
-            report.bursts.iter().filter(|burst| burst.round == round).collect::<Vec<&Burst>>()
-        });
-        assert!(before.iter().any(|burst| burst.is_vote), "round {round} was not reached");
+        let [before, after] = [&baseline, &changed].map(|report| list_round_bursts(report, round));
+        assert!(
+            before.iter().any(|burst| burst.kind == BurstKind::FirstVote),
+            "round {round} was not reached"
+        );
         before != after
     })
 }
@@ -32,6 +45,23 @@ fn tags_of_a_round_change_none_of_its_bursts() {
     let attacked = create_scenario(1).with_faults(Family::Static);
     for scenario in [create_scenario(0), Scenario { strategy: Some(Strategy::Silent), ..attacked }]
     {
+        assert_eq!(find_leaks(&scenario), [false; 4]);
+    }
+}
+
+/// Tentative execution depends on the winning block, and decides which shares are late.
+#[test]
+fn slow_executors_reveal_no_tag_before_its_round_is_notarized() {
+    let attacked = create_scenario(6).with_faults(Family::Moving);
+    for mut scenario in
+        [create_scenario(6), Scenario { strategy: Some(Strategy::Silent), ..attacked }]
+    {
+        let slow = MemberSet::from_iter(0..3);
+        scenario.faults.push((0, Fault::SlowExecutor(slow, 60_000)));
+        scenario.faults.push((scenario.duration_us, Fault::SlowExecutor(slow, 0)));
+        let is_late =
+            |burst: &Burst| burst.kind == BurstKind::LateShare && ROUNDS.contains(&burst.round);
+        assert!(run_scenario(scenario.clone()).bursts.iter().any(is_late), "no share was late");
         assert_eq!(find_leaks(&scenario), [false; 4]);
     }
 }
