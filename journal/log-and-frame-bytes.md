@@ -42,6 +42,10 @@ digest does not cover. Its source may be at most 8 times the bundle's size, whic
 can cause. Healthy runs wrote 5.9 MB/s a validator before, and 5.3 to 5.5 after, with other changes between
 them. No 60 s run was repeated.
 
+That bound counted bytes only. Byzantine authors can log thousands of 400-byte records and then refer to them, and
+reading each costs a disk access or a gap of up to 32 KiB. By calculation, one request within its 8 MiB budget could
+hold several hundred MB. A reference now counts as at least 16 KiB.
+
 Proofs are needed to serve chunks, and logging statements less often would weaken the detection of old disks.
 
 ## Shorter ACKs: not built

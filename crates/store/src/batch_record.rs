@@ -23,6 +23,9 @@ const RECORD_PREFIX: [u8; 2] = [BATCH_RECORD_TAG, 2];
 const SOURCE_CACHE_BYTES: usize = 2 << 20;
 /// An entry is referred to only if its record is at most this many times longer than it.
 const MAX_READ_AMPLIFICATION: usize = 8;
+/// The least that a reference counts against a read budget. It costs a disk access or the gap to
+/// the previous record, however small the record that it refers to.
+const MIN_REFERENCE_COST_BYTES: usize = 16 << 10;
 
 /// A batch whose record is synced.
 #[derive(Clone, Debug)]
@@ -215,7 +218,8 @@ pub(crate) fn read_batches(
     for (batch, record) in batches.iter().zip(log.read_many(&locations)?) {
         let record = decode_record(&record).filter(|(id, ..)| *id == batch.id);
         let (_, has_chunks, entries) = record.ok_or_else(|| batch.create_damage_error())?;
-        if !budget.try_spend(iter_source_locations(&entries).map(LogLocation::get_length).sum()) {
+        let get_cost = |source: LogLocation| source.get_length().max(MIN_REFERENCE_COST_BYTES);
+        if !budget.try_spend(iter_source_locations(&entries).map(get_cost).sum()) {
             break;
         }
         source_locations.extend(iter_source_locations(&entries));
@@ -338,5 +342,17 @@ mod tests {
             let recorded = read_batches(&log, &batches, &mut ResponseBudget::new(limit_bytes));
             assert_eq!(recorded.unwrap().len(), expected_count);
         }
+    }
+
+    #[test]
+    fn references_to_small_records_count_as_disk_accesses() {
+        let bundles: Vec<_> = (0..40).map(|seed| build_bundle(seed, 1)).collect();
+        let bundles: Vec<_> = bundles.iter().collect();
+        let sources = bundles.chunks(1).map(|source| (source, true));
+        let (log, stored) =
+            write_batches(&Vec::from_iter(sources.chain([(&bundles[..], true); 3])));
+        let batches: Vec<_> = stored[bundles.len()..].iter().collect();
+        let recorded = read_batches(&log, &batches, &mut ResponseBudget::new(1 << 20));
+        assert_eq!(recorded.unwrap().len(), 2);
     }
 }
