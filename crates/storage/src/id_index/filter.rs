@@ -39,11 +39,12 @@ pub(super) struct Filter {
 /// Returns the number of blocks in the filter of `entry_count` keys.
 ///
 /// A false positive costs one disk read in any run, but memory is spent mostly on the largest.
-/// So small runs get more bits: the rates are about 0.03%, 0.09%, 0.3% and 1%.
+/// So small runs get more bits: the rates are about 0.0005%, 0.004%, 0.3% and 1%. An ID that an
+/// overload has delayed is tested against about ten small runs, and no large one.
 pub(super) fn count_blocks(entry_count: u64) -> usize {
     let bits_per_key = match entry_count {
-        0..300_000 => 20,
-        300_000..1_500_000 => 16,
+        0..300_000 => 40,
+        300_000..1_500_000 => 28,
         1_500_000..5_000_000 => 13,
         _ => 10,
     };
@@ -103,7 +104,7 @@ mod tests {
     #[test]
     fn false_positive_rates_match_the_sizing() {
         const PROBE_COUNT: usize = 500_000;
-        let cases = [(200_000, 0.04), (400_000, 0.11), (1_500_000, 0.35), (5_000_000, 1.2)];
+        let cases = [(200_000, 0.002), (400_000, 0.008), (1_500_000, 0.35), (5_000_000, 1.2)];
         for (entry_count, max_percent) in cases {
             let mut rng = ChaCha8Rng::seed_from_u64(entry_count);
             let mut filter = Filter::new(count_blocks(entry_count)).unwrap();
