@@ -244,10 +244,11 @@ impl Executor {
         self.state.ledger = ledger;
         self.recent_batches.record_block(header.height, block.batches.iter().copied());
         self.index.commit_staged(new_ids)?;
-        let (history, block) = (&self.store.history, &block.block);
+        let (history, FullBlock { block, batches: batch_ids }) = (&self.store.history, block);
         self.history_writer.append_block(history, block, references, &execution, &balances)?;
         self.index.publish();
-        self.store.publish_block(ExecutedBlock::new(execution, &contents, Some(balances)));
+        let executed = ExecutedBlock::new(execution, &contents, Some(balances));
+        self.store.publish_block(executed, batch_ids);
         Ok(header)
     }
 

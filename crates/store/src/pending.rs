@@ -1,8 +1,11 @@
 //! Batches and blocks that are not yet known to be in the history.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
-use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, BlockId, Bundle, FullBlock, Height};
+use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, BlockId, Bundle, FullBlock, HashedBatch, Height};
 
 use crate::StoredBatch;
 
@@ -16,13 +19,16 @@ const MAX_BLOCK_COUNT: usize = 16_384;
 pub struct Pending {
     batches: BTreeMap<BatchId, StoredBatch>,
     blocks: BTreeMap<BlockId, Arc<FullBlock>>,
+    /// The executed batches whose contents may still be cached, in execution order.
+    executed_ids: VecDeque<BatchId>,
     cached_bytes: usize,
     capacity_bytes: usize,
 }
 
 impl Pending {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self { batches: BTreeMap::new(), blocks: BTreeMap::new(), cached_bytes: 0, capacity_bytes }
+        let (batches, blocks, executed_ids) = Default::default();
+        Self { batches, blocks, executed_ids, cached_bytes: 0, capacity_bytes }
     }
 
     /// Adds `batch`, unless it is present and `batch` does not add chunks.
@@ -55,23 +61,36 @@ impl Pending {
         self.blocks.get(id).cloned()
     }
 
-    /// Drops what no block above `executed_height` can refer to. Returns the batches, so that the
-    /// caller frees them after it has released its lock.
-    pub fn prune(&mut self, executed_height: Height) -> Vec<StoredBatch> {
+    /// Records that the block at `height` has executed `batch_ids`, and drops what no later block
+    /// can refer to. Returns the contents, so that the caller frees them outside its lock.
+    ///
+    /// Executed batches stay cached for lagging peers, but only while the cache is under half full.
+    /// Otherwise they would displace new batches, which the executor would have to read from disk.
+    pub fn prune(&mut self, height: Height, batch_ids: &[BatchId]) -> Vec<Arc<HashedBatch>> {
         while let Some(entry) = self.blocks.first_entry()
-            && entry.key().round <= executed_height
+            && entry.key().round <= height
         {
             entry.remove();
         }
-        let first_round = executed_height.saturating_sub(BATCH_WINDOW_ROUNDS + RETENTION_HEIGHTS);
-        let mut pruned = Vec::new();
+        let first_round = height.saturating_sub(BATCH_WINDOW_ROUNDS + RETENTION_HEIGHTS);
+        let mut contents = Vec::new();
         while let Some(entry) = self.batches.first_entry()
             && entry.key().name.round < first_round
         {
             self.cached_bytes -= count_cached_bytes(entry.get());
-            pruned.push(entry.remove());
+            contents.extend(entry.remove().cached);
         }
-        pruned
+        self.executed_ids.extend(batch_ids);
+        let is_half_full = |cached_bytes| cached_bytes > self.capacity_bytes / 2;
+        while let Some(id) = (self.executed_ids)
+            .pop_front_if(|id| id.name.round < first_round || is_half_full(self.cached_bytes))
+        {
+            if let Some(batch) = self.batches.get_mut(&id) {
+                self.cached_bytes -= count_cached_bytes(batch);
+                contents.extend(batch.cached.take());
+            }
+        }
+        contents
     }
 }
 

@@ -129,12 +129,12 @@ impl Store {
     }
 
     /// Makes a block visible whose history and index entries have been written.
-    pub(crate) fn publish_block(&self, block: ExecutedBlock) {
+    pub(crate) fn publish_block(&self, block: ExecutedBlock, batch_ids: &[BatchId]) {
         let (header, size_bytes) = (block.header, block.count_bytes());
         self.recent_blocks.lock().insert(header.height, Arc::new(block), size_bytes);
         self.executed_entry_count.fetch_add(header.entry_count.into(), Ordering::Relaxed);
         self.executed_height.store(header.height, Ordering::Release);
-        let pruned_batches = self.pending.lock().prune(header.height);
+        let pruned_batches = self.pending.lock().prune(header.height, batch_ids);
         drop(pruned_batches);
     }
 

@@ -134,3 +134,24 @@ fn a_block_out_of_order_is_refused() {
     let result = validator.execute_heights(&chain, 2..=2, true);
     assert!(matches!(result, Err(StoreError::InvalidTask { height: 2, .. })));
 }
+
+#[test]
+fn executed_batches_never_displace_new_ones_from_the_cache() {
+    let mut chain = TestChain::new(6, 1);
+    let config = StoreConfig { pending_cache_bytes: 64 << 10, ..StoreConfig::default() };
+    let disk = MemoryFileSystem::new(1);
+    let mut validator = TestValidator::open(disk, chain.network.clone(), 0, config).unwrap();
+    let store = validator.store.clone();
+    let is_cached = |chain: &TestChain, height| {
+        let batch = store.get_batches(&chain.get_block(height).block.batches).remove(0);
+        batch.expect("the batch is in its retention window").cached.is_some()
+    };
+    for height in 1..=30 {
+        let bundle = chain.generate_bundle(OPERATOR, 100, 0);
+        chain.add_block(vec![vec![bundle]]);
+        let task = validator.log_block(chain.get_block(height), true).unwrap();
+        assert!(is_cached(&chain, height), "height {height}");
+        validator.run_task(task).unwrap();
+    }
+    assert_eq!([1, 30].map(|height| is_cached(&chain, height)), [false, true]);
+}
