@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// A name and a format version.
-const FILE_HEADER: &[u8] = b"pelham-bench result 1\n";
+const FILE_HEADER: &[u8] = b"pelham-bench result 2\n";
 
 /// What the records of one run have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -66,7 +66,7 @@ impl Record {
         let decode_file = || -> Result<Self> {
             let bytes = fs::read(path)?;
             let body =
-                bytes.strip_prefix(FILE_HEADER).context("it is not a version 1 result file")?;
+                bytes.strip_prefix(FILE_HEADER).context("it is not a version 2 result file")?;
             Ok(borsh::from_slice(body)?)
         };
         decode_file().with_context(|| format!("cannot read {}", path.display()))

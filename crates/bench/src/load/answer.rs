@@ -18,9 +18,11 @@ pub enum Verdict {
     Conflict,
 }
 
-/// The result of one submission. The other fields are 0 if `verdict` is [`Verdict::Unknown`].
+/// The result of one submission. The receipt's fields are 0 if `verdict` is [`Verdict::Unknown`].
 #[derive(Clone, Copy, Debug)]
 pub struct Answer {
+    /// When the client's congestion window admitted the transfer, from the start of the load.
+    pub admitted_at_us: Option<u64>,
     /// When the client had verified the receipt, from the start of the load.
     pub answered_at_us: u64,
     pub height: Height,
@@ -53,8 +55,13 @@ impl Verdict {
 }
 
 impl Answer {
-    pub const UNKNOWN: Self =
-        Self { answered_at_us: 0, height: 0, position: 0, verdict: Verdict::Unknown };
+    pub const UNKNOWN: Self = Self {
+        admitted_at_us: None,
+        answered_at_us: 0,
+        height: 0,
+        position: 0,
+        verdict: Verdict::Unknown,
+    };
 
     /// Returns the receipt's location, if there is a receipt.
     pub fn get_cursor(&self) -> Option<Cursor> {

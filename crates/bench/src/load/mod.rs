@@ -21,7 +21,7 @@ use std::{
 
 use parking_lot::Mutex;
 use pelham_client::{Client, ResultHandler, Transfer, TransferResult};
-use pelham_types::MemberIndex;
+use pelham_types::{MemberIndex, client_protocol::Cursor};
 use tokio::{task::JoinSet, time::sleep};
 
 pub use self::{
@@ -99,6 +99,15 @@ impl RunningLoad {
 }
 
 impl AnswerTable {
+    /// Calls `update` with the answer at `index`, and the time since the start of the load.
+    fn update_answer(&self, index: u64, update: impl FnOnce(&mut Answer, u64)) {
+        let elapsed_us = get_unix_us().saturating_sub(self.start_us);
+        // The table is empty once the drain has ended.
+        if let Some(answer) = self.answers.lock().get_mut(index as usize) {
+            update(answer, elapsed_us);
+        }
+    }
+
     fn record_result(&self, index: u64, result: &TransferResult) {
         let receipt = match result {
             TransferResult::Certified(entry) => {
@@ -108,17 +117,10 @@ impl AnswerTable {
             TransferResult::Unknown => None,
         };
         if let Some((entry, verdict)) = receipt {
-            let (cursor, answered_at_us) =
-                (entry.get_cursor(), get_unix_us().saturating_sub(self.start_us));
-            // The table is empty once the drain has ended.
-            if let Some(answer) = self.answers.lock().get_mut(index as usize) {
-                *answer = Answer {
-                    answered_at_us,
-                    height: cursor.height,
-                    position: cursor.position,
-                    verdict,
-                };
-            }
+            let Cursor { height, position } = entry.get_cursor();
+            self.update_answer(index, |answer, answered_at_us| {
+                *answer = Answer { answered_at_us, height, position, verdict, ..*answer };
+            });
         }
         self.pending_count.fetch_sub(1, Ordering::Release);
     }
@@ -130,9 +132,9 @@ async fn submit_transfers(
     indexes: Vec<u32>,
     table: Arc<AnswerTable>,
 ) {
-    let start_us = table.start_us;
+    let (start_us, result_table) = (table.start_us, Arc::clone(&table));
     let handler: Arc<dyn ResultHandler> =
-        Arc::new(move |index, result| table.record_result(index, &result));
+        Arc::new(move |index, result| result_table.record_result(index, &result));
     for index in indexes {
         let submission = workload.get_submission(index as usize);
         let delay = get_time_until(start_us + submission.submit_at_us);
@@ -146,5 +148,6 @@ async fn submit_transfers(
         if client.submit_with(transfer, index.into(), &handler).await.is_err() {
             return;
         }
+        table.update_answer(index.into(), |answer, time_us| answer.admitted_at_us = Some(time_us));
     }
 }

@@ -25,7 +25,9 @@ pub struct LoadSummary {
     /// The number of submissions, retries included, by the name of their outcome.
     pub outcome_counts: Counters,
     pub latencies: Latencies<3>,
-    pub latencies_by_debtor: BTreeMap<MemberIndex, Latencies<2>>,
+    /// From admission by the client's congestion window, for the transfers that it admitted.
+    pub admitted_latencies: Latencies<2>,
+    pub debtors: BTreeMap<MemberIndex, DebtorSummary>,
     /// By the second in which the transfer was scheduled.
     pub latencies_by_second: BTreeMap<usize, Latencies<1>>,
     /// By the 100 ms interval in which the receipt arrived.
@@ -33,6 +35,20 @@ pub struct LoadSummary {
     certified_during_load_count: u64,
     /// The height and the arrival time of the first and of the last receipt.
     receipt_span: Option<[(Height, u64); 2]>,
+}
+
+/// The transfers of one debtor, or of several.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct DebtorSummary {
+    pub unanswered_count: u64,
+    pub latencies: Latencies<2>,
+}
+
+impl DebtorSummary {
+    fn merge_from(&mut self, other: &Self) {
+        self.unanswered_count += other.unanswered_count;
+        self.latencies.merge_from(&other.latencies);
+    }
 }
 
 impl LoadSummary {
@@ -56,7 +72,10 @@ impl LoadSummary {
                 let ended_at_us = certified_at_us.unwrap_or(drained_at_us);
                 let latency_us = ended_at_us.saturating_sub(submission.submit_at_us);
                 summary.record_latency(submission.debtor, submission.submit_at_us, latency_us);
-                summary.count_transfer(certified_at_us, latency_us);
+                summary.count_transfer(submission.debtor, certified_at_us, latency_us);
+                if let Some(time_us) = answers[index].admitted_at_us {
+                    summary.admitted_latencies.record_latency(ended_at_us.saturating_sub(time_us));
+                }
             }
         }
         let named_counts = outcome_counts.into_iter().map(|(name, count)| (name.into(), count));
@@ -69,15 +88,26 @@ impl LoadSummary {
         self.late_count += other.late_count;
         self.certified_during_load_count += other.certified_during_load_count;
         self.latencies.merge_from(&other.latencies);
+        self.admitted_latencies.merge_from(&other.admitted_latencies);
         other.receipt_span.into_iter().flatten().for_each(|receipt| self.extend_span(receipt));
         add_counts(&mut self.outcome_counts, &other.outcome_counts);
         add_counts(&mut self.certified_counts, &other.certified_counts);
-        for (debtor, latencies) in &other.latencies_by_debtor {
-            self.latencies_by_debtor.entry(*debtor).or_default().merge_from(latencies);
+        for (debtor, summary) in &other.debtors {
+            self.debtors.entry(*debtor).or_default().merge_from(summary);
         }
         for (second, latencies) in &other.latencies_by_second {
             self.latencies_by_second.entry(*second).or_default().merge_from(latencies);
         }
+    }
+
+    /// Returns the number of debtors in the lower half by submitted transfers, and their summary.
+    pub fn merge_small_debtors(&self) -> (usize, DebtorSummary) {
+        let mut debtors: Vec<_> = self.debtors.values().collect();
+        debtors.sort_by_key(|debtor| debtor.latencies.get_count());
+        debtors.truncate(debtors.len() / 2);
+        let mut merged = DebtorSummary::default();
+        debtors.iter().for_each(|debtor| merged.merge_from(debtor));
+        (debtors.len(), merged)
     }
 
     /// Returns the rate of receipts that arrived before the load ended.
@@ -120,14 +150,20 @@ impl LoadSummary {
     fn record_latency(&mut self, debtor: MemberIndex, submit_at_us: u64, latency_us: u64) {
         let second = (submit_at_us / 1_000_000) as usize;
         self.latencies.record_latency(latency_us);
-        self.latencies_by_debtor.entry(debtor).or_default().record_latency(latency_us);
+        self.debtors.entry(debtor).or_default().latencies.record_latency(latency_us);
         self.latencies_by_second.entry(second).or_default().record_latency(latency_us);
     }
 
-    fn count_transfer(&mut self, certified_at_us: Option<u64>, latency_us: u64) {
+    fn count_transfer(
+        &mut self,
+        debtor: MemberIndex,
+        certified_at_us: Option<u64>,
+        latency_us: u64,
+    ) {
         self.late_count += u64::from(certified_at_us.is_none() || latency_us > LATE_AFTER_US);
         let Some(time_us) = certified_at_us else {
             self.unanswered_count += 1;
+            self.debtors.entry(debtor).or_default().unanswered_count += 1;
             return;
         };
         *self.certified_counts.entry((time_us / INTERVAL_US) as u32).or_default() += 1;
@@ -142,8 +178,8 @@ mod tests {
     use super::*;
     use crate::workload::{GeneratedLoad, LoadShape, Shard};
 
-    #[test]
-    fn a_stall_shows_in_the_latency_and_the_worst_window() {
+    /// Returns 2,000 transfers of 6 members in 20 s.
+    fn build_workload() -> Workload {
         let shape = LoadShape {
             rate: 100,
             duration: 20,
@@ -152,7 +188,42 @@ mod tests {
             single_debtor: false,
         };
         let load = GeneratedLoad::new(shape, 1, Shard::WHOLE, 6, vec![CurrencyCode(*b"EUR")]);
-        let workload = Workload::Generated(load);
+        Workload::Generated(load)
+    }
+
+    #[test]
+    fn backpressure_on_the_largest_debtor_affects_neither_small_debtors_nor_admitted_latency() {
+        let workload = build_workload();
+        let build_answer = |index| {
+            let submission = workload.get_submission(index);
+            let delay_us = if submission.debtor == 0 { submission.submit_at_us } else { 0 };
+            let time_us = submission.submit_at_us + delay_us;
+            if time_us >= 20_000_000 {
+                return Answer::UNKNOWN;
+            }
+            Answer {
+                admitted_at_us: Some(time_us),
+                answered_at_us: time_us + 100_000,
+                verdict: Verdict::Certified(Outcome::Settled),
+                ..Answer::UNKNOWN
+            }
+        };
+        let answers: Vec<_> = (0..2000).map(build_answer).collect();
+        let mut summary = LoadSummary::default();
+        summary.merge_from(&LoadSummary::new(&workload, &answers, 21_000_000));
+        assert!(summary.unanswered_count > 300);
+        assert_eq!(summary.debtors[&0].unanswered_count, summary.unanswered_count);
+        assert_eq!(summary.admitted_latencies.get_count(), 2000 - summary.unanswered_count);
+        assert!(summary.admitted_latencies.get_quantile_ms(1.0) < 101.0);
+        let (debtor_count, small) = summary.merge_small_debtors();
+        assert_eq!((debtor_count, small.unanswered_count), (3, 0));
+        assert!(small.latencies.get_count() > 300);
+        assert!(small.latencies.get_quantile_ms(1.0) < 101.0);
+    }
+
+    #[test]
+    fn a_stall_shows_in_the_latency_and_the_worst_window() {
+        let workload = build_workload();
         let build_answer = |index| {
             let time_us = workload.get_submission(index).submit_at_us;
             let is_stalled = (10_000_000..13_000_000).contains(&time_us);

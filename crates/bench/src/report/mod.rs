@@ -26,6 +26,8 @@ pub struct Report {
     pub certified_per_second: f64,
     pub min_certified_per_second: f64,
     pub latency_ms: LatencyReport,
+    pub admission: AdmissionReport,
+    pub small_members: SmallMemberReport,
     pub attacker: Option<AttackerReport>,
     pub violations: Vec<String>,
     pub validator_count: usize,
@@ -51,6 +53,26 @@ pub struct LatencyReport {
     pub max: f64,
     pub worst_member_p99: f64,
     pub worst_member: Option<MemberIndex>,
+}
+
+/// The transfers that the clients' congestion windows admitted, with the latency from admission.
+#[derive(Debug, Serialize)]
+pub struct AdmissionReport {
+    pub admitted_count: u64,
+    /// Transfers that were never admitted, so that nothing was signed or sent for them.
+    pub excess_count: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+}
+
+/// The lower half of the debtors by submitted transfers.
+#[derive(Debug, Serialize)]
+pub struct SmallMemberReport {
+    pub member_count: usize,
+    pub submitted_count: u64,
+    pub certified_count: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
 }
 
 #[derive(Debug, Serialize)]
@@ -92,6 +114,8 @@ impl Report {
             certified_per_second: round_figure(load.compute_certified_rate()),
             min_certified_per_second: round_figure(load.compute_min_certified_rate()),
             latency_ms: LatencyReport::new(load),
+            admission: AdmissionReport::new(load),
+            small_members: SmallMemberReport::new(load),
             attacker: record.rounds.as_ref().map(|log| score_attacker(log, setup.silenced_count)),
             violations: findings.violations.into_messages(),
             validator_count: setup.validator_count,
@@ -122,8 +146,8 @@ impl LatencyReport {
     fn new(load: &LoadSummary) -> Self {
         let [p50, p99, p999, max] =
             [0.5, 0.99, 0.999, 1.0].map(|quantile| load.latencies.get_quantile_ms(quantile));
-        let worst = (load.latencies_by_debtor.iter())
-            .map(|(debtor, latencies)| (*debtor, latencies.get_quantile_ms(0.99)))
+        let worst = (load.debtors.iter())
+            .map(|(debtor, summary)| (*debtor, summary.latencies.get_quantile_ms(0.99)))
             .max_by(|left, right| left.1.total_cmp(&right.1));
         // A member's histogram has wider buckets than the overall one.
         let worst_member_p99 = worst.map_or(0.0, |(_, p99)| p99.min(max));
@@ -134,6 +158,32 @@ impl LatencyReport {
             max,
             worst_member_p99,
             worst_member: worst.map(|(debtor, _)| debtor),
+        }
+    }
+}
+
+impl AdmissionReport {
+    fn new(load: &LoadSummary) -> Self {
+        let latencies = &load.admitted_latencies;
+        Self {
+            admitted_count: latencies.get_count(),
+            excess_count: load.latencies.get_count() - latencies.get_count(),
+            p50_ms: latencies.get_quantile_ms(0.5),
+            p99_ms: latencies.get_quantile_ms(0.99),
+        }
+    }
+}
+
+impl SmallMemberReport {
+    fn new(load: &LoadSummary) -> Self {
+        let (member_count, summary) = load.merge_small_debtors();
+        let submitted_count = summary.latencies.get_count();
+        Self {
+            member_count,
+            submitted_count,
+            certified_count: submitted_count - summary.unanswered_count,
+            p50_ms: summary.latencies.get_quantile_ms(0.5),
+            p99_ms: summary.latencies.get_quantile_ms(0.99),
         }
     }
 }

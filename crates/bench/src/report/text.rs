@@ -6,7 +6,7 @@ use std::{
 };
 
 use super::{
-    LatencyReport, Report,
+    AdmissionReport, LatencyReport, Report, SmallMemberReport,
     resources::{CpuReport, ResourceReport},
 };
 use crate::leak::{AttackerReport, Score};
@@ -37,6 +37,10 @@ impl Display for Report {
             self.certified_per_second, self.min_certified_per_second
         )?;
         writeln!(out, "latency     {}", self.latency_ms)?;
+        if self.late_count > 0 {
+            writeln!(out, "admission   {}", self.admission)?;
+            writeln!(out, "small banks {}", self.small_members)?;
+        }
         writeln!(out, "clients     {}", join_pairs(&self.clients))?;
         if !self.reads.counters.is_empty() {
             let (counters, p99_ms) = (join_pairs(&self.reads.counters), self.reads.lookup_p99_ms);
@@ -66,6 +70,26 @@ impl Display for LatencyReport {
         write!(
             out,
             "p50 {p50} ms, p99 {p99}, p99.9 {p999}, max {max}; worst member's p99 {worst_member_p99}"
+        )
+    }
+}
+
+impl Display for AdmissionReport {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let Self { admitted_count, excess_count, p50_ms, p99_ms } = self;
+        write!(
+            out,
+            "{admitted_count} admitted, {excess_count} not; from admission p50 {p50_ms} ms, p99 {p99_ms}"
+        )
+    }
+}
+
+impl Display for SmallMemberReport {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let Self { member_count, submitted_count, certified_count, p50_ms, p99_ms } = self;
+        write!(
+            out,
+            "{member_count} members, {certified_count} of {submitted_count} certified; p50 {p50_ms} ms, p99 {p99_ms}"
         )
     }
 }

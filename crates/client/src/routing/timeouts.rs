@@ -59,6 +59,10 @@ struct Deadline {
 }
 
 impl Deadline {
+    fn new(block_count: u64, min_ms: u64, min_percent: u64, max_ms: u64) -> Self {
+        Self { block_count, min_ms, min_percent, max_ms, mean_ms: None, stretch_limit_ms: u64::MAX }
+    }
+
     fn record_sample(&mut self, elapsed_ms: u64) {
         let sample_ms = elapsed_ms.min(MAX_STRETCH_FACTOR * self.max_ms / MEAN_MULTIPLIER);
         self.mean_ms =
@@ -89,30 +93,24 @@ impl Timeouts {
             round_ms,
             timely_attempt_at_ms: 0,
             available_attempt_at_ms: 0,
-            dissemination: Deadline {
-                block_count: 3,
-                min_percent: 250,
-                min_ms: 2 * round_ms + 2 * round_trip_ms + HEARTBEAT_MS,
-                max_ms: (4 * round_ms + 2 * round_trip_ms).max(500),
-                mean_ms: None,
-                stretch_limit_ms: u64::MAX,
-            },
-            availability: Deadline {
-                block_count: 4,
-                min_percent: 170,
-                min_ms: 3 * round_ms + 2 * round_trip_ms + HEARTBEAT_MS,
-                max_ms: (6 * round_ms + 2 * round_trip_ms).max(750),
-                mean_ms: None,
-                stretch_limit_ms: u64::MAX,
-            },
-            receipt: Deadline {
-                block_count: 7,
-                min_percent: 130,
-                min_ms: 6 * round_ms + round_trip_ms + HEARTBEAT_MS,
-                max_ms: (12 * round_ms + round_trip_ms).max(1500),
-                mean_ms: None,
-                stretch_limit_ms: u64::MAX,
-            },
+            dissemination: Deadline::new(
+                3,
+                2 * round_ms + 2 * round_trip_ms + HEARTBEAT_MS,
+                250,
+                (4 * round_ms + 2 * round_trip_ms).max(500),
+            ),
+            availability: Deadline::new(
+                4,
+                3 * round_ms + 2 * round_trip_ms + HEARTBEAT_MS,
+                170,
+                (6 * round_ms + 2 * round_trip_ms).max(750),
+            ),
+            receipt: Deadline::new(
+                7,
+                6 * round_ms + round_trip_ms + HEARTBEAT_MS,
+                130,
+                (12 * round_ms + round_trip_ms).max(1500),
+            ),
         }
     }
 

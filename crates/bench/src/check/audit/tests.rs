@@ -38,7 +38,7 @@ fn build_history() -> History {
         balances[0][0] -= amount;
         balances[usize::from(creditor)][0] += amount;
         let verdict = Verdict::Certified(outcome);
-        answers.push(Answer { answered_at_us: 0, height: 1, position, verdict });
+        answers.push(Answer { height: 1, position, verdict, ..Answer::UNKNOWN });
     }
     let header = Header {
         height: 1,
