@@ -5,7 +5,9 @@ use std::{
     sync::Arc,
 };
 
-use pelham_types::{Bundle, EncodedBundle, Height, MemberIndex, REPEAT_WINDOW_ROUNDS, Round};
+use pelham_types::{
+    Bundle, Digest, EncodedBundle, Height, MemberIndex, REPEAT_WINDOW_ROUNDS, Round,
+};
 
 #[derive(Default)]
 struct DebtorQueue {
@@ -68,15 +70,25 @@ impl BundleQueue {
     /// Drops the bundles that may have an old ID in `round`, for which peers would suspend this
     /// validator. Their clients resubmit them.
     pub fn drop_stale_bundles(&mut self, round: Round) {
+        let min_height = round.saturating_sub(REPEAT_WINDOW_ROUNDS);
+        self.drop_bundles(|_, checked_height| checked_height < min_height);
+    }
+
+    /// Drops the bundle with `digest`, if it is still queued.
+    pub fn withdraw_bundle(&mut self, digest: &Digest) {
+        self.drop_bundles(|encoded, _| encoded.digest == *digest);
+    }
+
+    fn drop_bundles(&mut self, should_drop: impl Fn(&EncodedBundle, Height) -> bool) {
         self.rotation.retain(|debtor| {
             let queue = self.debtors.entry(*debtor).or_default();
             queue.bundles.retain(|(encoded, checked_height)| {
-                let is_stale = *checked_height < round.saturating_sub(REPEAT_WINDOW_ROUNDS);
-                if is_stale {
+                let is_dropped = should_drop(encoded, *checked_height);
+                if is_dropped {
                     queue.weight -= encoded.bundle.get_weight();
                     self.total_weight -= encoded.bundle.get_weight();
                 }
-                !is_stale
+                !is_dropped
             });
             !queue.bundles.is_empty()
         });

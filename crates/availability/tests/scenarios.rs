@@ -178,6 +178,18 @@ fn full_queue_refuses_the_heavy_debtor_but_serves_a_small_one() {
 }
 
 #[test]
+fn withdrawn_bundle_frees_its_weight_and_is_not_sealed() {
+    let scenario = Scenario::new();
+    let mut queue = BundleQueue::new(600);
+    let [withdrawn, kept] = [256, 184].map(|count| Arc::new(scenario.build_bundle(1, count)));
+    assert!(queue.push(withdrawn.clone(), 0) && queue.push(kept.clone(), 0));
+    assert!(!queue.has_capacity(1, 400));
+    queue.withdraw_bundle(&withdrawn.digest);
+    assert!(queue.has_capacity(1, 400));
+    assert_eq!(Vec::from_iter(queue.take_batch().iter().map(|x| x.digest)), [kept.digest]);
+}
+
+#[test]
 fn old_id_suspends_the_author_for_ten_seconds() {
     let mut scenario = Scenario::new();
     scenario.availability.advance_round(3);

@@ -33,7 +33,7 @@ use parking_lot::Mutex;
 use pelham_bulk::Bulk;
 use pelham_store::{Store, StoreError};
 use pelham_types::{
-    BatchId, Bundle, EncodedBundle, Height, MemberIndex, Network, OPERATOR,
+    BatchId, Bundle, Digest, EncodedBundle, Height, MemberIndex, Network, OPERATOR,
     client_protocol::Refusal,
 };
 use tokio::{sync::watch, time::Instant};
@@ -55,6 +55,8 @@ pub trait BundleSink: Send + Sync {
         bundle: Arc<EncodedBundle>,
         checked_height: Height,
     ) -> Result<(), Refusal>;
+    /// Drops the bundle with `digest` if it is still queued, because another copy has succeeded.
+    fn withdraw_bundle(&self, digest: &Digest);
     /// Returns whether the validator has caught up, so that it may answer clients.
     fn is_ready(&self) -> bool;
 }
@@ -92,7 +94,7 @@ impl Gateway {
         store.set_certified_listener(Box::new(move |height| _ = listener_sender.send(height)));
         height_sender.send_modify(|height| *height = store.get_certified_height());
 
-        let waiters = Arc::new(Mutex::new(Waiters::default()));
+        let waiters = Arc::new(Mutex::new(Waiters::new(Arc::clone(&sink))));
         let load = Arc::new(Mutex::new(LoadMeter::new(network.bounds.validator_count)));
         let (listener_waiters, listener_load) = (Arc::clone(&waiters), Arc::clone(&load));
         store.set_batch_listener(Box::new(move |batch| {

@@ -4,7 +4,8 @@
 //! is therefore found either in the index or in a block that is certified later.
 //!
 //! A bundle with any certified id is never queued: a repeated id can cost every validator a disk
-//! read, and peers suspend the author of an old one.
+//! read, and peers suspend the author of an old one. Neither is a bundle that is available in
+//! another batch, because its copy would only lengthen the backlog that has made it late.
 
 use std::{sync::Arc, time::Duration};
 
@@ -125,7 +126,7 @@ impl Gateway {
         if self.count_executed(encoded.bundle.debtor, &ids)? > 0 {
             return Ok(Admission::Executed(digest));
         }
-        if self.waiters.lock().is_queued(&digest) {
+        if self.waiters.lock().has_pending_copy(&digest, checked_height) {
             return Ok(Admission::Waiting);
         }
         if let Err(refusal) = self.sink.submit_bundle(Arc::clone(&encoded), checked_height) {

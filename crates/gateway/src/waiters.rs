@@ -2,10 +2,13 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use pelham_types::{BatchId, Digest, HashedBatch, TransferId, client_protocol::ServerMessage};
+use pelham_types::{
+    BatchId, Digest, HashedBatch, Height, TransferId, client_protocol::ServerMessage,
+};
 use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
 use crate::{
+    BundleSink,
     progress::{ProgressTracker, Stage},
     session::Requester,
 };
@@ -15,8 +18,8 @@ const WAITER_LIFETIME: Duration = Duration::from_secs(30);
 /// The time for which a second `Submit` of a queued bundle does not queue it again.
 const REQUEUE_DELAY: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
 pub(crate) struct Waiters {
+    sink: Arc<dyn BundleSink>,
     bundles: HashMap<Digest, AwaitedBundle>,
     progress: ProgressTracker,
 }
@@ -37,6 +40,10 @@ pub(crate) struct Waiter {
 }
 
 impl Waiters {
+    pub fn new(sink: Arc<dyn BundleSink>) -> Self {
+        Self { sink, bundles: HashMap::new(), progress: ProgressTracker::default() }
+    }
+
     pub fn get_bundle_count(&self) -> usize {
         self.bundles.len()
     }
@@ -61,16 +68,24 @@ impl Waiters {
         Some(waiter)
     }
 
+    /// Removes a bundle that has been executed, also from the queue.
     pub fn remove_bundle(&mut self, digest: &Digest) -> Option<AwaitedBundle> {
-        self.bundles.remove(digest)
+        let bundle = self.bundles.remove(digest)?;
+        if bundle.queued_at.is_some() {
+            self.sink.withdraw_bundle(digest);
+        }
+        Some(bundle)
     }
 
     pub fn is_awaited(&self, digest: &Digest) -> bool {
         self.bundles.contains_key(digest)
     }
 
-    pub fn is_queued(&self, digest: &Digest) -> bool {
+    /// Returns whether a copy of a bundle that has no entry up to `height` would be redundant,
+    /// because this gateway has just queued one or another is available.
+    pub fn has_pending_copy(&self, digest: &Digest, height: Height) -> bool {
         self.bundles.get(digest).is_some_and(AwaitedBundle::is_queued)
+            || self.progress.is_includable(digest, height)
     }
 
     pub fn record_queuing(&mut self, digest: &Digest) {
@@ -93,13 +108,15 @@ impl Waiters {
 
     /// Reports to their waiters that another validator's `batch` has the bundles.
     pub fn record_stored_batch(&mut self, batch: &HashedBatch) {
-        let report = |digest: &Digest, stage| report_stage(&self.bundles, digest, stage);
+        let report =
+            |digest: &Digest, stage| report_stage(&self.bundles, &*self.sink, digest, stage);
         self.progress.record_stored(batch.id, &batch.bundle_digests, report);
     }
 
     /// Reports to the waiters of its bundles that batch `id` has q READYs.
     pub fn record_proposable_batch(&mut self, id: BatchId) {
-        let report = |digest: &Digest, stage| report_stage(&self.bundles, digest, stage);
+        let report =
+            |digest: &Digest, stage| report_stage(&self.bundles, &*self.sink, digest, stage);
         self.progress.record_proposable(id, report);
     }
 
@@ -114,8 +131,19 @@ impl Waiters {
     }
 }
 
-fn report_stage(bundles: &HashMap<Digest, AwaitedBundle>, digest: &Digest, stage: Stage) {
-    for waiter in bundles.get(digest).into_iter().flat_map(|bundle| &bundle.waiters) {
+/// Also withdraws this gateway's copy once another is available. A copy that is only disseminated
+/// is not enough, because its author may withhold it from the other validators.
+fn report_stage(
+    bundles: &HashMap<Digest, AwaitedBundle>,
+    sink: &dyn BundleSink,
+    digest: &Digest,
+    stage: Stage,
+) {
+    let Some(bundle) = bundles.get(digest) else { return };
+    if stage == Stage::Available && bundle.queued_at.is_some() {
+        sink.withdraw_bundle(digest);
+    }
+    for waiter in &bundle.waiters {
         waiter.requester.send_message(&stage.to_message());
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pelham_gateway::BundleSink;
-use pelham_types::{EncodedBundle, Height, MemberIndex, client_protocol::Refusal};
+use pelham_types::{Digest, EncodedBundle, Height, MemberIndex, client_protocol::Refusal};
 use pelham_validator::BundleQueue;
 
 use crate::{inbox::Inbox, status::StatusBoard};
@@ -46,6 +46,10 @@ impl BundleSink for QueueSink {
             self.inbox.wake_frame_thread();
         }
         Ok(())
+    }
+
+    fn withdraw_bundle(&self, digest: &Digest) {
+        self.queue.lock().withdraw_bundle(digest);
     }
 
     fn is_ready(&self) -> bool {

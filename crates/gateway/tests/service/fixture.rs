@@ -19,7 +19,7 @@ use pelham_store::{
     testing::{TestBundle, TestChain, TestValidator},
 };
 use pelham_types::{
-    EncodedBundle, Height, MemberIndex, MemberSet, Network,
+    Digest, EncodedBundle, Height, MemberIndex, MemberSet, Network,
     client_protocol::{BlockEntries, ClientRequest, MAX_MESSAGE_BYTES, Refusal, ServerMessage},
     wire,
 };
@@ -66,6 +66,10 @@ impl BundleSink for RecordingSink {
     fn submit_bundle(&self, bundle: Arc<EncodedBundle>, _: Height) -> Result<(), Refusal> {
         self.bundles.lock().push(bundle);
         Ok(())
+    }
+
+    fn withdraw_bundle(&self, digest: &Digest) {
+        self.bundles.lock().retain(|bundle| bundle.digest != *digest);
     }
 
     fn is_ready(&self) -> bool {

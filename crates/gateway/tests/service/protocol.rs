@@ -122,6 +122,43 @@ async fn await_reports_each_stage_and_gets_outcomes_only_with_a_certificate() {
 }
 
 #[tokio::test]
+async fn bundle_that_is_available_elsewhere_is_withdrawn_or_not_queued() {
+    let fixture = Fixture::start().await;
+    let [filler, early, late] = [3, 2, 2].map(|debtor| fixture.generate_bundle(debtor, 4));
+    let mut client = fixture.connect_raw(2).await;
+    client.send_request(build_submit(&early)).await;
+    wait_until(|| fixture.gateway.get_metrics().accepted_bundle_count == 1).await;
+    fixture.chain.lock().add_block(vec![vec![filler], vec![early, late.clone()]]);
+    fixture.validator.lock().execute_heights(&fixture.chain.lock(), 1..=1, true).unwrap();
+    assert_eq!(client.read_message().await, ServerMessage::Disseminated);
+    assert_eq!(fixture.sink.bundles.lock().len(), 1, "the other author may withhold its batch");
+
+    let batch_ids = fixture.chain.lock().get_block(1).block.batches.clone();
+    fixture.gateway.record_proposable_batches(&batch_ids);
+    assert_eq!(client.read_message().await, ServerMessage::Available);
+    assert_eq!(client.exchange_request(build_submit(&late)).await, ServerMessage::Available);
+    wait_until(|| fixture.gateway.get_metrics().repeated_bundle_count == 1).await;
+    assert!(fixture.sink.bundles.lock().is_empty());
+
+    fixture.certify_block(Vec::new());
+    for _ in 0..2 {
+        assert_eq!(read_outcomes(&fixture, &mut client).await.0, 1);
+    }
+}
+
+#[tokio::test]
+async fn queued_bundle_is_withdrawn_when_another_copy_is_certified() {
+    let fixture = Fixture::start().await;
+    let [filler, bundle] = [3, 2].map(|debtor| fixture.generate_bundle(debtor, 4));
+    let mut client = fixture.connect_raw(2).await;
+    client.send_request(build_submit(&bundle)).await;
+    wait_until(|| fixture.gateway.get_metrics().accepted_bundle_count == 1).await;
+    fixture.chain.lock().add_block(vec![vec![filler], vec![bundle]]);
+    fixture.certify_block(Vec::new());
+    wait_until(|| fixture.sink.bundles.lock().is_empty()).await;
+}
+
+#[tokio::test]
 async fn invalid_bundles_never_reach_the_sink() {
     let fixture = Fixture::start().await;
     let valid = fixture.generate_bundle(2, 3);
