@@ -33,6 +33,8 @@ pub(crate) struct ExecutionQueue {
     /// The executor's branch of prepared blocks, from the height after `dispatched_height`.
     prepared: VecDeque<BlockId>,
     preparation_counts: BTreeMap<Height, u8>,
+    /// The heights of the blocks without batches, from about `executed_height` on. Ascending.
+    empty_heights: VecDeque<Height>,
     pub dispatched_height: Height,
     pub executed_height: Height,
     /// The highest queued or executed block that includes a batch.
@@ -47,6 +49,7 @@ impl ExecutionQueue {
             checked_count: 0,
             prepared: VecDeque::new(),
             preparation_counts: BTreeMap::new(),
+            empty_heights: VecDeque::new(),
             dispatched_height: executed_height,
             executed_height,
             last_nonempty_height: 0,
@@ -70,10 +73,18 @@ impl ExecutionQueue {
     }
 
     pub fn push(&mut self, block: Arc<FullBlock>) {
-        if !block.batches.is_empty() {
+        self.empty_heights.retain(|&height| height > self.executed_height);
+        if block.batches.is_empty() {
+            self.empty_heights.push_back(block.block.round);
+        } else {
             self.last_nonempty_height = block.block.round;
         }
         self.blocks.push_back(block);
+    }
+
+    /// Returns the number of unexecuted blocks that have no batches.
+    pub fn count_empty_blocks(&self) -> u64 {
+        self.empty_heights.iter().filter(|&&height| height > self.executed_height).count() as u64
     }
 
     /// Appends a task for each leading block whose batches are all stored.

@@ -15,6 +15,10 @@ use crate::{Now, Phase, Transmission, log::Record, outbox::Outbox};
 const EAGER_VERIFICATION_BUNDLES: usize = 64;
 /// A validator whose execution is further behind seals no batch, so its gateway refuses load.
 const MAX_SEALING_LAG_BLOCKS: u64 = 6;
+/// The most empty blocks that do not count as lag. Blocks are empty while no validator seals, so
+/// counting them would delay the next batches until the executor is idle. The total lag stays
+/// below `REPEAT_WINDOW_ROUNDS`, beyond which queued bundles are dropped.
+const MAX_IGNORED_EMPTY_BLOCKS: u64 = 18;
 
 impl Validator {
     /// Broadcasts a frame if a consensus step has messages, if other messages have waited for the
@@ -164,8 +168,9 @@ impl Validator {
     }
 
     fn can_seal(&self) -> bool {
+        let empty_block_count = self.execution.count_empty_blocks().min(MAX_IGNORED_EMPTY_BLOCKS);
         self.availability.can_seal(self.sealable_round)
-            && self.get_execution_lag() <= MAX_SEALING_LAG_BLOCKS
+            && self.get_execution_lag() <= MAX_SEALING_LAG_BLOCKS + empty_block_count
             && !self.bundle_queue.lock().is_empty()
     }
 
