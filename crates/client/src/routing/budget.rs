@@ -57,8 +57,13 @@ impl CopyBudget {
 
     pub fn refund_weight(&mut self, weight: u32) {
         if self.now_ms >= self.congested_until_ms {
-            self.debt_weight = self.debt_weight.saturating_sub(weight.into());
+            self.cancel_charge(weight);
         }
+    }
+
+    /// Cancels the charge for a copy that its gateway refused.
+    pub fn cancel_charge(&mut self, weight: u32) {
+        self.debt_weight = self.debt_weight.saturating_sub(weight.into());
     }
 
     /// Records a refusal, or that receipts are slow on average.

@@ -96,6 +96,11 @@ impl Router {
         }
     }
 
+    /// Returns the oldest bundle for which no gateway has had room yet.
+    pub fn find_unsent_bundle(&self) -> Option<BundleId> {
+        self.routes.values().find(|route| !route.has_started).map(|route| route.id)
+    }
+
     /// Starts routing a bundle. It replaces an unfinished bundle with the same `id`.
     pub fn handle_bundle(&mut self, id: BundleId, weight: u32) {
         self.statistics.bundle_count += 1;
@@ -223,9 +228,11 @@ impl Router {
         // The queue empties once a round, and loaded rounds are longer than configured.
         let pause_ms = retry_after_ms.max(self.timeouts.get_mean_dissemination_ms());
         self.pool[gateway].handle_refusal(now_ms, pause_ms);
-        if let Some(route) = self.routes.get_mut(&id)
-            && route.record_refusal(gateway)
-        {
+        let Some(route) = self.routes.get_mut(&id) else { return };
+        if route.take_charge(gateway) {
+            self.budget.cancel_charge(route.weight);
+        }
+        if route.record_refusal(gateway) {
             route.retry_at_ms = now_ms + self.timeouts.get_backoff_ms(route.refusal_count);
         }
     }
@@ -344,6 +351,7 @@ impl Router {
                 return false;
             }
             route.hedge_weight += route.weight;
+            route.charged_carriers.insert(gateway);
         }
         route.start_attempt(self.now_ms, self.pool.get_height());
         self.submit_bundle(route, gateway, reason);

@@ -211,6 +211,9 @@ impl Driver {
         let now_ms = self.get_time_ms();
         let oldest_age_ms = self.bundles.values().next().map_or(0, PendingBundle::get_age_ms);
         self.window.advance_time(now_ms, oldest_age_ms);
+        if let Some(id) = self.router.find_unsent_bundle() {
+            self.window.record_unsent_bundle(now_ms, self.bundles[&id].get_age_ms());
+        }
         if self.window.is_limiting() {
             self.router.handle_congestion(now_ms);
         }

@@ -96,7 +96,7 @@ impl CongestionWindow {
         let is_overdue = oldest_age_ms > self.target_ms;
         if oldest_age_ms > self.target_ms * 4 / 3 && now_ms > self.timely_at_ms + self.target_ms / 2
         {
-            self.limit_weight = (self.pending_weight as f64).clamp(MIN_WEIGHT, self.limit_weight);
+            self.close_unused_part();
         }
         if is_overdue || self.is_limiting() {
             self.congested_at_ms = Some(now_ms);
@@ -104,6 +104,19 @@ impl CongestionWindow {
         {
             self.limit_weight = self.limit_weight.max(INITIAL_WEIGHT);
         }
+    }
+
+    /// Closes the unused part of the window if no gateway has had room for a bundle for a third of
+    /// the target. After a sudden overload that happens well before any receipt is late.
+    pub fn record_unsent_bundle(&mut self, now_ms: u64, age_ms: u64) {
+        if age_ms > self.target_ms / 3 {
+            self.close_unused_part();
+            self.congested_at_ms = Some(now_ms);
+        }
+    }
+
+    fn close_unused_part(&mut self) {
+        self.limit_weight = (self.pending_weight as f64).clamp(MIN_WEIGHT, self.limit_weight);
     }
 }
 
@@ -171,6 +184,17 @@ mod tests {
         let (answered, max_latency_ms) = run_clients(&[62_000, 500], 1_000_000, 3 * 250);
         assert_eq!(answered, [62_000, 500]);
         assert!(max_latency_ms <= 3 * 250 + 2 * STEP_MS);
+    }
+
+    #[test]
+    fn bundle_that_no_gateway_accepts_closes_the_window_before_any_receipt_is_late() {
+        let mut window = CongestionWindow::new(Timing { round_trip_ms: 1, tick_ms: 25 });
+        window.add_bundle(5000, 5000);
+        window.record_unsent_bundle(500, 500);
+        assert_eq!(window.limit_weight, INITIAL_WEIGHT);
+        window.record_unsent_bundle(520, 520);
+        assert!(window.is_limiting());
+        assert_eq!(window.limit_weight, 5000.0);
     }
 
     #[test]

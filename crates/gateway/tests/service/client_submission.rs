@@ -106,6 +106,30 @@ async fn refused_bundle_is_resubmitted() {
 }
 
 #[tokio::test]
+async fn try_submit_fails_while_all_gateways_are_overloaded_and_then_recovers() {
+    let fixture = Fixture::start().await;
+    fixture.start_certifying();
+    *fixture.sink.refusal.lock() = Some(Refusal::Overloaded { retry_after_ms: 30 });
+    let client = fixture.create_client(2);
+    let build_transfer = || Transfer::new(3, EUR, 1).with_payload(vec![0; MAX_PAYLOAD_BYTES]);
+    let mut pending_results = Vec::new();
+    let error = loop {
+        match client.try_submit(build_transfer()) {
+            Ok(pending) => pending_results.push(pending),
+            Err(error) => break error,
+        }
+        assert!(pending_results.len() < 1000, "the congestion window did not close");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    };
+    assert_eq!(error, SubmitError::Overloaded);
+    *fixture.sink.refusal.lock() = None;
+    for pending in pending_results {
+        assert!(matches!(pending.await, TransferResult::Certified(_)));
+    }
+    wait_until(|| client.try_submit(build_transfer()).is_ok()).await;
+}
+
+#[tokio::test]
 async fn invalid_input_is_refused_locally() {
     let fixture = Fixture::start().await;
     let client = fixture.create_client(2);
