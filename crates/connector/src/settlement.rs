@@ -75,10 +75,24 @@ pub(crate) async fn settle_transfers(
     client: &Client,
     transfers: Vec<Transfer>,
 ) -> Vec<TransferResult> {
+    collect_results(start_transfers(client, transfers).await).await
+}
+
+/// Calls [`start_transfer`] for each of `transfers` in turn.
+pub(crate) async fn start_transfers(
+    client: &Client,
+    transfers: Vec<Transfer>,
+) -> Vec<impl Future<Output = TransferResult> + use<>> {
     let mut pending_results = Vec::with_capacity(transfers.len());
     for transfer in transfers {
         pending_results.push(start_transfer(client, transfer).await);
     }
+    pending_results
+}
+
+pub(crate) async fn collect_results(
+    pending_results: Vec<impl Future<Output = TransferResult>>,
+) -> Vec<TransferResult> {
     let mut results = Vec::with_capacity(pending_results.len());
     for pending in pending_results {
         results.push(pending.await);

@@ -1,6 +1,14 @@
 //! Bounds on the memory that requests hold. What exceeds a bound gets 429 and is never queued.
+//! So does a submission while the client's congestion window stalls an earlier one.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use axum::{
     body::{Body, HttpBody},
@@ -24,6 +32,8 @@ const MAX_BODY_BYTES: usize = pelham_iso20022::MAX_MESSAGE_BYTES;
 const MAX_PENDING_BODY_BYTES: usize = 256 * 1024 * 1024;
 /// Each holds up to one block or one page of payloads.
 const MAX_BULK_READ_COUNT: usize = 64;
+/// The wait for the client's congestion window from which a request is stalled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -33,6 +43,7 @@ pub(super) struct Admission {
     transfers: Arc<Semaphore>,
     bulk_reads: Arc<Semaphore>,
     max_pending_transfers: u32,
+    stalled_request_count: AtomicUsize,
 }
 
 impl Admission {
@@ -42,6 +53,7 @@ impl Admission {
             transfers: Arc::new(Semaphore::new(max_pending_transfers as usize)),
             bulk_reads: Arc::new(Semaphore::new(MAX_BULK_READ_COUNT)),
             max_pending_transfers,
+            stalled_request_count: AtomicUsize::new(0),
         }
     }
 
@@ -52,6 +64,9 @@ impl Admission {
         transfers: &[Transfer],
         body_permit: OwnedSemaphorePermit,
     ) -> Result<[OwnedSemaphorePermit; 3], ApiError> {
+        if self.stalled_request_count.load(Ordering::Relaxed) > 0 {
+            return Err(ApiError::from_overload("transfers that wait for the network"));
+        }
         let count = transfers.len().min(self.max_pending_transfers as usize);
         let payload_bytes: usize = transfers.iter().map(|transfer| transfer.payload.len()).sum();
         let excess_bytes = payload_bytes.saturating_sub(body_permit.num_permits());
@@ -60,6 +75,18 @@ impl Admission {
             acquire_permits(&self.body_bytes, excess_bytes, "pending request bytes")?,
             body_permit,
         ])
+    }
+
+    /// Awaits `submission`, and refuses new transfers while it is stalled. Must not be cancelled.
+    pub(super) async fn watch_submission<T>(&self, submission: impl Future<Output = T>) -> T {
+        let mut submission = pin!(submission);
+        if let Ok(output) = timeout(STALL_TIMEOUT, &mut submission).await {
+            return output;
+        }
+        self.stalled_request_count.fetch_add(1, Ordering::Relaxed);
+        let output = submission.await;
+        self.stalled_request_count.fetch_sub(1, Ordering::Relaxed);
+        output
     }
 
     pub(super) fn reserve_bulk_read(&self) -> Result<OwnedSemaphorePermit, ApiError> {
@@ -124,4 +151,28 @@ fn build_size_error() -> ApiError {
     let message =
         format!("the body exceeds {MAX_BODY_BYTES} bytes; split it into several requests");
     ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn transfers_are_refused_only_while_an_earlier_submission_is_stalled() {
+        let admission = Admission::new(DEFAULT_MAX_PENDING_TRANSFERS);
+        let probe_admission = async |delay| {
+            sleep(delay).await;
+            let body_permit = acquire_permits(&admission.body_bytes, 0, "bytes").ok().unwrap();
+            admission.reserve_transfers(&[], body_permit).is_ok()
+        };
+        let ((), is_admitted_before, is_admitted_during, is_admitted_after) = tokio::join!(
+            admission.watch_submission(sleep(2 * STALL_TIMEOUT)),
+            probe_admission(STALL_TIMEOUT / 2),
+            probe_admission(STALL_TIMEOUT * 3 / 2),
+            probe_admission(STALL_TIMEOUT * 5 / 2),
+        );
+        assert!(is_admitted_before && !is_admitted_during && is_admitted_after);
+    }
 }

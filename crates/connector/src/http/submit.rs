@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     message::{Delivery, PreparedMessage, render_report},
-    settlement::{build_transfer, check_reference, settle_transfers},
+    settlement::{build_transfer, check_reference, collect_results, start_transfers},
 };
 
 const MAX_BATCH_TRANSFERS: usize = 10_000;
@@ -179,16 +179,17 @@ pub(super) async fn submit_message(
 /// Settles `transfers` in a task of their own, so that a caller's disconnection neither submits
 /// half of them nor releases their capacity while they are pending.
 async fn settle_admitted(
-    service: &Service,
+    service: &Arc<Service>,
     transfers: Vec<Transfer>,
     body_permit: OwnedSemaphorePermit,
 ) -> Result<Vec<TransferResult>, ApiError> {
     let transfer_count = transfers.len();
     let permits = service.admission.reserve_transfers(&transfers, body_permit)?;
-    let client = service.client.clone();
+    let service = Arc::clone(service);
     let task = tokio::spawn(async move {
         let _permits = permits;
-        settle_transfers(&client, transfers).await
+        let submission = start_transfers(&service.client, transfers);
+        collect_results(service.admission.watch_submission(submission).await).await
     });
     Ok(task.await.unwrap_or_else(|_| vec![TransferResult::Unknown; transfer_count]))
 }
