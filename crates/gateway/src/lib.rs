@@ -33,7 +33,7 @@ use parking_lot::Mutex;
 use pelham_bulk::Bulk;
 use pelham_store::{Store, StoreError};
 use pelham_types::{
-    BatchId, Bundle, Digest, EncodedBundle, Height, MemberIndex, Network, OPERATOR,
+    BatchId, Digest, EncodedBundle, Height, MemberIndex, Network, OPERATOR,
     client_protocol::Refusal,
 };
 use tokio::{sync::watch, time::Instant};
@@ -103,8 +103,7 @@ impl Gateway {
                 listener_waiters.lock().record_own_batch(batch);
             } else {
                 listener_waiters.lock().record_stored_batch(batch);
-                let weight = batch.batch.bundles.iter().map(Bundle::get_weight).sum();
-                listener_load.lock().record_peer_batch(weight);
+                listener_load.lock().record_peer_batch(batch.batch.get_weight());
             }
         }));
 

@@ -8,7 +8,7 @@
 //! Completed bundles repay a fifth of their weight, which bounds the sustained overhead. A hedge is
 //! refunded if no earlier copy reached the block, because it then replaced a copy instead of
 //! adding one. A stall completes nothing, and congestion suspends both kinds of repayment, so in
-//! either case copies stop except for a trickle.
+//! either case copies stop except for a trickle. A hedge that its gateway refuses is always refunded.
 
 /// A completed bundle repays its weight divided by this.
 const REPAYMENT_DIVISOR: u32 = 5;

@@ -80,8 +80,9 @@ pub(super) async fn run_driver(
                 events.try_recv().into_iter().for_each(|event| _ = driver.handle_event(event));
             }
             driver.expire_bundles();
-            driver.update_admission();
             driver.apply_actions();
+            // A bundle counts as unsent only after the router has tried to send it.
+            driver.update_admission();
         }
     }
 }
@@ -142,8 +143,10 @@ impl Driver {
             }
             GatewayEvent::PartlyExecuted(id) => {
                 if let Some(bundle) = self.bundles.get_mut(&id)
+                    && let old_weight = bundle.weight
                     && bundle.sign_unanswered(&self.endpoint)
                 {
+                    self.window.remove_weight(old_weight - bundle.weight);
                     self.router.handle_bundle(id, bundle.weight);
                     return true;
                 }
@@ -202,7 +205,7 @@ impl Driver {
     /// Frees the bundle's memory. Its unanswered transfers get the result `Unknown`.
     fn remove_bundle(&mut self, id: BundleId) {
         if let Some(bundle) = self.bundles.remove(&id) {
-            self.window.remove_bundle(bundle.weight);
+            self.window.remove_weight(bundle.weight);
             self.admission.release_bytes(bundle.reserved_bytes);
         }
     }

@@ -74,7 +74,7 @@ impl CongestionWindow {
         self.pending_weight += u64::from(weight);
     }
 
-    pub fn remove_bundle(&mut self, weight: u32) {
+    pub fn remove_weight(&mut self, weight: u32) {
         self.pending_weight -= u64::from(weight);
     }
 
@@ -144,7 +144,7 @@ mod tests {
                 bundles.pop_front_if(|bundle| bundle.3 <= now_ms)
             {
                 windows[client].record_receipt(now_ms, weight, now_ms - sent_at_ms);
-                windows[client].remove_bundle(weight);
+                windows[client].remove_weight(weight);
                 if now_ms >= DURATION_MS / 2 {
                     answered[client] += u64::from(weight);
                     max_latency_ms = max_latency_ms.max(now_ms - sent_at_ms);
@@ -206,7 +206,7 @@ mod tests {
         window.advance_time(2500, 2500);
         assert!(window.is_limiting());
         assert_eq!(window.get_limit_bytes(), 5000 * INITIAL_BYTES_PER_WEIGHT as usize);
-        window.remove_bundle(5000);
+        window.remove_weight(5000);
         window.advance_time(2501 + RECOVERY_MS, 0);
         assert_eq!(window.limit_weight, INITIAL_WEIGHT);
     }
