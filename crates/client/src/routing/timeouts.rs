@@ -212,6 +212,9 @@ impl Timeouts {
             && now_ms > time_ms + self.availability.get_limit_ms();
         let is_expired =
             block_count > 2 * BATCH_WINDOW_ROUNDS && now_ms > time_ms + 2 * self.receipt.max_ms;
-        is_expired || ((is_overtaken || is_withheld) && !self.is_network_slow())
+        // A slow network reorders bundles, so its evidence counts only after a longer wait.
+        let is_conclusive = !self.is_network_slow()
+            || (route.stage < Stage::Available && now_ms > time_ms + self.receipt.get_limit_ms());
+        is_expired || ((is_overtaken || is_withheld) && is_conclusive)
     }
 }

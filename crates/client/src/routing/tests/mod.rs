@@ -255,3 +255,16 @@ fn overload_keeps_the_capacity_for_new_transfers() {
     assert!(report.completed_weight > capacity_weight * 9 / 10, "{}", report.completed_weight);
     assert!(report.statistics.refusal_count > 0);
 }
+
+#[test]
+fn exhausted_budget_on_a_slow_network_does_not_delay_bundles_until_their_batches_expire() {
+    let build = |seed| Scenario {
+        round_ms: 300,
+        max_queue_delay_ms: 1000,
+        byzantine: Behavior::Defecting,
+        duration_ms: 40_000,
+        ..build_slow_attack(seed, 50)
+    };
+    let p99_ms = merge_reports(&run_seeds(48, build)).0.get_percentile_ms(99);
+    assert!(p99_ms < 12_000, "p99 is {p99_ms} ms");
+}
