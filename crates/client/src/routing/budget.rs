@@ -8,7 +8,7 @@
 //! Completed bundles repay a fifth of their weight, which bounds the sustained overhead. A hedge is
 //! refunded if no earlier copy reached the block, because it then replaced a copy instead of
 //! adding one. A stall completes nothing, and congestion suspends both kinds of repayment, so in
-//! either case copies stop except for a trickle. A hedge that its gateway refuses is always refunded.
+//! either case copies stop except for a trickle.
 
 /// A completed bundle repays its weight divided by this.
 const REPAYMENT_DIVISOR: u32 = 5;
@@ -57,13 +57,8 @@ impl CopyBudget {
 
     pub fn refund_weight(&mut self, weight: u32) {
         if self.now_ms >= self.congested_until_ms {
-            self.cancel_charge(weight);
+            self.debt_weight = self.debt_weight.saturating_sub(weight.into());
         }
-    }
-
-    /// Cancels the charge for a copy that its gateway refused.
-    pub fn cancel_charge(&mut self, weight: u32) {
-        self.debt_weight = self.debt_weight.saturating_sub(weight.into());
     }
 
     /// Records a refusal, or that receipts are slow on average.

@@ -228,11 +228,9 @@ impl Router {
         // The queue empties once a round, and loaded rounds are longer than configured.
         let pause_ms = retry_after_ms.max(self.timeouts.get_mean_dissemination_ms());
         self.pool[gateway].handle_refusal(now_ms, pause_ms);
-        let Some(route) = self.routes.get_mut(&id) else { return };
-        if route.take_charge(gateway) {
-            self.budget.cancel_charge(route.weight);
-        }
-        if route.record_refusal(gateway) {
+        if let Some(route) = self.routes.get_mut(&id)
+            && route.record_refusal(gateway)
+        {
             route.retry_at_ms = now_ms + self.timeouts.get_backoff_ms(route.refusal_count);
         }
     }
@@ -351,7 +349,6 @@ impl Router {
                 return false;
             }
             route.hedge_weight += route.weight;
-            route.charged_carriers.insert(gateway);
         }
         route.start_attempt(self.now_ms, self.pool.get_height());
         self.submit_bundle(route, gateway, reason);

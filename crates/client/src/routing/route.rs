@@ -31,8 +31,6 @@ pub(super) struct Route {
     pub witness: Option<Witness>,
     /// The weight that hedges and failovers have charged to the budget.
     pub hedge_weight: u32,
-    /// The carriers whose copies were charged to the budget.
-    pub charged_carriers: MemberSet,
     /// The carriers that another gateway has seen in the block, and those that one has not.
     affirmed_carriers: MemberSet,
     denied_carriers: MemberSet,
@@ -95,7 +93,6 @@ impl Route {
             watchers: MemberSet::default(),
             witness: None,
             hedge_weight: 0,
-            charged_carriers: MemberSet::default(),
             affirmed_carriers: MemberSet::default(),
             denied_carriers: MemberSet::default(),
             reporters: MemberSet::default(),
@@ -145,16 +142,6 @@ impl Route {
     pub fn record_loss(&mut self, gateway: MemberIndex) {
         self.forget_request(gateway);
         self.holders.remove(gateway);
-    }
-
-    /// Returns whether the copy at `gateway` was charged to the budget, and forgets that.
-    pub fn take_charge(&mut self, gateway: MemberIndex) -> bool {
-        let is_charged = self.charged_carriers.contains(gateway);
-        if is_charged {
-            self.charged_carriers.remove(gateway);
-            self.hedge_weight = self.hedge_weight.saturating_sub(self.weight);
-        }
-        is_charged
     }
 
     /// Returns whether `gateway` was the last carrier, so that the bundle needs another upload.
