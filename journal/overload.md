@@ -5,6 +5,8 @@
 On 30 two-core VMs at 120,000/s, about their capacity, one run fell to 2,400/s with 116,000 refusals for 20,000 bundles. Gateways seal all that
 they have queued, so excess load lengthens rounds before anything is refused. Each refusal then uploaded the payload again, at once.
 
+[executor-overload.md](executor-overload.md) has later changes, for 120 machines.
+
 ## Method
 
     taskset -c 26-31 pelham-bench run --validators 24 --tick-ms 20 --client-threads 4 --drain-timeout 3 --duration 16 --rate RATE
