@@ -12,7 +12,7 @@ The figures are shares of the completed weight.
 | the same, of one that was sealed or disseminated | 4% | 5% |
 
 These count uploads, of which some were refused. At 750,000/s the order of events is visible. The executors fell slightly behind, and receipts became late. Clients
-asked new witnesses to confirm availability, and hedges of available bundles rose from 2% of the load to 50% within 10 s. Then gateways stopped sealing and throughput fell to a tenth.
+asked new witnesses to confirm availability, and hedges of available bundles rose from 2% of the load to 50% within 10 s. Then gateways stopped sealing and one second certified only 83,000.
 
 The code gives three causes. None was isolated on separate machines.
 
@@ -54,7 +54,7 @@ With links of 150 to 330 Mbit/s as the limit instead (`tc tbf`, 70,000/s for 16 
 That first backlog remains.
 
 At 120 validators on one machine, with 30,000/s and `alternate`, p99 was 1,350 ms before and 1,312 ms with A to E under `mixed`, and 1,024 and 1,099 ms under `censor` (one run each).
-The router model's attack tables are unchanged.
+The final code had 1,124 and 782 ms, when the machine was less busy. The router model's attack tables are unchanged.
 
 ## Wrong guesses
 
