@@ -46,7 +46,7 @@ pub(super) struct Timeouts {
 }
 
 /// Passes after both `block_count` and `min_ms`, or after `max_ms`. Both stretch with `mean_ms`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Deadline {
     block_count: u64,
     min_ms: u64,
@@ -59,10 +59,6 @@ struct Deadline {
 }
 
 impl Deadline {
-    fn new(block_count: u64, min_ms: u64, min_percent: u64, max_ms: u64) -> Self {
-        Self { block_count, min_ms, min_percent, max_ms, mean_ms: None, stretch_limit_ms: u64::MAX }
-    }
-
     fn record_sample(&mut self, elapsed_ms: u64) {
         let sample_ms = elapsed_ms.min(MAX_STRETCH_FACTOR * self.max_ms / MEAN_MULTIPLIER);
         self.mean_ms =
@@ -83,6 +79,7 @@ impl Deadline {
 impl Timeouts {
     pub fn new(timing: Timing) -> Self {
         let (round_ms, round_trip_ms) = (timing.get_round_ms(), timing.round_trip_ms);
+        let initial = Deadline { stretch_limit_ms: u64::MAX, ..Deadline::default() };
         Self {
             silence_ms: 3 * HEARTBEAT_MS,
             connect_ms: 100 + 4 * round_trip_ms,
@@ -93,24 +90,27 @@ impl Timeouts {
             round_ms,
             timely_attempt_at_ms: 0,
             available_attempt_at_ms: 0,
-            dissemination: Deadline::new(
-                3,
-                2 * round_ms + 2 * round_trip_ms + HEARTBEAT_MS,
-                250,
-                (4 * round_ms + 2 * round_trip_ms).max(500),
-            ),
-            availability: Deadline::new(
-                4,
-                3 * round_ms + 2 * round_trip_ms + HEARTBEAT_MS,
-                170,
-                (6 * round_ms + 2 * round_trip_ms).max(750),
-            ),
-            receipt: Deadline::new(
-                7,
-                6 * round_ms + round_trip_ms + HEARTBEAT_MS,
-                130,
-                (12 * round_ms + round_trip_ms).max(1500),
-            ),
+            dissemination: Deadline {
+                block_count: 3,
+                min_ms: 2 * round_ms + 2 * round_trip_ms + HEARTBEAT_MS,
+                min_percent: 250,
+                max_ms: (4 * round_ms + 2 * round_trip_ms).max(500),
+                ..initial
+            },
+            availability: Deadline {
+                block_count: 4,
+                min_ms: 3 * round_ms + 2 * round_trip_ms + HEARTBEAT_MS,
+                min_percent: 170,
+                max_ms: (6 * round_ms + 2 * round_trip_ms).max(750),
+                ..initial
+            },
+            receipt: Deadline {
+                block_count: 7,
+                min_ms: 6 * round_ms + round_trip_ms + HEARTBEAT_MS,
+                min_percent: 130,
+                max_ms: (12 * round_ms + round_trip_ms).max(1500),
+                ..initial
+            },
         }
     }
 
