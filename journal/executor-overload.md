@@ -77,3 +77,33 @@ The model has rounds of 300 ms, queues of up to 1 s, defecting gateways and 50 t
 | after the wall-clock deadline for the receipt (chosen) | 9.3 | passes |
 
 Single bundles still take up to 28 s there. That test has one seed: over 24 seeds its mean at 2/s is 1.52 before and 1.54 after, both above its limit of 1.5.
+
+## Why the executors fell behind
+
+The validators' step logs from the same runs showed more than a slight lag. Execution stopped for 1 to 4 s at a time on most validators at once,
+while the executor threads used only half a core. So they were waiting for the disk. Twelve validators with tiny payloads reproduce that on one machine:
+
+    pelham-bench run --validators 12 --duration 20 --payload-bytes 16 --max-batch-weight 8192 --tick-ms 50 --rate 1200000 --drain-timeout 1
+
+Each pair of commits ran alternately on an otherwise idle 32-core machine.
+
+| change | certified per second before | after | hedges before | after |
+| --- | --- | --- | --- | --- |
+| larger filters on small runs of the ID index (0d5d0c4) | 561,603; 530,790; 529,589 | 627,548; 630,281; 525,312 | 4,269; 5,516; 5,679 | 1,933; 1,410; 2,111 |
+| executed batches leave the pending cache first (c4c3472) | 596,189; 606,184; 584,031 | 708,663; 713,742; 620,395 | 876; 2,327; 1,484 | 251; 466; 982 |
+
+The host withheld about 30 CPU seconds in the run with 525,312/s and in the one with 596,189/s, against 0 to 2 in the others.
+
+**Late IDs are random IDs.** A bank's clients have different backlogs in an overload, so its time-ordered IDs arrive seconds apart and fall inside
+the ranges of about ten small runs. Filters with 0.03% to 0.09% false positives then cost hundreds of synchronous reads a second, and `strace` showed 1.7 ms
+for each on the busy disk. Small runs now have 40 and 28 bits a key instead of 20 and 16. That costs 21 MB at 200 million random IDs and gains nothing there,
+because the large runs' 1% dominates. Reading a block's false positives in parallel would help that case, and was not built.
+
+**The cache preferred old batches.** Pending batches stayed in a 128 MiB cache for 64 heights after their execution, and a full cache refused new ones.
+Above about 2 million transfers in 64 heights the executor therefore read new batches from the log. We found this first, by reading, and it
+seemed to explain everything. Alone it gained 3% in one run, because the filters' reads hid it.
+
+**Left:** the writer waits for a whole merge once eight flushes are queued. On the shared disk that took up to 2.9 s.
+
+With all changes on this page and E, 120 four-core machines certified 642,549/s of 1,300,000/s, against 403,748/s of 1,200,000/s on other machines before.
+The median executor was then at most 3 blocks behind during the load.

@@ -66,3 +66,29 @@ Send jitter on one machine is above the 3 ms leak, so the leak is caught but few
 
 The capture and the attacker together used 0.04 to 0.08 cores at n = 120, and the round marks'
 reader 0.01 to 0.03. The kernel's share of the capture is charged to the senders and was not separated.
+
+## Combining the detectors
+
+The attacker followed whichever detector had found the most proposers so far. Under `size-leak` it scored 92.7%, 94.2%, 86.9%
+and 93.6% in four runs, so the control passed or failed by luck. In the worst run the best detector missed 15 of 168 proposers.
+Most had a frame among the 15 largest, but not the excess over similar validators that this detector expects.
+
+Sorting those frames by size showed steps of 34 bytes: one ACK. The remainder of a size after division by 34 therefore ignores
+most of the noise, and five remainders covered about 60% of the proposers and 6% of the others.
+
+Replays of three captures (551, 168 and 172 rounds), restarting the learning every 170 rounds:
+
+| ranking | found, % |
+| --- | --- |
+| `proposal_sized_excess` alone | 94.9, 91.1, 95.9 |
+| the learned remainder alone | 69.5, 77.4, 84.8 |
+| the remainder, shifted by a proposal's known size instead of learned | 80.5, 86.3, 90.6 |
+| the sum of the log ranks of two size detectors | 96.4, 92.9, 96.5 |
+| the same with the learned remainder, weights set by hand | 97.5, 95.8, 98.2 |
+| all 13 log ranks, weights fitted online from 0.2, step 0.15 (chosen) | 96.7, 95.8, 97.7 |
+| the same with step 0.3, or 0.6 | 95.6, 93.5, 97.7; 95.1, 92.9, 96.5 |
+| the same with step 0.15, from weights of 0 | 95.8, 94.6, 97.7 |
+
+Hand-set weights were slightly better, but they assume that the leak is in the size. Fitted ones also find the timing leak, and
+keep looking for any other in runs without a control. The constants were chosen on these captures, so
+[the attack tables](../docs/attacks.md#the-leak-test) use new ones. The control, the load and the 30 s case are unchanged, and a 100 s case was added to narrow the estimate.

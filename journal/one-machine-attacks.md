@@ -113,3 +113,9 @@ After the work in [admission](admission.md) and [log bytes](log-and-frame-bytes.
 One had no faults. That is near the ID index's first split at 48 s, but two came before it. Two more runs were monitored. One stayed healthy.
 The other passed the splits, and in its last seconds the mean write took 67 ms instead of 2, at half the throughput and 69% I/O wait, with no steal. So the disk itself slows
 down. We did not catch an early collapse with the monitor on.
+
+The disk also does it without Pelham. A C program with 120 threads wrote and synced 256 KiB each every 50 ms, with direct I/O, for 60 s. In one of four
+back-to-back runs its 629 MB/s fell to 328 MB/s between 40 and 45 s, and its syncs took 93 ms instead of 35. Builds shared the machine.
+
+To see whether such a stall becomes permanent, that program competed for the disk for 5 s during `mixed` with `traffic` at 30,000/s. The worst 5 s
+certified 13,215/s, and the rate was back at 30,000/s afterwards. But builds had taken the spare cores, so the backlog drained only when the load ended, with p99 8.9 s.
