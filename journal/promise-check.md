@@ -126,3 +126,46 @@ transfer's ID occurs in no other file. The log's checksum reports the damage, so
 
 `--short` passed three times in 48 to 50 s, against 25 s in the first check. In one timed run, 26 s of
 that was the wait for chunk repair after the last fault.
+
+## Third check
+
+Commit be3c339, after the overload changes. The checking model wrote none of that code. Every run used the new
+seed 4107, on a shared 32-core machine. None of the checked runs failed or was repeated.
+
+| new or changed claim | check | result |
+| --- | --- | --- |
+| A gateway skips or withdraws a bundle that is available elsewhere, and no transfer is lost | every submission has one certified outcome, with 3,507 hedges in the overload run | held; a client cannot see a withdrawal |
+| Up to 18 empty blocks do not stop sealing; the pending cache drops executed batches | outcomes, balances and reads in all runs | no wrong answer; neither mechanism was observed directly |
+| The connector answers 429 after a 2 s wait for the window, and such a request sends nothing | the connector run | held |
+| Above capacity the network runs at capacity, and admitted transfers take about the target latency | the overload run | **missed when the load has retries** |
+| Promises 5 and 7; the gateway's memory of 64 rounds | not checked here | |
+
+`tests/promises/run --seed 4107` passed 21 of 21 runs in 132 s. The cluster runs' highest latency outside outages
+was 0.32 s, and certificates resumed within 0.08 s. The two runs at n = 120, set up as in the second check, passed all 7 checks:
+
+| strategy | crash at 3 s | packet loss | transfer IDs | unanswered | p50 / p99 / max, ms | slowest restart |
+| --- | --- | --- | --- | --- | --- | --- |
+| `mixed` | kill | none | 78,027 | 0 | 470 / 747 / 1,241 | 1.2 s |
+| `false-finality` | power loss | 1% | 77,941 | 0 | 462 / 680 / 1,051 | 1.8 s |
+
+**Connector.** A one-off script sent 70 batches of 1,000 transfers, five a second, to a cluster of 6 with one validator
+killed and two paused for 13 s. The first 429 came 2.2 s after the first request that waited, and each of the 43 took at most 40 ms.
+The ledger had none of 129 IDs sampled from those. Of the 27,000 admitted transfers 11,367 got `unknown`, and 5,130 were in
+no block until they were sent again. A retry of all batches gave exactly 70,000 entries and the expected balance.
+A request that waits for the window outlasts `--timeout`: up to 11.5 s against 3 s.
+
+**Overload.** Six validators and the generator shared 2 cores, with `ROW_INTERVAL_US` = 20 for 10 s: 500,000 submissions of
+387,589 IDs. Validator 0 was down from 3 to 8 s, and validator 1 from 12 s on. All 6 safety checks passed, and every
+submission got a certified answer. But throughput fell while the cores stayed busy. The other four single runs, each on 2 cores, isolate the cause:
+
+| trace and faults | IDs/s, first 15 s | IDs/s, 30 to 45 s | highest latency | p99 after admission |
+| --- | --- | --- | --- | --- |
+| the checked run | 11,600 | 3,200 | 59.5 s | 7.4 s |
+| the same, profiled | 12,300 | 4,800 | 47.0 s | 17.3 s |
+| no faults | 14,500 | 3,300 | 59.7 s | 43.3 s |
+| without the 112,411 repeated IDs | 34,900 in the first 10 s | finished | 1.9 s | 1.4 s |
+| commit 8a8fb9d | 18,600 | 3,500 | 39.6 s | not reported |
+
+So retries and conflicts cause it, not the kills, and it predates the overload changes. The profile is led by the `service`
+threads: copies, hashing, checksums and `decode_record`. That suggests that answering an old ID reads and decodes
+whole batch records again. It is not proved, and not fixed.
