@@ -72,3 +72,14 @@ new reduction of the ACK budget under overload, but without it p99 was worse: 2,
 first seconds, and before the largest bank's bundles were signed. Without the vector kernels the machine is saturated at a tick of 60 ms, and
 probably the load generator starves. On cd5b423 a tick of 80 ms gave 1,933, 889 and 865 ms against 2,398, 2,132 and 1,050, and is now the default on such processors.
 So the gain above includes a longer tick, which helps older code too: ba274ad had 7,090, 1,023 and 939 ms with it, and 1,840, 1,604 and 1,143 without.
+
+## Against be3c339
+
+The same command, alternately. The host withheld 70 to 260 CPU seconds in the warm-ups and the first three timed runs, and almost none in the last three.
+
+| commit | p99 ms, host busy | p99 ms, host idle | memory MB |
+| --- | --- | --- | --- |
+| 87b7fee | no report (warm-up); 6,451 with 26,415 unanswered; no report | 1,062 | 359 |
+| be3c339 | 3,645 (warm-up); 4,088 | 867; 843 | 219-259 |
+
+The idle runs agree with those of e0ce910 above: p99 is about 20% lower. With a busy host the new code still answered every transfer.

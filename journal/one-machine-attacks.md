@@ -119,3 +119,6 @@ back-to-back runs its 629 MB/s fell to 328 MB/s between 40 and 45 s, and its syn
 
 To see whether such a stall becomes permanent, that program competed for the disk for 5 s during `mixed` with `traffic` at 30,000/s. The worst 5 s
 certified 13,215/s, and the rate was back at 30,000/s afterwards. But builds had taken the spare cores, so the backlog drained only when the load ended, with p99 8.9 s.
+
+On be3c339, two of eight monitored runs collapsed, after 41 and 44 s, with 45 s of rest before each run. In both the disk slowed first: from 620 to about 370 MB/s and from 1 ms
+to 12-69 ms a write, for 20 s or more. Both times about 26 GB had been written.
