@@ -38,7 +38,13 @@ That looked like a timeout. But over six runs the delays above 130 ms are spread
 most steal in each run, and one run whose highest steal was 38% had no such delay. So a validator needs little CPU, and what hurts is probably that a host withholds it in long pieces.
 We have no direct measurement of such pauses, and cannot exclude that a pause loses packets whose recovery then multiplies it.
 
+## Verdict
+
+A second independent reviewer judged that this does not show the miss to be outside the fault bounds, so **the 20,000/s is not established**. Steal alone does not predict it:
+`split` with `traffic` passed with 55 to 58% for 20 s. And validator 35 had 13 late votes but one late proposal, which suggests the vote's own work. That step verifies and fsyncs the round's batches.
+
 ## Next
 
 Record scheduling gaps on each machine with a thread that sleeps for 1 ms, beside each step's retransmissions and fsync time. That separates the host's pauses from ours.
+If the vote's fsync is the cause, sync the batches apart from the vote and send their ACKs a step later. Declare the rule for void runs before the next series.
 The limit itself is the threshold: with 77 of 120, 33 Byzantine and 10 silenced, nothing is spare.
