@@ -98,7 +98,7 @@ impl Display for AttackerReport {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let verdict = if self.is_better_than_chance { "better" } else { "no better" };
         writeln!(out, "attacker    {}; {verdict} than chance", self.score)?;
-        self.detectors.iter().try_for_each(|(name, score)| writeln!(out, "  {name:<22} {score}"))
+        self.detectors.iter().try_for_each(|(name, score)| writeln!(out, "  {name:<24} {score}"))
     }
 }
 
