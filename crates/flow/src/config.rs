@@ -1,0 +1,5 @@
+//! Every tuned value of flow control, each with its reason.
+
+// Admission.
+
+// Reads.
