@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A name and a format version.
-const FILE_HEADER: &[u8] = b"pelham-bench result 3\n";
+const FILE_HEADER: &[u8] = b"pelham-bench result 4\n";
 
 /// What the records of one run have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,6 +30,8 @@ pub struct RunSetup {
     pub byzantine_count: usize,
     pub silenced_count: usize,
     pub flooding_banks: MemberSet,
+    /// The banks that flood, and those whose own validator does.
+    pub flood_sources: MemberSet,
     pub tick_ms: u64,
     /// The validators that the attacker's schedule singles out.
     pub fixed_victims: MemberSet,
@@ -92,7 +94,7 @@ impl Record {
         let decode_file = || -> Result<Self> {
             let bytes = fs::read(path)?;
             let body =
-                bytes.strip_prefix(FILE_HEADER).context("it is not a version 3 result file")?;
+                bytes.strip_prefix(FILE_HEADER).context("it is not a version 4 result file")?;
             Ok(borsh::from_slice(body)?)
         };
         decode_file().with_context(|| format!("cannot read {}", path.display()))

@@ -43,11 +43,13 @@ pub struct LoadSummary {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct DebtorSummary {
     pub unanswered_count: u64,
+    pub late_count: u64,
     pub latencies: Latencies<2>,
 }
 
 impl DebtorSummary {
-    fn merge_from(&mut self, other: &Self) {
+    pub fn merge_from(&mut self, other: &Self) {
+        self.late_count += other.late_count;
         self.unanswered_count += other.unanswered_count;
         self.latencies.merge_from(&other.latencies);
     }
@@ -172,7 +174,9 @@ impl LoadSummary {
     }
 
     fn count_transfer(&mut self, debtor: AccountId, certified_at_us: Option<u64>, latency_us: u64) {
-        self.late_count += u64::from(certified_at_us.is_none() || latency_us > LATE_AFTER_US);
+        let is_late = certified_at_us.is_none() || latency_us > LATE_AFTER_US;
+        self.late_count += u64::from(is_late);
+        self.debtors.entry(debtor).or_default().late_count += u64::from(is_late);
         let Some(time_us) = certified_at_us else {
             self.unanswered_count += 1;
             self.debtors.entry(debtor).or_default().unanswered_count += 1;
@@ -257,6 +261,7 @@ mod tests {
         let mut summary = LoadSummary::default();
         summary.merge_from(&borsh::from_slice(&stored).unwrap());
         assert_eq!((summary.unanswered_count, summary.late_count), (1, 101));
+        assert_eq!(summary.debtors.values().map(|debtor| debtor.late_count).sum::<u64>(), 101);
         assert_eq!(summary.compute_certified_rate(), 99.95);
         assert_eq!(summary.compute_min_certified_rate(), 40.0);
         assert_eq!(summary.list_certified_counts()[9..15], [100, 0, 0, 0, 400, 100]);

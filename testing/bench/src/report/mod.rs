@@ -1,5 +1,6 @@
 //! The report of a run. `docs/bench.md` describes its JSON form.
 
+mod honest_members;
 mod machines;
 mod reads;
 mod recovery;
@@ -14,6 +15,7 @@ use serde::Serialize;
 
 pub use self::table::format_table;
 use self::{
+    honest_members::HonestMemberReport,
     machines::{HealthReport, WorstHealth, list_void_reasons},
     reads::ReadReport,
     recovery::RecoveryReport,
@@ -40,6 +42,7 @@ pub struct Report {
     pub admission: AdmissionReport,
     pub retries: Option<RetryReport>,
     pub small_members: SmallMemberReport,
+    pub honest_members: HonestMemberReport,
     pub attacker: Option<AttackerReport>,
     pub violations: Vec<String>,
     pub is_void: bool,
@@ -157,6 +160,7 @@ impl Report {
             admission: AdmissionReport::new(load),
             retries: RetryReport::new(load),
             small_members: SmallMemberReport::new(load),
+            honest_members: HonestMemberReport::new(record),
             attacker: record.rounds.as_ref().map(|log| score_attacker(log, setup.silenced_count)),
             violations: findings.violations.into_messages(),
             validator_count: setup.validator_count,

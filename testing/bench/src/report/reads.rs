@@ -46,7 +46,7 @@ impl ReadReport {
 }
 
 impl DeliveryReport {
-    fn new(creditors: &BTreeMap<AccountId, CreditorSummary>) -> Option<Self> {
+    pub fn new(creditors: &BTreeMap<AccountId, CreditorSummary>) -> Option<Self> {
         let get_p99_ms = |summary: &CreditorSummary| summary.latencies.get_quantile_ms(0.99);
         let largest = creditors.iter().max_by_key(|(_, summary)| summary.latencies.get_count())?;
         let worst = (creditors.iter())

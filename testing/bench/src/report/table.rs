@@ -7,7 +7,7 @@ use super::Report;
 /// A heading, the number of decimal digits, and the value if the case has one.
 type Column = (&'static str, usize, fn(&Report) -> Option<f64>);
 
-const COLUMNS: [Column; 15] = [
+const COLUMNS: [Column; 19] = [
     ("p50 ms", 0, |report| Some(report.latency_ms.p50)),
     ("p99 ms", 0, |report| Some(report.latency_ms.p99)),
     ("worst 5 s", 0, |report| Some(report.min_certified_per_second)),
@@ -17,6 +17,10 @@ const COLUMNS: [Column; 15] = [
         Some(report.reads.delivery.as_ref()?.worst_creditor_delivery_p99_ms)
     }),
     ("undelivered", 0, |report| Some(report.reads.delivery.as_ref()?.undelivered_count as f64)),
+    ("honest p99", 0, |report| Some(report.honest_members.p99_ms)),
+    ("honest late", 0, |report| Some(report.honest_members.late_count as f64)),
+    ("honest delivery p99", 0, |report| report.honest_members.delivery_p99_ms),
+    ("worst honest creditor", 0, |report| report.honest_members.worst_creditor_delivery_p99_ms),
     ("recovery ms", 0, |report| {
         Some(report.recovery.as_ref()?.normal_after_ms.map_or(f64::INFINITY, f64::from))
     }),

@@ -40,6 +40,14 @@ impl Display for Report {
             self.certified_per_second, self.min_certified_per_second
         )?;
         writeln!(out, "latency     {}", self.latency_ms)?;
+        if self.byzantine_count > 0 {
+            let honest = &self.honest_members;
+            write!(out, "honest      {} late, p99 {} ms", honest.late_count, honest.p99_ms)?;
+            if let Some(p99_ms) = honest.worst_creditor_delivery_p99_ms {
+                write!(out, "; worst creditor's p99 {p99_ms}")?;
+            }
+            writeln!(out)?;
+        }
         if self.late_count > 0 {
             writeln!(out, "admission   {}", self.admission)?;
             writeln!(out, "small banks {}", self.small_members)?;

@@ -433,7 +433,13 @@ impl Session<'_> {
         let (schedule, impairment) = (self.deployment.schedule.as_ref(), &self.scenario.impairment);
         let impaired = impairment.collect_subjects(&self.deployment).iter();
         let singled_out = impaired.filter(|_| !impairment.impair_all);
+        let sends_flood = |&index: &u16| {
+            let is_byzantine = !self.deployment.honest.contains(index);
+            self.flood.banks.contains(index)
+                || (is_byzantine && self.scenario.attack.strategy.sends_flood(index))
+        };
         RunSetup {
+            flood_sources: network.bounds.iter_members().filter(sends_flood).collect(),
             fixed_victims: schedule.map(Schedule::collect_fixed_victims).unwrap_or_default(),
             fault_subjects: self.script.collect_all_subjects().iter().chain(singled_out).collect(),
             min_move_interval_us: schedule.and_then(Schedule::find_shortest_interval_us),
