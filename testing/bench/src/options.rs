@@ -88,6 +88,9 @@ pub struct AttackOptions {
     /// The number of validators over which `rotate` moves [default: --silenced + 1]
     #[arg(long, value_name = "COUNT")]
     pub victims: Option<usize>,
+    /// Make `rotate` draw new random victims at this interval
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=86_400_000))]
+    pub retarget_ms: Option<u64>,
     /// The CSV file of moves for `replay`
     #[arg(long, value_name = "FILE")]
     pub schedule: Option<PathBuf>,

@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod checker;
+mod costs;
 mod cryptography;
 mod families;
 mod faults;
@@ -23,6 +24,7 @@ mod traffic;
 mod workload;
 
 pub use checker::Violation;
+pub use costs::CostModel;
 pub use cryptography::Election;
 pub use families::Family;
 pub use faults::{Fault, Silencing};

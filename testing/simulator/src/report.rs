@@ -29,6 +29,8 @@ pub struct Report {
     pub backfills: DownloadStatistics,
     /// What a traffic observer sees of the honest validators' transmissions.
     pub bursts: Vec<Burst>,
+    /// The mean rate at which an honest validator sent packets.
+    pub packets_per_second: u64,
     /// A hash of the time, sender, recipients and shared content of every transmission.
     pub trace_digest: Digest,
 }

@@ -3,7 +3,7 @@
 use pelham_adversary::{Control, Strategy};
 use pelham_types::{FaultBounds, GenesisError, MemberSet, Timing, TimingPolicy, ValidatorIndex};
 
-use crate::{Election, Fault, PlantedBug, Traffic};
+use crate::{CostModel, Election, Fault, PlantedBug, Traffic};
 
 /// Everything that determines a run.
 #[derive(Clone, Debug)]
@@ -23,6 +23,8 @@ pub struct Scenario {
     pub loss_probability: f64,
     /// The largest packet.
     pub packet_bytes: usize,
+    /// The time that packets, cryptography and fsyncs take. Without it, an fsync takes 1 ms and the rest none.
+    pub costs: Option<CostModel>,
     /// The time between two new bundles.
     pub bundle_interval_us: u64,
     /// A further load, through the real routers and gateways, from 2 s on.
@@ -94,6 +96,7 @@ impl Scenario {
             site_count: None,
             loss_probability: 0.0,
             packet_bytes: 60_000,
+            costs: None,
             bundle_interval_us: 40_000,
             traffic: None,
             duration_us,

@@ -48,8 +48,9 @@ enum Pattern {
     Alternate,
     /// A new random group each time.
     Random,
-    /// Releases the longest-held of this many busiest banks, and takes the longest-free.
-    Rotate(usize),
+    /// Releases the longest-held of `victim_count` validators, and takes the longest-free. They are
+    /// the busiest banks, and new random ones after each `retarget_us`.
+    Rotate { victim_count: usize, retarget_us: Option<u64> },
 }
 
 #[derive(Clone, Debug)]
@@ -73,8 +74,9 @@ impl Schedule {
     ) -> Result<Option<Self>> {
         let is_attacker = |kind| options.attacker == Some(kind);
         ensure!(
-            options.victims.is_none() || is_attacker(AttackerKind::Rotate),
-            "--victims needs --attacker rotate"
+            (options.victims.is_none() && options.retarget_ms.is_none())
+                || is_attacker(AttackerKind::Rotate),
+            "--victims and --retarget-ms need --attacker rotate"
         );
         ensure!(
             options.schedule.is_none() || is_attacker(AttackerKind::Replay),
@@ -103,7 +105,8 @@ impl Schedule {
                     "--victims is {victim_count}; it must exceed --silenced ({group_size}, at least 1) \
                      and be at most the {honest_count} honest validators"
                 );
-                Pattern::Rotate(victim_count)
+                let retarget_us = options.retarget_ms.map(|interval_ms| interval_ms * 1000);
+                Pattern::Rotate { victim_count, retarget_us }
             }
             Some(AttackerKind::Replay) => {
                 let path = options
@@ -121,9 +124,12 @@ impl Schedule {
         Ok(Some(Self { pattern, honest_count, group_size, hold_us, seed }))
     }
 
-    /// Returns the validators that the attacker singles out. `random` singles out none.
+    /// Returns the validators that the attacker singles out. Random draws single out none.
     pub fn collect_fixed_victims(&self) -> MemberSet {
-        let count = if matches!(self.pattern, Pattern::Random) { 0 } else { SAMPLED_MOVE_COUNT };
+        let count = match self.pattern {
+            Pattern::Random | Pattern::Rotate { retarget_us: Some(_), .. } => 0,
+            _ => SAMPLED_MOVE_COUNT,
+        };
         self.iter_moves().take(count).flat_map(|next| next.victims).collect()
     }
 
@@ -183,7 +189,7 @@ impl Schedule {
         let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
         // All honest validators. The current victims come first.
         let mut order: Vec<_> = (0..self.honest_count as ValidatorIndex).collect();
-        let mut next_at_us = 0;
+        let (mut next_at_us, mut retargeted_at_us) = (0, 0);
         (0..).map_while(move |sequence: usize| {
             let hold_us = match &self.pattern {
                 Pattern::Fixed { moves, period_us } => {
@@ -202,7 +208,14 @@ impl Schedule {
                     order.shuffle(&mut rng);
                     self.hold_us.unwrap_or(MIN_HOLD_US)
                 }
-                Pattern::Rotate(victim_count) => {
+                Pattern::Rotate { victim_count, retarget_us } => {
+                    if retarget_us
+                        .is_some_and(|interval_us| next_at_us >= retargeted_at_us + interval_us)
+                    {
+                        order[*victim_count..].shuffle(&mut rng);
+                        order.rotate_left(*victim_count);
+                        retargeted_at_us = next_at_us;
+                    }
                     order[..*victim_count].rotate_left(1);
                     self.hold_us.unwrap_or(MIN_HOLD_US).div_ceil(self.group_size as u64)
                 }
@@ -279,6 +292,16 @@ mod tests {
             assert_eq!(durations_us, expected_us, "{arguments}");
         }
         assert!(list_moves("rotate --victims 10").is_err());
+    }
+
+    #[test]
+    fn rotate_moves_to_new_victims_after_the_retarget_interval() {
+        let moves = list_moves("rotate --retarget-ms 300").unwrap();
+        let collect_victims =
+            |moves: &[Move]| moves.iter().flat_map(|next| next.victims.clone()).collect();
+        let pools: Vec<MemberSet> = moves.chunks(20).map(collect_victims).collect();
+        assert!(pools.iter().all(|pool| pool.len() == 11));
+        assert!(pools.windows(2).all(|pair| pair[0].intersect(&pair[1]).is_empty()));
     }
 
     #[test]

@@ -41,6 +41,10 @@ struct Arguments {
     /// Adds this many transfers a second, through the real routers and gateways.
     #[arg(long, global = true)]
     rate: Option<u64>,
+    /// Charges for packets, cryptography and fsyncs. 100 is a cluster of 120 machines with 4 cores,
+    /// whatever --validators is.
+    #[arg(long, global = true)]
+    cpu_percent: Option<u64>,
 }
 
 #[derive(Subcommand)]
@@ -65,8 +69,7 @@ enum Command {
     },
     /// Prints the latencies under each attack.
     Measure {
-        /// JSON files with one attack each.
-        #[arg(required = true)]
+        /// JSON files with one attack each [default: no faults].
         files: Vec<PathBuf>,
         /// The number of runs of each attack.
         #[arg(long, default_value_t = 6)]
@@ -101,24 +104,35 @@ fn print_generations(mut search: Search, generation_count: u32) -> Result<()> {
     Ok(())
 }
 
-fn print_measurements(testbed: Testbed, files: &[PathBuf], seeds: &[u64]) -> Result<()> {
-    files.par_iter().with_max_len(1).try_for_each(|path| {
-        let attack = read_attack(path)?;
-        let run_seed = |seed: &u64| {
-            let result = testbed.measure_attack(&attack, *seed);
-            result.with_context(|| format!("{}, seed {seed}", path.display()))
+fn print_measurement(testbed: Testbed, path: Option<&PathBuf>, seeds: &[u64]) -> Result<()> {
+    let attack = path.map(read_attack).transpose()?;
+    let name = path.map_or("no faults".into(), |path| path.to_string_lossy());
+    let run_seed = |seed: &u64| {
+        let result = match &attack {
+            Some(attack) => testbed.measure_attack(attack, *seed),
+            None => testbed.measure_baseline(*seed),
         };
-        let runs = seeds.par_iter().with_max_len(1).map(run_seed).collect::<Result<Vec<_>>>()?;
-        let mut total = Measurement::default();
-        runs.into_iter().for_each(|measurement| total.merge_runs(measurement));
-        println!("{}: {total}", path.display());
-        Ok(())
-    })
+        result.with_context(|| format!("{name}, seed {seed}"))
+    };
+    let runs = seeds.par_iter().with_max_len(1).map(run_seed).collect::<Result<Vec<_>>>()?;
+    let mut total = Measurement::default();
+    runs.into_iter().for_each(|measurement| total.merge_runs(measurement));
+    println!("{name}: {total}");
+    Ok(())
 }
 
 fn main() -> Result<()> {
-    let Arguments { command, validators, silenced, duration, seed, no_sites, small_packets, rate } =
-        Arguments::parse();
+    let Arguments {
+        command,
+        validators,
+        silenced,
+        duration,
+        seed,
+        no_sites,
+        small_packets,
+        rate,
+        cpu_percent,
+    } = Arguments::parse();
     let bounds = match silenced.map(usize::from) {
         None => FaultBounds::from_validator_count(validators)?,
         Some(count) => {
@@ -128,7 +142,8 @@ fn main() -> Result<()> {
     let duration_us = duration.checked_mul(1_000_000).context("--duration is too long")?;
     let (packet_bytes, traffic) =
         (if small_packets { 1400 } else { 60_000 }, rate.map(Traffic::new));
-    let testbed = Testbed { bounds, duration_us, has_sites: !no_sites, packet_bytes, traffic };
+    let testbed =
+        Testbed { bounds, duration_us, has_sites: !no_sites, packet_bytes, traffic, cpu_percent };
     match command {
         Command::Search { generations, population, strategies, methods, reaction_ms } => {
             let space = SearchSpace {
@@ -140,7 +155,11 @@ fn main() -> Result<()> {
         }
         Command::Measure { files, seed_count } => {
             let seeds: Vec<_> = (0..seed_count).map(|index| seed.wrapping_add(index)).collect();
-            print_measurements(testbed, &files, &seeds)
+            if files.is_empty() {
+                return print_measurement(testbed, None, &seeds);
+            }
+            let files = files.par_iter().with_max_len(1);
+            files.try_for_each(|path| print_measurement(testbed, Some(path), &seeds))
         }
         Command::Export { file, period_ms } => {
             let attack = read_attack(&file)?;

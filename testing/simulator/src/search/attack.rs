@@ -4,7 +4,10 @@ use std::fmt::Write;
 
 use pelham_adversary::Strategy;
 use pelham_types::{FaultBounds, MemberSet, ValidatorIndex};
-use rand::{SeedableRng, seq::IndexedRandom};
+use rand::{
+    SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +28,9 @@ pub struct Attack {
     pub round_delay_us: Option<u64>,
     /// The size of the pool of victims as a percentage of k, from k + 1 to all honest validators.
     pub pool_percent: u32,
+    /// Draws a new random pool at this interval.
+    #[serde(default)]
+    pub pool_interval_us: Option<u64>,
     /// Whether the pool is ordered by site, so that consecutive victims share one.
     pub is_grouped_by_site: bool,
     /// The schedule.
@@ -105,11 +111,16 @@ impl Attack {
     }
 
     fn iter_moves(&self, bounds: FaultBounds, seed: u64) -> impl Iterator<Item = Move> {
-        let (pool, victim_count) = (self.build_pool(bounds), bounds.silenced_count);
+        let (mut pool, victim_count) = (self.build_pool(bounds), bounds.silenced_count);
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let (mut end_us, mut first_index) = (0, 0);
+        let (mut end_us, mut first_index, mut pool_end_us) = (0, 0, 0);
         let repeat_phase = |phase| std::iter::repeat_n(phase, Phase::get_move_count(phase));
         self.phases.iter().flat_map(repeat_phase).cycle().map(move |phase| {
+            if let Some(interval_us) = self.pool_interval_us.filter(|_| end_us >= pool_end_us) {
+                let mut honest: Vec<_> = bounds.iter_members().take(count_honest(bounds)).collect();
+                pool = honest.partial_shuffle(&mut rng, pool.len()).0.to_vec();
+                pool_end_us = end_us + interval_us;
+            }
             let victims = match phase.advance_percent {
                 None => pool.choose_multiple(&mut rng, victim_count).copied().collect(),
                 Some(percent) => {

@@ -33,6 +33,7 @@ impl SearchSpace {
         Attack {
             strategy: choose_item(rng, &self.strategies),
             is_coalition_responsive: rng.random(),
+            pool_interval_us: None,
             round_delay_us: self.reaction_us.map(|us| us + rng.random_range(0..ROUND_US)),
             pool_percent: choose_item(rng, &POOL_PERCENTS),
             is_grouped_by_site: rng.random(),

@@ -84,6 +84,7 @@ impl Simulation {
             let shape: Vec<_> =
                 packets.iter().map(|packet| (packet.to, packet.bytes.len())).collect();
             let (round, shape_digest) = (process.proposed_round, hash_value("shape", &shape));
+            self.packet_count += packets.len() as u64;
             self.bursts.push(Burst {
                 round,
                 kind: BurstKind::Packets,

@@ -23,7 +23,14 @@ fn read_attack(name: &str) -> Attack {
 }
 
 fn create_testbed(bounds: FaultBounds, duration_us: u64) -> Testbed {
-    Testbed { bounds, duration_us, has_sites: true, packet_bytes: 1400, traffic: None }
+    Testbed {
+        bounds,
+        duration_us,
+        has_sites: true,
+        packet_bytes: 1400,
+        traffic: None,
+        cpu_percent: None,
+    }
 }
 
 #[test]
