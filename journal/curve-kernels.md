@@ -80,3 +80,8 @@ in `blst`. Further gains need fewer operations or fewer combinations, not better
 The kernels are hand-written arithmetic in a safety path. They use complete formulas and unsaturated limbs with stated
 bounds, so no rare carry or special point takes its own branch. Differential tests cover non-canonical encodings, torsion,
 the identity and points outside G1. `library-arithmetic` removes them from a build.
+
+## Reversed in 0.3.0
+
+The kernels are now behind the feature `avx512-kernels`, and `library-arithmetic` is the default build. They have had no audit, and in a
+validator they decide whether a certificate is valid, which outweighs 8 ms of CPU time a round.

@@ -1,5 +1,5 @@
-//! Linear combinations of Curve25519 points, in `pelham-ifma` where the processor allows and
-//! in `curve25519-dalek` elsewhere. Both give the same results.
+//! Linear combinations of Curve25519 points, in `curve25519-dalek`, or in `pelham-ifma` with the
+//! feature `avx512-kernels`. Both give the same results.
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::ristretto::CompressedRistretto;
@@ -47,7 +47,7 @@ pub fn has_vector_kernels() -> bool {
 
 /// Returns the token for the AVX-512 kernels, unless the processor or the build excludes them.
 pub fn detect_kernels() -> Option<Ifma> {
-    Ifma::detect().filter(|_| !cfg!(feature = "library-arithmetic"))
+    Ifma::detect().filter(|_| cfg!(feature = "avx512-kernels"))
 }
 
 /// Evaluates up to eight Ristretto sums in constant time. Returns `None` if a point is invalid.
