@@ -49,7 +49,8 @@ pub fn decode_peer_message<T: BorshDeserialize>(bytes: &[u8]) -> Result<(u64, T)
     decode_versioned(PEER_WIRE_VERSION, bytes)
 }
 
-fn decode_versioned<T: BorshDeserialize>(expected: u8, bytes: &[u8]) -> Result<T, WireError> {
+/// Decodes the version byte `expected`, followed by a value.
+pub fn decode_versioned<T: BorshDeserialize>(expected: u8, bytes: &[u8]) -> Result<T, WireError> {
     match bytes {
         [version, body @ ..] if *version == expected => Ok(borsh::from_slice(body)?),
         _ => Err(WireError::UnsupportedVersion { found: bytes.first().copied(), expected }),

@@ -1,39 +1,69 @@
-//! Files written by release 0.1.0. `README.md` lists them.
+//! Files written by earlier releases. `README.md` lists them.
 
 #![forbid(unsafe_code)]
 
 use std::{
+    fs,
     path::{Path, PathBuf},
     process::Command,
 };
 
 use tempfile::TempDir;
 
-/// The id of the archived network.
-pub const NETWORK_ID: &str = "39c4a6329a49877048d8c2a469a8172d86a51d8fb3af47f4dcdb9515b20f83d2";
-
-/// Returns the path of the golden file `name`, which must not be modified.
-pub fn get_golden_path(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("files/0.1.0").join(name)
+/// The golden files of one release.
+#[derive(Clone, Copy, Debug)]
+pub struct Release {
+    version: &'static str,
+    archive_name: &'static str,
+    /// The id of the archived network.
+    pub network_id: &'static str,
 }
 
-/// Extracts the archived network into a new temporary directory.
-///
-/// # Panics
-/// If the directory cannot be created or `tar` fails.
-pub fn extract_network() -> TempDir {
-    let directory = tempfile::tempdir().expect("cannot create a temporary directory");
-    extract_network_into(directory.path());
-    directory
-}
+/// Commit 38b1e2f.
+pub const RELEASE_0_1: Release = Release {
+    version: "0.1.0",
+    archive_name: "network.tar.gz",
+    network_id: "39c4a6329a49877048d8c2a469a8172d86a51d8fb3af47f4dcdb9515b20f83d2",
+};
 
-/// Extracts the archived network into the existing `directory`.
-///
-/// # Panics
-/// If `tar` fails.
-pub fn extract_network_into(directory: &Path) {
-    let mut command = Command::new("tar");
-    command.args(["--no-same-owner", "-xmzf"]).arg(get_golden_path("network.tar.gz"));
-    let status = command.arg("-C").arg(directory).status().expect("cannot run tar");
-    assert!(status.success(), "tar failed with {status}");
+/// Commit 0fb3323.
+pub const RELEASE_0_2: Release = Release {
+    version: "0.2.0",
+    archive_name: "network.tar.xz",
+    network_id: "1f1bcc88d0ecccb53d3e7cd28fea3015fd8f1a950ee4350b36764848474cabdb",
+};
+
+impl Release {
+    /// Returns the path of the golden file `name`, which must not be modified.
+    pub fn get_path(self, name: &str) -> PathBuf {
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("files").join(self.version).join(name)
+    }
+
+    /// Extracts the archived network into a new temporary directory.
+    ///
+    /// # Panics
+    /// If the directory cannot be created or `tar` fails.
+    pub fn extract_network(self) -> TempDir {
+        let directory = tempfile::tempdir().expect("cannot create a temporary directory");
+        self.extract_network_into(directory.path());
+        directory
+    }
+
+    /// Extracts the archived network into the existing, absolute `directory`, and points each
+    /// validator's `archive_url` there.
+    ///
+    /// # Panics
+    /// If `tar` fails or `directory` is not writable.
+    pub fn extract_network_into(self, directory: &Path) {
+        let mut command = Command::new("tar");
+        command.args(["--no-same-owner", "-xmf"]).arg(self.get_path(self.archive_name));
+        let status = command.arg("-C").arg(directory).status().expect("cannot run tar");
+        assert!(status.success(), "tar failed with {status}");
+        for index in 0..6 {
+            let path = directory.join(format!("members/{index}/validator.toml"));
+            let text = fs::read_to_string(&path).expect("cannot read validator.toml");
+            let text = text.replace("file:///golden", &format!("file://{}", directory.display()));
+            fs::write(path, text).expect("cannot write validator.toml");
+        }
+    }
 }

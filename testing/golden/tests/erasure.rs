@@ -5,11 +5,11 @@
 use std::fs;
 
 use pelham_crypto::erasure::{Coding, ErasureCode};
-use pelham_golden::get_golden_path;
+use pelham_golden::RELEASE_0_1;
 
 #[test]
 fn chunk_roots_equal_the_released_ones_and_parity_chunks_reconstruct() {
-    let table = fs::read_to_string(get_golden_path("erasure-roots.csv")).unwrap();
+    let table = fs::read_to_string(RELEASE_0_1.get_path("erasure-roots.csv")).unwrap();
     let mut unaligned_count = 0;
     for row in table.lines().skip(1) {
         let fields: Vec<_> = row.split(',').collect();

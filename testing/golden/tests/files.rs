@@ -5,16 +5,16 @@
 use std::fs;
 
 use pelham_config::{ClientConfig, ValidatorConfig, load_network, load_secret};
-use pelham_golden::{NETWORK_ID, extract_network};
+use pelham_golden::RELEASE_0_1;
 use pelham_types::{
     AccountId, OPERATOR, Outcome, Receipt, ValidatorCryptography, ValidatorKeys, derive_transfer_id,
 };
 
 #[test]
 fn genesis_keys_and_configuration_have_their_released_meaning() {
-    let directory = extract_network();
+    let directory = RELEASE_0_1.extract_network();
     let network = load_network(&directory.path().join("genesis.json")).unwrap();
-    assert_eq!(network.id.to_string(), NETWORK_ID);
+    assert_eq!(network.id.to_string(), RELEASE_0_1.network_id);
     assert_eq!((network.bounds.validator_count, network.bounds.quorum), (6, 4));
     assert_eq!(network.genesis.members[2].bic.as_deref(), Some("GLDCZZ00"));
 
@@ -37,7 +37,7 @@ fn genesis_keys_and_configuration_have_their_released_meaning() {
 
 #[test]
 fn receipts_verify_and_references_map_to_their_released_ids() {
-    let directory = extract_network();
+    let directory = RELEASE_0_1.extract_network();
     let network = load_network(&directory.path().join("genesis.json")).unwrap();
     for (reference, debtor, creditor, amount, outcome) in [
         ("funding-0", OPERATOR, 0, 1_000_000, Outcome::Settled),

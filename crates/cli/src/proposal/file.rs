@@ -15,6 +15,8 @@ use super::describe_action;
 use crate::{files, views::format_time};
 
 const FORMAT_VERSION: u32 = 1;
+/// The first byte of `certified_configuration`.
+const CONFIGURATION_VERSION: u8 = 1;
 
 /// A proposal whose configuration and approvals are verified.
 pub struct ProposalFile {
@@ -68,7 +70,8 @@ impl ProposalFile {
         let Encoding { network_id, proposal, certified_configuration, .. } =
             serde_json::from_slice(content)?;
         ensure!(network_id == network.id, "it is for network {network_id}, not {}", network.id);
-        let certified: CertifiedConfiguration = wire::decode_message(&certified_configuration)?;
+        let certified: CertifiedConfiguration =
+            wire::decode_versioned(CONFIGURATION_VERSION, &certified_configuration)?;
         certified.verify(network)?;
         let mut proposed = proposal.clone();
         proposed.retain_valid_approvals(&network.id, &certified.configuration);
@@ -84,7 +87,7 @@ impl ProposalFile {
             format_version: FORMAT_VERSION,
             network_id: self.network_id,
             proposal: self.proposed.clone(),
-            certified_configuration: wire::encode_message(&self.certified),
+            certified_configuration: wire::to_bytes(&(CONFIGURATION_VERSION, &self.certified)),
         })?;
         Ok(write_atomically(path, (content + "\n").as_bytes(), PUBLIC_MODE)?)
     }

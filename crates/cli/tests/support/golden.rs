@@ -1,21 +1,20 @@
-//! A copy of the network that release 0.1.0 wrote.
+//! A copy of the network that an earlier release wrote.
 
 use std::fs;
 
 use pelham_cluster::Cluster;
 use pelham_config::{ValidatorConfig, load_genesis, save_genesis};
-use pelham_golden::extract_network_into;
+use pelham_golden::{RELEASE_0_1, Release};
 use serde_json::Value;
 
 use super::TestCluster;
 
-/// The reference, debtor, creditor, amount and exit code of each certified transfer.
-const TRANSFERS: [(&str, u16, u16, u32, i32); 4] = [
-    ("first", 0, 1, 100, 0),
-    ("rejected", 2, 1, 100, 1),
-    ("repaired", 1, 2, 20, 0),
-    ("after-checkpoint", 1, 3, 3, 0),
-];
+/// The reference, debtor, creditor, amount and exit code of a certified transfer.
+pub type ReleasedTransfer = (&'static str, u16, u16, u32, i32);
+
+/// The transfers that the network of every release has.
+const TRANSFERS: [ReleasedTransfer; 3] =
+    [("first", 0, 1, 100, 0), ("rejected", 2, 1, 100, 1), ("after-checkpoint", 1, 3, 3, 0)];
 
 /// A copy of the released network in `cluster/`, on free ports.
 pub struct GoldenCluster {
@@ -24,12 +23,17 @@ pub struct GoldenCluster {
 }
 
 impl GoldenCluster {
+    /// Copies the network of release 0.1.0.
     pub fn create() -> Self {
+        Self::from_release(RELEASE_0_1)
+    }
+
+    pub fn from_release(release: Release) -> Self {
         let mut test = TestCluster::create();
         let (directory, template) = (test.get_path("cluster"), test.get_path("template"));
         fs::rename(&directory, &template).unwrap();
         fs::create_dir(&directory).unwrap();
-        extract_network_into(&directory);
+        release.extract_network_into(&directory);
 
         let mut genesis = load_genesis(&directory.join("genesis.json")).unwrap();
         let free_addresses = &test.cluster.get_network().genesis.members;
@@ -69,10 +73,18 @@ impl GoldenCluster {
         assert!(fs::read(actual).is_ok_and(|payload| payload == expected), "{result:#?}");
     }
 
-    /// Asserts that each released transfer has its payload, and that a retry gets its outcome.
+    /// Runs [`Self::assert_transfers`] for release 0.1.0.
     pub fn assert_released_transfers(&self) {
+        self.assert_transfers(("repaired", 1, 2, 20, 0));
+    }
+
+    /// Asserts that the common transfers and `extra_transfer` have their payloads, and that a retry
+    /// gets the original outcome.
+    pub fn assert_transfers(&self, extra_transfer: ReleasedTransfer) {
         let test = &self.test;
-        for (reference, debtor, creditor, amount, exit_code) in TRANSFERS {
+        for (reference, debtor, creditor, amount, exit_code) in
+            TRANSFERS.into_iter().chain([extra_transfer])
+        {
             let transfer = format!(
                 "transfer --to {creditor} --amount {amount} --currency EUR --id {reference} \
              --payload cluster/payloads/{reference} --json"

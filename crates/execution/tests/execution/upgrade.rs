@@ -36,7 +36,7 @@ fn prepare_first_block(
 
 #[test]
 fn the_first_version_2_header_covers_the_released_ids_after_a_power_loss_at_any_operation() {
-    let directory = pelham_golden::extract_network();
+    let directory = pelham_golden::RELEASE_0_1.extract_network();
     let network = pelham_config::load_network(&directory.path().join("genesis.json")).unwrap();
     let disk = copy_directory(&directory.path().join("members/0/data"));
     let released = disk.take_snapshot();

@@ -30,7 +30,7 @@ fn read_records(disk: &Arc<MemoryFileSystem>, log_name: &str) -> Vec<Vec<u8>> {
 
 #[test]
 fn interrupted_migration_keeps_every_vote_and_batch() {
-    let root = pelham_golden::extract_network();
+    let root = pelham_golden::RELEASE_0_1.extract_network();
     let network = load_network(&root.path().join("genesis.json")).unwrap();
     let keys = load_secret(&root.path().join("members/0/validator.key")).unwrap();
     for directory in ["first-log", "members/0/data"] {

@@ -1,21 +1,17 @@
-//! Today's program on the files of release 0.1.0. See `testing/golden/README.md`.
+//! Today's program on the files of release 0.1.0.
 
-#![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
+use std::fs;
 
-mod support;
-
-use std::{fs, path::Path};
-
-use pelham_golden::{NETWORK_ID, extract_network, get_golden_path};
+use pelham_golden::RELEASE_0_1;
 use serde_json::Value;
-use support::{CommandResult, build_command_in, golden::GoldenCluster, wait_until};
+
+use crate::{
+    finish_ceremony, run_in,
+    support::{golden::GoldenCluster, wait_until},
+};
 
 /// Each member's balance in EUR.
 const BALANCES: [&str; 6] = ["8623.00", "11338.50", "33.50", "5.00", "0.00", "0.00"];
-
-fn run_in(directory: &Path, arguments: &str) -> CommandResult {
-    build_command_in(directory, arguments).output().unwrap().into()
-}
 
 #[test]
 fn released_network_resumes_with_its_payloads_and_ids() {
@@ -85,7 +81,7 @@ fn released_first_logs_start_a_network() {
 
 #[test]
 fn released_data_directories_and_proofs_verify_offline() {
-    let directory = extract_network();
+    let directory = RELEASE_0_1.extract_network();
     let run_command = |arguments: &str| run_in(directory.path(), arguments);
     for index in 0..6 {
         let verdict = run_command(&format!("audit --config members/{index}/validator.toml --json"));
@@ -97,33 +93,14 @@ fn released_data_directories_and_proofs_verify_offline() {
     }
     run_command("verify receipts/first.json --genesis genesis.json --payload payloads/first")
         .expect_exit(0);
-    fs::copy(get_golden_path("evidence-3.json"), directory.path().join("evidence")).unwrap();
+    fs::copy(RELEASE_0_1.get_path("evidence-3.json"), directory.path().join("evidence")).unwrap();
     let verdict = run_command("evidence evidence --genesis genesis.json --json").expect_json(0);
     assert_eq!(verdict["signer"], 3);
 }
 
 #[test]
 fn released_ceremony_verifies_and_its_unfinished_copy_completes() {
-    let directory = extract_network();
-    let plan_hash = fs::read_to_string(directory.path().join("plan-hash")).unwrap();
-    let exchange = format!("--exchange exchange --plan-hash {plan_hash} --json");
-    let verify = format!("ceremony verify --genesis genesis.json {exchange}");
-    assert_eq!(run_in(directory.path(), &verify).expect_json(0)["network_id"], NETWORK_ID);
-
-    let unfinished = directory.path().join("unfinished-ceremony");
-    let reports = wait_until("the ceremony is complete", || {
-        let reports = [0, 1, 2, 3, 4, 5].map(|index| {
-            run_in(&unfinished, &format!("ceremony run --directory members/{index} {exchange}"))
-        });
-        assert!(
-            reports.iter().all(|report| matches!(report.exit_code, Some(0 | 3))),
-            "{reports:#?}"
-        );
-        reports.iter().all(|report| report.exit_code == Some(0)).then_some(reports)
-    });
-    for report in reports {
-        assert_eq!(report.expect_json(0)["network_id"], NETWORK_ID);
-    }
+    assert_eq!(finish_ceremony(RELEASE_0_1, 6, ""), RELEASE_0_1.network_id);
 }
 
 #[test]
@@ -131,7 +108,8 @@ fn files_of_a_future_version_are_refused_as_such() {
     let verify = "verify receipts/first.json --genesis genesis.json";
     let audit = "audit --config members/0/validator.toml";
     let ceremony = format!(
-        "ceremony verify --genesis genesis.json --exchange exchange --plan-hash {NETWORK_ID}"
+        "ceremony verify --genesis genesis.json --exchange exchange --plan-hash {}",
+        RELEASE_0_1.network_id
     );
     for (name, arguments) in [
         ("genesis.json", verify),
@@ -143,7 +121,7 @@ fn files_of_a_future_version_are_refused_as_such() {
         ("members/0/client.key", "balance --config members/0/client.toml"),
         ("exchange/plan.json", &ceremony),
     ] {
-        let directory = extract_network();
+        let directory = RELEASE_0_1.extract_network();
         let content = match name.ends_with(".toml") {
             true => "format_version = 99\nnew_field = 1\n",
             false => r#"{"new_field": 1, "format_version": 99}"#,
