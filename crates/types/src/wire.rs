@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The first byte of a client's requests and their responses, and part of the streams' ALPN name.
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 /// The first byte of a validator's requests and their responses. It can change without clients.
-pub const PEER_WIRE_VERSION: u8 = 2;
+pub const PEER_WIRE_VERSION: u8 = 3;
 
 /// Bytes that are not a message.
 #[derive(Debug, thiserror::Error)]
@@ -49,7 +49,8 @@ pub fn decode_peer_message<T: BorshDeserialize>(bytes: &[u8]) -> Result<(u64, T)
     decode_versioned(PEER_WIRE_VERSION, bytes)
 }
 
-fn decode_versioned<T: BorshDeserialize>(expected: u8, bytes: &[u8]) -> Result<T, WireError> {
+/// Decodes the version byte `expected`, followed by a value.
+pub fn decode_versioned<T: BorshDeserialize>(expected: u8, bytes: &[u8]) -> Result<T, WireError> {
     match bytes {
         [version, body @ ..] if *version == expected => Ok(borsh::from_slice(body)?),
         _ => Err(WireError::UnsupportedVersion { found: bytes.first().copied(), expected }),
