@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use pelham_availability::{Availability, BundleQueue};
+use pelham_availability::{AcceptedBatch, Availability, BundleQueue};
 use pelham_crypto::signature::SigningKey;
 use pelham_types::{
     AccountId, BatchId, BatchName, Bundle, EncodedBundle, FaultBounds, Instruction, MemberSet,
@@ -70,13 +70,20 @@ impl Scenario {
         self.availability.list_proposable(round, MemberSet::default())
     }
 
+    fn accept_batches(&mut self, now_us: u64, has_violation: bool) -> Vec<AcceptedBatch> {
+        let admitted = self.availability.admit_batches(now_us, |_| has_violation);
+        admitted.map_or_else(Vec::new, |admitted| {
+            self.availability.add_verified_batches(admitted.verify_batches())
+        })
+    }
+
     fn receive_message(
         &mut self,
         peers: std::ops::Range<ValidatorIndex>,
         message: &AvailabilityMessage,
     ) -> Vec<AvailabilityMessage> {
         peers.for_each(|peer| self.availability.handle_message(peer, message.clone()));
-        for accepted in self.availability.accept_batches(0, |_| false) {
+        for accepted in self.accept_batches(0, false) {
             self.availability.release_ack(accepted.ack);
         }
         self.availability.take_messages()
@@ -242,7 +249,7 @@ fn old_id_suspends_the_author_for_ten_seconds() {
     let accepted_counts = arrivals.map(|(round, now_us, has_old_id)| {
         let (_, message) = scenario.build_batch(round, scenario.build_bundle(AccountId(1), 1), 0);
         scenario.availability.handle_message(AUTHOR, message);
-        scenario.availability.accept_batches(now_us, |_| has_old_id).len()
+        scenario.accept_batches(now_us, has_old_id).len()
     });
     assert_eq!(accepted_counts, [0, 0, 1]);
     assert!(scenario.availability.get_faulty().is_empty());
@@ -278,7 +285,7 @@ fn batch_beyond_the_budget_waits_until_it_is_available_or_tokens_are_refilled() 
 
     let id = waiting_ids[3];
     assert!(scenario.receive_message(1..3, &build_explicit_ready(id)).contains(&build_ack(id)));
-    assert_eq!(scenario.availability.accept_batches(1_000_000, |_| false).len(), 4);
+    assert_eq!(scenario.accept_batches(1_000_000, false).len(), 4);
 }
 
 #[test]

@@ -72,12 +72,14 @@ struct Request {
 }
 
 /// What [`Fetcher::poll_requests`] reads.
-pub(crate) struct FetchContext {
+pub(crate) struct FetchContext<'a> {
     pub now_us: u64,
     pub links: MemberSet,
     pub current_round: Round,
     pub delivered_round: Round,
     pub is_catching_up: bool,
+    /// Whether a batch has arrived and awaits its verification. It is not requested meanwhile.
+    pub is_batch_received: &'a dyn Fn(BatchName) -> bool,
 }
 
 /// The missing items and the requests in flight.
@@ -265,9 +267,10 @@ impl Fetcher {
         context: &FetchContext,
     ) -> Vec<(ValidatorIndex, Subject, PeerRequest)> {
         let mut groups: Vec<(ValidatorIndex, Option<Height>, Vec<BatchId>)> = Vec::new();
-        for (id, (height, item)) in
-            self.batches.iter_mut().filter(|(_, (_, item))| item.is_due(context.now_us))
-        {
+        for (id, (height, item)) in &mut self.batches {
+            if !item.is_due(context.now_us) || (context.is_batch_received)(id.name) {
+                continue;
+            }
             let existing = groups.iter_mut().find(|(peer, group_height, ids)| {
                 group_height == height
                     && ids.len() < MAX_REQUEST_ITEMS

@@ -12,7 +12,7 @@ use pelham_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{LogJob, RestartStatus, ValidatorError};
+use crate::{LogJob, RestartStatus, ValidatorError, WorkerJob};
 
 /// Matches a bulk response with its request.
 pub type RequestId = u64;
@@ -76,7 +76,7 @@ pub enum Input {
     Links(Links),
     /// The executor prepared or committed a block.
     Executed(ExecutionResult),
-    /// The previous [`Node::poll_output`] took this many microseconds.
+    /// A [`Node::poll_output`] or a [`WorkerJob`] took this many microseconds.
     BusyTime(u64),
     /// A peer answered a bulk request.
     Response(RequestId, PeerResponse),
@@ -104,6 +104,8 @@ pub struct Output {
     pub tasks: Vec<ExecutionTask>,
     /// Work on the logs, in order.
     pub log_jobs: Vec<LogJob>,
+    /// Computations for other threads, in any order.
+    pub worker_jobs: Vec<WorkerJob>,
     /// Proofs of misbehavior to store.
     pub evidence: Vec<Evidence>,
     /// The batches that have just got 2f + 1 READYs, for the gateway's reports to clients.
@@ -174,8 +176,8 @@ pub trait Node {
     fn handle_input(&mut self, now: Now, input: Input);
 
     /// Advances the protocol, fsyncs, and returns what to do. Call it after each group of inputs,
-    /// after queuing a bundle, after each [`LogJob`], and at the deadline. After an error the node
-    /// must be dropped.
+    /// after queuing a bundle, after each [`LogJob`] and [`WorkerJob`], and at the deadline. After
+    /// an error the node must be dropped.
     fn poll_output(&mut self, now: Now) -> Result<Output, ValidatorError>;
 
     /// Returns the monotonic time at which to call [`Node::poll_output`] if no input arrives.

@@ -1,4 +1,4 @@
-//! Header supports at validator 0 of six (f = 1), with real signatures.
+//! Header supports and certificates at validator 0 of six (f = 1), with real signatures.
 
 use pelham_types::{Digest, FaultBounds, ValidatorCryptography, development::DevelopmentNetwork};
 use rand::SeedableRng;
@@ -121,4 +121,28 @@ fn replayed_supports_of_a_long_stall_do_not_evict_the_current_block() {
     }
     certifier.signing.add_header(HEADER);
     assert_eq!(certifier.take_messages().len(), 1, "the finalize vote was evicted");
+}
+
+#[test]
+fn job_identifies_a_forged_certificate_and_share_and_then_combines_the_valid_shares() {
+    let fixture = Fixture::new();
+    let mut certifier = fixture.create_certifier();
+    let run_job = |certifier: &mut Certifier| {
+        let job = certifier.start_job().unwrap();
+        assert!(certifier.start_job().is_none() && certifier.take_certificate().is_none());
+        job.run();
+        certifier.take_certificate()
+    };
+    let certificate = pelham_crypto::threshold::Certificate([1; 48]);
+    certifier.add_claim(SENDER, CertifiedHeader { header: OTHER_HEADER, certificate });
+    for (signer, signed) in [(4, OTHER_HEADER), (0, HEADER), (1, HEADER), (2, HEADER)] {
+        certifier.add_share(signer, HEADER, fixture.sign_header(signer, signed), ShareKind::Early);
+    }
+    assert_eq!(run_job(&mut certifier), None);
+    assert_eq!(certifier.get_faulty(), MemberSet::from_iter([4, SENDER]));
+    assert!(certifier.start_job().is_none());
+    certifier.add_share(3, HEADER, fixture.sign_header(3, HEADER), ShareKind::Early);
+    let certified = run_job(&mut certifier).unwrap();
+    assert!(certified.header == HEADER && certifier.verify_certificate(&certified));
+    assert!(certifier.start_job().is_none());
 }

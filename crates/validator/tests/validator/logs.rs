@@ -89,6 +89,21 @@ fn pending_batch_sync_delays_the_ack_but_not_the_vote() {
 }
 
 #[test]
+fn pending_verification_delays_the_sync_but_not_the_vote() {
+    let mut scenario = Scenario::create_stalled();
+    scenario.held_worker_jobs = Some(Vec::new());
+    scenario.receive_batch();
+    scenario.poll_for_ms(100);
+    scenario.receive_proposals();
+    assert!(scenario.poll_for_ms(1000).iter().any(is_vote));
+    assert!(scenario.log_jobs.is_empty(), "an unverified batch was logged");
+    scenario.held_worker_jobs.take().unwrap().into_iter().for_each(|job| job.run());
+    scenario.poll_messages();
+    scenario.run_log_jobs();
+    assert!(scenario.poll_for_ms(300).iter().any(is_ack));
+}
+
+#[test]
 fn sent_batch_closes_its_round_even_if_power_loss_drops_its_record() {
     let mut scenario = Scenario::create_stalled();
     for is_batch_expected in [true, false] {

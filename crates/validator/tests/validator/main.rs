@@ -16,7 +16,7 @@ use pelham_types::{
 };
 use pelham_validator::{
     InProcessMirror, Input, Links, LogJob, Node, Now, Settings, StartMode, Validator,
-    ValidatorSetup, create_first_log,
+    ValidatorSetup, WorkerJob, create_first_log,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
@@ -29,6 +29,8 @@ struct Scenario {
     dealt: DevelopmentNetwork,
     disk: Arc<MemoryFileSystem>,
     log_jobs: Vec<LogJob>,
+    /// If set, worker jobs wait here. Otherwise they run after their poll.
+    held_worker_jobs: Option<Vec<WorkerJob>>,
     now: Now,
 }
 
@@ -62,7 +64,15 @@ impl Scenario {
         let setup = create_setup(&network, &dealt.validator_keys[usize::from(index)], disk.clone());
         let (validator, ..) = Validator::open(setup).unwrap();
         let now = Now { monotonic_us: 0, unix_ms: 0 };
-        let mut scenario = Self { network, validator, dealt, disk, log_jobs: Vec::new(), now };
+        let mut scenario = Self {
+            network,
+            validator,
+            dealt,
+            disk,
+            log_jobs: Vec::new(),
+            held_worker_jobs: None,
+            now,
+        };
         scenario.answer_restart_query();
         scenario
     }
@@ -112,6 +122,10 @@ impl Scenario {
         self.now.monotonic_us += POLL_INTERVAL_US;
         let output = self.validator.poll_output(self.now).unwrap();
         self.log_jobs.extend(output.log_jobs);
+        match &mut self.held_worker_jobs {
+            Some(jobs) => jobs.extend(output.worker_jobs),
+            None => output.worker_jobs.into_iter().for_each(WorkerJob::run),
+        }
         let mut messages = Vec::new();
         for transmission in output.transmissions {
             messages.extend(transmission.shared);

@@ -58,6 +58,7 @@ fn replay_inputs(hostile_inputs: Vec<(usize, Input)>, final_poll_count: usize) -
 fn poll_validator(validator: &mut Validator, executor: &mut Executor, now: Now) {
     let output = validator.poll_output(now).expect("a peer cannot stop a validator");
     output.log_jobs.into_iter().for_each(|job| job.run().expect("the disk has no fault"));
+    output.worker_jobs.into_iter().for_each(|job| job.run());
     for task in output.tasks {
         if let Some(result) = executor.handle_task(task).expect("a peer cannot stop an executor") {
             validator.handle_input(now, Input::Executed(result));
