@@ -20,7 +20,7 @@ const PRUNE_INTERVAL: usize = 256;
 /// A block that has been voted for by an honest validator.
 enum Body {
     /// Its batch digests are not known yet.
-    Partial(Block),
+    Partial(Box<Block>),
     Full(Arc<FullBlock>),
 }
 
@@ -110,7 +110,7 @@ impl Chain {
 
     pub(crate) fn add_notarized_block(&mut self, id: BlockId, block: &Block) {
         if !self.bodies.contains_key(&id) {
-            self.add_body(id, Body::Partial(block.clone()));
+            self.add_body(id, Body::Partial(Box::new(block.clone())));
         }
     }
 

@@ -190,6 +190,7 @@ fn decode_entry(bytes: &mut &[u8]) -> io::Result<Entry> {
         instructions,
         envelope_lengths,
         chunk_root,
+        data_chunk_count: layout.data_chunk_count,
         signature,
         authority,
     };
@@ -204,6 +205,15 @@ fn decode_header(bytes: &mut &[u8]) -> Option<(BatchId, bool)> {
 /// Returns the batch's id and whether the record has chunks, or `None` for another record type.
 pub fn decode_batch_record_id(mut record: &[u8]) -> Option<(BatchId, bool)> {
     decode_header(&mut record)
+}
+
+/// Returns whether `record` holds a bundle of a release before 0.3.0, which needed q ACKs. A record
+/// of references alone may refer to one.
+pub fn may_have_earlier_code(record: &[u8]) -> bool {
+    let has_code = |entry: &Entry| matches!(entry, Entry::Inline(inline) if inline.1.data_chunk_count.is_some());
+    let mut bytes = record;
+    decode_header(&mut bytes).is_none()
+        || !std::iter::from_fn(|| decode_entry(&mut bytes).ok()).any(|entry| has_code(&entry))
 }
 
 /// Returns the batch's id, whether the record has chunks, and its entries.
@@ -306,6 +316,7 @@ mod tests {
             envelope_lengths: vec![seed; Vec::len(&instructions) * usize::from(seed % 2)],
             instructions,
             chunk_root,
+            data_chunk_count: std::num::NonZeroU8::new(seed % 2),
             signature,
             authority: None,
         }

@@ -1,6 +1,6 @@
 //! An executed block in memory, ready to prove its entries.
 
-use std::{ops::Range, sync::Arc};
+use std::{num::NonZeroU8, ops::Range, sync::Arc};
 
 use pelham_crypto::merkle::MerkleTree;
 use pelham_ledger::{Balances, Execution, build_outcome_tree};
@@ -42,6 +42,7 @@ pub struct ExecutedBundle {
     /// The number of instructions, repeats included.
     pub instruction_count: u32,
     chunk_root: Digest,
+    data_chunk_count: Option<NonZeroU8>,
     payload_length: u32,
 }
 
@@ -54,6 +55,8 @@ pub struct PayloadCommitment {
     pub address: BundleAddress,
     /// The Merkle root of the chunks.
     pub chunk_root: Digest,
+    /// The argument of `Network::get_erasure_code`.
+    pub data_chunk_count: Option<NonZeroU8>,
     /// The length of the concatenated payloads.
     pub payload_length: usize,
 }
@@ -67,8 +70,9 @@ impl PayloadCommitment {
         let bundles = batch.batch.bundles.iter().zip(&batch.bundle_digests);
         (0..).zip(bundles).map(move |(bundle_index, (bundle, &digest))| {
             let address = BundleAddress { height, batch: batch.id, bundle_index };
-            let (chunk_root, payload_length) = (bundle.chunk_root, bundle.get_payload_length());
-            (Self { digest, address, chunk_root, payload_length }, bundle)
+            let Bundle { chunk_root, data_chunk_count, .. } = *bundle;
+            let payload_length = bundle.get_payload_length();
+            (Self { digest, address, chunk_root, data_chunk_count, payload_length }, bundle)
         })
     }
 }
@@ -100,6 +104,7 @@ impl ExecutedBlock {
                 positions: first_position..payload_ranges.len() as u32,
                 instruction_count: bundle.instructions.len() as u32,
                 chunk_root: commitment.chunk_root,
+                data_chunk_count: commitment.data_chunk_count,
                 payload_length: commitment.payload_length as u32,
             });
         }
@@ -155,10 +160,12 @@ impl ExecutedBlock {
     pub fn locate_payload(&self, position: u32) -> Option<(PayloadCommitment, Range<usize>)> {
         let range = self.payload_ranges.get(position as usize)?;
         let index = self.bundles.partition_point(|bundle| bundle.positions.end <= position);
-        let ExecutedBundle { digest, address, chunk_root, payload_length, .. } =
-            self.bundles[index];
+        let ExecutedBundle {
+            digest, address, chunk_root, data_chunk_count, payload_length, ..
+        } = self.bundles[index];
         let payload_length = payload_length as usize;
-        let commitment = PayloadCommitment { digest, address, chunk_root, payload_length };
+        let commitment =
+            PayloadCommitment { digest, address, chunk_root, data_chunk_count, payload_length };
         Some((commitment, range.start as usize..range.end as usize))
     }
 

@@ -62,6 +62,7 @@ fn build_bundle(id: u128, debtor: AccountId, creditor: AccountId, amount: i64) -
         instructions,
         envelope_lengths: Vec::new(),
         chunk_root,
+        data_chunk_count: None,
         signature,
         authority: None,
     }

@@ -6,7 +6,7 @@
 use futures_util::future::join_all;
 use pelham_crypto::{
     CryptoError,
-    erasure::{Chunk, EncodedData, ErasureCode},
+    erasure::{Chunk, EncodedData},
 };
 use pelham_execution::{MAX_RESPONSE_BYTES, PayloadCommitment};
 use pelham_types::{
@@ -28,7 +28,7 @@ pub enum Reconstruction {
 }
 
 struct ChunkQuery<'a> {
-    code: ErasureCode,
+    network: &'a Network,
     bundles: &'a [PayloadCommitment],
 }
 
@@ -47,13 +47,13 @@ impl PieceQuery for ChunkQuery<'_> {
     ) -> Vec<Piece> {
         let PeerResponse::Chunks(chunks) = response else { return Vec::new() };
         let verify_chunk = |(&index, chunk): (&usize, Option<Chunk>)| {
-            let PayloadCommitment { chunk_root, payload_length, .. } = &self.bundles[index];
+            let PayloadCommitment { chunk_root, payload_length, data_chunk_count, .. } =
+                &self.bundles[index];
+            let code = self.network.get_erasure_code(*data_chunk_count);
             match chunk {
                 None => Piece::Absent,
                 Some(chunk) if chunk.data.is_empty() => Piece::BadEncodingClaim,
-                Some(chunk)
-                    if self.code.verify_chunk(chunk_root, holder, *payload_length, &chunk) =>
-                {
+                Some(chunk) if code.verify_chunk(chunk_root, holder, *payload_length, &chunk) => {
                     Piece::Present(chunk.data)
                 }
                 Some(_) => Piece::Invalid,
@@ -66,8 +66,8 @@ impl PieceQuery for ChunkQuery<'_> {
 impl Holders {
     /// Returns the verified chunks of each of `bundles`, which must fit in one request.
     pub(crate) async fn fetch_chunks(&self, bundles: &[PayloadCommitment]) -> Vec<PieceSet> {
-        let query = ChunkQuery { code: self.get_network().erasure_code, bundles };
-        let mut collector = Collector::new(self, &query, bundles.len());
+        let query = ChunkQuery { network: self.get_network(), bundles };
+        let mut collector = Collector::new(self, &query, bundles.iter());
         // Some bundles may have enough chunks even if others do not.
         collector.collect_pieces().await;
         collector.piece_sets
@@ -87,7 +87,8 @@ impl Holders {
             |peer| self.send_request(peer, PeerRequest::Chunks(vec![bundle.address]));
         let is_denial = |response: &&PeerResponse| matches!(response, PeerResponse::Chunks(chunks) if matches!(chunks[..], [None]));
         let responses = join_all(peers.map(send_request)).await;
-        responses.len() - responses.iter().filter(is_denial).count() < bounds.get_data_chunk_count()
+        let code = self.get_network().get_erasure_code(bundle.data_chunk_count);
+        responses.len() - responses.iter().filter(is_denial).count() < code.get_data_chunk_count()
     }
 }
 
@@ -98,7 +99,8 @@ pub fn reconstruct_bundle(
     chunks: &PieceSet,
 ) -> Reconstruction {
     let PayloadCommitment { chunk_root, payload_length, .. } = bundle;
-    match network.erasure_code.reconstruct_verified(chunk_root, *payload_length, &chunks.pieces) {
+    let code = network.get_erasure_code(bundle.data_chunk_count);
+    match code.reconstruct_verified(chunk_root, *payload_length, &chunks.pieces) {
         Ok((data, encoded)) => Reconstruction::Valid(data, encoded),
         Err(CryptoError::InvalidEncoding) => Reconstruction::BadEncoding,
         // Replaced disks keep only the verdict, and one of f + 1 holders is honest.

@@ -42,6 +42,8 @@ pub struct PieceSet {
     /// The number of holders that state that the encoding is bad.
     pub claim_count: usize,
     is_closed: bool,
+    /// The number of pieces that reconstruct the bundle.
+    pub required_count: usize,
 }
 
 /// One holder's answer for one bundle.
@@ -102,13 +104,21 @@ pub struct Collector<'a, Query> {
 }
 
 impl<'a, Query: PieceQuery> Collector<'a, Query> {
-    pub fn new(holders: &'a Holders, query: &'a Query, bundle_count: usize) -> Self {
+    pub fn new<'b>(
+        holders: &'a Holders,
+        query: &'a Query,
+        bundles: impl Iterator<Item = &'b pelham_execution::PayloadCommitment>,
+    ) -> Self {
+        let codes = bundles.map(|x| holders.get_network().get_erasure_code(x.data_chunk_count));
+        let counts = codes.map(|code| code.get_data_chunk_count());
         let now = Instant::now();
         let ranking = holders.statistics.lock().rank_holders(now);
         Self {
             holders,
             query,
-            piece_sets: vec![PieceSet::default(); bundle_count],
+            piece_sets: counts
+                .map(|required_count| PieceSet { required_count, ..PieceSet::default() })
+                .collect(),
             ready: ranking.iter().map(|&holder| Candidate { holder, failure_count: 0 }).collect(),
             failed: Vec::new(),
             idle: Vec::new(),
@@ -172,7 +182,7 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
         if set.is_closed || set.claim_count >= bounds.get_weak_quorum() {
             return 0;
         }
-        bounds.get_data_chunk_count().saturating_sub(set.pieces.len())
+        set.required_count.saturating_sub(set.pieces.len())
     }
 
     fn count_most_missing(&self) -> usize {

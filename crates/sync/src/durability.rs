@@ -53,7 +53,7 @@ impl SyncService {
         };
         let incomplete_validators: MemberSet =
             bounds.iter_members().filter(is_incomplete).collect();
-        let spare_count = bounds.quorum - bounds.get_data_chunk_count();
+        let spare_count = bounds.get_fault_count();
         Durability {
             is_repaired,
             lost_batch_count: reports.lost_batch_count.unwrap_or(0),

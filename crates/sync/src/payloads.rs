@@ -11,7 +11,7 @@ use bytes::Bytes;
 use pelham_crypto::erasure::{EncodedData, ErasureCode, SliceLocation};
 use pelham_execution::{ExecutedBlock, MAX_RESPONSE_BYTES, PayloadCommitment};
 use pelham_types::{
-    Height, Instruction, ValidatorIndex,
+    Height, Instruction, Network, ValidatorIndex,
     client_protocol::{MAX_PAGE_PAYLOADS, PayloadResult},
     peer_protocol::{BundleAddress, PeerRequest, PeerResponse, SliceQuery},
 };
@@ -151,11 +151,12 @@ impl PieceQuery for SliceRead {
 
 impl SliceRead {
     /// Groups the nonempty payloads of `locations` by bundle.
-    fn new(code: ErasureCode, locations: &[PayloadLocation]) -> Self {
+    fn new(network: &Network, locations: &[PayloadLocation]) -> Self {
         let mut reads = BTreeMap::<BundleAddress, BundleRead>::new();
         for (index, location) in locations.iter().enumerate().filter(|x| !x.1.range.is_empty()) {
             let empty_read = BundleRead { bundle: location.bundle, payloads: Vec::new() };
             let read = reads.entry(location.bundle.address).or_insert(empty_read);
+            let code = network.get_erasure_code(location.bundle.data_chunk_count);
             read.payloads.push((
                 index,
                 location.clone(),
@@ -209,12 +210,12 @@ impl Holders {
             false => PayloadResult::BadEncoding,
         };
         let mut results: Vec<_> = locations.iter().map(get_initial_result).collect();
-        let read = SliceRead::new(self.get_network().erasure_code, locations);
+        let read = SliceRead::new(self.get_network(), locations);
         if self.priority == Priority::Live {
             self.wait_for_wave().await;
         }
         let started_at = Instant::now();
-        let mut collector = Collector::new(self, &read, read.0.len());
+        let mut collector = Collector::new(self, &read, read.0.iter().map(|read| &read.bundle));
         // Each iteration closes at least `probe_count` bundles, or discards a holder's slices.
         let mut probe_count = 1usize;
         while collector.iter_open_bundles().next().is_some() {
@@ -254,11 +255,13 @@ impl Holders {
         read: &SliceRead,
         collector: &mut Collector<'_, SliceRead>,
     ) -> Vec<(usize, Vec<PayloadResult>)> {
-        let (code, reads) = (self.get_network().erasure_code, read.0.clone());
+        let (chunk_count, reads) =
+            (self.get_network().genesis_bounds.validator_count, read.0.clone());
         // Bundles with the same holders are decoded together, from their concatenated slices.
         let mut groups = BTreeMap::<Vec<ValidatorIndex>, (Vec<usize>, Vec<Vec<u8>>)>::new();
         for index in collector.iter_open_bundles() {
-            let slices = &collector.piece_sets[index].pieces[..code.get_data_chunk_count()];
+            let set = &collector.piece_sets[index];
+            let slices = &set.pieces[..set.required_count];
             let holders = slices.iter().map(|(holder, _)| *holder).collect();
             let (indexes, shards) = groups.entry(holders).or_default();
             indexes.push(index);
@@ -272,6 +275,7 @@ impl Holders {
             for (holders, (indexes, shards)) in groups {
                 let slices: Vec<_> =
                     holders.into_iter().zip(shards.iter().map(|x| &x[..])).collect();
+                let code = ErasureCode::new(slices.len(), chunk_count);
                 let mut rows = Bytes::from(code.decode_slices(&slices));
                 let take_bundle =
                     |index: usize| Some((index, reads[index].take_payloads(&mut rows)?));

@@ -1,11 +1,11 @@
 //! A debtor's signed group of transfers.
 
-use std::{io, iter, ops::Range};
+use std::{io, iter, num::NonZeroU8, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::{
     Digest,
-    erasure::{Coding, EncodedData},
+    erasure::EncodedData,
     hash_value,
     signature::{Signature, SigningKey},
 };
@@ -26,19 +26,26 @@ pub struct Bundle {
     /// The Merkle root of the chunks of the concatenated stored payloads. The debtor signs it, so
     /// that a gateway cannot settle a transfer while losing its payload.
     pub chunk_root: Digest,
+    /// The number of chunks that reconstruct the payloads. Bundles before release 0.3.0 have none.
+    pub data_chunk_count: Option<NonZeroU8>,
     /// The signature on [`Bundle::compute_digest`].
     pub signature: Signature,
     /// The signing key, approvals and operation. Without it, the key is the debtor's in the genesis.
     pub authority: Option<Box<Authority>>,
 }
 
-/// The lengths of a bundle's lists. Without envelopes, this is encoded as the `u32` instruction
-/// count of release 0.1.0.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+/// The lengths of a bundle's lists, and its code.
+///
+/// It is encoded as the `u16` counts of the instructions and of the envelopes, which without
+/// envelopes is the `u32` count of release 0.1.0. `data_chunk_count` follows if the second count has
+/// its highest bit set.
+#[derive(Clone, Copy)]
 pub struct BundleLayout {
     /// The number of instructions.
     pub instruction_count: u16,
     envelope_count: u16,
+    /// See [`Bundle::data_chunk_count`].
+    pub data_chunk_count: Option<NonZeroU8>,
 }
 
 /// Encodes the fields of a bundle between its debtor and its signature.
@@ -74,6 +81,8 @@ pub enum BundleError {
     PayloadMismatch,
     #[error("chunk_root does not match the payloads")]
     ChunkRootMismatch,
+    #[error("data_chunk_count is not this network's; upgrade the client")]
+    WrongErasureCode,
 }
 
 impl Bundle {
@@ -126,6 +135,7 @@ impl Bundle {
             instructions,
             envelope_lengths,
             chunk_root,
+            data_chunk_count: network.get_signed_data_chunk_count(),
             signature,
             authority: None,
         };
@@ -154,6 +164,7 @@ impl Bundle {
         BundleLayout {
             instruction_count: self.instructions.len() as u16,
             envelope_count: self.envelope_lengths.len() as u16,
+            data_chunk_count: self.data_chunk_count,
         }
     }
 
@@ -232,7 +243,31 @@ impl Bundle {
     }
 }
 
+impl BorshSerialize for BundleLayout {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { instruction_count, envelope_count, data_chunk_count } = *self;
+        match data_chunk_count {
+            Some(count) => {
+                (instruction_count, envelope_count | Self::CODE_FLAG, count).serialize(writer)
+            }
+            None => (instruction_count, envelope_count).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for BundleLayout {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (instruction_count, flagged_count) = <(u16, u16)>::deserialize_reader(reader)?;
+        let envelope_count = flagged_count & !Self::CODE_FLAG;
+        let count =
+            (envelope_count != flagged_count).then(|| NonZeroU8::deserialize_reader(reader));
+        Ok(Self { instruction_count, envelope_count, data_chunk_count: count.transpose()? })
+    }
+}
+
 impl BundleLayout {
+    const CODE_FLAG: u16 = 1 << 15;
+
     /// Reads [`Bundle::envelope_lengths`], which has no length prefix.
     pub fn read_envelope_lengths(&self, reader: &mut impl io::Read) -> io::Result<Vec<u8>> {
         if ![0, self.instruction_count].contains(&self.envelope_count) {
@@ -278,6 +313,7 @@ impl BorshDeserialize for Bundle {
             instructions,
             envelope_lengths,
             chunk_root,
+            data_chunk_count: layout.data_chunk_count,
             signature,
             authority,
         })
@@ -288,6 +324,9 @@ impl EncodedBundle {
     /// Checks `bundle` against its debtor's key and its concatenated `payloads`, and encodes them.
     pub fn new(network: &Network, bundle: Bundle, payloads: &[u8]) -> Result<Self, BundleError> {
         bundle.check_structure()?;
+        if bundle.data_chunk_count != network.get_signed_data_chunk_count() {
+            return Err(BundleError::WrongErasureCode);
+        }
         let digest = bundle.compute_digest(&network.id);
         if !network
             .get_bundle_key(&bundle)
@@ -304,12 +343,10 @@ impl EncodedBundle {
         {
             return Err(BundleError::PayloadMismatch);
         }
-        // Clients of release 0.1.0 sign the contiguous coding.
-        let chunks = [Coding::Interleaved, Coding::Contiguous]
-            .into_iter()
-            .map(|coding| network.erasure_code.encode_as(coding, payloads))
-            .find(|chunks| chunks.get_root() == bundle.chunk_root)
-            .ok_or(BundleError::ChunkRootMismatch)?;
+        let chunks = network.erasure_code.encode(payloads);
+        if chunks.get_root() != bundle.chunk_root {
+            return Err(BundleError::ChunkRootMismatch);
+        }
         Ok(Self { bundle, digest, chunks })
     }
 }

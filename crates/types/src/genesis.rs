@@ -172,9 +172,17 @@ impl FaultBounds {
         self.get_weak_quorum() + self.silenced_count
     }
 
-    /// Returns q - f - k: the number of chunks that reconstruct a bundle's payloads.
+    /// Returns f + k: the number of validators whose loss every payload survives.
+    pub fn get_fault_count(&self) -> usize {
+        self.byzantine_count + self.silenced_count
+    }
+
+    /// Returns q - f - 2k: the number of chunks that reconstruct a new bundle's payloads. A batch
+    /// therefore needs only q - k holders, which leaves k spare validators. It is at least 2 where q
+    /// holders allow that, because with 1 every validator would store every payload whole.
     pub fn get_data_chunk_count(&self) -> usize {
-        self.quorum - self.byzantine_count - self.silenced_count
+        let max_count = self.quorum - self.get_fault_count();
+        max_count.saturating_sub(self.silenced_count).max(2).min(max_count)
     }
 
     /// Iterates over all member indexes.

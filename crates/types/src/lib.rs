@@ -16,6 +16,7 @@ pub mod client_protocol;
 mod committee;
 mod configuration;
 pub mod development;
+mod digest_selector;
 pub mod frame;
 mod genesis;
 mod header;
@@ -51,6 +52,7 @@ pub use configuration::{
     Account, AccountStatus, CertifiedConfiguration, Configuration, KeyHistory, KeyRecord,
     OperationContext, OperationError,
 };
+pub use digest_selector::DigestSelector;
 pub use genesis::{FaultBounds, Genesis, GenesisError, Member, OperatorPolicy};
 pub use header::{CertifiedHeader, Header, HeaderProof};
 pub use keys::{Cryptography, ValidatorCryptography, ValidatorKeys};

@@ -1,6 +1,6 @@
 //! A checked genesis with its keys decoded.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, num::NonZeroU8, sync::Arc};
 
 use pelham_crypto::{
     Digest,
@@ -35,7 +35,7 @@ pub struct Network {
     pub bounds: FaultBounds,
     /// Verifies and combines threshold signatures.
     pub committee: Committee,
-    /// The code for payloads.
+    /// The code of new bundles. See [`Self::get_erasure_code`] for stored ones.
     pub erasure_code: ErasureCode,
     /// The configuration before the first block.
     pub genesis_configuration: Arc<Configuration>,
@@ -106,6 +106,20 @@ impl Network {
     /// genesis has a copy of an earlier seat's.
     pub fn get_chunk_index(&self, validator: ValidatorIndex) -> u16 {
         validator % self.genesis_bounds.validator_count as u16
+    }
+
+    /// Returns the [`Bundle::data_chunk_count`] that every new bundle must have.
+    pub fn get_signed_data_chunk_count(&self) -> Option<NonZeroU8> {
+        NonZeroU8::new(self.erasure_code.get_data_chunk_count() as u8)
+    }
+
+    /// Returns the code of a stored bundle with `data_chunk_count`. Without one it is q - f - k.
+    pub fn get_erasure_code(&self, data_chunk_count: Option<NonZeroU8>) -> ErasureCode {
+        let bounds = self.genesis_bounds;
+        let count = data_chunk_count.map_or(bounds.quorum - bounds.get_fault_count(), |count| {
+            usize::from(count.get()).min(bounds.validator_count)
+        });
+        ErasureCode::new(count, bounds.validator_count)
     }
 
     /// Checks the proofs of possession and the seed, and returns the election ring.

@@ -16,7 +16,7 @@ fn generate_genesis() -> Genesis {
 
 #[test]
 fn default_bounds_match_the_specification() {
-    for (n, f, k, q, data_chunks) in [(6, 1, 1, 4, 2), (13, 3, 1, 9, 5), (120, 33, 10, 77, 34)] {
+    for (n, f, k, q, data_chunks) in [(6, 1, 1, 4, 2), (13, 3, 1, 9, 4), (120, 33, 10, 77, 24)] {
         let bounds = FaultBounds::from_validator_count(n).unwrap();
         assert_eq!((bounds.byzantine_count, bounds.silenced_count, bounds.quorum), (f, k, q));
         assert_eq!(bounds.get_data_chunk_count(), data_chunks);

@@ -106,10 +106,10 @@ fn check_chunks(
     chunks: &[Option<Chunk>],
 ) -> Result<(), AuditError> {
     require(bundles.len() == chunks.len(), height, "a batch has a wrong number of chunks")?;
-    let (code, index) =
-        (&source.network.erasure_code, source.network.get_chunk_index(source.checkpoint.own_index));
+    let index = source.network.get_chunk_index(source.checkpoint.own_index);
     for (bundle, chunk) in bundles.iter().zip(chunks) {
         let Some(chunk) = chunk else { continue };
+        let code = source.network.get_erasure_code(bundle.data_chunk_count);
         let is_valid =
             code.verify_chunk(&bundle.chunk_root, index, bundle.get_payload_length(), chunk);
         require(is_valid, height, "a chunk does not match its bundle's chunk_root")?;

@@ -204,15 +204,18 @@ fn apply_behavior(
     Some(response)
 }
 
-/// Adds a block whose bundles have the chunks of release 0.1.0.
+/// Adds a block whose bundles have the chunks of releases 0.1.0 and 0.2.0.
 fn add_contiguous_block(chain: &mut TestChain) {
-    let bundles = [0, 1, 2].map(|debtor| {
+    let codings = [(0, Coding::Contiguous), (1, Coding::Contiguous), (2, Coding::Interleaved)];
+    let bundles = codings.map(|(debtor, coding)| {
         let mut signed = chain.generate_bundle(AccountId(debtor), 5, 2001);
-        signed.chunks = chain.network.erasure_code.encode_as(Coding::Contiguous, &signed.payloads);
+        signed.chunks = chain.network.get_erasure_code(None).encode_as(coding, &signed.payloads);
+        signed.bundle.data_chunk_count = None;
         signed.bundle.chunk_root = signed.chunks.get_root();
         let digest = signed.bundle.compute_digest(&chain.network.id);
         signed.bundle.signature = chain.keys.client_keys[usize::from(debtor)].sign(&digest);
-        EncodedBundle::new(&chain.network, signed.bundle.clone(), &signed.payloads).unwrap();
+        let result = EncodedBundle::new(&chain.network, signed.bundle.clone(), &signed.payloads);
+        assert_eq!(result.err(), Some(pelham_types::BundleError::WrongErasureCode));
         signed
     });
     chain.add_block(vec![bundles.into()]);

@@ -16,15 +16,15 @@ use crate::{Behavior, Cluster, Node, add_contiguous_block, build_chain, wait_unt
 /// Only 77 validators ever had chunks. Of those, 33 are Byzantine and 10 are silenced, so the read
 /// needs every one of the other 34.
 #[tokio::test]
-async fn exactly_34_honest_holders_of_120_suffice() {
+async fn exactly_24_honest_holders_of_120_suffice() {
     let chain = build_chain(120, 2);
     let cluster = Cluster::start(&chain, &Vec::from_iter(2..45)).await;
     cluster.set_behavior(45..55, Behavior::Silent);
     cluster.set_behavior(55..72, Behavior::Corrupt);
-    cluster.set_behavior(72..88, Behavior::Deleted);
+    cluster.set_behavior(72..98, Behavior::Deleted);
     cluster.nodes[2].check_block_payloads(&chain, 1).await;
 
-    cluster.set_behavior([88], Behavior::Corrupt);
+    cluster.set_behavior([98], Behavior::Corrupt);
     let result = cluster.nodes[2].read_block_payloads(&chain, 2).await;
     assert!(matches!(result, Err(PayloadError)), "{result:?}");
 }
@@ -85,6 +85,16 @@ async fn contiguous_chunks_are_read_and_their_holders_stay_usable() {
     let cluster = Cluster::start(&chain, &[0, 1, 2, 3]).await;
     for height in [2, 1] {
         cluster.nodes[0].check_block_payloads(&chain, height).await;
+    }
+}
+
+#[tokio::test]
+async fn bundles_with_different_data_chunk_counts_are_read_from_the_fewest_holders() {
+    let mut chain = build_chain(13, 1);
+    add_contiguous_block(&mut chain);
+    for (height, holder_count) in [(1, 4), (2, 5)] {
+        let cluster = Cluster::start(&chain, &Vec::from_iter(holder_count..13)).await;
+        cluster.nodes[12].check_block_payloads(&chain, height).await;
     }
 }
 

@@ -10,7 +10,7 @@ use pelham_types::{BatchId, BatchName, Block, BlockId, Digest, FullBlock, Valida
 
 use super::report::Report;
 
-/// Bounds the search for a block's batch digests, of which an equivocating author has several.
+/// Bounds the search for the batch digests of a block that has no selector.
 const MAX_DIGEST_COMBINATIONS: usize = 4096;
 
 type BatchDigests = BTreeMap<BatchName, Vec<Digest>>;
@@ -80,6 +80,13 @@ impl Holdings {
 
 /// Returns `block` with the combination of `digests` that it commits to.
 fn rebuild_block(block: &Block, digests: &BatchDigests) -> Option<FullBlock> {
+    if block.selector.is_some() {
+        let list_digests = |name| digests.get(&name).into_iter().flatten().copied();
+        return Some(FullBlock {
+            block: block.clone(),
+            batches: block.resolve_batches(list_digests)?,
+        });
+    }
     let choices: Vec<_> =
         block.iter_batch_names().map(|name| digests.get_key_value(&name)).collect::<Option<_>>()?;
     let counts = choices.iter().map(|(_, digests)| digests.len());

@@ -42,7 +42,7 @@ impl SecondBlock {
 fn choose_recipients(coalition: &Coalition) -> MemberSet {
     let bounds = coalition.network.bounds;
     let honest = bounds.iter_members().rev().filter(|index| !coalition.members.contains(*index));
-    honest.take(bounds.get_data_chunk_count() - 1).collect()
+    honest.take(bounds.quorum - bounds.get_fault_count() - 1).collect()
 }
 
 impl Behavior for SecondBlock {
