@@ -1,11 +1,15 @@
 //! The content of a validator's key file, across epochs.
 
-use pelham_crypto::{ring::RingSecretKey, signature::SigningKey, threshold::SecretShare};
+use pelham_crypto::{
+    ring::RingSecretKey,
+    signature::SigningKey,
+    threshold::{SecretShare, ShareKey},
+};
 use pelham_types::{Epoch, Height, Roster, ValidatorIndex, ValidatorKeys};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::Refusal;
+use crate::{Refusal, Session};
 
 /// A resharing stores one share for each attempt, and f Byzantine dealers cause f + 1 attempts.
 const MAX_PENDING_SHARES: usize = 512;
@@ -110,16 +114,27 @@ impl StoredKeys {
         self.pending.is_some()
     }
 
+    /// Returns the epoch number and the key of the newest pending share, if this validator is not
+    /// among the dealers of `session`.
+    pub fn get_first_share(&self, session: &Session) -> Option<(u32, ShareKey)> {
+        let share = self.pending.as_ref()?.shares.last()?;
+        let is_dealer = self.find_identity(&session.epoch.roster).is_some();
+        (!is_dealer).then(|| (session.epoch.get_number() + 1, share.get_share_key()))
+    }
+
     /// Drops every share and key that `epoch` has made obsolete. Returns whether anything changed.
     pub fn erase_obsolete_keys(&mut self, epoch: &Epoch) -> bool {
-        let is_waiting = self.is_joining && self.find_identity(&epoch.roster).is_none();
-        if is_waiting || epoch.get_number() <= self.epoch_number {
+        let boundary_height = epoch.boundaries.last().map_or(0, |block| block.round);
+        let is_obsolete = |pending: &mut PendingShares| pending.plan_height < boundary_height;
+        if self.is_joining && self.find_identity(&epoch.roster).is_none() {
+            return self.pending.take_if(is_obsolete).is_some();
+        }
+        if epoch.get_number() <= self.epoch_number {
             return false;
         }
         (self.is_joining, self.epoch_number) = (false, epoch.get_number());
         self.share = self.find_keys(epoch).map(|keys| keys.share);
-        let boundary_height = epoch.boundaries.last().map_or(0, |block| block.round);
-        self.pending.take_if(|pending| pending.plan_height < boundary_height);
+        self.pending.take_if(is_obsolete);
         let seat_key = epoch.roster.get_seat(self.index).map(|seat| seat.validator_key);
         let is_seated = |keys: &mut IdentityKeys| Some(keys.identity.get_public_key()) == seat_key;
         if let Some(IdentityKeys { identity, ring }) = self.next_keys.take_if(is_seated) {

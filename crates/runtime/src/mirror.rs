@@ -9,11 +9,11 @@ use std::{
 };
 
 use pelham_crypto::{Digest, hash_value};
-use pelham_types::ValidatorIndex;
-use pelham_validator::{InProcessMirror, MirrorEntry, MirrorMemory};
+use pelham_types::{ValidatorIndex, wire};
+use pelham_validator::{InProcessMirror, MirrorEntry, MirrorMemory, UnusedShares};
 use rustix::process::geteuid;
 
-/// The log's id, the sequence number and the checksum.
+/// The log's id, the sequence number and the checksum. Any [`UnusedShares`] follow them.
 const ENTRY_BYTES: usize = 32 + 8 + 32;
 
 /// Returns the path of the sequence mirror of validator `index`, for the current user.
@@ -85,6 +85,19 @@ impl MirrorMemory for MirrorFile {
     fn write_entry(&self, entry: Option<MirrorEntry>) -> io::Result<()> {
         let bytes = entry.map_or(vec![0; ENTRY_BYTES], |entry| self.encode_entry(entry));
         self.file.write_all_at(&bytes, 0)
+    }
+
+    fn read_unused_shares(&self) -> Option<UnusedShares> {
+        let length = (self.file.metadata().ok()?.len() as usize).checked_sub(ENTRY_BYTES)?;
+        let mut bytes = vec![0; length];
+        self.file.read_exact_at(&mut bytes, ENTRY_BYTES as u64).ok()?;
+        borsh::from_slice(&bytes).ok()
+    }
+
+    fn write_unused_shares(&self, shares: Option<UnusedShares>) -> io::Result<()> {
+        let bytes = shares.as_ref().map_or_else(Vec::new, wire::to_bytes);
+        self.file.write_all_at(&bytes, ENTRY_BYTES as u64)?;
+        self.file.set_len((ENTRY_BYTES + bytes.len()) as u64)
     }
 }
 

@@ -10,7 +10,7 @@ use pelham_tls::{
 };
 use pelham_types::{AccountId, Configuration, OPERATOR, ValidatorIndex};
 
-use crate::committee::Membership;
+use crate::committee::{Membership, Role};
 
 /// Who has authenticated.
 #[derive(Clone, Copy)]
@@ -48,7 +48,7 @@ impl Service {
                 biased;
                 Ok(()) = configurations.changed() => None,
                 Ok(()) = networks.changed() => None,
-                accepted = self.listener.accept() => Some(accepted),
+                accepted = self.listener.accept_any_key() => Some(accepted),
             };
             let Some((key_index, connection)) = accepted else {
                 let keys;
@@ -57,10 +57,15 @@ impl Service {
                 sync.set_epoch(self.membership.get_network().epoch.clone());
                 continue;
             };
+            let Some(key_index) = key_index else {
+                tokio::spawn(self.membership.clone().serve_connection(connection, Role::Unlisted));
+                continue;
+            };
             match callers[key_index] {
                 caller if connection.get_protocol() == Protocol::Committee => {
                     let is_operator = matches!(caller, Caller::Client(OPERATOR));
-                    tokio::spawn(self.membership.clone().serve_connection(connection, is_operator));
+                    let role = if is_operator { Role::Operator } else { Role::Member };
+                    tokio::spawn(self.membership.clone().serve_connection(connection, role));
                 }
                 Caller::Validator(peer) => {
                     let sync = sync.clone();

@@ -95,7 +95,7 @@ impl Identity {
         Ok(Arc::new(config))
     }
 
-    fn build_alpn_name(&self, protocol: &str) -> Vec<u8> {
+    pub(crate) fn build_alpn_name(&self, protocol: &str) -> Vec<u8> {
         [protocol.as_bytes(), b"/", &self.network_id].concat()
     }
 }

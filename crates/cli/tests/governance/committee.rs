@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Returns unused addresses on a loopback IP address that no other test binds.
-fn find_free_addresses() -> [String; 3] {
+pub fn find_free_addresses() -> [String; 3] {
     let host = std::net::Ipv4Addr::new(127, 77, rand::random(), rand::random_range(1..255));
     [(); 3]
         .map(|()| TcpListener::bind((host, 0)).unwrap())
@@ -54,12 +54,12 @@ impl TestCluster {
         }
     }
 
-    fn read_key_file(&self, index: ValidatorIndex) -> String {
+    pub fn read_key_file(&self, index: ValidatorIndex) -> String {
         let directory = self.cluster.get_member_directory(AccountId(index));
         fs::read_to_string(directory.join("validator.key")).unwrap()
     }
 
-    fn read_secret(&self, index: ValidatorIndex, name: &str) -> String {
+    pub fn read_secret(&self, index: ValidatorIndex, name: &str) -> String {
         let file: Value = serde_json::from_str(&self.read_key_file(index)).unwrap();
         file["secret"][name].as_str().unwrap().into()
     }

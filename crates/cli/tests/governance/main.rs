@@ -4,6 +4,7 @@
 
 mod byzantine_gateway;
 mod committee;
+mod committee_faults;
 mod committee_interactions;
 #[allow(dead_code, reason = "the connector's tests use the rest")]
 #[path = "../connector/process.rs"]

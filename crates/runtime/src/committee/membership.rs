@@ -11,14 +11,17 @@ use pelham_types::{
     CommitteeProof, Configuration, Cryptography, Network, ValidatorCryptography, ValidatorIndex,
     ValidatorKeys,
 };
+use pelham_validator::MirrorMemory;
 use rand::seq::IteratorRandom;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
 
-use super::{key_file::KeyFile, server::StepLimiter};
-use crate::{RuntimeError, listen_address::choose_listen_address, timing::load_timing};
+use super::{Role, key_file::KeyFile, server::StepLimiter};
+use crate::{
+    RuntimeError, listen_address::choose_listen_address, mirror::open_mirror, timing::load_timing,
+};
 
 /// The time between two searches for a later epoch, with and without a pending share.
 const PENDING_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -41,8 +44,7 @@ pub(crate) struct Seating {
 /// One validator's keys and newest known epoch.
 pub(crate) struct Membership {
     own_index: ValidatorIndex,
-    /// Whether the keys had no seat before this process, and so have never signed anything.
-    pub is_first_start: bool,
+    pub mirror: Arc<dyn MirrorMemory>,
     pub(super) key_file: KeyFile,
     pub(super) client: CommitteeClient,
     /// The network in the newest known epoch, and that epoch's proof.
@@ -98,7 +100,7 @@ impl Membership {
                 &key,
                 address.map(|address| address.ip()),
             ),
-            is_first_start: keys.is_joining,
+            mirror: open_mirror(network.id, keys.index, &config.data_directory),
             network: watch::Sender::new(network),
             proof: proof.into(),
             participant: Participant::generate(&mut rand::rng()).into(),
@@ -227,15 +229,31 @@ impl Membership {
         tracing::info!(index = self.own_index, "waiting for a seat in the committee and its share");
         let Some(address) = &self.listen_address else { return self.wait_for_seating().await };
         let mut listener = Listener::bind(address, self.get_identity(), Vec::new()).await?;
-        listener.allow_any_key();
         let serve_connections = async {
             loop {
-                tokio::spawn(self.clone().serve_connection(listener.accept().await.1, true));
+                let connection = listener.accept_any_key().await.1;
+                tokio::spawn(self.clone().serve_connection(connection, Role::Operator));
             }
         };
         tokio::select! {
             result = self.wait_for_seating() => result,
             result = serve_connections => result,
+        }
+    }
+
+    /// Polls the peers for a later epoch, because the mesh has no link to a replaced key. Returns
+    /// once an epoch omits this validator, with its share erased.
+    pub async fn wait_for_removal(&self) -> Result<(), RuntimeError> {
+        loop {
+            if let Some(proof) = self.fetch_later_proof(&self.get_network()).await {
+                if self.key_file.read_keys()?.find_identity(&proof.committee.epoch.roster).is_none()
+                {
+                    self.adopt_proof(proof)?;
+                    return self.wait_for_seating().await.map(drop);
+                }
+                *self.presented_proof.lock() = Some(proof);
+            }
+            sleep(4 * POLL_INTERVAL).await;
         }
     }
 

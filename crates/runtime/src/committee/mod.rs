@@ -6,4 +6,7 @@ mod membership;
 mod server;
 
 pub use self::keygen::{NewValidator, prepare_key_rotation};
-pub(crate) use self::membership::{Membership, Seating};
+pub(crate) use self::{
+    membership::{Membership, Seating},
+    server::Role,
+};

@@ -9,11 +9,20 @@ use pelham_tls::{
     stream::{Connection, Protocol},
 };
 use pelham_types::{CommitteeProof, wire};
+use pelham_validator::record_unused_share;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Membership;
 
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What the ledger's configuration says about a requester's key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    Operator,
+    Member,
+    Unlisted,
+}
 
 /// Limits requests to a third of a core, and serves their requesters in turn.
 #[derive(Default)]
@@ -41,22 +50,27 @@ impl StepLimiter {
 }
 
 impl Membership {
-    /// Answers one request. `is_operator` says whether its sender may coordinate a resharing.
-    pub async fn serve_connection(self: Arc<Self>, connection: Connection, is_operator: bool) {
+    /// Answers one request.
+    pub async fn serve_connection(self: Arc<Self>, connection: Connection, role: Role) {
         if connection.get_protocol() != Protocol::Committee {
             return;
         }
         let requester = connection.get_peer_key();
         let (mut reader, mut writer) = connection.split(MAX_MESSAGE_BYTES);
         let answer_request = async {
-            let request = borsh::from_slice(&reader.read_message().await.ok()??).ok()?;
+            let bytes = reader.read_message().await.ok()??;
             let membership = self.clone();
             let job = move || {
+                let Ok(request) = borsh::from_slice(&bytes) else {
+                    return Response::Refused("the request is malformed".into());
+                };
                 membership
-                    .handle_request(requester, is_operator, request)
+                    .handle_request(requester, role == Role::Operator, request)
                     .unwrap_or_else(Response::Refused)
             };
-            let response = self.limiter.run_job(requester, job).await?;
+            // Unlisted keys cost nothing to generate, so they share one queue.
+            let queue_key = if role == Role::Unlisted { [0; 32] } else { requester };
+            let response = self.limiter.run_job(queue_key, job).await?;
             writer.write_message(&wire::to_bytes(&response)).await.ok()
         };
         _ = timeout(CONNECTION_TIMEOUT, answer_request).await;
@@ -123,6 +137,10 @@ impl Membership {
         let result = self.key_file.update_keys(|keys| {
             let reply = self.participant.lock().handle_step(session, keys, step, &mut rand::rng());
             let is_changed = matches!(reply, Ok(Reply::Confirmation { .. }));
+            if let Some((epoch_number, key)) = keys.get_first_share(session).filter(|_| is_changed)
+            {
+                record_unused_share(&*self.mirror, epoch_number, key);
+            }
             (reply, is_changed)
         });
         let result =

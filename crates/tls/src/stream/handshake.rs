@@ -12,11 +12,11 @@ use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use super::socket::{SharedSocket, open_socket};
 use super::{Connection, Protocol};
-use crate::tls::require_alpn;
+use crate::tls::{PinnedKeys, require_alpn};
 use crate::{Identity, NetworkError, PublicKey};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -91,12 +91,33 @@ async fn run_client_handshake(
     Ok(Connection { stream: stream.into(), remote_address })
 }
 
+/// A listener's TLS configurations, of which the client's protocol selects one.
+pub(super) struct ServerConfigs {
+    allowed_keys: Arc<ServerConfig>,
+    any_key: Arc<ServerConfig>,
+    committee_alpn: Vec<u8>,
+}
+
+impl ServerConfigs {
+    pub fn new(identity: &Identity, allowed_keys: Arc<PinnedKeys>) -> Result<Self, rustls::Error> {
+        Ok(Self {
+            allowed_keys: identity.build_server_config(allowed_keys)?,
+            any_key: identity.build_server_config(Arc::new(PinnedKeys(None.into())))?,
+            committee_alpn: identity.build_alpn_name(&Protocol::Committee.get_name()),
+        })
+    }
+}
+
 pub(super) async fn run_server_handshake(
     stream: TcpStream,
     remote_address: SocketAddr,
-    config: Arc<ServerConfig>,
+    configs: Arc<ServerConfigs>,
 ) -> io::Result<Connection> {
-    let mut stream = TlsAcceptor::from(config).accept(SharedSocket::new(stream)?).await?;
+    let start = LazyConfigAcceptor::new(Default::default(), SharedSocket::new(stream)?).await?;
+    let offered = start.client_hello().alpn();
+    let is_committee = offered.is_some_and(|names| names.eq([&configs.committee_alpn[..]]));
+    let config = if is_committee { &configs.any_key } else { &configs.allowed_keys };
+    let mut stream = start.into_stream(config.clone()).await?;
     let state = stream.get_ref().1;
     require_alpn(state).map_err(io::Error::other)?;
     stream.write_u8(CONFIRMATION_BYTE).await?;

@@ -6,20 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit};
-use rustls::ServerConfig;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
-use super::Connection;
 use super::admission::AdmissionTable;
-use super::handshake::run_server_handshake;
+use super::handshake::{ServerConfigs, run_server_handshake};
 use super::socket::ShutdownHandle;
+use super::{Connection, Protocol};
 use crate::tls::PinnedKeys;
 use crate::{Identity, NetworkError, PublicKey};
 
 const REVOCATION_DELAY: Duration = Duration::from_secs(1);
+const MAX_UNLISTED_CONNECTIONS: usize = 16;
 const LISTEN_BACKLOG: i32 = 4096;
 /// The pause after a failed `accept`, such as one for lack of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -53,16 +53,19 @@ impl Default for ListenerLimits {
     }
 }
 
-/// A TCP listener that yields only connections from allowed keys.
+/// A TCP listener that yields connections from allowed keys, and those of [`Protocol::Committee`]
+/// from any key.
 pub struct Listener {
     socket: TcpListener,
     local_address: SocketAddr,
-    config: Arc<ServerConfig>,
+    configs: Arc<ServerConfigs>,
     allowed_keys: Arc<PinnedKeys>,
     handshake_timeout: Duration,
     handshakes: JoinSet<Option<Connection>>,
     pending: AdmissionTable<IpAddr, AbortHandle>,
     established: AdmissionTable<PublicKey, ShutdownHandle>,
+    /// The connections of other keys, which never displace those of allowed ones.
+    unlisted: AdmissionTable<IpAddr, ShutdownHandle>,
 }
 
 impl Listener {
@@ -99,21 +102,17 @@ impl Listener {
         Ok(Self {
             local_address: socket.local_addr()?,
             socket,
-            config: identity.build_server_config(allowed_keys.clone())?,
+            configs: ServerConfigs::new(identity, allowed_keys.clone())?.into(),
             allowed_keys,
             handshake_timeout: limits.handshake_timeout,
             handshakes: JoinSet::new(),
             pending: AdmissionTable::new(usize::MAX, limits.max_pending_handshakes),
+            unlisted: AdmissionTable::new(usize::MAX, MAX_UNLISTED_CONNECTIONS),
             established: AdmissionTable::new(
                 limits.max_connections_per_key,
                 limits.max_connections,
             ),
         })
-    }
-
-    /// Allows every key, as the one with index 0.
-    pub fn allow_any_key(&mut self) {
-        *self.allowed_keys.0.write() = None;
     }
 
     /// Returns the bound address, with the actual port if port 0 was requested.
@@ -136,14 +135,25 @@ impl Listener {
     /// `allowed_keys`. Handshakes run concurrently, and failed ones are only logged. Cancel-safe.
     pub async fn accept(&mut self) -> (usize, Connection) {
         loop {
+            if let (Some(key_index), connection) = self.accept_any_key().await {
+                return (key_index, connection);
+            }
+        }
+    }
+
+    /// Like [`Self::accept`], but also returns connections of [`Protocol::Committee`] whose key is
+    /// not in `allowed_keys`.
+    pub async fn accept_any_key(&mut self) -> (Option<usize>, Connection) {
+        loop {
             // An evicted handshake holds its descriptor until its task has ended.
             let is_eviction_complete = self.handshakes.len() <= self.pending.get_total_limit();
             tokio::select! {
                 biased;
                 Some(finished) = self.handshakes.join_next() => {
-                    if let Ok(Some(connection)) = finished
-                        && let Some(key_index) = self.allowed_keys.find_index(&connection.get_peer_key()) {
-                        self.admit_connection(&connection);
+                    let Ok(Some(connection)) = finished else { continue };
+                    let key_index = self.allowed_keys.find_index(&connection.get_peer_key());
+                    if key_index.is_some() || connection.get_protocol() == Protocol::Committee {
+                        self.admit_connection(&connection, key_index.is_some());
                         return (key_index, connection);
                     }
                 }
@@ -159,7 +169,7 @@ impl Listener {
     }
 
     fn start_handshake(&mut self, stream: TcpStream, remote_address: SocketAddr) {
-        let handshake = run_server_handshake(stream, remote_address, self.config.clone());
+        let handshake = run_server_handshake(stream, remote_address, self.configs.clone());
         let handshake = timeout(self.handshake_timeout, handshake);
         let task = self.handshakes.spawn(async move {
             let result = handshake.await.map_err(io::Error::from).flatten();
@@ -173,12 +183,16 @@ impl Listener {
         }
     }
 
-    fn admit_connection(&mut self, connection: &Connection) {
+    fn admit_connection(&mut self, connection: &Connection, is_allowed: bool) {
         let handle = connection.stream.get_ref().0.create_shutdown_handle();
-        self.established.retain_entries(ShutdownHandle::is_open);
-        if let Some(evicted) = self.established.admit_entry(connection.get_peer_key(), handle) {
-            evicted.shut_down();
-        }
+        let evicted = if is_allowed {
+            self.established.retain_entries(ShutdownHandle::is_open);
+            self.established.admit_entry(connection.get_peer_key(), handle)
+        } else {
+            self.unlisted.retain_entries(ShutdownHandle::is_open);
+            self.unlisted.admit_entry(mask_address(connection.remote_address.ip()), handle)
+        };
+        evicted.iter().for_each(ShutdownHandle::shut_down);
     }
 }
 

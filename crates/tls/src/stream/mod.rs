@@ -19,7 +19,8 @@ pub use message::{Connection, MessageReader, MessageWriter};
 pub enum Protocol {
     /// The requests of clients and of peers.
     Stream,
-    /// Resharing, share recovery and the search for a later epoch.
+    /// Resharing, share recovery and the search for a later epoch. Any key may connect, because
+    /// the two sides may know different validator sets.
     Committee,
 }
 

@@ -63,7 +63,7 @@ impl VoteLog {
             manifest,
             positions,
             file_system: setup.file_system.clone(),
-            mirror: SequenceMirror::new(setup.mirror.clone(), log_id),
+            mirror: SequenceMirror::new(setup, log_id),
             mirror_update: MirrorUpdate::Keep,
             sequence,
             store,
