@@ -23,7 +23,11 @@ struct Scenario {
 
 impl Scenario {
     fn new() -> Self {
-        let bounds = FaultBounds::from_validator_count(6).unwrap();
+        Self::with_validator_count(6)
+    }
+
+    fn with_validator_count(validator_count: usize) -> Self {
+        let bounds = FaultBounds::from_validator_count(validator_count).unwrap();
         let dealt = DevelopmentNetwork::generate(bounds, &mut ChaCha12Rng::seed_from_u64(3));
         let network = Arc::new(Network::new(dealt.genesis).unwrap());
         let mut availability = Availability::new(network.clone(), 0);
@@ -172,8 +176,74 @@ fn second_batch_under_one_name_gets_no_ack_even_after_a_restart() {
     assert_eq!(scenario.receive_message(5..6, &second), []);
 
     let mut restarted = Scenario::new();
-    restarted.availability.restore_batch(first_id);
+    restarted.availability.restore_batch(first_id, true);
     assert_eq!(restarted.receive_message(5..6, &second), [build_ack(first_id)]);
+
+    let mut upgraded = Scenario::new();
+    upgraded.availability.restore_batch(first_id, false);
+    assert_eq!(upgraded.receive_message(5..6, &second), []);
+}
+
+/// Returns an id for messages about a batch that this validator never receives.
+fn build_id(round: u64, author: ValidatorIndex, digest_byte: u8) -> BatchId {
+    BatchId { name: BatchName { round, author }, digest: pelham_types::Digest([digest_byte; 32]) }
+}
+
+#[test]
+fn batch_of_120_validators_is_available_on_67_acks_and_proposable_on_110() {
+    let (mut scenario, id) = (Scenario::with_validator_count(120), build_id(1, AUTHOR, 1));
+    assert_eq!(scenario.receive_message(1..67, &build_ack(id)), []);
+    assert_eq!(scenario.receive_message(67..68, &build_ack(id)), [build_explicit_ready(id)]);
+    scenario.receive_message(68..110, &build_ack(id));
+    assert_eq!(scenario.list_proposable(2), []);
+    scenario.receive_message(110..111, &build_ack(id));
+    assert_eq!(scenario.list_proposable(2), [id]);
+}
+
+#[test]
+fn two_digests_of_one_name_get_readies_and_fetches_but_a_third_is_ignored() {
+    let mut scenario = Scenario::with_validator_count(120);
+    let ids = [1, 2, 3].map(|digest_byte| build_id(1, AUTHOR, digest_byte));
+    let replies = ids.map(|id| scenario.receive_message(1..35, &build_explicit_ready(id)));
+    assert_eq!(replies.concat(), [ids[0], ids[1]].map(build_explicit_ready));
+    let missing = scenario.availability.take_missing_batches();
+    assert_eq!(Vec::from_iter(missing.iter().map(|batch| batch.id)), ids[..2]);
+    assert_eq!(scenario.availability.iter_available_digests(ids[0].name).count(), 2);
+}
+
+#[test]
+fn proposal_has_only_as_many_batches_of_an_author_as_the_selector_resolves() {
+    let mut scenario = Scenario::with_validator_count(120);
+    scenario.availability.advance_round(21);
+    let ids = Vec::from_iter((1..=20).map(|round| build_id(round, AUTHOR, 1)));
+    ids.iter().for_each(|id| _ = scenario.receive_message(1..120, &build_ack(*id)));
+    assert_eq!(scenario.list_proposable(21), ids[..14]);
+}
+
+#[test]
+fn overdue_readies_are_not_awaited_once_they_concern_more_than_f_plus_k_authors() {
+    for (author_count, expected_counts) in [(43, [0, 0]), (44, [0, 44])] {
+        let mut scenario = Scenario::with_validator_count(120);
+        for author in 0..author_count {
+            scenario.receive_message(1..67, &build_explicit_ready(build_id(1, author, 1)));
+        }
+        let counts = [2, 3].map(|round| {
+            scenario.availability.advance_round(round);
+            scenario.list_proposable(round).len()
+        });
+        assert_eq!(counts, expected_counts);
+    }
+}
+
+#[test]
+fn copies_of_one_chunk_count_once() {
+    let [genesis, grown] = [13, 15].map(|count| FaultBounds::new(count, 3, 1).unwrap());
+    let thresholds = pelham_availability::Thresholds::from_bounds(grown, genesis, 0);
+    let list_ackers = |count| (0..count).chain(13..15).collect();
+    assert_eq!(
+        [7, 8].map(|count| thresholds.has_enough_acks(list_ackers(count), 0)),
+        [false, true]
+    );
 }
 
 #[test]

@@ -143,10 +143,7 @@ impl Chain {
         if let Some(Body::Full(full)) = self.bodies.get(&id) {
             return Some(full.clone());
         }
-        let find_batch = |name| Some(BatchId { name, digest: batches.get_available_digest(name)? });
-        let batches: Vec<_> = block.iter_batch_names().map(find_batch).collect::<Option<_>>()?;
-        let is_matching = block.find_version(&batches).is_some();
-        is_matching.then(|| Arc::new(FullBlock { block: block.clone(), batches }))
+        Some(Arc::new(FullBlock { block: block.clone(), batches: batches.resolve_batches(block)? }))
     }
 
     /// Removes from `candidates`, which are ascending, the batches that `tip` and its known
@@ -241,7 +238,7 @@ impl Chain {
 #[cfg(test)]
 mod tests {
     use pelham_crypto::ring::Tag;
-    use pelham_types::{BatchName, MemberSet, peer_protocol::MAX_RESPONSE_BLOCKS};
+    use pelham_types::{MemberSet, peer_protocol::MAX_RESPONSE_BLOCKS};
 
     use super::*;
 
@@ -252,8 +249,8 @@ mod tests {
             Vec::new()
         }
 
-        fn get_available_digest(&self, _: BatchName) -> Option<Digest> {
-            None
+        fn resolve_batches(&self, block: &Block) -> Option<Vec<BatchId>> {
+            block.resolve_batches(|_| std::iter::empty())
         }
     }
 

@@ -35,7 +35,7 @@ pub use chain::Chain;
 pub use engine::{Consensus, FINALIZE_WINDOW_ROUNDS, Record, Step, StepContext};
 pub use shares::ShareSet;
 
-use pelham_types::{BatchId, BatchName, Digest, MemberSet, Round};
+use pelham_types::{BatchId, Block, MemberSet, Round};
 
 /// What consensus needs to know about the dissemination of batches.
 pub trait BatchView {
@@ -43,6 +43,6 @@ pub trait BatchView {
     /// `round` may include.
     fn list_proposable(&self, round: Round, unresponsive: MemberSet) -> Vec<BatchId>;
 
-    /// Returns the digest that q validators have stored under `name`, if that is known.
-    fn get_available_digest(&self, name: BatchName) -> Option<Digest>;
+    /// Returns `block`'s batches, if each is known to be available.
+    fn resolve_batches(&self, block: &Block) -> Option<Vec<BatchId>>;
 }

@@ -207,13 +207,16 @@ pub fn decode_batch_record_id(mut record: &[u8]) -> Option<(BatchId, bool)> {
     decode_header(&mut record)
 }
 
-/// Returns whether `record` holds a bundle of a release before 0.3.0, which needed q ACKs. A record
-/// of references alone may refer to one.
-pub fn may_have_earlier_code(record: &[u8]) -> bool {
-    let has_code = |entry: &Entry| matches!(entry, Entry::Inline(inline) if inline.1.data_chunk_count.is_some());
-    let mut bytes = record;
-    decode_header(&mut bytes).is_none()
-        || !std::iter::from_fn(|| decode_entry(&mut bytes).ok()).any(|entry| has_code(&entry))
+/// Returns whether the bundles of the batch in `record` are known to have a `data_chunk_count`.
+/// Either all have one or none has, and a record of references alone does not tell.
+pub fn has_signed_code(mut record: &[u8]) -> bool {
+    let get_count = |entry| match entry {
+        Entry::Inline(inline) => Some(inline.1.data_chunk_count),
+        Entry::Reference(_) => None,
+    };
+    let is_batch = decode_header(&mut record).is_some();
+    let mut entries = std::iter::from_fn(|| decode_entry(&mut record).ok());
+    is_batch && entries.find_map(get_count).flatten().is_some()
 }
 
 /// Returns the batch's id, whether the record has chunks, and its entries.

@@ -56,8 +56,7 @@ mod upgrade;
 pub use audit::{Audit, AuditError, AuditReport, AuditState};
 pub use backfill::{BackfillBlock, BackfillWriter};
 pub use batch_record::{
-    BATCH_RECORD_TAG, BatchWriter, LOG_NAME, StoredBatch, decode_batch_record_id,
-    may_have_earlier_code,
+    BATCH_RECORD_TAG, BatchWriter, LOG_NAME, StoredBatch, decode_batch_record_id, has_signed_code,
 };
 pub use checkpoint::{Checkpoint, INDEX_NAME};
 pub use error::StoreError;

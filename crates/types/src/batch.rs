@@ -13,7 +13,7 @@ pub const BATCH_WINDOW_ROUNDS: u64 = 32;
 /// the batch's round. Validators that find an older one stop ACKing the author for a while.
 pub const REPEAT_WINDOW_ROUNDS: u64 = 32;
 
-/// A batch's name. At most one digest becomes available under each name.
+/// A batch's name. Only a Byzantine author has several batches under one name.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]

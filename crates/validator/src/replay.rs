@@ -63,9 +63,9 @@ impl Replay {
         }
     }
 
-    pub fn add_batch(&mut self, batch: StoredBatch) {
+    pub fn add_batch(&mut self, batch: StoredBatch, has_current_code: bool) {
         if batch.has_chunks {
-            self.availability.restore_batch(batch.id);
+            self.availability.restore_batch(batch.id, has_current_code);
         }
         if batch.id.name.round + BATCH_WINDOW_ROUNDS > self.executed_height {
             self.tail.iter_mut().for_each(|tail| _ = tail.batches.insert(batch.id));

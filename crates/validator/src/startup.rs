@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use pelham_crypto::signature::SigningKey;
 use pelham_execution::{
-    Executor, LOG_NAME, Store, StoredBatch, decode_batch_record_id, open_store_with_config,
+    Executor, LOG_NAME, Store, StoredBatch, decode_batch_record_id, has_signed_code,
+    open_store_with_config,
 };
 use pelham_storage::{FileSystem, Log, LogLocation, LogPosition, StorageError};
 use pelham_types::{Cryptography, FullBlock, Height, Network, ValidatorIndex};
@@ -159,7 +160,8 @@ fn replay_batches(
     let log = open_log(setup, LOG_NAME, start, |location, bytes| {
         if let Some((id, has_chunks)) = decode_batch_record_id(bytes) {
             positions.add_record(id.name.round, location.get_position());
-            replay.add_batch(StoredBatch { id, location, has_chunks, cached: None });
+            let batch = StoredBatch { id, location, has_chunks, cached: None };
+            replay.add_batch(batch, has_signed_code(bytes));
             return Some(());
         }
         let record = Record::decode(bytes)?;

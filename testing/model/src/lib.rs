@@ -21,6 +21,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod availability;
 pub mod handover;
 mod machine;
 mod network_restart;

@@ -31,8 +31,8 @@ impl BatchView for AvailableBatches {
         self.0.iter().map(|(&name, &digest)| BatchId { name, digest }).collect()
     }
 
-    fn get_available_digest(&self, name: BatchName) -> Option<Digest> {
-        self.0.get(&name).copied()
+    fn resolve_batches(&self, block: &pelham_types::Block) -> Option<Vec<BatchId>> {
+        block.resolve_batches(|name| self.0.get(&name).copied().into_iter())
     }
 }
 

@@ -1,5 +1,6 @@
 //! Makes batches available while as few honest validators as possible hold them.
 
+use pelham_availability::Thresholds;
 use pelham_types::{
     MemberSet, Round,
     frame::{AvailabilityMessage, Message},
@@ -15,11 +16,12 @@ pub(crate) struct Withhold {
     holders: (Round, MemberSet),
 }
 
-/// Returns the coalition and just enough honest validators for q ACKs, if k of them are silenced.
+/// Returns the coalition and just enough honest validators for q - k ACKs, if k of them are silenced.
 fn choose_holders(coalition: &Coalition, round: Round) -> MemberSet {
     let bounds = coalition.network.bounds;
     let honest = coalition.shuffle_honest(&mut coalition.create_shared_rng("holders", round));
-    let honest_count = bounds.quorum - coalition.members.len() + bounds.silenced_count * 4 / 5;
+    let honest_count = Thresholds::new(&coalition.network).ack_count - coalition.members.len()
+        + bounds.silenced_count * 4 / 5;
     honest.into_iter().take(honest_count).chain(coalition.members.iter()).collect()
 }
 
