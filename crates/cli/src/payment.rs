@@ -62,6 +62,7 @@ struct Certified {
 #[serde(tag = "outcome", rename_all = "snake_case")]
 enum Unsettled {
     Conflict { id: TransferId, original: Box<TransferView> },
+    NoCreditorKey { id: TransferId },
     Unknown { id: TransferId },
 }
 
@@ -130,6 +131,9 @@ impl Reporter<'_> {
                 let original = TransferView::from_entry(configuration, entry).into();
                 output.print_value(&Unsettled::Conflict { id, original }).map(|()| Exit::Rejected)
             }
+            TransferResult::NoCreditorKey => {
+                output.print_value(&Unsettled::NoCreditorKey { id }).map(|()| Exit::Rejected)
+            }
             TransferResult::Unknown => {
                 output.print_value(&Unsettled::Unknown { id }).map(|()| Exit::Unknown)
             }
@@ -159,6 +163,11 @@ impl fmt::Display for Unsettled {
                 formatter,
                 "conflict: id {id} belongs to another transfer, and nothing was changed; use a new \
                  id only if the original is not this payment\nthe original is {original}"
+            ),
+            Self::NoCreditorKey { id } => write!(
+                formatter,
+                "no_creditor_key: the creditor's key is revoked, and nothing was paid; repeat the \
+                 payment with --id {id} once the key is replaced"
             ),
             Self::Unknown { id } => write!(
                 formatter,

@@ -4,16 +4,14 @@
 
 mod support;
 
-use std::{cell::RefCell, collections::HashSet, fs};
+use std::{cell::RefCell, collections::HashSet, fs, thread, time::Duration};
 
 use futures_util::future::join_all;
-use pelham_client::{
-    Client, ClientOptions, PayloadResult, ReadOptions, StreamOptions, Transfer, TransferResult,
-};
-use pelham_crypto::hash_bytes;
+use pelham_client::{Client, PayloadResult, ReadOptions, StreamOptions, Transfer, TransferResult};
+use pelham_crypto::{envelope::Envelope, hash_bytes};
 use pelham_tls::{Identity, stream};
 use pelham_types::{
-    AccountId, CurrencyCode, OPERATOR, Receipt,
+    AccountId, CurrencyCode, OPERATOR, Outcome, Receipt,
     client_protocol::{ClientRequest, Cursor, MAX_MESSAGE_BYTES, ServerMessage},
     wire,
 };
@@ -62,14 +60,12 @@ fn contains_bytes(bytes: &[u8], part: &[u8]) -> bool {
 }
 
 #[test]
-fn all_disks_and_chunks_reveal_only_a_payload_that_was_sent_unencrypted() {
+fn all_disks_and_chunks_hold_only_the_ciphertext() {
     let (mut test, runtime) = (TestCluster::start(), Runtime::new().unwrap());
-    let send_payload = async |sends_plaintext| {
+    let (payload, stored_payload) = runtime.block_on(async {
         let mut payload = vec![0; 2048];
         rand::rng().fill(&mut payload[..]);
-        let credentials = test.cluster.load_credentials(DEBTOR).unwrap();
-        let options = ClientOptions { sends_plaintext, ..Default::default() };
-        let debtor = Client::new(credentials.network, DEBTOR, credentials.key, options).unwrap();
+        let debtor = test.cluster.create_client(DEBTOR).unwrap();
         let transfer = Transfer::new(CREDITOR, EUR, 1).with_payload(payload.clone());
         let Ok(TransferResult::Certified(entry)) = debtor.transfer(transfer).await else {
             panic!()
@@ -77,20 +73,16 @@ fn all_disks_and_chunks_reveal_only_a_payload_that_was_sent_unencrypted() {
         let creditor = test.cluster.create_client(CREDITOR).unwrap();
         let received = creditor.get_payload(&entry, ReadOptions::default()).await;
         assert_eq!(received, Ok(PayloadResult::Available(payload.clone().into())));
-        (sends_plaintext, payload, fetch_stored_payload(&test, entry.get_cursor()).await)
-    };
-    let cases =
-        [false, true].map(|sends_plaintext| runtime.block_on(send_payload(sends_plaintext)));
+        (payload, fetch_stored_payload(&test, entry.get_cursor()).await)
+    });
     test.kill_validators(0..6);
     let files =
         (0..6).flat_map(|index| fs::read_dir(test.cluster.get_data_directory(index)).unwrap());
     let disks = Vec::from_iter(files.map(|file| fs::read(file.unwrap().path()).unwrap())).concat();
-    for (is_revealed, payload, stored_payload) in cases {
-        assert_eq!(contains_part(&stored_payload, &payload), is_revealed);
-        assert!(contains_part(&disks, &stored_payload[100..]));
-        assert_eq!(contains_part(&disks, &payload), is_revealed);
-        assert_eq!(contains_bytes(&disks, &hash_bytes(&payload).0), is_revealed);
-    }
+    assert!(contains_part(&disks, &stored_payload[100..]));
+    assert!(!contains_part(&stored_payload, &payload));
+    assert!(!contains_part(&disks, &payload));
+    assert!(!contains_bytes(&disks, &hash_bytes(&payload).0));
 }
 
 #[test]
@@ -205,4 +197,73 @@ fn a_payload_needs_a_key_that_was_current_when_it_was_sent() {
     read_payload(CREDITOR, "during").expect_exit(0);
     // The retry cannot be compared, and a conflict would invite a second payment.
     send_payload("during").expect_exit(3);
+}
+
+#[test]
+fn no_payload_settles_between_a_revocation_and_the_new_key() {
+    let test = TestCluster::start();
+    fs::write(test.get_path("sent"), "pay Alice").unwrap();
+    fs::write(test.get_path("rows.csv"), "id,creditor,amount,currency\nROW-1,1,2,EUR\n").unwrap();
+    fs::write(test.get_path("message.xml"), include_str!("../../../examples/messages/pacs008.xml"))
+        .unwrap();
+    let send_payload = |id: &str| {
+        let options = "--to 1 --amount 1 --currency EUR --payload sent --json";
+        test.run_as(DEBTOR.0, &format!("transfer --id {id} {options}"))
+    };
+    let get_balance =
+        || test.run_as(DEBTOR.0, "balance --all --json").expect_json(0)["members"].take();
+    send_payload("before").expect_exit(0);
+    let balance = get_balance();
+    assert_eq!(balance[0]["balances"]["EUR"], "999999.00");
+
+    test.run_as(OPERATOR.0, "member revoke-key --member 1").expect_exit(0);
+    assert_eq!(send_payload("before").expect_json(0)["already_settled"], true);
+    assert_eq!(send_payload("during").expect_json(1)["outcome"], "no_creditor_key");
+    test.run_as(DEBTOR.0, "submit rows.csv message.xml").expect_exit(1);
+    for (name, expected) in
+        [("rows.outcomes.csv", "no_creditor_key"), ("message.pacs002.xml", "AC06")]
+    {
+        let report = fs::read_to_string(test.get_path(name)).unwrap();
+        assert!(report.contains(expected), "{report}");
+    }
+    assert_eq!(get_balance(), balance);
+    test.run_as(OPERATOR.0, "defund --member 1 --amount 1 --currency EUR --id D-1").expect_exit(0);
+
+    let key = test.run_as(CREDITOR.0, "key generate").expect_exit(0).stdout;
+    test.run_as(OPERATOR.0, &format!("member replace-key --member 1 --key {key}")).expect_exit(0);
+    send_payload("during").expect_exit(0);
+    test.run_as(DEBTOR.0, "submit rows.csv message.xml").expect_exit(0);
+    test.run_as(CREDITOR.0, "lookup during --debtor 0 --payload received").expect_exit(0);
+    assert_eq!(fs::read(test.get_path("received")).unwrap(), b"pay Alice");
+}
+
+#[test]
+fn rotations_of_the_creditor_fail_no_payment() {
+    let (test, runtime) = (TestCluster::start(), Runtime::new().unwrap());
+    let _context = runtime.enter();
+    let debtor = test.cluster.create_client(DEBTOR).unwrap();
+    let mut pending = Vec::new();
+    thread::scope(|scope| {
+        let rotate_key = |_| drop(test.run_as(CREDITOR.0, "key rotate").expect_exit(0));
+        let rotations = scope.spawn(move || (0..3).for_each(rotate_key));
+        while !rotations.is_finished() {
+            let transfer = Transfer::new(CREDITOR, EUR, 1).with_payload("pay Alice");
+            pending.push(runtime.block_on(debtor.submit(transfer)).unwrap());
+            thread::sleep(Duration::from_millis(10));
+        }
+    });
+    let certified = runtime.block_on(debtor.fetch_configuration(ReadOptions::default())).unwrap();
+    let keys = certified.configuration.get_keys(CREDITOR).unwrap().get_records();
+    let mut checked_heights = HashSet::new();
+    for result in runtime.block_on(join_all(pending)) {
+        let TransferResult::Certified(entry) = result else { panic!("{result:?}") };
+        assert_eq!(entry.get_outcome(), Outcome::Settled);
+        let cursor = entry.get_cursor();
+        if checked_heights.insert(cursor.height) {
+            let stored_payload = runtime.block_on(fetch_stored_payload(&test, cursor));
+            let key_index = Envelope::parse(&stored_payload, 9).unwrap().key_indexes.creditor;
+            let revoked_height = keys[usize::from(key_index)].revoked_height;
+            assert!(revoked_height.is_none_or(|height| height >= cursor.height), "{cursor:?}");
+        }
+    }
 }

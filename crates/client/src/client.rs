@@ -21,8 +21,8 @@ use crate::{
 /// A client's limits and timeouts.
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
-    /// The most memory that unanswered transfers may hold: their payloads and 256 bytes each.
-    /// Default: 256 MiB. At least one transfer always fits.
+    /// The limit on the payloads of unanswered transfers, plus 256 bytes each. Each is held as
+    /// plaintext and as ciphertext. Default: 256 MiB. At least one transfer always fits.
     pub max_pending_bytes: usize,
     /// The longest time from the call that submits a transfer to its result, including any wait for
     /// the congestion window. The result is then [`TransferResult::Unknown`], or
@@ -39,10 +39,6 @@ pub struct ClientOptions {
     pub header_cache: Arc<HeaderCache>,
     /// The local address of all connections. Default: the operating system chooses.
     pub source_ip: Option<std::net::IpAddr>,
-    /// Sends payloads unencrypted and without references, so every validator can read them. That
-    /// saves about 2 µs a transfer. Set it only to measure that, or for a creditor whose client is
-    /// still release 0.1.0. See `journal/payload-encryption.md`. Default: false.
-    pub sends_plaintext: bool,
 }
 
 /// One member's connection to the network. Clones share everything.
@@ -66,7 +62,6 @@ impl Default for ClientOptions {
             max_bundle_transfers: Bundle::MAX_INSTRUCTIONS,
             header_cache: Arc::default(),
             source_ip: None,
-            sends_plaintext: false,
         }
     }
 }
@@ -168,7 +163,7 @@ impl Client {
         let placeholder = Transfer::new(self.endpoint.member, currency, 0).with_id(id);
         Ok(match self.expire_transfer(placeholder).await? {
             TransferResult::Certified(entry) | TransferResult::Conflict(entry) => Some(entry),
-            TransferResult::Unknown => None,
+            TransferResult::NoCreditorKey | TransferResult::Unknown => None,
         })
     }
 

@@ -13,13 +13,13 @@ use pelham_crypto::{
     signature::PublicKey,
 };
 use pelham_types::{
-    AccountId, ClientKeys, Configuration, Entry, Instruction, OPERATOR,
-    client_protocol::PayloadResult,
+    AccountId, ClientKeys, Configuration, Entry, Instruction, client_protocol::PayloadResult,
 };
 
 use crate::Transfer;
 
 /// The creditor's key index of a payload that the debtor encrypted to its own key instead.
+/// Since release 0.3.0, no such transfer settles.
 const NO_CREDITOR_KEY: u16 = u16::MAX;
 
 /// Encrypts and decrypts the payloads of one member.
@@ -63,7 +63,7 @@ impl PayloadCipher {
         let own_records = configuration.get_keys(self.member)?.get_records();
         let debtor_key_index = own_records.iter().position(|record| record.key == own_key)? as u16;
         let select_key = |reader| {
-            let (index, key) = find_current_key(configuration, reader)?;
+            let (index, key) = configuration.find_encryption_key(reader)?;
             Some((index, self.get_pairwise_key(own_key, key)?))
         };
         let select_own_key = || Some((NO_CREDITOR_KEY, self.get_pairwise_key(own_key, own_key)?));
@@ -168,12 +168,4 @@ impl PayloadCipher {
         self.pairwise_keys.lock().insert([own_key, peer_key], Arc::clone(&key));
         Some(key)
     }
-}
-
-/// Returns the index and the value of the key that `member` decrypts with. The operator has none:
-/// the instructions addressed to it are the debtor's own aliases.
-fn find_current_key(configuration: &Configuration, member: AccountId) -> Option<(u16, PublicKey)> {
-    let keys = configuration.get_keys(member).filter(|_| member != OPERATOR)?;
-    let (last, earlier) = keys.get_records().split_last()?;
-    last.revoked_height.is_none().then_some((earlier.len() as u16, last.key))
 }

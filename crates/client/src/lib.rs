@@ -15,6 +15,7 @@
 //! match client.transfer(transfer).await? {
 //!     TransferResult::Certified(entry) => println!("{:?}", entry.to_receipt()),
 //!     TransferResult::Conflict(original) => println!("the id was used by {original:?}"),
+//!     TransferResult::NoCreditorKey => println!("submit it again once the creditor has a key"),
 //!     TransferResult::Unknown => println!("submit the same transfer again"),
 //! }
 //! # Ok(())

@@ -52,6 +52,9 @@ pub enum TransferResult {
     Certified(CertifiedEntry),
     /// The id already belongs to this other instruction. The submitted one changed nothing.
     Conflict(CertifiedEntry),
+    /// The creditor's key is revoked, so it could never read the payload or the reference. Nothing
+    /// was paid and the id is unused: submit the transfer again once the creditor has a new key.
+    NoCreditorKey,
     /// No certificate arrived within the timeout. The transfer may still settle, even after its
     /// expiry time. Submitting it again is safe and yields its outcome, and
     /// [`Client::expire_transfer`](crate::Client::expire_transfer) yields one without paying.

@@ -54,6 +54,7 @@ impl Cluster {
                 }
                 TransferResult::Certified(entry) => entry.get_outcome().get_name(),
                 TransferResult::Conflict(_) => "a conflict with an earlier opening balance",
+                TransferResult::NoCreditorKey => "refused, because the member has no key",
                 TransferResult::Unknown => "unknown; check that a quorum of validators is running",
             };
             return Err(ClusterError::NotFunded { member, currency, outcome });

@@ -158,7 +158,8 @@ fn decode_entry(bytes: &mut &[u8]) -> io::Result<Entry> {
     if let Some(reference) = BorshDeserialize::deserialize(bytes)? {
         return Ok(Entry::Reference(reference));
     }
-    let (digest, (debtor, authority)) = (Digest::deserialize(bytes)?, Bundle::read_signer(bytes)?);
+    let (digest, (debtor, authority, recipients)) =
+        (Digest::deserialize(bytes)?, Bundle::read_signer(bytes)?);
     let (expires_at_ms, chunk_root, signature, chunk) = BorshDeserialize::deserialize(bytes)?;
     let layout = BundleLayout::deserialize(bytes)?;
     let envelope_lengths = layout.read_envelope_lengths(bytes)?;
@@ -192,6 +193,7 @@ fn decode_entry(bytes: &mut &[u8]) -> io::Result<Entry> {
         chunk_root,
         signature,
         authority,
+        recipients,
     };
     Ok(Entry::Inline(Box::new((digest, bundle, chunk))))
 }
@@ -303,6 +305,10 @@ mod tests {
         Bundle {
             debtor: AccountId(1),
             expires_at_ms: 2,
+            recipients: (seed % 4 > 1).then_some(pelham_types::Recipients {
+                configuration_height: seed.into(),
+                supervisor: None,
+            }),
             envelope_lengths: vec![seed; Vec::len(&instructions) * usize::from(seed % 2)],
             instructions,
             chunk_root,

@@ -124,13 +124,14 @@ impl ExecutedBlock {
         ));
         let tree = build_outcome_tree(&entries);
         let is_valid = tree.get_root() == header.outcomes_root;
-        let (unauthorized_bundles, state_proof, id_chain_bytes) = Default::default();
+        let (incomplete_bundles, state_proof, id_chain_bytes) = Default::default();
         let execution = Execution {
             header,
             entries,
             tree,
             outcomes,
-            unauthorized_bundles,
+            unauthorized_bundle_count: 0,
+            incomplete_bundles,
             state_proof,
             id_chain_bytes,
         };

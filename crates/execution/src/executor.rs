@@ -300,8 +300,7 @@ impl Executor {
         let PreparedBlock { ledger, execution, new_ids, contents, .. } = prepared;
         let (header, balances) = (execution.header, ledger.get_balances().clone());
         self.store.publish_configuration(ledger.get_configuration(), &contents);
-        self.store.progress.lock().unauthorized_bundle_count +=
-            execution.unauthorized_bundles.len() as u64;
+        self.store.progress.lock().unauthorized_bundle_count += execution.unauthorized_bundle_count;
         self.store.snapshot_source.lock().add_ledger(ledger.clone());
         self.state.ledger = ledger;
         let complete = block.batches.iter().filter(|id| !prepared.incomplete_batches.contains(id));

@@ -27,13 +27,14 @@ impl RecentBatches {
 }
 
 /// Returns those of the executed `batches` that must not be skipped if they are included again,
-/// because one of their bundles had no authority, and a change may give it one.
+/// because a change of the configuration may let a skipped instruction execute.
 pub fn list_incomplete_batches(
     batches: &[Arc<HashedBatch>],
     execution: &Execution,
 ) -> BTreeSet<BatchId> {
     let ids = batches.iter().flat_map(|batch| batch.bundle_digests.iter().map(|_| batch.id));
-    let is_unauthorized =
-        |index: &usize| execution.unauthorized_bundles.binary_search(index).is_ok();
-    ids.enumerate().filter(|(index, _)| is_unauthorized(index)).map(|(_, id)| id).collect()
+    ids.enumerate()
+        .filter(|(index, _)| execution.incomplete_bundles.contains(index))
+        .map(|(_, id)| id)
+        .collect()
 }

@@ -1,6 +1,6 @@
 //! Block execution.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::merkle::MerkleTree;
@@ -38,8 +38,10 @@ pub struct Execution {
     pub tree: MerkleTree,
     /// One item for each instruction of the block: its outcome, or `None` if it has no entry.
     pub outcomes: Vec<Option<Outcome>>,
-    /// The ascending indexes of the bundles that had no authority.
-    pub unauthorized_bundles: Vec<usize>,
+    /// The number of bundles that had no authority.
+    pub unauthorized_bundle_count: u64,
+    /// The indexes of the bundles with a skipped instruction that another configuration may execute.
+    pub incomplete_bundles: BTreeSet<usize>,
     /// The state that the header commits to, or `None` if it has version 1.
     pub state_proof: Option<StateProof>,
     /// The bytes by which the [`IdChain`] has grown.
@@ -157,17 +159,27 @@ impl Ledger {
         let instruction_count = bundles.clone().map(|bundle| bundle.instructions.len()).sum();
         let mut entries = Vec::with_capacity(instruction_count);
         let mut outcomes = Vec::with_capacity(instruction_count);
-        let mut unauthorized_bundles = Vec::new();
+        let (mut unauthorized_bundle_count, mut incomplete_bundles) = (0, BTreeSet::new());
         for (bundle_index, bundle) in bundles.enumerate() {
             let (debtor, is_expired) = (bundle.debtor, time_ms > bundle.expires_at_ms);
             if self.configuration.check_authority(&self.network_id, bundle).is_err() {
-                unauthorized_bundles.push(bundle_index);
+                unauthorized_bundle_count += 1;
+                if !self.configuration.has_revoked_signing_key(bundle) {
+                    incomplete_bundles.insert(bundle_index);
+                }
                 outcomes.resize(outcomes.len() + bundle.instructions.len(), None);
                 continue;
             }
             let operation = bundle.get_operation();
             let balances = Arc::make_mut(&mut self.balances);
             for instruction in &bundle.instructions {
+                if bundle.recipients.is_some_and(|recipients| {
+                    self.configuration.has_stale_keys(recipients, bundle.expires_at_ms, instruction)
+                }) {
+                    incomplete_bundles.insert(bundle_index);
+                    outcomes.push(None);
+                    continue;
+                }
                 if !index.insert_if_absent(debtor, instruction.id, self.entry_count)? {
                     outcomes.push(None);
                     continue;
@@ -230,7 +242,8 @@ impl Ledger {
             entries,
             tree,
             outcomes,
-            unauthorized_bundles,
+            unauthorized_bundle_count,
+            incomplete_bundles,
             state_proof,
             id_chain_bytes,
         })

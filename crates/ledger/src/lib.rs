@@ -3,7 +3,8 @@
 //! A block's bundles execute in order, and so do each bundle's instructions:
 //!
 //! 1. A bundle without [authority](pelham_types::Configuration::check_authority) is skipped. It
-//!    gets no entry and uses no ID.
+//!    gets no entry and uses no ID. So is an instruction with
+//!    [stale keys](pelham_types::Configuration::has_stale_keys).
 //! 2. An instruction whose transfer ID, the pair (debtor, id), is already in the
 //!    [`TransferIndex`] is skipped and gets no entry. The first outcome of an ID is therefore
 //!    final, a rejection too, and executing a bundle again changes nothing.

@@ -64,6 +64,7 @@ fn build_bundle(id: u128, debtor: AccountId, creditor: AccountId, amount: i64) -
         chunk_root,
         signature,
         authority: None,
+        recipients: None,
     }
 }
 

@@ -101,6 +101,7 @@ pub fn get_result_name(result: &TransferResult) -> &'static str {
     match result {
         TransferResult::Certified(entry) => entry.get_entry().get_outcome_name(),
         TransferResult::Conflict(_) => "conflict",
+        TransferResult::NoCreditorKey => "no_creditor_key",
         TransferResult::Unknown => "unknown",
     }
 }
@@ -126,6 +127,10 @@ pub fn get_status(result: &TransferResult) -> Status {
             let detail = format!("the id was used with other values or payload bytes: {original}");
             Status::Rejected(Rejection::new(Reason::ConflictingId, detail))
         }
+        TransferResult::NoCreditorKey => Status::Rejected(Rejection::new(
+            Reason::BlockedAccount,
+            "the creditor's key is revoked; the id is unused, so submit it again once the key is replaced",
+        )),
         TransferResult::Unknown => Status::Pending,
     }
 }

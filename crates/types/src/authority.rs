@@ -104,6 +104,13 @@ impl Configuration {
         self.get_signing_key(bundle).filter(|key| self.is_current_key(bundle.debtor, key))
     }
 
+    /// Returns whether `bundle`'s key is a revoked key of its debtor, which never has authority again.
+    pub fn has_revoked_signing_key(&self, bundle: &Bundle) -> bool {
+        let records = self.get_keys(bundle.debtor).map_or(&[][..], |keys| keys.get_records());
+        let key = self.get_signing_key(bundle);
+        records.iter().any(|record| Some(record.key) == key && record.revoked_height.is_some())
+    }
+
     /// Checks that `bundle` may act for its debtor. The caller verifies the bundle's own signature.
     pub fn check_authority(
         &self,

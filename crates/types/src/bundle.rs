@@ -10,7 +10,7 @@ use pelham_crypto::{
     signature::{Signature, SigningKey},
 };
 
-use crate::{AccountId, Authority, Instruction, MAX_PAYLOAD_BYTES, Network, Operation};
+use crate::{AccountId, Authority, Instruction, MAX_PAYLOAD_BYTES, Network, Operation, Recipients};
 
 /// Instructions that one debtor signed, with a commitment to the chunks of their payloads.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,6 +30,8 @@ pub struct Bundle {
     pub signature: Signature,
     /// The signing key, approvals and operation. Without it, the key is the debtor's in the genesis.
     pub authority: Option<Box<Authority>>,
+    /// The keys of the envelopes. Without it, as before release 0.3.0, execution does not check them.
+    pub recipients: Option<Recipients>,
 }
 
 /// The lengths of a bundle's lists. Without envelopes, this is encoded as the `u32` instruction
@@ -100,7 +102,7 @@ impl Bundle {
             key,
             expires_at_ms,
             instructions,
-            Vec::new(),
+            (Vec::new(), None),
             payloads,
         )
     }
@@ -112,7 +114,7 @@ impl Bundle {
         key: &SigningKey,
         expires_at_ms: u64,
         instructions: Vec<Instruction>,
-        mut envelope_lengths: Vec<u8>,
+        (mut envelope_lengths, recipients): (Vec<u8>, Option<Recipients>),
         payloads: &[u8],
     ) -> Self {
         if envelope_lengths.iter().all(|&length| length == 0) {
@@ -128,6 +130,7 @@ impl Bundle {
             chunk_root,
             signature,
             authority: None,
+            recipients,
         };
         let public_key = key.get_public_key();
         if network.genesis_configuration.get_signing_key(&bundle) != Some(public_key) {
@@ -144,6 +147,9 @@ impl Bundle {
     /// Returns the message that the debtor signs, which also identifies the bundle.
     pub fn compute_digest(&self, network_id: &Digest) -> Digest {
         let digest = hash_value("pelham/bundle", &(network_id, self.debtor, Body(self)));
+        let digest = self
+            .recipients
+            .map_or(digest, |x| hash_value("pelham/bundle-recipients", &(digest, x)));
         self.authority
             .as_ref()
             .map_or(digest, |x| hash_value("pelham/bundle-authority", &(digest, x)))
@@ -209,9 +215,14 @@ impl Bundle {
     /// Precedes the debtor of a bundle that has an [`Authority`]. No account has this id, so other
     /// bundles keep the encoding of release 0.1.0.
     const AUTHORITY_MARKER: AccountId = AccountId(u16::MAX - 1);
+    /// Likewise precedes the [`Recipients`], which come first.
+    const RECIPIENTS_MARKER: AccountId = AccountId(u16::MAX - 2);
 
-    /// Writes `debtor` and `authority`.
+    /// Writes `recipients`, `debtor` and `authority`.
     pub fn write_signer(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        if let Some(recipients) = self.recipients {
+            (Self::RECIPIENTS_MARKER, recipients).serialize(writer)?;
+        }
         match &self.authority {
             Some(authority) => (Self::AUTHORITY_MARKER, self.debtor, authority).serialize(writer),
             None => self.debtor.serialize(writer),
@@ -221,14 +232,17 @@ impl Bundle {
     /// Reads the output of [`Self::write_signer`].
     pub fn read_signer(
         reader: &mut impl io::Read,
-    ) -> io::Result<(AccountId, Option<Box<Authority>>)> {
-        match AccountId::deserialize_reader(reader)? {
-            Self::AUTHORITY_MARKER => {
-                let (debtor, authority) = BorshDeserialize::deserialize_reader(reader)?;
-                Ok((debtor, Some(authority)))
-            }
-            debtor => Ok((debtor, None)),
+    ) -> io::Result<(AccountId, Option<Box<Authority>>, Option<Recipients>)> {
+        let (mut debtor, mut recipients) = (AccountId::deserialize_reader(reader)?, None);
+        if debtor == Self::RECIPIENTS_MARKER {
+            recipients = Some(Recipients::deserialize_reader(reader)?);
+            debtor = AccountId::deserialize_reader(reader)?;
         }
+        if debtor != Self::AUTHORITY_MARKER {
+            return Ok((debtor, None, recipients));
+        }
+        let (debtor, authority) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok((debtor, Some(authority), recipients))
     }
 }
 
@@ -263,7 +277,7 @@ impl BorshSerialize for Bundle {
 
 impl BorshDeserialize for Bundle {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (debtor, authority) = Self::read_signer(reader)?;
+        let (debtor, authority, recipients) = Self::read_signer(reader)?;
         let (expires_at_ms, layout) = <(_, BundleLayout)>::deserialize_reader(reader)?;
         let envelope_lengths = layout.read_envelope_lengths(reader)?;
         let count = usize::from(layout.instruction_count);
@@ -280,6 +294,7 @@ impl BorshDeserialize for Bundle {
             chunk_root,
             signature,
             authority,
+            recipients,
         })
     }
 }

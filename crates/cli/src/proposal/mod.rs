@@ -189,7 +189,7 @@ pub async fn submit_action(
             saved = receipt_file.map(|path| files::write_receipt(path, &receipt));
         }
         TransferResult::Conflict(_) => (report.outcome, exit) = ("conflict", Exit::Rejected),
-        TransferResult::Unknown => {}
+        TransferResult::NoCreditorKey | TransferResult::Unknown => {}
     }
     if let (Operation::AddMember { key, .. }, Exit::Success, Some(min_height)) =
         (operation, exit, report.height)

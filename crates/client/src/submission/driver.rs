@@ -20,6 +20,7 @@ use super::{
     link::{EventContent, Link, LinkEvent},
     pacer::Seal,
     pending_bundle::PendingBundle,
+    stale_keys::StaleKeyHandler,
 };
 use crate::{
     endpoint::Endpoint,
@@ -40,8 +41,9 @@ struct Driver {
     links: BTreeMap<ValidatorIndex, Link>,
     link_count: u64,
     comparator: Arc<Comparator>,
+    stale_key_handler: StaleKeyHandler,
     /// Each task returns the reserved bytes of its transfers.
-    comparison_tasks: JoinSet<usize>,
+    read_tasks: JoinSet<usize>,
     event_sender: mpsc::Sender<LinkEvent>,
 }
 
@@ -50,7 +52,7 @@ pub(super) async fn run_driver(
     endpoint: Arc<Endpoint>,
     shared: Arc<SharedState>,
     admission: AdmissionLimit,
-    comparator: Comparator,
+    stale_key_handler: StaleKeyHandler,
     mut bundles: mpsc::Receiver<PendingBundle>,
 ) {
     // A client that only reads opens no gateway connections.
@@ -61,11 +63,11 @@ pub(super) async fn run_driver(
         _ = bundles.recv() => return,
     }
     let (event_sender, mut events) = mpsc::channel(EVENT_QUEUE_LENGTH);
-    let mut driver = Driver::new(endpoint, shared, admission, comparator, event_sender);
+    let mut driver = Driver::new(endpoint, shared, admission, stale_key_handler, event_sender);
     let mut ticker = interval(Duration::from_millis(POLL_INTERVAL_MS));
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut is_open = true;
-    while is_open || !driver.bundles.is_empty() || !driver.comparison_tasks.is_empty() {
+    while is_open || !driver.bundles.is_empty() || !driver.read_tasks.is_empty() {
         let is_poll_due = tokio::select! {
             Some(event) = events.recv() => driver.handle_event(event),
             bundle = bundles.recv(), if is_open => {
@@ -73,7 +75,7 @@ pub(super) async fn run_driver(
                 bundle.into_iter().for_each(|bundle| driver.add_bundle(bundle));
                 bundles.is_empty()
             }
-            Some(Ok(reserved_bytes)) = driver.comparison_tasks.join_next() => {
+            Some(Ok(reserved_bytes)) = driver.read_tasks.join_next() => {
                 driver.admission.release_bytes(reserved_bytes);
                 false
             }
@@ -95,7 +97,7 @@ impl Driver {
         endpoint: Arc<Endpoint>,
         shared: Arc<SharedState>,
         admission: AdmissionLimit,
-        comparator: Comparator,
+        stale_key_handler: StaleKeyHandler,
         event_sender: mpsc::Sender<LinkEvent>,
     ) -> Self {
         let router = Router::new(RouterConfig {
@@ -111,8 +113,9 @@ impl Driver {
             bundles: BTreeMap::new(),
             links: BTreeMap::new(),
             link_count: 0,
-            comparator: Arc::new(comparator),
-            comparison_tasks: JoinSet::new(),
+            comparator: Arc::clone(&stale_key_handler.comparator),
+            stale_key_handler,
+            read_tasks: JoinSet::new(),
             event_sender,
         }
     }
@@ -171,16 +174,39 @@ impl Driver {
                 self.shared.last_seal.send_replace(Some(Seal { round, time }));
             }
             (ServerMessage::PartlyExecuted, Some(bundle)) => {
+                bundle.is_partly_executed = true;
+                self.resubmit_stale_transfers(id);
+                let Some(bundle) = self.bundles.get_mut(&id) else { return true };
                 let is_replaced = bundle.sign_unanswered(&self.endpoint);
                 if is_replaced {
                     self.router.handle_bundle(now_ms, id, bundle.weight);
                 }
                 return is_replaced;
             }
+            (ServerMessage::Configuration(_), _) => {
+                let bundles = self.bundles.values().filter(|bundle| bundle.is_partly_executed);
+                for id in Vec::from_iter(bundles.map(|bundle| bundle.id)) {
+                    self.resubmit_stale_transfers(id);
+                }
+            }
             _ => {}
         }
         GatewayEvent::from_message(id, message)
             .is_some_and(|event| self.router.handle_event(now_ms, gateway, event))
+    }
+
+    /// Passes the transfers of bundle `id` that the ledger skips to the [`StaleKeyHandler`].
+    fn resubmit_stale_transfers(&mut self, id: BundleId) {
+        let Some(bundle) = self.bundles.get_mut(&id) else { return };
+        let transfers = bundle.take_stale_transfers(&self.endpoint.get_configuration());
+        if transfers.is_empty() {
+            return;
+        }
+        self.read_tasks.spawn(self.stale_key_handler.clone().handle_transfers(transfers));
+        if bundle.is_answered() {
+            self.router.handle_completion(self.get_time_ms(), id);
+            self.remove_bundle(id);
+        }
     }
 
     fn record_ledger_time(&mut self, gateway: ValidatorIndex, height: Height, time_ms: u64) {
@@ -212,7 +238,7 @@ impl Driver {
             let reserved_bytes = comparisons.iter().map(Comparison::get_reserved_bytes).sum();
             bundle.reserved_bytes -= reserved_bytes;
             let comparator = Arc::clone(&self.comparator);
-            self.comparison_tasks.spawn(async move {
+            self.read_tasks.spawn(async move {
                 comparator.answer_callers(comparisons).await;
                 reserved_bytes
             });

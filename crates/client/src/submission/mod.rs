@@ -17,6 +17,7 @@ mod ledger_clock;
 mod link;
 mod pacer;
 mod pending_bundle;
+mod stale_keys;
 
 use std::{
     sync::{
@@ -35,6 +36,7 @@ use tokio::{
 
 use self::{
     admission::AdmissionLimit, comparison::Comparator, ledger_clock::LedgerClock, pacer::Seal,
+    stale_keys::StaleKeyHandler,
 };
 use crate::{
     ResultHandler, Statistics, SubmitError, Transfer, TransferResult, endpoint::Endpoint,
@@ -143,7 +145,12 @@ impl Submitter {
             endpoint.clone(),
             shared.clone(),
             admission,
-            Comparator::new(Arc::clone(reader)),
+            StaleKeyHandler {
+                endpoint: endpoint.clone(),
+                reader: reader.clone(),
+                comparator: Arc::new(Comparator::new(reader.clone())),
+                transfers: transfers.downgrade(),
+            },
             bundle_receiver,
         );
         let watched = endpoint.clone();

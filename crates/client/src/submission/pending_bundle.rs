@@ -1,8 +1,11 @@
 //! A signed bundle, and the callers that wait for its transfers.
 
 use bytes::Bytes;
-use pelham_crypto::{envelope::PayloadDigests, hash_each};
-use pelham_types::{Bundle, Instruction, ValidatorIndex, client_protocol::ClientRequest, wire};
+use pelham_crypto::envelope::PayloadDigests;
+use pelham_types::{
+    Bundle, Configuration, Instruction, Recipients, ValidatorIndex, client_protocol::ClientRequest,
+    wire,
+};
 use tokio::time::Instant;
 
 use super::{Caller, comparison::Comparison, get_reserved_bytes};
@@ -30,6 +33,10 @@ pub(super) struct PendingBundle {
     pub history: String,
     pub submit_message: Bytes,
     pub await_message: Bytes,
+    /// Whether a gateway has reported that some ids got no entry.
+    pub is_partly_executed: bool,
+    recipients: Recipients,
+    expires_at_ms: u64,
     /// Sorted by transfer id, which need not be unique.
     transfers: Vec<SentTransfer>,
     /// No waiting caller has an earlier deadline.
@@ -37,16 +44,18 @@ pub(super) struct PendingBundle {
     unanswered_count: usize,
 }
 
-struct SentTransfer {
+pub(super) struct SentTransfer {
+    /// Retained for encryption to a new key.
+    pub transfer: Transfer,
     instruction: Instruction,
     /// `None` if the transfer has no envelope.
     digests: Option<PayloadDigests>,
-    caller: Caller,
+    pub caller: Caller,
 }
 
 impl SentTransfer {
     /// Answers the caller with the first entry of the id, unless that takes a comparison.
-    fn answer_caller(&mut self, original: CertifiedEntry) -> Option<Comparison> {
+    pub fn answer_caller(&mut self, original: CertifiedEntry) -> Option<Comparison> {
         let first = original.get_entry().instruction;
         let plaintext_hash =
             self.digests.map_or(self.instruction.payload_hash, |x| x.plaintext_hash);
@@ -81,16 +90,21 @@ impl PendingBundle {
     ) -> Result<Self, usize> {
         let (transfers, callers): (Vec<_>, Vec<_>) = group.into_iter().unzip();
         let reserved_bytes = transfers.iter().map(|x| get_reserved_bytes(x.payload.len())).sum();
-        let (content, digests) = match endpoint.options.sends_plaintext {
-            true => (build_plaintext_content(&transfers), vec![None; transfers.len()]),
-            false => (endpoint.cipher.seal_transfers(&endpoint.get_configuration(), &transfers))
-                .ok_or(reserved_bytes)?,
-        };
-        let mut transfers: Vec<_> = (content.instructions.iter().zip(digests).zip(callers))
-            .map(|((&instruction, digests), caller)| SentTransfer { instruction, digests, caller })
+        let configuration = endpoint.get_configuration();
+        let recipients = configuration.get_recipients();
+        let (content, digests) =
+            endpoint.cipher.seal_transfers(&configuration, &transfers).ok_or(reserved_bytes)?;
+        let sealed = content.instructions.iter().zip(digests);
+        let mut transfers: Vec<_> = (transfers.into_iter().zip(callers).zip(sealed))
+            .map(|((transfer, caller), (&instruction, digests))| SentTransfer {
+                transfer,
+                instruction,
+                digests,
+                caller,
+            })
             .collect();
         let (weight, submit_message, await_message) =
-            sign_requests(endpoint, id, expires_at_ms, content);
+            sign_requests(endpoint, id, expires_at_ms, recipients, content);
         transfers.sort_by_key(|transfer| transfer.instruction.id);
         Ok(Self {
             id,
@@ -102,10 +116,35 @@ impl PendingBundle {
             history: String::new(),
             submit_message,
             await_message,
+            is_partly_executed: false,
+            recipients,
+            expires_at_ms,
             next_deadline: Instant::now(),
             unanswered_count: transfers.len(),
             transfers,
         })
+    }
+
+    /// Takes the callers and the reserved bytes of the unanswered transfers that `configuration`
+    /// would skip. Until the bundle is partly executed there are none: it may precede the change.
+    pub fn take_stale_transfers(&mut self, configuration: &Configuration) -> Vec<SentTransfer> {
+        let stale = self.transfers.iter_mut().filter(|sent| {
+            self.is_partly_executed
+                && sent.caller.is_waiting()
+                && configuration.has_stale_keys(
+                    self.recipients,
+                    self.expires_at_ms,
+                    &sent.instruction,
+                )
+        });
+        let take_transfer = |sent: &mut SentTransfer| {
+            self.unanswered_count -= 1;
+            self.reserved_bytes -= get_reserved_bytes(sent.transfer.payload.len());
+            let transfer =
+                Transfer { expires_at_ms: Some(self.expires_at_ms), ..sent.transfer.clone() };
+            SentTransfer { transfer, caller: sent.caller.take_caller(), ..*sent }
+        };
+        stale.map(take_transfer).collect()
     }
 
     /// Replaces the bundle with one of only its unanswered transfers, in the same order. Returns
@@ -130,7 +169,7 @@ impl PendingBundle {
             }
         }
         (self.weight, self.submit_message, self.await_message) =
-            sign_requests(endpoint, self.id, bundle.expires_at_ms, content);
+            sign_requests(endpoint, self.id, self.expires_at_ms, self.recipients, content);
         true
     }
 
@@ -168,18 +207,12 @@ impl PendingBundle {
     }
 }
 
-fn build_plaintext_content(transfers: &[Transfer]) -> BundleContent {
-    let payloads = Vec::from_iter(transfers.iter().map(|transfer| &transfer.payload[..]));
-    let hashes = transfers.iter().zip(hash_each(&payloads));
-    let instructions = hashes.map(|(transfer, hash)| transfer.to_instruction(hash)).collect();
-    BundleContent { instructions, envelope_lengths: Vec::new(), payloads: payloads.concat() }
-}
-
 /// Signs a bundle, and returns its weight and its encoded `Submit` and `Await`.
 fn sign_requests(
     Endpoint { network, member, key, .. }: &Endpoint,
     id: BundleId,
     expires_at_ms: u64,
+    recipients: Recipients,
     BundleContent { instructions, envelope_lengths, payloads }: BundleContent,
 ) -> (u32, Bytes, Bytes) {
     let bundle = Bundle::sign_encrypted(
@@ -188,7 +221,7 @@ fn sign_requests(
         key,
         expires_at_ms,
         instructions,
-        envelope_lengths,
+        (envelope_lengths, Some(recipients)),
         &payloads,
     );
     let bundle_digest = bundle.compute_digest(&network.id);

@@ -100,6 +100,7 @@ pub(super) struct MessageQuery {
         (status = 400, description = "Invalid; this request sent nothing", body = ApiError),
         (status = 409, description = "The id belongs to another transfer", body = ResultView),
         (status = 422, description = "Rejected by the ledger, for good", body = ResultView),
+        (status = 423, description = "The creditor has no key; the id is unused", body = ResultView),
         (status = 504, description = "Outcome unknown; send it again", body = ResultView),
     )
 )]
@@ -122,6 +123,7 @@ pub(super) async fn submit_transfer(
         }
         TransferResult::Certified(_) => StatusCode::UNPROCESSABLE_ENTITY,
         TransferResult::Conflict(_) => StatusCode::CONFLICT,
+        TransferResult::NoCreditorKey => StatusCode::LOCKED,
         TransferResult::Unknown => StatusCode::GATEWAY_TIMEOUT,
     };
     let is_repeat = submission.is_already_settled(result);

@@ -95,7 +95,7 @@ impl ResultView {
     ) -> Self {
         let entry = match result {
             TransferResult::Certified(entry) | TransferResult::Conflict(entry) => Some(entry),
-            TransferResult::Unknown => None,
+            TransferResult::NoCreditorKey | TransferResult::Unknown => None,
         };
         Self {
             id,

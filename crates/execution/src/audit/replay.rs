@@ -39,7 +39,7 @@ impl Audit {
         state.recent_batches.record_block(height, ids.filter(|id| !incomplete.contains(id)));
         state.report.batch_count += batches.len() as u64;
         state.report.bundle_count += iter_bundles(batches).count() as u64;
-        state.report.unauthorized_bundle_count += execution.unauthorized_bundles.len() as u64;
+        state.report.unauthorized_bundle_count += execution.unauthorized_bundle_count;
         state.record_holdings(source, height, *holdings);
         self.check_totals(&execution.entries)?;
         self.check_record(verified, &execution)

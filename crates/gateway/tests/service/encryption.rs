@@ -6,17 +6,20 @@ use std::sync::{
 };
 
 use pelham_client::{
-    CertifiedEntry, Client, ClientOptions, PayloadResult, ReadOptions, Transfer, TransferContent,
+    CertifiedEntry, Client, Lookup, PayloadResult, ReadOptions, Transfer, TransferContent,
     TransferResult,
 };
-use pelham_crypto::hash_bytes;
+use pelham_crypto::{hash_bytes, signature::SigningKey};
 use pelham_execution::testing::{EUR, TestBundle};
 use pelham_types::{
-    AccountId, Action, MAX_PAYLOAD_BYTES, Network, OPERATOR, Operation, ProposedAction,
+    AccountId, Instruction, MAX_PAYLOAD_BYTES, Network, OPERATOR, Operation,
     client_protocol::ServerMessage, wire,
 };
 
-use crate::{client_submission::advance_ledger_time, fixture::Fixture};
+use crate::{
+    client_submission::advance_ledger_time,
+    fixture::{Fixture, wait_until},
+};
 
 const DEBTOR: AccountId = AccountId(2);
 const CREDITOR: AccountId = AccountId(3);
@@ -37,27 +40,25 @@ async fn read_content(client: &Client, entry: &CertifiedEntry) -> TransferConten
 /// All traffic between validators is derived from what the gateway receives.
 #[tokio::test]
 async fn a_gateway_receives_neither_the_plaintext_nor_its_hash() {
-    for sends_plaintext in [false, true] {
-        let fixture = Fixture::start().await;
-        fixture.start_certifying();
-        let options = ClientOptions { sends_plaintext, ..Default::default() };
-        let transfer = Transfer::new(CREDITOR, EUR, 1).with_reference("INVOICE-7");
-        let client = fixture.create_client_with(DEBTOR, options);
-        let entry = certify_transfer(&client, transfer.with_payload(PAYLOAD)).await;
-        let chain = fixture.chain.lock();
-        let batches = &chain.get_block(entry.get_cursor().height).batches;
-        let bundle = batches.iter().flat_map(|(_, bundles)| bundles).next().unwrap();
-        let chunks = Vec::from_iter(
-            fixture.network.bounds.iter_members().map(|x| (x, bundle.chunks.get_chunk(x))),
-        );
-        let (root, length) = (bundle.bundle.chunk_root, bundle.bundle.get_payload_length());
-        let payloads = fixture.network.erasure_code.reconstruct(&root, length, &chunks).unwrap();
-        let received = wire::to_bytes(&(&bundle.bundle, payloads));
-        let contains_bytes = |part: &[u8]| received.windows(part.len()).any(|bytes| bytes == part);
-        assert_eq!(contains_bytes(b"Alice"), sends_plaintext);
-        assert_eq!(contains_bytes(&hash_bytes(PAYLOAD.as_bytes()).0), sends_plaintext);
-        assert!(!contains_bytes(b"INVOICE"));
-    }
+    let fixture = Fixture::start().await;
+    fixture.start_certifying();
+    let transfer = Transfer::new(CREDITOR, EUR, 1).with_reference("INVOICE-7");
+    let client = fixture.create_client(DEBTOR);
+    let entry = certify_transfer(&client, transfer.with_payload(PAYLOAD)).await;
+    let chain = fixture.chain.lock();
+    let batches = &chain.get_block(entry.get_cursor().height).batches;
+    let bundle = batches.iter().flat_map(|(_, bundles)| bundles).next().unwrap();
+    let chunks = Vec::from_iter(
+        fixture.network.bounds.iter_members().map(|x| (x, bundle.chunks.get_chunk(x))),
+    );
+    let (root, length) = (bundle.bundle.chunk_root, bundle.bundle.get_payload_length());
+    let payloads = fixture.network.erasure_code.reconstruct(&root, length, &chunks).unwrap();
+    let received = wire::to_bytes(&(&bundle.bundle, payloads));
+    let contains_bytes = |part: &[u8]| received.windows(part.len()).any(|bytes| bytes == part);
+    assert!(contains_bytes(entry.get_entry().instruction.id.as_bytes()));
+    assert!(!contains_bytes(b"Alice"));
+    assert!(!contains_bytes(&hash_bytes(PAYLOAD.as_bytes()).0));
+    assert!(!contains_bytes(b"INVOICE"));
 }
 
 #[tokio::test]
@@ -97,21 +98,22 @@ async fn a_payload_without_a_member_as_its_creditor_is_encrypted_to_the_debtor()
 async fn only_the_plaintext_tells_a_retry_from_a_conflict() {
     let fixture = Fixture::start().await;
     fixture.start_certifying();
-    let [encrypting, unencrypting] = [false, true].map(|sends_plaintext| {
-        fixture.create_client_with(DEBTOR, ClientOptions { sends_plaintext, ..Default::default() })
-    });
+    let client = &fixture.create_client(DEBTOR);
     for first_index in 0..3 {
         let transfer = Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD);
         let referenced = transfer.with_reference(&format!("R{first_index}"));
         let unreferenced = Transfer { reference: None, ..referenced.clone() };
-        let variants = [
-            (&encrypting, &referenced),
-            (&encrypting, &unreferenced),
-            (&unencrypting, &referenced),
-        ];
-        let (client, transfer) = variants[first_index];
-        let original = certify_transfer(client, transfer.clone()).await.to_receipt();
-        for (client, transfer) in variants {
+        let variants = [&referenced, &unreferenced];
+        if first_index == 2 {
+            // As release 0.1.0 sent it.
+            let instruction = Instruction::new(referenced.id, CREDITOR, EUR, 1, PAYLOAD.as_bytes());
+            let bundle =
+                fixture.chain.lock().sign_bundle(DEBTOR, vec![instruction], PAYLOAD.into());
+            fixture.certify_block(vec![bundle]);
+        }
+        let original =
+            certify_transfer(client, variants[first_index % 2].clone()).await.to_receipt();
+        for transfer in variants {
             assert_eq!(certify_transfer(client, transfer.clone()).await.to_receipt(), original);
             let result = client.transfer(transfer.clone().with_payload(PAYLOAD.to_uppercase()));
             assert!(matches!(result.await, Ok(TransferResult::Conflict(_))));
@@ -123,16 +125,8 @@ async fn only_the_plaintext_tells_a_retry_from_a_conflict() {
 async fn a_gateway_that_withholds_a_revocation_gets_no_payload_for_the_revoked_key() {
     let fixture = Fixture::start().await;
     advance_ledger_time(&fixture, 0);
-    let revocation = ProposedAction {
-        reference: "revocation".into(),
-        expires_at_ms: u64::MAX,
-        action: Action::Change(Operation::ReplaceKey { member: CREDITOR, key: None }),
-        approvals: Vec::new(),
-    };
-    let operator_key = fixture.chain.lock().keys.operator_key.clone();
-    let (bundle, payloads) = revocation.sign_bundle(&fixture.network, OPERATOR, &operator_key);
-    let chunks = fixture.network.erasure_code.encode(&payloads);
-    fixture.certify_block(vec![TestBundle { bundle, payloads, chunks }]);
+    let key = Some(SigningKey::from_bytes(&[7; 32]).get_public_key());
+    apply_operation(&fixture, Operation::ReplaceKey { member: CREDITOR, key });
     fixture.start_certifying();
     let is_first = AtomicBool::new(true);
     fixture.set_mutation(move |message| {
@@ -154,4 +148,79 @@ async fn a_gateway_that_withholds_a_revocation_gets_no_payload_for_the_revoked_k
     // The fixture still serves the revoked key, as a Byzantine validator would.
     let thief = fixture.create_client(CREDITOR);
     assert_eq!(read_content(&thief, &entry).await.payload, PayloadResult::MissingKey);
+    let recipients = list_bundles(&fixture).into_iter().filter_map(|x| x.bundle.recipients);
+    let lowest_height = recipients.map(|recipients| recipients.configuration_height).min();
+    assert_eq!(lowest_height, Some(debtor.get_configuration().height));
+}
+
+fn apply_operation(fixture: &Fixture, operation: Operation) {
+    let bundle = fixture.chain.lock().sign_operation(operation);
+    fixture.certify_block(vec![bundle]);
+}
+
+/// Submits `transfers`, and applies `operation` after they are signed and before they execute.
+async fn overtake_transfers<const COUNT: usize>(
+    fixture: &Arc<Fixture>,
+    client: &Client,
+    transfers: [Transfer; COUNT],
+    operation: Operation,
+) -> Vec<TransferResult> {
+    let results = transfers.map(|transfer| client.try_submit(transfer).unwrap());
+    wait_until(|| !fixture.sink.bundles.lock().is_empty()).await;
+    apply_operation(fixture, operation);
+    fixture.start_certifying();
+    let mut received = Vec::new();
+    for result in results {
+        received.push(result.await);
+    }
+    received
+}
+
+#[tokio::test]
+async fn a_payment_in_flight_is_encrypted_again_when_a_readers_key_is_replaced() {
+    const SUPERVISOR: AccountId = AccountId(1);
+    for member in [CREDITOR, SUPERVISOR] {
+        let fixture = Fixture::start().await;
+        advance_ledger_time(&fixture, 0);
+        apply_operation(&fixture, Operation::SetSupervisor { member: Some(SUPERVISOR) });
+        let (debtor, new_key) = (fixture.create_client(DEBTOR), SigningKey::from_bytes(&[7; 32]));
+        let transfer = Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD);
+        let operation = Operation::ReplaceKey { member, key: Some(new_key.get_public_key()) };
+        let results = overtake_transfers(&fixture, &debtor, [transfer], operation).await;
+        let [TransferResult::Certified(entry)] = &results[..] else { panic!("{results:?}") };
+        // The fixture still serves the revoked key, as a Byzantine validator would.
+        let thief = fixture.create_client(member);
+        assert_eq!(read_content(&thief, entry).await.payload, PayloadResult::MissingKey);
+        assert_eq!(read_content(&debtor, entry).await.payload.into_result().unwrap(), PAYLOAD);
+    }
+}
+
+#[tokio::test]
+async fn a_revocation_refuses_only_the_payloads_for_that_creditor_and_leaves_their_ids_usable() {
+    use TransferResult::{Certified, NoCreditorKey};
+    let fixture = Fixture::start().await;
+    advance_ledger_time(&fixture, 0);
+    let debtor = fixture.create_client(DEBTOR);
+    let [refused, closed, other] = [CREDITOR, CREDITOR, AccountId(1)]
+        .map(|id| Transfer::new(id, EUR, 1).with_payload(PAYLOAD));
+    let transfers = [refused.clone(), other, Transfer::new(CREDITOR, EUR, 1)];
+    let revocation = Operation::ReplaceKey { member: CREDITOR, key: None };
+    let results = overtake_transfers(&fixture, &debtor, transfers, revocation).await;
+    assert!(matches!(results[..], [NoCreditorKey, Certified(_), Certified(_)]), "{results:?}");
+    assert!(matches!(debtor.expire_transfer(closed).await, Ok(Certified(_))));
+
+    // No copy of the refused transfer executes, even once the creditor has a key.
+    let key = Some(SigningKey::from_bytes(&[7; 32]).get_public_key());
+    apply_operation(&fixture, Operation::ReplaceKey { member: CREDITOR, key });
+    fixture.certify_block(list_bundles(&fixture));
+    let lookup = debtor.lookup_transfer(DEBTOR, refused.id, ReadOptions::default()).await;
+    assert!(matches!(lookup, Ok(Lookup::Absent { .. })), "{lookup:?}");
+    certify_transfer(&debtor, refused).await;
+}
+
+/// Returns the bundles of all blocks.
+fn list_bundles(fixture: &Fixture) -> Vec<TestBundle> {
+    let chain = fixture.chain.lock();
+    let batches = (1..=chain.get_height()).flat_map(|height| &chain.get_block(height).batches);
+    batches.flat_map(|(_, bundles)| bundles).cloned().collect()
 }

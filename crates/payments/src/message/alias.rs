@@ -169,7 +169,7 @@ impl Claim {
             Access::Register => match ledger.settle_transfer(self.to_transfer(alias)).await {
                 TransferResult::Certified(_) => None,
                 TransferResult::Conflict(entry) => Some(entry),
-                TransferResult::Unknown => return Err(Unavailable),
+                TransferResult::NoCreditorKey | TransferResult::Unknown => return Err(Unavailable),
             },
         };
         let Some(entry) = entry else { return Ok(self) };

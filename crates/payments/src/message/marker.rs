@@ -74,7 +74,7 @@ impl AliasMarker {
         let register = async || {
             let transfer = Transfer::new(OPERATOR, currency, 0).with_id(self.id);
             match ledger.settle_transfer(transfer).await {
-                TransferResult::Unknown => return Err(Unavailable),
+                TransferResult::NoCreditorKey | TransferResult::Unknown => return Err(Unavailable),
                 // The member's other processes see a new marker before anything is paid.
                 TransferResult::Certified(entry)
                     if !ledger.is_earlier(entry.get_cursor().height) =>

@@ -67,6 +67,9 @@ impl PreparedTransaction {
                                 .await;
                         }
                         TransferResult::Certified(entry) | TransferResult::Conflict(entry) => entry,
+                        result @ TransferResult::NoCreditorKey => {
+                            return self.report_submitted(ledger, id, result).await;
+                        }
                         TransferResult::Unknown => return Err(Unavailable),
                     }
                 }

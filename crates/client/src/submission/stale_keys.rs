@@ -1,0 +1,79 @@
+//! Handles the transfers that the ledger skips because their payloads' keys are not current.
+//!
+//! Each is queued again, and so encrypted to the new keys. One whose creditor has no key is
+//! refused, once a certified absence shows that no earlier copy has an outcome.
+
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use pelham_types::Height;
+use tokio::{sync::mpsc::WeakUnboundedSender, time::timeout_at};
+
+use super::{
+    Caller,
+    comparison::{Comparator, Comparison},
+    get_reserved_bytes,
+    pending_bundle::SentTransfer,
+};
+use crate::{Lookup, ReadOptions, Transfer, TransferResult, endpoint::Endpoint, read::Reader};
+
+#[derive(Clone)]
+pub(super) struct StaleKeyHandler {
+    pub endpoint: Arc<Endpoint>,
+    pub reader: Arc<Reader>,
+    pub comparator: Arc<Comparator>,
+    /// The bundler's queue.
+    pub transfers: WeakUnboundedSender<(Transfer, Caller)>,
+}
+
+impl StaleKeyHandler {
+    /// Queues or answers each of `transfers`. Returns the reserved bytes of those that it did not queue.
+    pub async fn handle_transfers(self, mut transfers: Vec<SentTransfer>) -> usize {
+        self.queue_encryptable(&mut transfers);
+        let Some(deadline) = transfers.iter().map(|sent| sent.caller.deadline).min() else {
+            return 0;
+        };
+        // The creditor may have a key that no gateway has announced yet.
+        let read = self.reader.fetch_configuration(ReadOptions::default());
+        let certified = timeout_at(deadline, read).await;
+        let height = self.queue_encryptable(&mut transfers);
+        let reserved_bytes =
+            transfers.iter().map(|sent| get_reserved_bytes(sent.transfer.payload.len())).sum();
+        if let Ok(Ok(_)) = certified
+            && self.transfers.strong_count() > 0
+        {
+            let refusals = transfers.into_iter().map(|sent| self.refuse_if_absent(sent, height));
+            if let Ok(comparisons) = timeout_at(deadline, join_all(refusals)).await {
+                self.comparator.answer_callers(comparisons.into_iter().flatten().collect()).await;
+            }
+        }
+        reserved_bytes
+    }
+
+    /// Moves those of `transfers` whose creditors have keys to the bundler. Returns the height of
+    /// the configuration in which the other creditors have none.
+    fn queue_encryptable(&self, transfers: &mut Vec<SentTransfer>) -> Height {
+        let configuration = self.endpoint.get_configuration();
+        if let Some(queue) = self.transfers.upgrade() {
+            let has_key = |sent: &mut SentTransfer| {
+                !configuration.lacks_encryption_key(sent.transfer.creditor)
+            };
+            for sent in transfers.extract_if(.., has_key) {
+                // A dropped caller gets `Unknown`.
+                drop(queue.send((sent.transfer, sent.caller)));
+            }
+        }
+        configuration.height
+    }
+
+    /// Answers the caller with the entry of its id, or with a refusal if there is none up to `height`.
+    async fn refuse_if_absent(&self, mut sent: SentTransfer, height: Height) -> Option<Comparison> {
+        match self.reader.lookup_own_transfer(sent.transfer.id, height).await.ok()? {
+            Lookup::Found(entry) => sent.answer_caller(entry),
+            Lookup::Absent { .. } => {
+                sent.caller.send_result(TransferResult::NoCreditorKey);
+                None
+            }
+        }
+    }
+}
