@@ -1,4 +1,5 @@
 # Prometheus alerting rules for a scrape job named "pelham". docs/operations.md has the procedures.
+# Each range holds at least four samples at the default scrape interval of one minute.
 groups:
   - name: pelham
     rules:
@@ -59,6 +60,10 @@ groups:
         for: 5m
         annotations:
           summary: The archive fails, so the data directory grows. /status has the cause.
+      - alert: PelhamArchiveLostObjects
+        expr: increase(pelham_lost_segments_total[1h]) > 0 or pelham_lost_segments > 0
+        annotations:
+          summary: The archive has lost objects, whose data the peers restore. Remove any expiry rule. The log names them.
       - alert: PelhamDirectoryTooLarge
         expr: pelham_hot_bytes > (pelham_max_hot_bytes > 0)
         for: 15m
@@ -69,8 +74,8 @@ groups:
         annotations:
           summary: "Validator {{ $labels.peer }} signed conflicting votes."
       - alert: PelhamUnauthorizedBundles
-        expr: increase(pelham_unauthorized_bundles_total[1m]) > 0
-        for: 2m
+        expr: increase(pelham_unauthorized_bundles_total[5m]) > 0
+        for: 6m
         annotations:
           summary: A validator keeps sealing bundles whose key or approvals have no authority.
       - alert: PelhamConfigurationChanged

@@ -143,15 +143,19 @@ tests:
         exp_alerts:
           - exp_annotations:
               summary: The data directory exceeds max_hot_bytes. The archive is absent, failing or too slow.
-  - interval: 30s
+  - interval: 1m
     input_series:
-      - {series: 'pelham_unauthorized_bundles_total', values: 0 3x9 4+1x10}
-      - {series: 'pelham_configuration_height', values: 5x25 0 5x5 9x10}
+      - {series: 'pelham_unauthorized_bundles_total', values: 0 3x9 4+1x15}
+      - {series: 'pelham_configuration_height', values: 5x12 0 5x2 9x10}
+      - {series: 'pelham_lost_segments', values: 0x20}
+      - {series: 'pelham_lost_segments_total', values: 0x10 3x10}
     alert_rule_test:
-      - {alertname: PelhamUnauthorizedBundles, eval_time: 3m}
+      - {alertname: PelhamUnauthorizedBundles, eval_time: 4m}
+      - {alertname: PelhamUnauthorizedBundles, eval_time: 9m}
+      - {alertname: PelhamArchiveLostObjects, eval_time: 9m}
       - {alertname: PelhamConfigurationChanged, eval_time: 15m}
       - alertname: PelhamUnauthorizedBundles
-        eval_time: 9m
+        eval_time: 18m
         exp_alerts:
           - exp_annotations:
               summary: A validator keeps sealing bundles whose key or approvals have no authority.
@@ -160,3 +164,8 @@ tests:
         exp_alerts:
           - exp_annotations:
               summary: Members, keys or currencies have changed. Compare `pelham configuration` with the announced changes.
+      - alertname: PelhamArchiveLostObjects
+        eval_time: 12m
+        exp_alerts:
+          - exp_annotations:
+              summary: The archive has lost objects, whose data the peers restore. Remove any expiry rule. The log names them.

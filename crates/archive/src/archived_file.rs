@@ -1,6 +1,6 @@
 //! A read-only handle of an archived segment.
 
-use std::{fmt, io, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, fmt, io, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use pelham_storage::{ArchiveFailure, BoundedCache, File};
@@ -12,12 +12,15 @@ use crate::{
 };
 
 const CACHE_BYTES: usize = 32 << 20;
+const MAX_FAILED_READS: usize = 256;
 
 /// The state that all handles of one data directory share.
 pub struct BlockReader {
     backend: Option<Arc<dyn ArchiveBackend>>,
     /// By segment id and block index.
     cache: Mutex<BoundedCache<(u64, u64), Block>>,
+    /// The reads that found damage, by file name and part. A missing object is not requested again.
+    failed_reads: Mutex<BTreeMap<(String, u64), Option<ArchiveFailure>>>,
 }
 
 impl fmt::Debug for BlockReader {
@@ -28,7 +31,38 @@ impl fmt::Debug for BlockReader {
 
 impl BlockReader {
     pub fn new(backend: Option<Arc<dyn ArchiveBackend>>) -> Self {
-        Self { backend, cache: Mutex::new(BoundedCache::new(CACHE_BYTES)) }
+        let cache = Mutex::new(BoundedCache::new(CACHE_BYTES));
+        Self { backend, cache, failed_reads: Mutex::default() }
+    }
+
+    /// Returns the names of the files in which reads have found damage since the last call.
+    pub fn take_failed_files(&self) -> Vec<String> {
+        let failed_reads = std::mem::take(&mut *self.failed_reads.lock());
+        let mut names = Vec::from_iter(failed_reads.into_keys().map(|(name, _)| name));
+        names.dedup();
+        names
+    }
+
+    /// Requests the blocks `indices`, which must be in one part.
+    fn fetch_blocks(
+        &self,
+        objects: &SegmentObjects,
+        indices: Range<u64>,
+    ) -> ArchiveResult<Vec<Block>> {
+        let object = (objects.file_name.clone(), indices.start / PART_BLOCK_COUNT);
+        if let Some(Some(absence)) = self.failed_reads.lock().get(&object) {
+            return Err(absence.clone());
+        }
+        let (key, range) = objects.locate_blocks(&indices);
+        let bytes = self.get_backend()?.read_range(&key, range);
+        let is_damage = |x: &ArchiveFailure| matches!(x, ArchiveFailure::Damaged { .. });
+        let absence = bytes.clone().err().filter(is_damage);
+        bytes.and_then(|bytes| objects.decode_blocks(indices, &bytes)).inspect_err(|failure| {
+            let mut failed_reads = self.failed_reads.lock();
+            if is_damage(failure) && failed_reads.len() < MAX_FAILED_READS {
+                failed_reads.insert(object, absence);
+            }
+        })
     }
 
     pub fn get_backend(&self) -> ArchiveResult<&dyn ArchiveBackend> {
@@ -50,9 +84,7 @@ impl BlockReader {
         }
         let part_end = (indices.start + 1).next_multiple_of(PART_BLOCK_COUNT);
         let indices = indices.start..indices.end.min(part_end);
-        let (key, range) = objects.locate_blocks(&indices);
-        let bytes = self.get_backend()?.read_range(&key, range)?;
-        let blocks = objects.decode_blocks(indices.clone(), &bytes)?;
+        let blocks = self.fetch_blocks(objects, indices.clone())?;
         let mut cache = self.cache.lock();
         for (index, block) in indices.zip(&blocks) {
             cache.insert((objects.id, index), block.clone(), block.data.len());

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use bytes::Bytes;
-use pelham_execution::{CHUNK_LOG_NAMES, INDEX_NAME, Store, StoreError};
+use pelham_execution::{CHUNK_LOG_NAMES, ID_CHAIN_NAME, INDEX_NAME, Store, StoreError};
 use pelham_storage::{
     Access, ArchiveFailure, FileSystem, IoContext, Log, Result, Series, StorageError,
 };
@@ -12,11 +12,9 @@ use crate::{
     ArchivedFileSystem,
     backend::create_damage_error,
     generations::LogGeneration,
-    object::{PART_BYTES, SegmentObjects},
+    object::{PART_BYTES, PROBE_NAME, SegmentObjects, count_parts},
 };
 
-/// The object that shows that the archive accepts writes, before it holds any segment.
-const PROBE_NAME: &str = "probe";
 const MIN_SEGMENT_BYTES: u64 = 256 << 10;
 
 /// The disk space of each file.
@@ -27,7 +25,7 @@ pub fn choose_segment_bytes(max_hot_bytes: u64) -> u32 {
     (max_hot_bytes / 32).clamp(MIN_SEGMENT_BYTES, Log::DEFAULT_SEGMENT_BYTES.into()) as u32
 }
 
-/// Returns the disk space of a data directory without its ID index.
+/// Returns the disk space of a data directory without its ID index and its ID chain.
 pub fn measure_hot_bytes(file_system: &ArchivedFileSystem) -> Result<u64> {
     Ok(measure_files(&*file_system.local)?.values().sum())
 }
@@ -35,7 +33,8 @@ pub fn measure_hot_bytes(file_system: &ArchivedFileSystem) -> Result<u64> {
 fn measure_files(local: &dyn FileSystem) -> Result<FileSizes> {
     let mut sizes = FileSizes::new();
     let names = local.list_files().for_file("the data directory")?;
-    for name in names.into_iter().filter(|name| !name.starts_with(INDEX_NAME)) {
+    let holds_ids = |name: &str| name.starts_with(INDEX_NAME) || name.starts_with(ID_CHAIN_NAME);
+    for name in names.into_iter().filter(|name| !holds_ids(name)) {
         match local.open_file(&name, Access::Buffered).and_then(|file| file.get_allocated_bytes()) {
             Ok(size_bytes) => _ = sizes.insert(name, size_bytes),
             // A temporary file that has just been renamed, or a file of another user.
@@ -71,21 +70,37 @@ impl Archiver {
     pub fn check_archive(&self) -> Result<()> {
         let file_system = &self.file_system;
         let (backend, catalog) = (file_system.reader.get_backend()?, file_system.get_catalog());
+        let probe_key = file_system.owner.get_key(PROBE_NAME);
         if catalog.entries.is_empty() {
-            let key = file_system.owner.get_key(PROBE_NAME);
-            backend.create_object(&key, Bytes::from_static(b"Pelham archive\n"))?;
-            return Ok(backend.read_object(&key).map(drop)?);
+            backend.create_object(&probe_key, Bytes::from_static(b"Pelham archive\n"))?;
+            return Ok(backend.read_object(&probe_key).map(drop)?);
         }
-        for entry in &catalog.entries {
-            let key = file_system.locate_segment(entry, entry.segment_count - 1).get_key(0);
-            if !backend.has_object(&key)? {
-                let reason = format!(
-                    "it lacks {key}; check archive_url and the mount, or restore that object"
-                );
-                return Err(ArchiveFailure::Unavailable(reason).into());
+        let latest_keys = (catalog.entries.iter())
+            .map(|entry| file_system.locate_segment(entry, entry.segment_count - 1).get_key(0));
+        for key in latest_keys.chain([probe_key.clone()]) {
+            if backend.has_object(&key)? {
+                return Ok(());
             }
         }
-        Ok(())
+        let reason = format!(
+            "it has none of this validator's latest objects; check archive_url and the mount, or \
+             create the object {probe_key} to confirm that it has lost them"
+        );
+        Err(ArchiveFailure::Unavailable(reason).into())
+    }
+
+    /// Brings back one archived segment of the ID chain. Returns whether any was archived.
+    fn recall_id_segment(&self, store: &Store) -> Result<bool> {
+        let (catalog, series) =
+            (self.file_system.get_catalog(), Series::from_file_name(ID_CHAIN_NAME));
+        let Some(entry) = catalog.get_entry(&series) else { return Ok(false) };
+        let names = self.file_system.list_files().for_file(ID_CHAIN_NAME)?;
+        let is_absent = |index: &u32| names.binary_search(&series.get_file_name(*index)).is_err();
+        match (0..entry.segment_count).find(is_absent) {
+            Some(index) => store.recall_id_segment(index)?,
+            None => self.file_system.forget_series(&series)?,
+        }
+        Ok(true)
     }
 
     /// Moves one sealed segment of `store` if the directory is too large. Returns whether it did.
@@ -99,7 +114,7 @@ impl Archiver {
             return Ok(true);
         }
         if sizes.values().sum::<u64>() <= self.target_bytes {
-            return Ok(false);
+            return Ok(self.recall_id_segment(store)?);
         }
         let candidates =
             store.count_sealed_segments()?.into_iter().filter_map(|(series, sealed_count)| {
@@ -113,12 +128,22 @@ impl Archiver {
             });
         let Some((_, series, index)) = candidates.max_by_key(|(sealed_bytes, ..)| *sealed_bytes)
         else {
-            return Ok(false);
+            return Ok(self.recall_id_segment(store)?);
         };
-        self.check_archive()?;
-        self.archive_segment(&series, index)?;
-        self.remove_local_file(&series.get_file_name(index), store)?;
+        self.move_sealed_segment(&series, index, store)?;
         Ok(true)
+    }
+
+    /// Moves the segment `index`, which must be sealed and the first local one of `series`.
+    pub fn move_sealed_segment(
+        &mut self,
+        series: &Series,
+        index: u32,
+        store: &Store,
+    ) -> Result<()> {
+        self.check_archive()?;
+        self.archive_segment(series, index)?;
+        self.remove_local_file(&series.get_file_name(index), store)
     }
 
     /// Removes a file that the catalog already lists, as after a crash. It is verified again,
@@ -173,7 +198,7 @@ impl Archiver {
         let (name, backend) = (&objects.file_name, self.file_system.reader.get_backend()?);
         let file = self.file_system.local.open_file(name, Access::Direct).for_file(name)?;
         let length_bytes = file.get_length().for_file(name)?;
-        for part in 0..length_bytes.div_ceil(PART_BYTES).max(1) {
+        for part in 0..count_parts(length_bytes) {
             let mut data = vec![0; (length_bytes - part * PART_BYTES).min(PART_BYTES) as usize];
             file.read_exact_at(&mut data, part * PART_BYTES).for_file(name)?;
             let (key, object) =

@@ -56,10 +56,7 @@ impl Catalog {
 
     /// Returns the entry and the index of the archived segment `file_name`.
     pub fn find_segment(&self, file_name: &str) -> Option<(&CatalogEntry, u32)> {
-        self.entries.iter().find_map(|entry| {
-            let index = entry.series.parse_file_name(file_name)?;
-            (index < entry.segment_count).then_some((entry, index))
-        })
+        find_segment(&self.entries, file_name)
     }
 
     /// Adds the next segment of `series`.
@@ -78,4 +75,14 @@ impl Catalog {
         entry.segment_count += 1;
         entry.archived_bytes += length_bytes;
     }
+}
+
+pub fn find_segment<'a>(
+    entries: &'a [CatalogEntry],
+    file_name: &str,
+) -> Option<(&'a CatalogEntry, u32)> {
+    entries.iter().find_map(|entry| {
+        let index = entry.series.parse_file_name(file_name)?;
+        (index < entry.segment_count).then_some((entry, index))
+    })
 }

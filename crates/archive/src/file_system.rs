@@ -14,8 +14,9 @@ use pelham_storage::{Access, File, FileSystem, IoContext, Result, Series};
 use crate::{
     ArchiveBackend, ArchiveOwner,
     archived_file::{ArchivedFile, BlockReader},
+    backend::ArchiveResult,
     catalog::{Catalog, CatalogEntry},
-    object::SegmentObjects,
+    object::{PROBE_NAME, SegmentObjects},
 };
 
 /// A [`FileSystem`] that also opens archived segments. It lists only local files.
@@ -85,6 +86,21 @@ impl ArchivedFileSystem {
             *is_saved = true;
         }
         Ok(())
+    }
+
+    /// Durably removes `series`, whose segments must all be local, from the catalog.
+    pub(crate) fn forget_series(&self, series: &Series) -> Result<()> {
+        self.local.sync_directory().for_file(&series.name)?;
+        let mut is_saved = self.is_catalog_saved.lock();
+        Arc::make_mut(&mut self.catalog.write()).entries.retain(|entry| entry.series != *series);
+        *is_saved = false;
+        drop(is_saved);
+        self.save_catalog()
+    }
+
+    /// Fails unless the archive answers a request.
+    pub(crate) fn check_availability(&self) -> ArchiveResult<()> {
+        self.reader.get_backend()?.has_object(&self.owner.get_key(PROBE_NAME)).map(drop)
     }
 
     fn forget_ended_series(&self) -> io::Result<()> {

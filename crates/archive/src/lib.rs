@@ -9,8 +9,10 @@
 //! 4. It removes the local file.
 //!
 //! A crash between any two steps leaves a complete copy that the catalog or the directory names.
-//! Nothing is ever deleted or overwritten in the archive. An object that exists with other content,
+//! Nothing is ever deleted or changed in the archive. An object that exists with other content,
 //! as after a restore from a backup, makes the series continue under a new random *generation*.
+//!
+//! [`Scanner`] reads every object again and again, and reports lost segments to the store.
 //!
 //! Opening reads nothing from the archive. Only [`RemoteBackend`] has threads and a clock.
 
@@ -21,6 +23,7 @@ mod archiver;
 mod backend;
 mod catalog;
 mod chunk_importer;
+mod directory;
 mod file_system;
 mod generations;
 mod object;
@@ -28,6 +31,7 @@ mod read_limiter;
 mod remote;
 #[cfg(feature = "s3-server")]
 pub mod s3_server;
+mod scanner;
 #[cfg(feature = "testing")]
 pub mod testing;
 
@@ -38,3 +42,4 @@ pub use file_system::ArchivedFileSystem;
 pub use object::ArchiveOwner;
 pub use read_limiter::MAX_CONCURRENT_READS;
 pub use remote::{InvalidArchive, RemoteBackend};
+pub use scanner::{SCAN_STEPS_PER_SECOND, Scanner};

@@ -20,6 +20,8 @@ use twox_hash::XxHash3_64;
 
 use crate::backend::{ArchiveResult, create_damage_error};
 
+/// The object that shows that the archive accepts writes, before it holds any segment.
+pub const PROBE_NAME: &str = "probe";
 const MAGIC: &[u8; 8] = b"PLHMARCH";
 const FORMAT_VERSION: u32 = 1;
 const HEADER_BYTES: u64 = 512;
@@ -114,8 +116,27 @@ impl SegmentObjects {
         blocks.map(|index| decode_block(index).ok_or_else(|| create_error(index))).collect()
     }
 
+    /// Verifies every block of `object`, which is part `part`, and returns the file's length.
+    pub fn verify_part(&self, part: u64, object: &Bytes) -> ArchiveResult<u64> {
+        let (bytes, first) =
+            (object.slice(object.len().min(HEADER_BYTES as usize)..), part * PART_BLOCK_COUNT);
+        let file_length = self.decode_blocks(first..first + 1, &bytes)?[0].file_length;
+        self.decode_blocks(list_blocks(part, file_length), &bytes)?;
+        Ok(file_length)
+    }
+
     fn compute_checksum(&self, block_index: u64, body: &[u8]) -> [u8; 8] {
         let seed = XxHash3_64::oneshot_with_seed(self.id, &block_index.to_le_bytes());
         XxHash3_64::oneshot_with_seed(seed, body).to_le_bytes()
     }
+}
+
+/// Returns the number of objects of a file of `file_length` bytes.
+pub fn count_parts(file_length: u64) -> u64 {
+    file_length.div_ceil(PART_BYTES).max(1)
+}
+
+/// Returns the block indexes of part `part` of a file of `file_length` bytes.
+pub fn list_blocks(part: u64, file_length: u64) -> Range<u64> {
+    part * PART_BLOCK_COUNT..file_length.div_ceil(BLOCK_BYTES).min((part + 1) * PART_BLOCK_COUNT)
 }

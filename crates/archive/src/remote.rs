@@ -20,6 +20,7 @@ use url::Url;
 use crate::{
     ArchiveBackend, MAX_CONCURRENT_READS,
     backend::{ArchiveResult, create_damage_error},
+    directory,
     read_limiter::ReadLimiter,
 };
 
@@ -39,6 +40,7 @@ pub struct InvalidArchive(String);
 pub struct RemoteBackend {
     store: Arc<dyn ObjectStore>,
     prefix: Path,
+    is_directory: bool,
     /// `None` only while it is dropped.
     runtime: Option<Runtime>,
     read_limiter: ReadLimiter,
@@ -92,7 +94,8 @@ impl RemoteBackend {
             .enable_all()
             .build()?;
         let prefix = Path::from_url_path(url.path())?;
-        Ok(Self { store, prefix, runtime: Some(runtime), read_limiter: ReadLimiter::default() })
+        let (is_directory, read_limiter) = (url.scheme() == "file", ReadLimiter::default());
+        Ok(Self { store, prefix, is_directory, runtime: Some(runtime), read_limiter })
     }
 
     fn run_request<T: Send + 'static, Request>(
@@ -152,6 +155,10 @@ fn configure_s3(
 
 impl ArchiveBackend for RemoteBackend {
     fn create_object(&self, key: &str, content: Bytes) -> ArchiveResult<()> {
+        if self.is_directory {
+            let create_file = |store, path| directory::create_file(store, path, content);
+            return self.run_request(key, OBJECT_TIMEOUT, create_file);
+        }
         // Some servers ignore the condition of a write.
         if self.has_object(key)? {
             return Ok(());

@@ -27,6 +27,8 @@ pub enum ArchiveFault {
 pub struct MemoryBackend {
     /// The objects, by key.
     pub objects: Mutex<BTreeMap<String, Bytes>>,
+    /// The objects that exist, but whose reads fail.
+    pub unreadable_keys: Mutex<Vec<String>>,
     /// The current fault.
     pub fault: Mutex<Option<ArchiveFault>>,
 }
@@ -63,6 +65,9 @@ impl ArchiveBackend for MemoryBackend {
 
     fn read_object(&self, key: &str) -> ArchiveResult<Bytes> {
         self.fail_during(ArchiveFault::Outage)?;
+        if self.unreadable_keys.lock().iter().any(|unreadable| unreadable == key) {
+            return Err(ArchiveFailure::Unavailable(format!("access to {key} is denied")));
+        }
         let object = self.objects.lock().get(key).cloned();
         object.ok_or_else(|| create_damage_error(key, "it does not exist"))
     }

@@ -63,6 +63,24 @@ impl ArchivedCluster {
         files.filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum()
     }
 
+    fn wait_for_moved_segments(&self, name: &str) {
+        wait_until(&format!("{name} has moved"), || {
+            self.settle_transfers(1);
+            let is_local = |index| self.test.cluster.get_data_directory(index).join(name).exists();
+            (!(0..6).any(is_local)).then_some(())
+        });
+    }
+
+    /// Removes the objects of validator `index`. A rename cannot conflict with a concurrent write.
+    fn delete_objects(&self, index: u16) {
+        let network_id = self.fetch_status(index)["network_id"].as_str().unwrap().to_owned();
+        let directory = self.server.get_object_directory().join(format!("{network_id}/{index}"));
+        let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+        for path in paths.filter(|path| path.is_dir()).collect::<Vec<_>>() {
+            fs::rename(&path, format!("{}-deleted", path.display())).unwrap();
+        }
+    }
+
     fn fetch_status(&self, index: u16) -> Value {
         serde_json::from_str(&self.test.fetch_page(index, "/status").unwrap().1).unwrap()
     }
@@ -163,6 +181,39 @@ fn early_transfers_move_to_the_archive_and_an_outage_stops_no_payment() {
     *cluster.server.fault.lock() = None;
     cluster.test.cluster.wait_until_ready([0], support::TIMEOUT).unwrap();
     cluster.check_transfers(0, &early);
+}
+
+#[test]
+fn expired_objects_lower_the_margin_and_are_restored_from_the_peers() {
+    let (mut cluster, early) = ArchivedCluster::start(2 << 20);
+    cluster.settle_transfers(3000);
+    cluster.wait_for_moved_segments("log.00000002.segment");
+    let wait_for_margin = |cluster: &ArchivedCluster, margin: u64| {
+        wait_until(&format!("disk_loss_margin is {margin}"), || {
+            (cluster.fetch_status(0)["disk_loss_margin"] == margin).then_some(())
+        })
+    };
+    wait_for_margin(&cluster, 2);
+
+    // The two validators with intact archives are stopped, so that the repair waits.
+    cluster.test.kill_validators(4..6);
+    (0..4).for_each(|index| cluster.delete_objects(index));
+    for index in 0..4 {
+        let status = wait_until("the loss is reported", || {
+            Some(cluster.fetch_status(index)).filter(|status| status["lost_segment_count"] != 0)
+        });
+        assert!(status["archive_error"].is_string(), "{status}");
+        assert_eq!(status["peers"][usize::from(index)]["is_repaired"], false);
+        assert_eq!(status["is_ready"], false);
+    }
+    cluster.test.start_validators(4..6);
+    wait_for_margin(&cluster, 2);
+
+    cluster.test.kill_validators(0..6);
+    cluster.test.start_validators(0..5);
+    cluster.test.kill_validators([4]);
+    (0..4).for_each(|index| cluster.check_transfers(index, &early));
+    cluster.test.run_command("audit --config cluster/members/0/validator.toml").expect_exit(0);
 }
 
 #[test]

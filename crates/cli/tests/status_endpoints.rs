@@ -148,6 +148,20 @@ fn restarted_peer_that_cannot_vote_does_not_count() {
 }
 
 #[test]
+fn unreachable_validators_lower_the_margin_at_once() {
+    let mut test = TestCluster::start();
+    wait_until("disk_loss_margin is 2", || {
+        fetch_report(&test, 0).filter(|report| report["disk_loss_margin"] == 2)
+    });
+    let mut paused = [4, 5].map(|index| test.take_validator(index));
+    paused.iter_mut().for_each(|child| child.send_signal(pelham_cluster::Signal::STOP));
+    let report = wait_until("two validators are unreachable", || {
+        fetch_report(&test, 0).filter(|report| report["connected_peer_count"] == 3)
+    });
+    assert_eq!(report["disk_loss_margin"], 0);
+}
+
+#[test]
 fn rejections_are_counted_apart_from_settled_transfers() {
     let test = TestCluster::start();
     test.run_as(0, "transfer --to 1 --amount 2000000 --currency EUR").expect_exit(1);

@@ -1,28 +1,18 @@
 //! Writes the history below a snapshot, by executing its blocks from the genesis.
-//!
-//! That execution needs no ID index. The snapshot lists the IDs in ledger order, each once, so an
-//! instruction is new exactly if its ID is the next of that list.
 
-use std::{iter::Peekable, sync::Arc, vec};
+use std::{ops::Range, sync::Arc};
 
 use pelham_crypto::threshold::Certificate;
-use pelham_ledger::{IdChain, TransferIndex};
-use pelham_storage::{Log, StorageError};
-use pelham_types::{AccountId, FullBlock, HashedBatch, Header, Height, TransferId};
+use pelham_storage::Log;
+use pelham_types::{FullBlock, HashedBatch, Header, Height};
 
 use crate::{
     BatchWriter, Store,
     error::Result,
-    executed_block::iter_bundles,
-    history::{
-        BackfillProgress, BatchReference, History, HistoryWriter, ID_CHAIN_NAME,
-        create_damage_error,
-    },
-    recent_batches::{RecentBatches, list_incomplete_batches},
+    history::{BackfillProgress, BatchReference, HistoryWriter},
+    replay::Replayer,
 };
 
-/// The number of links that one read of the ID chain's file returns.
-const READ_LINK_COUNT: u64 = 64;
 /// Bounds the memory of the log's buffer.
 const MAX_UNSYNCED_BYTES: usize = 4 << 20;
 
@@ -39,6 +29,15 @@ pub struct BackfillBlock {
     pub batches: Vec<Arc<HashedBatch>>,
 }
 
+/// A consumer of consecutive old blocks.
+pub trait BlockSink: Send {
+    /// Returns the heights that remain to be appended.
+    fn get_remaining_heights(&self) -> Range<Height>;
+
+    /// Executes and stores the first of the remaining heights.
+    fn append_block(&mut self, block: BackfillBlock) -> Result<()>;
+}
+
 /// The single writer of the heights up to the snapshot's. After an error it must be dropped.
 pub struct BackfillWriter {
     store: Arc<Store>,
@@ -46,17 +45,7 @@ pub struct BackfillWriter {
     history_writer: HistoryWriter,
     log: Log,
     batch_writer: BatchWriter,
-    recent_batches: RecentBatches,
-    next_ids: IdBuffer,
-}
-
-type IdBuffer = Peekable<vec::IntoIter<(AccountId, TransferId)>>;
-
-/// The snapshot's list of IDs, as an index.
-struct ListedIds<'a> {
-    history: &'a History,
-    id_count: u64,
-    next_ids: &'a mut IdBuffer,
+    replayer: Replayer,
 }
 
 impl Store {
@@ -77,20 +66,17 @@ impl Store {
             progress,
             log,
             batch_writer: BatchWriter::default(),
-            recent_batches: RecentBatches::default(),
-            next_ids: Vec::new().into_iter().peekable(),
+            replayer: Replayer::new(),
         }))
     }
 }
 
-impl BackfillWriter {
-    /// Returns the heights that remain to be appended.
-    pub fn get_remaining_heights(&self) -> std::ops::Range<Height> {
+impl BlockSink for BackfillWriter {
+    fn get_remaining_heights(&self) -> Range<Height> {
         self.progress.get_height() + 1..self.progress.snapshot.header.height + 1
     }
 
-    /// Executes and stores the first of the remaining heights.
-    pub fn append_block(&mut self, block: BackfillBlock) -> Result<()> {
+    fn append_block(&mut self, block: BackfillBlock) -> Result<()> {
         self.store.clone().detect_damage(|| {
             self.write_block(block)?;
             if self.is_save_due() {
@@ -101,33 +87,20 @@ impl BackfillWriter {
             Ok(())
         })
     }
+}
 
+impl BackfillWriter {
     fn write_block(&mut self, block: BackfillBlock) -> Result<()> {
-        let BackfillBlock { header, certificate, block, mut batches } = block;
-        let append_batch = |batch: &Arc<HashedBatch>| {
-            let stored = self.batch_writer.append_batch(&mut self.log, batch.clone(), &[]);
-            BatchReference::new(&stored, self.recent_batches.contains(&batch.id))
-        };
-        let references = batches.iter().map(append_batch).collect();
-        batches.retain(|batch| !self.recent_batches.contains(&batch.id));
         let (history, ledger) = (&self.store.history, &mut self.progress.ledger);
-        let id_count = self.progress.snapshot_totals.entry_count;
-        let mut index = ListedIds { history, id_count, next_ids: &mut self.next_ids };
-        let execution = ledger.execute_block(&block, iter_bundles(&batches), &mut index)?;
-        if execution.header != header {
-            return Err(create_damage_error(ID_CHAIN_NAME, header.height).into());
-        }
-        let incomplete = list_incomplete_batches(&batches, &execution);
-        let complete = block.batches.iter().filter(|id| !incomplete.contains(id));
-        self.recent_batches.record_block(header.height, complete.copied());
-        let balances = ledger.get_balances();
-        self.history_writer.append_block(
-            history,
-            &block.block,
-            references,
-            &execution,
-            balances,
-        )?;
+        let (execution, are_skipped) = self.replayer.replay_block(&self.store, ledger, &block)?;
+        let BackfillBlock { header, certificate, block, batches } = block;
+        let append_batch = |(batch, is_skipped)| {
+            let stored = self.batch_writer.append_batch(&mut self.log, batch, &[]);
+            BatchReference::new(&stored, is_skipped)
+        };
+        let references = batches.into_iter().zip(are_skipped).map(append_batch).collect();
+        let (writer, balances) = (&mut self.history_writer, ledger.get_balances());
+        writer.append_block(history, &block.block, references, &execution, balances)?;
         Ok(certificate.map_or(Ok(()), |x| history.write_certificate(header.height, &x))?)
     }
 
@@ -145,26 +118,5 @@ impl BackfillWriter {
         self.progress.log_position = self.log.sync()?.get_position();
         let Some(backfilled) = &self.store.history.backfilled else { return Ok(()) };
         Ok(backfilled.save_progress(&*self.store.file_system, self.progress.clone())?)
-    }
-}
-
-impl TransferIndex for ListedIds<'_> {
-    type Error = StorageError;
-
-    fn insert_if_absent(
-        &mut self,
-        debtor: AccountId,
-        id: TransferId,
-        sequence: u64,
-    ) -> pelham_storage::Result<bool> {
-        if self.next_ids.peek().is_none() && sequence < self.id_count {
-            let link_index = sequence / IdChain::LINK_ID_COUNT;
-            let end_sequence = (link_index + READ_LINK_COUNT) * IdChain::LINK_ID_COUNT;
-            let end = IdChain::count_bytes(end_sequence.min(self.id_count));
-            let links = self.history.read_id_chain(link_index * IdChain::LINK_BYTES as u64..end)?;
-            let ids = IdChain::iter_ids(&links).skip((sequence % IdChain::LINK_ID_COUNT) as usize);
-            *self.next_ids = Vec::from_iter(ids).into_iter().peekable();
-        }
-        Ok(self.next_ids.next_if_eq(&(debtor, id)).is_some())
     }
 }

@@ -33,6 +33,7 @@ mod executor;
 #[cfg(feature = "testing")]
 pub mod generated_store;
 mod history;
+mod id_chain_recall;
 mod id_lookups;
 mod old_ids;
 mod open;
@@ -44,6 +45,8 @@ mod reads;
 mod receipts;
 mod recent_batches;
 mod repair;
+mod replay;
+mod restoration;
 mod sealing;
 mod slices;
 mod slot_file;
@@ -54,7 +57,7 @@ pub mod testing;
 mod upgrade;
 
 pub use audit::{Audit, AuditError, AuditReport, AuditState};
-pub use backfill::{BackfillBlock, BackfillWriter};
+pub use backfill::{BackfillBlock, BackfillWriter, BlockSink};
 pub use batch_record::{
     BATCH_RECORD_TAG, BatchWriter, LOG_NAME, StoredBatch, decode_batch_record_id,
 };
@@ -62,10 +65,12 @@ pub use checkpoint::{Checkpoint, INDEX_NAME};
 pub use error::StoreError;
 pub use executed_block::{ExecutedBlock, ExecutedBundle, PayloadCommitment};
 pub use executor::{ExecutionResult, ExecutionTask, Executor, StoreJob};
+pub use history::{ID_CHAIN_NAME, LossState};
 pub use id_lookups::IdLookupJob;
 pub use open::{StoreConfig, discard_store, open_store, open_store_with_config};
 pub use peer_requests::{MAX_RESPONSE_BYTES, ResponseBudget};
 pub use progress::ExecutionProgress;
 pub use repair::{CHUNK_LOG_NAMES, MissingBatch, RepairedBatch};
+pub use restoration::HistoryRestorer;
 pub use snapshot::{SnapshotHead, SnapshotInstaller};
 pub use store::Store;

@@ -110,6 +110,12 @@ impl<'a> BatchFinder<'a> {
                 Some((_, sequence)) => {
                     let chunks =
                         self.store.repair.read_chunks(height, sequence, &mut self.read_budget)?;
+                    if chunks.is_empty() && height <= self.store.get_last_restored_height() {
+                        // A lost segment may have returned, with the only chunks that remain.
+                        let original =
+                            self.store.read_original_chunks(height, id, &mut self.read_budget);
+                        return Ok(original.unwrap_or_default());
+                    }
                     let fill = |x: Option<_>| x.unwrap_or_else(Chunk::create_bad_encoding_marker);
                     return Ok(chunks.into_iter().map(fill).collect());
                 }

@@ -1,6 +1,6 @@
 //! An array on disk whose elements have a fixed length and their own checksums.
 
-use std::{io::ErrorKind, marker::PhantomData, sync::Arc};
+use std::{io::ErrorKind, marker::PhantomData, ops::RangeInclusive, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_storage::{File, FileSystem, IoContext, Result, SegmentedFile, StorageError};
@@ -58,6 +58,11 @@ impl<Value: SlotValue> SlotFile<Value> {
         value
             .map(Some)
             .ok_or_else(|| StorageError::damaged(self.name, format!("slot {index} is invalid")))
+    }
+
+    /// Returns the indexes of the segments that hold the slot `index`.
+    pub fn find_segments(&self, index: u64) -> RangeInclusive<u32> {
+        self.file.find_segments(index * Self::SLOT_BYTES..(index + 1) * Self::SLOT_BYTES)
     }
 
     /// Returns the number of slots up to the last one that was written, even partly.

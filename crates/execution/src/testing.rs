@@ -18,8 +18,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    BackfillBlock, BatchWriter, ExecutionResult, ExecutionTask, Executor, LOG_NAME, ResponseBudget,
-    SnapshotInstaller, Store, StoreConfig, StoredBatch, batch_record::read_batches,
+    BackfillBlock, BatchWriter, BlockSink, ExecutionResult, ExecutionTask, Executor, LOG_NAME,
+    ResponseBudget, SnapshotInstaller, Store, StoreConfig, StoredBatch, batch_record::read_batches,
     decode_batch_record_id, error::Result, open_store_with_config,
 };
 
@@ -226,6 +226,17 @@ impl TestChain {
         CertifiedHeader { header, certificate: certificate.expect("the shares are valid") }
     }
 
+    /// Returns the block at `height` as a download from the peers provides it.
+    pub fn build_backfill_block(&self, height: Height, has_certificate: bool) -> BackfillBlock {
+        let TestBlock { block, batches, header, .. } = self.get_block(height);
+        BackfillBlock {
+            header: *header,
+            certificate: has_certificate.then(|| self.certify_header(*header).certificate),
+            block: block.clone(),
+            batches: batches.iter().map(|(batch, _)| batch.clone()).collect(),
+        }
+    }
+
     /// Returns the task that delivers the certificate of `height`.
     pub fn certify_height(&self, height: Height) -> ExecutionTask {
         ExecutionTask::Certificate(self.certify_header(self.get_block(height).header))
@@ -353,14 +364,6 @@ pub fn copy_store_by_snapshot(
     installer.finish(&chain.network, own_index, (*head).clone())?;
     let validator = TestValidator::open(file_system, chain.network.clone(), own_index, config)?;
     let mut writer = validator.store.take_backfill_writer()?.expect("heights are missing");
-    writer.get_remaining_heights().try_for_each(|height| {
-        let TestBlock { block, batches, header, .. } = chain.get_block(height);
-        let batches = batches.iter().map(|(batch, _)| batch.clone()).collect();
-        writer.append_block(BackfillBlock {
-            header: *header,
-            certificate: None,
-            block: block.clone(),
-            batches,
-        })
-    })
+    (writer.get_remaining_heights())
+        .try_for_each(|height| writer.append_block(chain.build_backfill_block(height, false)))
 }

@@ -21,7 +21,14 @@ pub struct IdChain {
 
 impl Default for IdChain {
     fn default() -> Self {
-        Self { last_link: vec![0; DIGEST_BYTES] }
+        Digest::ZERO.into()
+    }
+}
+
+/// The chain whose last link starts with `digest`, and has no ID yet.
+impl From<Digest> for IdChain {
+    fn from(digest: Digest) -> Self {
+        Self { last_link: digest.0.to_vec() }
     }
 }
 

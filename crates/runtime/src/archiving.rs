@@ -31,8 +31,32 @@ pub(crate) struct StorageReport {
     pub archived_bytes: u64,
     /// Why the latest move or check of the archive failed.
     pub archive_error: Option<String>,
+    /// Why the latest step of the archive's scan failed.
+    #[serde(skip)]
+    pub scan_error: Option<String>,
+    /// The lost segments that the scan has found since start-up.
+    #[serde(skip)]
+    pub detected_loss_count: u64,
+    /// The segments that the archive has lost, and that are not yet replaced.
+    pub lost_segment_count: u64,
     pub disk_free_bytes: u64,
     pub disk_size_bytes: u64,
+}
+
+impl StorageReport {
+    /// Returns the report for `/status`, whose `archive_error` covers the scan's findings too.
+    pub fn merge_findings(mut self, lost_segment_count: u64) -> Self {
+        let loss = (lost_segment_count > 0).then(|| describe_loss(lost_segment_count));
+        let archive_error = self.archive_error.or(self.scan_error.take()).or(loss);
+        Self { archive_error, lost_segment_count, ..self }
+    }
+}
+
+pub(crate) fn describe_loss(lost_segment_count: u64) -> String {
+    format!(
+        "{lost_segment_count} archived segments are missing or unreadable, and the validator is \
+         restoring their data from its peers; remove any expiry rule, and replace no other disk"
+    )
 }
 
 /// Wraps the data directory `local`, so that segments in the archive at `archive_url` can be read.

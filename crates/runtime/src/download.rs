@@ -22,7 +22,7 @@ impl DownloadDriver {
     /// Returns once `download` has finished or the validator is stopping.
     pub fn run_download(
         &self,
-        mut download: impl Download,
+        download: &mut impl Download,
         publish_status: impl Fn(DownloadStatus),
     ) -> Result<(), RuntimeError> {
         let (sender, responses) = mpsc::channel();

@@ -1,8 +1,8 @@
-//! Downloads the headers, certificates, blocks and batches below a snapshot, oldest first.
+//! Downloads the headers, certificates, blocks and batches of old heights, oldest first.
 
 use std::{collections::VecDeque, sync::Arc};
 
-use pelham_execution::{BackfillWriter, Store, StoreError};
+use pelham_execution::{BackfillWriter, BlockSink, Store, StoreError};
 use pelham_types::peer_protocol::{PeerRequest, PeerResponse};
 
 use crate::{
@@ -18,9 +18,9 @@ const MAX_SPAN_COUNT: usize = 32;
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 
 /// Fetches several spans at once, and writes their blocks in order.
-pub struct Backfill {
+pub struct Backfill<Sink = BackfillWriter> {
     setup: DownloadSetup,
-    writer: BackfillWriter,
+    writer: Sink,
     spans: VecDeque<Span>,
     requests: Requests<PeerRequest>,
 }
@@ -30,8 +30,20 @@ impl Backfill {
     pub fn start(setup: DownloadSetup, store: &Arc<Store>) -> Result<Option<Self>, StoreError> {
         Ok(store.take_backfill_writer()?.map(|writer| {
             tracing::info!(heights = ?writer.get_remaining_heights(), "backfilling the history");
-            Self { requests: Requests::new(&setup), setup, writer, spans: VecDeque::new() }
+            Self::new(setup, writer)
         }))
+    }
+}
+
+impl<Sink: BlockSink> Backfill<Sink> {
+    /// Starts a download of the remaining heights of `writer`.
+    pub fn new(setup: DownloadSetup, writer: Sink) -> Self {
+        Self { requests: Requests::new(&setup), setup, writer, spans: VecDeque::new() }
+    }
+
+    /// Ends the download.
+    pub fn into_writer(self) -> Sink {
+        self.writer
     }
 
     fn add_spans(&mut self) {
@@ -45,7 +57,7 @@ impl Backfill {
     }
 }
 
-impl Download for Backfill {
+impl<Sink: BlockSink> Download for Backfill<Sink> {
     fn handle_response(&mut self, now_us: u64, id: u64, response: PeerResponse) {
         let Some(request) = self.requests.take_request(id) else { return };
         let is_waiting = |span: &&mut Span| span.build_request().as_ref() == Some(&request.subject);

@@ -102,6 +102,14 @@ impl StorageError {
         matches!(self, Self::Damaged { .. } | Self::Archive(ArchiveFailure::Damaged { .. }))
     }
 
+    /// Converts the error of a file that other data refers to.
+    pub fn treat_missing_as_damaged(self) -> Self {
+        match self {
+            Self::Missing { file } => Self::damaged(&file, "it is missing"),
+            error => error,
+        }
+    }
+
     pub(crate) fn invalid_request(file: &str, reason: impl Into<String>) -> Self {
         Self::InvalidRequest { file: file.to_owned(), reason: reason.into() }
     }

@@ -7,7 +7,7 @@
 use std::{
     collections::VecDeque,
     io,
-    ops::Range,
+    ops::{Range, RangeInclusive},
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering},
@@ -117,6 +117,16 @@ impl SegmentedFile {
     pub fn count_segments_before(&self, offset: u64) -> (Series, u32) {
         let last_index = self.last_index.load(Ordering::Acquire);
         (self.series.clone(), self.layout.find_segment(offset).min(last_index))
+    }
+
+    /// Returns the offsets that the segment `index` holds when it is full.
+    pub fn get_range(&self, index: u32) -> Range<u64> {
+        self.layout.get_range(index)
+    }
+
+    /// Returns the indexes of the segments that hold the non-empty range `offsets`.
+    pub fn find_segments(&self, offsets: Range<u64>) -> RangeInclusive<u32> {
+        self.layout.find_segment(offsets.start)..=self.layout.find_segment(offsets.end - 1)
     }
 
     /// Makes the next sync cover everything from `offset`, which an earlier process may have written.

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use pelham_types::{
-    Height, MemberSet,
+    Height, MemberSet, ValidatorIndex,
     peer_protocol::{PeerRequest, PeerResponse},
 };
 use tokio::time::{MissedTickBehavior, interval};
@@ -22,14 +22,26 @@ const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// The state of the chunks on this validator and on its peers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Durability {
-    /// Whether this validator has caught up, and has every height and chunk that a lost disk may have held.
+    /// Whether this validator has caught up, and has every height and chunk that a lost disk or
+    /// archive object may have held.
     pub is_repaired: bool,
+    /// Whether it is repaired and reaches its archive, so that its chunks count toward the margin.
+    pub is_complete: bool,
     /// The number of batches that this validator must still repair before that holds.
     pub lost_batch_count: u64,
-    /// The validators that are not repaired or did not answer their last poll.
+    /// The validators that are not complete or did not answer their last poll.
     pub incomplete_validators: MemberSet,
     /// The number of further disks that can be lost without losing a payload.
     pub disk_loss_margin: usize,
+}
+
+impl Durability {
+    /// Counts `validator`, which holds chunks, as lost, whatever it answered to its last poll.
+    pub fn exclude_validator(&mut self, validator: ValidatorIndex) {
+        if self.incomplete_validators.insert(validator) {
+            self.disk_loss_margin = self.disk_loss_margin.saturating_sub(1);
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -45,10 +57,12 @@ impl SyncService {
     /// Returns the latest findings of [`Self::run_repair`]. Never waits.
     pub fn get_durability(&self) -> Durability {
         let (reports, bounds) = (self.repair_reports.lock(), self.network.genesis_bounds);
-        let is_repaired =
-            reports.lost_batch_count == Some(0) && self.store.get_missing_heights().is_empty();
+        let is_repaired = reports.lost_batch_count == Some(0)
+            && self.store.get_missing_heights().is_empty()
+            && self.store.count_lost_segments() == 0;
+        let is_complete = is_repaired && !self.store.is_archive_unreachable();
         let is_incomplete = |&index: &_| match index == self.own_index {
-            true => !is_repaired,
+            true => !is_complete,
             false => !reports.repaired_peers.contains(index),
         };
         let incomplete_validators: MemberSet =
@@ -56,6 +70,7 @@ impl SyncService {
         let spare_count = bounds.quorum - bounds.get_data_chunk_count();
         Durability {
             is_repaired,
+            is_complete,
             lost_batch_count: reports.lost_batch_count.unwrap_or(0),
             incomplete_validators,
             disk_loss_margin: spare_count.saturating_sub(incomplete_validators.len()),

@@ -157,22 +157,29 @@ impl SyncService {
         get_first_signing_round: &impl Fn() -> Option<Round>,
     ) -> std::convert::Infallible {
         loop {
-            let count = match get_first_signing_round() {
+            // A pass that ends after this read has queued its heights before the next count.
+            let is_restoring = self.store.count_lost_segments() > 0;
+            let end_height = get_first_signing_round().map(|round| {
+                // The lost disk ACKed only earlier batches, which blocks up to here may include.
+                let end_height = if round > 1 { round + 2 * BATCH_WINDOW_ROUNDS } else { 0 };
+                end_height.max(self.store.get_last_restored_height() + 1)
+            });
+            let count = match end_height {
                 None => None,
-                Some(0 | 1) => Some(0),
-                Some(round) => {
-                    // The lost disk ACKed only earlier batches, which blocks up to here may include.
-                    let (store, end_height) = (self.store.clone(), round + 2 * BATCH_WINDOW_ROUNDS);
+                Some(1) => Some(0),
+                Some(end_height) => {
+                    let store = self.store.clone();
                     let excluded = self.repair_reports.lock().unrecoverable_heights.clone();
                     run_blocking(move || store.count_unrepaired_batches(end_height, &excluded))
                         .await
                         .ok()
                 }
             };
+            let count = count.filter(|count| *count > 0 || !is_restoring);
             let previous =
                 std::mem::replace(&mut self.repair_reports.lock().lost_batch_count, count);
             if let (Some(1..), Some(0)) = (previous, count) {
-                tracing::info!("repaired all chunks that the lost disk may have held");
+                tracing::info!("repaired all chunks that the lost disk or objects may have held");
             }
             sleep(POLL_INTERVAL / 5).await;
         }

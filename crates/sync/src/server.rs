@@ -194,7 +194,7 @@ impl SyncService {
         let response_in_memory = match &request {
             PeerRequest::Slices(queries) => self.store.get_cached_slices(queries),
             PeerRequest::RepairStatus => {
-                Some(PeerResponse::RepairStatus(self.get_durability().is_repaired))
+                Some(PeerResponse::RepairStatus(self.get_durability().is_complete))
             }
             _ => None,
         };

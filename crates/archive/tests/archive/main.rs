@@ -5,15 +5,19 @@
 mod importing;
 mod moving;
 mod remote;
+mod restoring;
 
 use std::{
+    collections::BTreeSet,
     ops::RangeInclusive,
     sync::{Arc, LazyLock},
 };
 
-use pelham_archive::{ArchiveBackend, ArchiveOwner, ArchivedFileSystem, Archiver};
+use pelham_archive::{
+    ArchiveBackend, ArchiveOwner, ArchivedFileSystem, Archiver, testing::MemoryBackend,
+};
 use pelham_execution::{
-    StoreConfig, StoreError,
+    RepairedBatch, StoreConfig, StoreError,
     testing::{TestChain, TestValidator},
 };
 use pelham_faultfs::MemoryFileSystem;
@@ -92,9 +96,34 @@ impl Process {
         })
     }
 
+    /// Takes the missing chunks from the chain, and returns their heights.
+    fn repair_chunks(&self) -> BTreeSet<Height> {
+        let (store, mut heights) = (&self.validator.store, BTreeSet::new());
+        while store.get_unrepaired_batch_count().unwrap() > 0 {
+            for missing in store.plan_repair(1).unwrap() {
+                let author = usize::from(missing.bundles[0].address.batch.name.author);
+                let bundles = CHAIN.get_block(missing.height).batches[author].1.iter();
+                let chunks = bundles.map(|x| Some(x.chunks.get_chunk(OWN_INDEX))).collect();
+                let batch = RepairedBatch { sequence: missing.sequence, chunks };
+                store.write_repaired_chunks(&[batch]).unwrap();
+                heights.insert(missing.height);
+            }
+        }
+        store.save_repair_progress().unwrap();
+        heights
+    }
+
     fn has_local_file(&self, name: &str) -> bool {
         self.file_system.list_files().unwrap().iter().any(|local| local == name)
     }
+}
+
+fn create_archived_ledger(height: u64) -> (Arc<MemoryFileSystem>, Arc<MemoryBackend>, Process) {
+    let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
+    let mut process = Process::open(&disk, backend.clone()).unwrap();
+    process.execute_to(height).unwrap();
+    process.move_segments().unwrap();
+    (disk, backend, process)
 }
 
 /// Executes and certifies the chain up to `height`, and writes a checkpoint.

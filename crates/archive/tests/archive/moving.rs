@@ -7,14 +7,17 @@ use pelham_archive::{
     testing::{ArchiveFault, MemoryBackend},
 };
 use pelham_execution::{
-    LOG_NAME, RepairedBatch, StoreConfig,
+    LOG_NAME, StoreConfig,
     testing::{TestValidator, audit_directory},
 };
 use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::{Access, FileSystem, Log};
 use rand::Rng;
 
-use crate::{CHAIN, OWN_INDEX, Process, assert_damaged, assert_unavailable, execute_to};
+use crate::{
+    CHAIN, OWN_INDEX, Process, assert_damaged, assert_unavailable, create_archived_ledger,
+    execute_to,
+};
 
 const FIRST_SEGMENTS: [&str; 4] = [
     "log.00000000.segment",
@@ -22,14 +25,6 @@ const FIRST_SEGMENTS: [&str; 4] = [
     "store.history.summaries",
     "store.history.certificates",
 ];
-
-fn create_archived_ledger(height: u64) -> (Arc<MemoryFileSystem>, Arc<MemoryBackend>, Process) {
-    let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
-    let mut process = Process::open(&disk, backend.clone()).unwrap();
-    process.execute_to(height).unwrap();
-    process.move_segments().unwrap();
-    (disk, backend, process)
-}
 
 #[test]
 fn directory_stays_under_its_limit_and_every_height_stays_readable() {
@@ -218,16 +213,7 @@ fn repaired_chunks_move_and_survive_an_outage() {
     let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
     let mut process = Process::open(&disk, backend.clone()).unwrap();
     execute_to(&mut process.validator, 60, false).unwrap();
-    let store = process.validator.store.clone();
-    while let Some(missing) = store.plan_repair(1).unwrap().pop() {
-        let author = usize::from(missing.bundles[0].address.batch.name.author);
-        let bundles = CHAIN.get_block(missing.height).batches[author].1.iter();
-        let chunks = bundles.map(|bundle| Some(bundle.chunks.get_chunk(OWN_INDEX))).collect();
-        store
-            .write_repaired_chunks(&[RepairedBatch { sequence: missing.sequence, chunks }])
-            .unwrap();
-    }
-    store.save_repair_progress().unwrap();
+    process.repair_chunks();
     process.move_segments().unwrap();
     assert!(!process.has_local_file("store.repair.log.00000000.segment"));
     *backend.fault.lock() = Some(ArchiveFault::Outage);

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
@@ -63,6 +64,30 @@ fn directory_serves_old_heights_and_reports_damage() {
     let url = format!("file://{}/new directory", directory.path().display());
     let backend = Arc::new(RemoteBackend::open(&url, []).unwrap());
     check_backend(backend, &directory.path().join("new directory"));
+}
+
+#[test]
+fn object_is_not_confirmed_until_its_directory_is_synced() {
+    // A directory without read permission cannot be opened for an fsync, except by root.
+    let capabilities = rustix::thread::capabilities(None).unwrap();
+    let effective = rustix::thread::CapabilitySet::empty();
+    rustix::thread::set_capabilities(
+        None,
+        rustix::thread::CapabilitySets { effective, ..capabilities },
+    )
+    .unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let set_mode =
+        |mode| fs::set_permissions(&directory, fs::Permissions::from_mode(mode)).unwrap();
+    let url = format!("file://{}", directory.path().display());
+    let create_object =
+        || RemoteBackend::open(&url, []).unwrap().create_object("key", "data".into());
+    set_mode(0o300);
+    let results = [create_object(), create_object()];
+    assert!(directory.path().join("key").exists());
+    set_mode(0o700);
+    assert!(results.iter().all(Result::is_err), "{results:?}");
+    create_object().unwrap();
 }
 
 #[test]

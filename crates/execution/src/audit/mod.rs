@@ -142,7 +142,9 @@ impl Audit {
             return Ok(false);
         }
         match state.last_log_record.map(|location| source.log.read(location)) {
-            Some(Err(error @ StorageError::Archive(_))) => return Err(error.into()),
+            Some(Err(error @ StorageError::Archive(_))) if !error.is_damage() => {
+                return Err(error.into());
+            }
             Some(Err(_)) => return Ok(false),
             _ => self.state = state,
         }

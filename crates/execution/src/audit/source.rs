@@ -14,7 +14,7 @@ use pelham_types::{BatchId, Height, Network, ValidatorIndex};
 
 use super::AuditError;
 use crate::{
-    LOG_NAME, StoreError,
+    LOG_NAME, LossState, StoreError,
     checkpoint::{INDEX_NAME, SavedState},
     decode_batch_record_id,
     history::{BACKFILL_LOG_NAME, History},
@@ -51,6 +51,9 @@ impl Source {
         if !history.get_missing_heights().is_empty() {
             return Err(AuditError::Incomplete(history.get_missing_heights()));
         }
+        if history.restored.has_files() {
+            history.restored.open_reader()?;
+        }
         let checkpoint = match saved {
             Some(bytes) => SavedState::decode(&network, own_index, &bytes)?,
             None => create_initial_state(&history, &network, own_index)?,
@@ -84,17 +87,22 @@ impl Source {
 
     /// Returns the log that holds the batches of `height`.
     pub fn get_log(&self, height: Height) -> &LogReader {
-        self.history.get_backfilled(height).and(self.backfill_log.as_ref()).unwrap_or(&self.log)
+        let restored = &self.history.restored;
+        let restored_log = restored.locate_height(height).ok().flatten().and(restored.get_reader());
+        let backfill_log = self.history.get_backfilled(height).and(self.backfill_log.as_ref());
+        restored_log.or(backfill_log).unwrap_or(&self.log)
     }
 
-    /// Verifies the checksums of the log in `range`.
+    /// Verifies the checksums of the log in `range`, except in the segments that are replaced.
     pub fn scan_log(&self, range: Range<LogPosition>) -> Result<(), StorageError> {
+        let lost = &self.history.restored.get_progress().lost_segments;
+        let is_replaced = |index| lost.get_state(LOG_NAME, index) == Some(LossState::Replaced);
         let visit_record =
             |location: LogLocation, _: &[u8]| match location.get_end_position() < range.end {
                 true => ControlFlow::Continue(()),
                 false => ControlFlow::Break(()),
             };
-        self.log.scan(range.start, visit_record).map(drop)
+        self.log.scan_segments(range.start, is_replaced, visit_record).map(drop)
     }
 }
 

@@ -33,7 +33,7 @@ pub fn scan_window(
     let mut ranges = Vec::new();
     for part in window.chunks(SCAN_HEIGHTS) {
         let executed =
-            part.iter().filter(|(height, _)| source.history.get_backfilled(*height).is_none());
+            part.iter().filter(|(height, _)| std::ptr::eq(source.get_log(*height), &source.log));
         let batches = executed.flat_map(|(_, verified)| verified).flat_map(|x| &x.record.batches);
         let last_batch = batches.map(|batch| batch.location).max();
         if last_batch > last_record {

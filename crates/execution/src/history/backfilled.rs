@@ -83,12 +83,8 @@ impl BackfilledHistory {
         segment_bytes: Option<u32>,
     ) -> Result<Log> {
         let position = self.get_progress().log_position;
-        let log = match Log::open(file_system, BACKFILL_LOG_NAME, position, |_, _| ()) {
-            Err(StorageError::Missing { file }) => {
-                Err(StorageError::damaged(&file, "it is missing"))
-            }
-            result => result,
-        }?;
+        let log = Log::open(file_system, BACKFILL_LOG_NAME, position, |_, _| ())
+            .map_err(StorageError::treat_missing_as_damaged)?;
         let log = log.resize_segments(segment_bytes)?;
         self.log.get_or_init(|| log.get_reader());
         Ok(log)

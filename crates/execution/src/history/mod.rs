@@ -11,7 +11,9 @@ mod backfilled;
 mod entry_table;
 mod format;
 mod height_finder;
+mod lost_segments;
 mod part;
+mod restored;
 mod writer;
 
 use std::{
@@ -20,27 +22,33 @@ use std::{
 };
 
 use pelham_crypto::threshold::Certificate;
-use pelham_ledger::IdChain;
 use pelham_storage::{
     File, FileSystem, IoContext, LogReader, Result, SegmentedFile, Series, StorageError,
 };
 use pelham_types::{Height, StateProof};
 use twox_hash::XxHash3_64;
 
-use self::entry_table::EntryGroups;
 pub use self::{
     backfilled::{BACKFILL_LOG_NAME, BackfillProgress, BackfilledHistory},
     entry_table::GROUP_ENTRIES,
     format::{BatchReference, BlockRecord, BlockSummary, Totals},
     height_finder::HeightFinder,
+    lost_segments::{LossState, LostSegments},
     part::{HistoryPart, PartNames, open_history_file},
+    restored::RestoredHeight,
     writer::HistoryWriter,
 };
+use self::{
+    entry_table::EntryGroups,
+    restored::{RESTORED_LOG_NAME, RestoredHistory},
+};
+use crate::LOG_NAME;
 
 /// The prefix of the names of the history files.
 pub const HISTORY_PREFIX: &str = "store.history.";
 pub const RECORDS_NAME: &str = "store.history.records";
 pub const CERTIFICATES_NAME: &str = "store.history.certificates";
+/// The name of the ID chain's file.
 pub const ID_CHAIN_NAME: &str = "store.history.ids";
 pub const SUMMARIES_NAME: &str = "store.history.summaries";
 const PART_NAMES: PartNames =
@@ -63,7 +71,8 @@ pub struct History {
     /// The heights that this store has executed.
     pub executed: HistoryPart,
     pub backfilled: Option<BackfilledHistory>,
-    /// The concatenated links of the [`IdChain`].
+    pub restored: RestoredHistory,
+    /// The concatenated links of the [`pelham_ledger::IdChain`]. They are never sealed.
     pub id_chain: SegmentedFile,
 }
 
@@ -76,6 +85,7 @@ impl History {
         Ok(Self {
             executed: HistoryPart::open(file_system, PART_NAMES, base_height, segment_bytes)?,
             backfilled,
+            restored: RestoredHistory::open(file_system.clone())?,
             id_chain: open_history_file(file_system, ID_CHAIN_NAME, segment_bytes)?,
         })
     }
@@ -84,6 +94,7 @@ impl History {
         PART_NAMES.owns_file(name)
             || SegmentedFile::owns_file(ID_CHAIN_NAME, name)
             || BackfilledHistory::owns_file(name)
+            || RestoredHistory::owns_file(name)
     }
 
     /// Returns the height of the snapshot from which the store started, or 0.
@@ -126,9 +137,10 @@ impl History {
     /// Returns the segments that a durable checkpoint with `certified_height` seals.
     pub fn count_sealed_segments(&self, certified_height: Height) -> Result<Vec<(Series, u32)>> {
         let height = certified_height.saturating_sub(UNSEALED_HEIGHTS).max(self.get_base_height());
-        let Totals { record_bytes, entry_count, .. } = self.read_totals(height)?;
+        let record_bytes = self.read_totals(height)?.record_bytes;
         let mut counts = Vec::from(self.executed.count_segments_before(height, record_bytes));
-        counts.push(self.id_chain.count_segments_before(IdChain::count_bytes(entry_count) - 1));
+        let segment_index = self.restored.get_progress().log_position.get_segment_index();
+        counts.push((Series::from_log_name(RESTORED_LOG_NAME), segment_index));
         if let Some(backfilled) = &self.backfilled {
             // A restart reads the last backfilled height.
             let progress = backfilled.get_progress();
@@ -144,13 +156,49 @@ impl History {
     pub fn close_segments(&self) {
         self.executed.close_segments();
         self.id_chain.close_segments();
+        self.restored.get_reader().into_iter().for_each(LogReader::close_segments);
         if let Some(backfilled) = &self.backfilled {
             backfilled.part.close_segments();
             backfilled.log.get().into_iter().for_each(LogReader::close_segments);
         }
     }
 
+    /// Returns whether any byte of `height`, apart from repaired chunks, is in a lost segment.
+    pub fn depends_on_lost_segment(&self, height: Height) -> Result<bool> {
+        let (lost, part) = (&self.restored.get_progress().lost_segments, self.get_part(height));
+        let log_name = if let Some(location) = self.restored.locate_height(height)? {
+            if lost.affects_record(RESTORED_LOG_NAME, location) {
+                return Ok(true);
+            }
+            RESTORED_LOG_NAME
+        } else {
+            let (names, slot_index) = (part.names, part.get_slot_index(height));
+            if lost.contains_any(names.summaries, part.summaries.find_segments(slot_index))
+                || lost
+                    .contains_any(names.certificates, part.certificates.find_segments(slot_index))
+            {
+                return Ok(true);
+            }
+            let start = self.read_totals(height - 1).map_or(0, |totals| totals.record_bytes);
+            let end = self.read_summary(height)?.totals.record_bytes;
+            if lost.contains_any(names.records, part.records.find_segments(start..end)) {
+                return Ok(true);
+            }
+            self.get_backfilled(height).map_or(LOG_NAME, |_| BACKFILL_LOG_NAME)
+        };
+        let batches = self.read_record(&self.read_summary(height)?)?.batches;
+        Ok(batches.iter().any(|batch| lost.affects_record(log_name, batch.location)))
+    }
+
     pub fn read_summary(&self, height: Height) -> Result<BlockSummary> {
+        match self.restored.read_height(height)? {
+            Some(restored) => Ok(restored.summary),
+            None => self.read_original_summary(height),
+        }
+    }
+
+    /// Like [`Self::read_summary`], but ignores a restored copy.
+    pub fn read_original_summary(&self, height: Height) -> Result<BlockSummary> {
         let part = match (self.get_readable_part(height), self.get_snapshot_at(height)) {
             (Err(_), Some(progress)) => return Ok(progress.get_snapshot_summary()),
             (part, _) => part?,
@@ -171,6 +219,9 @@ impl History {
     pub fn read_intact_certificate(&self, height: Height) -> Result<Option<Certificate>> {
         if let Some(progress) = self.get_snapshot_at(height) {
             return Ok(Some(progress.snapshot.certificate));
+        }
+        if let Some(restored) = self.restored.read_height(height)? {
+            return Ok(restored.certificate);
         }
         let part = self.get_readable_part(height)?;
         part.certificates.read_intact_slot(part.get_slot_index(height))
@@ -204,6 +255,12 @@ impl History {
     }
 
     pub fn read_record(&self, summary: &BlockSummary) -> Result<BlockRecord> {
+        let restored = self.restored.read_record(summary.header.height)?;
+        restored.map_or_else(|| self.read_original_record(summary), Ok)
+    }
+
+    /// Like [`Self::read_record`], for a result of [`Self::read_original_summary`].
+    pub fn read_original_record(&self, summary: &BlockSummary) -> Result<BlockRecord> {
         let HistoryPart { records, names, .. } = self.locate_record(summary)?;
         let mut bytes = vec![0; summary.record_length as usize];
         let offset = summary.totals.record_bytes - u64::from(summary.record_length);
@@ -214,12 +271,15 @@ impl History {
     }
 
     /// Returns the groups of the entry table of `summary` that hold `positions`, or `None` if
-    /// release 0.1.0 wrote the height, without a table.
+    /// the height has no table, because it is restored or release 0.1.0 wrote it.
     pub fn read_entry_groups(
         &self,
         summary: &BlockSummary,
         positions: RangeInclusive<u32>,
     ) -> Result<Option<EntryGroups>> {
+        if self.restored.locate_height(summary.header.height)?.is_some() {
+            return Ok(None);
+        }
         let HistoryPart { records, names, .. } = self.locate_record(summary)?;
         let groups = EntryGroups::read(records, summary, positions).for_file(names.records)?;
         // Only the record shows whether the bytes before it are a table.

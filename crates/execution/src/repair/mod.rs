@@ -152,6 +152,8 @@ impl Repair {
                 Err(error @ StorageError::Archive(ArchiveFailure::Unavailable(_))) => {
                     return Err(error.into());
                 }
+                // The object may return. The archive's scan decides whether to replace it.
+                Err(StorageError::Archive(_)) => return Ok(Vec::new()),
                 result => result.ok(),
             };
             match record.and_then(|record| borsh::from_slice::<(u64, _)>(&record).ok()) {
@@ -159,8 +161,16 @@ impl Repair {
                 _ => self.locations.clear_slot(sequence)?,
             }
         }
-        self.queue.lock().requeue_height(height);
+        self.requeue_height(height);
         Ok(Vec::new())
+    }
+
+    pub fn requeue_height(&self, height: Height) {
+        self.queue.lock().requeue_height(height);
+    }
+
+    pub fn locate_chunks(&self, sequence: u64) -> Result<Option<LogLocation>> {
+        Ok(self.locations.read_slot(sequence)?)
     }
 
     /// Returns the segments of the chunk log that precede the position from which it is replayed.

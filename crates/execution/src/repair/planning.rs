@@ -2,10 +2,15 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
+use pelham_storage::LogLocation;
 use pelham_types::Height;
 
-use super::{MissingBatch, RepairedBatch};
-use crate::{PayloadCommitment, Store, error::Result, history::BlockSummary};
+use super::{CHUNK_LOG_NAME, MissingBatch, RepairedBatch};
+use crate::{
+    PayloadCommitment, Store,
+    error::Result,
+    history::{BlockSummary, Totals},
+};
 
 /// The most heights that one call examines.
 const MAX_PLANNED_HEIGHTS: usize = 256;
@@ -25,14 +30,15 @@ impl Store {
         excluded_heights: &BTreeSet<Height>,
     ) -> Result<u64> {
         let queue = self.repair.queue.lock().clone();
+        let count_candidates = self.build_candidate_counter();
         let count_batches = |heights: Range<Height>| -> Result<u64> {
-            let before = self.history.read_totals(heights.start - 1)?.chunkless_batch_count;
-            Ok(self.history.read_totals(heights.end - 1)?.chunkless_batch_count - before)
+            let before = count_candidates(self.history.read_totals(heights.start - 1)?);
+            Ok(count_candidates(self.history.read_totals(heights.end - 1)?).saturating_sub(before))
         };
         let count_included = |heights: Range<Height>| {
             let excluded = excluded_heights.range(heights.clone());
             let excluded_count: Result<u64> = excluded.map(|&x| count_batches(x..x + 1)).sum();
-            Ok(count_batches(heights)? - excluded_count?)
+            Ok(count_batches(heights)?.saturating_sub(excluded_count?))
         };
         (queue.iter_ranges(self.get_executed_height()))
             .filter(|heights| heights.start < end_height)
@@ -59,7 +65,8 @@ impl Store {
                     break;
                 }
             }
-            let summary = self.detect_damage(|| self.find_last_chunkless(heights.clone()))?;
+            let summary = self.detect_damage(|| self.find_last_chunkless(heights.clone()));
+            let summary = summary.inspect_err(|_| queue.postpone_from(0))?;
             heights.end = summary.map_or(heights.start, |summary| summary.header.height);
             if let Some(summary) = summary
                 && let Err(error) = self.detect_damage(|| self.plan_height(&summary, &mut plan))
@@ -95,13 +102,28 @@ impl Store {
         self.repair.save_progress()
     }
 
-    /// Returns the last of `heights` that executed a batch without its chunks.
+    pub(crate) fn are_repaired_chunks_lost(&self, location: LogLocation) -> bool {
+        self.get_loss_state(CHUNK_LOG_NAME, location.get_position().get_segment_index()).is_some()
+    }
+
+    /// Returns a function that counts the batches up to some height that may lack their chunks:
+    /// all that a restoration pass has covered, and the later ones that were executed without.
+    fn build_candidate_counter(&self) -> impl Fn(Totals) -> u64 {
+        let restored = self.history.restored.get_progress().last_totals;
+        move |totals| {
+            totals.batch_count.min(restored.batch_count)
+                + totals.chunkless_batch_count.saturating_sub(restored.chunkless_batch_count)
+        }
+    }
+
+    /// Returns the last of `heights` that may lack the chunks of a batch.
     fn find_last_chunkless(&self, heights: Range<Height>) -> Result<Option<BlockSummary>> {
-        let count = self.history.read_totals(heights.end - 1)?.chunkless_batch_count;
-        if self.history.read_totals(heights.start - 1)?.chunkless_batch_count == count {
+        let count_candidates = self.build_candidate_counter();
+        let count = count_candidates(self.history.read_totals(heights.end - 1)?);
+        if count_candidates(self.history.read_totals(heights.start - 1)?) == count {
             return Ok(None);
         }
-        Ok(self.history.find_first_summary(heights, |x| x.totals.chunkless_batch_count == count)?)
+        Ok(self.history.find_first_summary(heights, |x| count_candidates(x.totals) == count)?)
     }
 
     fn plan_height(&self, summary: &BlockSummary, plan: &mut Plan) -> Result<()> {
@@ -111,7 +133,8 @@ impl Store {
         for (sequence, batch) in (first_sequence..).zip(batches) {
             if plan.remaining_weight == 0
                 || !batch.needs_repair()
-                || self.repair.locations.read_slot(sequence)?.is_some()
+                || (self.repair.locate_chunks(sequence)?)
+                    .is_some_and(|x| !self.are_repaired_chunks_lost(x))
             {
                 continue;
             }

@@ -46,7 +46,7 @@ impl RepairQueue {
         }
         let is_full = self.ranges.len() >= MAX_RANGE_COUNT;
         match self.ranges.front_mut() {
-            Some((start, end)) if is_full => {
+            Some((start, end)) if is_full || *end == height => {
                 (*start, *end) = ((*start).min(height), (*end).max(height + 1));
             }
             _ => self.ranges.push_front((height, height + 1)),

@@ -74,13 +74,22 @@ impl Report {
                 "Further disks that can be lost without losing a payload",
                 self.disk_loss_margin as u64,
             ),
-            ("hot_bytes", "The data directory's size without the ID index", self.storage.hot_bytes),
+            (
+                "hot_bytes",
+                "The data directory's size without the transfer IDs",
+                self.storage.hot_bytes,
+            ),
             ("max_hot_bytes", "The limit on that size, or 0", self.storage.max_hot_bytes),
             ("archived_bytes", "Bytes that have moved to the archive", self.storage.archived_bytes),
             (
                 "archive_failing",
                 "Whether the latest move or check of the archive failed",
                 self.storage.archive_error.is_some().into(),
+            ),
+            (
+                "lost_segments",
+                "Archived segments that are missing or unreadable, and not yet replaced",
+                self.storage.lost_segment_count,
             ),
             (
                 "disk_free_bytes",
@@ -123,6 +132,11 @@ impl Report {
                 self.unauthorized_bundle_count,
             ),
             ("written_bytes_total", "Bytes written to the data directory", self.written_bytes),
+            (
+                "lost_segments_total",
+                "Archived segments found missing or unreadable",
+                self.storage.detected_loss_count,
+            ),
             ("id_reads_total", "Disk reads for look-ups of IDs", self.id_index.page_read_count),
             ("malformed_frames_total", "Frames that did not decode", self.malformed_frame_count),
             ("steps_total", "Consensus steps that sent a frame", core.step_count),

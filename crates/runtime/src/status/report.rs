@@ -140,7 +140,7 @@ impl SharedStatus {
             missing_height_count: self.count_missing_heights(),
             disk_loss_margin: durability.disk_loss_margin,
             written_bytes: self.file_system.get_written_bytes(),
-            storage: self.storage.lock().clone(),
+            storage: self.storage.lock().clone().merge_findings(self.count_lost_segments()),
             malformed_frame_count: self.malformed_frame_count.load(Ordering::Relaxed),
             connected_peer_count: status.links.len(),
             counters: status.counters,

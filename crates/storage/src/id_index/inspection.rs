@@ -1,4 +1,6 @@
-//! Compares an index with the entries that it should hold, by one sequential read of its runs.
+//! Operations that read all runs of an index sequentially.
+
+use std::ops::Range;
 
 use aes::Aes128Enc;
 use aes::cipher::{BlockEncrypt, KeyInit};
@@ -63,13 +65,9 @@ impl EntrySetDigest {
         let build_entry = |&(debtor, id)| Entry { key: index.compute_key(debtor, id), value: 0 };
         let mut others: Vec<_> = other_ids.iter().map(build_entry).collect();
         others.sort_unstable_by_key(|entry| !entry.key.high);
-        let mut cursors = open_cursors(&index.list_runs());
-        let slice_count = (index.get_statistics().entry_count / SLICE_ENTRIES).next_power_of_two();
-        let (mut found, mut entries) = (Self { sum: 0, ..*self }, Vec::new());
-        for slice in 1..=u128::from(slice_count) {
-            let last_high = ((slice << 64) / u128::from(slice_count) - 1) as u64;
-            entries.clear();
-            cursors.collect_entries(&(0..=last_high), &mut entries)?;
+        let mut found = Self { sum: 0, ..*self };
+        for slice in index.iter_slices() {
+            let (last_high, mut entries) = slice?;
             found.add_entries(&entries);
             entries
                 .extend(std::iter::from_fn(|| others.pop_if(|other| other.key.high <= last_high)));
@@ -79,5 +77,33 @@ impl EntrySetDigest {
             }
         }
         Ok(found == *self)
+    }
+}
+
+impl IdIndexReader {
+    /// Returns the (debtor, ID) of each of `values`, up to the first value that no run holds.
+    pub fn list_ids(&self, values: Range<u64>) -> Result<Vec<(u16, u128)>> {
+        let mut entries = Vec::new();
+        for slice in self.iter_slices() {
+            entries.extend(slice?.1.into_iter().filter(|entry| values.contains(&entry.value)));
+        }
+        entries.sort_unstable_by_key(|entry| entry.value);
+        let consecutive = entries.iter().zip(values).take_while(|(entry, x)| entry.value == *x);
+        Ok(consecutive
+            .map(|(entry, _)| entry.key)
+            .map(self.get_permutation().build_inverse())
+            .collect())
+    }
+
+    /// Iterates over ascending ranges of `Key::high`: the end of each, and its entries.
+    fn iter_slices(&self) -> impl Iterator<Item = Result<(u64, Vec<Entry>)>> {
+        let mut cursors = open_cursors(&self.list_runs());
+        let slice_count = (self.get_statistics().entry_count / SLICE_ENTRIES).next_power_of_two();
+        (1..=u128::from(slice_count)).map(move |slice| {
+            let last_high = ((slice << 64) / u128::from(slice_count) - 1) as u64;
+            let mut entries = Vec::new();
+            cursors.collect_entries(&(0..=last_high), &mut entries)?;
+            Ok((last_high, entries))
+        })
     }
 }

@@ -3,8 +3,8 @@
 //! The index stores AES(id) instead of the ID. A permutation keeps the index exact, and makes the
 //! stored key its own hash: uniform whichever IDs a client chooses, and never recomputed.
 
-use aes::Aes128Enc;
-use aes::cipher::{BlockEncrypt, KeyInit};
+use aes::cipher::{BlockDecrypt, BlockEncrypt, KeyInit};
+use aes::{Aes128Dec, Aes128Enc};
 
 /// The number of leading key bits that select a shard.
 pub(super) const SHARD_BITS: u32 = 4;
@@ -62,6 +62,18 @@ impl Permutation {
         let mut block = id.to_le_bytes().into();
         self.0.encrypt_block(&mut block);
         build_key(debtor, block)
+    }
+
+    /// Returns the inverse of [`Self::compute_key`].
+    pub fn build_inverse(&self) -> impl Fn(Key) -> (u16, u128) {
+        let cipher = Aes128Dec::from(&self.0);
+        move |Key { high, low, debtor }| {
+            let key = u128::from(high) << 64 | u128::from(low);
+            let offset = DEBTOR_STRIDE.wrapping_mul(debtor.into());
+            let mut block = key.wrapping_sub(offset).to_le_bytes().into();
+            cipher.decrypt_block(&mut block);
+            (debtor, u128::from_le_bytes(block.into()))
+        }
     }
 
     /// Encrypts each (debtor, ID) of `ids` in one call, which pipelines the AES rounds.

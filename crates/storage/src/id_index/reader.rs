@@ -145,6 +145,10 @@ impl IdIndexReader {
         self.0.permutation.compute_key(debtor, id)
     }
 
+    pub(super) fn get_permutation(&self) -> &Permutation {
+        &self.0.permutation
+    }
+
     pub(super) fn measure_view(&self, view: &View) -> IdIndexStatistics {
         let View { active_count, frozen, runs, .. } = view;
         let frozen_count: usize = frozen.iter().map(|frozen| frozen.entry_count).sum();

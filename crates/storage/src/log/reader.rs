@@ -179,12 +179,26 @@ impl LogReader {
     pub fn scan(
         &self,
         start: LogPosition,
+        visit: impl FnMut(LogLocation, &[u8]) -> ControlFlow<()>,
+    ) -> Result<LogPosition> {
+        self.scan_segments(start, |_| false, visit)
+    }
+
+    /// Like [`Self::scan`], without the segments whose index satisfies `is_skipped`.
+    pub fn scan_segments(
+        &self,
+        start: LogPosition,
+        is_skipped: impl Fn(u32) -> bool,
         mut visit: impl FnMut(LogLocation, &[u8]) -> ControlFlow<()>,
     ) -> Result<LogPosition> {
         let end = self.get_synced_position();
         let mut position = start;
         while position < end {
             let segment = position.segment;
+            if is_skipped(segment) {
+                position = LogPosition { segment: segment + 1, offset: 0 };
+                continue;
+            }
             let mut scanner = self.segments.open_scanner(segment)?;
             while position < end && position.segment == segment {
                 let group = scanner.read_group(position)?;

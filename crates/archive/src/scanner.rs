@@ -1,0 +1,258 @@
+//! Finds the archived segments that have a missing or unreadable object.
+//!
+//! Two cursors cycle through every object. One *probes*: it reads an object's two ends, which
+//! finds deletion, truncation and an offline storage class. The other verifies whole objects. Some
+//! segments are *suspects*, and are checked at once: one whose read has failed, the oldest of each
+//! series, which an expiry rule deletes first, and the one after a segment whose state has changed.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_execution::{ID_CHAIN_NAME, LossState, Store, StoreError};
+use pelham_storage::{ArchiveFailure, StorageError, state_file};
+
+use crate::{
+    ArchivedFileSystem,
+    backend::ArchiveResult,
+    catalog::{CatalogEntry, find_segment},
+    object::{BLOCK_BYTES, PART_BYTES, SegmentObjects, count_parts, list_blocks},
+};
+
+const CURSORS_NAME: &str = "archive.scan";
+const FORMAT_VERSION: u32 = 1;
+/// The rate at which [`Scanner::run_step`] is called.
+pub const SCAN_STEPS_PER_SECOND: u64 = 5;
+/// The time in which all objects are verified, within the two limits below.
+const VERIFICATION_PERIOD_SECONDS: u64 = 30 * 86_400;
+const MIN_VERIFIED_BYTES_PER_SECOND: u64 = 256 << 10;
+const MAX_VERIFIED_BYTES_PER_SECOND: u64 = 16 << 20;
+const OLDEST_PROBE_INTERVAL_STEPS: u64 = 5 * SCAN_STEPS_PER_SECOND;
+const SAVE_INTERVAL_STEPS: u64 = 60 * SCAN_STEPS_PER_SECOND;
+/// An object is unreadable once this many reads in a row fail while the archive answers.
+const READ_ATTEMPT_COUNT: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Depth {
+    Probe,
+    Verify,
+    /// Probes only the first object of a segment.
+    ProbeFirstPart,
+}
+
+/// The next object to check.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Cursor {
+    entry_index: u32,
+    segment_index: u32,
+    part: u64,
+}
+
+/// The single scanner of a data directory's archive. After an error it may simply be called again.
+pub struct Scanner {
+    file_system: Arc<ArchivedFileSystem>,
+    store: Arc<Store>,
+    /// By [`Depth`].
+    cursors: [Cursor; 2],
+    /// File names.
+    suspects: VecDeque<(String, Depth)>,
+    step_count: u64,
+    loss_count: u64,
+    /// The verified bytes that the steps' allowance has not yet covered.
+    excess_bytes: u64,
+}
+
+impl Scanner {
+    /// Continues at the saved cursors, so that restarts do not keep the scan from any object.
+    pub fn new(file_system: Arc<ArchivedFileSystem>, store: Arc<Store>) -> Self {
+        let saved = state_file::read_value(&*file_system, CURSORS_NAME, FORMAT_VERSION);
+        let (cursors, suspects) = (saved.ok().flatten().unwrap_or_default(), VecDeque::new());
+        Self {
+            file_system,
+            store,
+            cursors,
+            suspects,
+            step_count: 0,
+            loss_count: 0,
+            excess_bytes: 0,
+        }
+    }
+
+    /// Checks the suspects and the next objects, and records the results in the store. Fails if
+    /// the archive does not answer, which marks no segment as lost.
+    pub fn run_step(&mut self) -> Result<(), StoreError> {
+        let result = self.check_objects();
+        let is_unreachable = matches!(result, Err(StoreError::Storage(StorageError::Archive(_))));
+        self.store.set_archive_unreachable(is_unreachable);
+        result
+    }
+
+    /// Returns the number of lost segments that this scanner has found.
+    pub fn get_loss_count(&self) -> u64 {
+        self.loss_count
+    }
+
+    fn check_objects(&mut self) -> Result<(), StoreError> {
+        let mut entries = self.file_system.get_catalog().entries.clone();
+        entries.retain(|entry| entry.series.name != ID_CHAIN_NAME);
+        if entries.is_empty() {
+            return Ok(());
+        }
+        if self.suspects.is_empty() {
+            self.add_suspects(&entries);
+        }
+        self.advance_cursor(&entries, Depth::Probe)?;
+        let rate = (self.file_system.get_archived_bytes() / VERIFICATION_PERIOD_SECONDS)
+            .clamp(MIN_VERIFIED_BYTES_PER_SECOND, MAX_VERIFIED_BYTES_PER_SECOND);
+        self.excess_bytes = self.excess_bytes.saturating_sub(rate / SCAN_STEPS_PER_SECOND);
+        if self.excess_bytes == 0 {
+            self.excess_bytes = self.advance_cursor(&entries, Depth::Verify)?;
+        }
+        while let Some((name, depth)) = self.suspects.pop_front() {
+            self.check_suspect(&entries, &name, depth)?;
+        }
+        self.step_count += 1;
+        if self.step_count.is_multiple_of(SAVE_INTERVAL_STEPS) {
+            state_file::write_value(
+                &*self.file_system,
+                CURSORS_NAME,
+                FORMAT_VERSION,
+                &self.cursors,
+            )?;
+        }
+        Ok(())
+    }
+
+    fn add_suspects(&mut self, entries: &[CatalogEntry]) {
+        for name in self.file_system.reader.take_failed_files() {
+            if let Some((entry, index)) = find_segment(entries, &name)
+                && self.store.get_loss_state(&entry.series.name, index).is_none()
+            {
+                self.suspects.push_back((name, Depth::Verify));
+            }
+        }
+        if self.step_count.is_multiple_of(OLDEST_PROBE_INTERVAL_STEPS) {
+            for CatalogEntry { series, .. } in entries {
+                let index = self.store.find_intact_segment(&series.name, 0);
+                self.suspects.push_back((series.get_file_name(index), Depth::ProbeFirstPart));
+            }
+        }
+    }
+
+    /// Checks the object at the cursor of `depth`, and returns its approximate length.
+    fn advance_cursor(
+        &mut self,
+        entries: &[CatalogEntry],
+        depth: Depth,
+    ) -> Result<u64, StorageError> {
+        let mut cursor = self.cursors[depth as usize];
+        let entry = &entries[cursor.entry_index as usize % entries.len()];
+        let get_state = |index| self.store.get_loss_state(&entry.series.name, index);
+        while get_state(cursor.segment_index) == Some(LossState::Replaced) {
+            (cursor.segment_index, cursor.part) = (cursor.segment_index + 1, 0);
+        }
+        let mut file_length = 0;
+        if cursor.segment_index < entry.segment_count {
+            let objects = self.file_system.locate_segment(entry, cursor.segment_index);
+            let result = self.confirm_part(&objects, cursor.part, depth)?;
+            let is_lost = get_state(cursor.segment_index).is_some();
+            let is_last_part = result.as_ref().is_ok_and(|x| cursor.part + 1 >= count_parts(*x));
+            let may_have_changed = if is_lost { is_last_part } else { result.is_err() };
+            if may_have_changed {
+                self.suspects.push_back((objects.file_name, Depth::Verify));
+            }
+            file_length = result.unwrap_or(0);
+        }
+        cursor.part += 1;
+        if cursor.part >= count_parts(file_length) {
+            (cursor.segment_index, cursor.part) = (cursor.segment_index + 1, 0);
+        }
+        if cursor.segment_index >= entry.segment_count {
+            let entry_index = (cursor.entry_index + 1) % entries.len() as u32;
+            cursor = Cursor { entry_index, ..Cursor::default() };
+        }
+        self.cursors[depth as usize] = cursor;
+        Ok(file_length.min(PART_BYTES))
+    }
+
+    /// Checks each object of the segment `name`, and records a change of its state.
+    fn check_suspect(
+        &mut self,
+        entries: &[CatalogEntry],
+        name: &str,
+        depth: Depth,
+    ) -> Result<(), StoreError> {
+        let Some((entry, index)) = find_segment(entries, name) else {
+            return Ok(());
+        };
+        let (was_lost, depth) = match self.store.get_loss_state(&entry.series.name, index) {
+            Some(LossState::Replaced) => return Ok(()),
+            Some(_) => (true, Depth::Verify),
+            None => (false, depth),
+        };
+        let failure = self.find_failure(&self.file_system.locate_segment(entry, index), depth)?;
+        if failure.is_some() != was_lost {
+            match &failure {
+                Some(failure) => tracing::error!("{failure}; its data is restored from the peers"),
+                None => tracing::info!("the archived segment {name} is intact again"),
+            }
+            self.store.set_segment_lost(&entry.series.name, index, failure.is_some())?;
+            self.loss_count += u64::from(failure.is_some());
+            let next_index = match was_lost {
+                true => index + 1,
+                false => self.store.find_intact_segment(&entry.series.name, index),
+            };
+            self.suspects.push_back((entry.series.get_file_name(next_index), Depth::Probe));
+        }
+        Ok(())
+    }
+
+    fn find_failure(
+        &self,
+        objects: &SegmentObjects,
+        depth: Depth,
+    ) -> Result<Option<ArchiveFailure>, StorageError> {
+        let (mut part, mut part_count) = (0, 1);
+        while part < part_count {
+            match self.confirm_part(objects, part, depth)? {
+                Ok(_) if depth == Depth::ProbeFirstPart => break,
+                Ok(file_length) => (part, part_count) = (part + 1, count_parts(file_length)),
+                Err(failure) => return Ok(Some(failure)),
+            }
+        }
+        Ok(None)
+    }
+
+    /// The outer error is an outage of the archive, and the inner one a loss of the object.
+    fn confirm_part(
+        &self,
+        objects: &SegmentObjects,
+        part: u64,
+        depth: Depth,
+    ) -> ArchiveResult<ArchiveResult<u64>> {
+        let mut result = self.check_part(objects, part, depth);
+        for _ in 0..READ_ATTEMPT_COUNT {
+            if !matches!(result, Err(ArchiveFailure::Unavailable(_))) {
+                return Ok(result);
+            }
+            self.file_system.check_availability()?;
+            result = self.check_part(objects, part, Depth::Verify);
+        }
+        Ok(result)
+    }
+
+    /// Returns the segment's length.
+    fn check_part(&self, objects: &SegmentObjects, part: u64, depth: Depth) -> ArchiveResult<u64> {
+        let backend = self.file_system.reader.get_backend()?;
+        if depth == Depth::Verify {
+            return objects.verify_part(part, &backend.read_object(&objects.get_key(part))?);
+        }
+        let read_length = |index| -> ArchiveResult<u64> {
+            let (key, range) = objects.locate_blocks(&(index..index + 1));
+            let blocks =
+                objects.decode_blocks(index..index + 1, &backend.read_range(&key, range)?)?;
+            Ok(blocks[0].file_length)
+        };
+        let file_length = read_length(part * PART_BYTES / BLOCK_BYTES)?;
+        list_blocks(part, file_length).skip(1).last().map_or(Ok(file_length), read_length)
+    }
+}

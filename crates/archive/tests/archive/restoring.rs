@@ -1,0 +1,172 @@
+//! The scan finds lost objects, and a pass replaces their data.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use pelham_archive::{
+    Scanner,
+    testing::{ArchiveFault, MemoryBackend},
+};
+use pelham_execution::{
+    BlockSink, HistoryRestorer, ID_CHAIN_NAME, StoreError, testing::audit_directory,
+};
+use pelham_storage::Series;
+use pelham_types::{
+    AccountId, Height,
+    peer_protocol::{PeerRequest, PeerResponse},
+};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::{CHAIN, OWN_INDEX, Process, assert_unavailable, create_archived_ledger};
+
+impl Process {
+    /// Runs enough steps for both cursors to reach every object.
+    fn scan_archive(&self, backend: &MemoryBackend) -> Result<u64, StoreError> {
+        let (store, object_count) = (&self.validator.store, backend.objects.lock().len());
+        let mut scanner = Scanner::new(self.file_system.clone(), store.clone());
+        (0..2 * object_count + 2).try_for_each(|_| scanner.run_step())?;
+        Ok(store.count_lost_segments())
+    }
+
+    /// Returns the number of heights that came from the chain, which stands for the peers.
+    fn restore_history(&self) -> Result<usize, StoreError> {
+        let mut downloaded_count = 0;
+        while let Some(mut restorer) = HistoryRestorer::start(&self.validator.store)? {
+            while !restorer.is_finished() {
+                restorer.process_local_height()?;
+                for height in restorer.get_remaining_heights() {
+                    restorer.append_block(CHAIN.build_backfill_block(height, height % 50 == 0))?;
+                    downloaded_count += 1;
+                }
+            }
+        }
+        Ok(downloaded_count)
+    }
+
+    fn read_states(&self, heights: RangeInclusive<Height>) -> Vec<u8> {
+        let store = &self.validator.store;
+        let read_state = |height| {
+            let balances = store.get_balances(Some(height)).unwrap().unwrap().balances;
+            store.read_account_page(AccountId(0), height, || true).unwrap();
+            (balances, store.get_state_proof(height).unwrap())
+        };
+        borsh::to_vec(&Vec::from_iter(heights.step_by(7).map(read_state))).unwrap()
+    }
+
+    fn check_all_data(&self, last_height: Height) {
+        self.check_heights(1..=last_height).unwrap();
+        assert!((1..=last_height).all(|height| self.has_chunks(height)));
+        let report = audit_directory(self.file_system.clone(), CHAIN.network.clone(), OWN_INDEX);
+        assert_eq!(report.unwrap().unrepaired_batch_count, 0);
+    }
+}
+
+fn create_rng() -> StdRng {
+    let seed = rand::random();
+    println!("seed = {seed}");
+    StdRng::seed_from_u64(seed)
+}
+
+#[test]
+fn scan_finds_each_kind_of_loss_in_any_object_and_no_loss_in_an_outage() {
+    let (_, backend, process) = create_archived_ledger(200);
+    assert_eq!(process.scan_archive(&backend).unwrap(), 0);
+    *backend.fault.lock() = Some(ArchiveFault::Outage);
+    assert_unavailable(process.scan_archive(&backend));
+    assert!(process.validator.store.is_archive_unreachable());
+    assert_eq!(process.validator.store.count_lost_segments(), 0);
+    *backend.fault.lock() = None;
+
+    let objects = backend.objects.lock().clone();
+    for (key, object) in objects.iter().filter(|(key, _)| key.contains(".part")).step_by(5) {
+        let mut inverted = object.to_vec();
+        inverted[object.len() / 2] ^= 1;
+        for content in [None, Some(inverted.into()), Some(object.slice(..object.len() - 1))] {
+            backend.objects.lock().remove(key);
+            backend.objects.lock().extend(content.map(|content| (key.clone(), content)));
+            assert_eq!(process.scan_archive(&backend).unwrap(), 1, "{key}");
+            backend.objects.lock().insert(key.clone(), object.clone());
+            assert_eq!(process.scan_archive(&backend).unwrap(), 0, "{key}");
+        }
+        backend.unreadable_keys.lock().push(key.clone());
+        assert_eq!(process.scan_archive(&backend).unwrap(), 1, "{key}");
+        backend.unreadable_keys.lock().clear();
+    }
+    assert!(!process.validator.store.is_archive_unreachable());
+}
+
+/// Later losses also hit the copies and the repaired chunks of earlier ones.
+#[test]
+fn repeated_losses_are_restored_across_power_losses() {
+    const HEIGHT: Height = 1200;
+    let ((disk, backend, mut process), mut rng) = (create_archived_ledger(HEIGHT), create_rng());
+    let expected_states = process.read_states(1..=HEIGHT);
+    for loss_probability in [0.1, 0.3, 1.0] {
+        let is_kept =
+            |key: &String, _: &mut _| key.ends_with("probe") || !rng.random_bool(loss_probability);
+        backend.objects.lock().retain(is_kept);
+        for is_interrupted in [true, true, true, false] {
+            disk.lose_power(rng.random());
+            process = Process::open(&disk, backend.clone()).unwrap();
+            disk.fail_after_operations(is_interrupted.then(|| rng.random_range(0..3000)));
+            let result = process.scan_archive(&backend).and_then(|_| process.restore_history());
+            assert!(is_interrupted || result.is_ok(), "{result:?}");
+        }
+        process.repair_chunks();
+        process.move_segments().unwrap();
+        process = Process::open(&disk, backend.clone()).unwrap();
+        assert_eq!(process.scan_archive(&backend).unwrap(), 0);
+        process.check_all_data(HEIGHT);
+        assert!(process.read_states(1..=HEIGHT) == expected_states);
+    }
+}
+
+#[test]
+fn only_the_heights_of_an_unreadable_object_come_from_the_peers() {
+    let (disk, backend, _) = create_archived_ledger(200);
+    let keys = Vec::from_iter(backend.objects.lock().keys().cloned());
+    let key = keys.into_iter().find(|key| key.contains("/log.00000003.segment")).unwrap();
+    backend.unreadable_keys.lock().push(key);
+    let process = Process::open(&disk, backend.clone()).unwrap();
+    let lost_count = (1..=200).filter(|height| !process.has_chunks(*height)).count();
+    assert!(lost_count > 0);
+    assert_eq!(process.scan_archive(&backend).unwrap(), 1);
+    assert_eq!(process.restore_history().unwrap(), lost_count);
+    assert_eq!(process.repair_chunks().len(), lost_count);
+    process.check_all_data(200);
+}
+
+/// An unmounted directory looks like a lost one. No peer may have the chunks when it returns.
+#[test]
+fn a_copy_hides_no_chunk_of_an_object_that_returns() {
+    let (_, backend, process) = create_archived_ledger(200);
+    let objects = std::mem::take(&mut *backend.objects.lock());
+    assert!(process.scan_archive(&backend).unwrap() > 5);
+    assert!(process.restore_history().unwrap() > 50);
+    *backend.objects.lock() = objects;
+    assert_eq!(process.scan_archive(&backend).unwrap(), 0);
+    assert!((1..=200).all(|height| process.has_chunks(height)));
+}
+
+#[test]
+fn snapshots_need_no_archive_even_if_an_earlier_release_moved_the_id_chain() {
+    let (disk, backend, mut process) = create_archived_ledger(1700);
+    let link_count = process.validator.store.get_executed_entry_count() / 256;
+    let fetch_links_during_outage = || {
+        *backend.fault.lock() = Some(ArchiveFault::Outage);
+        let store = Process::open(&disk, backend.clone()).unwrap().validator.store;
+        let response = store.handle_peer_request(&PeerRequest::IdLinks(0..link_count));
+        *backend.fault.lock() = None;
+        response
+    };
+    let expected = fetch_links_during_outage();
+    assert!(matches!(expected, PeerResponse::IdLinks(_)));
+    for index in 0..4 {
+        let series = Series::from_file_name(ID_CHAIN_NAME);
+        process.archiver.move_sealed_segment(&series, index, &process.validator.store).unwrap();
+    }
+    assert_eq!(fetch_links_during_outage(), PeerResponse::Unavailable);
+    let is_lost = |key: &str| key.contains("ids.part") || key.contains("ids.00000002");
+    backend.objects.lock().retain(|key, _| !is_lost(key));
+    process.move_segments().unwrap();
+    assert!(fetch_links_during_outage() == expected);
+}

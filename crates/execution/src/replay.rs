@@ -1,0 +1,84 @@
+//! Executes old blocks again, from the genesis.
+//!
+//! That needs no ID index. The ID chain lists the IDs in ledger order, each once, so an instruction
+//! is new exactly if its ID is the next of that list.
+
+use std::{iter::Peekable, vec};
+
+use pelham_ledger::{Execution, IdChain, Ledger, TransferIndex};
+use pelham_storage::{Result, StorageError};
+use pelham_types::{AccountId, TransferId};
+
+use crate::{
+    BackfillBlock, Store,
+    executed_block::iter_bundles,
+    history::{ID_CHAIN_NAME, create_damage_error},
+    recent_batches::{RecentBatches, list_incomplete_batches},
+};
+
+/// The number of links that one read of the ID chain's file returns.
+const READ_LINK_COUNT: u64 = 64;
+
+type IdBuffer = Peekable<vec::IntoIter<(AccountId, TransferId)>>;
+
+pub struct Replayer {
+    recent_batches: RecentBatches,
+    next_ids: IdBuffer,
+}
+
+/// The ID chain, as an index.
+struct ListedIds<'a> {
+    store: &'a Store,
+    next_ids: &'a mut IdBuffer,
+}
+
+impl Replayer {
+    pub fn new() -> Self {
+        let next_ids = Vec::new().into_iter().peekable();
+        Self { recent_batches: RecentBatches::default(), next_ids }
+    }
+
+    /// Applies `block` to `ledger`. Also returns whether each of its batches was skipped.
+    pub fn replay_block(
+        &mut self,
+        store: &Store,
+        ledger: &mut Ledger,
+        BackfillBlock { header, block, batches, .. }: &BackfillBlock,
+    ) -> Result<(Execution, Vec<bool>)> {
+        let are_skipped = block.batches.iter().map(|id| self.recent_batches.contains(id)).collect();
+        let mut batches = batches.clone();
+        batches.retain(|batch| !self.recent_batches.contains(&batch.id));
+        let mut index = ListedIds { store, next_ids: &mut self.next_ids };
+        let execution = ledger.execute_block(block, iter_bundles(&batches), &mut index)?;
+        if execution.header != *header {
+            return Err(create_damage_error(ID_CHAIN_NAME, header.height));
+        }
+        let incomplete = list_incomplete_batches(&batches, &execution);
+        let complete = block.batches.iter().filter(|id| !incomplete.contains(id));
+        self.recent_batches.record_block(header.height, complete.copied());
+        Ok((execution, are_skipped))
+    }
+}
+
+impl TransferIndex for ListedIds<'_> {
+    type Error = StorageError;
+
+    fn insert_if_absent(
+        &mut self,
+        debtor: AccountId,
+        id: TransferId,
+        sequence: u64,
+    ) -> Result<bool> {
+        let id_count = self.store.get_executed_entry_count();
+        if self.next_ids.peek().is_none() && sequence < id_count {
+            let link_index = sequence / IdChain::LINK_ID_COUNT;
+            let end_sequence = (link_index + READ_LINK_COUNT) * IdChain::LINK_ID_COUNT;
+            let start = link_index * IdChain::LINK_BYTES as u64;
+            let end = IdChain::count_bytes(end_sequence.min(id_count));
+            let links = self.store.history.read_id_chain(start..end)?;
+            let ids = IdChain::iter_ids(&links).skip((sequence % IdChain::LINK_ID_COUNT) as usize);
+            *self.next_ids = Vec::from_iter(ids).into_iter().peekable();
+        }
+        Ok(self.next_ids.next_if_eq(&(debtor, id)).is_some())
+    }
+}

@@ -1,0 +1,311 @@
+//! Replaces what the archive has lost.
+//!
+//! A segment's bytes are specific to one validator, so no peer can provide them. Instead, a *pass*
+//! executes the history from the genesis, and writes a new copy of each height that depends on a
+//! lost segment. It takes a block from the peers only if it is unreadable here. Readable chunks of
+//! such a height are copied to the repair log, and the others are queued for repair. Nothing is
+//! removed, so any number of validators may run a pass at once.
+
+use std::{ops::Range, sync::Arc, sync::atomic::Ordering};
+
+use pelham_crypto::erasure::Chunk;
+use pelham_ledger::{Execution, Ledger};
+use pelham_storage::LogLocation;
+use pelham_types::{BatchId, Height, wire};
+
+use crate::{
+    BackfillBlock, BatchWriter, BlockSink, LossState, RepairedBatch, ResponseBudget, Store,
+    StoreError,
+    batch_record::read_batches,
+    error::Result,
+    history::{BatchReference, BlockRecord, BlockSummary, RestoredHeight, Totals},
+    replay::Replayer,
+};
+
+/// The most heights of one download.
+const MAX_DOWNLOADED_HEIGHTS: u64 = 2048;
+/// The progress is saved once this much data waits in memory.
+const MAX_BUFFERED_BYTES: usize = 8 << 20;
+
+impl Store {
+    /// Returns the state of an archived segment, or `None` if it is not known to be lost.
+    pub fn get_loss_state(&self, series_name: &str, index: u32) -> Option<LossState> {
+        self.history.restored.get_progress().lost_segments.get_state(series_name, index)
+    }
+
+    /// Returns the first segment index of a series, at or above `index`, that is not lost.
+    pub fn find_intact_segment(&self, series_name: &str, index: u32) -> u32 {
+        self.history.restored.get_progress().lost_segments.find_intact_index(series_name, index)
+    }
+
+    /// Durably records that an archived segment is lost, or is intact again.
+    pub fn set_segment_lost(&self, series_name: &str, index: u32, is_lost: bool) -> Result<()> {
+        let state = is_lost.then_some(LossState::Detected);
+        Ok(self.history.restored.update_progress(|progress| {
+            progress.lost_segments.set_state(series_name, index..index + 1, state);
+        })?)
+    }
+
+    /// Returns the number of lost segments that no finished pass covers.
+    pub fn count_lost_segments(&self) -> u64 {
+        self.history.restored.get_progress().lost_segments.count_unreplaced_segments()
+    }
+
+    /// Returns the last height whose chunks a lost segment may have held, or 0.
+    pub fn get_last_restored_height(&self) -> Height {
+        self.history.restored.get_progress().last_height
+    }
+
+    /// Returns whether the archive holds segments, and did not answer the latest check.
+    pub fn is_archive_unreachable(&self) -> bool {
+        self.is_archive_unreachable.load(Ordering::Relaxed)
+    }
+
+    /// Sets the result of [`Self::is_archive_unreachable`].
+    pub fn set_archive_unreachable(&self, is_unreachable: bool) {
+        self.is_archive_unreachable.store(is_unreachable, Ordering::Relaxed);
+    }
+
+    /// Returns the chunks that were logged with the batch `id` of `height`, if they are readable.
+    pub(crate) fn read_original_chunks(
+        &self,
+        height: Height,
+        id: &BatchId,
+        budget: &mut ResponseBudget,
+    ) -> Option<Vec<Chunk>> {
+        let summary = self.history.read_original_summary(height).ok()?;
+        budget.try_spend(summary.record_length as usize).then_some(())?;
+        let batches = self.history.read_original_record(&summary).ok()?.list_batches();
+        let batch = batches.iter().find(|batch| batch.id == *id && batch.has_chunks)?;
+        budget.try_spend(batch.location.get_length()).then_some(())?;
+        Some(read_batches(self.get_log_at(height).ok()?, &[batch], budget).ok()?.pop()?.chunks)
+    }
+}
+
+/// One pass. A store has at most one at a time. After an error it must be dropped.
+pub struct HistoryRestorer {
+    store: Arc<Store>,
+    ledger: Ledger,
+    batch_count: u64,
+    replayer: Replayer,
+    batch_writer: BatchWriter,
+    /// The heights below this one, from the next, must come from the peers.
+    unreadable_end_height: Height,
+    /// The value of [`Store::count_lost_segments`] when those heights were unreadable.
+    lost_segment_count: u64,
+    unsaved: UnsavedChanges,
+}
+
+#[derive(Default)]
+struct UnsavedChanges {
+    height_count: u64,
+    size_bytes: usize,
+    locations: Vec<(Height, LogLocation)>,
+    copied_batches: Vec<RepairedBatch>,
+    chunkless_heights: Vec<Height>,
+}
+
+impl HistoryRestorer {
+    /// Resumes the saved pass or starts one. Returns `None` if none is needed, and during a backfill.
+    pub fn start(store: &Arc<Store>) -> Result<Option<Self>> {
+        let restored = &store.history.restored;
+        if restored.get_progress().cursor.is_none()
+            && store.count_lost_segments() > 0
+            && store.get_missing_heights().is_empty()
+        {
+            drop(restored.lock_log(store.config.segment_bytes)?);
+            // Each segment of the pass must have been sealed at `last_height`.
+            let detected = restored.get_progress();
+            let last_height = store.get_executed_height();
+            let last_totals = store.history.read_totals(last_height)?;
+            restored.update_progress(|progress| {
+                if progress.lost_segments == detected.lost_segments {
+                    progress
+                        .lost_segments
+                        .replace_states(LossState::Detected, LossState::Restoring);
+                    (progress.last_height, progress.last_totals) = (last_height, last_totals);
+                    progress.cursor = Some((Ledger::new(&store.network), 0));
+                }
+            })?;
+        }
+        Ok(restored.get_progress().cursor.clone().map(|(ledger, batch_count)| Self {
+            store: store.clone(),
+            ledger,
+            batch_count,
+            replayer: Replayer::new(),
+            batch_writer: BatchWriter::default(),
+            unreadable_end_height: 0,
+            lost_segment_count: 0,
+            unsaved: UnsavedChanges::default(),
+        }))
+    }
+
+    /// Returns whether the pass has ended.
+    pub fn is_finished(&self) -> bool {
+        self.get_next_height() > self.store.get_last_restored_height()
+    }
+
+    /// Processes the next height from this validator's own data. If that is unreadable, returns
+    /// false, and [`BlockSink::get_remaining_heights`] names the heights to download.
+    pub fn process_local_height(&mut self) -> Result<bool> {
+        let height = self.get_next_height();
+        if let Some(block) = self.read_local_block(height)? {
+            return self.append_block(block).map(|()| true);
+        }
+        self.lost_segment_count = self.store.count_lost_segments();
+        let end = (height + MAX_DOWNLOADED_HEIGHTS).min(self.store.get_last_restored_height() + 1);
+        let readable = (height + 1..end).find(|x| !matches!(self.read_local_block(*x), Ok(None)));
+        self.unreadable_end_height = readable.unwrap_or(end);
+        Ok(false)
+    }
+
+    fn get_next_height(&self) -> Height {
+        self.ledger.get_last_block().round + 1
+    }
+
+    /// Returns `None` if the block is lost, and an error if a retry may succeed.
+    fn read_local_block(&self, height: Height) -> Result<Option<BackfillBlock>> {
+        let history = &self.store.history;
+        let read_block = || -> Result<BackfillBlock> {
+            let summary = history.read_summary(height)?;
+            let record = history.read_record(&summary)?;
+            Ok(BackfillBlock {
+                header: summary.header,
+                certificate: history.read_certificate(height)?,
+                block: Arc::new(record.to_full_block()),
+                batches: self.store.load_batches(height, &record.list_batches())?,
+            })
+        };
+        match read_block() {
+            Err(StoreError::Storage(error))
+                if error.is_damage() || history.depends_on_lost_segment(height)? =>
+            {
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    fn write_copy(
+        &mut self,
+        block: &BackfillBlock,
+        execution: Execution,
+        are_skipped: &[bool],
+    ) -> Result<()> {
+        let (history, header) = (&self.store.history, block.header);
+        let mut log = history.restored.lock_log(self.store.config.segment_bytes)?;
+        let initial_bytes = log.get_unsynced_bytes();
+        let batches = block.batches.iter().zip(are_skipped).map(|(batch, is_skipped)| {
+            let stored = self.batch_writer.append_batch(&mut log, batch.clone(), &[]);
+            BatchReference { has_chunks: false, ..BatchReference::new(&stored, *is_skipped) }
+        });
+        // The neighboring heights may refer to this one for the balances and the state.
+        let record = BlockRecord {
+            block: block.block.block.clone(),
+            batches: batches.collect(),
+            outcome_codes: execution
+                .outcomes
+                .into_iter()
+                .map(BlockRecord::encode_outcome)
+                .collect(),
+            balances: Some((**self.ledger.get_balances()).clone()),
+            state_proof: execution.state_proof,
+            account_groups: Default::default(),
+        };
+        let record_location = log.append_with(|buffer| wire::append_value(buffer, &record));
+        let original_totals = history.read_original_summary(header.height).map(|x| x.totals);
+        let totals = Totals {
+            entry_count: self.ledger.get_entry_count(),
+            batch_count: self.batch_count,
+            snapshot_height: header.height,
+            snapshot_entry_count: self.ledger.get_entry_count(),
+            ..original_totals.unwrap_or_default()
+        };
+        let record_length = record_location.get_length() as u32;
+        let summary = BlockSummary { header, totals, record_length, record_checksum: 0 };
+        let restored = RestoredHeight { summary, certificate: block.certificate, record_location };
+        let location = log.append_with(|buffer| wire::append_value(buffer, &restored));
+        self.unsaved.locations.push((header.height, location));
+        self.unsaved.size_bytes += log.get_unsynced_bytes() - initial_bytes;
+        Ok(())
+    }
+
+    /// Copies the chunks of a batch to the repair log, or queues its height for repair.
+    fn preserve_chunks(&mut self, height: Height, id: &BatchId, sequence: u64) {
+        let (store, budget) = (&self.store, &mut ResponseBudget::new(usize::MAX));
+        let repaired = store.repair.read_chunks(height, sequence, budget).ok();
+        let chunks = repaired.filter(|chunks| !chunks.is_empty()).or_else(|| {
+            Some(store.read_original_chunks(height, id, budget)?.into_iter().map(Some).collect())
+        });
+        match chunks {
+            Some(chunks) => {
+                self.unsaved.size_bytes += borsh::object_length(&chunks).unwrap_or(0);
+                self.unsaved.copied_batches.push(RepairedBatch { sequence, chunks });
+            }
+            None => self.unsaved.chunkless_heights.push(height),
+        }
+    }
+
+    fn save_progress(&mut self) -> Result<()> {
+        let unsaved = std::mem::take(&mut self.unsaved);
+        let (store, restored) = (&self.store, &self.store.history.restored);
+        let log_position = restored.lock_log(store.config.segment_bytes)?.sync()?.get_position();
+        store.write_repaired_chunks(&unsaved.copied_batches)?;
+        restored.write_locations(&unsaved.locations)?;
+        unsaved
+            .chunkless_heights
+            .into_iter()
+            .for_each(|height| store.repair.requeue_height(height));
+        store.save_repair_progress()?;
+        let cursor = (!self.is_finished()).then(|| (self.ledger.clone(), self.batch_count));
+        Ok(restored.update_progress(|progress| {
+            if cursor.is_none() {
+                progress.lost_segments.replace_states(LossState::Restoring, LossState::Replaced);
+            }
+            (progress.cursor, progress.log_position) = (cursor, log_position);
+        })?)
+    }
+}
+
+impl BlockSink for HistoryRestorer {
+    /// The range becomes empty when a lost segment returns, because no peer may have those heights.
+    fn get_remaining_heights(&self) -> Range<Height> {
+        let height = self.get_next_height();
+        match self.store.count_lost_segments() < self.lost_segment_count {
+            true => height..height,
+            false => height..self.unreadable_end_height.max(height),
+        }
+    }
+
+    fn append_block(&mut self, block: BackfillBlock) -> Result<()> {
+        let (store, height) = (self.store.clone(), block.header.height);
+        let (execution, are_skipped) =
+            self.replayer.replay_block(&store, &mut self.ledger, &block)?;
+        let first_sequence = self.batch_count;
+        self.batch_count += block.batches.len() as u64;
+        let needs_copy =
+            height < self.unreadable_end_height || store.history.depends_on_lost_segment(height)?;
+        if needs_copy {
+            self.write_copy(&block, execution, &are_skipped)?;
+        }
+        let has_copy = needs_copy || store.history.restored.locate_height(height)?.is_some();
+        let batches = block.block.batches.iter().zip(are_skipped);
+        for (sequence, (id, is_skipped)) in (first_sequence..).zip(batches) {
+            let needs_chunks = match store.repair.locate_chunks(sequence)? {
+                Some(location) => store.are_repaired_chunks_lost(location),
+                None => has_copy && !is_skipped,
+            };
+            if needs_chunks {
+                self.preserve_chunks(height, id, sequence);
+            }
+        }
+        self.unsaved.height_count += 1;
+        if self.is_finished()
+            || self.unsaved.height_count >= store.config.checkpoint_block_count
+            || self.unsaved.size_bytes >= MAX_BUFFERED_BYTES
+        {
+            self.save_progress()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,80 @@
+//! The threads that find the objects that the archive has lost, and replace their data.
+//!
+//! No error of either thread stops the validator.
+
+use std::{sync::Arc, thread, time::Duration};
+
+use parking_lot::Mutex;
+use pelham_archive::{ArchivedFileSystem, SCAN_STEPS_PER_SECOND, Scanner};
+use pelham_execution::{BlockSink, HistoryRestorer, Store};
+use pelham_snapshot::{Backfill, DownloadSetup};
+
+use crate::{
+    RuntimeError,
+    archiving::{StorageReport, wait_for_archiver},
+    download::DownloadDriver,
+    inbox::Inbox,
+    process,
+};
+
+const SCAN_STEP_INTERVAL: Duration = Duration::from_millis(1000 / SCAN_STEPS_PER_SECOND);
+const RESTORATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) fn start_archive_scan(
+    file_system: Arc<ArchivedFileSystem>,
+    store: Arc<Store>,
+    report: Arc<Mutex<StorageReport>>,
+    inbox: &Arc<Inbox>,
+) -> Result<(), RuntimeError> {
+    store.set_archive_unreachable(file_system.get_archived_bytes() > 0);
+    let mut scanner = Scanner::new(file_system, store);
+    let run_scan = move || {
+        loop {
+            let error = scanner.run_step().err();
+            report.lock().scan_error = error.map(|error| error.to_string());
+            report.lock().detected_loss_count = scanner.get_loss_count();
+            thread::sleep(SCAN_STEP_INTERVAL);
+        }
+    };
+    process::spawn_thread("archive-scan", inbox, run_scan).map(drop)
+}
+
+/// `create_download` returns the driver and the setup for the current epoch's validators.
+pub(crate) fn start_restoration(
+    store: Arc<Store>,
+    inbox: &Arc<Inbox>,
+    create_download: impl Fn() -> (DownloadDriver, DownloadSetup) + Send + 'static,
+) -> Result<(), RuntimeError> {
+    let run_passes = move || {
+        loop {
+            thread::sleep(RESTORATION_POLL_INTERVAL);
+            if let Err(error) = run_pass(&store, &create_download) {
+                tracing::warn!("cannot restore the data of the lost archive objects: {error}");
+            }
+        }
+    };
+    process::spawn_thread("restoration", inbox, run_passes).map(drop)
+}
+
+fn run_pass(
+    store: &Arc<Store>,
+    create_download: impl Fn() -> (DownloadDriver, DownloadSetup),
+) -> Result<(), RuntimeError> {
+    let Some(mut restorer) = HistoryRestorer::start(store)? else { return Ok(()) };
+    while !restorer.is_finished() {
+        wait_for_archiver(store);
+        if !restorer.process_local_height()? {
+            let heights = restorer.get_remaining_heights();
+            tracing::info!(?heights, "fetching heights that the archive has lost");
+            let (driver, setup) = create_download();
+            if driver.inbox.is_stop_requested() {
+                return Ok(());
+            }
+            let mut download = Backfill::new(setup, restorer);
+            driver.run_download(&mut download, |_| wait_for_archiver(store))?;
+            restorer = download.into_writer();
+        }
+    }
+    tracing::info!("restored the history of the lost archive objects; their chunks are next");
+    Ok(())
+}
