@@ -1,6 +1,6 @@
 //! The scan finds lost objects, and a pass replaces their data.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::ops::RangeInclusive;
 
 use pelham_archive::{
     Scanner,
