@@ -65,6 +65,7 @@ fn build_bundle(id: u128, debtor: AccountId, creditor: AccountId, amount: i64) -
         data_chunk_count: None,
         signature,
         authority: None,
+        recipients: None,
     }
 }
 
