@@ -1,6 +1,6 @@
 //! How many more disks the network can lose.
 //!
-//! A batch had its chunks on q disks when it was included, and q - f - k chunks reconstruct it. A
+//! A batch had its chunks on f + k more disks when it was included than reconstruct it. A
 //! replaced disk counts as lost until its chunks are repaired, so each validator polls the others.
 //! The polls also open the standing connections, one at a time, and keep the holders' ranks current.
 
