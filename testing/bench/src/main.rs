@@ -6,6 +6,7 @@
 //! | `deployment`, `fleet`, `child` | the cluster's files, its processes, and a process's hooks |
 //! | `faults`, `attack` | scripted faults, and the attackers that silence validators |
 //! | `probe`, `leak` | round marks from the validators, and the search for the proposer |
+//! | `stages` | the split of a transfer's latency |
 //! | `check` | the replay through an independent model, and the comparison of validators |
 //! | `session`, `record`, `report` | one machine's run, its mergeable result, and the figures |
 //! | `clock_sync`, `health` | the alignment of separate machines, and what each machine withheld |
@@ -29,6 +30,7 @@ mod record;
 mod report;
 mod scratch;
 mod session;
+mod stages;
 mod statistics;
 mod system;
 mod trends;

@@ -13,6 +13,7 @@ use crate::{
     leak::RoundLog,
     load::{CreditorSummary, LoadSummary, ReadSummary},
     session::CommitteeChange,
+    stages::StageSummary,
     statistics::{Counters, add_counts},
     system::Usage,
 };
@@ -70,6 +71,7 @@ pub struct Record {
     pub load: LoadSummary,
     /// The ordinary transfers of the banks that do.
     pub flooding_bank_load: LoadSummary,
+    pub stages: StageSummary,
     pub deliveries: BTreeMap<AccountId, CreditorSummary>,
     pub reads: ReadSummary,
     pub flood_counters: Counters,
@@ -107,6 +109,7 @@ impl Record {
         self.validators = self.validators.iter().chain(other.validators.iter()).collect();
         self.load.merge_from(&other.load);
         self.flooding_bank_load.merge_from(&other.flooding_bank_load);
+        self.stages.merge_from(&other.stages);
         self.deliveries.extend(other.deliveries);
         self.reads.merge_from(&other.reads);
         add_counts(&mut self.flood_counters, &other.flood_counters);

@@ -44,6 +44,11 @@ fn results_of_separate_nodes_merge_into_one_report() {
     assert_eq!(report["final_balances"]["EUR"].as_array().unwrap().len(), 6);
     assert_eq!(report["reads"]["streamed_payload_count"], 600);
     assert!(report["health"]["clock_error_ms"].is_number(), "{}", report["health"]);
+    let stages = report["stages"].as_object().unwrap();
+    let total_ms: f64 = stages.values().map(|stage| stage["mean_ms"].as_f64().unwrap()).sum();
+    assert!(total_ms <= report["latency_ms"]["max"].as_f64().unwrap(), "{stages:?}");
+    assert!(stages.values().all(|stage| stage["p99_ms"].as_f64().unwrap() > 0.0), "{stages:?}");
+    assert!(report["resources"]["frame_thread_ms_per_round"]["median"].as_f64().unwrap() > 0.0);
     let reports: serde_json::Value =
         serde_json::from_slice(&run_command("table --json results").stdout).unwrap();
     assert_eq!(reports["second"]["certified_count"], 200);

@@ -1,5 +1,5 @@
 //! A validator process of the benchmark. Unless its [`Behavior`] selects a hook, it is the validator
-//! that `pelham validator run` starts, with timed fsyncs.
+//! that `pelham validator run` starts, with timed fsyncs and stages.
 
 mod misbehavior;
 mod timed_disk;
@@ -19,7 +19,7 @@ use pelham_config::ValidatorConfig;
 use pelham_faultfs::VolatileFileSystem;
 use pelham_runtime::{HookContext, Hooks, RunOptions, run_validator};
 use pelham_storage::{DiskFileSystem, FileSystem};
-use pelham_types::{ValidatorIndex, frame::Topic};
+use pelham_types::{AccountId, ValidatorIndex, frame::Topic};
 use pelham_validator::{Input, Node, Now, Output, Priority, Status, Validator, ValidatorError};
 use serde::{Deserialize, Serialize};
 use signal_hook::{
@@ -33,6 +33,7 @@ use crate::{
     health::FsyncTable,
     initial_ids::refuse_backfills,
     probe::{Probe, ProbeRole, open_fifo},
+    stages::{StageRecorder, start_event_writer},
 };
 
 /// Twice the skew that voters tolerate.
@@ -49,6 +50,8 @@ pub struct Behavior {
     pub misbehavior: Option<Misbehavior>,
     /// The FIFO to report to, and what to report.
     pub probe: Option<(PathBuf, ProbeRole)>,
+    /// The file for the events of stages, and the number of transfers for each sampled one.
+    pub stages: Option<(PathBuf, u32)>,
     /// Unsynced writes are lost with the process, and SIGUSR1 fills the disk.
     pub has_faulty_disk: bool,
     /// SIGUSR2 skews the clock: ahead for an even index, and behind for an odd one.
@@ -88,6 +91,18 @@ pub fn run_child(config_file: &Path, behavior: &Behavior) -> Result<()> {
         let fifo = open_fifo(&path).with_context(|| format!("cannot open {}", path.display()))?;
         add_wrapper(&mut hooks, move |node, context| {
             Box::new(Probe::new(node, fifo, context.keys.index, role, context.network.bounds))
+        });
+    }
+    if let Some((path, sample_interval)) = behavior.stages.clone() {
+        let events =
+            start_event_writer(&path).with_context(|| format!("cannot open {}", path.display()))?;
+        add_wrapper(&mut hooks, move |node, context| {
+            Box::new(StageRecorder::new(
+                node,
+                events,
+                AccountId(context.keys.index),
+                sample_interval,
+            ))
         });
     }
     Ok(run_validator(config, RunOptions::default(), hooks)?)

@@ -148,8 +148,12 @@ impl Fleet {
         added: ValidatorIndex,
     ) -> Result<()> {
         for index in [replaced, added] {
-            let behavior =
-                Behavior { index, probe: None, ..self.validators[&replaced].behavior.clone() };
+            let behavior = Behavior {
+                index,
+                probe: None,
+                stages: None,
+                ..self.validators[&replaced].behavior.clone()
+            };
             let process = start_process(&self.deployment, self.firewall.is_some(), &behavior)?;
             self.other_processes.insert(index, process);
         }

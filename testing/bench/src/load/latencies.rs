@@ -28,6 +28,10 @@ impl<const DIGITS: u8> Latencies<DIGITS> {
         self.0.len()
     }
 
+    pub fn get_mean_us(&self) -> f64 {
+        self.0.mean()
+    }
+
     /// Returns the upper end of the bucket that holds `quantile`, or 0 if there are no values.
     pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
         (self.0.value_at_quantile(quantile) as f64 / 100.0).round() / 10.0

@@ -5,6 +5,7 @@ mod machines;
 mod reads;
 mod recovery;
 mod resources;
+mod stages;
 mod table;
 mod text;
 
@@ -20,6 +21,7 @@ use self::{
     reads::ReadReport,
     recovery::RecoveryReport,
     resources::ResourceReport,
+    stages::StageReport,
 };
 use crate::{
     faults::Restart,
@@ -39,6 +41,7 @@ pub struct Report {
     pub certified_per_second: f64,
     pub min_certified_per_second: f64,
     pub latency_ms: LatencyReport,
+    pub stages: Option<StageReport>,
     pub admission: AdmissionReport,
     pub retries: Option<RetryReport>,
     pub small_members: SmallMemberReport,
@@ -157,6 +160,7 @@ impl Report {
             certified_per_second: round_figure(load.compute_certified_rate()),
             min_certified_per_second: round_figure(load.compute_min_certified_rate()),
             latency_ms: LatencyReport::new(load),
+            stages: StageReport::new(&record.stages),
             admission: AdmissionReport::new(load),
             retries: RetryReport::new(load),
             small_members: SmallMemberReport::new(load),

@@ -19,10 +19,19 @@ pub struct ResourceReport {
     pub network_bytes_per_second: u64,
     /// The median of the bytes written.
     pub disk_bytes_per_second: u64,
+    /// `None` without a rate of rounds.
+    pub frame_thread_ms_per_round: Option<FrameThreadReport>,
     pub non_victim_max: PeakReport,
     pub validators: CpuReport,
     pub generator: CpuReport,
     pub by_validator: Vec<ValidatorReport>,
+}
+
+/// The CPU time of the honest validators' frame threads.
+#[derive(Debug, Serialize)]
+pub struct FrameThreadReport {
+    pub median: f64,
+    pub max: f64,
 }
 
 /// The highest figures of any honest validator that no attacker, fault or impairment singles out.
@@ -56,7 +65,7 @@ pub struct ValidatorReport {
 }
 
 impl ResourceReport {
-    pub fn new(Record { setup, resources, load, .. }: &Record) -> Self {
+    pub fn new(record @ Record { setup, resources, load, .. }: &Record) -> Self {
         let duration_us = load.duration_us.max(1) as f64;
         let compute_rate = |bytes: u64| (bytes as f64 * 1e6 / duration_us) as u64;
         let (mut total, mut by_validator) = (Usage::default(), Vec::new());
@@ -99,11 +108,25 @@ impl ResourceReport {
                 report.received_bytes_per_second.max(report.sent_bytes_per_second)
             }),
             disk_bytes_per_second: find_median(|report| report.disk_bytes_per_second),
+            frame_thread_ms_per_round: FrameThreadReport::new(record),
             non_victim_max,
             validators: CpuReport::new(&total, duration_us),
             generator: CpuReport::new(&resources.generator, duration_us),
             by_validator,
         }
+    }
+}
+
+impl FrameThreadReport {
+    fn new(Record { setup, resources, load, .. }: &Record) -> Option<Self> {
+        let round_count = load.compute_round_rate() * load.duration_us as f64 / 1e6;
+        let honest = resources.validators.iter().filter(|(index, _)| setup.is_honest(**index));
+        let cpu_times_us: Vec<u64> =
+            honest.filter_map(|(_, usage)| usage.thread_cpu_us.get("main").copied()).collect();
+        let [max, median] =
+            [*cpu_times_us.iter().max()?, statistics::find_median(cpu_times_us, Ord::cmp)?]
+                .map(|cpu_us| round_figure(cpu_us as f64 / 1000.0 / round_count));
+        (round_count > 0.0).then_some(Self { median, max })
     }
 }
 

@@ -10,7 +10,7 @@ use super::{
     machines::HealthReport,
     reads::DeliveryReport,
     recovery::RecoveryReport,
-    resources::{CpuReport, ResourceReport},
+    resources::{CpuReport, FrameThreadReport, ResourceReport},
 };
 use crate::leak::{AttackerReport, Score};
 
@@ -48,6 +48,7 @@ impl Display for Report {
             }
             writeln!(out)?;
         }
+        self.stages.iter().try_for_each(|stages| stages.fmt(out))?;
         if self.late_count > 0 {
             writeln!(out, "admission   {}", self.admission)?;
             writeln!(out, "small banks {}", self.small_members)?;
@@ -197,6 +198,12 @@ impl Display for ResourceReport {
             out,
             "  each      {memory_mb:.0} MB peak memory, {network_mb:.1} MB/s network, {disk_mb:.1} MB/s disk"
         )?;
+        if let Some(FrameThreadReport { median, max }) = self.frame_thread_ms_per_round {
+            writeln!(
+                out,
+                "  frames    {median:.1} ms of CPU time a round in the median frame thread, {max:.1} in the busiest"
+            )?;
+        }
         let peak = &self.non_victim_max;
         let network = peak.network_mbit_per_second.map(|rate| format!("{rate:.0} Mbit/s, "));
         writeln!(

@@ -41,8 +41,9 @@ use crate::{
     options::Scenario,
     probe::listen_for_events,
     record::{Record, Resources, RunSetup},
+    stages::{self, StageSummary},
     statistics::Counters,
-    system::{Filter, Firewall, get_time_until, get_unix_us},
+    system::{Filter, Firewall, get_local_unix_us, get_time_until, get_unix_us},
     trends::Sampler,
     workload::{Shard, Workload},
 };
@@ -68,6 +69,7 @@ struct Session<'a> {
     scenario: &'a Scenario,
     deployment: Arc<Deployment>,
     timeline: Timeline,
+    directory: &'a Path,
     workload: Arc<Workload>,
     script: Script,
     clients: Arc<Clients>,
@@ -131,11 +133,13 @@ pub fn run_session(
         &script,
         &probe_path,
         &fsync_table_file,
+        directory,
     )?);
     let session = Session {
         scenario,
         deployment,
         timeline,
+        directory,
         workload,
         script,
         clients,
@@ -189,6 +193,7 @@ impl Session<'_> {
         self.wait_for_other_machines(start_us);
         resources.update_peak_memory(&self.fleet);
         let max_silenced_count = self.fleet.lock().get_max_silenced_count();
+        let stages = self.summarize_stages(&answers, start_us, drained_at_us);
         self.check_payload_loss(&checker, &mut findings)?;
         let crashes = self.fleet.lock().kill_all();
         crashes.into_iter().for_each(|crash| findings.violations.add_message(crash));
@@ -201,6 +206,7 @@ impl Session<'_> {
             setup: self.describe_setup(start_us),
             validators: self.deployment.local,
             load,
+            stages,
             flooding_bank_load: summarize_load(self.flood.excluded_banks),
             deliveries,
             reads,
@@ -411,6 +417,18 @@ impl Session<'_> {
             }
         }
         Ok(findings)
+    }
+
+    fn summarize_stages(
+        &self,
+        answers: &[Answer],
+        start_us: u64,
+        drained_at_us: u64,
+    ) -> StageSummary {
+        thread::sleep(get_time_until(drained_at_us + stages::WRITE_DELAY_US));
+        let local_start_us = start_us + get_local_unix_us() - get_unix_us();
+        let debtors = self.deployment.local.subtract(&self.flood.excluded_banks);
+        StageSummary::new(self.directory, local_start_us, debtors, &self.workload, answers)
     }
 
     /// Keeps the local validator running for the other machines' checks.

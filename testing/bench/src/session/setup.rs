@@ -13,6 +13,7 @@ use crate::{
     fleet::{Fleet, FleetState},
     options::{AttackerKind, Scenario, SilenceMethod},
     probe::ProbeRole,
+    stages::{MAX_SAMPLE_RATE, get_event_file},
     system::Firewall,
     workload::{GeneratedLoad, Shard, Trace, Workload},
 };
@@ -51,6 +52,7 @@ pub fn start_fleet(
     script: &Script,
     probe_path: &Path,
     fsync_table_file: &Path,
+    stage_directory: &Path,
 ) -> Result<Fleet> {
     let attack = &scenario.attack;
     let has_insider =
@@ -59,6 +61,7 @@ pub fn start_fleet(
     let (firewall, method) = prepare_silencing(scenario, deployment, script)?;
     let faulty_disks = script.collect_subjects(&[Action::PowerLoss, Action::FullDisk]);
     let faulty_clocks = script.collect_subjects(&[Action::Skew]);
+    let sample_interval = scenario.load.shape.rate.div_ceil(MAX_SAMPLE_RATE).max(1);
     let build_behavior = |index: ValidatorIndex| {
         let honest_count = deployment.honest.len();
         let (misbehavior, role) = if deployment.honest.contains(index) {
@@ -76,6 +79,10 @@ pub fn start_fleet(
             fsync_table_file: fsync_table_file.into(),
             misbehavior,
             probe: role.map(|role| (probe_path.into(), role)),
+            stages: deployment
+                .honest
+                .contains(index)
+                .then(|| (get_event_file(stage_directory, index), sample_interval)),
             has_faulty_disk: faulty_disks.contains(index),
             has_faulty_clock: faulty_clocks.contains(index),
             has_initial_ids: deployment.has_initial_ids,
