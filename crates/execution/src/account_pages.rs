@@ -117,6 +117,12 @@ impl Store {
         summary: &BlockSummary,
         account: AccountId,
     ) -> Result<Option<Vec<EntryRange>>> {
+        if let Some(block) = self.get_cached_block(summary.header.height) {
+            let own_entries = (0..).zip(&block.entries).filter(|x| x.1.has_party(account));
+            let positions = Vec::from_iter(own_entries.map(|(position, _)| position));
+            let ranges = join_positions(&positions, MAX_RANGE_GAP);
+            return Ok(Some(ranges.map(|range| block.prove_range(range)).collect()));
+        }
         let record = self.history.read_record(summary)?;
         let first_positions = record.account_groups.list_first_positions(&summary.header, account);
         let mut ranges = Vec::new();

@@ -63,7 +63,7 @@ pub struct PayloadCommitment {
 
 impl PayloadCommitment {
     /// Iterates over the bundles of `batch`, which the block at `height` includes.
-    pub(crate) fn iter_bundles(
+    pub fn iter_bundles(
         height: Height,
         batch: &HashedBatch,
     ) -> impl Iterator<Item = (Self, &Bundle)> {

@@ -57,6 +57,9 @@ impl ChunkCaches {
     /// Returns an empty list for a batch that is known to have no chunks here.
     fn get_chunks(&self, address: &BundleAddress) -> Option<BatchChunks> {
         let written_chunks = self.written.lock().get(&address.batch);
+        if address.height == BundleAddress::UNKNOWN_HEIGHT {
+            return Some(written_chunks.unwrap_or_default());
+        }
         written_chunks.or_else(|| self.read.lock().get(&address.batch)).or_else(|| {
             self.absent.lock().get(&self.get_absence_key(address)).map(|()| Arc::default())
         })

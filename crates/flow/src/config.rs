@@ -3,3 +3,115 @@
 // Admission.
 
 // Reads.
+
+/// The success rate of a peer without recent responses. Over a third may be faulty, and an author
+/// can leave half of the others without a chunk.
+pub(crate) const UNKNOWN_SUCCESS_RATE: f64 = 0.5;
+/// The weight of one response in a success rate. A reliable peer still outranks unknown ones after
+/// one failure, because a cut-off is usually brief.
+pub(crate) const RESPONSE_WEIGHT: f64 = 0.25;
+/// Success rates are ranked in this many steps, so that small differences do not move the load.
+pub(crate) const RANK_STEP_COUNT: f64 = 6.0;
+/// The time in which a success rate returns to its prior, so that a failed peer is tried again.
+pub(crate) const RANKING_MEMORY_US: u64 = 60_000_000;
+/// The time for which an invalid response counts. It is finite because a damaged disk sends them too.
+pub(crate) const BAN_US: u64 = 600_000_000;
+/// The factor by which one response moves the estimate of the median latency.
+pub(crate) const LATENCY_STEP: f64 = 1.03;
+/// The hedge delay as a multiple of the median latency, so that an overload causes few hedges.
+pub(crate) const HEDGE_LATENCY_FACTOR: f64 = 2.0;
+/// Bounds the hedge delay that slow peers can cause, and its growth within a fetch.
+pub(crate) const MAX_HEDGE_FACTOR: f64 = 4.0;
+/// The factor by which each hedge delay of a fetch exceeds the last.
+pub(crate) const HEDGE_DELAY_GROWTH: f64 = 1.5;
+/// A fetch awaits one peer for this many overdue ones, so it passes f + k in 10 hedges.
+pub(crate) const OVERDUE_REQUESTS_PER_HEDGE: usize = 2;
+/// Spare requests cover this many standard deviations of the number of timely answers.
+pub(crate) const SPARE_DEVIATIONS: f64 = 2.0;
+/// Bounds the spare requests, because an overload also makes responses late.
+pub(crate) const MIN_SUCCESS_RATE: f64 = 0.5;
+
+/// A member counts as throttled for this long after it has repaid its excess.
+pub(crate) const THROTTLE_MEMORY_US: u64 = 1_000_000;
+/// The CPU time of a request outside its job: wake-ups, system calls and TLS.
+pub const REQUEST_COST_NS: u64 = 40_000;
+/// The charge for reading one record of the log, which bypasses the page cache.
+pub const DISK_READ_COST_NS: u64 = 100_000;
+
+/// A peer's requests for certificates, blocks and batches, on which its execution may wait.
+pub const LEDGER_BUDGET: crate::Budget = create_budget([0.2, 0.025], 1, [4, 250]);
+/// Slices of recent heights: 20 MB/s for one peer, and 10 MB/s for f. A longer delay would hold up
+/// the connection's later requests, and the reader has other holders.
+pub const SLICE_BUDGET: crate::Budget = create_budget([0.2, 0.1], 10, [10, 20]);
+/// Reads of the log: 20 MB/s or 2,000 records a second for one peer, and 3 MB/s or 300 for f.
+pub const DISK_BUDGET: crate::Budget = create_budget([0.2, 0.03], 10, [10, 20]);
+/// Snapshots, backfills and old chunks: 80 MB/s for one peer, and 8 MB/s for f.
+pub const DOWNLOAD_BUDGET: crate::Budget = create_budget([0.25, 0.025], 3, [4, 100]);
+/// The reads of the bank that runs the validator, whose bytes cross no link between banks.
+pub const OWN_READ_BUDGET: crate::Budget = create_budget([0.5, 0.5], 3, [20, 1000]);
+/// A member's first read of its recent entries and payloads: 40 MB/s for all members together.
+pub const LIVE_READ_BUDGET: crate::Budget = create_budget([0.4, 0.4], 10, [20, 150]);
+/// A member's other reads: 6 MB/s for one member, and 1.5 MB/s for four or more together.
+pub const OTHER_READ_BUDGET: crate::Budget = create_budget([0.2, 0.05], 32, [20, 150]);
+/// The receipts of repeated ids. They wait, because a refusal would make the client submit again.
+pub const RETRY_BUDGET: crate::Budget =
+    crate::Budget { max_delay_us: u64::MAX, ..OTHER_READ_BUDGET };
+
+const fn create_budget(
+    [single_share, flood_share]: [f64; 2],
+    byte_cost_ns: u64,
+    [burst_ms, max_delay_ms]: [u64; 2],
+) -> crate::Budget {
+    let (burst_us, max_delay_us) = (1000 * burst_ms, 1000 * max_delay_ms);
+    crate::Budget { single_share, flood_share, byte_cost_ns, burst_us, max_delay_us }
+}
+
+/// Writes to all holders together. A write costs each side three packets, however many requests it
+/// carries. The burst lets two reads ask every honest holder of 120.
+pub const HOLDER_WRITE_RATE: crate::Rate = crate::Rate { per_second: 500, burst: 180 };
+/// The bytes of whole chunks that reads may fetch after a mismatch.
+pub const RECONSTRUCTION_RATE: crate::Rate =
+    crate::Rate { per_second: 8_000_000, burst: 4_000_000 };
+/// Connections that overtake a stalled one. Handshakes would slow a peer that is short of CPU time.
+pub const SPARE_CONNECTION_RATE: crate::Rate = crate::Rate { per_second: 4, burst: 8 };
+
+/// The number of validators at which a current stream awaits its next page. Under attack a quarter
+/// of the honest ones are cut off or catching up, so two would both be late too often.
+pub const PAGE_SOURCE_COUNT: usize = 3;
+/// The members form this many groups, each with its own order of read replicas. A replica's
+/// concurrent reads share their packets, so fewer groups cost the holders less.
+pub const REPLICA_GROUP_COUNT: u16 = 6;
+/// The number of read replicas that announce to a client. One may be cut off or lack the batch.
+pub const ANNOUNCER_COUNT: usize = 2;
+/// The time for which a subscription to announcements holds. A client renews it twice as often.
+pub const ANNOUNCEMENT_LEASE_US: u64 = 1_000_000;
+/// A client subscribes to announcements for this long after a payload was not pushed, so a healthy
+/// network does not pay for them.
+pub const MISSED_PUSH_MEMORY_US: u64 = 10_000_000;
+
+/// The times of reads, which follow the network's timing.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadTiming {
+    /// The least hedge delay for slices of recent batches, which holders have in memory.
+    pub slice_hedge_us: u64,
+    /// The same for a request that may need a handshake and a disk read.
+    pub query_hedge_us: u64,
+    /// The same for payloads, which take a round trip to the replica, its wait for a request batch,
+    /// and two round trips to holders.
+    pub payload_hedge_us: u64,
+    /// The least time between a replica's announcements, each of which causes a request batch.
+    pub announcement_interval_us: u64,
+}
+
+impl ReadTiming {
+    /// Derives the times from `timing`.
+    pub fn new(timing: pelham_types::Timing) -> Self {
+        let round_trip_us = 1000 * timing.round_trip_ms;
+        Self {
+            slice_hedge_us: 40_000 + 2 * round_trip_us,
+            query_hedge_us: 150_000 + 4 * round_trip_us,
+            payload_hedge_us: 100_000 + 4 * round_trip_us,
+            announcement_interval_us: 1000 * timing.get_round_ms() + round_trip_us,
+        }
+    }
+}

@@ -6,6 +6,12 @@
 #![forbid(unsafe_code)]
 
 pub mod config;
+mod hedged_fetch;
+mod peer_ranking;
+mod shared_budget;
 mod token_bucket;
 
+pub use hedged_fetch::{HedgedFetch, Redundancy};
+pub use peer_ranking::{PeerRanking, Verdict};
+pub use shared_budget::{Budget, SharedBudget};
 pub use token_bucket::{Rate, TokenBucket};

@@ -10,7 +10,7 @@
 //! | `state` | without I/O: admission, each debtor's rate, the waiting requests and their receipts |
 //! | `submission` | runs `Submit` and `Await` within each member's share of time |
 //! | `outcomes` | the tasks that answer certified blocks and repeated ids |
-//! | `pushes` | sends the payloads of queued bundles to their creditors |
+//! | `pushes` | pushes and announces payloads to their creditors |
 //! | `reads` | look-ups, headers, balances, entries and payloads |
 //! | `read_budget` | each member's share of the CPU time and bandwidth for reads |
 //! | `quota` | each member's share of memory and CPU time |
@@ -27,16 +27,22 @@ mod session;
 mod state;
 mod submission;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use pelham_execution::{Store, StoreError};
-use pelham_sync::SyncService;
+use pelham_flow::config::{RETRY_BUDGET, ReadTiming};
+use pelham_sync::{SyncService, Throttle};
 use pelham_types::{
     AccountId, BatchId, CertifiedConfiguration, Configuration, Digest, EncodedBundle, HeaderProof,
-    Height, Network, ValidatorIndex, client_protocol::Refusal,
+    Height, Network, ValidatorIndex,
+    client_protocol::{Refusal, ServerMessage},
 };
-use tokio::{sync::watch, time::Instant};
+use tokio::{sync::watch, task::JoinSet, time::Instant};
 
 pub use self::{
     metrics::{GatewayMetrics, LatencyHistogram},
@@ -62,6 +68,9 @@ pub trait BundleSink: Send + Sync {
     fn is_ready(&self) -> bool;
 }
 
+/// Returns the delay of a message to a client, or `None` to drop it. For fault tests.
+pub type MessageFilter = Arc<dyn Fn(&ServerMessage) -> Option<Duration> + Send + Sync>;
+
 /// Serves [`client_protocol`](pelham_types::client_protocol).
 pub struct Gateway {
     network: Arc<Network>,
@@ -78,7 +87,10 @@ pub struct Gateway {
     /// By [`quota::get_quota_id`].
     quotas: Mutex<BTreeMap<AccountId, Arc<MemberQuota>>>,
     read_budgets: ReadBudgets,
+    retry_throttle: Arc<Throttle>,
     pusher: Arc<PayloadPusher>,
+    _pusher_tasks: JoinSet<()>,
+    message_filter: OnceLock<MessageFilter>,
     metrics: Mutex<GatewayMetrics>,
     /// The origin of the gateway's clock.
     started_at: Instant,
@@ -104,7 +116,14 @@ impl Gateway {
         let state = Arc::new(GatewayState::new(&network, own_index, store.clone(), sink.clone()));
         // The state holds the store, so a strong reference would be a cycle.
         let (listener_state, started_at) = (Arc::downgrade(&state), Instant::now());
+        let (pusher, mut pusher_tasks) = (Arc::new(PayloadPusher::default()), JoinSet::new());
+        let (listener_pusher, timing) = (pusher.clone(), ReadTiming::new(network.genesis.timing));
+        pusher_tasks.spawn(pusher.clone().run_pushes());
+        pusher_tasks.spawn(pusher.clone().run_announcements(store.clone(), timing));
         store.set_batch_listener(Box::new(move |batch| {
+            if batch.id.name.author == own_index {
+                listener_pusher.record_seal();
+            }
             if let Some(state) = listener_state.upgrade() {
                 state.record_stored_batch(started_at.elapsed().as_millis() as u64, batch);
             }
@@ -115,7 +134,10 @@ impl Gateway {
             configuration: watch::Sender::new(store.get_configuration()),
             subscribed_configuration: Mutex::default(),
             read_budgets: ReadBudgets::new(network.genesis_bounds, own_index),
-            pusher: PayloadPusher::new(network.genesis.timing),
+            retry_throttle: Throttle::new(network.genesis_bounds, RETRY_BUDGET),
+            pusher,
+            _pusher_tasks: pusher_tasks,
+            message_filter: OnceLock::new(),
             network,
             store,
             sync,
@@ -134,6 +156,7 @@ impl Gateway {
     /// Reports to the clients that await their bundles that the batches `ids` have q READYs.
     pub fn record_proposable_batches(&self, ids: &[BatchId]) {
         self.state.record_proposable_batches(ids);
+        self.pusher.record_available_batches(ids);
     }
 
     /// See [`GatewayState::forget_batches`].
@@ -141,9 +164,9 @@ impl Gateway {
         self.state.forget_batches();
     }
 
-    /// Makes the gateway accept subscriptions to payloads and push nothing. For fault tests.
-    pub fn disable_pushes(&self) {
-        self.pusher.disable_pushes();
+    /// Applies `filter` to the connections that are opened from now on. Later calls have no effect.
+    pub fn set_message_filter(&self, filter: MessageFilter) {
+        self.message_filter.get_or_init(|| filter);
     }
 
     /// Returns a receiver of the ledger's configuration, which changes with the certified height.

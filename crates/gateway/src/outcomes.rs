@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use pelham_flow::config::RETRY_BUDGET;
 use pelham_types::{
     Height, MemberSet,
     client_protocol::{BlockEntries, HEADER_INTERVAL_MS, Refusal, ServerMessage},
@@ -58,7 +59,6 @@ impl Gateway {
         if is_awaited && let Ok(report) = self.run_blocking(answer).await.0 {
             for latency_ms in report.latencies_ms {
                 self.metrics.lock().latency.record_sample(Duration::from_millis(latency_ms));
-                self.pusher.record_latency(Duration::from_millis(latency_ms));
             }
             for (waiter, carriers) in report.repeats {
                 tokio::spawn(Arc::clone(self).answer_from_index(waiter, None, carriers));
@@ -132,15 +132,21 @@ impl Gateway {
             Some(found) => found,
             None => {
                 let _slot = quota.active_repeats.acquire().await;
-                self.run_repeat_job(quota, move |gateway| gateway.state.find_entries(member, &ids))
-                    .await?
+                self.run_retry_job(requester, move |gateway| {
+                    Ok((gateway.state.find_entries(member, &ids)?, 0))
+                })
+                .await?
             }
         };
         while !found.is_empty() && requester.is_connected() {
             let mut slot = Arc::clone(&quota.active_repeats).acquire_owned().await.ok();
             let blocks;
-            (blocks, found) =
-                self.run_repeat_job(quota, |gateway| gateway.prove_blocks(found)).await?;
+            let prove_blocks = |gateway: &Self| {
+                let (blocks, found) = gateway.prove_blocks(found)?;
+                let size_bytes = borsh::object_length(&blocks).unwrap_or(0);
+                Ok(((blocks, found), size_bytes))
+            };
+            (blocks, found) = self.run_retry_job(requester, prove_blocks).await?;
             for (later_count, entries) in (0..blocks.len()).rev().zip(blocks) {
                 let message = ServerMessage::Outcomes { entries: entries.into(), carriers };
                 requester.send_with_permit(&message, slot.take_if(|_| later_count == 0));
@@ -150,6 +156,22 @@ impl Gateway {
             requester.send_message(&ServerMessage::PartlyExecuted);
         }
         Ok(())
+    }
+
+    /// Runs `job`, which also returns the bytes of its reply, within the member's budget for retries.
+    /// The permit is not held meanwhile, because the job may wait for the archive.
+    async fn run_retry_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        requester: &Requester,
+        job: impl FnOnce(&Self) -> Result<(T, usize), Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let member = requester.get_quota_id().0;
+        drop(self.retry_throttle.admit_request(member).await);
+        let (result, cost) = self.run_blocking(job).await;
+        let size_bytes = result.as_ref().map_or(0, |(_, size_bytes)| *size_bytes);
+        let cost_ns = cost.as_nanos() as u64 + RETRY_BUDGET.byte_cost_ns * size_bytes as u64;
+        self.retry_throttle.charge_member(member, cost_ns);
+        result.map(|(value, _)| value)
     }
 
     /// Proves blocks of `found` for a limited time, and returns them with the rest. Blocks.

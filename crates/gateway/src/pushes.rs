@@ -1,14 +1,28 @@
-//! Pushes the payloads of queued bundles to their creditors, ahead of the certificate.
+//! Gets payloads to their creditors ahead of the certificate.
 //!
-//! A push only saves the creditor a read from slices, so any push may be dropped. Payloads
-//! accumulate for less than the fastest settlement, and then leave in one message for each creditor.
+//! A gateway *pushes* the payloads of its queued bundles when it seals a batch. Another gateway may
+//! be silenced or Byzantine, so a read replica also *announces* a creditor's instructions in every
+//! available batch, and reads from slices those whose payloads the creditor lacks.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use pelham_types::{AccountId, Bundle, Instruction, Timing, client_protocol::ServerMessage};
-use tokio::time::sleep;
+use pelham_execution::Store;
+use pelham_flow::config::{ANNOUNCEMENT_LEASE_US, ReadTiming};
+use pelham_sync::PayloadLocation;
+use pelham_types::{
+    AccountId, BatchId, Bundle, HashedBatch, Instruction,
+    client_protocol::{ServerMessage, split_payload_requests},
+};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
 
 use crate::{Recipient, session::Requester};
 
@@ -16,109 +30,198 @@ use crate::{Recipient, session::Requester};
 const MAX_SUBSCRIPTIONS_PER_MEMBER: usize = 4;
 /// A creditor's payloads leave at once when they reach this size.
 const MAX_PENDING_BYTES: usize = 1 << 20;
-/// While settlement is slow, payloads accumulate for a quarter of its latency, up to this time.
-const MAX_FLUSH_DELAY: Duration = Duration::from_millis(400);
+/// The number of announcements whose payloads a subscriber can still request.
+const MAX_OPEN_ANNOUNCEMENTS: usize = 32;
+const ANNOUNCEMENT_LEASE: Duration = Duration::from_micros(ANNOUNCEMENT_LEASE_US);
 
+#[derive(Default)]
 pub(crate) struct PayloadPusher {
-    min_flush_delay: Duration,
-    state: Mutex<PusherState>,
+    creditors: Mutex<HashMap<AccountId, Creditor>>,
+    seal_signal: Notify,
+    /// Separate from `creditors`, because the thread that handles frames takes it.
+    available: Mutex<AvailableBatches>,
+    availability_signal: Notify,
 }
 
 #[derive(Default)]
-struct PusherState {
-    creditors: HashMap<AccountId, Creditor>,
-    /// A moving average of the time from queuing to certification.
-    latency: Duration,
-    is_flush_scheduled: bool,
-    is_disabled: bool,
+struct AvailableBatches {
+    /// The end of the last lease.
+    leased_until: Option<Instant>,
+    /// The batches to announce once they are stored, each with the time at which that is given up.
+    ids: Vec<(BatchId, Instant)>,
 }
 
 #[derive(Default)]
 struct Creditor {
     /// Oldest first.
-    subscribers: Vec<Requester>,
+    subscribers: Vec<Subscriber>,
     payloads: Vec<(Instruction, Bytes)>,
     pending_bytes: usize,
 }
 
-impl PayloadPusher {
-    pub fn new(timing: Timing) -> Arc<Self> {
-        // A transfer takes three rounds, and a round takes at least a round trip.
-        let min_flush_delay =
-            Duration::from_millis(2 * timing.get_round_ms() + timing.round_trip_ms);
-        Arc::new(Self { min_flush_delay, state: Mutex::default() })
-    }
+struct Subscriber {
+    requester: Requester,
+    leased_until: Option<Instant>,
+    announcement_count: u64,
+    announcements: VecDeque<(u64, Vec<PayloadLocation>)>,
+}
 
-    /// Pushes the payloads for `subscriber`'s member to it, until its connection closes.
-    pub fn add_subscriber(&self, subscriber: Requester) {
-        let mut state = self.state.lock();
-        if state.is_disabled {
-            return;
-        }
-        let Creditor { subscribers, .. } =
-            state.creditors.entry(subscriber.get_member()).or_default();
-        subscribers.retain(|other| other.is_connected() && !other.has_same_connection(&subscriber));
+impl PayloadPusher {
+    /// Pushes the payloads for `requester`'s member to it, until its connection closes.
+    pub fn add_subscriber(&self, requester: Requester) {
+        let mut creditors = self.creditors.lock();
+        let subscribers = &mut creditors.entry(requester.get_member()).or_default().subscribers;
+        subscribers.retain(|Subscriber { requester: other, .. }| {
+            other.is_connected() && !other.has_same_connection(&requester)
+        });
         if subscribers.len() == MAX_SUBSCRIPTIONS_PER_MEMBER {
             subscribers.remove(0);
         }
-        subscribers.push(subscriber);
+        let (leased_until, announcement_count, announcements) = Default::default();
+        subscribers.push(Subscriber { requester, leased_until, announcement_count, announcements });
     }
 
-    pub fn record_latency(&self, latency: Duration) {
-        let mut state = self.state.lock();
-        state.latency = (3 * state.latency + latency) / 4;
+    /// Starts or extends the announcements to `requester`'s connection, if that has subscribed.
+    pub fn renew_lease(&self, requester: &Requester) -> Option<()> {
+        let leased_until = Some(Instant::now() + ANNOUNCEMENT_LEASE);
+        self.available.lock().leased_until = leased_until;
+        find_subscriber(&mut self.creditors.lock(), requester)?.leased_until = leased_until;
+        Some(())
     }
 
-    pub fn disable_pushes(&self) {
-        *self.state.lock() = PusherState { is_disabled: true, ..PusherState::default() };
+    /// Returns the payloads at the ascending `indexes` of an announcement, which serves one request.
+    pub fn take_announced(
+        &self,
+        requester: &Requester,
+        sequence: u64,
+        indexes: &[u16],
+    ) -> Option<Vec<PayloadLocation>> {
+        indexes.is_sorted_by(|first, second| first < second).then_some(())?;
+        let mut creditors = self.creditors.lock();
+        let open = &mut find_subscriber(&mut creditors, requester)?.announcements;
+        let (_, locations) = open.remove(open.iter().position(|x| x.0 == sequence)?)?;
+        indexes.iter().map(|&index| locations.get(usize::from(index)).cloned()).collect()
     }
 
-    /// Schedules the pushes of `bundle`, which has been verified against `payloads`.
-    pub fn push_bundle(self: &Arc<Self>, bundle: &Bundle, payloads: &Bytes) {
-        let PusherState { creditors, is_flush_scheduled, .. } = &mut *self.state.lock();
+    /// Queues the pushes of `bundle`, which has been verified against `payloads`.
+    pub fn push_bundle(&self, bundle: &Bundle, payloads: &Bytes) {
+        let mut creditors = self.creditors.lock();
         for (instruction, range) in bundle.instructions.iter().zip(bundle.iter_payload_ranges()) {
             if !range.is_empty()
                 && let Some(creditor) = creditors.get_mut(&instruction.creditor)
             {
-                creditor.add_payload(*instruction, payloads.slice(range));
-                if !std::mem::replace(is_flush_scheduled, true) {
-                    tokio::spawn(Arc::clone(self).flush_after_delay());
+                creditor.pending_bytes += size_of::<Instruction>() + range.len();
+                creditor.payloads.push((*instruction, payloads.slice(range)));
+                if creditor.pending_bytes >= MAX_PENDING_BYTES {
+                    creditor.flush_payloads();
                 }
             }
         }
     }
 
-    async fn flush_after_delay(self: Arc<Self>) {
-        let delay = (self.state.lock().latency / 4).min(MAX_FLUSH_DELAY);
-        sleep(delay.max(self.min_flush_delay)).await;
-        let mut state = self.state.lock();
-        state.is_flush_scheduled = false;
-        state.creditors.retain(|_, creditor| {
-            creditor.flush_payloads();
-            !creditor.subscribers.is_empty()
-        });
+    /// Records that this validator has sealed a batch.
+    pub fn record_seal(&self) {
+        self.seal_signal.notify_one();
+    }
+
+    pub fn record_available_batches(&self, ids: &[BatchId]) {
+        let (mut available, now) = (self.available.lock(), Instant::now());
+        if !ids.is_empty() && available.leased_until > Some(now) {
+            available.ids.extend(ids.iter().map(|&id| (id, now + ANNOUNCEMENT_LEASE)));
+            self.availability_signal.notify_one();
+        }
+    }
+
+    /// Sends each creditor one message for each seal.
+    pub async fn run_pushes(self: Arc<Self>) {
+        loop {
+            self.seal_signal.notified().await;
+            self.creditors.lock().retain(|_, creditor| {
+                creditor.flush_payloads();
+                !creditor.subscribers.is_empty()
+            });
+        }
+    }
+
+    /// Announces to all subscribers at once, so that their requests share one request batch.
+    pub async fn run_announcements(self: Arc<Self>, store: Arc<Store>, timing: ReadTiming) {
+        loop {
+            while self.available.lock().ids.is_empty() {
+                self.availability_signal.notified().await;
+            }
+            let (ids, deadlines): (Vec<_>, Vec<_>) = self.available.lock().ids.drain(..).unzip();
+            let mut batches = Vec::new();
+            for ((batch, id), deadline) in
+                store.get_batches(&ids).into_iter().zip(ids).zip(deadlines)
+            {
+                match batch {
+                    Some(batch) => batches.extend(batch.cached),
+                    None if Instant::now() < deadline => {
+                        self.available.lock().ids.push((id, deadline))
+                    }
+                    None => {}
+                }
+            }
+            self.announce_batches(&batches);
+            sleep(Duration::from_micros(timing.announcement_interval_us)).await;
+        }
+    }
+
+    fn announce_batches(&self, batches: &[Arc<HashedBatch>]) {
+        let now = Some(Instant::now());
+        let has_lease = |x: &Creditor| x.subscribers.iter().any(|x| x.leased_until > now);
+        let mut locations: HashMap<_, _> = (self.creditors.lock().iter())
+            .filter_map(|(&member, creditor)| has_lease(creditor).then_some((member, Vec::new())))
+            .collect();
+        for location in batches.iter().flat_map(|batch| PayloadLocation::iter_in_batch(batch)) {
+            if let Some(locations) = locations.get_mut(&location.instruction.creditor) {
+                locations.push(location);
+            }
+        }
+        for (member, creditor) in self.creditors.lock().iter_mut() {
+            let Some(locations) = locations.get(member) else { continue };
+            for part in split_payload_requests(locations, |location| &location.instruction) {
+                let subscribers = creditor.subscribers.iter_mut().filter(|x| x.leased_until > now);
+                subscribers.for_each(|subscriber| subscriber.announce_payloads(part));
+            }
+        }
     }
 }
 
+fn find_subscriber<'a>(
+    creditors: &'a mut HashMap<AccountId, Creditor>,
+    requester: &Requester,
+) -> Option<&'a mut Subscriber> {
+    let subscribers = &mut creditors.get_mut(&requester.get_member())?.subscribers;
+    subscribers.iter_mut().find(|subscriber| subscriber.requester.has_same_connection(requester))
+}
+
 impl Creditor {
-    fn add_payload(&mut self, instruction: Instruction, payload: Bytes) {
-        self.pending_bytes += size_of::<Instruction>() + payload.len();
-        self.payloads.push((instruction, payload));
-        if self.pending_bytes >= MAX_PENDING_BYTES {
-            self.flush_payloads();
+    fn flush_payloads(&mut self) {
+        self.subscribers.retain(|subscriber| subscriber.requester.is_connected());
+        if std::mem::take(&mut self.pending_bytes) > 0 {
+            let message = ServerMessage::PushedPayloads(std::mem::take(&mut self.payloads));
+            self.subscribers.iter().rev().for_each(|x| x.send_optional_message(&message));
         }
     }
+}
 
-    fn flush_payloads(&mut self) {
-        self.subscribers.retain(Requester::is_connected);
-        if std::mem::take(&mut self.pending_bytes) == 0 {
-            return;
+impl Subscriber {
+    fn announce_payloads(&mut self, locations: &[PayloadLocation]) {
+        if self.announcements.len() == MAX_OPEN_ANNOUNCEMENTS {
+            self.announcements.pop_front();
         }
-        let message = ServerMessage::PushedPayloads(std::mem::take(&mut self.payloads));
-        for subscriber in self.subscribers.iter().rev() {
-            if subscriber.session.quota.has_spare_outgoing_bytes() {
-                subscriber.send_message(&message);
-            }
+        self.announcement_count += 1;
+        let sequence = self.announcement_count;
+        self.announcements.push_back((sequence, locations.to_vec()));
+        let instructions = locations.iter().map(|location| location.instruction).collect();
+        self.send_optional_message(&ServerMessage::Announcement { sequence, instructions });
+    }
+
+    /// The creditor can read everything after the certificate, so any such message may be dropped.
+    fn send_optional_message(&self, message: &ServerMessage) {
+        if self.requester.session.quota.has_spare_outgoing_bytes() {
+            self.requester.send_message(message);
         }
     }
 }

@@ -37,7 +37,6 @@ pub(crate) struct MemberQuota {
     pub active_reads: Arc<Semaphore>,
     /// Held by a job for the receipts of repeated ids until they are written.
     pub active_repeats: Arc<Semaphore>,
-    pub read_pacer: Arc<Pacer>,
     /// Charged for every `Submit` and `Await` that does not add a bundle to the sink.
     pub submission_pacer: Pacer,
 }
@@ -68,7 +67,6 @@ impl MemberQuota {
             queued_reads: Arc::new(Semaphore::new(MAX_QUEUED_READS)),
             active_reads: Arc::new(Semaphore::new(MAX_ACTIVE_READS)),
             active_repeats: Arc::new(Semaphore::new(MAX_ACTIVE_REPEATS)),
-            read_pacer: Arc::new(Pacer::new(20)),
             submission_pacer: Pacer::new(10),
         }
     }

@@ -1,6 +1,6 @@
 //! Answers reads from certified heights.
 //!
-//! A read waits for its height, then for one of its member's slots, then for its turn in a
+//! A read waits for its height, then for one of its member's slots, then for its share of a
 //! [budget](crate::read_budget). It holds the slot until the response is written, which bounds the
 //! memory of a client that does not read.
 
@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use pelham_sync::{PayloadLocation, Turn};
+use pelham_sync::{PayloadLocation, Permit};
 use pelham_types::{
     AccountId, Height,
     client_protocol::{
@@ -44,38 +44,55 @@ impl Gateway {
             drop(timeout(HEIGHT_WAIT, heights.wait_for(|&height| height >= required_height)).await);
         }
         let slot = Arc::clone(&quota.active_reads).acquire_owned().await;
-        let response = self.run_read(&requester.session, request).await;
+        let response = self.run_read(&requester, request).await;
         requester.send_with_permit(&response.unwrap_or_else(ServerMessage::Refused), slot.ok());
     }
 
     async fn run_read(
         self: &Arc<Self>,
-        &Session { member, quota_id, .. }: &Session,
+        requester: &Requester,
         request: ClientRequest,
     ) -> Result<ServerMessage, Refusal> {
+        let Session { member, quota_id, .. } = *requester.session;
         let certified_height = self.store.get_certified_height();
-        let turn = self.read_budgets.admit_read(quota_id, &request, certified_height).await?;
+        let mut permit = self.read_budgets.admit_read(quota_id, &request, certified_height).await?;
         self.state.check_ready()?;
         let gateway = Arc::clone(self);
-        if let ClientRequest::Payloads { cursors } = request {
-            let locate = move |turn: &mut Turn| gateway.locate_payloads(member, &cursors, turn);
-            let payloads = self.sync.read_payloads(&turn.run_job(locate).await?).await;
-            return payloads.map(ServerMessage::Payloads).map_err(|_| Refusal::PayloadUnavailable);
-        }
-        turn.run_job(move |turn| {
-            let page_start = match request {
-                ClientRequest::Entries { from, .. }
-                | ClientRequest::AccountEntries { from, .. } => Some(from),
-                _ => None,
-            };
-            let response = gateway.execute_read(member, request)?;
-            if let Some((start, end)) = page_start.zip(get_page_end(&response)) {
-                gateway.read_budgets.record_page(member, start, end);
+        let locations = match request {
+            ClientRequest::SubscribeAnnouncements => {
+                self.pusher.renew_lease(requester).ok_or(Refusal::NotReady)?;
+                return Ok(ServerMessage::Announcement { sequence: 0, instructions: Vec::new() });
             }
-            turn.charge_bytes(borsh::object_length(&response).unwrap_or(0));
-            Ok(response)
-        })
-        .await
+            ClientRequest::AnnouncedPayloads { sequence, indexes } => {
+                let locations = self.pusher.take_announced(requester, sequence, &indexes);
+                // Such a request is not live, so it must not be as cheap as one.
+                let locations = locations.ok_or_else(|| {
+                    permit.charge_bytes(MAX_PAGE_PAYLOAD_BYTES);
+                    Refusal::PayloadUnavailable
+                })?;
+                permit.charge_bytes(count_payload_bytes(&locations));
+                drop(permit);
+                locations
+            }
+            ClientRequest::Payloads { cursors } => {
+                permit
+                    .run_job(move |permit| gateway.locate_payloads(member, &cursors, permit))
+                    .await?
+            }
+            request => {
+                let job = permit.run_job(move |permit| {
+                    let response = gateway.execute_read(member, request)?;
+                    if let Some(end) = response.get_page_end() {
+                        gateway.read_budgets.record_page(quota_id, end);
+                    }
+                    permit.charge_bytes(borsh::object_length(&response).unwrap_or(0));
+                    Ok(response)
+                });
+                return job.await;
+            }
+        };
+        let payloads = self.sync.read_payloads(&locations).await;
+        payloads.map(ServerMessage::Payloads).map_err(|_| Refusal::PayloadUnavailable)
     }
 
     /// Blocks.
@@ -120,7 +137,7 @@ impl Gateway {
                 ServerMessage::Entries(self.read_page(from, last_height)?)
             }
             ClientRequest::AccountEntries { from, .. } => self.read_account_page(member, from)?,
-            _ => return Err(Refusal::Invalid("the connection is already subscribed".into())),
+            _ => return Err(Refusal::Invalid("the request is not a read".into())),
         })
     }
 
@@ -163,12 +180,12 @@ impl Gateway {
     }
 
     /// Checks the limits of a request for payloads and that they are `member`'s, and charges their
-    /// bytes to `turn`. Blocks.
+    /// bytes to `permit`. Blocks.
     fn locate_payloads(
         &self,
         member: AccountId,
         cursors: &[Cursor],
-        turn: &mut Turn,
+        permit: &mut Permit,
     ) -> Result<Vec<PayloadLocation>, Refusal> {
         let refuse_size = || {
             Refusal::Invalid(format!(
@@ -179,44 +196,32 @@ impl Gateway {
         if cursors.len() > MAX_PAGE_PAYLOADS {
             return Err(refuse_size());
         }
-        let (mut locations, mut total_bytes) = (Vec::with_capacity(cursors.len()), 0);
+        let mut locations = Vec::with_capacity(cursors.len());
         let configuration = self.store.get_configuration();
         for group in cursors.chunk_by(|first, second| first.height == second.height) {
             let block = self.state.require_certified(self.store.get_block(group[0].height))?;
             for Cursor { height, position } in group {
-                let entry = (block.entries.get(*position as usize))
+                (block.entries.get(*position as usize))
                     .filter(|entry| configuration.may_read_payload(member, entry))
                     .ok_or_else(|| {
                         Refusal::Invalid(format!(
                             "member {member} has no transfer at height {height}, position {position}"
                         ))
                     })?;
-                total_bytes += entry.instruction.payload_length as usize;
                 locations.extend(PayloadLocation::new(&block, *position));
             }
         }
+        let total_bytes = count_payload_bytes(&locations);
         if total_bytes > MAX_PAGE_PAYLOAD_BYTES {
             return Err(refuse_size());
         }
-        turn.charge_bytes(total_bytes);
+        permit.charge_bytes(total_bytes);
         Ok(locations)
     }
 }
 
-/// Returns the cursor after the entries of `response`, if it is a page.
-fn get_page_end(response: &ServerMessage) -> Option<Cursor> {
-    let (header, last_range) = match response {
-        ServerMessage::Entries(blocks) => {
-            blocks.last().map(|x| (x.proof.header, x.ranges.last()))?
-        }
-        ServerMessage::AccountEntries(page) => (page.end.proof.header, None),
-        _ => return None,
-    };
-    let position = last_range.map(|range| range.first_position + range.entries.len() as u32);
-    Some(match position.filter(|&position| position < header.entry_count) {
-        Some(position) => Cursor { height: header.height, position },
-        None => Cursor { height: header.height + 1, position: 0 },
-    })
+fn count_payload_bytes(locations: &[PayloadLocation]) -> usize {
+    locations.iter().map(|location| location.instruction.payload_length as usize).sum()
 }
 
 /// Returns the height that must be certified before `request` can be answered.
@@ -232,10 +237,6 @@ fn get_required_height(request: &ClientRequest) -> Height {
         ClientRequest::Payloads { cursors } => {
             cursors.iter().map(|cursor| cursor.height).max().unwrap_or(0)
         }
-        ClientRequest::Subscribe
-        | ClientRequest::SubscribeWithHeaders { .. }
-        | ClientRequest::SubscribePayloads
-        | ClientRequest::Submit { .. }
-        | ClientRequest::Await { .. } => 0,
+        _ => 0,
     }
 }

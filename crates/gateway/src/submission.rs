@@ -103,18 +103,6 @@ impl Gateway {
         self.finish_request(&requester, result);
     }
 
-    /// Runs a `job` that reads old entries, within the share of `quota`'s member.
-    pub(crate) async fn run_repeat_job<T: Send + 'static>(
-        self: &Arc<Self>,
-        quota: &MemberQuota,
-        job: impl FnOnce(&Self) -> Result<T, Refusal> + Send + 'static,
-    ) -> Result<T, Refusal> {
-        quota.read_pacer.wait_for_turn().await;
-        let (result, cost) = self.run_blocking(job).await;
-        self.charge_shared(&quota.read_pacer, |quota| &quota.read_pacer, cost);
-        result
-    }
-
     /// Charges `cost` to `pacer`. While many members have exhausted their pacers of that kind,
     /// each of them is charged more, so that together they get `MAX_FULL_SHARES` shares, and in a
     /// flood less: a quarter of a share for 33 members.

@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use pelham_execution::Store;
-use pelham_gateway::BundleSink;
+use pelham_gateway::{BundleSink, MessageFilter};
 use pelham_mesh::PacketFilter;
 use pelham_storage::{FileSystem, StorageError};
 use pelham_sync::ResponseFilter;
@@ -25,8 +25,8 @@ pub struct Hooks {
     pub wrap_bundle_sink: Option<Box<WrapBundleSink>>,
     /// Alters or drops the responses to peers' peer requests.
     pub response_filter: Option<ResponseFilter>,
-    /// Whether the gateway pushes no payloads to creditors.
-    pub is_push_disabled: bool,
+    /// Delays or drops the gateway's messages to clients.
+    pub message_filter: Option<MessageFilter>,
     /// Alters the plaintext of the mesh's outgoing packets.
     pub packet_filter: Option<PacketFilter>,
     /// Added to the Unix time that the core sees.

@@ -1,20 +1,18 @@
 //! Asks holders until each of some bundles has enough *pieces*: slices, or whole chunks.
 //!
-//! One request to a holder names every bundle that still lacks pieces. A few more holders are asked
-//! than needed. One that fails is replaced at once, and a silent one after the hedge delay. An author
-//! can leave half of the honest validators without a chunk, so their number also follows the denials.
-
-use std::{collections::VecDeque, time::Duration};
+//! One request to a holder names every bundle that still lacks pieces. A [`HedgedFetch`] chooses
+//! the holders.
 
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use pelham_flow::{HedgedFetch, Redundancy, Verdict};
 use pelham_types::{
     MemberSet, ValidatorIndex,
     peer_protocol::{PeerRequest, PeerResponse},
 };
-use tokio::time::{Instant, sleep_until};
 
 use crate::{
+    clock::{get_time_us, wait_until},
     dialer::get_request_timeout,
     holders::{Holders, Priority},
 };
@@ -23,12 +21,9 @@ use crate::{
 /// rate-limiting or behind.
 const MAX_FAILURES_PER_HOLDER: u8 = 5;
 /// Pieces are collected for at most this many request timeouts.
-const COLLECTION_TIMEOUT_FACTOR: u32 = 3;
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+const COLLECTION_TIMEOUT_FACTOR: u64 = 3;
 /// A holder that denies having a piece is not asked for it again within this time.
-const DENIAL_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The estimate of a bundle's denial rate starts from this many answers at the recent rate.
-const PRIOR_ANSWER_COUNT: f64 = 12.0;
+const DENIAL_LIFETIME_US: u64 = 1_000_000;
 
 /// What one bundle has received.
 #[derive(Clone, Debug, Default)]
@@ -71,36 +66,16 @@ pub trait PieceQuery {
     ) -> Vec<Piece>;
 }
 
-#[derive(Clone, Copy)]
-struct Candidate {
-    holder: ValidatorIndex,
-    failure_count: u8,
-}
-
-impl Candidate {
-    /// Returns `None` if the holder must not be asked again.
-    fn add_failure(self) -> Option<Self> {
-        let failure_count = self.failure_count + 1;
-        (failure_count < MAX_FAILURES_PER_HOLDER).then_some(Self { failure_count, ..self })
-    }
-}
-
 pub struct Collector<'a, Query> {
     holders: &'a Holders,
     query: &'a Query,
     pub piece_sets: Vec<PieceSet>,
-    /// Holders that can be asked now.
-    ready: VecDeque<Candidate>,
-    /// Holders that can be asked again after the next hedge delay.
-    failed: Vec<Candidate>,
-    /// Holders that have answered for every bundle, until denials expire or pieces are discarded.
-    idle: Vec<Candidate>,
-    /// Holders that were asked since the last hedge delay and have not answered.
-    awaited: MemberSet,
-    responses: FuturesUnordered<BoxFuture<'static, (Candidate, Vec<usize>, PeerResponse)>>,
-    recent_denial_rate: f64,
-    denials_expire_at: Instant,
-    deadline: Instant,
+    fetch: HedgedFetch,
+    failure_counts: [u8; MemberSet::CAPACITY],
+    responses: FuturesUnordered<BoxFuture<'static, (ValidatorIndex, Vec<usize>, PeerResponse)>>,
+    started_at_us: u64,
+    /// The last time at which denials expired, or else `started_at_us`.
+    denials_since_us: u64,
 }
 
 impl<'a, Query: PieceQuery> Collector<'a, Query> {
@@ -111,54 +86,61 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
     ) -> Self {
         let codes = bundles.map(|x| holders.get_network().get_erasure_code(x.data_chunk_count));
         let counts = codes.map(|code| code.get_data_chunk_count());
-        let now = Instant::now();
-        let ranking = holders.statistics.lock().rank_holders(now);
+        let now_us = get_time_us();
+        let is_live = holders.priority == Priority::Live;
+        let redundancy = if is_live { Redundancy::Spare } else { Redundancy::Exact };
         Self {
             holders,
             query,
             piece_sets: counts
                 .map(|required_count| PieceSet { required_count, ..PieceSet::default() })
                 .collect(),
-            ready: ranking.iter().map(|&holder| Candidate { holder, failure_count: 0 }).collect(),
-            failed: Vec::new(),
-            idle: Vec::new(),
-            awaited: MemberSet::default(),
+            fetch: HedgedFetch::new(holders.ranking.lock().rank_peers(now_us), redundancy),
+            failure_counts: [0; MemberSet::CAPACITY],
             responses: FuturesUnordered::new(),
-            recent_denial_rate: holders.statistics.lock().get_denial_rate(),
-            denials_expire_at: now + DENIAL_RETRY_DELAY,
-            deadline: now + COLLECTION_TIMEOUT_FACTOR * get_request_timeout(holders.get_network()),
+            started_at_us: now_us,
+            denials_since_us: now_us,
         }
     }
 
     /// Returns true once every open bundle has enough pieces, or false if too few holders answer.
     pub async fn collect_pieces(&mut self) -> bool {
+        let timeout_us = get_request_timeout(self.holders.get_network()).as_micros() as u64;
+        let deadline_us = self.started_at_us + COLLECTION_TIMEOUT_FACTOR * timeout_us;
         self.discard_dishonest_pieces();
-        let mut hedge_delay = self.holders.statistics.lock().get_hedge_delay();
-        let mut hedge_timer = std::pin::pin!(sleep_until(Instant::now() + hedge_delay));
         while self.count_most_missing() > 0 {
-            self.send_requests();
+            let now_us = get_time_us();
+            if now_us >= self.denials_since_us + DENIAL_LIFETIME_US {
+                self.denials_since_us = now_us;
+                self.piece_sets.iter_mut().for_each(|set| set.denied = MemberSet::default());
+            }
+            self.send_requests(now_us);
+            let poll_at_us = self.fetch.get_deadline_us(now_us);
             // A holder that was behind gets a second request.
-            let is_exhausted = self.responses.is_empty()
-                && self.failed.is_empty()
-                && self.idle.iter().all(|candidate| candidate.failure_count > 0);
-            if is_exhausted || Instant::now() >= self.deadline {
+            let has_repeated = self.denials_since_us > self.started_at_us;
+            let is_exhausted = self.responses.is_empty() && poll_at_us.is_none() && has_repeated;
+            if is_exhausted || now_us >= deadline_us {
                 return false;
             }
+            let expiry_us = self.denials_since_us + DENIAL_LIFETIME_US;
             tokio::select! {
                 biased;
-                Some((candidate, bundle_indexes, response)) = self.responses.next() => {
-                    self.handle_response(candidate, &bundle_indexes, response);
+                Some((holder, bundle_indexes, response)) = self.responses.next() => {
+                    self.handle_response(holder, &bundle_indexes, response);
+                    self.receive_pieces();
                 }
-                () = &mut hedge_timer => {
-                    hedge_delay = hedge_delay.mul_f64(1.5).min(MAX_HEDGE_DELAY.max(hedge_delay));
-                    hedge_timer.as_mut().reset(Instant::now() + hedge_delay);
-                    self.ready.extend(self.failed.drain(..));
-                    self.awaited = MemberSet::default();
-                    self.expire_denials();
-                }
+                () = wait_until(Some(poll_at_us.unwrap_or(expiry_us).min(expiry_us))) => {}
             }
         }
         true
+    }
+
+    /// Adds the pieces that have arrived, even to bundles that have enough.
+    pub fn receive_pieces(&mut self) {
+        while let Some((holder, indexes, response)) = self.responses.next().now_or_never().flatten()
+        {
+            self.handle_response(holder, &indexes, response);
+        }
     }
 
     /// Returns whether a piece is from a holder that is now known to be dishonest.
@@ -189,26 +171,8 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
         self.piece_sets.iter().map(|set| self.count_missing(set)).max().unwrap_or(0)
     }
 
-    /// Returns how many more answers `set` needs, at the rate at which holders have denied it.
-    fn estimate_answer_count(&self, set: &PieceSet) -> usize {
-        let missing_count = self.count_missing(set);
-        let denial_count = set.denied.len() as f64 + PRIOR_ANSWER_COUNT * self.recent_denial_rate;
-        let answer_count = (set.denied.len() + set.pieces.len()) as f64 + PRIOR_ANSWER_COUNT;
-        (missing_count as f64 * answer_count / (answer_count - denial_count)).round() as usize
-    }
-
-    fn expire_denials(&mut self) {
-        if Instant::now() < self.denials_expire_at {
-            return;
-        }
-        self.denials_expire_at = Instant::now() + DENIAL_RETRY_DELAY;
-        self.piece_sets.iter_mut().for_each(|set| set.denied = MemberSet::default());
-        let candidates = self.idle.drain(..).filter_map(Candidate::add_failure);
-        self.ready.extend(candidates);
-    }
-
     fn is_usable(&self, holder: ValidatorIndex) -> bool {
-        Query::IS_VERIFIED || !self.holders.statistics.lock().is_dishonest(holder, Instant::now())
+        Query::IS_VERIFIED || !self.holders.ranking.lock().is_banned(get_time_us(), holder)
     }
 
     fn discard_dishonest_pieces(&mut self) {
@@ -217,48 +181,51 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
         for set in &mut self.piece_sets {
             set.pieces.retain(|(holder, _)| usable.contains(*holder));
         }
-        self.ready.extend(self.idle.drain(..));
     }
 
-    /// Asks more holders, with spares, once the awaited ones cannot provide all missing pieces.
-    fn send_requests(&mut self) {
-        let answer_counts = self.piece_sets.iter().map(|set| self.estimate_answer_count(set));
-        let missing_count = answer_counts.max().unwrap_or(0);
-        if self.awaited.len() >= missing_count {
-            return;
-        }
-        let request_count = self.holders.statistics.lock().get_request_count(missing_count);
-        while self.awaited.len() < request_count
-            && let Some(candidate) = self.ready.pop_front()
-        {
-            let holder = candidate.holder;
-            let is_needed = |&index: &usize| {
-                let set = &self.piece_sets[index];
-                self.count_missing(set) > 0
-                    && !set.answered.contains(holder)
-                    && !set.denied.contains(holder)
-            };
-            let bundle_indexes: Vec<_> = (0..self.piece_sets.len()).filter(is_needed).collect();
-            if !self.is_usable(holder) {
-                continue;
-            }
-            if bundle_indexes.is_empty() {
-                self.idle.push(candidate);
-                continue;
-            }
-            let request = self.query.build_request(&bundle_indexes);
-            let response = self.holders.send_request(holder, request);
-            self.responses.push(response.map(move |x| (candidate, bundle_indexes, x)).boxed());
-            self.awaited.insert(holder);
+    fn send_requests(&mut self, now_us: u64) {
+        let (sets, missing_count) = (&self.piece_sets, self.count_most_missing());
+        let open = Vec::from_iter((0..sets.len()).filter(|&x| self.count_missing(&sets[x]) > 0));
+        let iter_needed = |holder| {
+            let is_needed =
+                move |&x: &usize| !sets[x].answered.unite(&sets[x].denied).contains(holder);
+            open.iter().copied().filter(is_needed)
+        };
+        let ranking = self.holders.ranking.lock();
+        let is_useful = |holder| {
+            self.failure_counts[usize::from(holder)] < MAX_FAILURES_PER_HOLDER
+                && (Query::IS_VERIFIED || !ranking.is_banned(now_us, holder))
+                && iter_needed(holder).next().is_some()
+        };
+        let holders = self.fetch.poll_requests(now_us, &ranking, missing_count, is_useful);
+        drop(ranking);
+        for holder in holders {
+            let indexes = Vec::from_iter(iter_needed(holder));
+            let response = self.holders.send_request(holder, self.query.build_request(&indexes));
+            self.responses.push(response.map(move |x| (holder, indexes, x)).boxed());
         }
     }
 
-    fn handle_response(&mut self, candidate: Candidate, indexes: &[usize], response: PeerResponse) {
-        let holder = candidate.holder;
-        self.awaited.remove(holder);
-        if !self.is_usable(holder) {
-            return;
-        }
+    fn handle_response(
+        &mut self,
+        holder: ValidatorIndex,
+        indexes: &[usize],
+        response: PeerResponse,
+    ) {
+        let verdict = match self.is_usable(holder) {
+            true => self.add_pieces(holder, indexes, response),
+            false => Verdict::Invalid,
+        };
+        self.failure_counts[usize::from(holder)] += u8::from(verdict == Verdict::Failed);
+        self.fetch.handle_response(get_time_us(), &self.holders.ranking.lock(), holder, verdict);
+    }
+
+    fn add_pieces(
+        &mut self,
+        holder: ValidatorIndex,
+        indexes: &[usize],
+        response: PeerResponse,
+    ) -> Verdict {
         let pieces = self.query.parse_response(holder, indexes, response);
         // A response from the log also omits the pieces beyond its limit on disk reads.
         let is_denial = self.holders.priority == Priority::Live
@@ -274,15 +241,12 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
                 Piece::Present(bytes) => set.pieces.push((holder, bytes)),
                 Piece::BadEncodingClaim => set.claim_count += 1,
                 Piece::Invalid => {
-                    let mut statistics = self.holders.statistics.lock();
-                    return statistics.record_invalid_data(holder, Instant::now());
+                    self.holders.ban_holder(holder);
+                    return Verdict::Invalid;
                 }
             }
             has_answered |= set.answered.insert(holder);
         }
-        match has_answered {
-            true => self.ready.push_back(candidate),
-            false => self.failed.extend(candidate.add_failure()),
-        }
+        if has_answered { Verdict::Partial } else { Verdict::Failed }
     }
 }

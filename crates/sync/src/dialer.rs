@@ -1,27 +1,23 @@
 //! Opening connections to peers.
-//!
-//! A *spare* connection overtakes one that may be stalled. A peer that is short of CPU time looks
-//! stalled too, and handshakes would deepen that shortage, so spare connections have a low rate.
 
 use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use pelham_execution::MAX_RESPONSE_BYTES;
+use pelham_flow::{TokenBucket, config::SPARE_CONNECTION_RATE};
 use pelham_tls::{
     Identity,
     stream::{MessageReader, MessageWriter, connect_from},
 };
 use pelham_types::{Epoch, Network, ValidatorIndex};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use crate::pacer::Pacer;
+use crate::clock::get_time_us;
 
 /// A response holds items up to the store's limit, and one more of at most 600 KB.
 const MAX_MESSAGE_BYTES: usize = 2 * MAX_RESPONSE_BYTES;
 const MAX_CONNECT_ATTEMPTS: usize = 4;
-const SPARE_CONNECTION_INTERVAL: Duration = Duration::from_millis(250);
-const SPARE_CONNECTION_BURST_COUNT: u32 = 8;
 
 pub type Stream = (MessageReader, MessageWriter);
 
@@ -31,7 +27,7 @@ pub struct Dialer {
     pub epoch: Mutex<Arc<Epoch>>,
     identity: Identity,
     source_ip: Option<IpAddr>,
-    spare_pacer: Pacer,
+    spare_bucket: Mutex<TokenBucket>,
 }
 
 /// Returns the time in which a reachable peer normally connects and answers.
@@ -45,13 +41,13 @@ pub fn get_request_timeout(network: &Network) -> Duration {
 
 impl Dialer {
     pub fn new(network: Arc<Network>, identity: Identity, source_ip: Option<IpAddr>) -> Self {
-        let spare_pacer = Pacer::new(SPARE_CONNECTION_INTERVAL, SPARE_CONNECTION_BURST_COUNT);
-        Self { epoch: network.epoch.clone().into(), network, identity, source_ip, spare_pacer }
+        let spare_bucket = Mutex::new(TokenBucket::new(SPARE_CONNECTION_RATE));
+        Self { epoch: network.epoch.clone().into(), network, identity, source_ip, spare_bucket }
     }
 
-    /// Returns whether the caller may open a spare connection now.
+    /// Returns whether the caller may open a *spare* connection, to overtake a stalled one.
     pub fn try_reserve_spare(&self) -> bool {
-        self.spare_pacer.try_reserve_event(Instant::now())
+        self.spare_bucket.lock().try_take_tokens(get_time_us(), 1)
     }
 
     /// Starts further attempts at doubling intervals, because TCP resends a lost SYN only after 1 s.

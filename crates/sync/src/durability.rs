@@ -79,7 +79,7 @@ impl SyncService {
 
     /// Polls the peers in turn, for as long as the validator runs.
     pub(crate) async fn poll_repair_status(&self) -> std::convert::Infallible {
-        let mut peers = self.live_holders.statistics.lock().get_preference_order().to_vec();
+        let mut peers = self.live_holders.ranking.lock().get_preference_order().to_vec();
         peers.retain(|&peer| peer != self.own_index);
         // A long tick implies scarce CPU time.
         let tick = Duration::from_millis(self.network.genesis.timing.tick_ms);

@@ -23,15 +23,14 @@
 
 mod blocking;
 mod chunks;
+mod clock;
 mod collector;
 mod dialer;
 mod download_client;
 mod durability;
 mod holders;
-mod pacer;
 mod payloads;
 mod pool;
-mod rate_limiter;
 mod repair;
 mod server;
 mod throttle;
@@ -51,7 +50,7 @@ pub use self::{
     download_client::DownloadClient,
     durability::Durability,
     payloads::{LIVE_HEIGHT_COUNT, PayloadError, PayloadLocation},
-    throttle::{Budget, Throttle, Turn},
+    throttle::{Permit, Throttle},
 };
 use self::{
     dialer::Dialer,

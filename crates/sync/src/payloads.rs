@@ -9,32 +9,27 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pelham_crypto::erasure::{EncodedData, ErasureCode, SliceLocation};
-use pelham_execution::{ExecutedBlock, MAX_RESPONSE_BYTES, PayloadCommitment};
+use pelham_execution::{ExecutedBlock, PayloadCommitment};
 use pelham_types::{
-    Height, Instruction, Network, ValidatorIndex,
-    client_protocol::{MAX_PAGE_PAYLOADS, PayloadResult},
+    HashedBatch, Height, Instruction, Network, ValidatorIndex,
+    client_protocol::{PayloadResult, split_payload_requests},
     peer_protocol::{BundleAddress, PeerRequest, PeerResponse, SliceQuery},
 };
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::{
     SyncService,
     blocking::run_blocking,
     chunks::{Reconstruction, estimate_cost_bytes, reconstruct_bundle, split_into_requests},
+    clock::{get_time_us, wait_until},
     collector::{Collector, Piece, PieceQuery},
     holders::{Holders, Priority},
 };
 
 /// Reads within this many heights of the newest are live.
 pub const LIVE_HEIGHT_COUNT: Height = 128;
-/// The rate at which all reads of one priority may fetch whole chunks.
-const FALLBACK_BYTES_PER_SECOND: f64 = 8e6;
-/// The time by which they may run ahead of that rate.
-const FALLBACK_BURST_TIME: Duration = Duration::from_millis(500);
 /// The longest time for which a read waits for another to identify dishonest holders.
 const MAX_PROBE_WAIT: Duration = Duration::from_millis(500);
-/// The most payload bytes in one round of requests. The rest is for rounding to whole symbols.
-const MAX_ROUND_BYTES: usize = MAX_RESPONSE_BYTES / 2;
 
 /// Decoding this much takes under 0.2 ms, which does not pay for waking another thread.
 const MAX_INLINE_BYTES: usize = 64 << 10;
@@ -46,13 +41,14 @@ const GROUP_COST_BYTES: usize = 8 << 10;
 #[error("too few validators answered to reconstruct the payload; retry later")]
 pub struct PayloadError;
 
-/// Where a certified entry's payload is, and its hash.
+/// Where a payload is, and its hash.
 #[derive(Clone, Debug)]
 pub struct PayloadLocation {
     bundle: PayloadCommitment,
     /// Within the bundle's concatenated payloads.
     range: Range<usize>,
-    instruction: Instruction,
+    /// The instruction that has the hash.
+    pub instruction: Instruction,
 }
 
 /// The payloads that a read needs from one bundle.
@@ -72,6 +68,19 @@ impl PayloadLocation {
     pub fn new(block: &ExecutedBlock, position: u32) -> Option<Self> {
         let (bundle, range) = block.locate_payload(position)?;
         Some(Self { bundle, range, instruction: block.entries[position as usize].instruction })
+    }
+
+    /// Iterates over the payloads in `batch`, which need not be in a block yet.
+    pub fn iter_in_batch(batch: &HashedBatch) -> impl Iterator<Item = Self> {
+        let bundles = PayloadCommitment::iter_bundles(BundleAddress::UNKNOWN_HEIGHT, batch);
+        bundles.flat_map(|(commitment, bundle)| {
+            let payloads = bundle.instructions.iter().zip(bundle.iter_payload_ranges());
+            payloads.filter(|(_, range)| !range.is_empty()).map(move |(&instruction, range)| Self {
+                bundle: commitment,
+                range,
+                instruction,
+            })
+        })
     }
 
     fn check_payload(&self, payload: Bytes) -> PayloadResult {
@@ -171,19 +180,12 @@ impl SyncService {
     /// Returns the payload at each of `locations`. An available payload always matches its hash.
     pub async fn read_payloads(
         &self,
-        mut locations: &[PayloadLocation],
+        locations: &[PayloadLocation],
     ) -> Result<Vec<PayloadResult>, PayloadError> {
         let mut results = Vec::with_capacity(locations.len());
-        while !locations.is_empty() {
-            let mut total_bytes = 0;
-            let fitting = locations.iter().take(MAX_PAGE_PAYLOADS).take_while(|location| {
-                total_bytes += location.range.len();
-                total_bytes <= MAX_ROUND_BYTES
-            });
-            let (group, remainder) = locations.split_at(fitting.count().max(1));
+        for group in split_payload_requests(locations, |location| &location.instruction) {
             let holders = self.select_holders(group.iter().map(|location| &location.bundle));
             results.extend(holders.read_payload_group(group).await?);
-            locations = remainder;
         }
         Ok(results)
     }
@@ -212,7 +214,7 @@ impl Holders {
         let mut results: Vec<_> = locations.iter().map(get_initial_result).collect();
         let read = SliceRead::new(self.get_network(), locations);
         if self.priority == Priority::Live {
-            self.wait_for_wave().await;
+            self.wait_for_request_batch().await;
         }
         let started_at = Instant::now();
         let mut collector = Collector::new(self, &read, read.0.iter().map(|read| &read.bundle));
@@ -298,13 +300,15 @@ impl Holders {
         let (mut indexes, mut has_invalid_slices) = (indexes.iter().copied(), false);
         for group in split_into_requests(&bundles) {
             let reconstructions = self.reconstruct_within_budget(group).await;
+            // The spare requests' slices are checked too, so one reconstruction finds more dishonest holders.
+            collector.receive_pieces();
             for (reconstruction, index) in reconstructions.into_iter().zip(&mut indexes) {
                 match reconstruction {
                     Reconstruction::Valid(data, encoded) => {
                         let (read, slices) = (&read.0[index], &collector.piece_sets[index].pieces);
                         read.store_results(read.copy_payloads(&data), results);
                         for holder in read.find_invalid_slices(slices, &encoded) {
-                            self.statistics.lock().record_invalid_data(holder, Instant::now());
+                            self.ban_holder(holder);
                             has_invalid_slices = true;
                         }
                     }
@@ -321,12 +325,11 @@ impl Holders {
         &self,
         bundles: &[PayloadCommitment],
     ) -> Vec<Reconstruction> {
-        let cost_bytes = estimate_cost_bytes(self.get_network(), bundles) as f64;
-        let mut paid_at = self.fallback_paid_at.lock().await;
-        sleep_until(paid_at.checked_sub(FALLBACK_BURST_TIME).unwrap_or(*paid_at)).await;
-        *paid_at = Instant::now().max(*paid_at)
-            + Duration::from_secs_f64(cost_bytes / FALLBACK_BYTES_PER_SECOND);
-        drop(paid_at);
+        let cost_bytes = estimate_cost_bytes(self.get_network(), bundles) as u64;
+        let now_us = get_time_us();
+        self.reconstruction_bucket.lock().charge_tokens(now_us, cost_bytes);
+        let delay_us = self.reconstruction_bucket.lock().get_delay_us(now_us, 0);
+        wait_until(Some(now_us + delay_us)).await;
         let chunk_sets = self.fetch_chunks(bundles).await;
         let (network, bundles) = (self.get_network().clone(), bundles.to_vec());
         let reconstruct = move |(bundle, chunks)| reconstruct_bundle(&network, &bundle, &chunks);

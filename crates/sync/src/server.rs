@@ -3,10 +3,13 @@
 //! Each class of requests has its own budget, so that a peer's repair and its reads of old heights
 //! never delay its recent payloads, and neither delays a fetch on which its execution waits.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
+use pelham_flow::config::{
+    DISK_BUDGET, DISK_READ_COST_NS, DOWNLOAD_BUDGET, LEDGER_BUDGET, SLICE_BUDGET,
+};
 use pelham_tls::stream::{Connection, MessageWriter};
 use pelham_types::{
     FaultBounds, Height, MemberSet, ValidatorIndex,
@@ -16,8 +19,7 @@ use pelham_types::{
 use tokio::{sync::Semaphore, time::timeout};
 
 use crate::{
-    Budget, LIVE_HEIGHT_COUNT, ResponseFilter, SyncService, Throttle, Turn,
-    dialer::get_request_timeout,
+    LIVE_HEIGHT_COUNT, Permit, ResponseFilter, SyncService, Throttle, dialer::get_request_timeout,
 };
 
 /// Exceeds the length of a request with the most items.
@@ -25,34 +27,6 @@ const MAX_REQUEST_BYTES: usize = 40 << 10;
 /// Bounds the memory of each class's responses that a peer does not read.
 const MAX_RESPONSES_PER_PEER: usize = 3;
 
-/// Certificates, blocks and batches.
-const LEDGER_BUDGET: Budget = Budget {
-    single_cpu_share: 0.2,
-    flood_cpu_share: 0.025,
-    byte_cost: Duration::from_nanos(1),
-    burst_time: Duration::from_millis(4),
-    max_delay: Duration::from_millis(250),
-};
-/// Slices of recent heights: at most 20 MB/s for one peer, and 10 MB/s for f. A longer delay would hold up the connection's
-/// later requests, and the reader has other holders.
-const SLICE_BUDGET: Budget = Budget {
-    single_cpu_share: 0.2,
-    flood_cpu_share: 0.1,
-    byte_cost: Duration::from_nanos(10),
-    burst_time: Duration::from_millis(10),
-    max_delay: Duration::from_millis(20),
-};
-/// Each of the classes that read the log: at most 20 MB/s or 2,000 records a second for one peer,
-/// and 3 MB/s or 300 records for f.
-const DISK_BUDGET: Budget = Budget { flood_cpu_share: 0.03, ..SLICE_BUDGET };
-/// Snapshots, backfills and old chunks: at most 80 MB/s for one peer, and 8 MB/s for f.
-const DOWNLOAD_BUDGET: Budget = Budget {
-    single_cpu_share: 0.25,
-    byte_cost: Duration::from_nanos(3),
-    max_delay: Duration::from_millis(100),
-    ..LEDGER_BUDGET
-};
-const RECORD_READ_COST: Duration = Duration::from_micros(100);
 /// Leaves a margin for a requester that is behind.
 const RECENT_HEIGHT_COUNT: Height = 2 * LIVE_HEIGHT_COUNT;
 
@@ -131,16 +105,16 @@ impl SyncService {
         let (id, request) = wire::decode_peer_message(message)
             .inspect_err(|error| self.server.report_error(peer, error))
             .ok()?;
-        let (class, disk_cost) = self.classify_request(&request);
+        let (class, disk_read_count) = self.classify_request(&request);
         // After this timeout the requester has given up, so the work would be wasted.
         let request_timeout = get_request_timeout(&self.network);
-        let permit = class.response_permits.get(usize::from(peer))?.acquire();
-        let _response_permit = timeout(request_timeout, permit).await.ok()?.ok()?;
+        let slot = class.response_permits.get(usize::from(peer))?.acquire();
+        let _response_permit = timeout(request_timeout, slot).await.ok()?.ok()?;
         let response = match class.throttle.admit_request(peer).await {
-            Some(mut turn) => {
-                turn.charge_bytes(message.len());
-                turn.add_cost(disk_cost);
-                self.build_response(turn, peer, id, request).await
+            Some(mut permit) => {
+                permit.charge_bytes(message.len());
+                permit.add_cost(disk_read_count * DISK_READ_COST_NS);
+                self.build_response(permit, peer, id, request).await
             }
             None => Some(wire::encode_peer_message(id, &PeerResponse::Unavailable)),
         };
@@ -150,45 +124,45 @@ impl SyncService {
         }
     }
 
-    /// Returns the class of `request`, and the cost of its disk accesses.
-    fn classify_request(&self, request: &PeerRequest) -> (&RequestClass, Duration) {
+    /// Returns the class of `request`, and its number of disk reads.
+    fn classify_request(&self, request: &PeerRequest) -> (&RequestClass, u64) {
         let Server { ledger, recent_slices, recent_chunks, history, downloads, .. } = &self.server;
         let first_height = self.store.get_executed_height().saturating_sub(RECENT_HEIGHT_COUNT);
         let is_recent = |address: &BundleAddress| address.height >= first_height;
         match request {
-            PeerRequest::RepairStatus => (recent_slices, Duration::ZERO),
+            PeerRequest::RepairStatus => (recent_slices, 0),
             PeerRequest::Slices(queries) if queries.iter().all(|x| is_recent(&x.address)) => {
-                (recent_slices, Duration::ZERO)
+                (recent_slices, 0)
             }
             PeerRequest::Slices(queries) => {
                 let batches = queries.chunk_by(|x, y| x.address.batch == y.address.batch);
-                (history, RECORD_READ_COST * batches.count() as u32)
+                (history, batches.count() as u64)
             }
             PeerRequest::Chunks(addresses) => {
                 let class = if addresses.iter().all(is_recent) { recent_chunks } else { downloads };
                 let batches = addresses.chunk_by(|x, y| x.batch == y.batch);
-                (class, RECORD_READ_COST * batches.count() as u32)
+                (class, batches.count() as u64)
             }
-            _ if request.is_download() => (downloads, Duration::ZERO),
-            _ => (ledger, Duration::ZERO),
+            _ if request.is_download() => (downloads, 0),
+            _ => (ledger, 0),
         }
     }
 
     /// Returns the encoded response, or `None` if the response filter suppresses it.
     async fn build_response(
         &self,
-        mut turn: Turn,
+        mut permit: Permit,
         peer: ValidatorIndex,
         id: u64,
         request: PeerRequest,
     ) -> Option<Vec<u8>> {
         let filter = self.server.response_filter.clone();
-        let encode_response = move |turn: &mut Turn, request: &PeerRequest, mut response| {
+        let encode_response = move |permit: &mut Permit, request: &PeerRequest, mut response| {
             if let Some(filter) = filter {
                 response = filter(peer, request, response)?;
             }
             let bytes = wire::encode_peer_message(id, &response);
-            turn.charge_bytes(bytes.len());
+            permit.charge_bytes(bytes.len());
             Some(bytes)
         };
         let response_in_memory = match &request {
@@ -199,12 +173,13 @@ impl SyncService {
             _ => None,
         };
         if let Some(response) = response_in_memory {
-            return encode_response(&mut turn, &request, response);
+            return encode_response(&mut permit, &request, response);
         }
         let store = self.store.clone();
-        turn.run_job(move |turn| {
-            encode_response(turn, &request, store.handle_peer_request(&request))
-        })
-        .await
+        permit
+            .run_job(move |permit| {
+                encode_response(permit, &request, store.handle_peer_request(&request))
+            })
+            .await
     }
 }

@@ -1,93 +1,78 @@
-//! A budget of CPU time and bytes for one class of requests, shared among the members.
+//! Runs one class of requests within a [`SharedBudget`].
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use pelham_types::{FaultBounds, ValidatorIndex};
+use pelham_flow::{Budget, SharedBudget, config::REQUEST_COST_NS};
+use pelham_types::FaultBounds;
 use tokio::{
     sync::{OwnedMutexGuard, Semaphore},
-    time::{Instant, sleep},
+    time::sleep,
 };
 
 use crate::{
     blocking::{measure_cpu_time, run_blocking},
-    rate_limiter::RateLimiter,
+    clock::{get_time_us, wait_until},
 };
 
-/// The CPU time of a request outside its job: wake-ups, system calls and TLS.
-const REQUEST_CPU_TIME: Duration = Duration::from_micros(40);
 /// The mean time between two refusals of any members. Each costs packets, which no budget counts.
 const REFUSAL_INTERVAL: Duration = Duration::from_millis(20);
 /// The most jobs of one class that run at a time.
 const MAX_CONCURRENT_JOBS: usize = 4;
 
-/// The parameters of a [`Throttle`]. Shares are fractions of a core.
-#[derive(Clone, Copy, Debug)]
-pub struct Budget {
-    /// The share of a member that is the only busy one.
-    pub single_cpu_share: f64,
-    /// The share of f busy members together. A member that stays within 1/f of it never waits.
-    pub flood_cpu_share: f64,
-    /// The time that is charged for each byte, which makes each share a limit on bandwidth too.
-    pub byte_cost: Duration,
-    /// The time that an idle member may use at once.
-    pub burst_time: Duration,
-    /// A request that would wait longer is refused.
-    pub max_delay: Duration,
-}
-
 /// Admits each member's requests within a [`Budget`].
 pub struct Throttle {
     budget: Budget,
-    rate_limiter: Mutex<RateLimiter>,
+    shares: Mutex<SharedBudget>,
     job_permits: Arc<Semaphore>,
     /// Held from the rate check until the charge, so that each request sees the previous one's cost.
     member_locks: Mutex<BTreeMap<u16, Arc<tokio::sync::Mutex<()>>>>,
 }
 
 /// An admitted request. Dropping it charges its member.
-pub struct Turn {
+pub struct Permit {
     throttle: Arc<Throttle>,
-    bucket_index: usize,
-    cost: Duration,
+    member: u16,
+    cost_ns: u64,
     _member_lock: OwnedMutexGuard<()>,
 }
 
 impl Throttle {
     /// Creates a throttle in which each member's bucket starts full.
     pub fn new(bounds: FaultBounds, budget: Budget) -> Arc<Self> {
-        let limiter = RateLimiter::new(bounds.byzantine_count, budget);
         Arc::new(Self {
             budget,
-            rate_limiter: Mutex::new(limiter),
+            shares: Mutex::new(SharedBudget::new(bounds.byzantine_count, budget)),
             job_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_JOBS)),
             member_locks: Mutex::default(),
         })
     }
 
-    /// Waits for `member`'s turn, or returns `None` if its request must be refused.
-    pub async fn admit_request(self: &Arc<Self>, member: ValidatorIndex) -> Option<Turn> {
-        let bucket_index = usize::from(member);
+    /// Waits until `member` is within its share, or returns `None` if its request must be refused.
+    pub async fn admit_request(self: &Arc<Self>, member: u16) -> Option<Permit> {
         let member_lock = self.member_locks.lock().entry(member).or_default().clone();
-        let member_lock = member_lock.lock_owned().await;
-        let delay = self.rate_limiter.lock().get_delay(bucket_index, Instant::now());
-        if delay > self.budget.max_delay {
-            let throttled_count = self.rate_limiter.lock().count_throttled(Instant::now());
+        let (_member_lock, now_us) = (member_lock.lock_owned().await, get_time_us());
+        let delay_us = self.shares.lock().get_delay_us(now_us, member);
+        if delay_us > self.budget.max_delay_us {
+            let throttled_count = self.shares.lock().count_throttled(now_us);
             sleep(REFUSAL_INTERVAL * throttled_count as u32).await;
             return None;
         }
-        if !delay.is_zero() {
-            sleep(delay).await;
-        }
-        let throttle = self.clone();
-        Some(Turn { throttle, bucket_index, cost: REQUEST_CPU_TIME, _member_lock: member_lock })
+        // A timer takes at least 1 ms. A shorter delay adds to that of the next request instead.
+        wait_until(Some(now_us + delay_us.saturating_sub(2000))).await;
+        Some(Permit { throttle: self.clone(), member, cost_ns: REQUEST_COST_NS, _member_lock })
+    }
+
+    /// Charges `member` for work that it did without a [`Permit`].
+    pub fn charge_member(&self, member: u16, cost_ns: u64) {
+        self.shares.lock().charge_member(get_time_us(), member, cost_ns);
     }
 }
 
-impl Turn {
+impl Permit {
     /// Adds `byte_count` received or sent bytes to the charge.
     pub fn charge_bytes(&mut self, byte_count: usize) {
-        self.cost += self.throttle.budget.byte_cost * byte_count as u32;
+        self.add_cost(self.throttle.budget.byte_cost_ns * byte_count as u64);
     }
 
     /// Runs `job` on a blocking thread, and charges its CPU time even if the future is dropped.
@@ -98,25 +83,21 @@ impl Turn {
         let permit = self.throttle.job_permits.clone().acquire_owned().await;
         run_blocking(move || {
             let (value, cpu_time) = measure_cpu_time(|| job(&mut self));
-            self.add_cost(cpu_time);
+            self.add_cost(cpu_time.as_nanos() as u64);
             drop(permit);
             value
         })
         .await
     }
 
-    /// Adds `cpu_time` to the charge.
-    pub fn add_cost(&mut self, cpu_time: Duration) {
-        self.cost += cpu_time;
+    /// Adds `cost_ns` to the charge.
+    pub fn add_cost(&mut self, cost_ns: u64) {
+        self.cost_ns += cost_ns;
     }
 }
 
-impl Drop for Turn {
+impl Drop for Permit {
     fn drop(&mut self) {
-        self.throttle.rate_limiter.lock().charge_bucket(
-            self.bucket_index,
-            self.cost,
-            Instant::now(),
-        );
+        self.throttle.charge_member(self.member, self.cost_ns);
     }
 }

@@ -19,7 +19,7 @@ use crate::{
 pub const MAX_REQUEST_BYTES: usize = Bundle::MAX_TOTAL_PAYLOAD_BYTES + 32 * 1024;
 /// The largest message from a validator.
 pub const MAX_MESSAGE_BYTES: usize = 8 * 1024 * 1024;
-/// The longest time between two heartbeats for [`ClientRequest::Subscribe`], and after an `Await`.
+/// The longest time between two heartbeats after an `Await`.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest time between two heartbeats after a `Submit`.
 const CARRIER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -59,12 +59,6 @@ struct Period {
 }
 
 impl HeartbeatSchedule {
-    /// The schedule of [`ClientRequest::Subscribe`].
-    pub const ALWAYS_ACTIVE: Self = {
-        let period = Period { from_ms: 0, until_ms: u64::MAX };
-        Self { witness_period: period, carrier_period: period }
-    };
-
     /// Records a `Submit` at `now_ms`, which changes the heartbeats within `delay_ms`.
     pub fn record_submit(&mut self, now_ms: u64, delay_ms: u64) {
         self.carrier_period.extend_period(now_ms + delay_ms, now_ms + CARRIER_PERIOD_MS);
@@ -120,8 +114,6 @@ impl Cursor {
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the variants document their fields")]
 pub enum ClientRequest {
-    /// Asks for a `Heartbeat` now and then every [`HEARTBEAT_INTERVAL`].
-    Subscribe,
     /// Disseminates `bundle` with its concatenated `payloads`, unless one of its ids has a
     /// certified outcome. Answered like `Await`, or by `Outcomes` and then `PartlyExecuted`.
     Submit { bundle: Bundle, payloads: Bytes },
@@ -138,7 +130,7 @@ pub enum ClientRequest {
     Entries { from: Cursor, block_count: u16, min_height: Height },
     /// Returns the payloads of entries in which the client's member is debtor or creditor.
     Payloads { cursors: Vec<Cursor> },
-    /// Like `Subscribe`, but with heartbeats on a [`HeartbeatSchedule`]. A ready validator also
+    /// Asks for a `Heartbeat` now and then on a [`HeartbeatSchedule`]. A ready validator also
     /// sends a certified `Header` now, and another whenever the ledger's time has reached the next
     /// multiple of [`HEADER_INTERVAL_MS`]. Before those, it sends each `Configuration` whose height is
     /// above `configuration_height`.
@@ -152,6 +144,10 @@ pub enum ClientRequest {
     AccountEntries { from: Cursor, min_height: Height },
     /// Asks which of the member's `ids` have a certified entry.
     Presence { ids: Vec<TransferId>, min_height: Height },
+    /// After `SubscribePayloads`, asks for `Announcement`s for 1 s. Answered by an empty one.
+    SubscribeAnnouncements,
+    /// Returns the `Payloads` at the ascending `indexes` of a recent `Announcement`, once.
+    AnnouncedPayloads { sequence: u64, indexes: Vec<u16> },
 }
 
 /// Some of one block's entries, with their proofs.
@@ -208,7 +204,7 @@ impl AccountPage {
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the variants document their fields")]
 pub enum ServerMessage {
-    /// Answers `Subscribe`. `is_ready` is false while the validator is starting or catching up.
+    /// Tells a subscriber the height. `is_ready` is false while starting or catching up.
     Heartbeat { certified_height: Height, is_ready: bool },
     /// The validator has stored another validator's batch with the bundle.
     Disseminated,
@@ -237,7 +233,7 @@ pub enum ServerMessage {
     Available,
     /// The submitted bundle is in the validator's own batch of `round`, after `queued_ms` in its queue.
     Sealed { round: Round, queued_ms: u16 },
-    /// Transfers to the member that this gateway has just queued, with their payloads. They are not
+    /// Transfers to the member that this gateway has just sealed, with their payloads. They are not
     /// certified, and any may be omitted.
     PushedPayloads(Vec<(Instruction, Bytes)>),
     /// Answers `Configuration`, or tells a subscriber of a change.
@@ -246,6 +242,41 @@ pub enum ServerMessage {
     AccountEntries(Box<AccountPage>),
     /// Answers `Presence`, in request order, as of `certified_height` or later.
     Presence { has_entry: Vec<bool>, certified_height: Height },
+    /// Transfers to the member, with payloads, in batches that have just become available. They are
+    /// not certified, and any may be omitted.
+    Announcement { sequence: u64, instructions: Vec<Instruction> },
+}
+
+impl ServerMessage {
+    /// Returns the cursor after the entries of a page, without verifying them.
+    pub fn get_page_end(&self) -> Option<Cursor> {
+        let (header, last_range) = match self {
+            Self::Entries(blocks) => blocks.last().map(|x| (x.proof.header, x.ranges.last()))?,
+            Self::AccountEntries(page) => (page.end.proof.header, None),
+            _ => return None,
+        };
+        let position = last_range.map(|x| x.first_position.saturating_add(x.entries.len() as u32));
+        Some(match position.filter(|&position| position < header.entry_count) {
+            Some(position) => Cursor { height: header.height, position },
+            None => Cursor { height: header.height.saturating_add(1), position: 0 },
+        })
+    }
+}
+
+/// Splits `items` into the longest parts whose payloads one request may name.
+pub fn split_payload_requests<T>(
+    mut items: &[T],
+    get_instruction: fn(&T) -> &Instruction,
+) -> Vec<&[T]> {
+    let take_part = || {
+        let mut total_bytes = 0;
+        let fitting = items.iter().take(MAX_PAGE_PAYLOADS).take_while(|item| {
+            total_bytes += get_instruction(item).payload_length as usize;
+            total_bytes <= MAX_PAGE_PAYLOAD_BYTES
+        });
+        items.split_off(..fitting.count().max(1))
+    };
+    std::iter::from_fn(take_part).collect()
 }
 
 /// The result of reading a payload.

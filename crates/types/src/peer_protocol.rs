@@ -28,6 +28,11 @@ pub struct BundleAddress {
     pub bundle_index: u16,
 }
 
+impl BundleAddress {
+    /// The `height` of an available batch that is not known to be in a block.
+    pub const UNKNOWN_HEIGHT: Height = Height::MAX;
+}
+
 /// Parts of the responder's chunk of one bundle.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SliceQuery {

@@ -19,5 +19,5 @@ pub use coalition::Coalition;
 pub use control::{Control, LeakyNode, TagOracle};
 pub use feigned_loss::rewrite_packet;
 pub use node::create_byzantine_node;
-pub use responses::corrupt_response;
+pub use responses::{corrupt_response, create_message_filter};
 pub use strategy::Strategy;

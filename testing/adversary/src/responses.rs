@@ -1,11 +1,48 @@
-//! Byzantine answers to bulk requests.
+//! Byzantine answers to peers' and clients' requests.
 
-use std::sync::Arc;
+use std::{
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
 
-use pelham_types::peer_protocol::PeerResponse;
+use pelham_flow::config::ReadTiming;
+use pelham_types::{Timing, client_protocol::ServerMessage, peer_protocol::PeerResponse};
 use rand::Rng;
 
-use crate::Strategy;
+use crate::{Strategy, behaviors::TRUST_PERIOD_US};
+
+/// Creates the function that returns the delay of each message to a client, or `None` to drop it.
+/// A gateway that is not slow accepts subscriptions, and then pushes and announces nothing.
+pub fn create_message_filter(
+    strategy: Strategy,
+    timing: Timing,
+) -> impl Fn(&ServerMessage) -> Option<Duration> {
+    let first_service_at = OnceLock::new();
+    let delay = Duration::from_micros(ReadTiming::new(timing).payload_hedge_us * 9 / 10);
+    move |message| match message {
+        ServerMessage::PushedPayloads(_) | ServerMessage::Announcement { sequence: 1.., .. }
+            if strategy != Strategy::SlowGateway =>
+        {
+            None
+        }
+        ServerMessage::Outcomes { .. }
+        | ServerMessage::PushedPayloads(_)
+        | ServerMessage::Announcement { sequence: 1.., .. }
+        | ServerMessage::AccountEntries(_)
+        | ServerMessage::Entries(_)
+        | ServerMessage::Lookup { .. }
+        | ServerMessage::Payloads(_)
+            if strategy == Strategy::SlowGateway =>
+        {
+            let elapsed = first_service_at.get_or_init(Instant::now).elapsed();
+            // A read from slices has already used half of the time.
+            let delay =
+                if matches!(message, ServerMessage::Payloads(_)) { delay / 2 } else { delay };
+            Some(delay * u32::from(elapsed > Duration::from_micros(TRUST_PERIOD_US)))
+        }
+        _ => Some(Duration::ZERO),
+    }
+}
 
 /// Returns what a validator with `strategy` sends in place of `response`: nothing, or a plausible lie.
 pub fn corrupt_response(

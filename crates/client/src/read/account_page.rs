@@ -3,11 +3,9 @@
 //! The certified state of each height counts the member's entries so far. A page is accepted only
 //! if it proves as many distinct entries of the member as the counts at its two ends differ by.
 
-use std::time::Duration;
-
 use futures_util::future::try_join_all;
 use pelham_types::{
-    Entry, Height,
+    AccountId, Entry, Height,
     client_protocol::{
         AccountPage, BlockEntries, ClientRequest, Cursor, MAX_PAGE_BLOCKS, ServerMessage,
     },
@@ -16,30 +14,33 @@ use pelham_types::{
 use super::{
     Reader,
     failover::{Answer, InvalidResponse, Query},
-    page::{Page, PageQuery},
+    page::Page,
 };
-use crate::proof::ProvedRange;
+use crate::{endpoint::get_unix_time_ms, proof::ProvedRange};
 
 /// A page with this many of the member's entries may have reached the validator's size limit.
 const FULL_PAGE_ENTRIES: u64 = 1024;
+/// A stream whose page ends less than this before the client's time is current, however large the
+/// page is. That affects only its choice of validators.
+const MAX_CURRENT_AGE_MS: u64 = 5000;
 
-/// Like its [`PageQuery`], which must select only entries in which the member is a party. The
-/// validator answers with whole blocks where it cannot prove a count.
-pub(super) struct AccountPageQuery<'a, F>(pub &'a PageQuery<F>);
+/// The validator answers with whole blocks where it cannot prove a count.
+#[derive(Clone, Copy)]
+pub(super) struct AccountPageQuery {
+    pub from: Cursor,
+    pub min_height: Height,
+    pub include_outgoing: bool,
+}
 
-impl<F: Fn(&Entry) -> bool> Query for AccountPageQuery<'_, F> {
+impl Query for AccountPageQuery {
     type Output = Page;
 
     fn get_request(&self) -> ClientRequest {
-        ClientRequest::AccountEntries { from: self.0.from, min_height: self.0.min_height }
+        ClientRequest::AccountEntries { from: self.from, min_height: self.min_height }
     }
 
     fn get_height(page: &Page) -> Height {
         page.proof.header.height
-    }
-
-    fn get_hedge_delay(&self) -> Duration {
-        self.0.get_hedge_delay()
     }
 
     async fn verify_response(
@@ -47,11 +48,32 @@ impl<F: Fn(&Entry) -> bool> Query for AccountPageQuery<'_, F> {
         reader: &Reader,
         response: ServerMessage,
     ) -> Result<Answer<Page>, InvalidResponse> {
-        let ServerMessage::AccountEntries(page) = response else {
-            return self.0.verify_response(reader, response).await;
+        let is_selected = |entry: &Entry| self.is_selected(reader.endpoint.member, entry);
+        let mut page = match response {
+            ServerMessage::AccountEntries(page) => {
+                self.verify_headers(reader, &page).await?;
+                self.collect_entries(reader, *page)?
+            }
+            response => Page::from_whole_blocks(reader, self.from, response, is_selected).await?,
         };
+        page.is_full &= page.proof.header.time_ms + MAX_CURRENT_AGE_MS < get_unix_time_ms();
+        Ok(Answer::Proof(page))
+    }
+}
+
+impl AccountPageQuery {
+    fn is_selected(&self, member: AccountId, entry: &Entry) -> bool {
+        let is_outgoing = entry.debtor == member && !entry.instruction.is_alias();
+        entry.instruction.creditor == member || (self.include_outgoing && is_outgoing)
+    }
+
+    async fn verify_headers(
+        &self,
+        reader: &Reader,
+        page: &AccountPage,
+    ) -> Result<(), InvalidResponse> {
         let start_height = page.start.as_ref().map_or(0, |start| start.proof.header.height);
-        let Cursor { height, position } = self.0.from;
+        let Cursor { height, position } = self.from;
         if (start_height.saturating_add(1), 0) != (height, position)
             || page.end.proof.header.height < height
             || page.blocks.len() > MAX_PAGE_BLOCKS
@@ -66,11 +88,9 @@ impl<F: Fn(&Entry) -> bool> Query for AccountPageQuery<'_, F> {
         let checks =
             Vec::from_iter(proofs.into_iter().map(|proof| reader.endpoint.verify_header(proof)));
         try_join_all(checks).await?;
-        self.collect_entries(reader, *page).map(Answer::Proof)
+        Ok(())
     }
-}
 
-impl<F: Fn(&Entry) -> bool> AccountPageQuery<'_, F> {
     /// Checks the entries of a page whose headers and states are verified.
     fn collect_entries(
         &self,
@@ -78,7 +98,7 @@ impl<F: Fn(&Entry) -> bool> AccountPageQuery<'_, F> {
         AccountPage { start, blocks, end }: AccountPage,
     ) -> Result<Page, InvalidResponse> {
         let (member, block_count) = (reader.endpoint.member, blocks.len());
-        let (mut entries, mut next, mut own_count) = (Vec::new(), self.0.from, 0);
+        let (mut entries, mut next, mut own_count) = (Vec::new(), self.from, 0);
         for BlockEntries { proof, ranges } in blocks {
             for range in ranges {
                 let first = Cursor { height: proof.header.height, position: range.first_position };
@@ -88,8 +108,10 @@ impl<F: Fn(&Entry) -> bool> AccountPageQuery<'_, F> {
                 let entry_count = range.entries.len() as u32;
                 own_count +=
                     range.entries.iter().filter(|entry| entry.has_party(member)).count() as u64;
-                entries
-                    .extend(ProvedRange::new(&proof, range)?.select_entries(&self.0.is_selected));
+                entries.extend(
+                    ProvedRange::new(&proof, range)?
+                        .select_entries(|x| self.is_selected(member, x)),
+                );
                 next = Cursor { position: first.position + entry_count, ..first };
             }
         }

@@ -5,10 +5,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -21,33 +18,26 @@ use pelham_types::{
 };
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, timeout},
+    time::timeout,
 };
 
-use super::push_cache::{PushCache, PushError, VerifiedPush};
 use crate::endpoint::Endpoint;
 
 /// A connection that delivers nothing for this long is closed, unless it only awaits pushes.
 const IDLE_TIMEOUT: Duration = HEIGHT_WAIT.saturating_mul(3);
 /// The most requests that wait to be written to one connection.
 const REQUEST_QUEUE_LENGTH: usize = 256;
-/// The least time between two subscriptions at the same validator.
-const RESUBSCRIPTION_DELAY: Duration = Duration::from_secs(5);
-const SUBSCRIPTIONS_PER_SECOND: usize = 40;
+/// The most pushes and announcements that wait for their subscriber.
+const PUSH_QUEUE_LENGTH: usize = 2;
 
 /// A response, or the description of the connection's failure.
-type Response = Result<ServerMessage, String>;
+pub(super) type Response = Result<ServerMessage, String>;
 type Request = (ClientRequest, oneshot::Sender<Response>);
 type Waiters = Mutex<HashMap<u64, oneshot::Sender<Response>>>;
-/// The open streams own the cache.
-type WeakPushCache = Arc<Mutex<Weak<Mutex<PushCache>>>>;
 
 pub(super) struct ConnectionPool {
     endpoint: Arc<Endpoint>,
     connections: Mutex<BTreeMap<ValidatorIndex, ConnectionHandle>>,
-    push_cache: WeakPushCache,
-    /// When each validator's subscription was last requested.
-    subscribed_at: Mutex<HashMap<ValidatorIndex, Instant>>,
 }
 
 #[derive(Clone)]
@@ -59,14 +49,12 @@ struct ConnectionHandle {
 struct Connection {
     validator: ValidatorIndex,
     waiters: Waiters,
-    is_subscribed: AtomicBool,
-    push_cache: WeakPushCache,
+    subscriber: Mutex<Option<mpsc::Sender<ServerMessage>>>,
 }
 
 impl ConnectionPool {
     pub fn new(endpoint: Arc<Endpoint>) -> Self {
-        let (connections, push_cache, subscribed_at) = Default::default();
-        Self { endpoint, connections, push_cache, subscribed_at }
+        Self { endpoint, connections: Mutex::default() }
     }
 
     pub async fn send_request(
@@ -80,35 +68,19 @@ impl ConnectionPool {
         receiver.await.unwrap_or_else(|_| Err("the connection was closed".into()))
     }
 
-    /// Returns the cache of pushed payloads, if a stream holds one.
-    pub fn get_push_cache(&self) -> Option<Arc<Mutex<PushCache>>> {
-        self.push_cache.lock().upgrade()
-    }
-
-    /// Subscribes to the pushes of further validators. Once the returned cache
-    /// is dropped, the next push closes its connection.
-    pub fn add_subscriptions(&self) -> Arc<Mutex<PushCache>> {
-        let (mut subscribed_at, now) = (self.subscribed_at.lock(), Instant::now());
-        let cache = self.get_push_cache().unwrap_or_else(|| Arc::new(PushCache::new(now).into()));
-        *self.push_cache.lock() = Arc::downgrade(&cache);
-        let is_recent = |time: &&Instant| now < **time + Duration::from_secs(1);
-        let recent_count = subscribed_at.values().filter(is_recent).count();
-        let mut max_count = SUBSCRIPTIONS_PER_SECOND.saturating_sub(recent_count);
-        for &validator in &self.endpoint.validator_order {
-            if max_count > 0
-                && !self
-                    .connections
-                    .lock()
-                    .get(&validator)
-                    .is_some_and(ConnectionHandle::is_subscribed)
-                && subscribed_at.get(&validator).is_none_or(|&x| x + RESUBSCRIPTION_DELAY <= now)
-            {
-                self.get_connection(validator).request_pushes();
-                subscribed_at.insert(validator, now);
-                max_count -= 1;
-            }
+    /// Returns the pushes and announcements of `validator`, which end with the connection. Once the
+    /// receiver is dropped, the next one closes the connection.
+    pub async fn subscribe_to_payloads(
+        &self,
+        validator: ValidatorIndex,
+    ) -> mpsc::Receiver<ServerMessage> {
+        let (sender, receiver) = mpsc::channel(PUSH_QUEUE_LENGTH);
+        let ConnectionHandle { requests, connection } = self.get_connection(validator);
+        *connection.subscriber.lock() = Some(sender);
+        if requests.send((ClientRequest::SubscribePayloads, oneshot::channel().0)).await.is_err() {
+            *connection.subscriber.lock() = None;
         }
-        cache
+        receiver
     }
 
     fn get_connection(&self, validator: ValidatorIndex) -> ConnectionHandle {
@@ -117,24 +89,12 @@ impl ConnectionPool {
             return handle.clone();
         }
         let (requests, receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);
-        let ((waiters, is_subscribed), push_cache) = (Default::default(), self.push_cache.clone());
-        let connection = Arc::new(Connection { validator, waiters, is_subscribed, push_cache });
+        let (waiters, subscriber) = Default::default();
+        let connection = Arc::new(Connection { validator, waiters, subscriber });
         tokio::spawn(Arc::clone(&connection).run(Arc::clone(&self.endpoint), receiver));
         let handle = ConnectionHandle { requests, connection };
         connections.insert(validator, handle.clone());
         handle
-    }
-}
-
-impl ConnectionHandle {
-    fn is_subscribed(&self) -> bool {
-        !self.requests.is_closed() && self.connection.is_subscribed.load(Ordering::Relaxed)
-    }
-
-    fn request_pushes(&self) {
-        let result =
-            self.requests.try_send((ClientRequest::SubscribePayloads, oneshot::channel().0));
-        self.connection.is_subscribed.store(result.is_ok(), Ordering::Relaxed);
     }
 }
 
@@ -148,6 +108,7 @@ impl Connection {
             Err(error) => error.to_string(),
         };
         requests.close();
+        *self.subscriber.lock() = None;
         let unsent = std::iter::from_fn(|| requests.try_recv().ok().map(|(_, sender)| sender));
         for sender in std::mem::take(&mut *self.waiters.lock()).into_values().chain(unsent) {
             sender.send(Err(cause.clone())).ok();
@@ -164,31 +125,29 @@ impl Connection {
                 Err(_) if self.is_awaiting_only_pushes() => continue,
                 Err(_) => return format!("the validator sent nothing for {IDLE_TIMEOUT:?}"),
             };
-            match wire::decode_message::<(u64, ServerMessage)>(&bytes) {
-                Ok((_, ServerMessage::PushedPayloads(payloads))) => {
-                    if let Err(error) = VerifiedPush::new(payloads).and_then(|x| self.store_push(x))
-                    {
-                        return error.to_string();
-                    }
-                }
-                Ok((request_id, message)) => {
-                    // The requester may have got its answer elsewhere.
-                    if let Some(sender) = self.waiters.lock().remove(&request_id) {
-                        sender.send(Ok(message)).ok();
-                    }
-                }
+            let (request_id, message) = match wire::decode_message::<(u64, ServerMessage)>(&bytes) {
+                Ok(response) => response,
                 Err(error) => return error.to_string(),
+            };
+            // The requester may have got its answer elsewhere.
+            let waiter = self.waiters.lock().remove(&request_id);
+            if let Some(waiter) = waiter {
+                waiter.send(Ok(message)).ok();
+            } else if let ServerMessage::PushedPayloads(_) | ServerMessage::Announcement { .. } =
+                message
+            {
+                let subscriber = self.subscriber.lock().clone();
+                let Some(subscriber) = subscriber else { return "nothing was subscribed".into() };
+                if subscriber.send(message).await.is_err() {
+                    return "the subscription to payloads has ended".into();
+                }
             }
         }
     }
 
     fn is_awaiting_only_pushes(&self) -> bool {
-        self.is_subscribed.load(Ordering::Relaxed) && self.waiters.lock().is_empty()
-    }
-
-    fn store_push(&self, push: VerifiedPush) -> Result<(), PushError> {
-        let cache = self.push_cache.lock().upgrade().ok_or(PushError::NoStream)?;
-        cache.lock().insert_push(self.validator, push, Instant::now())
+        let is_subscribed = self.subscriber.lock().as_ref().is_some_and(|x| !x.is_closed());
+        is_subscribed && self.waiters.lock().is_empty()
     }
 }
 

@@ -83,7 +83,7 @@ impl Reader {
             // The member may have become the supervisor.
             self.refresh_configuration(get_max_height(entries)).await?;
         }
-        let stored_payloads = self.get_payloads(entries, options).await?;
+        let stored_payloads = self.get_payloads(entries, options.validator).await?;
         let (indexes, envelopes): (Vec<_>, Vec<_>) = (stored_payloads.iter().enumerate())
             .filter_map(|(index, stored)| match (entries[index].get_entry(), stored) {
                 (entry, PayloadResult::Available(bytes))

@@ -1,143 +1,163 @@
-//! The task that reads a stream's pages of entries, and leaves a validator that is behind.
+//! The task that reads a stream's pages of entries.
+//!
+//! A request for the next page waits for its block, so no timeout can tell a slow validator from a
+//! slow round. Instead several *sources* race, each with one request in flight, and the first
+//! page that extends the stream counts. The sources are the member's own validator and the last
+//! few winners. At intervals one more validator joins one race, so sources that all delay lose.
 
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
-use pelham_types::{
-    Entry, ValidatorIndex,
-    client_protocol::{Cursor, MAX_PAGE_BLOCKS},
-};
+use pelham_flow::{Verdict, config::PAGE_SOURCE_COUNT};
+use pelham_types::{MemberSet, ValidatorIndex, client_protocol::Cursor};
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep, sleep_until},
+    task::JoinSet,
+    time::{Instant, sleep_until, timeout_at},
 };
 
 use super::{
     Reader, StreamOptions,
     account_page::AccountPageQuery,
-    page::{Page, PageQuery},
+    connection::Response,
+    failover::{Answer, Query},
+    page::Page,
 };
 use crate::ReadError;
 
-/// The time that a page of old blocks may take, beyond the grace period.
-const FULL_PAGE_TIME: Duration = Duration::from_millis(300);
-/// The time between further probes while a page is awaited.
-const LATE_PROBE_INTERVAL: Duration = Duration::from_millis(150);
-/// The most witnesses that are asked for one page.
-const MAX_SWITCHES_PER_PAGE: usize = 3;
-/// The limit of the factor on the time for a page, and its decay for each page.
-const MAX_TIMEOUT_FACTOR: f64 = 4.0;
-const TIMEOUT_DECAY: f64 = 0.85;
-/// Validators cache this many blocks. A member with at least [`DENSE_PAGE_ENTRIES`] in a page reads
-/// those whole, because selecting its entries would cost more than it saves.
-const CACHED_BLOCK_COUNT: u64 = 24;
-const DENSE_PAGE_ENTRIES: usize = 256;
+/// A source that has sent an invalid page waits this many times longer than one that has failed.
+const INVALID_DELAY_FACTOR: u32 = 32;
+const MAX_EXPLORATION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A page, or an error and its time.
 pub(super) type PageResult = Result<Page, (ReadError, Instant)>;
 
-/// Reads consecutive pages from `next` on, whenever `pages` has room.
+struct Follower {
+    reader: Arc<Reader>,
+    /// The query for the next page.
+    query: AccountPageQuery,
+    /// All validators. A winner moves to the front, and one that fails or has had its race to the back.
+    sources: Vec<ValidatorIndex>,
+    /// 1 while the stream reads large pages of old blocks.
+    source_count: usize,
+    requests: JoinSet<(ValidatorIndex, Cursor, Response)>,
+    in_flight: MemberSet,
+    next_allowed_at: BTreeMap<ValidatorIndex, Instant>,
+    explored_at: Instant,
+    exploration_interval: Duration,
+}
+
+/// Reads consecutive pages from `from` on, whenever `pages` has room.
 pub(super) async fn follow_ledger(
     reader: Arc<Reader>,
-    options: StreamOptions,
-    mut next: Cursor,
+    StreamOptions { include_outgoing, read, .. }: StreamOptions,
+    from: Cursor,
     pages: mpsc::Sender<PageResult>,
 ) {
-    let (member, mut is_catching_up) = (reader.endpoint.member, false);
-    let is_selected = move |entry: &Entry| {
-        let is_outgoing = entry.debtor == member && !entry.instruction.is_alias();
-        entry.instruction.creditor == member || (options.include_outgoing && is_outgoing)
+    let mut follower = Follower {
+        query: AccountPageQuery { from, min_height: read.min_height, include_outgoing },
+        sources: reader.endpoint.validator_order.clone(),
+        source_count: 1,
+        requests: JoinSet::new(),
+        in_flight: MemberSet::default(),
+        next_allowed_at: BTreeMap::new(),
+        explored_at: Instant::now(),
+        exploration_interval: reader.get_retry_delay(),
+        reader: reader.clone(),
     };
-    let mut timeout_factor = 1.0;
     while let Ok(permit) = pages.reserve().await {
-        let min_height = options.read.min_height;
-        let query = PageQuery { from: next, block_count: MAX_PAGE_BLOCKS, min_height, is_selected };
-        let result = match options.read.validator {
-            None => reader.read_current_page(&query, is_catching_up, &mut timeout_factor).await,
-            validator => reader.read_page(&query, validator, is_catching_up).await,
+        let result = match read.validator {
+            None => follower.read_page().await,
+            validator => reader.run_query(&follower.query, validator).await.map(Answer::into_inner),
         };
         if let Ok(page) = &result {
-            let known_height = reader.known_height.load(Ordering::Relaxed);
-            let is_behind = known_height.saturating_sub(page.next.height) > MAX_PAGE_BLOCKS as u64;
-            let reported_height = reader.highest_report.borrow().height;
-            let is_cached = (1..page.next.height + CACHED_BLOCK_COUNT).contains(&reported_height);
-            let is_read_whole = is_cached && page.entries.len() >= DENSE_PAGE_ENTRIES;
-            (next, is_catching_up) = (page.next, (page.is_full && !is_read_whole) || is_behind);
+            follower.query.from = page.next;
         }
         permit.send(result.map_err(|error| (error, Instant::now())));
     }
 }
 
-impl Reader {
-    /// Reads only the member's entries if the stream `is_catching_up`, and otherwise whole blocks.
-    async fn read_page(
-        &self,
-        query: &PageQuery<impl Fn(&Entry) -> bool>,
-        validator: Option<ValidatorIndex>,
-        is_catching_up: bool,
-    ) -> Result<Page, ReadError> {
-        let answer = match is_catching_up {
-            true => self.run_query(&AccountPageQuery(query), validator).await,
-            false => self.run_query(query, validator).await,
+impl Follower {
+    async fn read_page(&mut self) -> Result<Page, ReadError> {
+        let (started_at, mut cause) = (Instant::now(), "no validator answered".to_string());
+        let timeout = self.reader.endpoint.options.read_timeout;
+        let result = timeout_at(self.reader.get_deadline(), self.race_sources(&mut cause)).await;
+        let page = result.map_err(|_| ReadError::Timeout { timeout, cause })?;
+        (self.source_count, self.exploration_interval) = match page.is_full {
+            // On a slow link, copies of a large page would delay it further.
+            true => (1, self.reader.get_retry_delay().max(4 * started_at.elapsed())),
+            false => (PAGE_SOURCE_COUNT, self.reader.get_retry_delay()),
         };
-        Ok(answer?.into_inner())
+        Ok(page)
     }
 
-    /// Reads a page, and moves to a witness if the validator is late with it or ends it early.
-    ///
-    /// A client that is short of CPU time finds every validator late, and copies of the page would
-    /// slow it further. So a move after which the first validator still wins doubles `timeout_factor`.
-    async fn read_current_page(
-        self: &Arc<Self>,
-        query: &PageQuery<impl Fn(&Entry) -> bool>,
-        is_catching_up: bool,
-        timeout_factor: &mut f64,
-    ) -> Result<Page, ReadError> {
-        self.start_search();
-        let mut reports = self.highest_report.subscribe();
-        let earlier_report = *reports.borrow();
-        let min_height = query.from.height.max(query.min_height);
-        self.start_probe(min_height);
-        let extra_time = if is_catching_up { FULL_PAGE_TIME } else { Duration::ZERO };
-        let page_time = (self.get_grace_period() + extra_time).mul_f64(*timeout_factor);
-        let first_index = self.current_index.load(Ordering::Relaxed);
-        let start_read = |is_first: bool| {
-            self.read_page(query, None, is_catching_up).map(move |x| (is_first, x))
-        };
-        let mut reads = FuturesUnordered::from_iter([start_read(true)]);
-        let mut due_at = Instant::now() + page_time;
-        let (is_first, page) = loop {
-            let wait_for_report = async {
-                sleep_until(due_at).await;
-                reports.wait_for(|report| report.height >= min_height).await.map(|report| *report)
+    async fn race_sources(&mut self, cause: &mut String) -> Page {
+        let (reader, next) = (self.reader.clone(), self.query.from);
+        loop {
+            self.start_request(reader.endpoint.validator_order[0], next);
+            for index in 0..self.source_count.min(self.sources.len()) {
+                self.start_request(self.sources[index], next);
+            }
+            if self.explored_at.elapsed() >= self.exploration_interval {
+                self.explore_validator();
+            }
+            let (validator, from, response) = tokio::select! {
+                Some(Ok(result)) = self.requests.join_next() => result,
+                () = sleep_until(self.explored_at + self.exploration_interval) => continue,
             };
-            let can_switch = reads.len() <= MAX_SWITCHES_PER_PAGE;
-            tokio::select! {
-                biased;
-                Some((is_first, result)) = reads.next() => break (is_first, result?),
-                Ok(report) = wait_for_report, if can_switch => {
-                    self.select_validator(report.order_index);
-                    reads.push(start_read(false));
-                    due_at = Instant::now() + page_time;
+            self.in_flight.remove(validator);
+            match response.as_ref().ok().and_then(|message| message.get_page_end()) {
+                // The request followed an invalid page, so its response would leave a gap.
+                _ if from > next => continue,
+                // Another source has won, so the page is not worth verifying.
+                Some(end) if from < end && end <= next => continue,
+                // The next page is on its way while this one is verified and delivered.
+                Some(end) if end > next => self.start_request(validator, end),
+                _ => {}
+            }
+            let query = AccountPageQuery { from, ..self.query };
+            let result = reader.judge_response(&query, validator, response, cause).await;
+            self.sources.retain(|&source| source != validator);
+            match result.map(Answer::into_inner) {
+                Ok(mut page) => {
+                    self.sources.insert(0, validator);
+                    page.entries.retain(|entry| entry.get_cursor() >= next);
+                    if page.next > next {
+                        return page;
+                    }
                 }
-                () = sleep(LATE_PROBE_INTERVAL) => {
-                    self.start_search();
-                    self.start_probe(min_height);
+                Err(verdict) => {
+                    let factor = if verdict == Verdict::Invalid { INVALID_DELAY_FACTOR } else { 1 };
+                    let allowed_at = Instant::now() + factor * reader.get_retry_delay();
+                    self.next_allowed_at.insert(validator, allowed_at);
+                    self.sources.push(validator);
                 }
             }
-        };
-        let was_move_spurious = is_first && !reads.is_empty();
-        if was_move_spurious {
-            self.select_validator(first_index);
         }
-        let change = if was_move_spurious { 2.0 } else { TIMEOUT_DECAY };
-        *timeout_factor = (*timeout_factor * change).clamp(1.0, MAX_TIMEOUT_FACTOR);
-        if !page.is_full && earlier_report.height >= page.next.height {
-            self.select_validator(earlier_report.order_index);
+    }
+
+    /// Asks one more validator. The interval doubles until a page arrives.
+    fn explore_validator(&mut self) {
+        let max_interval = self.exploration_interval.max(MAX_EXPLORATION_INTERVAL);
+        self.exploration_interval = max_interval.min(2 * self.exploration_interval);
+        self.explored_at = Instant::now();
+        if let Some(&validator) = self.sources.get(self.source_count) {
+            self.sources[self.source_count..].rotate_left(1);
+            self.start_request(validator, self.query.from);
         }
-        Ok(page)
+    }
+
+    /// Does nothing if `validator` has a request in flight.
+    fn start_request(&mut self, validator: ValidatorIndex, from: Cursor) {
+        if self.in_flight.insert(validator) {
+            let request = AccountPageQuery { from, ..self.query }.get_request();
+            let (reader, allowed_at) =
+                (self.reader.clone(), self.next_allowed_at.remove(&validator));
+            self.requests.spawn(async move {
+                if let Some(time) = allowed_at {
+                    sleep_until(time).await;
+                }
+                (validator, from, reader.connections.send_request(validator, request).await)
+            });
+        }
     }
 }

@@ -17,46 +17,41 @@ mod connection;
 mod contents;
 mod failover;
 mod follower;
-mod lanes;
 mod page;
+mod payloads;
+mod prefetch;
 mod presence;
 mod push_cache;
 mod queries;
-mod ranking;
-mod schedule;
+mod ranked_peers;
 mod stream;
-mod witnesses;
 
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
 
-use bytes::Bytes;
-use futures_util::future::try_join_all;
-use parking_lot::Mutex;
+use pelham_crypto::hash_value;
+use pelham_flow::{
+    PeerRanking,
+    config::{REPLICA_GROUP_COUNT, ReadTiming},
+};
 use pelham_types::{
     AccountId, CertifiedBalances, Entry, HeaderProof, Height, TransferId, ValidatorIndex,
-    client_protocol::{Cursor, MAX_PAGE_PAYLOADS, PayloadResult},
+    client_protocol::Cursor,
 };
-use tokio::{
-    sync::watch,
-    time::{Instant, timeout_at},
-};
+use tokio::time::{Instant, timeout_at};
 
 use self::{
     connection::ConnectionPool,
     failover::Answer,
-    lanes::Lanes,
-    page::PageQuery,
-    queries::{
-        BalancesQuery, HeaderQuery, HeightSelector, LookupQuery, NewestHeaderQuery, PayloadsQuery,
-    },
-    ranking::Ranking,
-    witnesses::{Report, Witnesses},
+    page::BlockQuery,
+    prefetch::Prefetcher,
+    queries::{BalancesQuery, HeaderQuery, HeightSelector, LookupQuery, NewestHeaderQuery},
+    ranked_peers::RankedPeers,
 };
 pub use self::{
     contents::TransferContent,
@@ -66,10 +61,6 @@ use crate::{CertifiedEntry, ReadError, endpoint::Endpoint};
 
 /// A poll for the newest header serves the reads that start within this time after it.
 const MAX_POLL_AGE: Duration = Duration::from_secs(1);
-/// The most payload bytes in one request. A larger fetch is spread over several [lanes].
-const MAX_LANE_BYTES: usize = 512 << 10;
-/// Enough for one delivery of a stream, whose requests are not quite full.
-const MAX_CONCURRENT_LANES: usize = 10;
 
 /// Where a read is answered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -104,40 +95,42 @@ pub struct CertifiedBlock {
 pub(crate) struct Reader {
     endpoint: Arc<Endpoint>,
     connections: ConnectionPool,
-    /// The index into `validator_order`, modulo its length, at which the next read starts.
-    current_index: AtomicUsize,
-    ranking: Mutex<Ranking>,
-    lanes: Mutex<Lanes>,
+    timing: ReadTiming,
+    /// For all reads except pages of streams and payloads.
+    validators: RankedPeers,
+    /// The validators that read payloads from slices, in an order that a group of members shares.
+    replicas: RankedPeers,
+    prefetcher: Prefetcher,
     /// The highest height that a read has shown to be certified.
     known_height: AtomicU64,
     /// When the last successful poll for the newest header started.
     polled_at: tokio::sync::Mutex<Option<Instant>>,
-    witnesses: Mutex<Witnesses>,
-    highest_report: watch::Sender<Report>,
-    pushed_payload_count: AtomicU64,
     lookup_batcher: presence::LookupBatcher,
 }
 
 impl Reader {
     pub fn new(endpoint: Arc<Endpoint>) -> Self {
         let Endpoint { network, member, validator_order, .. } = &*endpoint;
+        let timing = ReadTiming::new(network.genesis.timing);
+        let mut validators = PeerRanking::new(validator_order.clone(), timing.query_hedge_us);
+        validators.assume_reliable(validator_order[0]);
+        let (mut replicas, group) = (validator_order.clone(), member.0 % REPLICA_GROUP_COUNT);
+        replicas.sort_by_cached_key(|&index| hash_value("pelham/replica-order", &(group, index)));
         Self {
-            lanes: Mutex::new(Lanes::new(network.bounds, *member, validator_order, Instant::now())),
             connections: ConnectionPool::new(Arc::clone(&endpoint)),
-            ranking: Mutex::new(Ranking::new(endpoint.network.bounds)),
             endpoint,
-            current_index: AtomicUsize::new(0),
+            timing,
+            validators: RankedPeers::new(validators),
+            replicas: RankedPeers::new(PeerRanking::new(replicas, timing.payload_hedge_us)),
+            prefetcher: Prefetcher::default(),
             known_height: AtomicU64::new(0),
             polled_at: tokio::sync::Mutex::default(),
-            witnesses: Mutex::default(),
-            highest_report: watch::Sender::default(),
-            pushed_payload_count: AtomicU64::new(0),
             lookup_batcher: Default::default(),
         }
     }
 
     pub fn get_pushed_payload_count(&self) -> u64 {
-        self.pushed_payload_count.load(Ordering::Relaxed)
+        self.prefetcher.cache.lock().claimed_count
     }
 
     pub async fn lookup_transfer(
@@ -182,7 +175,7 @@ impl Reader {
     ) -> Result<CertifiedBlock, ReadError> {
         let HeightSelector { min_height, .. } = select_height(Some(height), options)?;
         let from = Cursor { height, position: 0 };
-        let mut query = PageQuery { from, block_count: 1, min_height, is_selected: select_all };
+        let mut query = BlockQuery { from, min_height };
         let mut entries = Vec::new();
         loop {
             let page = self.run_query(&query, options.validator).await?.into_inner();
@@ -190,90 +183,7 @@ impl Reader {
             if page.next.height > height {
                 return Ok(CertifiedBlock { proof: page.proof, entries });
             }
-            if query.from.position > 0 && !page.is_full {
-                self.rotate_validator();
-            }
             query.from = page.next;
-        }
-    }
-
-    /// Returns the stored payloads, which are not yet decrypted.
-    async fn get_payloads(
-        self: &Arc<Self>,
-        entries: &[CertifiedEntry],
-        options: ReadOptions,
-    ) -> Result<Vec<PayloadResult>, ReadError> {
-        self.check_access(entries)?;
-        let cached = self.claim_pushed_payloads(entries);
-        let missing = entries.iter().zip(&cached).filter(|(_, payload)| payload.is_none());
-        let missing: Vec<_> = missing.map(|(entry, _)| entry.clone()).collect();
-        let mut fetched = self.fetch_in_lanes(&missing, options).await?.into_iter();
-        let payloads = cached.into_iter().map(|payload| payload.map(PayloadResult::Available));
-        Ok(payloads.filter_map(|payload| payload.or_else(|| fetched.next())).collect())
-    }
-
-    /// Returns the payload of each of `entries` that is empty or has been pushed.
-    fn claim_pushed_payloads(&self, entries: &[CertifiedEntry]) -> Vec<Option<Bytes>> {
-        let cache = self.connections.get_push_cache();
-        let mut cache = cache.as_deref().map(Mutex::lock);
-        let claim_payload = |entry: &CertifiedEntry| match &entry.get_entry().instruction {
-            instruction if !instruction.has_stored_payload() => Some(Bytes::new()),
-            instruction => cache.as_mut()?.claim_payload(instruction).inspect(|_| {
-                self.pushed_payload_count.fetch_add(1, Ordering::Relaxed);
-            }),
-        };
-        entries.iter().map(claim_payload).collect()
-    }
-
-    async fn fetch_in_lanes(
-        self: &Arc<Self>,
-        mut remainder: &[CertifiedEntry],
-        options: ReadOptions,
-    ) -> Result<Vec<PayloadResult>, ReadError> {
-        let mut fetched = Vec::with_capacity(remainder.len());
-        while !remainder.is_empty() {
-            let take_part =
-                |_| remainder.split_off(..count_lane_entries(remainder)).filter(|x| !x.is_empty());
-            let parts: Vec<_> = (0..MAX_CONCURRENT_LANES).map_while(take_part).collect();
-            let is_shared = parts.len() > 1 || self.connections.get_push_cache().is_some();
-            let mut lanes = Vec::new();
-            if is_shared && options.validator.is_none() {
-                self.start_lane_probes(parts.len());
-                lanes = self.lanes.lock().list_healthy();
-            }
-            let build_query = |entries| {
-                self.ranking.lock().add_hedge_credit();
-                let (query, step) =
-                    (PayloadsQuery { entries, lanes: lanes.clone() }, lanes.len().min(1));
-                lanes.rotate_left(step);
-                query
-            };
-            let queries: Vec<_> = parts.into_iter().map(build_query).collect();
-            let fetches = queries.iter().map(|query| self.fetch_payloads(query, options.validator));
-            fetched.extend(try_join_all(fetches).await?.into_iter().flatten());
-        }
-        Ok(fetched)
-    }
-
-    async fn fetch_payloads(
-        &self,
-        query: &PayloadsQuery<'_>,
-        validator: Option<ValidatorIndex>,
-    ) -> Result<Vec<PayloadResult>, ReadError> {
-        let started_at = Instant::now();
-        let answer = match query.lanes.is_empty() {
-            true => self.run_query(query, validator).await,
-            false => self.ask_lanes(query).await,
-        };
-        tracing::debug!(
-            payload_count = query.entries.len(),
-            lane = query.lanes.first().map(|&index| self.endpoint.validator_order[index]),
-            elapsed_ms = started_at.elapsed().as_millis(),
-            "requested payloads"
-        );
-        match answer? {
-            Answer::Proof(payloads) => Ok(payloads),
-            Answer::Claim(_) => Ok(self.run_query(query, None).await?.into_inner()),
         }
     }
 
@@ -345,23 +255,4 @@ fn select_height(
         return Err(ReadError::InvalidRequest { reason: "the first block has height 1".into() });
     }
     Ok(HeightSelector { height, min_height: options.min_height })
-}
-
-fn select_all(_: &Entry) -> bool {
-    true
-}
-
-/// Returns the length of the longest prefix of `entries` that fits in one request for payloads.
-fn count_lane_entries(entries: &[CertifiedEntry]) -> usize {
-    count_fitting_entries(entries, MAX_LANE_BYTES).min(MAX_PAGE_PAYLOADS)
-}
-
-/// Returns the length of the longest prefix of `entries` whose payloads fit in `max_bytes`.
-fn count_fitting_entries(entries: &[CertifiedEntry], max_bytes: usize) -> usize {
-    let mut total_bytes = 0;
-    let is_fitting = |entry: &&CertifiedEntry| {
-        total_bytes += entry.get_entry().instruction.payload_length as usize;
-        total_bytes <= max_bytes
-    };
-    entries.iter().take_while(is_fitting).count()
 }

@@ -4,11 +4,11 @@
 //! A page is accepted only if it starts at the requested cursor and each block but the last is
 //! complete, so a validator can end a page early but cannot omit an entry.
 
-use std::time::Duration;
-
 use pelham_types::{
     Entry, HeaderProof, Height, ProofError,
-    client_protocol::{BlockEntries, ClientRequest, Cursor, MAX_PAGE_ENTRIES, ServerMessage},
+    client_protocol::{
+        BlockEntries, ClientRequest, Cursor, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, ServerMessage,
+    },
 };
 
 use super::{
@@ -17,15 +17,14 @@ use super::{
 };
 use crate::{CertifiedEntry, proof::ProvedRange};
 
-pub(super) struct PageQuery<F> {
+/// Reads the entries of one block from a cursor on, as many as fit in a page.
+pub(super) struct BlockQuery {
     pub from: Cursor,
-    pub block_count: usize,
     pub min_height: Height,
-    pub is_selected: F,
 }
 
 pub(super) struct Page {
-    /// The entries for which `is_selected` holds.
+    /// The selected entries.
     pub entries: Vec<CertifiedEntry>,
     /// The header of the last block.
     pub proof: HeaderProof,
@@ -35,21 +34,15 @@ pub(super) struct Page {
     pub is_full: bool,
 }
 
-impl<F: Fn(&Entry) -> bool> Query for PageQuery<F> {
+impl Query for BlockQuery {
     type Output = Page;
 
     fn get_request(&self) -> ClientRequest {
-        let Self { from, block_count, min_height, .. } = *self;
-        ClientRequest::Entries { from, block_count: block_count as u16, min_height }
+        ClientRequest::Entries { from: self.from, block_count: 1, min_height: self.min_height }
     }
 
     fn get_height(page: &Page) -> Height {
         page.proof.header.height
-    }
-
-    /// An idle network certifies about one block a second.
-    fn get_hedge_delay(&self) -> Duration {
-        Duration::from_millis(1250)
     }
 
     async fn verify_response(
@@ -57,57 +50,54 @@ impl<F: Fn(&Entry) -> bool> Query for PageQuery<F> {
         reader: &Reader,
         response: ServerMessage,
     ) -> Result<Answer<Page>, InvalidResponse> {
+        let page = Page::from_whole_blocks(reader, self.from, response, |_| true).await?;
+        let is_complete = page.next.position == 0 || page.is_full;
+        let is_valid = is_complete && page.proof.header.height == self.from.height;
+        is_valid.then_some(Answer::Proof(page)).ok_or(InvalidResponse::Mismatch)
+    }
+}
+
+impl Page {
+    /// Verifies that `response` has all entries from `from` to its end.
+    pub async fn from_whole_blocks(
+        reader: &Reader,
+        from: Cursor,
+        response: ServerMessage,
+        is_selected: impl Fn(&Entry) -> bool,
+    ) -> Result<Self, InvalidResponse> {
         let ServerMessage::Entries(blocks) = response else {
             return Err(InvalidResponse::Mismatch);
         };
-        if blocks.len() > self.block_count {
-            return Err(InvalidResponse::Mismatch);
-        }
-        let proof = blocks.last().ok_or(InvalidResponse::Mismatch)?.proof.clone();
+        let last = blocks.last().filter(|_| blocks.len() <= MAX_PAGE_BLOCKS);
+        let proof = last.ok_or(InvalidResponse::Mismatch)?.proof.clone();
         verify_chain(reader, &blocks)?;
         reader.endpoint.verify_header(&proof).await?;
         let entry_count: usize =
             blocks.iter().flat_map(|block| &block.ranges).map(|range| range.entries.len()).sum();
-        let is_full = blocks.len() == self.block_count || entry_count >= MAX_PAGE_ENTRIES;
-        let mut page = Page { entries: Vec::new(), proof, next: self.from, is_full };
-        for block in blocks {
-            self.append_block(reader, &mut page, block).await?;
-        }
-        if page.next <= self.from {
-            return Err(InvalidResponse::Mismatch);
-        }
-        Ok(Answer::Proof(page))
-    }
-}
-
-impl<F: Fn(&Entry) -> bool> PageQuery<F> {
-    /// Checks that `block` continues at `page.next`, and advances `page` over it.
-    async fn append_block(
-        &self,
-        reader: &Reader,
-        page: &mut Page,
-        BlockEntries { proof, ranges }: BlockEntries,
-    ) -> Result<(), InvalidResponse> {
-        if proof.header.height != page.next.height {
-            return Err(InvalidResponse::Mismatch);
-        }
-        let earlier_count = page.entries.len();
-        for range in ranges {
-            if range.first_position != page.next.position {
+        let is_full = blocks.len() == MAX_PAGE_BLOCKS || entry_count >= MAX_PAGE_ENTRIES;
+        let mut page = Page { entries: Vec::new(), proof, next: from, is_full };
+        for BlockEntries { proof, ranges } in blocks {
+            if proof.header.height != page.next.height {
                 return Err(InvalidResponse::Mismatch);
             }
-            let entry_count = range.entries.len() as u32;
-            page.entries.extend(ProvedRange::new(&proof, range)?.select_entries(&self.is_selected));
-            page.next.position += entry_count;
+            let earlier_count = page.entries.len();
+            for range in ranges {
+                if range.first_position != page.next.position {
+                    return Err(InvalidResponse::Mismatch);
+                }
+                let entry_count = range.entries.len() as u32;
+                page.entries.extend(ProvedRange::new(&proof, range)?.select_entries(&is_selected));
+                page.next.position += entry_count;
+            }
+            // The chain proves the header, but the receipts will carry this block's own certificate.
+            if page.entries.len() > earlier_count {
+                reader.endpoint.verify_header(&proof).await?;
+            }
+            if page.next.position >= proof.header.entry_count {
+                page.next = Cursor { height: page.next.height.saturating_add(1), position: 0 };
+            }
         }
-        // The chain proves the header, but the receipts will carry this block's own certificate.
-        if page.entries.len() > earlier_count {
-            reader.endpoint.verify_header(&proof).await?;
-        }
-        if page.next.position >= proof.header.entry_count {
-            page.next = Cursor { height: page.next.height.saturating_add(1), position: 0 };
-        }
-        Ok(())
+        (page.next > from).then_some(page).ok_or(InvalidResponse::Mismatch)
     }
 }
 

@@ -18,13 +18,14 @@ use tokio::{
 use super::{
     Lookup, ReadOptions, Reader,
     failover::{Answer, InvalidResponse, Query},
+    queries::LookupQuery,
 };
-use crate::ReadError;
+use crate::{CertifiedEntry, ReadError};
 
 /// The time for which a batch collects ids.
 const COLLECTION_TIME: Duration = Duration::from_millis(10);
-/// Up to this many concurrent look-ups are sent at once, each by itself.
-const MAX_DIRECT_LOOKUPS: usize = 2;
+/// Up to this many concurrent look-ups first ask one validator for a receipt.
+const MAX_DIRECT_LOOKUPS: usize = 32;
 /// The most concurrent look-ups of ids that a batch has found.
 const MAX_RECEIPT_LOOKUPS: usize = 64;
 
@@ -37,6 +38,9 @@ pub(super) struct LookupBatcher {
     direct_permits: Semaphore,
     receipt_permits: Semaphore,
 }
+
+/// A look-up that ends without a receipt at the first claim that the id is absent.
+struct ReceiptQuery(LookupQuery);
 
 struct PresenceQuery {
     ids: Vec<TransferId>,
@@ -69,19 +73,23 @@ impl Reader {
     ) -> Result<Lookup, ReadError> {
         let lookup = async {
             let batcher = &self.lookup_batcher;
-            let is_idle = batcher.queue.lock().is_empty();
-            let _permit = match batcher.direct_permits.try_acquire().ok().filter(|_| is_idle) {
-                None => match self.wait_for_batch(id, min_height).await? {
-                    Some(height) => return Ok(Lookup::Absent { height }),
-                    None => batcher.receipt_permits.acquire().await.ok(),
-                },
-                permit => permit,
-            };
             let options = ReadOptions { min_height, ..ReadOptions::default() };
+            if let Ok(_permit) = batcher.direct_permits.try_acquire() {
+                let min_height = self.get_min_height(options);
+                let query =
+                    ReceiptQuery(LookupQuery { debtor: self.endpoint.member, id, min_height });
+                if let Some(entry) = Box::pin(self.run_query(&query, None)).await?.into_inner() {
+                    return Ok(Lookup::Found(entry));
+                }
+            }
+            if let Some(height) = self.wait_for_batch(id, min_height).await? {
+                return Ok(Lookup::Absent { height });
+            }
+            let _permit = batcher.receipt_permits.acquire().await;
             Box::pin(self.lookup_transfer(self.endpoint.member, id, options)).await
         };
         timeout_at(self.get_deadline() + COLLECTION_TIME * 2, lookup).await.unwrap_or_else(|_| {
-            let cause = "too many look-ups are pending".into();
+            let cause = "too few validators answered, or too many look-ups are pending".into();
             Err(ReadError::Timeout { timeout: self.endpoint.options.read_timeout, cause })
         })
     }
@@ -123,6 +131,33 @@ impl Reader {
             }
             queue.retain(|item| !item.2.is_closed());
         }
+    }
+}
+
+impl Query for ReceiptQuery {
+    type Output = Option<CertifiedEntry>;
+
+    fn get_request(&self) -> ClientRequest {
+        self.0.get_request()
+    }
+
+    fn count_required_claims(_: FaultBounds) -> usize {
+        1
+    }
+
+    fn get_height(entry: &Self::Output) -> Height {
+        entry.as_ref().map_or(0, |entry| entry.get_header().height)
+    }
+
+    async fn verify_response(
+        &self,
+        reader: &Reader,
+        response: ServerMessage,
+    ) -> Result<Answer<Self::Output>, InvalidResponse> {
+        Ok(match self.0.verify_response(reader, response).await?.into_inner() {
+            Lookup::Found(entry) => Answer::Proof(Some(entry)),
+            Lookup::Absent { .. } => Answer::Claim(None),
+        })
     }
 }
 

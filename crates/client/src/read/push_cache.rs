@@ -1,25 +1,28 @@
-//! The payloads that gateways have pushed ahead of their certificates. It does no I/O.
+//! The payloads that arrive ahead of their certificates. It does no I/O.
 //!
 //! Any validator can push payloads that never settle, so each has a *credit* of bytes. A push
 //! spends it, and a certified entry that claims the payload repays it twice. A gateway's credit
 //! therefore grows with its useful load, and the others get only a slow refill.
 
-use std::{collections::HashMap, time::Duration};
+use std::collections::HashMap;
 
 use bytes::Bytes;
 use pelham_types::{Instruction, ValidatorIndex};
-use tokio::time::Instant;
 
 /// The initial credit, and the limit of the refill.
 const BASE_CREDIT_BYTES: i64 = 4 << 20;
 const REFILL_BYTES_PER_SWEEP: i64 = 256 << 10;
-/// The limit of the credit, and of the debt that dropped payloads cause.
-const MAX_CREDIT_BYTES: i64 = 8 << 20;
-const MAX_CACHE_BYTES: i64 = 256 << 20;
+/// Enough for half a second of a gateway that pushes 60,000 payloads of 2 KiB a second.
+const MAX_CREDIT_BYTES: i64 = 64 << 20;
+/// The limit of the debt that dropped payloads cause.
+const MAX_DEBT_BYTES: i64 = 8 << 20;
+const MAX_CACHE_BYTES: i64 = 512 << 20;
 /// The memory of a cached payload, beyond its length.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
-const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-const PAYLOAD_LIFETIME: Duration = Duration::from_secs(8);
+const SWEEP_INTERVAL_US: u64 = 1_000_000;
+const PAYLOAD_LIFETIME_US: u64 = 8_000_000;
+/// A claimed payload is remembered for up to this long, so that a late announcement is ignored.
+const CLAIM_LIFETIME_US: u64 = 2 * SWEEP_INTERVAL_US;
 
 /// A push that closes its connection.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,24 +31,28 @@ pub(super) enum PushError {
     Mismatch,
     #[error("the validator pushed too many payloads that no stream has claimed")]
     CreditExhausted,
-    #[error("the validator pushed payloads, but no stream is open")]
-    NoStream,
 }
 
 /// Payloads that match their instructions.
 pub(super) struct VerifiedPush(Vec<(Instruction, Bytes)>);
 
-struct CachedPayload {
-    payload: Bytes,
-    validator: ValidatorIndex,
-    received_at: Instant,
+/// A payload that has been requested, has arrived or has been claimed.
+#[derive(Default)]
+struct Slot {
+    /// The unclaimed payload and its sender.
+    payload: Option<(Bytes, ValidatorIndex)>,
+    /// The time at which the request for the payload is overdue, or `None` once it has arrived.
+    due_at_us: Option<u64>,
+    expires_at_us: u64,
 }
 
+#[derive(Default)]
 pub(super) struct PushCache {
-    payloads: HashMap<Instruction, CachedPayload>,
+    slots: HashMap<Instruction, Slot>,
     credits: HashMap<ValidatorIndex, i64>,
     size_bytes: i64,
-    swept_at: Instant,
+    swept_at_us: u64,
+    pub claimed_count: u64,
 }
 
 impl VerifiedPush {
@@ -57,30 +64,28 @@ impl VerifiedPush {
 }
 
 impl PushCache {
-    pub fn new(now: Instant) -> Self {
-        Self { payloads: HashMap::new(), credits: HashMap::new(), size_bytes: 0, swept_at: now }
-    }
-
     /// Stores the payloads of `push` for which `validator` has credit.
     pub fn insert_push(
         &mut self,
+        now_us: u64,
         validator: ValidatorIndex,
         push: VerifiedPush,
-        now: Instant,
     ) -> Result<(), PushError> {
-        self.sweep_cache(now);
+        self.sweep_cache(now_us);
         let credit = self.credits.entry(validator).or_insert(BASE_CREDIT_BYTES);
         for (instruction, payload) in push.0 {
             let cost_bytes = get_cost_bytes(&payload);
-            *credit = (*credit - cost_bytes).max(-MAX_CREDIT_BYTES);
+            *credit = (*credit - cost_bytes).max(-MAX_DEBT_BYTES);
             if *credit >= 0 && self.size_bytes + cost_bytes <= MAX_CACHE_BYTES {
-                self.payloads.entry(instruction).or_insert_with(|| {
+                let slot = self.slots.entry(instruction).or_default();
+                (slot.due_at_us, slot.expires_at_us) = (None, now_us + PAYLOAD_LIFETIME_US);
+                slot.payload.get_or_insert_with(|| {
                     self.size_bytes += cost_bytes;
-                    CachedPayload { payload, validator, received_at: now }
+                    (payload, validator)
                 });
             }
         }
-        if *credit > -MAX_CREDIT_BYTES {
+        if *credit > -MAX_DEBT_BYTES {
             return Ok(());
         }
         // The refill before the next subscription lets an honest gateway earn credit again.
@@ -88,30 +93,67 @@ impl PushCache {
         Err(PushError::CreditExhausted)
     }
 
-    pub fn contains_payload(&self, instruction: &Instruction) -> bool {
-        self.payloads.contains_key(instruction)
+    /// Returns the indexes of the `instructions` that `validator` has announced and whose payloads
+    /// must be requested. They are not returned again before `due_at_us`.
+    pub fn mark_requested(
+        &mut self,
+        now_us: u64,
+        due_at_us: u64,
+        validator: ValidatorIndex,
+        instructions: &[Instruction],
+    ) -> Vec<u16> {
+        self.sweep_cache(now_us);
+        let credit = self.credits.entry(validator).or_insert(BASE_CREDIT_BYTES);
+        let mut indexes = Vec::new();
+        for (index, instruction) in (0..).zip(instructions) {
+            let is_overdue = |slot: &Slot| slot.due_at_us.is_some_and(|time_us| time_us <= now_us);
+            if *credit > 0 && self.slots.get(instruction).is_none_or(is_overdue) {
+                *credit -= ENTRY_OVERHEAD_BYTES as i64;
+                let expires_at_us = now_us + PAYLOAD_LIFETIME_US;
+                let slot = Slot { payload: None, due_at_us: Some(due_at_us), expires_at_us };
+                self.slots.insert(*instruction, slot);
+                indexes.push(index);
+            }
+        }
+        indexes
+    }
+
+    /// Returns until when the payload of `instruction` is worth waiting for, or `None` if it has
+    /// been neither pushed nor announced.
+    pub fn get_due_time_us(&self, instruction: &Instruction) -> Option<u64> {
+        self.slots.get(instruction).map(|slot| slot.due_at_us.unwrap_or(0))
     }
 
     /// Removes and returns the payload of the certified `instruction`.
     pub fn claim_payload(&mut self, instruction: &Instruction) -> Option<Bytes> {
-        let CachedPayload { payload, validator, .. } = self.payloads.remove(instruction)?;
+        let slot = self.slots.get_mut(instruction)?;
+        let (payload, validator) = slot.payload.take()?;
+        slot.expires_at_us = self.swept_at_us + CLAIM_LIFETIME_US;
         let credit = self.credits.entry(validator).or_default();
         *credit = (0.max(*credit) + 2 * get_cost_bytes(&payload)).min(MAX_CREDIT_BYTES);
         self.size_bytes -= get_cost_bytes(&payload);
+        self.claimed_count += 1;
         Some(payload)
     }
 
+    pub fn clear_payloads(&mut self) {
+        *self = Self { claimed_count: self.claimed_count, ..Self::default() };
+    }
+
     /// Drops the expired payloads and refills the credits.
-    fn sweep_cache(&mut self, now: Instant) {
-        let sweep_count = (now - self.swept_at).div_duration_f64(SWEEP_INTERVAL) as i64;
+    fn sweep_cache(&mut self, now_us: u64) {
+        let sweep_count = (now_us.saturating_sub(self.swept_at_us) / SWEEP_INTERVAL_US) as i64;
         if sweep_count == 0 {
             return;
         }
-        self.swept_at = now;
-        self.payloads.retain(|_, cached| now < cached.received_at + PAYLOAD_LIFETIME);
-        self.size_bytes = self.payloads.values().map(|x| get_cost_bytes(&x.payload)).sum();
-        for credit in self.credits.values_mut().filter(|credit| **credit < BASE_CREDIT_BYTES) {
-            *credit = BASE_CREDIT_BYTES.min(*credit + sweep_count * REFILL_BYTES_PER_SWEEP);
+        self.swept_at_us = now_us;
+        self.slots.retain(|_, slot| now_us < slot.expires_at_us);
+        let payloads = self.slots.values().filter_map(|slot| slot.payload.as_ref());
+        self.size_bytes = payloads.map(|(payload, _)| get_cost_bytes(payload)).sum();
+        for credit in self.credits.values_mut() {
+            // Unused credit decays, so that it follows the validator's recent useful load.
+            let refilled = BASE_CREDIT_BYTES.min(*credit + sweep_count * REFILL_BYTES_PER_SWEEP);
+            *credit = if *credit > 0 { refilled.max(*credit / 2) } else { refilled };
         }
     }
 }
@@ -150,15 +192,28 @@ mod tests {
         assert_eq!([verify(PAYLOAD), verify(&[8; 32 << 10])], [None, Some(PushError::Mismatch)]);
     }
 
+    #[test]
+    fn an_announced_payload_is_requested_unless_it_has_arrived_or_a_request_is_pending() {
+        let (mut cache, instructions) = (PushCache::default(), [0, 1, 2].map(build_instruction));
+        [0, 1].into_iter().for_each(|id| cache.insert_push(0, 0, build_push(id)).unwrap());
+        cache.claim_payload(&instructions[0]).unwrap();
+        assert_eq!(cache.mark_requested(0, 200, 1, &instructions), [2]);
+        assert!(cache.mark_requested(199, 399, 2, &instructions).is_empty());
+        assert_eq!(cache.mark_requested(200, 400, 2, &instructions), [2]);
+        let junk = Vec::from_iter((3..60_000).map(build_instruction));
+        let max_count = BASE_CREDIT_BYTES as usize / ENTRY_OVERHEAD_BYTES;
+        assert_eq!(cache.mark_requested(200, 400, 3, &junk).len(), max_count);
+    }
+
     /// Validators 0 and 1 each push 3.3 MB/s. Only the payloads of 0 settle, a second later.
     #[test]
     fn unclaimed_pushes_are_bounded_and_do_not_displace_useful_ones() {
-        let start = Instant::now();
-        let (mut cache, mut disconnection_count) = (PushCache::new(start), 0);
-        for step in 0..3000 {
-            let now = start + step * Duration::from_millis(10);
-            cache.insert_push(0, build_push(step), now).unwrap();
-            disconnection_count += u32::from(cache.insert_push(1, build_push(!step), now).is_err());
+        let (mut cache, mut disconnection_count) = (PushCache::default(), 0);
+        for step in 0..3000u32 {
+            let now_us = u64::from(step) * 10_000;
+            cache.insert_push(now_us, 0, build_push(step)).unwrap();
+            disconnection_count +=
+                u32::from(cache.insert_push(now_us, 1, build_push(!step)).is_err());
             if let Some(id) = step.checked_sub(100) {
                 assert!(cache.claim_payload(&build_instruction(id)).is_some(), "payload {id}");
             }
@@ -170,11 +225,10 @@ mod tests {
     /// The gateway pushes 3.3 MB/s, and nothing settles in the first 20 s.
     #[test]
     fn gateway_regains_its_credit_after_a_stall() {
-        let start = Instant::now();
-        let (mut cache, mut subscribed_from, mut last_miss) = (PushCache::new(start), 0, 0);
+        let (mut cache, mut subscribed_from, mut last_miss) = (PushCache::default(), 0, 0);
         for step in 0..6000 {
-            let now = start + step * Duration::from_millis(10);
-            if step >= subscribed_from && cache.insert_push(0, build_push(step), now).is_err() {
+            let now_us = u64::from(step) * 10_000;
+            if step >= subscribed_from && cache.insert_push(now_us, 0, build_push(step)).is_err() {
                 subscribed_from = step + 300;
             }
             if step >= 2000 && cache.claim_payload(&build_instruction(step - 30)).is_none() {

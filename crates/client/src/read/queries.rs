@@ -1,7 +1,5 @@
 //! The requests for receipts, headers, balances and payloads, and the checks of their responses.
 
-use std::time::Duration;
-
 use pelham_types::{
     AccountId, CertifiedBalances, EntryRange, FaultBounds, Header, HeaderProof, Height,
     Instruction, Receipt, TransferId,
@@ -36,10 +34,7 @@ pub(super) struct BalancesQuery(pub HeightSelector);
 /// can its time, which a Byzantine proposer may postdate. So every answer is a claim.
 pub(super) struct NewestHeaderQuery;
 
-pub(super) struct PayloadsQuery<'a> {
-    pub entries: &'a [CertifiedEntry],
-    pub lanes: Vec<usize>,
-}
+pub(super) struct PayloadsQuery<'a>(pub &'a [CertifiedEntry]);
 
 const ANY_HEADER: HeaderQuery = HeaderQuery(HeightSelector { height: None, min_height: 0 });
 
@@ -173,21 +168,9 @@ impl Query for BalancesQuery {
 impl Query for PayloadsQuery<'_> {
     type Output = Vec<PayloadResult>;
     const IS_CLAIM_COMMON: bool = false;
-    const IS_HEDGE_LIMITED: bool = true;
 
     fn get_request(&self) -> ClientRequest {
-        ClientRequest::Payloads {
-            cursors: self.entries.iter().map(CertifiedEntry::get_cursor).collect(),
-        }
-    }
-
-    /// The validator waits for its next wave of requests, and may have to replace silent ones.
-    fn get_hedge_delay(&self) -> Duration {
-        Duration::from_millis(250)
-    }
-
-    fn get_lanes(&self) -> &[usize] {
-        &self.lanes
+        ClientRequest::Payloads { cursors: self.0.iter().map(CertifiedEntry::get_cursor).collect() }
     }
 
     /// One honest validator's verdict holds, however far behind it is.
@@ -207,8 +190,8 @@ impl Query for PayloadsQuery<'_> {
         let ServerMessage::Payloads(payloads) = response else {
             return Err(InvalidResponse::Mismatch);
         };
-        let mut pairs = Vec::with_capacity(self.entries.len());
-        for (entry, payload) in self.entries.iter().zip(&payloads) {
+        let mut pairs = Vec::with_capacity(self.0.len());
+        for (entry, payload) in self.0.iter().zip(&payloads) {
             match payload {
                 PayloadResult::Available(bytes) => {
                     pairs.push((&entry.get_entry().instruction, &bytes[..]));
@@ -217,9 +200,7 @@ impl Query for PayloadsQuery<'_> {
                 PayloadResult::MissingKey => return Err(InvalidResponse::Mismatch),
             }
         }
-        if payloads.len() != self.entries.len()
-            || Instruction::check_payloads(&pairs).contains(&false)
-        {
+        if payloads.len() != self.0.len() || Instruction::check_payloads(&pairs).contains(&false) {
             return Err(InvalidResponse::Mismatch);
         }
         let is_claim = payloads.contains(&PayloadResult::BadEncoding);

@@ -2,23 +2,13 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use parking_lot::Mutex;
-use pelham_types::{
-    Instruction,
-    client_protocol::{Cursor, MAX_PAGE_ENTRIES, PayloadResult},
-};
-use tokio::{
-    sync::mpsc,
-    task::JoinSet,
-    time::{Instant, sleep_until},
-};
+use pelham_types::client_protocol::{Cursor, PayloadResult};
+use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use super::{
-    MAX_LANE_BYTES, ReadOptions, Reader, TransferContent, count_fitting_entries,
+    ReadOptions, Reader, TransferContent,
     follower::{PageResult, follow_ledger},
-    page::Page,
-    push_cache::PushCache,
-    schedule::FetchSchedule,
+    prefetch::Subscription,
 };
 use crate::{CertifiedEntry, ReadError};
 
@@ -55,12 +45,11 @@ pub struct StreamedTransfer {
 
 /// A member's transfers in ledger order, each exactly once.
 ///
-/// At the head of the ledger the stream verifies every entry of every block, 68 bytes each. Further
-/// back it reads only the member's entries, with a certified count of them. Either way, no number
-/// of dishonest validators can make it skip a transfer.
+/// The stream reads only the member's entries, with a certified count of them, so no number of
+/// dishonest validators can make it skip a transfer.
 ///
-/// While it is current, gateways push most payloads to it before their transfers are certified. It
-/// fetches the others while it reads later blocks, so its rate does not depend on the round trip.
+/// While it is current, most payloads arrive before their transfers are certified. It fetches the
+/// others while it reads later blocks, so its rate does not depend on the round trip.
 pub struct TransferStream {
     reader: Arc<Reader>,
     options: StreamOptions,
@@ -71,13 +60,11 @@ pub struct TransferStream {
     entries: Vec<CertifiedEntry>,
     /// The cursor after those entries.
     next: Cursor,
-    schedule: FetchSchedule,
     window_bytes: usize,
     /// Whether a page has reached the newest block.
     has_caught_up: bool,
     accepts_pushes: bool,
-    /// Present once the stream has subscribed to pushes.
-    push_cache: Option<Arc<Mutex<PushCache>>>,
+    subscription: Option<Arc<Subscription>>,
 }
 
 /// Entries whose payloads are being fetched.
@@ -97,11 +84,10 @@ impl TransferStream {
             deliveries: VecDeque::new(),
             entries: Vec::new(),
             next: options.from.max(Cursor { height: 1, position: 0 }),
-            schedule: FetchSchedule::default(),
             window_bytes: MAX_DELIVERY_BYTES,
             has_caught_up: false,
             accepts_pushes: options.include_payloads,
-            push_cache: None,
+            subscription: None,
         }
     }
 
@@ -121,83 +107,61 @@ impl TransferStream {
     /// be none. After an error or a cancellation, the next call continues without loss.
     pub async fn next_page(&mut self) -> Result<Vec<StreamedTransfer>, ReadError> {
         let called_at = Instant::now();
-        loop {
-            let delivery_length = self.plan_delivery();
-            let has_room = self.entries.len() < MAX_PAGE_ENTRIES
-                && count_fitting_entries(&self.entries, MAX_DELIVERY_BYTES) == self.entries.len();
-            let is_small_fetch = has_room
-                && (1..MAX_LANE_BYTES).contains(&self.count_missing_bytes(delivery_length));
-            let fetch_time = match is_small_fetch {
-                true => self.schedule.get_fetch_time(Instant::now()),
-                false => called_at,
-            };
-            let Self { reader, options, follower, deliveries, next, .. } = self;
-            let (_, pages) =
-                follower.get_or_insert_with(|| start_follower(reader, *options, *next));
-            tokio::select! {
-                            biased;
-                            () = wait_until(fetch_time), if delivery_length > 0 => {
-                                if is_small_fetch {
-                                    self.schedule.record_fetch(Instant::now());
-                                }
-                                self.start_delivery(delivery_length);
-                            }
-                            payloads = wait_for_payloads(deliveries.front_mut(), reader, options.read) => {
-                                return Ok(self.finish_delivery(payloads?));
-                            }
-                            Some(result) = pages.recv(), if has_room => match result {
-                                Ok(page) => {
-            self.append_page(page);
-                                    let is_idle = self.entries.is_empty() && self.deliveries.is_empty();
-                                    if is_idle || !self.options.include_payloads {
-                                        let entries = self.entries.drain(..);
-                                        return Ok(entries.map(|entry| StreamedTransfer { entry, payload: None, reference: None }).collect());
-                                    }
-                                }
-                                Err((error, failed_at)) if failed_at >= called_at => return Err(error),
-                                // The follower is already trying again.
-                                Err(_) => {}
-                            },
-                        }
-        }
-    }
-
-    fn append_page(&mut self, page: Page) {
         if self.has_caught_up && self.accepts_pushes && self.options.read.validator.is_none() {
-            self.push_cache = Some(self.reader.connections.add_subscriptions());
-            self.reader.start_lane_probes(1);
+            self.subscription.get_or_insert_with(|| self.reader.subscribe_to_payloads());
             self.window_bytes = MAX_WINDOW_BYTES;
         }
-        self.has_caught_up |= !page.is_full;
-        tracing::debug!(height = page.proof.header.height, page.is_full, "read a page");
-        self.next = page.next;
-        self.entries.extend(page.entries);
+        loop {
+            while self.options.include_payloads && self.start_delivery() {}
+            let Self { reader, options, follower, deliveries, entries, next, .. } = self;
+            let (_, pages) =
+                follower.get_or_insert_with(|| start_follower(reader, *options, *next));
+            let result = tokio::select! {
+                biased;
+                payloads = wait_for_payloads(deliveries.front_mut(), reader, options.read) => {
+                    return Ok(self.finish_delivery(payloads?));
+                }
+                Some(result) = pages.recv(), if entries.is_empty() => result,
+            };
+            let page = match result {
+                Ok(page) => page,
+                Err((error, failed_at)) if failed_at >= called_at => return Err(error),
+                // The follower is already trying again.
+                Err(_) => continue,
+            };
+            tracing::debug!(height = page.proof.header.height, page.is_full, "read a page");
+            self.has_caught_up |= !page.is_full;
+            self.next = page.next;
+            let is_idle = page.entries.is_empty() && self.deliveries.is_empty();
+            if is_idle || !self.options.include_payloads {
+                let build_transfer =
+                    |entry| StreamedTransfer { entry, payload: None, reference: None };
+                return Ok(page.entries.into_iter().map(build_transfer).collect());
+            }
+            self.entries = page.entries;
+        }
     }
 
-    /// Returns the bytes that the first `length` of `entries` need beyond the pushed payloads.
-    fn count_missing_bytes(&self, length: usize) -> usize {
-        let cache = self.push_cache.as_deref().map(Mutex::lock);
-        let instructions = self.entries[..length].iter().map(|x| &x.get_entry().instruction);
-        let missing =
-            instructions.filter(|x| cache.as_ref().is_none_or(|cache| !cache.contains_payload(x)));
-        missing.map(estimate_stored_bytes).sum()
-    }
-
-    /// Returns how many of `entries` the next delivery takes, or 0 if it must wait for the window.
-    fn plan_delivery(&self) -> usize {
-        let length = count_fitting_entries(&self.entries, MAX_DELIVERY_BYTES);
+    /// Starts fetching the payloads of the first `entries`, and returns whether the window had room.
+    fn start_delivery(&mut self) -> bool {
+        let mut size_bytes = 0;
+        let fitting = self.entries.iter().take_while(|entry| {
+            size_bytes += entry.get_entry().instruction.payload_length as usize;
+            size_bytes <= MAX_DELIVERY_BYTES
+        });
+        let (length, size_bytes) = (fitting.count(), size_bytes.min(MAX_DELIVERY_BYTES));
         let pending_bytes: usize = self.deliveries.iter().map(|x| x.size_bytes).sum();
-        let is_fitting = self.deliveries.len() < MAX_DELIVERY_COUNT
-            && pending_bytes + count_payload_bytes(&self.entries[..length]) <= self.window_bytes;
-        if is_fitting { length } else { 0 }
-    }
-
-    fn start_delivery(&mut self, length: usize) {
-        let entries: Arc<[_]> = self.entries.drain(..length).collect();
-        let size_bytes = count_payload_bytes(&entries);
+        if length == 0
+            || self.deliveries.len() == MAX_DELIVERY_COUNT
+            || pending_bytes + size_bytes > self.window_bytes
+        {
+            return false;
+        }
+        let entries = self.entries.drain(..length).collect();
         let mut delivery = Delivery { entries, size_bytes, fetch: JoinSet::new() };
         delivery.start_fetch(&self.reader, self.options.read);
         self.deliveries.push_back(delivery);
+        true
     }
 
     fn finish_delivery(&mut self, payloads: Vec<TransferContent>) -> Vec<StreamedTransfer> {
@@ -230,13 +194,6 @@ fn start_follower(
     (task, pages)
 }
 
-/// A `time` in the past costs no timer tick.
-async fn wait_until(time: Instant) {
-    if time > Instant::now() {
-        sleep_until(time).await;
-    }
-}
-
 /// Never completes without a `delivery`. Cancel-safe.
 async fn wait_for_payloads(
     delivery: Option<&mut Delivery>,
@@ -253,13 +210,4 @@ async fn wait_for_payloads(
         // The runtime is shutting down.
         _ => std::future::pending().await,
     }
-}
-
-fn count_payload_bytes(entries: &[CertifiedEntry]) -> usize {
-    entries.iter().map(|entry| estimate_stored_bytes(&entry.get_entry().instruction)).sum()
-}
-
-/// Returns 0 only if there is nothing to fetch.
-fn estimate_stored_bytes(instruction: &Instruction) -> usize {
-    instruction.payload_length.max(instruction.has_stored_payload().into()) as usize
 }

@@ -1,9 +1,9 @@
-//! A stream from an old height, which reads only its member's entries.
+//! A stream reads only its member's entries.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pelham_client::{ReadError, ReadOptions, StreamOptions};
+use pelham_client::{Cursor, ReadError, ReadOptions, StreamOptions};
 use pelham_types::{
     AccountId, Entry,
     client_protocol::{AccountPage, MAX_PAGE_BLOCKS, ServerMessage},
@@ -13,6 +13,7 @@ use pelham_types::{
 use crate::fixture::{DISHONEST_VALIDATOR, Fixture};
 
 const MEMBER: AccountId = AccountId(0);
+const FROM: Cursor = Cursor { height: MAX_PAGE_BLOCKS as u64 + 1, position: 0 };
 const PINNED: ReadOptions = ReadOptions { validator: Some(DISHONEST_VALIDATOR), min_height: 0 };
 
 /// Returns a ledger with one page of empty blocks and then 2,560 entries, and the member's 6 of those.
@@ -39,8 +40,10 @@ async fn start_with_history() -> (Arc<Fixture>, Vec<Entry>) {
 async fn read_stream(fixture: &Fixture, read: ReadOptions) -> Result<Vec<Entry>, ReadError> {
     let (client, last_height) =
         (fixture.create_client(MEMBER), fixture.validator.lock().store.get_certified_height());
-    let (mut stream, mut entries) =
-        (client.stream_transfers(StreamOptions { read, ..Default::default() }), Vec::new());
+    let (mut stream, mut entries) = (
+        client.stream_transfers(StreamOptions { from: FROM, read, ..Default::default() }),
+        Vec::new(),
+    );
     while stream.get_cursor().height <= last_height {
         for transfer in stream.next_page().await? {
             transfer.entry.to_receipt().verify(&fixture.network).unwrap();
@@ -51,7 +54,7 @@ async fn read_stream(fixture: &Fixture, read: ReadOptions) -> Result<Vec<Entry>,
 }
 
 #[tokio::test]
-async fn old_stream_downloads_only_its_own_entries() {
+async fn stream_downloads_only_its_own_entries() {
     let (fixture, expected) = start_with_history().await;
     let page_lengths = Arc::new(Mutex::new(Vec::new()));
     let recorded_lengths = page_lengths.clone();
@@ -61,11 +64,11 @@ async fn old_stream_downloads_only_its_own_entries() {
         }
     });
     assert_eq!(read_stream(&fixture, PINNED).await.unwrap(), expected);
-    assert!(matches!(page_lengths.lock()[..], [_, ..5000]), "{page_lengths:?}");
+    assert!(matches!(page_lengths.lock()[..], [..5000]), "{page_lengths:?}");
 }
 
 #[tokio::test]
-async fn old_stream_cannot_be_made_to_skip_repeat_or_alter_a_transfer() {
+async fn stream_cannot_be_made_to_skip_repeat_or_alter_a_transfer() {
     let (fixture, expected) = start_with_history().await;
     let store = fixture.validator.lock().store.clone();
     let read_short_page = |offset| {

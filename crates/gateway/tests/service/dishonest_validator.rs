@@ -61,6 +61,7 @@ fn assert_invalid<T: std::fmt::Debug>(result: Result<T, ReadError>) {
 async fn stream_cannot_be_made_to_skip_or_alter_a_transfer() {
     let (fixture, expected) = start_with_history().await;
     let store = fixture.validator.lock().store.clone();
+    *fixture.sends_whole_blocks.lock() = true;
     let block = store.get_block(3).unwrap().unwrap();
     let (head, tail) = (block.prove_range(0..3), block.prove_range(4..8));
     type Alteration = Box<dyn Fn(&mut Vec<BlockEntries>) + Send + Sync>;

@@ -19,7 +19,7 @@ use pelham_tls::{
     stream::{Connection, Listener, MessageReader, MessageWriter, connect},
 };
 use pelham_types::{
-    AccountId, Digest, EncodedBundle, Height, MemberSet, Network, ValidatorIndex,
+    AccountId, BatchId, Digest, EncodedBundle, Height, MemberSet, Network, ValidatorIndex,
     client_protocol::{BlockEntries, ClientRequest, MAX_MESSAGE_BYTES, Refusal, ServerMessage},
     wire,
 };
@@ -45,6 +45,8 @@ pub struct Fixture {
     holder: Mutex<TestValidator>,
     holder_sync: Arc<SyncService>,
     mutation: Mutex<Mutation>,
+    /// Whether [`DISHONEST_VALIDATOR`] answers a request for an account's entries with whole blocks.
+    pub sends_whole_blocks: Mutex<bool>,
 }
 
 #[derive(Default)]
@@ -121,6 +123,7 @@ impl Fixture {
             injected_outcomes: Mutex::default(),
             holder: Mutex::new(holder),
             holder_sync,
+            sends_whole_blocks: Mutex::default(),
             mutation: Mutex::new(Box::new(|_| {})),
         });
         for (index, listener) in (0..).zip(listeners) {
@@ -141,13 +144,35 @@ impl Fixture {
     }
 
     pub fn certify_queued_bundles(&self) {
+        self.certify_block(self.take_queued_bundles());
+    }
+
+    pub fn seal_queued_bundles(&self) {
+        self.store_batch(self.take_queued_bundles());
+    }
+
+    /// Like [`Self::certify_block`] without the certificate. Returns the block's batches.
+    pub fn store_batch(&self, bundles: Vec<TestBundle>) -> Vec<BatchId> {
+        let mut chain = self.chain.lock();
+        chain.add_block(vec![bundles.clone()]);
+        let height = chain.get_height();
+        let ids = chain.get_block(height).block.batches.clone();
+        for (index, validator) in [(HONEST_VALIDATOR, &self.holder), (0, &self.validator)] {
+            let chunks = Vec::from_iter(bundles.iter().map(|x| x.chunks.get_chunk(index)));
+            validator.lock().store.cache_chunks(ids[0], &chunks);
+            validator.lock().execute_heights(&chain, height..=height, true).unwrap();
+        }
+        ids
+    }
+
+    fn take_queued_bundles(&self) -> Vec<TestBundle> {
         let convert_bundle = |encoded: Arc<EncodedBundle>| TestBundle {
             bundle: encoded.bundle.clone(),
             payloads: Vec::new(),
             chunks: encoded.chunks.clone(),
         };
         let queued = std::mem::take(&mut *self.sink.bundles.lock());
-        self.certify_block(queued.into_iter().map(convert_bundle).collect());
+        queued.into_iter().map(convert_bundle).collect()
     }
 
     /// Executes and certifies a block with one batch of validator 0.
@@ -220,6 +245,20 @@ impl Fixture {
         self.injected_outcomes.lock().drain(..).map(encode_outcomes).collect()
     }
 
+    fn rewrite_request(&self, bytes: &[u8]) -> Vec<u8> {
+        match wire::decode_message::<(u64, _)>(bytes).unwrap() {
+            (id, ClientRequest::AccountEntries { from, min_height })
+                if *self.sends_whole_blocks.lock() =>
+            {
+                wire::encode_message(&(
+                    id,
+                    ClientRequest::Entries { from, block_count: u16::MAX, min_height },
+                ))
+            }
+            _ => bytes.to_vec(),
+        }
+    }
+
     async fn relay_with_mutation(&self, member: AccountId, connection: Connection) {
         let (mut reader, mut writer) = connection.split(MAX_MESSAGE_BYTES);
         let mut upstream = self.connect_raw(member).await;
@@ -230,7 +269,7 @@ impl Fixture {
                     for message in self.take_injected_outcomes(&bytes) {
                         writer.write_message(&message).await.unwrap();
                     }
-                    upstream.writer.write_message(&bytes).await
+                    upstream.writer.write_message(&self.rewrite_request(&bytes)).await
                 }
                 Ok(Some(bytes)) = upstream.reader.read_message() => {
                     let mut response: (u64, ServerMessage) = wire::decode_message(&bytes).unwrap();

@@ -96,6 +96,7 @@ async fn a_stream_leaves_a_validator_that_sends_short_pages() {
     let fixture = Fixture::start().await;
     certify_recent_blocks(&fixture, 1);
     (0..999).for_each(|_| fixture.certify_block(Vec::new()));
+    *fixture.sends_whole_blocks.lock() = true;
     fixture.set_mutation(|message| {
         if let ServerMessage::Entries(blocks) = message {
             tokio::task::block_in_place(|| std::thread::sleep(Duration::from_millis(100)));
@@ -106,7 +107,7 @@ async fn a_stream_leaves_a_validator_that_sends_short_pages() {
 }
 
 #[tokio::test]
-async fn a_stream_returns_payloads_in_order_across_lanes_refusals_and_cancellations() {
+async fn a_stream_returns_payloads_in_order_across_replicas_refusals_and_cancellations() {
     let fixture = Fixture::start().await;
     for _ in 0..20 {
         let bundle = fixture.chain.lock().generate_bundle(AccountId(0), 16, 30_000);

@@ -231,7 +231,8 @@ async fn validator_that_is_not_ready_answers_only_heartbeats() {
         );
     }
     let expected = ServerMessage::Heartbeat { certified_height: 1, is_ready: false };
-    assert_eq!(client.exchange_request(ClientRequest::Subscribe).await, expected);
+    let request = ClientRequest::SubscribeWithHeaders { configuration_height: 0 };
+    assert_eq!(client.exchange_request(request).await, expected);
     assert_eq!(client.read_message().await, expected);
 }
 

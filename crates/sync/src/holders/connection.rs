@@ -3,104 +3,99 @@
 //! However many reads wait for a silent peer, it costs at most one handshake for each request
 //! timeout. The timeout also discards TCP's retransmission backoff.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
+use pelham_flow::{PeerRanking, TokenBucket, Verdict};
 use pelham_tls::stream::MessageWriter;
 use pelham_types::{
     ValidatorIndex,
     peer_protocol::{PeerRequest, PeerResponse},
     wire,
 };
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::{Instant, sleep_until, timeout_at},
-};
+use tokio::sync::{mpsc, oneshot};
 
-use super::{Holders, MAX_REQUESTS_PER_PEER, Statistics};
+use super::{Holders, MAX_REQUESTS_PER_PEER};
 use crate::{
+    clock::{get_time_us, wait_until},
     dialer::{Dialer, get_connect_time, get_request_timeout},
-    pacer::Pacer,
 };
 
-const MAX_LINK_MARGIN: Duration = Duration::from_secs(10);
-/// The time in which all reads of one wave queue their requests.
-const WRITE_DELAY: Duration = Duration::from_millis(2);
+const MAX_LINK_MARGIN_US: u64 = 10_000_000;
+/// The time in which all reads of one request batch queue their requests.
+const WRITE_DELAY_US: u64 = 2000;
 
 pub struct QueuedRequest {
     pub request: PeerRequest,
     pub responder: oneshot::Sender<PeerResponse>,
-    pub queued_at: Instant,
+    pub queued_at_us: u64,
 }
 
 pub struct Connection {
     dialer: Arc<Dialer>,
     peer: ValidatorIndex,
-    statistics: Arc<Mutex<Statistics>>,
-    write_pacer: Arc<Pacer>,
+    ranking: Arc<Mutex<PeerRanking>>,
+    write_bucket: Arc<Mutex<TokenBucket>>,
     /// The unanswered requests, oldest first. Their ids are consecutive.
     requests: VecDeque<QueuedRequest>,
     first_id: u64,
     /// The id of the first request that has not been written.
     unwritten_id: u64,
-    connected_at: Instant,
-    request_timeout: Duration,
+    connected_at_us: u64,
+    /// Extends the request timeout on a link that is far slower than the genesis says.
+    link_margin_us: u64,
 }
 
 impl Connection {
     pub fn new(holders: &Holders, peer: ValidatorIndex) -> Self {
-        let dialer = holders.dialer.clone();
-        let (connected_at, request_timeout) =
-            (Instant::now(), get_request_timeout(&dialer.network));
         Self {
-            dialer,
+            dialer: holders.dialer.clone(),
             peer,
-            statistics: holders.statistics.clone(),
-            write_pacer: holders.write_pacer.clone(),
+            ranking: holders.ranking.clone(),
+            write_bucket: holders.write_bucket.clone(),
             requests: VecDeque::new(),
             first_id: 0,
             unwritten_id: 0,
-            connected_at,
-            request_timeout,
+            connected_at_us: 0,
+            link_margin_us: 0,
         }
     }
 
     /// Runs until all senders of `queue` are dropped.
     pub async fn run(mut self, mut queue: mpsc::Receiver<QueuedRequest>) {
-        let mut next_attempt_at = Instant::now();
+        let connect_time_us = get_connect_time(&self.dialer.network).as_micros() as u64;
+        let mut next_attempt_at_us = 0;
         while let Some(request) = queue.recv().await {
             self.add_request(request);
             let mut attempted_id = None;
             // A peer that has restarted has closed a connection that worked, so its requests are repeated.
-            while !self.requests.is_empty()
-                && attempted_id
-                    .is_none_or(|id| id < self.first_id && Instant::now() < self.get_deadline())
-            {
+            while self.get_deadline_us().is_some_and(|deadline_us| {
+                attempted_id.is_none_or(|id| id < self.first_id && get_time_us() < deadline_us)
+            }) {
                 attempted_id = Some(self.first_id);
-                sleep_until(next_attempt_at).await;
-                next_attempt_at = Instant::now() + get_connect_time(&self.dialer.network);
+                wait_until(Some(next_attempt_at_us)).await;
+                next_attempt_at_us = get_time_us() + connect_time_us;
                 self.exchange_requests(&mut queue).await;
                 let free_count = MAX_REQUESTS_PER_PEER - self.requests.len();
-                self.requests.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(free_count));
+                let queued = std::iter::from_fn(|| queue.try_recv().ok());
+                queued.take(free_count).for_each(|request| self.add_request(request));
             }
             while !self.requests.is_empty() {
                 self.finish_request(PeerResponse::Unavailable);
             }
-            self.statistics.lock().record_disconnection(self.peer);
         }
     }
 
     /// Connects, and runs until the connection fails or its oldest request times out.
     async fn exchange_requests(&mut self, queue: &mut mpsc::Receiver<QueuedRequest>) -> Option<()> {
-        let started_at = Instant::now();
+        let started_at_us = get_time_us();
         let (mut reader, mut writer) = self.dialer.connect_peer(self.peer).await?;
-        self.connected_at = Instant::now();
-        // The handshake measures the link, which may be far slower than the genesis says.
-        let link_margin = (2 * (self.connected_at - started_at)).min(MAX_LINK_MARGIN);
-        self.request_timeout = get_request_timeout(&self.dialer.network) + link_margin;
+        self.connected_at_us = get_time_us();
+        self.link_margin_us = (2 * (self.connected_at_us - started_at_us)).min(MAX_LINK_MARGIN_US);
         self.unwritten_id = self.first_id;
-        let mut write_at = Some(self.plan_write(None));
+        let mut write_at_us = Some(self.plan_write(None));
         loop {
+            let deadline_us = self.get_deadline_us();
             tokio::select! {
                 biased;
                 message = reader.read_message() => {
@@ -109,39 +104,46 @@ impl Connection {
                 }
                 request = queue.recv(), if self.requests.len() < MAX_REQUESTS_PER_PEER => {
                     self.add_request(request?);
-                    write_at = Some(self.plan_write(write_at));
+                    write_at_us = Some(self.plan_write(write_at_us));
                 }
-                () = wait_until(write_at) => {
-                    write_at = None;
-                    timeout_at(self.get_deadline(), self.write_requests(&mut writer)).await.ok()??;
+                () = wait_until(write_at_us) => {
+                    write_at_us = None;
+                    tokio::select! {
+                        biased;
+                        result = self.write_requests(&mut writer) => result?,
+                        () = wait_until(deadline_us) => return None,
+                    }
                 }
-                () = sleep_until(self.get_deadline()), if !self.requests.is_empty() => return None,
+                () = wait_until(deadline_us) => return None,
             }
         }
     }
 
-    /// Returns the time of the next write, given the time that was `planned` before the newest request.
-    fn plan_write(&self, planned: Option<Instant>) -> Instant {
-        let now = Instant::now();
+    /// Returns the time of the next write, which was `planned_us` before the newest request.
+    fn plan_write(&self, planned_us: Option<u64>) -> u64 {
+        let now_us = get_time_us();
         match self.requests.back().map(|newest| &newest.request) {
             Some(PeerRequest::Slices(_) | PeerRequest::Chunks(_) | PeerRequest::RepairStatus) => {
-                planned
-                    .unwrap_or_else(|| self.write_pacer.reserve_event(now).max(now + WRITE_DELAY))
+                planned_us.unwrap_or_else(|| {
+                    let mut bucket = self.write_bucket.lock();
+                    bucket.charge_tokens(now_us, 1);
+                    now_us + bucket.get_delay_us(now_us, 0).max(WRITE_DELAY_US)
+                })
             }
             // Execution may be waiting for the response.
-            _ => now,
+            _ => now_us,
         }
     }
 
-    fn get_deadline(&self) -> Instant {
-        let start = self.requests.front().map_or_else(Instant::now, |oldest| oldest.queued_at);
-        start.max(self.connected_at) + self.request_timeout
+    /// Returns the time at which the oldest request times out.
+    fn get_deadline_us(&self) -> Option<u64> {
+        let start_us = self.requests.front()?.queued_at_us.max(self.connected_at_us);
+        let timeout_us = get_request_timeout(&self.dialer.network).as_micros() as u64;
+        Some(start_us + timeout_us + self.link_margin_us)
     }
 
     fn add_request(&mut self, request: QueuedRequest) {
-        if self.requests.is_empty() {
-            self.statistics.lock().set_oldest_request(self.peer, Some(request.queued_at));
-        }
+        self.ranking.lock().record_request(request.queued_at_us, self.peer);
         self.requests.push_back(request);
     }
 
@@ -159,7 +161,7 @@ impl Connection {
     fn handle_response(&mut self, id: u64, response: PeerResponse) -> Option<()> {
         let index = id.checked_sub(self.first_id).filter(|_| id < self.unwritten_id)?;
         if index > 0 {
-            self.statistics.lock().record_invalid_data(self.peer, Instant::now());
+            self.ranking.lock().ban_peer(get_time_us(), self.peer);
         }
         (0..index).for_each(|_| self.finish_request(PeerResponse::Unavailable));
         self.finish_request(response);
@@ -167,25 +169,27 @@ impl Connection {
     }
 
     fn finish_request(&mut self, response: PeerResponse) {
-        let Some(QueuedRequest { request, responder, queued_at }) = self.requests.pop_front()
-        else {
-            return;
-        };
+        let Some(queued) = self.requests.pop_front() else { return };
         self.first_id += 1;
-        let mut statistics = self.statistics.lock();
-        statistics.set_oldest_request(self.peer, self.requests.front().map(|next| next.queued_at));
-        statistics.record_response(self.peer, &request, &response, queued_at.elapsed());
-        drop(statistics);
+        let verdict = judge_response(&queued.request, &response);
+        self.ranking.lock().record_response(get_time_us(), self.peer, queued.queued_at_us, verdict);
         // The read may have completed without this response.
-        _ = responder.send(response);
+        _ = queued.responder.send(response);
     }
 }
 
-/// Never completes without a `time`. A time in the past costs no timer tick.
-async fn wait_until(time: Option<Instant>) {
-    match time {
-        Some(time) if time <= Instant::now() => {}
-        Some(time) => sleep_until(time).await,
-        None => std::future::pending().await,
-    }
+fn judge_response(request: &PeerRequest, response: &PeerResponse) -> Verdict {
+    let is_complete = match (request, response) {
+        (PeerRequest::Slices(queries), PeerResponse::Slices(slices)) => {
+            slices.iter().flatten().count() == queries.len()
+        }
+        (PeerRequest::Chunks(addresses), PeerResponse::Chunks(chunks)) => {
+            chunks.iter().flatten().count() == addresses.len()
+        }
+        (PeerRequest::Slices(_) | PeerRequest::Chunks(_), _) | (_, PeerResponse::Unavailable) => {
+            return Verdict::Failed;
+        }
+        _ => true,
+    };
+    if is_complete { Verdict::Complete } else { Verdict::Partial }
 }

@@ -4,32 +4,30 @@
 //! queue ahead of a stream's requests.
 
 mod connection;
-mod statistics;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
+use pelham_crypto::hash_value;
 use pelham_execution::Store;
+use pelham_flow::{
+    PeerRanking, TokenBucket,
+    config::{HOLDER_WRITE_RATE, RECONSTRUCTION_RATE, ReadTiming},
+};
 use pelham_types::{
     Network, ValidatorIndex,
     peer_protocol::{PeerRequest, PeerResponse},
 };
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::Instant,
-};
+use tokio::sync::{mpsc, oneshot};
 
 use self::connection::{Connection, QueuedRequest};
-pub use self::statistics::Statistics;
-use crate::{dialer::Dialer, pacer::Pacer};
+use crate::{
+    clock::{get_time_us, wait_until},
+    dialer::Dialer,
+};
 
 /// The most requests that are queued for one peer, and the most that await its response.
 const MAX_REQUESTS_PER_PEER: usize = 64;
-/// 500 writes a second to all holders together. A write costs each side three packets, however many
-/// requests it carries. Each of 119 connections reserves one at a time, so none waits over 0.25 s.
-const WRITE_INTERVAL: Duration = Duration::from_millis(2);
-/// Enough for two reads that ask every honest holder of 120.
-const BURST_WRITE_COUNT: u32 = 180;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
@@ -45,14 +43,13 @@ pub struct Holders {
     /// The queue of each peer's connection task, once that has started.
     queues: Mutex<Vec<Option<mpsc::Sender<QueuedRequest>>>>,
     pub priority: Priority,
-    pub statistics: Arc<Mutex<Statistics>>,
-    write_pacer: Arc<Pacer>,
-    /// The start of the last or the next wave of reads.
-    wave_at: Mutex<Instant>,
+    pub ranking: Arc<Mutex<PeerRanking>>,
+    write_bucket: Arc<Mutex<TokenBucket>>,
+    /// The start of the last or the next request batch.
+    request_batch_at_us: Mutex<u64>,
     /// Held by the read that reconstructs bundles after a mismatch.
     pub probe_lock: tokio::sync::Mutex<()>,
-    /// When reads have paid for the whole chunks that they have fetched so far.
-    pub fallback_paid_at: tokio::sync::Mutex<Instant>,
+    pub reconstruction_bucket: Mutex<TokenBucket>,
 }
 
 impl Holders {
@@ -63,22 +60,29 @@ impl Holders {
         priority: Priority,
     ) -> Self {
         let holder_count = dialer.network.genesis_bounds.validator_count;
-        let round_trip = Duration::from_millis(dialer.network.genesis.timing.round_trip_ms);
-        let statistics =
-            Arc::new(Mutex::new(Statistics::new(holder_count, own_index, round_trip, priority)));
-        let (queues, fallback_paid_at) =
-            (Mutex::new(vec![None; holder_count]), Instant::now().into());
+        // The order differs between validators, which spreads their requests.
+        let mut order = Vec::from_iter(dialer.network.genesis_bounds.iter_members());
+        order.sort_by_cached_key(|&index| {
+            (index != own_index, hash_value("pelham/holder-order", &(own_index, index)))
+        });
+        let timing = ReadTiming::new(dialer.network.genesis.timing);
+        let hedge_delay_us = match priority {
+            Priority::Live => timing.slice_hedge_us,
+            Priority::Background => timing.query_hedge_us,
+        };
+        let mut ranking = PeerRanking::new(order, hedge_delay_us);
+        ranking.assume_reliable(own_index);
         Self {
             dialer,
             own_index,
             store,
-            queues,
+            queues: Mutex::new(vec![None; holder_count]),
             priority,
-            statistics,
-            wave_at: Mutex::new(Instant::now()),
-            write_pacer: Arc::new(Pacer::new(WRITE_INTERVAL, BURST_WRITE_COUNT)),
+            ranking: Arc::new(Mutex::new(ranking)),
+            request_batch_at_us: Mutex::default(),
+            write_bucket: Arc::new(Mutex::new(TokenBucket::new(HOLDER_WRITE_RATE))),
             probe_lock: tokio::sync::Mutex::default(),
-            fallback_paid_at,
+            reconstruction_bucket: Mutex::new(TokenBucket::new(RECONSTRUCTION_RATE)),
         }
     }
 
@@ -86,26 +90,36 @@ impl Holders {
         &self.dialer.network
     }
 
-    /// Waits for the next *wave*: reads that start together, and so share their writes. It starts a
-    /// round trip after its first read arrives, or once the limit on writes allows a whole wave.
-    pub async fn wait_for_wave(&self) {
-        let round_trip = Duration::from_millis(self.get_network().genesis.timing.round_trip_ms);
-        let start = {
-            let (mut wave_at, now) = (self.wave_at.lock(), Instant::now());
-            if *wave_at <= now {
-                let allowed_at = self.write_pacer.get_burst_time(BURST_WRITE_COUNT / 2, now);
-                *wave_at = allowed_at.max(now + round_trip);
+    /// Waits for the next *request batch*: reads that start together, and so share their writes. It
+    /// starts a round trip after its first read arrives, or once the limit on writes allows it.
+    pub async fn wait_for_request_batch(&self) {
+        let round_trip_us = 1000 * self.get_network().genesis.timing.round_trip_ms;
+        let start_us = {
+            let (mut start_us, now_us) = (self.request_batch_at_us.lock(), get_time_us());
+            if *start_us <= now_us {
+                let write_count = HOLDER_WRITE_RATE.burst / 2;
+                let delay_us = self.write_bucket.lock().get_delay_us(now_us, write_count);
+                *start_us = now_us + delay_us.max(round_trip_us);
             }
-            *wave_at
+            *start_us
         };
-        tokio::time::sleep_until(start).await;
+        wait_until(Some(start_us)).await;
+    }
+
+    /// Stops using the slices of `holder`, which has sent data that contradicts a signed root.
+    pub fn ban_holder(&self, holder: ValidatorIndex) {
+        let (mut ranking, now_us) = (self.ranking.lock(), get_time_us());
+        if !ranking.is_banned(now_us, holder) {
+            tracing::warn!(peer = holder, "a peer sent an invalid chunk or slice");
+        }
+        ranking.ban_peer(now_us, holder);
     }
 
     /// Returns whether no request to `peer` is queued or unanswered.
     pub fn is_idle(&self, peer: ValidatorIndex) -> bool {
         let queue = self.queues.lock()[usize::from(peer)].clone();
         queue.is_none_or(|queue| queue.capacity() == queue.max_capacity())
-            && !self.statistics.lock().has_unanswered_request(peer)
+            && self.ranking.lock().count_requests(peer) == 0
     }
 
     /// Sends `request` now. The response is unverified, and is `Unavailable` after a failure or a
@@ -130,7 +144,7 @@ impl Holders {
             let mut queues = self.queues.lock();
             let queue = queues[usize::from(holder)].get_or_insert_with(|| self.start_task(holder));
             // A full queue drops `responder`.
-            _ = queue.try_send(QueuedRequest { request, responder, queued_at: Instant::now() });
+            _ = queue.try_send(QueuedRequest { request, responder, queued_at_us: get_time_us() });
         }
         async { response.await.unwrap_or(PeerResponse::Unavailable) }
     }

@@ -9,7 +9,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use pelham_adversary::{
     Coalition, Control, LeakyNode, Strategy, TagOracle, corrupt_response, create_byzantine_node,
-    rewrite_packet,
+    create_message_filter, rewrite_packet,
 };
 use pelham_cluster::Cluster;
 use pelham_config::{ValidatorConfig, load_secret};
@@ -68,7 +68,8 @@ impl Misbehavior {
                     }));
                 hooks.packet_filter =
                     Some(Box::new(move |now_us, packet| rewrite_packet(own_index, now_us, packet)));
-                hooks.is_push_disabled = true;
+                let timing = cluster.get_network().genesis.timing;
+                hooks.message_filter = Some(Arc::new(create_message_filter(strategy, timing)));
                 hooks.response_filter = Some(Arc::new(move |_, _, response| {
                     corrupt_response(strategy, response, &mut rand::rng())
                 }));

@@ -1,0 +1,191 @@
+//! Obtains incoming payloads before their transfers are certified.
+//!
+//! Every gateway pushes the payloads that it seals. While some pushes are missing, the best read
+//! replicas also announce the member's instructions in available batches, and the first to announce
+//! a payload that has not arrived is asked for it.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use pelham_flow::{
+    Verdict,
+    config::{ANNOUNCEMENT_LEASE_US, ANNOUNCER_COUNT, MISSED_PUSH_MEMORY_US},
+};
+use pelham_types::{
+    Instruction, ValidatorIndex,
+    client_protocol::{ClientRequest, MAX_PAGE_PAYLOADS, ServerMessage},
+};
+use tokio::{
+    sync::Notify,
+    task::JoinSet,
+    time::{MissedTickBehavior, interval, sleep},
+};
+
+use super::{
+    Reader,
+    push_cache::{PushCache, PushError, VerifiedPush},
+};
+
+/// The time between the handshakes with two validators, so that 120 take a second.
+const SUBSCRIPTION_INTERVAL: Duration = Duration::from_millis(8);
+/// The least time between two subscriptions at the same validator.
+const RESUBSCRIPTION_DELAY: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Prefetcher {
+    pub cache: Mutex<PushCache>,
+    pub arrival_signal: Notify,
+    /// Empty while no announcements are needed.
+    pub announcers: Mutex<Vec<ValidatorIndex>>,
+    /// The last time at which a payload had not been pushed.
+    pub missed_at_us: Mutex<u64>,
+    subscription: Mutex<Weak<Subscription>>,
+}
+
+/// Prefetching lasts while a stream holds this.
+pub(super) struct Subscription {
+    reader: Arc<Reader>,
+    _tasks: JoinSet<()>,
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        self.reader.prefetcher.cache.lock().clear_payloads();
+        self.reader.prefetcher.announcers.lock().clear();
+    }
+}
+
+impl Reader {
+    pub(super) fn subscribe_to_payloads(self: &Arc<Self>) -> Arc<Subscription> {
+        let mut current = self.prefetcher.subscription.lock();
+        current.upgrade().unwrap_or_else(|| {
+            *self.prefetcher.missed_at_us.lock() = self.replicas.get_time_us();
+            let mut tasks = JoinSet::new();
+            for (index, validator) in (0..).zip(self.replicas.rank_peers()) {
+                let delay =
+                    SUBSCRIPTION_INTERVAL * u32::saturating_sub(index, ANNOUNCER_COUNT as u32);
+                tasks.spawn(self.clone().keep_subscription(validator, delay));
+            }
+            tasks.spawn(self.clone().renew_leases());
+            let subscription = Arc::new(Subscription { reader: self.clone(), _tasks: tasks });
+            *current = Arc::downgrade(&subscription);
+            subscription
+        })
+    }
+
+    async fn keep_subscription(self: Arc<Self>, validator: ValidatorIndex, delay: Duration) {
+        sleep(delay).await;
+        loop {
+            let timer = sleep(RESUBSCRIPTION_DELAY);
+            if let Err(error) = self.receive_payloads(validator).await {
+                tracing::debug!(validator, %error, "closed a subscription to payloads");
+            }
+            timer.await;
+        }
+    }
+
+    /// Runs until the connection to `validator` fails.
+    async fn receive_payloads(&self, validator: ValidatorIndex) -> Result<(), PushError> {
+        let mut messages = self.connections.subscribe_to_payloads(validator).await;
+        let mut reads = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                Some(result) = reads.next() => result?,
+                message = messages.recv() => match message {
+                    Some(ServerMessage::PushedPayloads(payloads)) => self.store_payloads(validator, payloads)?,
+                    Some(ServerMessage::Announcement { sequence, instructions }) => {
+                        reads.push(self.read_announced(validator, sequence, instructions));
+                    }
+                    _ => return Ok(()),
+                },
+            }
+        }
+    }
+
+    fn store_payloads(
+        &self,
+        validator: ValidatorIndex,
+        payloads: Vec<(Instruction, Bytes)>,
+    ) -> Result<(), PushError> {
+        let (push, now_us) = (VerifiedPush::new(payloads)?, self.replicas.get_time_us());
+        self.prefetcher.cache.lock().insert_push(now_us, validator, push)?;
+        self.prefetcher.arrival_signal.notify_waiters();
+        Ok(())
+    }
+
+    /// Requests the payloads that have neither arrived nor been requested. An announcement may be
+    /// false, so no other validator is asked for them before they are certified.
+    async fn read_announced(
+        &self,
+        validator: ValidatorIndex,
+        sequence: u64,
+        instructions: Vec<Instruction>,
+    ) -> Result<(), PushError> {
+        let Prefetcher { cache, announcers, missed_at_us, .. } = &self.prefetcher;
+        if instructions.len() > MAX_PAGE_PAYLOADS || !announcers.lock().contains(&validator) {
+            return Ok(());
+        }
+        let now_us = self.replicas.get_time_us();
+        let due_at_us = now_us + self.replicas.ranking.lock().get_hedge_delay_us();
+        let indexes = cache.lock().mark_requested(now_us, due_at_us, validator, &instructions);
+        if indexes.is_empty() {
+            return Ok(());
+        }
+        *missed_at_us.lock() = now_us;
+        let requested = Vec::from_iter(indexes.iter().map(|&x| instructions[usize::from(x)]));
+        drop(instructions);
+        let (request, tracker) = (
+            ClientRequest::AnnouncedPayloads { sequence, indexes },
+            self.replicas.track_request(validator),
+        );
+        let Ok(ServerMessage::Payloads(results)) =
+            self.connections.send_request(validator, request).await
+        else {
+            tracker.record_verdict(Verdict::Failed);
+            return Ok(());
+        };
+        let (payload_count, pairs) = (requested.len(), requested.into_iter().zip(results));
+        let payloads =
+            Vec::from_iter(pairs.filter_map(|(x, result)| Some((x, result.into_result().ok()?))));
+        let elapsed_ms = (self.replicas.get_time_us() - now_us) / 1000;
+        tracing::debug!(validator, payload_count, elapsed_ms, "read announced payloads");
+        let verdict =
+            if payloads.len() == payload_count { Verdict::Complete } else { Verdict::Partial };
+        let result = self.store_payloads(validator, payloads);
+        tracker.record_verdict(if result.is_ok() { verdict } else { Verdict::Failed });
+        result
+    }
+
+    /// A replica that leaves a renewal unanswered ranks last. An answer earns it nothing.
+    async fn renew_leases(self: Arc<Self>) {
+        let renew_lease = async |validator| {
+            let tracker = self.replicas.track_request(validator);
+            let request = ClientRequest::SubscribeAnnouncements;
+            let response = self.connections.send_request(validator, request).await;
+            if !matches!(response, Ok(ServerMessage::Announcement { .. })) {
+                tracker.record_verdict(Verdict::Failed);
+            }
+        };
+        sleep(SUBSCRIPTION_INTERVAL).await;
+        let mut timer = interval(Duration::from_micros(ANNOUNCEMENT_LEASE_US / 2));
+        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut renewals = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                Some(()) = renewals.next() => continue,
+                _ = timer.tick() => {}
+            }
+            let needed_until_us = *self.prefetcher.missed_at_us.lock() + MISSED_PUSH_MEMORY_US;
+            let is_needed = self.replicas.get_time_us() < needed_until_us;
+            let mut announcers = self.replicas.rank_peers();
+            announcers.truncate(if is_needed { ANNOUNCER_COUNT } else { 0 });
+            renewals.extend(announcers.iter().map(|&validator| renew_lease(validator)));
+            *self.prefetcher.announcers.lock() = announcers;
+        }
+    }
+}
