@@ -17,6 +17,7 @@ use pelham_mesh::{
 };
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(30);
+const FLOOD_DATAGRAM_BYTES: usize = 8000;
 
 struct Node {
     mesh: Mesh<u8>,
@@ -26,7 +27,8 @@ struct Node {
 /// Takes a random loopback IP address, so that its ephemeral port stays free.
 fn find_free_address() -> SocketAddr {
     let ip_address = Ipv4Addr::new(127, rand::random_range(100..200), rand::random(), 1);
-    UdpSocket::bind((ip_address, 0)).unwrap().local_addr().unwrap()
+    let port = UdpSocket::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
+    (ip_address, port).into()
 }
 
 fn create_peers(node_count: usize) -> Vec<MeshPeer> {
@@ -98,6 +100,15 @@ fn assert_delivered(nodes: &mut [Node], sender: usize, recipient: usize, size_by
     poll_until(nodes, |nodes| nodes[recipient].messages.contains(&expected));
 }
 
+/// Polls until node 1 has had a fresh packet of node 0.
+fn establish_link(nodes: &mut [Node]) {
+    assert_delivered(nodes, 0, 1, 10);
+    poll_until(nodes, |nodes| {
+        let mesh = &nodes[1].mesh;
+        mesh.endpoint.get_link_status(mesh.read_clock_us(), 0).is_up
+    });
+}
+
 #[test]
 fn delivers_small_and_large_messages_also_after_a_restart() {
     let peers = create_peers(3);
@@ -131,20 +142,69 @@ fn follows_a_name_through_failures_stale_answers_and_several_addresses() {
     assert_delivered(&mut [start_node(config), start_node(moved)], 0, 1, 100);
 }
 
-#[test]
-fn invalid_datagrams_displace_no_messages_after_first_drain() {
-    let peers = create_peers(2);
-    let mut nodes = start_nodes(&peers, 2);
-    assert_delivered(&mut nodes, 0, 1, 10);
-    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let send_junk = || (0..2000).for_each(|_| _ = socket.send_to(&[3; 8000], &peers[1].address));
-    send_junk();
-    poll_for(&mut nodes, Duration::from_millis(20));
-    send_junk();
-    publish_message(&mut nodes[0], 1, b"after the flood");
+/// Floods `address`, that of node 1, with `datagram` from `socket`, and checks that a single packet
+/// of node 0 then arrives.
+fn assert_flood_displaces_nothing(
+    nodes: &mut [Node],
+    socket: &UdpSocket,
+    address: &str,
+    datagram: &[u8],
+) {
+    let send_flood = || (0..2000).for_each(|_| _ = socket.send_to(datagram, address));
+    for _ in 0..2 {
+        send_flood();
+        poll_for(&mut nodes[1..], Duration::from_millis(20));
+    }
+    send_flood();
+    publish_message(&mut nodes[0], 1, &[1; FLOOD_DATAGRAM_BYTES]);
     nodes[0].mesh.send_packets();
     // The sender is not polled again, so it repeats nothing.
-    poll_until(&mut nodes[1..], |nodes| nodes[0].messages.len() == 2);
+    let expected = (0, vec![1; FLOOD_DATAGRAM_BYTES]);
+    poll_until(&mut nodes[1..], |nodes| nodes[0].messages.contains(&expected));
+}
+
+#[test]
+fn invalid_datagrams_displace_no_messages_after_first_drain() {
+    // A node on a wildcard address sends from 127.0.0.1, and is reached at a secondary address. So
+    // its peer sees what it would see behind a NAT.
+    let has_ipv6 = UdpSocket::bind("[::1]:0").is_ok();
+    let hosts = [None, Some("0.0.0.0"), has_ipv6.then_some("[::]")];
+    for listen_hosts in hosts.into_iter().flat_map(|host| [[None, host], [hosts[1], host]]) {
+        let peers = create_peers(2);
+        let mut nodes = [0, 1].map(|index| {
+            let mut config = create_config(index, &peers);
+            if let Some(host) = listen_hosts[index] {
+                let port = config.listen_address.parse::<SocketAddr>().unwrap().port();
+                config.listen_address = format!("{host}:{port}");
+            }
+            start_node(config)
+        });
+        establish_link(&mut nodes);
+        let socket = UdpSocket::bind(find_free_address()).unwrap();
+        assert_flood_displaces_nothing(
+            &mut nodes,
+            &socket,
+            &peers[1].address,
+            &[3; FLOOD_DATAGRAM_BYTES],
+        );
+    }
+}
+
+#[test]
+fn host_that_copies_a_packet_does_not_take_over_its_link() {
+    let (peers, tap) = (create_peers(120), UdpSocket::bind(find_free_address()).unwrap());
+    let mut nodes = start_nodes(&peers, 2);
+    establish_link(&mut nodes);
+    // One packet is diverted to `tap`, so that its first copy is fresh.
+    let mut tapped_peers = peers.clone();
+    tapped_peers[1].address = tap.local_addr().unwrap().to_string();
+    nodes[0].mesh.replace_peers(&create_config(0, &tapped_peers), false).unwrap();
+    publish_message(&mut nodes[0], 1, &[0; FLOOD_DATAGRAM_BYTES]);
+    nodes[0].mesh.send_packets();
+    nodes[0].mesh.replace_peers(&create_config(0, &peers), false).unwrap();
+    let mut packet = vec![0; 2 * FLOOD_DATAGRAM_BYTES];
+    let length = tap.recv(&mut packet).unwrap();
+    assert_flood_displaces_nothing(&mut nodes, &tap, &peers[1].address, &packet[..length]);
 }
 
 #[test]

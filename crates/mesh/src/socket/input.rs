@@ -1,21 +1,18 @@
 //! Drains the sockets, so that no source can crowd out another.
 //!
-//! Every read is charged to a peer or, if it came through the shared socket and is not a fresh
-//! packet of a peer that belongs there, counted as *stray*.
+//! Every read is charged to one of a peer's [sources](super::sources) or, if it came through the
+//! shared socket and is not a fresh packet from a source that belongs there, counted as *stray*.
 //!
 //! | condition | response |
 //! | --- | --- |
-//! | a peer exceeds its share of the shared socket's buffer | it is isolated |
-//! | a peer exceeds its share of `MAX_INPUT_BYTES_PER_SECOND` | its socket is left unread |
+//! | a source exceeds its share of the shared socket's buffer | it is isolated |
+//! | a source exceeds its share of the input rate | its socket is left unread |
 //! | stray input exceeds its rate | all peers are isolated, and the shared socket is left unread |
 //!
 //! A flood that fills the shared buffer before the first drain that sees it costs other peers one
 //! repeat.
 
-use std::{
-    io, mem,
-    net::{SocketAddr, UdpSocket},
-};
+use std::{io, mem, net::UdpSocket};
 
 use super::{
     Mesh,
@@ -23,11 +20,10 @@ use super::{
     limiter::RateLimiter,
     peer::{Peer, Rejection},
     poller::SocketId,
-    udp::receive_batch,
+    sources::{SourceKind, THROTTLE_BURST_US},
+    udp::InboundPath,
 };
 
-/// The input rate, divided equally among the validators, above which a peer's socket is left unread.
-const MAX_INPUT_BYTES_PER_SECOND: u64 = 1_000_000_000;
 /// About the least that a datagram occupies in a socket buffer.
 const MIN_BUFFER_COST_BYTES: usize = 2048;
 /// The CPU time of a message or short packet, as the bytes that take as long to read and decrypt.
@@ -38,9 +34,6 @@ const FRAGMENT_COST_BYTES: usize = 512;
 const SHORT_PACKET_BYTES: usize = 1200;
 /// The most reads from one socket in one drain.
 const MAX_READS_PER_DRAIN: usize = 4096;
-const THROTTLE_BURST_US: u64 = 500_000;
-/// A peer may use its share of the shared buffer once in this time.
-const SHARE_PERIOD_US: u64 = 100_000;
 const MIN_STRAY_BYTES_PER_SECOND: u64 = 1 << 20;
 
 /// What one read cost.
@@ -61,24 +54,6 @@ impl ReadCost {
         self.get_buffer_bytes()
             + ITEM_COST_BYTES * self.item_count
             + FRAGMENT_COST_BYTES * self.fragment_count.saturating_sub(self.item_count)
-    }
-}
-
-/// The limits on one peer's input.
-pub(super) struct PeerLimits {
-    isolation: RateLimiter,
-    throttle: RateLimiter,
-}
-
-impl PeerLimits {
-    /// A third of the peers, each at its share, fill two thirds of `shared_buffer_bytes`.
-    pub fn new(peer_count: usize, shared_buffer_bytes: usize) -> Self {
-        let share_bytes = (2 * shared_buffer_bytes / peer_count) as u64;
-        let bytes_per_second = MAX_INPUT_BYTES_PER_SECOND / peer_count as u64;
-        Self {
-            isolation: RateLimiter::new(share_bytes * 1_000_000 / SHARE_PERIOD_US, SHARE_PERIOD_US),
-            throttle: RateLimiter::new(bytes_per_second, THROTTLE_BURST_US),
-        }
     }
 }
 
@@ -118,21 +93,25 @@ impl<T: Copy + PartialEq> Mesh<T> {
         deliver: &mut impl FnMut(usize, &[u8]),
     ) -> io::Result<()> {
         for _ in 0..MAX_READS_PER_DRAIN {
-            let batch = self.find_socket(id).and_then(|socket| receive_batch(socket, buffer));
-            let Some((size_bytes, source)) = batch else { break };
+            let batch = self
+                .find_socket(id)
+                .and_then(|socket| self.sockets.port.receive_batch(socket, buffer));
+            let Some((size_bytes, path)) = batch else { break };
             let now_us = self.read_clock_us();
             let mut cost = ReadCost { size_bytes, item_count: 0, fragment_count: 0 };
             let sender_index =
                 self.handle_packets(now_us, &mut buffer[..size_bytes], &mut cost, deliver);
-            let payer_index = match id {
-                SocketId::Shared => sender_index.filter(|index| self.record_source(*index, source)),
-                SocketId::Dedicated(index) => Some(index),
-            };
-            let resume_at_us = match payer_index {
-                Some(index) => {
-                    self.charge_peer(now_us, index, cost).filter(|_| id != SocketId::Shared)
+            let source_id = sender_index.and_then(|index| self.record_path(now_us, index, path));
+            if let (None, SocketId::Dedicated(index, SourceKind::Translated)) = (sender_index, id)
+                && let Some(Peer { route: Some(route), .. }) = &mut self.sockets.peers[index]
+            {
+                route.sources.record_stale_read();
+            }
+            let resume_at_us = match source_id.filter(|_| id == SocketId::Shared).unwrap_or(id) {
+                SocketId::Dedicated(index, kind) => {
+                    self.charge_source(now_us, index, kind, cost).filter(|_| id != SocketId::Shared)
                 }
-                None => self.charge_stray(now_us, cost.get_work_bytes()),
+                SocketId::Shared => self.charge_stray(now_us, cost.get_work_bytes()),
             };
             if let Some((resume_at_us, socket)) = resume_at_us.zip(self.find_socket(id)) {
                 self.poller.registry.deregister_socket(socket)?;
@@ -154,10 +133,6 @@ impl<T: Copy + PartialEq> Mesh<T> {
     ) -> Option<usize> {
         let peer_index = usize::from(Envelope::decode_prefix(bytes)?.sender_index);
         let peer = self.sockets.peers.get_mut(peer_index)?.as_mut()?;
-        if peer.limits.throttle.find_resume_time_us(now_us).is_some() {
-            // The packets reached the shared socket before the peer was isolated, or from elsewhere.
-            return None;
-        }
         let mut is_fresh = false;
         while let Some(envelope) = Envelope::decode_prefix(bytes) {
             if envelope.version != self.wire_version {
@@ -183,24 +158,34 @@ impl<T: Copy + PartialEq> Mesh<T> {
         is_fresh.then_some(peer_index)
     }
 
-    /// Records where a fresh packet on the shared socket came from. Returns false if the peer is
-    /// isolated, and so should not be on that socket.
-    fn record_source(&mut self, peer_index: usize, source: SocketAddr) -> bool {
-        let route = self.sockets.peers[peer_index].as_mut().and_then(|peer| peer.route.as_mut());
-        route.is_none_or(|route| {
-            route.source = source;
-            route.get_dedicated_socket().is_none()
-        })
+    /// Records the path of a fresh packet. Returns its source, if that is known and not isolated.
+    fn record_path(
+        &mut self,
+        now_us: u64,
+        peer_index: usize,
+        path: InboundPath,
+    ) -> Option<SocketId> {
+        let sources = &mut self.sockets.peers[peer_index].as_mut()?.route.as_mut()?.sources;
+        let kind = sources.record_path(&self.sockets.port, now_us, path)?;
+        let is_isolated = sources.get_source(kind).dedicated_socket.is_some();
+        (!is_isolated).then_some(SocketId::Dedicated(peer_index, kind))
     }
 
-    /// Returns the time until which the peer's input is to be left unread, if any.
-    fn charge_peer(&mut self, now_us: u64, peer_index: usize, cost: ReadCost) -> Option<u64> {
-        let Peer { limits, route, .. } = self.sockets.peers[peer_index].as_mut()?;
-        let since_us = self.drained_at_us;
-        let resume_at_us = limits.throttle.charge_input(since_us, now_us, cost.get_work_bytes());
-        let excess = limits.isolation.charge_input(since_us, now_us, cost.get_buffer_bytes());
-        if let Some(route) = route.as_mut().filter(|_| excess.or(resume_at_us).is_some()) {
-            route.isolate_peer(&self.sockets.port, now_us);
+    /// Returns the time until which the source's socket is to be left unread, if any.
+    fn charge_source(
+        &mut self,
+        now_us: u64,
+        peer_index: usize,
+        kind: SourceKind,
+        cost: ReadCost,
+    ) -> Option<u64> {
+        let route = self.sockets.peers[peer_index].as_mut()?.route.as_mut()?;
+        let (source, since_us) = (route.sources.get_source_mut(kind), self.drained_at_us);
+        let resume_at_us =
+            source.work_limiter.charge_input(since_us, now_us, cost.get_work_bytes());
+        let excess = source.buffer_limiter.charge_input(since_us, now_us, cost.get_buffer_bytes());
+        if excess.or(resume_at_us).is_some() {
+            source.isolate_source(&self.sockets.port, now_us);
         }
         resume_at_us
     }
@@ -211,7 +196,7 @@ impl<T: Copy + PartialEq> Mesh<T> {
             self.stray_limiter.charge_input(self.drained_at_us, now_us, cost_bytes)?;
         for route in self.sockets.peers.iter_mut().flatten().filter_map(|peer| peer.route.as_mut())
         {
-            route.isolate_peer(&self.sockets.port, now_us);
+            route.sources.isolate_sources(&self.sockets.port, now_us);
         }
         Some(resume_at_us)
     }
@@ -219,8 +204,9 @@ impl<T: Copy + PartialEq> Mesh<T> {
     fn find_socket(&self, id: SocketId) -> Option<&UdpSocket> {
         match id {
             SocketId::Shared => Some(&self.sockets.port.socket),
-            SocketId::Dedicated(index) => {
-                self.sockets.peers[index].as_ref()?.route.as_ref()?.get_dedicated_socket()
+            SocketId::Dedicated(index, kind) => {
+                let route = self.sockets.peers[index].as_ref()?.route.as_ref()?;
+                route.sources.get_source(kind).dedicated_socket.as_ref()
             }
         }
     }

@@ -1,36 +1,40 @@
-//! A token bucket for input.
+//! A token bucket for input, whose cost is known only after it has been read.
+
+use pelham_flow::{Rate, TokenBucket};
+
+/// Bounds the debt, so that an ended flood is soon forgotten.
+const MAX_DEBT_US: u64 = 1_000_000;
 
 /// Admits a steady rate, and a burst of `burst_us` times that rate.
 pub(super) struct RateLimiter {
-    bytes_per_second: u64,
-    burst_us: u64,
-    /// When the bucket is, or was, full again.
-    full_at_us: u64,
+    bucket: TokenBucket,
+    /// The cost that takes a full bucket to the largest debt.
+    max_cost_bytes: u64,
 }
 
 impl RateLimiter {
     pub(super) fn new(bytes_per_second: u64, burst_us: u64) -> Self {
-        Self { bytes_per_second: bytes_per_second.max(1), burst_us, full_at_us: 0 }
+        let [burst, max_cost_bytes] = [burst_us, burst_us + MAX_DEBT_US]
+            .map(|duration_us| bytes_per_second * duration_us / 1_000_000);
+        Self {
+            bucket: TokenBucket::new(Rate { per_second: bytes_per_second.max(1), burst }),
+            max_cost_bytes,
+        }
     }
 
     /// Records input that arrived between `since_us` and `now_us`, so that the backlog of a pause
-    /// doesn't count as a burst. If the bucket is now empty, returns when it no longer is.
+    /// doesn't count as a burst. If the bucket is now in debt, returns when it no longer is.
     pub(super) fn charge_input(
         &mut self,
         since_us: u64,
         now_us: u64,
         cost_bytes: usize,
     ) -> Option<u64> {
-        let cost_us = (cost_bytes as u64 * 1_000_000).div_ceil(self.bytes_per_second);
-        // The debt is capped, so that an ended flood is forgotten within a second.
-        let max_full_at_us = now_us + self.burst_us + 1_000_000;
-        self.full_at_us = max_full_at_us.min(self.full_at_us.max(since_us) + cost_us);
-        self.find_resume_time_us(now_us)
-    }
-
-    /// If the bucket is empty, returns when it no longer is.
-    pub(super) fn find_resume_time_us(&self, now_us: u64) -> Option<u64> {
-        self.full_at_us.checked_sub(self.burst_us).filter(|&time_us| time_us > now_us)
+        if self.bucket.get_delay_us(now_us, 0) < MAX_DEBT_US {
+            self.bucket.charge_tokens(since_us, self.max_cost_bytes.min(cost_bytes as u64));
+        }
+        let delay_us = self.bucket.get_delay_us(now_us, 0);
+        (delay_us > 0).then_some(now_us + delay_us)
     }
 }
 

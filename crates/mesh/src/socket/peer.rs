@@ -14,7 +14,7 @@ use std::{
 use super::{
     MeshPeer,
     cipher::PacketCipher,
-    input::PeerLimits,
+    sources::{SourceLimits, Sources},
     udp::{UdpPort, UdpRoute},
 };
 use crate::LinkStatus;
@@ -41,7 +41,7 @@ pub(super) struct Peer {
     address: String,
     pub public_key: [u8; 32],
     pub cipher: PacketCipher,
-    pub limits: PeerLimits,
+    limits: SourceLimits,
     pub route: Option<UdpRoute>,
     pub rejection: Option<Rejection>,
     lookup: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
@@ -57,7 +57,7 @@ impl Peer {
         index: usize,
         MeshPeer { address, public_key }: MeshPeer,
         cipher: PacketCipher,
-        limits: PeerLimits,
+        limits: SourceLimits,
     ) -> Self {
         Self {
             index,
@@ -131,7 +131,8 @@ impl Peer {
         let Some(&address) = usable.get(self.lookup_count % usable.len().max(1)) else { return };
         self.lookup_count += 1;
         if self.route.as_ref().is_none_or(|route| route.destination != address) {
-            self.route = Some(UdpRoute::new(port, self.index, address));
+            let sources = Sources::new(self.index, address, self.limits);
+            self.route = Some(UdpRoute::new(port, address, sources));
         }
     }
 

@@ -10,6 +10,8 @@ use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 
+use super::sources::SourceKind;
+
 /// Makes [`Mesh::receive_messages`](super::Mesh::receive_messages) return early, from any thread.
 #[derive(Clone, Debug)]
 pub struct Waker(Arc<EventFd>);
@@ -26,20 +28,23 @@ impl Waker {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum SocketId {
     Shared,
-    /// The socket of the peer with this index.
-    Dedicated(usize),
+    /// The socket of a source of the peer with this index.
+    Dedicated(usize, SourceKind),
 }
 
 impl SocketId {
     fn encode_token(self) -> u64 {
         match self {
             Self::Shared => u64::MAX,
-            Self::Dedicated(index) => index as u64,
+            Self::Dedicated(index, kind) => {
+                2 * index as u64 + u64::from(kind == SourceKind::Translated)
+            }
         }
     }
 
     fn decode_token(token: u64) -> Self {
-        if token == u64::MAX { Self::Shared } else { Self::Dedicated(token as usize) }
+        let kind = [SourceKind::Configured, SourceKind::Translated][token as usize % 2];
+        if token == u64::MAX { Self::Shared } else { Self::Dedicated(token as usize / 2, kind) }
     }
 }
 

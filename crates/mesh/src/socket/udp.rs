@@ -5,28 +5,42 @@
 //! peer is *isolated* by opening such a socket. From then on it can overflow only its own buffers,
 //! no other source can overflow them, and its input can be left unread.
 
-use std::io::{self, ErrorKind, IoSlice};
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 
 use nix::errno::Errno;
 use nix::sys::socket::{
-    ControlMessage, MsgFlags, SockaddrStorage, getsockopt, sendmsg, setsockopt, sockopt,
+    ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, getsockopt, recvmsg, sendmsg,
+    setsockopt, sockopt,
 };
 use socket2::{Domain, SockRef, Socket, Type};
 
-use super::poller::{Registry, SocketId};
+use super::{
+    poller::{Registry, SocketId},
+    sources::Sources,
+};
 
 /// The most bytes in one datagram, or in one batch that the kernel segments.
 pub(super) const MAX_BATCH_BYTES: usize = 65_000;
 /// The requested size of each socket buffer. The kernel doubles it, after capping it at
 /// `net.core.{r,w}mem_max` unless the process is privileged.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
-/// How long a peer stays isolated after the latest reason for it.
-const ISOLATION_US: u64 = 10_000_000;
 /// IPv6 and UDP headers. IPv4's are smaller.
 const IP_OVERHEAD_BYTES: usize = 48;
 const MIN_MTU_BYTES: usize = 1280;
+
+/// The addresses by which the kernel chooses the socket for a datagram.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct InboundPath {
+    pub source: SocketAddr,
+    /// The datagram's destination, if the port is bound to every interface.
+    pub local_ip: Option<IpAddr>,
+}
+
+/// Space for the control messages of one read: the destination and the segment size.
+#[repr(align(8))]
+struct ControlBuffer([u8; 128]);
 
 /// The shared socket.
 pub(super) struct UdpPort {
@@ -39,7 +53,7 @@ impl UdpPort {
     pub(super) fn bind(local_address: SocketAddr, registry: Registry) -> io::Result<Self> {
         // The real sockets share their port, so they would not notice another process on it.
         drop(UdpSocket::bind(local_address)?);
-        let socket = bind_socket(local_address)?;
+        let socket = bind_socket(local_address, local_address.ip().is_unspecified())?;
         registry.register_socket(&socket, SocketId::Shared)?;
         Ok(Self { socket, local_address, registry })
     }
@@ -60,15 +74,41 @@ impl UdpPort {
         SockRef::from(&self.socket).recv_buffer_size()
     }
 
-    fn open_dedicated_socket(
+    /// Opens the socket that receives the datagrams of `path`. It needs the local address, because
+    /// `connect` would choose the machine's primary one.
+    pub(super) fn open_dedicated_socket(
         &self,
-        peer_index: usize,
-        source: SocketAddr,
+        id: SocketId,
+        path: InboundPath,
     ) -> io::Result<UdpSocket> {
-        let socket = bind_socket(self.local_address)?;
-        socket.connect(source)?;
-        self.registry.register_socket(&socket, SocketId::Dedicated(peer_index))?;
+        let local_address = path.local_ip.map(|ip| (ip, self.local_address.port()).into());
+        let socket = bind_socket(
+            local_address.unwrap_or(self.local_address),
+            self.local_address.ip().is_unspecified(),
+        )?;
+        socket.connect(path.source)?;
+        self.registry.register_socket(&socket, id)?;
         Ok(socket)
+    }
+
+    /// Reads one datagram from `socket`, or several that the kernel has coalesced. Returns their
+    /// length and path, or `None` if there is no input.
+    pub(super) fn receive_batch(
+        &self,
+        socket: &UdpSocket,
+        buffer: &mut [u8],
+    ) -> Option<(usize, InboundPath)> {
+        let mut read_socket = || match self.local_address.ip().is_unspecified() {
+            true => receive_with_destination(socket, buffer),
+            false => socket
+                .recv_from(buffer)
+                .map(|(length, source)| (length, InboundPath { source, local_ip: None })),
+        };
+        match read_socket() {
+            // A dedicated socket reports a pending ICMP error once, ahead of its datagrams.
+            Err(error) if error.kind() != ErrorKind::WouldBlock => read_socket().ok(),
+            result => result.ok(),
+        }
     }
 
     /// Returns the largest datagram that the kernel's route to `destination` carries.
@@ -82,7 +122,7 @@ impl UdpPort {
     }
 }
 
-fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+fn bind_socket(address: SocketAddr, reports_destination: bool) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
     socket.set_reuse_port(true)?;
     if address.is_ipv6() {
@@ -97,64 +137,54 @@ fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     if let Err(error) = setsockopt(&socket, sockopt::UdpGroSegment, &true) {
         tracing::debug!(%error, "UDP receive offload is unavailable");
     }
+    match address.ip() {
+        _ if !reports_destination => {}
+        IpAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
+        IpAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
+    }
     socket.bind(&address.into())?;
     Ok(socket.into())
 }
 
-/// Reads one datagram, or several that the kernel has coalesced. Returns the length and the source,
-/// or `None` if there is no input.
-pub(super) fn receive_batch(socket: &UdpSocket, buffer: &mut [u8]) -> Option<(usize, SocketAddr)> {
-    match socket.recv_from(buffer) {
-        // A dedicated socket reports a pending ICMP error once, ahead of its datagrams.
-        Err(error) if error.kind() != ErrorKind::WouldBlock => socket.recv_from(buffer).ok(),
-        result => result.ok(),
-    }
+fn receive_with_destination(
+    socket: &UdpSocket,
+    buffer: &mut [u8],
+) -> io::Result<(usize, InboundPath)> {
+    let (mut slices, mut control) = ([IoSliceMut::new(buffer)], ControlBuffer([0; _]));
+    let message = recvmsg::<SockaddrStorage>(
+        socket.as_raw_fd(),
+        &mut slices,
+        Some(&mut control.0),
+        MsgFlags::empty(),
+    )?;
+    let local_ip = message.cmsgs()?.find_map(|control_message| match control_message {
+        ControlMessageOwned::Ipv4PacketInfo(info) => {
+            Some(info.ipi_addr.s_addr.to_ne_bytes().into())
+        }
+        ControlMessageOwned::Ipv6PacketInfo(info) => Some(info.ipi6_addr.s6_addr.into()),
+        _ => None,
+    });
+    let source = message.address.and_then(|address| {
+        let ipv4 = address.as_sockaddr_in().map(|address| SocketAddr::from(*address));
+        ipv4.or_else(|| address.as_sockaddr_in6().map(|address| SocketAddr::from(*address)))
+    });
+    Ok((message.bytes, InboundPath { source: source.ok_or(ErrorKind::InvalidData)?, local_ip }))
 }
 
 /// The way to and from one peer.
 pub(super) struct UdpRoute {
-    peer_index: usize,
     pub(super) destination: SocketAddr,
-    /// Where the peer's packets come from. Address translation can make it differ from `destination`.
-    pub(super) source: SocketAddr,
+    pub(super) sources: Sources,
     max_datagram_bytes: usize,
-    dedicated_socket: Option<UdpSocket>,
-    isolated_until_us: u64,
 }
 
 impl UdpRoute {
-    pub(super) fn new(port: &UdpPort, peer_index: usize, destination: SocketAddr) -> Self {
-        Self {
-            peer_index,
-            destination,
-            source: destination,
-            max_datagram_bytes: port.query_datagram_bytes(destination),
-            dedicated_socket: None,
-            isolated_until_us: 0,
-        }
+    pub(super) fn new(port: &UdpPort, destination: SocketAddr, sources: Sources) -> Self {
+        Self { destination, sources, max_datagram_bytes: port.query_datagram_bytes(destination) }
     }
 
     pub(super) fn get_max_datagram_bytes(&self) -> usize {
         self.max_datagram_bytes
-    }
-
-    pub(super) fn get_dedicated_socket(&self) -> Option<&UdpSocket> {
-        self.dedicated_socket.as_ref()
-    }
-
-    /// Starts or prolongs the peer's isolation.
-    pub(super) fn isolate_peer(&mut self, port: &UdpPort, now_us: u64) {
-        self.isolated_until_us = now_us + ISOLATION_US;
-        if self.dedicated_socket.is_none() {
-            self.dedicated_socket = (port.open_dedicated_socket(self.peer_index, self.source))
-                .inspect_err(|error| tracing::debug!(%error, "cannot open a dedicated UDP socket"))
-                .ok();
-        }
-    }
-
-    /// Closes the dedicated socket if it is no longer needed. Its unread datagrams are lost.
-    pub(super) fn expire_isolation(&mut self, now_us: u64) {
-        self.dedicated_socket.take_if(|_| now_us > self.isolated_until_us);
     }
 
     /// Sends `batch` as datagrams of `datagram_bytes`, of which the last may be shorter. A failed
@@ -167,8 +197,8 @@ impl UdpRoute {
         datagram_bytes: usize,
     ) {
         let mut result = self.send_segments(port, batch, datagram_bytes);
-        if result == Err(Errno::EAGAIN) && self.dedicated_socket.is_none() {
-            self.isolate_peer(port, now_us);
+        if result == Err(Errno::EAGAIN) && self.sources.configured.dedicated_socket.is_none() {
+            self.sources.configured.isolate_source(port, now_us);
             result = self.send_segments(port, batch, datagram_bytes);
         }
         if let Err(Errno::EMSGSIZE | Errno::EINVAL) = result {
@@ -188,7 +218,8 @@ impl UdpRoute {
         batch: &[u8],
         datagram_bytes: usize,
     ) -> nix::Result<usize> {
-        let descriptor = self.dedicated_socket.as_ref().unwrap_or(&port.socket).as_raw_fd();
+        let dedicated_socket = self.sources.configured.dedicated_socket.as_ref();
+        let descriptor = dedicated_socket.unwrap_or(&port.socket).as_raw_fd();
         let segment_bytes = datagram_bytes as u16;
         let control = (batch.len() > datagram_bytes)
             .then_some(ControlMessage::UdpGsoSegments(&segment_bytes));

@@ -4,6 +4,7 @@ use pelham_types::{
     MemberSet, Round, ValidatorIndex,
     frame::{Message, RestartAnswer},
 };
+use rand::Rng;
 
 use super::{MAX_READY_LAG_BLOCKS, Validator};
 use crate::{outbox::Outbox, restart::Progress};
@@ -41,8 +42,7 @@ impl Validator {
     }
 
     pub(super) fn handle_restart_query(&mut self, now_us: u64, peer: ValidatorIndex, nonce: u128) {
-        self.queries.retain(|(asker, _)| *asker != peer);
-        self.queries.push((peer, nonce));
+        self.queries.add_query(peer, nonce);
         self.busy_until_us = now_us + BUSY_AFTER_QUERY_US;
     }
 
@@ -52,7 +52,7 @@ impl Validator {
         peer: ValidatorIndex,
         answer: &RestartAnswer,
     ) {
-        if self.restart.is_answer_expected(peer, answer.nonce)
+        if answer.nonces.iter().any(|nonce| self.restart.is_answer_expected(peer, *nonce))
             && self.consensus.handle_notarization(now_us, peer, answer.notarization)
         {
             let is_newer = |statement| self.statements.is_newer_than_log(self.own_index, statement);
@@ -77,15 +77,15 @@ impl Validator {
         if self.queries.is_empty() || !is_sync_due {
             return;
         }
-        let queries = std::mem::take(&mut self.queries);
+        let queries = self.queries.take_queries(self.sampling_rng.random());
         if self.restart.is_recovering() {
             return;
         }
         let notarization = self.consensus.get_notarization();
         let is_log_confirmed = self.restart.is_log_confirmed();
-        for (peer, nonce) in queries {
+        for (peer, nonces) in queries {
             let statement = self.statements.get_latest(peer);
-            let answer = RestartAnswer { nonce, notarization, statement, is_log_confirmed };
+            let answer = RestartAnswer { nonces, notarization, statement, is_log_confirmed };
             outbox.push_direct(peer, Message::RestartAnswer(Box::new(answer)));
         }
     }

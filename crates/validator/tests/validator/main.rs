@@ -103,7 +103,7 @@ impl Scenario {
         });
         let notarization = Notarization::from_network_id(self.network.id);
         let answer = RestartAnswer {
-            nonce: nonce.unwrap(),
+            nonces: vec![nonce.unwrap()],
             notarization,
             statement: None,
             is_log_confirmed: true,

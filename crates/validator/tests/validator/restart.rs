@@ -34,3 +34,19 @@ fn queries_get_one_answer_per_flush_interval_whether_or_not_statements_arrive() 
         );
     }
 }
+
+#[test]
+fn replayed_queries_of_earlier_starts_do_not_displace_the_current_one() {
+    for (old_count, max_attempt_count) in [(20, 1), (40, 20)] {
+        let mut scenario = Scenario::create_stalled();
+        let nonces: Vec<u128> = rand::random_iter().take(1 + old_count).collect();
+        let is_answer = |message: &Message| matches!(message, Message::RestartAnswer(answer) if answer.nonces.contains(&nonces[0]));
+        let is_answered = (0..max_attempt_count).any(|_| {
+            for nonce in &nonces {
+                scenario.receive_message(ASKER, Message::RestartQuery(*nonce));
+            }
+            scenario.poll_for_ms(500).iter().any(is_answer)
+        });
+        assert!(is_answered, "{old_count} old queries displaced the current one");
+    }
+}

@@ -30,7 +30,7 @@ impl Behavior for RestartLies {
             }
             let forged = Statement::sign(&network.epoch_id, client_key, u64::MAX, &[]);
             let answer = RestartAnswer {
-                nonce,
+                nonces: vec![nonce],
                 notarization,
                 statement: context.rng.random::<bool>().then_some(forged),
                 is_log_confirmed: true,
