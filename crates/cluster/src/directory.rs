@@ -55,6 +55,8 @@ impl Cluster {
             let config = ValidatorConfig {
                 status_address: endpoints.status_address,
                 worker_thread_count: options.worker_thread_count,
+                real_time_priority: options.real_time_priority,
+                min_repair_interval_ms: options.min_repair_interval_ms,
                 ..ValidatorConfig::new("../../genesis.json", "validator.key", "data")
             };
             config.save(&cluster.get_validator_config_file(keys.index))?;

@@ -6,6 +6,12 @@ use pelham_types::{Bundle, Currency, FaultBounds, Genesis, Timing};
 
 use crate::{Addresses, ClusterError};
 
+/// From this many validators on one machine, their routine repair steps are staggered. Each step
+/// reads from many of them, and the machine cannot serve all steps at once.
+const MIN_STAGGERED_VALIDATOR_COUNT: usize = 64;
+/// The mean time between the staggered steps of any two validators.
+const REPAIR_STAGGER_MS: u32 = 250;
+
 /// The parameters of a new cluster.
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -21,6 +27,10 @@ pub struct ClusterOptions {
     pub max_batch_weight: u32,
     /// Each validator's threads for clients and bulk requests; the validator's default if `None`.
     pub worker_thread_count: Option<NonZeroUsize>,
+    /// Each validator's `real_time_priority`.
+    pub real_time_priority: Option<bool>,
+    /// Each validator's `min_repair_interval_ms`.
+    pub min_repair_interval_ms: Option<u32>,
 }
 
 impl ClusterOptions {
@@ -44,6 +54,9 @@ impl ClusterOptions {
             },
             max_batch_weight: batch_weight.clamp(min_weight, Genesis::DEFAULT_MAX_BATCH_WEIGHT),
             worker_thread_count: NonZeroUsize::new((core_count / validator_count).clamp(1, 4)),
+            real_time_priority: Some(false),
+            min_repair_interval_ms: (validator_count >= MIN_STAGGERED_VALIDATOR_COUNT)
+                .then(|| REPAIR_STAGGER_MS * validator_count as u32),
         })
     }
 
@@ -56,6 +69,8 @@ impl ClusterOptions {
             timing: Timing::from_round_trip(round_trip_ms),
             max_batch_weight: Genesis::DEFAULT_MAX_BATCH_WEIGHT,
             worker_thread_count: None,
+            real_time_priority: None,
+            min_repair_interval_ms: None,
         })
     }
 }

@@ -20,12 +20,6 @@ pub(crate) fn choose_listen_address(configured: Option<&str>, advertised: &str) 
     }
 }
 
-/// Returns whether `address` is that of a cluster on one machine.
-pub(crate) fn is_loopback_address(address: &str) -> bool {
-    address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
-        || address.to_ascii_lowercase().starts_with("localhost:")
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

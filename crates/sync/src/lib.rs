@@ -74,8 +74,8 @@ pub struct SyncSetup {
     pub identity: Identity,
     /// The local address of outgoing connections, or `None` to let the operating system choose.
     pub source_ip: Option<IpAddr>,
-    /// The number of validators on this machine, including this one.
-    pub local_validator_count: usize,
+    /// The least time between two steps of routine repair.
+    pub min_repair_interval: std::time::Duration,
     /// This validator's store.
     pub store: Arc<Store>,
     /// `None` for an honest validator.
@@ -86,7 +86,7 @@ pub struct SyncSetup {
 pub struct SyncService {
     network: Arc<Network>,
     own_index: ValidatorIndex,
-    local_validator_count: usize,
+    min_repair_interval: std::time::Duration,
     store: Arc<Store>,
     dialer: Arc<Dialer>,
     pool: ConnectionPool,
@@ -104,7 +104,7 @@ impl SyncService {
             own_index,
             identity,
             source_ip,
-            local_validator_count,
+            min_repair_interval,
             store,
             response_filter,
         } = setup;
@@ -122,7 +122,7 @@ impl SyncService {
             dialer,
             network,
             own_index,
-            local_validator_count,
+            min_repair_interval,
             store,
             repair_reports: Mutex::default(),
         })

@@ -48,11 +48,6 @@ const URGENT_CONCURRENT_GROUPS: usize = 6;
 /// A routine step lasts at least this multiple of its CPU time, and of the time it waited for a core.
 const CPU_TIME_FACTOR: u32 = 2;
 const CPU_WAIT_FACTOR: u32 = 4;
-/// From this many validators on one machine, their routine steps are staggered. Each step reads
-/// from a third of them, and the machine cannot serve all validators' steps at once.
-const MIN_STAGGERED_VALIDATORS: usize = 64;
-/// The mean time between the staggered steps of any two validators.
-const STAGGER_INTERVAL: Duration = Duration::from_millis(250);
 /// Further unrecoverable heights keep counting as lost.
 const MAX_UNRECOVERABLE_HEIGHTS: usize = 1 << 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -116,13 +111,16 @@ struct RoutineSchedule {
 }
 
 impl RoutineSchedule {
-    /// `local_validator_count` validators run on this machine.
-    fn new(local_validator_count: usize, own_index: ValidatorIndex, now: Instant) -> Self {
-        let is_staggered = local_validator_count >= MIN_STAGGERED_VALIDATORS;
-        let interval = if is_staggered { STAGGER_INTERVAL } else { Duration::ZERO };
+    /// The validators' steps are spread evenly over `min_interval`.
+    fn new(
+        min_interval: Duration,
+        own_index: ValidatorIndex,
+        validator_count: usize,
+        now: Instant,
+    ) -> Self {
         Self {
-            next_step_at: now + interval * u32::from(own_index),
-            min_interval: interval * local_validator_count as u32,
+            next_step_at: now + min_interval * u32::from(own_index) / validator_count as u32,
+            min_interval,
         }
     }
 
@@ -188,8 +186,12 @@ impl SyncService {
     async fn repair_chunks(&self) -> StoreError {
         let (mut load_meter, mut saved_at) = (LoadMeter::new(&self.store), Instant::now());
         let mut payload_bytes = 0;
-        let mut schedule =
-            RoutineSchedule::new(self.local_validator_count, self.own_index, Instant::now());
+        let mut schedule = RoutineSchedule::new(
+            self.min_repair_interval,
+            self.own_index,
+            self.network.bounds.validator_count,
+            Instant::now(),
+        );
         loop {
             let is_urgent = self.repair_reports.lock().lost_batch_count.is_some_and(|x| x > 0);
             let is_postponed = match is_urgent {
@@ -354,18 +356,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn routine_steps_are_staggered_only_among_many_local_validators() {
+    fn routine_steps_are_staggered_over_the_minimum_interval() {
         let start = Instant::now();
-        let list_step_times_s = |local_validator_count, own_index| {
-            let mut schedule = RoutineSchedule::new(local_validator_count, own_index, start);
+        let list_step_times_s = |interval_s, own_index| {
+            let mut schedule =
+                RoutineSchedule::new(Duration::from_secs(interval_s), own_index, 120, start);
             let try_start_step =
                 |time_s: &u64| schedule.try_start_step(start + Duration::from_secs(*time_s));
             (0..60).filter(try_start_step).collect::<Vec<_>>()
         };
-        assert_eq!(list_step_times_s(1, 119).len(), 60);
-        assert_eq!(list_step_times_s(40, 39).len(), 60);
-        assert_eq!(list_step_times_s(120, 0), [0, 30]);
-        assert_eq!(list_step_times_s(120, 100), [25, 55]);
+        assert_eq!(list_step_times_s(0, 119).len(), 60);
+        assert_eq!(list_step_times_s(30, 0), [0, 30]);
+        assert_eq!(list_step_times_s(30, 100), [25, 55]);
     }
 
     #[test]

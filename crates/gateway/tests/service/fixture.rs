@@ -107,7 +107,7 @@ impl Fixture {
                 own_index,
                 identity: get_identity(own_index.into()),
                 source_ip: None,
-                local_validator_count: 1,
+                min_repair_interval: Duration::ZERO,
                 store: validator.store.clone(),
                 response_filter: None,
             });

@@ -169,7 +169,7 @@ fn create_setup(
         own_index,
         identity,
         source_ip: None,
-        local_validator_count: 1,
+        min_repair_interval: Duration::ZERO,
         store,
         response_filter: None,
     }
