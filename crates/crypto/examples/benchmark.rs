@@ -77,10 +77,12 @@ fn time_certificates() -> Result<(), CryptoError> {
     time_operation("threshold: combine first 77 and verify", |_| {
         assert!(committee.combine_shares(&digest, &shares).is_some());
     });
-    time_operation("threshold: combine random 77 and verify", |_| {
-        shares.shuffle(&mut rand::rng());
-        assert!(committee.combine_shares(&digest, &shares).is_some());
-    });
+    for count in [QUORUM, 90, 105] {
+        time_operation(&format!("threshold: combine random {count} and verify"), |_| {
+            shares.shuffle(&mut rand::rng());
+            assert!(committee.combine_shares(&digest, &shares[..count]).is_some());
+        });
+    }
     Ok(())
 }
 

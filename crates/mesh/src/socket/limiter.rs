@@ -8,18 +8,16 @@ const MAX_DEBT_US: u64 = 1_000_000;
 /// Admits a steady rate, and a burst of `burst_us` times that rate.
 pub(super) struct RateLimiter {
     bucket: TokenBucket,
-    /// The cost that takes a full bucket to the largest debt.
-    max_cost_bytes: u64,
+    rate: Rate,
 }
 
 impl RateLimiter {
     pub(super) fn new(bytes_per_second: u64, burst_us: u64) -> Self {
-        let [burst, max_cost_bytes] = [burst_us, burst_us + MAX_DEBT_US]
-            .map(|duration_us| bytes_per_second * duration_us / 1_000_000);
-        Self {
-            bucket: TokenBucket::new(Rate { per_second: bytes_per_second.max(1), burst }),
-            max_cost_bytes,
-        }
+        let rate = Rate {
+            per_second: bytes_per_second.max(1),
+            burst: bytes_per_second * burst_us / 1_000_000,
+        };
+        Self { bucket: TokenBucket::new(rate), rate }
     }
 
     /// Records input that arrived between `since_us` and `now_us`, so that the backlog of a pause
@@ -31,7 +29,10 @@ impl RateLimiter {
         cost_bytes: usize,
     ) -> Option<u64> {
         if self.bucket.get_delay_us(now_us, 0) < MAX_DEBT_US {
-            self.bucket.charge_tokens(since_us, self.max_cost_bytes.min(cost_bytes as u64));
+            let refill_us = now_us.saturating_sub(since_us) + MAX_DEBT_US;
+            let max_cost_bytes =
+                self.rate.burst + self.rate.per_second.saturating_mul(refill_us) / 1_000_000;
+            self.bucket.charge_tokens(since_us, max_cost_bytes.min(cost_bytes as u64));
         }
         let delay_us = self.bucket.get_delay_us(now_us, 0);
         (delay_us > 0).then_some(now_us + delay_us)
