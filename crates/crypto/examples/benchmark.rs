@@ -69,7 +69,7 @@ fn time_certificates() -> Result<(), CryptoError> {
     let certificate = committee.combine_shares(&digest, &shares).expect("valid shares");
     time_operation("threshold: sign", |index| secrets[0].sign(&get_digest(index)));
     time_operation("threshold: verify certificate", |_| {
-        assert!(committee.verify_certificate_with_kernels(&digest, &certificate));
+        assert!(committee.verify_certificate_with_prepared_key(&digest, &certificate));
     });
     time_operation("threshold: verify share", |_| {
         assert!(committee.verify_share(0, &digest, &shares[0].1));

@@ -32,7 +32,7 @@ fn create_fixture(count: usize, quorum: usize) -> Fixture {
 /// Returns the verdict of `blst`, and asserts that the kernels agree.
 fn verify_on_both_paths(committee: &Committee, digest: &Digest, certificate: &Certificate) -> bool {
     let verdict = committee.verify_certificate(digest, certificate);
-    assert_eq!(committee.verify_certificate_with_kernels(digest, certificate), verdict);
+    assert_eq!(committee.verify_certificate_with_prepared_key(digest, certificate), verdict);
     verdict
 }
 

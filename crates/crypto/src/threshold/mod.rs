@@ -128,9 +128,9 @@ impl Committee {
         pairs.iter().map(is_valid).collect()
     }
 
-    /// Like [`Self::verify_certificate`], but takes half the time where the AVX-512 kernels run.
-    /// For validators, which check several certificates in each round.
-    pub fn verify_certificate_with_kernels(
+    /// Like [`Self::verify_certificate`], but with the precomputed lines of both Miller loops, and
+    /// in the AVX-512 kernels where they run. For validators, which check several in each round.
+    pub fn verify_certificate_with_prepared_key(
         &self,
         digest: &Digest,
         certificate: &Certificate,
@@ -174,17 +174,20 @@ impl Committee {
         self.verify_share_sum(&indexes, digest, &sum).then_some(sum)
     }
 
-    /// Interpolates the first `quorum` of `shares` and verifies the result once.
+    /// Interpolates `quorum` of `shares` and verifies the result once. It takes those whose indexes
+    /// span the shortest range, because each gap lengthens the weights.
     ///
-    /// Returns `None` if there are fewer shares, an index repeats or is out of range, or the result
+    /// Returns `None` if there are fewer shares, a taken index repeats or is out of range, or the result
     /// is invalid. In the last case [`Self::verify_share`] rejects at least one of the shares.
     pub fn combine_shares(
         &self,
         digest: &Digest,
         shares: &[(u16, SignatureShare)],
     ) -> Option<Certificate> {
-        let mut shares: Vec<_> = shares.get(..self.quorum)?.iter().collect();
+        let mut shares: Vec<_> = shares.iter().collect();
         shares.sort_unstable_by_key(|(index, _)| index);
+        let windows = shares.windows(self.quorum);
+        let shares = windows.min_by_key(|window| window[self.quorum - 1].0 - window[0].0)?;
         let share_points = shares.iter().map(|(index, _)| usize::from(*index) + 1);
         let points: Vec<_> = once(0).chain(share_points).collect();
         if !points.is_sorted_by(|left, right| left < right && *right <= self.share_keys.len()) {
