@@ -33,7 +33,9 @@ const HEADER_SAMPLE_STEP: Height = 32;
 const HEADER_SAMPLE_COUNT: usize = 4;
 /// The number of transfers that are looked up and whose payloads are read, on all machines.
 const TRANSFER_SAMPLE_COUNT: usize = 240;
-/// In a longer run, every validator must also serve that many transfers of the first minute.
+/// In a longer run, every validator must also serve that many transfers of the first minute, up to
+/// this total on one machine. Each such read reconstructs a payload from many validators' disks.
+const MAX_FIRST_MINUTE_SAMPLE_COUNT: usize = 13 * TRANSFER_SAMPLE_COUNT;
 const MINUTE_US: u64 = 60_000_000;
 /// One validator serves the balances of this many consecutive heights, whose blocks it then caches.
 const BALANCE_READ_RUN_HEIGHTS: Height = 16;
@@ -72,13 +74,24 @@ impl Checker<'_> {
             // Such a ledger cannot be backfilled.
             current.retain(|validator| !self.wiped.contains(*validator));
         }
-        self.check_samples(self.answers, "sampled_transfer_count", &current, findings).await;
+        let sample_count = TRANSFER_SAMPLE_COUNT.div_ceil(self.deployment.get_shard().count);
+        self.check_samples(
+            self.answers,
+            sample_count,
+            "sampled_transfer_count",
+            &current,
+            findings,
+        )
+        .await;
         let is_early =
             |index: &usize| self.workload.get_submission(*index).submit_at_us < MINUTE_US;
         if let Some(end) = (0..self.answers.len()).find(|index| !is_early(index)) {
+            let sample_count =
+                sample_count.min(MAX_FIRST_MINUTE_SAMPLE_COUNT / current.len().max(1));
+            eprintln!("reading {sample_count} transfers of the first minute from each validator");
             for validator in &current {
                 let (answers, counter) = (&self.answers[..end], "first_minute_sample_count");
-                self.check_samples(answers, counter, &[*validator], findings).await;
+                self.check_samples(answers, sample_count, counter, &[*validator], findings).await;
             }
         }
         // One validator's read quota is too small for the whole ledger.
@@ -139,11 +152,11 @@ impl Checker<'_> {
     async fn check_samples(
         &self,
         answers: &[Answer],
+        sample_count: usize,
         counter_name: &str,
         validators: &[ValidatorIndex],
         findings: &mut Findings,
     ) {
-        let sample_count = TRANSFER_SAMPLE_COUNT.div_ceil(self.deployment.get_shard().count);
         let samples = (answers.iter().enumerate())
             .step_by(answers.len().div_ceil(sample_count).max(1))
             .filter(|(_, answer)| matches!(answer.verdict, Verdict::Certified(_)));
@@ -188,6 +201,7 @@ impl Checker<'_> {
         last_height: Height,
         findings: &mut Findings,
     ) -> Result<()> {
+        eprintln!("replaying {last_height} blocks");
         let network = self.deployment.get_network();
         let currencies: Vec<_> =
             network.genesis.currencies.iter().map(|currency| currency.code).collect();
