@@ -75,10 +75,9 @@ fn votes_count_toward_the_collection_of_a_validator_that_missed_the_proposals() 
 fn one_peer_proves_a_block_s_support_and_a_false_proof_makes_it_faulty() {
     let (mut voter, proposals) = vote_for_lowest_tag();
     voter.receive_votes(0..1, &proposals[0]);
-    assert_eq!(voter.consensus.take_support(), None, "f + 1 votes are too few");
+    assert_eq!(voter.consensus.build_support(), None, "f + 1 votes are too few");
     voter.receive_votes(1..2, &proposals[0]);
-    let message = voter.consensus.take_support().unwrap();
-    assert_eq!(voter.consensus.take_support(), None, "a support is published once");
+    let message = voter.consensus.build_support().unwrap();
     let ConsensusMessage::VoteSupport(block, mut forged) = message else { panic!("{message:?}") };
     let mut members = 0..6;
     let other = members.find(|member| !forged.signers.contains(*member)).unwrap();
@@ -176,8 +175,8 @@ fn repeated_adoptions_do_not_delay_the_votes_of_a_split_round() {
 
 #[test]
 fn one_step_adopts_at_most_three_proposals() {
-    let mut scenario = Scenario::new();
-    for age_ms in 0..5 {
+    let (mut scenario, _) = vote_for_lowest_tag();
+    for age_ms in 1..=5 {
         let variant = scenario.build_proposal(0, scenario.get_genesis(), UNIX_MS - age_ms, &[]);
         scenario.receive_votes(0..2, &variant);
     }
@@ -232,7 +231,7 @@ fn supported_block_with_unknown_batches_is_fetched_before_the_vote() {
         0
     );
     assert_eq!(scenario.consensus.add_fetched_blocks(build(BATCH)), 1);
-    assert_eq!(scenario.take_step(0).votes, [proposal]);
+    assert_eq!(scenario.take_step(TIMEOUTS.collection_us).votes, [proposal]);
 }
 
 #[test]
@@ -303,16 +302,45 @@ fn proposal_omits_the_batches_of_its_ancestors() {
 }
 
 #[test]
-fn first_vote_follows_a_weak_quorum_only_for_the_lowest_known_tag() {
-    let mut scenario = Scenario::new();
-    let second = scenario.build_first_proposal(1);
-    scenario.receive_votes(1..3, &second);
-    assert_eq!(scenario.take_step(0).votes, [second]);
+fn own_tag_does_not_change_the_time_of_the_first_vote_if_the_proposal_is_lost() {
+    for own_rank in [0, 5] {
+        let mut scenario = Scenario::with_own_rank(own_rank);
+        assert_eq!(scenario.take_step(0).proposals.len(), 1);
+        let proposal = scenario.build_first_proposal(0);
+        let vote_counts = [0, 1, 2].map(|peer| {
+            scenario.receive_votes(peer..peer + 1, &proposal);
+            scenario.take_step(1).votes.len()
+        });
+        assert_eq!(vote_counts, [0, 0, 1], "own rank {own_rank}");
+    }
+}
 
+#[test]
+fn late_validator_does_not_rank_the_proposal_that_it_holds() {
+    let mut scenario = Scenario { is_late: true, ..Scenario::with_own_rank(0) };
+    let proposals = scenario.receive_proposals(0..4);
+    assert_eq!(scenario.take_step(0), Sent::default());
+    let sent = scenario.take_step(TIMEOUTS.collection_us);
+    assert_eq!((sent.proposals, &sent.votes[..]), (vec![], &proposals[..1]));
+}
+
+#[test]
+fn late_validator_proposes_if_the_round_lacks_proposals() {
+    let mut scenario = Scenario { is_late: true, ..Scenario::new() };
+    let proposal_counts = [0, TIMEOUTS.collection_us - 1, 1, 1]
+        .map(|elapsed_us| scenario.take_step(elapsed_us).proposals.len());
+    assert_eq!(proposal_counts, [0, 0, 1, 0]);
+}
+
+#[test]
+fn collection_ends_after_a_round_trip_once_proposals_stop_arriving() {
     let mut scenario = Scenario::new();
-    scenario.receive_proposals(0..1);
-    scenario.receive_votes(1..3, &scenario.build_first_proposal(1));
-    assert_eq!(scenario.take_step(0).votes, []);
+    scenario.receive_proposals(3..5);
+    scenario.take_step(0);
+    assert_eq!(scenario.take_step(TIMEOUTS.round_trip_us - 1).votes, []);
+    let lowest = scenario.receive_proposals(2..3);
+    assert_eq!(scenario.take_step(TIMEOUTS.proposal_gap_us - 1).votes, []);
+    assert_eq!(scenario.take_step(1).votes, lowest);
 }
 
 #[test]

@@ -22,13 +22,18 @@ impl PacketSink for Wire {
 }
 
 fn create_endpoint(own_index: usize, seed_byte: u8) -> Endpoint<u8> {
-    let timing =
-        LinkTiming { repeat_interval_us: 10_000, ack_delay_us: 40_000, ack_timeout_us: 80_000 };
+    let timing = LinkTiming {
+        round_trip_us: 30_000,
+        repeat_interval_us: 10_000,
+        ack_delay_us: 40_000,
+        ack_timeout_us: 80_000,
+    };
     let config = EndpointConfig {
         own_index,
         validator_count: 2,
         timing,
         max_repeating_link_count: 1,
+        min_pause_us: 80_000,
         min_responsive_count: 0,
     };
     Endpoint::new(config, [seed_byte; 32])
@@ -51,6 +56,7 @@ pub fn fuzz_link(bytes: &[u8]) {
                 let message = Bytes::from(create_message(value));
                 let publication = Publication {
                     topic: value,
+                    repeats_urgent: false,
                     is_superseding: value % 3 == 0,
                     prefix: message.slice(..message.len() / 2),
                     recipients: vec![(1 - side, message.slice(message.len() / 2..))],

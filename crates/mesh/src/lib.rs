@@ -24,6 +24,7 @@ pub mod fuzzing;
 mod link;
 mod packet;
 mod partial_message;
+mod pauses;
 mod range_set;
 mod receiver;
 mod sender;

@@ -47,13 +47,18 @@ struct Cluster {
 }
 
 fn create_endpoint(own_index: usize, validator_count: usize) -> Endpoint<u32> {
-    let timing =
-        LinkTiming { repeat_interval_us: 10_000, ack_delay_us: 40_000, ack_timeout_us: 80_000 };
+    let timing = LinkTiming {
+        round_trip_us: 30_000,
+        repeat_interval_us: 10_000,
+        ack_delay_us: 40_000,
+        ack_timeout_us: 80_000,
+    };
     let config = EndpointConfig {
         own_index,
         validator_count,
         timing,
         max_repeating_link_count: 4,
+        min_pause_us: 80_000,
         min_responsive_count: 1,
     };
     Endpoint::new(config, rand::random())
@@ -82,7 +87,13 @@ impl Cluster {
     fn publish(&mut self, sender: usize, topic: u32, message: &[u8], priority: Priority) {
         let recipients = (0..self.endpoints.len()).map(|index| (index, Bytes::new())).collect();
         let prefix = Bytes::copy_from_slice(message);
-        let publication = Publication { topic, is_superseding: topic == 0, prefix, recipients };
+        let publication = Publication {
+            topic,
+            repeats_urgent: false,
+            is_superseding: topic == 0,
+            prefix,
+            recipients,
+        };
         self.endpoints[sender].publish_message(publication, priority);
     }
 
@@ -210,17 +221,44 @@ fn newest_state_arrives_a_round_trip_and_a_repeat_after_a_cut_off() {
     }
 }
 
+/// The sender never hears the peer again, so no link state can prepare it for the window.
 #[test]
-fn intermittent_peer_gets_the_newest_state_in_a_window_shorter_than_a_round_trip() {
+fn one_frame_carries_the_newest_state_after_a_cut_off_of_any_length() {
+    for cut_off_ms in [150, 1500, 5000] {
+        let mut cluster = Cluster::start_connected(3, 1400);
+        let state = run_cut_off(&mut cluster, cut_off_ms);
+        cluster.publish(0, 1, b"next frame", Priority::Normal);
+        cluster.run(1, |_, packet| packet.sender != 2);
+        cluster.run(DELAY_MS, spare_all_but_2);
+        assert!(cluster.list_messages(2).contains(&&state[..]), "cut-off of {cut_off_ms} ms");
+    }
+}
+
+/// The periods include the link's timers. The link is open for a fifth of each, in one direction.
+#[test]
+fn no_periodic_cut_off_keeps_an_urgent_message_from_arriving() {
+    for (cut_off_ms, period_ms) in [(0, 10), (0, 30), (0, 80), (3000, 80), (3000, 165), (3000, 250)]
+    {
+        let (mut cluster, phase_ms) =
+            (Cluster::start_connected(3, 1400), rand::random_range(0..250));
+        cluster.publish(0, 1, b"vote", Priority::Urgent);
+        cluster.run(1 + cut_off_ms, spare_all_but_2);
+        cluster.run(30_000, |now_ms, packet| {
+            let is_open = (now_ms + phase_ms) % period_ms < period_ms / 5;
+            packet.sender != 2 && (packet.recipient != 2 || is_open)
+        });
+        assert_eq!(cluster.list_messages(2), [b"vote"], "{cut_off_ms}, {period_ms}, {phase_ms} ms");
+    }
+}
+
+#[test]
+fn link_is_intermittent_while_cut_offs_follow_each_other() {
     let mut cluster = Cluster::start_connected(3, 1400);
-    for window_index in 0..10 {
-        let state = run_cut_off(&mut cluster, 150);
-        // Only the first windows are long enough for the peer's own slower repeats.
-        let is_learning = window_index < 2;
-        cluster
-            .run(if is_learning { 29 } else { 15 }, |_, packet| is_learning || packet.sender != 2);
-        cluster.run(DELAY_MS + 1, spare_all_but_2);
-        assert!(is_learning || cluster.list_messages(2).contains(&&state[..]), "{window_index}");
+    for _ in 0..2 {
+        run_cut_off(&mut cluster, 150);
+        cluster.publish(2, 0, b"vote", Priority::Urgent);
+        cluster.run(1, |_, _| true);
+        cluster.run(DELAY_MS, spare_all_but_2);
     }
     assert_eq!(cluster.get_connectivity(0, 2), Connectivity::Intermittent);
     cluster.run(600, |_, _| true);
@@ -296,11 +334,11 @@ fn measure_feigned_loss(validator_count: usize, honest_ms: u64) -> (usize, usize
 #[test]
 fn peers_that_feign_loss_draw_bounded_traffic() {
     let (packet_count, byte_count) = measure_feigned_loss(3, 100);
-    assert!((60..160).contains(&packet_count), "{packet_count} packets/s");
+    assert!((30..70).contains(&packet_count), "{packet_count} packets/s");
     assert!((400_000..600_000).contains(&byte_count), "{byte_count} bytes/s");
     // 12 such peers share the repeats of 4 links.
     let (packet_count, _) = measure_feigned_loss(14, 100);
-    assert!(packet_count < 4 * 115 + 12 * 25, "{packet_count} packets/s");
+    assert!(packet_count < 4 * 70 + 12 * 25, "{packet_count} packets/s");
     let (packet_count, _) = measure_feigned_loss(3, 0);
     assert!(packet_count < 60, "{packet_count} packets/s to a dormant peer");
 }

@@ -41,14 +41,19 @@ fn create_peers(node_count: usize) -> Vec<MeshPeer> {
 }
 
 fn create_config(own_index: usize, peers: &[MeshPeer]) -> MeshConfig {
-    let timing =
-        LinkTiming { repeat_interval_us: 10_000, ack_delay_us: 20_000, ack_timeout_us: 50_000 };
+    let timing = LinkTiming {
+        round_trip_us: 30_000,
+        repeat_interval_us: 10_000,
+        ack_delay_us: 20_000,
+        ack_timeout_us: 50_000,
+    };
     MeshConfig {
         endpoint: EndpointConfig {
             own_index,
             validator_count: peers.len(),
             timing,
             max_repeating_link_count: 48,
+            min_pause_us: 80_000,
             min_responsive_count: 0,
         },
         wire_version: 3,
@@ -72,7 +77,8 @@ fn start_nodes(peers: &[MeshPeer], node_count: usize) -> Vec<Node> {
 
 fn publish_message(node: &mut Node, recipient: usize, message: &[u8]) {
     let (prefix, recipients) = (Bytes::copy_from_slice(message), vec![(recipient, Bytes::new())]);
-    let publication = Publication { topic: 0, is_superseding: false, prefix, recipients };
+    let publication =
+        Publication { topic: 0, repeats_urgent: false, is_superseding: false, prefix, recipients };
     node.mesh.endpoint.publish_message(publication, Priority::Normal);
 }
 
@@ -256,4 +262,29 @@ fn refuses_wrong_key_and_used_port() {
     assert!(matches!(Mesh::<u8>::start(config), Err(MeshError::InvalidKey(0))));
     let _first = start_node(create_config(0, &peers));
     assert!(matches!(Mesh::<u8>::start(create_config(0, &peers)), Err(MeshError::Bind { .. })));
+}
+
+#[test]
+fn repeatedly_paused_node_reads_only_recent_packets_and_gets_the_others_again() {
+    let peers = create_peers(2);
+    let mut nodes = [0, 1].map(|index| {
+        let mut config = create_config(index, &peers);
+        config.endpoint.min_pause_us = 1_000_000;
+        start_node(config)
+    });
+    poll_for(&mut nodes, Duration::from_millis(600));
+    let mut list_messages_after_pause = |old: u8, recent: u8| {
+        for (message, pause_ms) in [(old, 1100), (recent, 0)] {
+            publish_message(&mut nodes[0], 1, &[message]);
+            nodes[0].mesh.send_packets();
+            thread::sleep(Duration::from_millis(pause_ms));
+        }
+        let mut messages = Vec::new();
+        let deliver = |_, message: &[u8]| messages.push(message[0]);
+        nodes[1].mesh.receive_messages(Duration::ZERO, deliver).unwrap();
+        messages
+    };
+    assert_eq!(list_messages_after_pause(1, 2), [1, 2], "a single pause loses nothing");
+    assert_eq!(list_messages_after_pause(3, 4), [4]);
+    poll_until(&mut nodes, |nodes| nodes[1].messages.contains(&(0, vec![3])));
 }

@@ -41,6 +41,8 @@ pub struct TimingPolicy {
     pub step_us: u64,
     /// How long to collect proposals after n - f have arrived. Covers the slowest honest link.
     pub grace_us: u64,
+    /// Collection also ends, a round trip after the own proposal, once none has arrived for this long.
+    pub proposal_gap_us: u64,
     /// Collection ends this long after the own proposal, at the latest. That proposal brings
     /// every honest peer into the round, so a round trip and a tick cover all of their proposals.
     pub collection_us: u64,
@@ -52,15 +54,19 @@ pub struct TimingPolicy {
     pub max_extension_us: u64,
     /// The longest time that ACKs, READYs and header shares wait for a consensus step.
     pub flush_interval_us: u64,
-    /// The same for a validator that is cut off.
-    pub cut_off_flush_interval_us: u64,
     /// How long a batch waits for others to share its verification and its fsync.
     pub batch_sync_delay_us: u64,
-    /// How long an intermittent validator holds its proposal, so that it arrives after the first votes.
-    pub proposal_hold_us: u64,
+    /// A validator that receives no message for this long may have been paused or cut off.
+    pub silence_us: u64,
+    /// How long a late validator's first frame of a round waits for a vote or header share to carry.
+    pub rejoin_wait_us: u64,
+    /// How long after a step a validator starts to send summaries to the peers that it waits for.
+    pub summary_delay_us: u64,
+    /// The mean time between two such summaries.
+    pub summary_interval_us: u64,
     /// The longest time that a step waits for the execution of a block that was just finalized.
     pub execution_wait_us: u64,
-    /// The mean time between two repeats to a peer that is reachable only for moments.
+    /// The mean time between two repairs on one link. Blind repeats take multiples of it.
     pub repeat_interval_us: u64,
     /// How long a packet's acknowledgement waits for the next frame.
     pub ack_delay_us: u64,
@@ -97,15 +103,18 @@ impl TimingPolicy {
             round_trip_us,
             step_us,
             grace_us: tick_us.max(round_trip_us) / 2,
+            proposal_gap_us: tick_us.max(round_trip_us) / 4,
             collection_us: tick_us + 3 * round_trip_us / 2,
             stall_us: (8 * step_us).max(MIN_STALL_US),
             idle_round_us: 1_000_000,
             // One step brings the last validator into the round, and one carries its answer.
             max_extension_us: 2 * MAX_STEP_US,
-            flush_interval_us: ack_delay_us,
-            cut_off_flush_interval_us: tick_us,
-            batch_sync_delay_us: 2 * tick_us / 5,
-            proposal_hold_us: 2 * (tick_us + round_trip_us),
+            flush_interval_us: 5 * step_us,
+            batch_sync_delay_us: tick_us / 8,
+            silence_us: 2 * step_us,
+            rejoin_wait_us: step_us / 2,
+            summary_delay_us: 3 * step_us / 5,
+            summary_interval_us: 3 * step_us / 10,
             execution_wait_us: step_us / 2,
             repeat_interval_us: 3 * tick_us,
             ack_delay_us,

@@ -19,6 +19,7 @@ const SYNC_SIGMA: f64 = 0.866;
 /// A unit of work, whose value is its CPU time in microseconds.
 #[derive(Clone, Copy)]
 pub(crate) enum Operation {
+    DiscardPacket = 3,
     ReadPacket = 12,
     WritePacket = 15,
     ForwardPacket = 45,

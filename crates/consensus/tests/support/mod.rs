@@ -16,6 +16,8 @@ use rand_chacha::ChaCha12Rng;
 
 pub static TIMEOUTS: LazyLock<TimingPolicy> = LazyLock::new(|| TimingPolicy {
     grace_us: 100,
+    round_trip_us: 12_000,
+    proposal_gap_us: 1000,
     collection_us: 20_000,
     stall_us: 10_000,
     step_us: 200,
@@ -39,7 +41,7 @@ impl BatchView for AvailableBatches {
 pub struct Scenario {
     pub network: Arc<Network>,
     pub signers: Vec<Arc<ValidatorCryptography>>,
-    /// The validator under test has the highest tag of round 1.
+    /// The validator under test. By default it has the highest tag of round 1.
     pub own_index: ValidatorIndex,
     /// The other validators, from the lowest tag of round 1.
     pub peers: Vec<ValidatorIndex>,
@@ -48,12 +50,18 @@ pub struct Scenario {
     pub log: Vec<Record>,
     pub now_us: u64,
     pub vote_delay_us: u64,
+    pub is_late: bool,
     /// Added to the wall clock.
     pub clock_offset_ms: i64,
 }
 
 impl Scenario {
     pub fn new() -> Self {
+        Self::with_own_rank(5)
+    }
+
+    /// Returns a scenario in which `own_rank` peers have a lower tag of round 1 than the validator.
+    pub fn with_own_rank(own_rank: usize) -> Self {
         let bounds = FaultBounds::from_validator_count(6).unwrap();
         let dealt = DevelopmentNetwork::generate(bounds, &mut ChaCha12Rng::seed_from_u64(7));
         let network = Arc::new(Network::new(dealt.genesis).unwrap());
@@ -64,7 +72,7 @@ impl Scenario {
         peers.sort_by_cached_key(|&peer| {
             signers[usize::from(peer)].create_ticket(1).0.tag.get_rank()
         });
-        let own_index = peers.pop().unwrap();
+        let own_index = peers.remove(own_rank);
         let mut consensus = create_consensus(&network, own_index, &signers);
         consensus.start_signing(1);
         let (batches, log) = Default::default();
@@ -78,6 +86,7 @@ impl Scenario {
             log,
             now_us: 0,
             vote_delay_us: 0,
+            is_late: false,
             clock_offset_ms: 0,
         }
     }
@@ -153,6 +162,7 @@ impl Scenario {
             reachable: self.peers.iter().copied().collect::<MemberSet>(),
             unresponsive: MemberSet::default(),
             vote_delay_us: self.vote_delay_us,
+            is_late: self.is_late,
         });
         self.log.extend(step.records);
         let mut sent = Sent::default();
@@ -163,7 +173,7 @@ impl Scenario {
                 ConsensusMessage::Vote(proposal, _) => sent.votes.push(proposal),
                 ConsensusMessage::Finalize(block) => sent.finalize_votes.push(block),
                 ConsensusMessage::Notarization(_) => {
-                    unreachable!("a step sends no bare notarization")
+                    assert!(self.is_late, "a proposal must carry the notarization")
                 }
             }
         }

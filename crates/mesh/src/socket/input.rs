@@ -70,16 +70,27 @@ impl<T: Copy + PartialEq> Mesh<T> {
         &mut self,
         deliver: &mut impl FnMut(usize, &[u8]),
     ) -> io::Result<()> {
+        self.drain_readable_sockets(deliver)?;
+        if self.endpoint.is_drain_overdue(self.read_clock_us()) {
+            // A pause has interrupted the drain.
+            self.drain_readable_sockets(deliver)?;
+        }
+        Ok(())
+    }
+
+    fn drain_readable_sockets(&mut self, deliver: &mut impl FnMut(usize, &[u8])) -> io::Result<()> {
         let started_at_us = self.read_clock_us();
+        let mut ids = self.poller.list_readable_sockets()?;
+        self.trim_backlog(started_at_us, &ids);
         while let Some(index) =
             self.throttled.iter().position(|&(_, time_us)| time_us <= started_at_us)
         {
             let (id, _) = self.throttled.swap_remove(index);
             if let Some(socket) = self.find_socket(id) {
                 self.poller.registry.register_socket(socket, id)?;
+                ids.push(id);
             }
         }
-        let ids = self.poller.list_readable_sockets()?;
         let mut buffer = mem::take(&mut self.receive_buffer);
         let result = ids.into_iter().try_for_each(|id| self.drain_socket(id, &mut buffer, deliver));
         (self.receive_buffer, self.drained_at_us) = (buffer, started_at_us);
@@ -92,12 +103,16 @@ impl<T: Copy + PartialEq> Mesh<T> {
         buffer: &mut [u8],
         deliver: &mut impl FnMut(usize, &[u8]),
     ) -> io::Result<()> {
+        let mut now_us = self.read_clock_us();
         for _ in 0..MAX_READS_PER_DRAIN {
+            if self.endpoint.is_drain_overdue(now_us) {
+                break;
+            }
             let batch = self
                 .find_socket(id)
                 .and_then(|socket| self.sockets.port.receive_batch(socket, buffer));
             let Some((size_bytes, path)) = batch else { break };
-            let now_us = self.read_clock_us();
+            now_us = self.read_clock_us();
             let mut cost = ReadCost { size_bytes, item_count: 0, fragment_count: 0 };
             let sender_index =
                 self.handle_packets(now_us, &mut buffer[..size_bytes], &mut cost, deliver);
@@ -201,7 +216,7 @@ impl<T: Copy + PartialEq> Mesh<T> {
         Some(resume_at_us)
     }
 
-    fn find_socket(&self, id: SocketId) -> Option<&UdpSocket> {
+    pub(super) fn find_socket(&self, id: SocketId) -> Option<&UdpSocket> {
         match id {
             SocketId::Shared => Some(&self.sockets.port.socket),
             SocketId::Dedicated(index, kind) => {

@@ -40,7 +40,7 @@ pub(super) struct InboundPath {
 
 /// Space for the control messages of one read: the destination and the segment size.
 #[repr(align(8))]
-struct ControlBuffer([u8; 128]);
+pub(super) struct ControlBuffer(pub [u8; 128]);
 
 /// The shared socket.
 pub(super) struct UdpPort {
@@ -142,6 +142,7 @@ fn bind_socket(address: SocketAddr, reports_destination: bool) -> io::Result<Udp
         IpAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
         IpAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
     }
+    setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
     socket.bind(&address.into())?;
     Ok(socket.into())
 }

@@ -96,18 +96,17 @@ fn forged_support_marks_only_its_sender_faulty_and_causes_no_share_or_divergence
 }
 
 #[test]
-fn own_support_omits_an_invalid_share_and_is_sent_once() {
+fn own_support_omits_an_invalid_share() {
     let fixture = Fixture::new();
     let mut certifier = fixture.create_certifier();
     for (signer, signed) in [(SENDER, OTHER_HEADER), (1, HEADER)] {
         certifier.add_share(signer, HEADER, fixture.sign_header(signer, signed), ShareKind::Early);
     }
-    assert_eq!(certifier.take_support(), None);
+    assert_eq!(certifier.build_support(HEADER), None);
     assert_eq!(certifier.get_faulty(), MemberSet::from_iter([SENDER]));
     certifier.add_share(2, HEADER, fixture.sign_header(2, HEADER), ShareKind::Early);
     let expected = Box::new((HEADER, fixture.build_support(&[1, 2], HEADER)));
-    assert_eq!(certifier.take_support(), Some(Message::HeaderSupport(expected)));
-    assert_eq!(certifier.take_support(), None);
+    assert_eq!(certifier.build_support(HEADER), Some(Message::HeaderSupport(expected)));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use pelham_types::ValidatorIndex;
 
 use super::{Event, Simulation};
-use crate::{costs::Operation, links::Packet};
+use crate::{costs::Operation, links::Packet, machine::Process};
 
 /// The duration of an fsync without a cost model.
 const SYNC_US: u64 = 1000;
@@ -23,20 +23,37 @@ impl Simulation {
         self.scenario.costs.map_or(0, |costs| costs.scale_cost_us(index, cost_us))
     }
 
-    /// Returns the time to read the packets that have arrived at `index` since the last call.
-    pub(super) fn take_read_us(&mut self, index: ValidatorIndex) -> u64 {
-        let process = self.get_machine(index).process.as_mut();
-        process.map_or(0, |process| std::mem::take(&mut process.socket.read_cost_us))
+    /// Reads or discards the packets that have arrived at `index`. Returns the time that this takes.
+    pub(super) fn drain_socket(&mut self, index: ValidatorIndex) -> u64 {
+        let (now_us, costs) = (self.now_us, self.scenario.costs);
+        let Some(Process { socket, .. }) = &mut self.get_machine(index).process else { return 0 };
+        let backlog_age_us = socket.unread.first().map_or(0, |(at_us, _)| now_us - at_us);
+        let max_age_us = socket.endpoint.start_drain(now_us, backlog_age_us).unwrap_or(u64::MAX);
+        let compute_us = |operation, byte_count| {
+            costs.map_or(0, |costs| costs.compute_packet_us(index, operation, byte_count))
+        };
+        let mut duration_us = 0;
+        for (arrived_at_us, packet) in socket.unread.drain(..) {
+            if now_us - arrived_at_us > max_age_us {
+                duration_us += compute_us(Operation::DiscardPacket, 0);
+            } else {
+                duration_us += compute_us(Operation::ReadPacket, packet.bytes.len());
+                socket.drained.push(packet);
+            }
+        }
+        duration_us
     }
 
     /// Postpones the due poll of `index` until its socket is drained. Returns whether it did.
     pub(super) fn start_drain(&mut self, index: ValidatorIndex) -> bool {
-        let now_us = self.now_us;
-        let Some(process) = &mut self.get_machine(index).process else { return false };
-        if std::mem::take(&mut process.is_draining) || process.socket.read_cost_us == 0 {
+        let (now_us, process) = (self.now_us, self.get_machine(index).process.as_mut());
+        if process.is_none_or(|process| std::mem::take(&mut process.is_draining)) {
             return false;
         }
-        process.busy_until_us = now_us + std::mem::take(&mut process.socket.read_cost_us);
+        let duration_us = self.drain_socket(index);
+        let process = self.get_machine(index).process.as_mut();
+        let Some(process) = process.filter(|_| duration_us > 0) else { return false };
+        process.busy_until_us = now_us + duration_us;
         (process.is_draining, process.poll_at_us) = (true, u64::MAX);
         self.schedule_poll(index, now_us);
         true

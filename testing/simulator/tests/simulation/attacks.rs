@@ -38,9 +38,9 @@ fn named_attacks_keep_the_deadline() {
     // A victim of a rotation is free for a fifth of the time.
     let testbed = create_testbed(FaultBounds::new(18, 3, 4).unwrap(), 4 * SECOND_US);
     for (name, max_late_count, mean_limit_ms) in [
-        ("fast-rotation", 2, 1350),
-        ("fast-partial-rotation", 2, 1350),
-        ("fast-random", 7, 1550),
+        ("fast-rotation", 1, 1350),
+        ("fast-partial-rotation", 1, 1350),
+        ("fast-random", 4, 1550),
         ("inbound-then-pause", 0, 700),
     ] {
         let measure_run = || {

@@ -1,0 +1,63 @@
+//! Sends summaries to the peers whose votes or header shares are overdue.
+//!
+//! One summary lets a validator that has missed everything enter the round, vote and sign. The
+//! recipients follow from the tallies, so they need no link state and keep up with any attacker.
+
+use pelham_types::{
+    MemberSet,
+    frame::{ConsensusMessage, Message},
+};
+use rand::{Rng, seq::IteratorRandom};
+
+use super::Validator;
+use crate::outbox::Outbox;
+
+/// One validator in this many starts after one summary delay, and the others after this many.
+/// A recipient needs only one summary, and each sender builds the supports.
+const SENDER_DIVISOR: u32 = 3;
+/// The recipients of one sender in each interval.
+const RECIPIENT_COUNT: usize = 4;
+/// The interval is at least this fraction of the time since the step, so a long stall costs little.
+const BACKOFF_DIVISOR: u64 = 32;
+
+impl Validator {
+    /// Starts the timer after a step.
+    pub(super) fn schedule_summary(&mut self, now_us: u64) {
+        let is_early = self.sampling_rng.random_ratio(1, SENDER_DIVISOR) || self.is_intermittent();
+        let factor = if is_early { 1 } else { u64::from(SENDER_DIVISOR) };
+        let jitter_us = self.draw_interval_us(now_us) / 2;
+        self.summary_due_us =
+            Some(now_us + factor * self.settings.timing.summary_delay_us + jitter_us);
+    }
+
+    /// An attacker who could predict the summaries would cut a link only for those.
+    fn draw_interval_us(&mut self, now_us: u64) -> u64 {
+        let backoff_us = now_us.saturating_sub(self.pace.stepped_at_us) / BACKOFF_DIVISOR;
+        let timing = &self.settings.timing;
+        let mean_us = timing.summary_interval_us.max(backoff_us.min(timing.stall_us));
+        self.sampling_rng.random_range(mean_us / 2..=3 * mean_us / 2)
+    }
+
+    /// Sends the summary that is due. The mesh adds the own votes and shares that its recipient lacks.
+    pub(super) fn send_summary(&mut self, now_us: u64, outbox: &mut Outbox) {
+        if self.summary_due_us.is_none_or(|due_us| now_us < due_us) || !self.restart.is_signing() {
+            return;
+        }
+        self.summary_due_us = Some(now_us + self.draw_interval_us(now_us));
+        if self.consensus.get_opened_round() < self.consensus.get_round() {
+            return;
+        }
+        let header = self.certifier.find_supported_header();
+        let quorums = [self.consensus.find_incomplete_quorum(), header.map(|(_, signers)| signers)];
+        let Some(counted) = quorums.into_iter().flatten().reduce(|a, b| a.intersect(&b)) else {
+            return;
+        };
+        let awaited = self.get_peers().subtract(&counted);
+        let recipients = awaited.iter().choose_multiple(&mut self.sampling_rng, RECIPIENT_COUNT);
+        let notarization = ConsensusMessage::Notarization(self.consensus.get_notarization());
+        let votes = [notarization].into_iter().chain(self.consensus.build_support());
+        let header_support = header.and_then(|(header, _)| self.certifier.build_support(header));
+        let messages = votes.map(Message::Consensus).chain(header_support);
+        outbox.push_shared(MemberSet::from_iter(recipients), messages.collect());
+    }
+}
