@@ -12,7 +12,7 @@ threshold are those replayed from a log after an upgrade, and they are not ACKed
 
 d is at least 2, not 1. At n = 6 the formula gives plain replication, which doubles every small network's payload bytes to gain one spare validator.
 
-After a committee change, added validators hold copies of earlier chunks, so ACKs are counted by distinct chunk. The count is d + f + k of the genesis, less its vacant indexes.
+After a committee change, added validators hold copies of earlier chunks, and I first counted ACKs by distinct chunk. The simulator then lost a payload: an added validator can be removed again, and no limit counts that as a loss. So only indexes of the genesis count as holders. The count is d + f + k of the genesis, less its vacant indexes.
 The ledger already keeps f + k + vacancies within the genesis's f + k, so the limits on committee changes and the arithmetic of `disk_loss_margin` did not change.
 
 ## Two digests under one name

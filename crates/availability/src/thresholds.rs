@@ -9,10 +9,11 @@ pub struct Thresholds {
     pub bounds: FaultBounds,
     /// The ACKs that a batch needs. They include f + 1 honest ones.
     pub ack_count: usize,
-    /// The distinct chunks that those ACKs must cover, so that d remain without any f + k validators.
+    /// The ACKs that it needs from `holders`, so that d chunks remain without any f + k validators.
     chunk_count: usize,
-    /// Validators from this index on hold copies of earlier validators' chunks.
-    first_copy_index: u16,
+    /// The indexes of the genesis. Later ones hold copies, which readers do not ask for, and which a
+    /// committee change may remove without any limit.
+    holders: MemberSet,
 }
 
 impl Thresholds {
@@ -28,14 +29,13 @@ impl Thresholds {
     pub fn from_bounds(bounds: FaultBounds, genesis: FaultBounds, vacant_count: usize) -> Self {
         let chunk_count = genesis.get_data_chunk_count() + genesis.get_fault_count() - vacant_count;
         let ack_count = chunk_count.max(bounds.quorum.saturating_sub(bounds.silenced_count));
-        Self { bounds, ack_count, chunk_count, first_copy_index: genesis.validator_count as u16 }
+        Self { bounds, ack_count, chunk_count, holders: genesis.iter_members().collect() }
     }
 
     /// Returns whether `ackers` make a batch available even without any `spare_count` of them.
     pub fn has_enough_acks(&self, ackers: MemberSet, spare_count: usize) -> bool {
-        let list_chunks = || MemberSet::from_iter(ackers.iter().map(|x| x % self.first_copy_index));
         ackers.len() >= self.ack_count + spare_count
-            && list_chunks().len() >= self.chunk_count + spare_count
+            && ackers.intersect(&self.holders).len() >= self.chunk_count + spare_count
     }
 
     /// Returns the most digests of one name that can be available: an honest validator ACKs one.

@@ -236,10 +236,10 @@ fn overdue_readies_are_not_awaited_once_they_concern_more_than_f_plus_k_authors(
 }
 
 #[test]
-fn copies_of_one_chunk_count_once() {
+fn validators_added_after_the_genesis_do_not_count_as_holders() {
     let [genesis, grown] = [13, 15].map(|count| FaultBounds::new(count, 3, 1).unwrap());
     let thresholds = pelham_availability::Thresholds::from_bounds(grown, genesis, 0);
-    let list_ackers = |count| (0..count).chain(13..15).collect();
+    let list_ackers = |count: u16| (13 - count..15).collect();
     assert_eq!(
         [7, 8].map(|count| thresholds.has_enough_acks(list_ackers(count), 0)),
         [false, true]
