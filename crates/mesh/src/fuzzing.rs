@@ -38,6 +38,17 @@ fn create_message(topic: u8) -> Vec<u8> {
     (0..=usize::from(topic) * 40).map(|index| topic.wrapping_add(index as u8)).collect()
 }
 
+/// Hands `bytes` to a new endpoint as consecutive packets of its peer, and returns the number of
+/// delivered messages.
+pub fn receive_packets(bytes: &[u8]) -> usize {
+    let (mut endpoint, mut message_count) = (create_endpoint(0, 0), 0);
+    for (number, packet) in (0..).zip(bytes.chunks(PACKET_BYTES)) {
+        let id = PacketId { incarnation: 1, number };
+        endpoint.handle_packet(0, 1, id, packet, |_| message_count += 1);
+    }
+    message_count
+}
+
 /// Reads `bytes` as operations. Nothing may panic, and unless a packet was edited, every delivered
 /// message is one that was published.
 pub fn fuzz_link(bytes: &[u8]) {

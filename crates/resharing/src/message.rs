@@ -6,7 +6,7 @@ use pelham_crypto::{
     signature::Signature,
     threshold::{ShareKey, SignatureShare},
 };
-use pelham_types::{MemberSet, ValidatorIndex};
+use pelham_types::{MemberSet, ValidatorIndex, wire};
 
 /// A recipient's encryption key for one dealer in one session.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -34,6 +34,7 @@ pub struct Dealing {
     /// The public key of every value.
     pub share_keys: Vec<ShareKey>,
     /// The values of the recipients that made an offer.
+    #[borsh(deserialize_with = "wire::read_list::<{ MemberSet::CAPACITY }, _>")]
     pub subshares: Vec<Option<Subshare>>,
 }
 
@@ -47,6 +48,7 @@ pub enum Step {
         /// In a recovery, all dealers whose masks will be added. Otherwise empty.
         mask_dealers: MemberSet,
         /// The offers for this dealer, by recipient index.
+        #[borsh(deserialize_with = "wire::read_list::<{ MemberSet::CAPACITY }, _>")]
         offers: Vec<Option<KeyOffer>>,
     },
     /// Asks for [`Reply::Confirmation`] or [`Reply::MaskedShare`].

@@ -149,7 +149,7 @@ impl Fixture {
             let addresses = SeatAddresses { mesh_address: address(), service_address: address() };
             let seat = Seat::new("New".into(), Some(addresses), (&keys.identity, &keys.ring), rng);
             self.add_party(StoredKeys::new(index, keys), Behavior::Honest);
-            (index, Some(seat))
+            (index, Some(seat.into()))
         };
         let seats = indexes.iter().map(|index| create_seat(*index)).collect();
         let Genesis { byzantine_count, silenced_count, .. } = self.network.genesis;

@@ -9,6 +9,7 @@ use pelham_tls::stream::{
 use pelham_tls::{Identity, NetworkError};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 const SERVER_SEED: u8 = 9;
@@ -95,6 +96,31 @@ async fn closes_connection_on_oversized_message() {
     let address = start_echo_server(ListenerLimits::default()).await;
     let mut client = connect_client(&address, 0).await;
     assert!(!is_echoed(&mut client, &vec![0; MAX_MESSAGE_BYTES + 1]).await);
+}
+
+#[tokio::test]
+async fn a_keys_large_messages_wait_while_earlier_ones_hold_its_budget() {
+    let keys = [0, 1].map(|seed| create_identity(seed).get_public_key()).to_vec();
+    let mut listener =
+        Listener::bind("127.0.0.1:0", &create_identity(SERVER_SEED), keys).await.unwrap();
+    let address = listener.get_local_address().to_string();
+    let mut send_message = async |seed, size_bytes| {
+        let ((_, mut writer), (_, connection)) =
+            tokio::join!(connect_client(&address, seed), listener.accept());
+        tokio::spawn(async move { writer.write_message(&vec![0; size_bytes]).await });
+        connection.split(MAX_MESSAGE_BYTES).0
+    };
+    let mut held_messages = Vec::new();
+    // A small message and another key's are not affected by the exhausted budget.
+    let others = [(0, 1000), (1, MAX_MESSAGE_BYTES)];
+    for (seed, size_bytes) in [(0, MAX_MESSAGE_BYTES); 8].into_iter().chain(others) {
+        let mut reader = send_message(seed, size_bytes).await;
+        held_messages.push(reader.read_message().await.unwrap().unwrap());
+    }
+    let mut reader = send_message(0, MAX_MESSAGE_BYTES).await;
+    assert!(timeout(Duration::from_millis(300), reader.read_message()).await.is_err());
+    drop(held_messages.remove(0));
+    assert_eq!(reader.read_message().await.unwrap().unwrap().len(), MAX_MESSAGE_BYTES);
 }
 
 #[tokio::test]

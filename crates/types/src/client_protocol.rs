@@ -37,6 +37,8 @@ pub const MAX_PAGE_BLOCKS: usize = 256;
 pub const MAX_PAGE_ENTRIES: usize = 16 * 1024;
 /// The most ids in one [`ClientRequest::Presence`].
 pub const MAX_PRESENCE_IDS: usize = 1024;
+/// Bounds the memory of a read that waits. Its own, lower limit is checked when it runs.
+const MAX_DECODED_ITEMS: usize = 2048;
 /// The most cursors in one [`ClientRequest::Payloads`].
 pub const MAX_PAGE_PAYLOADS: usize = 512;
 /// The largest total payload length of one [`ClientRequest::Payloads`].
@@ -137,7 +139,10 @@ pub enum ClientRequest {
     /// Returns all entries from `from` on, in up to `block_count` consecutive blocks.
     Entries { from: Cursor, block_count: u16, min_height: Height },
     /// Returns the payloads of entries in which the client's member is debtor or creditor.
-    Payloads { cursors: Vec<Cursor> },
+    Payloads {
+        #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
+        cursors: Vec<Cursor>,
+    },
     /// Like `Subscribe`, but with heartbeats on a [`HeartbeatSchedule`]. A ready validator also
     /// sends a certified `Header` now, and another whenever the ledger's time has reached the next
     /// multiple of [`HEADER_INTERVAL_MS`]. Before those, it sends each `Configuration` whose height is
@@ -151,7 +156,11 @@ pub enum ClientRequest {
     /// where that is impossible, like `Entries`.
     AccountEntries { from: Cursor, min_height: Height },
     /// Asks which of the member's `ids` have a certified entry.
-    Presence { ids: Vec<TransferId>, min_height: Height },
+    Presence {
+        #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
+        ids: Vec<TransferId>,
+        min_height: Height,
+    },
 }
 
 /// Some of one block's entries, with their proofs.
@@ -224,7 +233,10 @@ pub enum ServerMessage {
     /// Answers `Entries` with at least one block. Only the last may lack its later entries.
     Entries(Vec<BlockEntries>),
     /// Answers `Payloads`, in request order.
-    Payloads(Vec<PayloadResult>),
+    Payloads(
+        #[borsh(deserialize_with = "crate::wire::read_list::<MAX_PAGE_PAYLOADS, _>")]
+        Vec<PayloadResult>,
+    ),
     /// The request was not carried out.
     Refused(Refusal),
     /// Some ids of the submitted bundle have the `Outcomes` that were just sent, so it was not

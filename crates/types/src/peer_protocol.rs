@@ -14,6 +14,8 @@ use crate::{Batch, BatchId, BlockId, CertifiedHeader, FullBlock, Header, Height}
 pub const MAX_RESPONSE_BLOCKS: usize = 128;
 /// The most batches, bundles or links that one request may name.
 pub const MAX_REQUEST_ITEMS: usize = 256;
+/// More queries than fit in the longest request.
+const MAX_SLICE_QUERIES: usize = 1024;
 
 /// A bundle's location in the ledger.
 #[derive(
@@ -59,7 +61,10 @@ pub enum PeerRequest {
     /// The responder's own chunk of each bundle.
     Chunks(Vec<BundleAddress>),
     /// Parts of the responder's own chunks, without proofs.
-    Slices(Vec<SliceQuery>),
+    Slices(
+        #[borsh(deserialize_with = "crate::wire::read_list::<MAX_SLICE_QUERIES, _>")]
+        Vec<SliceQuery>,
+    ),
     /// Whether the responder has every chunk that it has ever acknowledged.
     RepairStatus,
     /// The responder's newest certified state.
@@ -88,9 +93,15 @@ pub enum PeerResponse {
     Batches(Vec<Arc<Batch>>),
     /// Answers [`PeerRequest::Chunks`], in request order. A responder whose repair found a bad
     /// encoding sends [`Chunk::create_bad_encoding_marker`].
-    Chunks(Vec<Option<Chunk>>),
+    Chunks(
+        #[borsh(deserialize_with = "crate::wire::read_list::<MAX_REQUEST_ITEMS, _>")]
+        Vec<Option<Chunk>>,
+    ),
     /// Answers [`PeerRequest::Slices`] with each query's concatenated ranges, in request order.
-    Slices(Vec<Option<Bytes>>),
+    Slices(
+        #[borsh(deserialize_with = "crate::wire::read_list::<MAX_SLICE_QUERIES, _>")]
+        Vec<Option<Bytes>>,
+    ),
     /// Answers [`PeerRequest::RepairStatus`].
     RepairStatus(bool),
     /// The responder has nothing to return, or is rate-limiting the requester.

@@ -1,5 +1,7 @@
 //! Versioned Borsh encoding of network messages.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The first byte of a client's requests and their responses, and part of the streams' ALPN name.
@@ -14,7 +16,7 @@ pub enum WireError {
     #[error("the message has wire version {found:?}, but this program uses version {expected}")]
     UnsupportedVersion { found: Option<u8>, expected: u8 },
     #[error("the message is malformed: {0}")]
-    Malformed(#[from] std::io::Error),
+    Malformed(#[from] io::Error),
 }
 
 /// Appends the Borsh encoding of `value` to `buffer`.
@@ -55,4 +57,19 @@ pub fn decode_versioned<T: BorshDeserialize>(expected: u8, bytes: &[u8]) -> Resu
         [version, body @ ..] if *version == expected => Ok(borsh::from_slice(body)?),
         _ => Err(WireError::UnsupportedVersion { found: bytes.first().copied(), expected }),
     }
+}
+
+/// Reads a list of at most `MAX_COUNT` items, for `#[borsh(deserialize_with)]`.
+///
+/// A list needs it if an item takes far more memory than its shortest encoding, as an `Option` does.
+/// The tests of `pelham-decoding` find every such list in a message.
+pub fn read_list<const MAX_COUNT: usize, T: BorshDeserialize>(
+    reader: &mut impl io::Read,
+) -> io::Result<Vec<T>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > MAX_COUNT {
+        let message = format!("a list has {count} items; the limit is {MAX_COUNT}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    (0..count).map(|_| T::deserialize_reader(reader)).collect()
 }

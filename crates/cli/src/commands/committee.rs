@@ -117,7 +117,7 @@ impl ChangeArguments {
             let ValidatorCard { index, seat, .. } = ValidatorCard::load(path, &session.network)?;
             ensure!(get_seat(session, index).is_err(), "seat {index} is occupied; use --replace");
             ensure!(seat.addresses.is_some(), "{} rotates keys; use --replace", path.display());
-            seats.push((index, Some(seat)));
+            seats.push((index, Some(seat.into())));
         }
         for path in &self.replace {
             let ValidatorCard { index, mut seat, .. } =
@@ -126,7 +126,7 @@ impl ChangeArguments {
             if seat.addresses.is_none() {
                 (seat.name, seat.addresses) = (current.name, current.addresses);
             }
-            seats.push((index, Some(seat)));
+            seats.push((index, Some(seat.into())));
         }
         seats.sort_by_key(|(index, _)| *index);
         let epoch = &session.get_configuration().committee.epoch;

@@ -127,7 +127,7 @@ fn describe_roster_change(change: &RosterChange) -> String {
     let mut parts = vec![format!(
         "plan epoch {epoch_number} with f = {byzantine_count} and k = {silenced_count}"
     )];
-    parts.extend(seats.iter().map(|(index, seat)| match seat {
+    parts.extend(seats.iter().map(|(index, seat)| match seat.as_deref() {
         None => format!("remove validator {index}"),
         Some(Seat { name, addresses, validator_key, ring_key, .. }) => format!(
             "give seat {index} to {name:?}, key {validator_key}, ring key {ring_key}, at {}",

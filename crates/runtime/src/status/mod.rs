@@ -3,6 +3,7 @@
 //! Everything shown is a height, a round, a link state or a total. Nothing depends on an election
 //! tag or on who proposed a block.
 
+mod malformed;
 mod metrics;
 mod peers;
 mod report;

@@ -1,9 +1,6 @@
 //! The `/status` document, from which the metrics and the page are also rendered.
 
-use std::{
-    sync::atomic::Ordering,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use pelham_gateway::GatewayMetrics;
 use pelham_types::{Digest, Height, Round, ValidatorIndex};
@@ -141,7 +138,7 @@ impl SharedStatus {
             disk_loss_margin: durability.disk_loss_margin,
             written_bytes: self.file_system.get_written_bytes(),
             storage: self.storage.lock().clone().merge_findings(self.count_lost_segments()),
-            malformed_frame_count: self.malformed_frame_count.load(Ordering::Relaxed),
+            malformed_frame_count: self.malformed_messages.get_count(),
             connected_peer_count: status.links.len(),
             counters: status.counters,
             gateway: gateway.map(|gateway| gateway.get_metrics()).unwrap_or_default(),
@@ -199,7 +196,8 @@ impl SharedStatus {
                 round: status.peer_rounds.get(usize::from(index)).copied().unwrap_or(0),
                 is_repaired: snapshot.is_some() && !incomplete.contains(index),
                 is_link_up: link.is_up,
-                is_faulty: status.faulty.contains(index),
+                is_faulty: status.faulty.contains(index)
+                    || self.malformed_messages.has_sender(index),
                 has_evidence: signers.contains(index),
                 sent_bytes: link.sent_bytes,
                 retransmitted_bytes: link.retransmitted_bytes,

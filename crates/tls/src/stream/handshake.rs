@@ -88,7 +88,7 @@ async fn run_client_handshake(
     let mut stream = TlsConnector::from(config).connect(server_name, socket).await?;
     require_alpn(stream.get_ref().1).map_err(io::Error::other)?;
     stream.read_u8().await?;
-    Ok(Connection { stream: stream.into(), remote_address })
+    Ok(Connection { stream: stream.into(), remote_address, receive_budget: None })
 }
 
 /// A listener's TLS configurations, of which the client's protocol selects one.
@@ -122,5 +122,5 @@ pub(super) async fn run_server_handshake(
     require_alpn(state).map_err(io::Error::other)?;
     stream.write_u8(CONFIRMATION_BYTE).await?;
     stream.flush().await?;
-    Ok(Connection { stream: stream.into(), remote_address })
+    Ok(Connection { stream: stream.into(), remote_address, receive_budget: None })
 }

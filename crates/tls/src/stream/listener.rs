@@ -1,5 +1,6 @@
 //! Accepts authenticated connections within a fixed budget of file descriptors.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use nix::sys::resource::{Resource, getrlimit};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
@@ -20,6 +22,8 @@ use crate::{Identity, NetworkError, PublicKey};
 
 const REVOCATION_DELAY: Duration = Duration::from_secs(1);
 const MAX_UNLISTED_CONNECTIONS: usize = 16;
+/// The most bytes of one key's large messages that are arriving or waiting. Exceeds every request.
+const RECEIVE_BUDGET_BYTES: usize = 8 << 20;
 const LISTEN_BACKLOG: i32 = 4096;
 /// The pause after a failed `accept`, such as one for lack of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -64,6 +68,8 @@ pub struct Listener {
     handshakes: JoinSet<Option<Connection>>,
     pending: AdmissionTable<IpAddr, AbortHandle>,
     established: AdmissionTable<PublicKey, ShutdownHandle>,
+    /// Bounded by the allowed keys.
+    receive_budgets: HashMap<PublicKey, Arc<Semaphore>>,
     /// The connections of other keys, which never displace those of allowed ones.
     unlisted: AdmissionTable<IpAddr, ShutdownHandle>,
 }
@@ -106,6 +112,7 @@ impl Listener {
             allowed_keys,
             handshake_timeout: limits.handshake_timeout,
             handshakes: JoinSet::new(),
+            receive_budgets: HashMap::new(),
             pending: AdmissionTable::new(usize::MAX, limits.max_pending_handshakes),
             unlisted: AdmissionTable::new(usize::MAX, MAX_UNLISTED_CONNECTIONS),
             established: AdmissionTable::new(
@@ -124,6 +131,7 @@ impl Listener {
     /// they can still receive the receipt of their own revocation.
     pub fn set_allowed_keys(&mut self, allowed_keys: Vec<PublicKey>) {
         let revoked = self.established.remove_owners(|key| !allowed_keys.contains(key));
+        self.receive_budgets.retain(|key, _| allowed_keys.contains(key));
         *self.allowed_keys.0.write() = Some(allowed_keys);
         tokio::spawn(async move {
             sleep(REVOCATION_DELAY).await;
@@ -150,10 +158,10 @@ impl Listener {
             tokio::select! {
                 biased;
                 Some(finished) = self.handshakes.join_next() => {
-                    let Ok(Some(connection)) = finished else { continue };
+                    let Ok(Some(mut connection)) = finished else { continue };
                     let key_index = self.allowed_keys.find_index(&connection.get_peer_key());
                     if key_index.is_some() || connection.get_protocol() == Protocol::Committee {
-                        self.admit_connection(&connection, key_index.is_some());
+                        self.admit_connection(&mut connection, key_index.is_some());
                         return (key_index, connection);
                     }
                 }
@@ -183,9 +191,12 @@ impl Listener {
         }
     }
 
-    fn admit_connection(&mut self, connection: &Connection, is_allowed: bool) {
+    fn admit_connection(&mut self, connection: &mut Connection, is_allowed: bool) {
         let handle = connection.stream.get_ref().0.create_shutdown_handle();
         let evicted = if is_allowed {
+            let budget = self.receive_budgets.entry(connection.get_peer_key());
+            let budget = budget.or_insert_with(|| Semaphore::new(RECEIVE_BUDGET_BYTES).into());
+            connection.receive_budget = Some(budget.clone());
             self.established.retain_entries(ShutdownHandle::is_open);
             self.established.admit_entry(connection.get_peer_key(), handle)
         } else {

@@ -2,9 +2,11 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::TlsStream;
 
 use super::{Protocol, socket::SharedSocket};
@@ -25,6 +27,8 @@ const MAX_WRITE_BYTES: usize = 640 << 10;
 pub struct Connection {
     pub(crate) stream: TlsStream<SharedSocket>,
     pub(crate) remote_address: SocketAddr,
+    /// The bytes that the other side's large messages may still take, over all its connections.
+    pub(crate) receive_budget: Option<Arc<Semaphore>>,
 }
 
 impl Connection {
@@ -53,7 +57,13 @@ impl Connection {
             TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES)),
         }
         let (input, output) = tokio::io::split(self.stream);
-        let reader = MessageReader { input, buffer: BytesMut::new(), max_message_bytes };
+        let reader = MessageReader {
+            input,
+            buffer: BytesMut::new(),
+            max_message_bytes,
+            budget: self.receive_budget,
+            permit: None,
+        };
         (reader, MessageWriter { output, buffer: BytesMut::new() })
     }
 }
@@ -64,17 +74,38 @@ pub struct MessageReader {
     input: ReadHalf<TlsStream<SharedSocket>>,
     buffer: BytesMut,
     max_message_bytes: usize,
+    budget: Option<Arc<Semaphore>>,
+    /// The part of `budget` that the incomplete message has.
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+/// A message that counts toward its sender's budget until it is dropped.
+struct BudgetedMessage {
+    bytes: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for BudgetedMessage {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 impl MessageReader {
     /// Returns the next message, or `None` if the connection was closed between messages.
-    /// Memory grows with the bytes received, not with the announced length. Cancel-safe.
+    /// Memory grows with the bytes received, not with the announced length. On an accepted
+    /// connection, a message above 16 KiB first waits for its key's budget. Cancel-safe.
     pub async fn read_message(&mut self) -> Result<Option<Bytes>, NetworkError> {
         loop {
             if let Some(message) = self.take_message()? {
                 return Ok(Some(message));
             }
             let announced_bytes = self.buffer.first_chunk().map_or(0, |x| u32::from_le_bytes(*x));
+            if let (Some(budget), None) = (&self.budget, &self.permit)
+                && announced_bytes as usize > READ_BYTES
+            {
+                self.permit = budget.clone().acquire_many_owned(announced_bytes).await.ok();
+            }
             let missing_bytes =
                 (LENGTH_BYTES + announced_bytes as usize).saturating_sub(self.buffer.len());
             self.buffer.reserve(READ_BYTES + missing_bytes.min(MAX_GROWTH * self.buffer.len()));
@@ -100,7 +131,11 @@ impl MessageReader {
             return Ok(None);
         }
         self.buffer.advance(LENGTH_BYTES);
-        Ok(Some(self.buffer.split_to(size_bytes).freeze()))
+        let bytes = self.buffer.split_to(size_bytes).freeze();
+        let Some(permit) = self.permit.take() else { return Ok(Some(bytes)) };
+        // Otherwise an idle connection would retain the message's allocation.
+        self.buffer = BytesMut::from(&self.buffer[..]);
+        Ok(Some(Bytes::from_owner(BudgetedMessage { bytes, _permit: permit })))
     }
 }
 

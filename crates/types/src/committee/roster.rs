@@ -47,6 +47,7 @@ pub struct Seat {
 #[serde(deny_unknown_fields)]
 pub struct Roster {
     /// By validator index. Indexes never shift, so a removed validator leaves a vacant seat.
+    #[borsh(deserialize_with = "crate::wire::read_list::<{ MemberSet::CAPACITY }, _>")]
     pub seats: Vec<Option<Seat>>,
     /// f.
     pub byzantine_count: u16,
@@ -63,7 +64,8 @@ pub struct RosterChange {
     /// The number of the epoch that the change creates.
     pub epoch_number: u32,
     /// The changed indexes in ascending order, each with its new validator or `None` to vacate it.
-    pub seats: Vec<(ValidatorIndex, Option<Seat>)>,
+    /// The box keeps a decoded `None` small: a batch can hold many of these lists.
+    pub seats: Vec<(ValidatorIndex, Option<Box<Seat>>)>,
     /// The new f.
     pub byzantine_count: u16,
     /// The new k.
@@ -166,14 +168,14 @@ impl Roster {
             return Err(CommitteeError::ByzantineCountAboveGenesis(original.byzantine_count));
         }
         for (index, seat) in &change.seats {
-            self.check_seat_change(*index, seat.as_ref(), original)?;
+            self.check_seat_change(*index, seat.as_deref(), original)?;
             if usize::from(*index) == next.seats.len() && next.seats.len() < MemberSet::CAPACITY {
                 next.seats.push(None);
             }
             let seat_count = next.seats.len();
             let slot = next.seats.get_mut(usize::from(*index));
             *slot.ok_or(CommitteeError::IndexOutOfRange { index: *index, seat_count })? =
-                seat.clone();
+                seat.as_deref().cloned();
         }
         while next.seats.len() > original.validator_count && next.seats.last() == Some(&None) {
             next.seats.pop();

@@ -51,7 +51,7 @@ pub async fn change_committee(
     let replaced = deployment.honest.iter().last().context("no validator is honest")?;
     let added = network.bounds.validator_count as ValidatorIndex;
     let create_seat =
-        |index| anyhow::Ok((index, Some(create_validator(deployment, index, replaced)?)));
+        |index| anyhow::Ok((index, Some(create_validator(deployment, index, replaced)?.into())));
     let seats = vec![create_seat(replaced)?, create_seat(added)?];
     fleet.lock().start_candidates(replaced, added)?;
     let client = cluster.create_client(OPERATOR)?;

@@ -69,7 +69,7 @@ impl Simulation {
         self.committee.new_keys = (!change.is_removal).then_some(keys);
         RosterChange {
             epoch_number: epoch.get_number() + 1,
-            seats: vec![(change.index, (!change.is_removal).then_some(seat))],
+            seats: vec![(change.index, (!change.is_removal).then_some(seat.into()))],
             byzantine_count: epoch.roster.byzantine_count,
             silenced_count: epoch.roster.silenced_count,
         }
