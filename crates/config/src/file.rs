@@ -3,7 +3,7 @@
 use std::{
     fs::{self, DirBuilder, File, Permissions},
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
 };
 
@@ -30,7 +30,7 @@ pub fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
-/// Replaces `path` atomically and durably with a file of permissions `mode`.
+/// Replaces `path` atomically and durably with a file of permissions `mode` and the same owner.
 ///
 /// Missing parent directories are created. The content is never visible under a wider mode.
 pub fn write_atomically(path: &Path, content: &[u8], mode: u32) -> Result<(), ConfigError> {
@@ -39,12 +39,24 @@ pub fn write_atomically(path: &Path, content: &[u8], mode: u32) -> Result<(), Co
         create_directories(directory, 0o777)?;
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
         file.write_all(content)?;
+        keep_owner(path, file.as_file())?;
         file.as_file().set_permissions(Permissions::from_mode(mode))?;
         file.as_file().sync_all()?;
         file.persist(path)?;
         sync_directory(directory)
     };
     write().map_err(|cause| ConfigError::Write { path: path.into(), cause })
+}
+
+/// Gives `replacement` the owner of any file at `path`. Only root may, and only root can otherwise
+/// take a private file away from its owner.
+fn keep_owner(path: &Path, replacement: &File) -> io::Result<()> {
+    match fs::symlink_metadata(path) {
+        Ok(old) if old.is_file() && old.uid() != 0 && replacement.metadata()?.uid() == 0 => {
+            fchown(replacement, Some(old.uid()), Some(old.gid()))
+        }
+        _ => Ok(()),
+    }
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String, ConfigError> {

@@ -31,6 +31,8 @@ pub struct ValidatorConfig {
     pub mesh_listen_address: Option<String>,
     /// The local `host:port` for clients, if it differs from `service_address` in the genesis.
     pub service_listen_address: Option<String>,
+    /// The service address in the card of a new validator. It applies until an epoch lists the validator.
+    pub joining_service_address: Option<String>,
     /// The address of the unauthenticated health, metrics and status endpoints.
     #[serde(default = "get_default_status_address")]
     pub status_address: SocketAddr,
@@ -69,6 +71,7 @@ impl ValidatorConfig {
             max_hot_bytes: None,
             mesh_listen_address: None,
             service_listen_address: None,
+            joining_service_address: None,
             status_address: get_default_status_address(),
             worker_thread_count: None,
             log_format: LogFormat::default(),

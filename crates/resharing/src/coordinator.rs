@@ -2,7 +2,11 @@
 
 use std::{collections::BTreeMap, iter::zip, pin::pin, time::Duration};
 
-use futures_util::{Stream, StreamExt, stream::FuturesUnordered};
+use futures_util::{
+    FutureExt, Stream, StreamExt,
+    future::{BoxFuture, select},
+    stream::FuturesUnordered,
+};
 use pelham_crypto::{
     Digest,
     encryption::{Ciphertext, DecryptionKey},
@@ -12,15 +16,14 @@ use pelham_crypto::{
     },
 };
 use pelham_types::{Activation, Epoch, MemberSet, Plan, Roster, Seat, ValidatorIndex};
-use tokio::time::{Instant, timeout_at};
 
-use crate::{Dealing, KeyOffer, Purpose, Reply, Session, Step, Subshare};
+use crate::{Dealing, KeyOffer, Purpose, Reply, Session, Step, Subshare, transport::run_until};
 
 /// After a valid complaint, further ones are awaited for this fraction of the timeout.
 const COMPLAINT_TIMEOUT_DIVISOR: u32 = 10;
 
 /// Carries the steps of one session.
-pub trait Transport {
+pub trait StepSender {
     /// Returns the reply of the validator `seat` at `index`, or `None` if it will give none. The
     /// coordinator applies the timeout.
     fn send_step(
@@ -29,6 +32,9 @@ pub trait Transport {
         seat: &Seat,
         step: Step,
     ) -> impl Future<Output = Option<Reply>>;
+
+    /// Returns a future that ends `duration` after this call.
+    fn start_timer(&self, duration: Duration) -> BoxFuture<'static, ()>;
 }
 
 /// Too few validators took a step.
@@ -52,7 +58,7 @@ struct CheckedDealing {
 /// One run of a session.
 pub struct Coordinator<'a, T> {
     session: &'a Session,
-    transport: &'a T,
+    sender: &'a T,
     step_timeout: Duration,
     /// Each recipient's offers, by dealer index.
     offers: BTreeMap<ValidatorIndex, Vec<KeyOffer>>,
@@ -61,11 +67,11 @@ pub struct Coordinator<'a, T> {
     faulty_dealers: MemberSet,
 }
 
-impl<'a, T: Transport> Coordinator<'a, T> {
+impl<'a, T: StepSender> Coordinator<'a, T> {
     /// Each step waits up to `step_timeout` for validators that do not reply.
-    pub fn new(session: &'a Session, transport: &'a T, step_timeout: Duration) -> Self {
+    pub fn new(session: &'a Session, sender: &'a T, step_timeout: Duration) -> Self {
         let (offers, mask_dealers, dealings, faulty_dealers) = Default::default();
-        Self { session, transport, step_timeout, offers, mask_dealers, dealings, faulty_dealers }
+        Self { session, sender, step_timeout, offers, mask_dealers, dealings, faulty_dealers }
     }
 
     /// Returns the validators that have sent an invalid dealing or subshare.
@@ -117,15 +123,19 @@ impl<'a, T: Transport> Coordinator<'a, T> {
         }
     }
 
+    fn start_step_timer(&self) -> BoxFuture<'static, ()> {
+        self.sender.start_timer(self.step_timeout)
+    }
+
     /// Sends each step to its validator in `roster`, and yields the replies as they arrive.
     fn send_steps(
         &self,
         roster: &'a Roster,
         steps: Vec<(ValidatorIndex, Step)>,
     ) -> impl Stream<Item = (ValidatorIndex, Reply)> + use<'a, T> {
-        let transport = self.transport;
+        let sender = self.sender;
         let send_step = |(index, step)| async move {
-            Some((index, transport.send_step(index, roster.get_seat(index)?, step).await?))
+            Some((index, sender.send_step(index, roster.get_seat(index)?, step).await?))
         };
         FuturesUnordered::from_iter(steps.into_iter().map(send_step)).filter_map(std::future::ready)
     }
@@ -136,8 +146,7 @@ impl<'a, T: Transport> Coordinator<'a, T> {
         let recipients = roster.iter_seats().filter(|(index, _)| !is_lost(*index));
         let steps = recipients.map(|(index, _)| (index, Step::OfferKeys)).collect();
         let replies = self.send_steps(roster, steps);
-        let replies: Vec<_> =
-            replies.take_until(tokio::time::sleep(self.step_timeout)).collect().await;
+        let replies: Vec<_> = replies.take_until(self.start_step_timer()).collect().await;
         for (recipient, reply) in replies {
             // No dealer can encrypt for a key of small order, and none must be excluded for that.
             let is_valid = |(dealer, offer): (_, &KeyOffer)| {
@@ -173,8 +182,8 @@ impl<'a, T: Transport> Coordinator<'a, T> {
     ) -> Result<(), SessionError> {
         let required_count = self.session.get_dealer_count();
         while self.dealings.len() < required_count
-            && let Ok(Some((dealer, reply))) =
-                tokio::time::timeout(self.step_timeout, replies.next()).await
+            && let Some(Some((dealer, reply))) =
+                run_until(self.start_step_timer(), replies.next()).await
         {
             match self.check_dealing(dealer, reply) {
                 Some(dealing) => _ = self.dealings.insert(dealer, dealing),
@@ -231,15 +240,17 @@ impl<'a, T: Transport> Coordinator<'a, T> {
         };
         let steps = self.offers.keys().map(build_step).collect();
         let mut pending = pin!(self.send_steps(self.session.get_recipients(), steps));
-        let (mut replies, mut deadline) = (BTreeMap::new(), Instant::now() + self.step_timeout);
-        while let Ok(Some((recipient, reply))) = timeout_at(deadline, pending.next()).await {
+        let (mut replies, mut timer) = (BTreeMap::new(), self.start_step_timer());
+        while let Some(Some((recipient, reply))) = run_until(&mut timer, pending.next()).await {
             if let Reply::Complaints(complaints) = &reply {
                 for (dealer, key) in complaints.iter().take(self.session.get_dealer_count()) {
                     if self.verify_complaint(*dealer, recipient, key) {
                         self.dealings.remove(dealer);
                         self.faulty_dealers.insert(*dealer);
                         let remaining_time = self.step_timeout / COMPLAINT_TIMEOUT_DIVISOR;
-                        deadline = deadline.min(Instant::now() + remaining_time);
+                        timer = select(timer, self.sender.start_timer(remaining_time))
+                            .map(drop)
+                            .boxed();
                     }
                 }
             }

@@ -10,19 +10,32 @@
 //!
 //! A complaint is the decryption key for one dealer. It lets the coordinator see that dealer's
 //! invalid value, and reveals nothing else. `docs/committee.md` has the security argument.
+//!
+//! A [`Membership`] is the validator's side. Only [`TlsTransport`] has sockets or a clock, so the
+//! simulator runs everything else.
 
 #![forbid(unsafe_code)]
 
+mod client;
 mod coordinator;
+mod envelope;
+mod membership;
 mod message;
 mod participant;
-mod remote;
+mod request_queue;
 mod session;
 mod stored_keys;
+mod transport;
 
-pub use coordinator::{Coordinator, SessionError, Transport};
-pub use message::{Dealing, KeyOffer, Reply, Step, Subshare};
+pub use client::CommitteeClient;
+pub use coordinator::{Coordinator, SessionError, StepSender};
+pub use membership::{
+    EpochKeys, KeyStore, KeyStoreError, Membership, MembershipError, MembershipSetup, Requester,
+    Responder,
+};
+pub use message::{Dealing, KeyOffer, Reply, Request, Response, Step, Subshare};
 pub use participant::{Participant, Refusal};
-pub use remote::{CommitteeClient, MAX_MESSAGE_BYTES, Request, Response};
+pub use request_queue::RequestQueue;
 pub use session::{Purpose, Session};
 pub use stored_keys::{IdentityKeys, StoredKeys};
+pub use transport::{MAX_MESSAGE_BYTES, TlsTransport, Transport};

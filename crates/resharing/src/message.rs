@@ -1,4 +1,6 @@
-//! The steps of a session and their replies.
+//! The requests of the committee protocol and their responses.
+
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::{
@@ -6,7 +8,7 @@ use pelham_crypto::{
     signature::Signature,
     threshold::{ShareKey, SignatureShare},
 };
-use pelham_types::{MemberSet, ValidatorIndex, wire};
+use pelham_types::{CommitteeProof, MemberSet, ValidatorIndex, frame::Relayed, wire};
 
 /// A recipient's encryption key for one dealer in one session.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -78,4 +80,37 @@ pub enum Reply {
     },
     /// The recipient's share plus its masks.
     MaskedShare([u8; 32]),
+}
+
+/// A request to a validator.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Presents the proof of the requester's epoch, and asks for that of a later one.
+    ExchangeProofs(Option<Arc<CommitteeProof>>),
+    /// A step of the resharing to the plan in the proof.
+    Reshare(Arc<CommitteeProof>, Step),
+    /// A step of the recovery of the requester's share of this epoch.
+    Recover(u32, Step),
+    /// A [`Self::Reshare`] to pass on over the mesh.
+    Relay(Relayed),
+}
+
+impl Request {
+    /// Returns whether `bytes` can only decode to [`Self::ExchangeProofs`].
+    pub fn is_proof_exchange(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&0)
+    }
+}
+
+/// A validator's response.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    /// Answers [`Request::ExchangeProofs`], once the presented epoch or a later one is stored.
+    Epoch(Option<Arc<CommitteeProof>>),
+    /// Answers a step.
+    Reply(Reply),
+    /// The validator does not take the step, for this reason.
+    Refused(String),
+    /// Answers [`Request::Relay`] with the recipient's envelope.
+    Relayed(Vec<u8>),
 }

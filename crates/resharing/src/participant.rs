@@ -32,6 +32,7 @@ pub enum Refusal {
 
 /// The source of a validator's decryption keys. It exists only in memory, and is replaced with
 /// each epoch, so that recorded subshares cannot be decrypted later.
+#[derive(Clone)]
 pub struct Participant {
     seed: Zeroizing<[u8; 32]>,
 }
@@ -114,6 +115,8 @@ impl Participant {
             Purpose::Reshare(plan) => {
                 let share = resharing::combine_subshares(&values);
                 check_share_keys(session, share_keys, keys.index, &share)?;
+                // A pending share of an earlier plan may be the share of the session's epoch.
+                keys.erase_obsolete_keys(&session.epoch);
                 keys.add_pending_share(plan.height, share.clone())?;
                 Ok(confirm_share(session, plan, identity, &share, share_keys))
             }

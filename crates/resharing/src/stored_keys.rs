@@ -155,6 +155,8 @@ impl StoredKeys {
         if pending.plan_height > plan_height {
             return Err(Refusal::ReplacedPlan);
         }
+        // A relay can repeat a step.
+        pending.shares.retain(|stored| stored.to_bytes() != share.to_bytes());
         if pending.shares.len() == MAX_PENDING_SHARES {
             return Err(Refusal::TooManyAttempts);
         }

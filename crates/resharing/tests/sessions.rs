@@ -4,6 +4,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures_util::future::BoxFuture;
 use pelham_crypto::{
     encryption::DecryptionKey,
     hash_bytes,
@@ -106,7 +107,11 @@ impl Party {
     }
 }
 
-impl Transport for LocalTransport<'_> {
+impl StepSender for LocalTransport<'_> {
+    fn start_timer(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(duration))
+    }
+
     async fn send_step(&self, _: ValidatorIndex, seat: &Seat, step: Step) -> Option<Reply> {
         let party = &self.fixture.parties[&seat.validator_key];
         match party.behavior {
@@ -260,6 +265,22 @@ async fn later_resharing_of_a_plan_keeps_the_shares_of_an_earlier_one() {
     assert!(first.share_keys != second.share_keys && first.election_seed == second.election_seed);
     let epoch = state.activate_plan(&fixture.network.id, &first, BOUNDARY).unwrap().epoch;
     assert!((0..6).all(|x| fixture.get_party(&epoch, x).keys.borrow().find_keys(&epoch).is_some()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn validator_that_missed_a_handover_keeps_its_active_share_in_the_next_resharing() {
+    let mut fixture = Fixture::new(6, |_| Behavior::Honest);
+    let state = fixture.plan_seats(&[]);
+    let activation =
+        fixture.open_resharing(&state).create_coordinator().reshare_key().await.unwrap();
+    let state = state.activate_plan(&fixture.network.id, &activation, BOUNDARY).unwrap();
+    let change =
+        RosterChange { epoch_number: 2, seats: Vec::new(), byzantine_count: 1, silenced_count: 1 };
+    let state = state.plan_change(&change, BOUNDARY.round + 1).unwrap();
+    fixture.open_resharing(&state).create_coordinator().reshare_key().await.unwrap();
+    assert!(
+        fixture.parties.values().all(|party| party.keys.borrow().find_keys(&state.epoch).is_some())
+    );
 }
 
 #[tokio::test(start_paused = true)]

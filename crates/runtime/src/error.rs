@@ -36,12 +36,8 @@ pub enum RuntimeError {
     Resources(io::Error),
     #[error("the committee is invalid: {0}")]
     InvalidEpoch(#[from] pelham_types::GenesisError),
-    #[error(
-        "this validator has no seat in epoch {0}: it was removed or replaced; disable its service"
-    )]
-    Removed(u32),
-    #[error("the committee lists this validator's next keys, so the process restarts with them")]
-    KeysRotated,
+    #[error(transparent)]
+    Membership(#[from] pelham_resharing::MembershipError),
     #[error(
         "the key file has no share of the data directory's epoch; if the file `epoch` is lost, copy it from a peer's data directory"
     )]

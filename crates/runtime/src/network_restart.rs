@@ -15,6 +15,7 @@ use pelham_validator::{
 
 use crate::{
     RuntimeError,
+    committee::LocalMember,
     startup::{Setup, open_disk},
 };
 
@@ -29,9 +30,10 @@ pub fn run_network_restart(
     options: &NetworkRestartOptions,
     directory: &Path,
 ) -> Result<RestartStep, RuntimeError> {
-    let setup = Setup::load(config.clone(), |it| it.find_seating()?.ok_or(RuntimeError::NoShare))?;
-    let file_system = open_disk(&config.data_directory)?;
-    let setup = setup.build_validator_setup(setup.attach_archive(file_system)?, StartMode::Normal);
+    let member = LocalMember::open(config, open_disk)?;
+    let keys = member.membership.find_keys()?.ok_or(RuntimeError::NoShare)?;
+    let file_system = member.attach_archive()?;
+    let setup = Setup::new(member, keys)?.build_validator_setup(file_system, StartMode::Normal);
     let network = &setup.network;
     if let Some(index) =
         options.absent.iter().find(|index| !network.bounds.iter_members().contains(index))

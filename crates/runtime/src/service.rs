@@ -3,6 +3,7 @@
 use std::{net::IpAddr, sync::Arc};
 
 use pelham_gateway::Gateway;
+use pelham_resharing::Membership;
 use pelham_sync::SyncService;
 use pelham_tls::{
     Identity, NetworkError, PublicKey,
@@ -10,7 +11,7 @@ use pelham_tls::{
 };
 use pelham_types::{AccountId, Configuration, OPERATOR, ValidatorIndex};
 
-use crate::committee::{Membership, Role};
+use crate::committee::{CommitteeServer, LocalMember, Role};
 
 /// Who has authenticated.
 #[derive(Clone, Copy)]
@@ -22,15 +23,20 @@ enum Caller {
 pub(crate) struct Service {
     listener: Listener,
     membership: Arc<Membership>,
+    committee_server: Arc<CommitteeServer>,
 }
 
 impl Service {
     pub async fn bind(
         address: &str,
         identity: &Identity,
-        membership: Arc<Membership>,
+        member: &LocalMember,
     ) -> Result<Self, NetworkError> {
-        Ok(Self { listener: Listener::bind(address, identity, Vec::new()).await?, membership })
+        Ok(Self {
+            listener: Listener::bind(address, identity, Vec::new()).await?,
+            membership: member.membership.clone(),
+            committee_server: member.server.clone(),
+        })
     }
 
     pub fn get_local_ip(&self) -> IpAddr {
@@ -41,7 +47,7 @@ impl Service {
     /// keys that the ledger's configuration lists as current.
     pub async fn serve_connections(mut self, sync: Arc<SyncService>, gateway: Arc<Gateway>) {
         let (mut configurations, mut callers) = (gateway.watch_configuration(), Vec::new());
-        let mut networks = self.membership.network.subscribe();
+        let mut networks = self.membership.watch_network();
         configurations.mark_changed();
         loop {
             let accepted = tokio::select! {
@@ -57,16 +63,19 @@ impl Service {
                 sync.set_epoch(self.membership.get_network().epoch.clone());
                 continue;
             };
-            let Some(key_index) = key_index else {
-                tokio::spawn(self.membership.clone().serve_connection(connection, Role::Unlisted));
+            let caller = key_index.map(|index| callers[index]);
+            let Some(caller) = caller.filter(|_| connection.get_protocol() == Protocol::Stream)
+            else {
+                let role = match caller {
+                    Some(Caller::Validator(index)) => Role::Validator(index),
+                    Some(Caller::Client(OPERATOR)) => Role::Operator,
+                    Some(Caller::Client(_)) => continue,
+                    None => Role::Unlisted,
+                };
+                self.committee_server.serve_connection(connection, role);
                 continue;
             };
-            match callers[key_index] {
-                caller if connection.get_protocol() == Protocol::Committee => {
-                    let is_operator = matches!(caller, Caller::Client(OPERATOR));
-                    let role = if is_operator { Role::Operator } else { Role::Member };
-                    tokio::spawn(self.membership.clone().serve_connection(connection, role));
-                }
+            match caller {
                 Caller::Validator(peer) => {
                     let sync = sync.clone();
                     tokio::spawn(async move { sync.serve_connection(peer, connection).await });

@@ -144,7 +144,7 @@ async fn activate_plan(arguments: &ActivateArguments) -> anyhow::Result<Exit> {
     arguments.operator.proposal.check_threshold(&session)?;
     let certified = session.client.fetch_configuration(ReadOptions::default()).await;
     let proof = CommitteeProof::from_configuration(certified.map_err(convert_read_error)?);
-    let client = CommitteeClient::new(session.network.clone(), session.keys.get_current(), None);
+    let client = CommitteeClient::new(session.network.clone(), session.keys.get_current());
     let spinner = start_spinner("resharing the key".into());
     let result = client.reshare_key(proof, Duration::from_secs(arguments.step_timeout)).await;
     drop(spinner);

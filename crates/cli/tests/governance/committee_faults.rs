@@ -1,9 +1,17 @@
 //! Committee changes during which a validator is stopped, restored or misconfigured.
 
-use std::fs;
+use std::{
+    fs,
+    net::{TcpListener, TcpStream, UdpSocket},
+    os::unix::fs::{MetadataExt, chown},
+};
+
+use pelham_config::ValidatorConfig;
+use serde_json::Value;
 
 use crate::{
     OPERATOR,
+    committee::find_free_addresses,
     support::{TIMEOUT, TestCluster, copy_directory, wait_until},
 };
 
@@ -13,7 +21,8 @@ fn propose_activation(test: &TestCluster, options: &str) {
     test.run_as(OPERATOR, &format!("committee change {options} --proposal plan.json"))
         .expect_exit(0);
     test.run_json("second", "approve plan.json", 0);
-    test.run_as(OPERATOR, "committee activate --proposal activation.json").expect_exit(0);
+    test.run_as(OPERATOR, "committee activate --step-timeout 3 --proposal activation.json")
+        .expect_exit(0);
 }
 
 #[test]
@@ -60,4 +69,69 @@ fn backup_from_before_the_first_epoch_is_no_attestation() {
         Some(test.fetch_page(2, "/readyz")?.1).filter(|text| text.contains("restart query"))
     });
     assert!(reason.contains("4 more validators"), "{reason}");
+}
+
+const ROTATE_KEYS: &str =
+    "validator rotate-keys --config cluster/members/1/validator.toml --card card.json";
+
+#[test]
+fn validator_that_was_stopped_during_its_key_rotation_rejoins() {
+    let mut test = TestCluster::start();
+    test.run_command(ROTATE_KEYS).expect_exit(0);
+    propose_activation(&test, "--replace card.json");
+    test.kill_validators([1]);
+    test.run_json("second", "approve activation.json", 0);
+    test.wait_for_epoch([0, 2, 3, 4, 5], 1);
+    test.spawn_validator(1, &[]);
+    test.wait_for_epoch([1], 1);
+}
+
+#[test]
+fn successor_that_exits_at_the_handover_needs_only_a_restart_and_can_move() {
+    let mut test = TestCluster::start();
+    let (card, _predecessor) = test.start_candidate(2);
+    test.kill_validators([2, 4, 5]);
+    let config = ValidatorConfig::load(&test.cluster.get_validator_config_file(2)).unwrap();
+    let status_socket = TcpListener::bind(config.status_address).unwrap();
+    test.spawn_validator(2, &[]);
+    assert_eq!(test.take_validator(2).wait_for_exit(TIMEOUT).unwrap().code(), Some(1));
+    drop(status_socket);
+
+    let content: Value = serde_json::from_slice(&fs::read(test.get_path(&card)).unwrap()).unwrap();
+    let mesh_socket =
+        UdpSocket::bind(content["seat"]["addresses"]["mesh_address"].as_str().unwrap()).unwrap();
+    test.spawn_validator(2, &[]);
+    // The receipt may be unavailable until the successor votes.
+    test.run_as(
+        OPERATOR,
+        &format!("committee change --replace {card} --step-timeout 3 --timeout 10"),
+    );
+    assert_eq!(test.take_validator(2).wait_for_exit(TIMEOUT).unwrap().code(), Some(1));
+    drop(mesh_socket);
+    test.start_validators([2]);
+    assert_eq!(test.pay_one_euro(0, 1), "settled");
+
+    let [mesh, service, _] = find_free_addresses();
+    let report = test.apply_change(&format!(
+        "committee set-addresses --index 2 --mesh-address {mesh} --service-address {service}"
+    ));
+    wait_until("validator 2 has executed the change", || {
+        let status: Value = serde_json::from_str(&test.fetch_page(2, "/status")?.1).ok()?;
+        (status["executed_height"].as_u64()? >= report["height"].as_u64()?).then_some(())
+    });
+    pelham_cluster::stop_children([test.take_validator(2)]);
+    test.start_validators([2]);
+    TcpStream::connect(service).unwrap();
+}
+
+#[test]
+fn key_rotation_by_root_keeps_the_owner_of_the_key_file() {
+    let test = TestCluster::create();
+    let key_file = test.get_path("cluster/members/1/validator.key");
+    // Only root can change an owner, and only root can run the command on another user's file.
+    if chown(&key_file, Some(4321), Some(4321)).is_ok() {
+        test.run_command(ROTATE_KEYS).expect_exit(0);
+        let metadata = fs::metadata(key_file).unwrap();
+        assert_eq!((metadata.uid(), metadata.gid()), (4321, 4321));
+    }
 }

@@ -3,11 +3,11 @@
 use std::{fs::File, io, os::unix::fs::MetadataExt, path::PathBuf};
 
 use pelham_config::{ConfigError, load_secret, save_secret};
-use pelham_resharing::StoredKeys;
+use pelham_resharing::{KeyStore, KeyStoreError, StoredKeys};
 
 /// The file is read at each use, because `pelham validator rotate-keys` changes it too.
 pub(super) struct KeyFile {
-    pub path: PathBuf,
+    path: PathBuf,
 }
 
 impl KeyFile {
@@ -15,19 +15,15 @@ impl KeyFile {
         Self { path }
     }
 
-    pub fn read_keys(&self) -> Result<StoredKeys, ConfigError> {
-        load_secret(&self.path)
-    }
-
     /// Applies `update`, which returns its result and whether to make its changes durable.
-    pub fn update_keys<T>(
+    pub fn update_file<T>(
         &self,
         update: impl FnOnce(&mut StoredKeys) -> (T, bool),
     ) -> Result<T, ConfigError> {
         let _lock = self
             .lock_file()
             .map_err(|cause| ConfigError::Read { path: self.path.clone(), cause })?;
-        let mut keys = self.read_keys()?;
+        let mut keys = load_secret(&self.path)?;
         let (result, is_changed) = update(&mut keys);
         if is_changed {
             save_secret(&self.path, &keys)?;
@@ -48,6 +44,19 @@ impl KeyFile {
     }
 }
 
+impl KeyStore for KeyFile {
+    fn read_keys(&self) -> Result<StoredKeys, KeyStoreError> {
+        Ok(load_secret(&self.path)?)
+    }
+
+    fn update_keys(
+        &self,
+        update: Box<dyn FnOnce(&mut StoredKeys) -> bool + '_>,
+    ) -> Result<(), KeyStoreError> {
+        Ok(self.update_file(|keys| ((), update(keys)))?)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use pelham_resharing::IdentityKeys;
@@ -65,7 +74,7 @@ mod tests {
         };
         std::thread::scope(|scope| {
             for _ in 0..8 {
-                scope.spawn(|| KeyFile::new(path.clone()).update_keys(increment_epoch).unwrap());
+                scope.spawn(|| KeyFile::new(path.clone()).update_file(increment_epoch).unwrap());
             }
         });
         assert_eq!(KeyFile::new(path).read_keys().unwrap().epoch_number, 8);

@@ -8,7 +8,7 @@ use pelham_types::{Network, Seat, SeatAddresses, ValidatorIndex};
 use pelham_validator::create_first_log;
 
 use super::key_file::KeyFile;
-use crate::{RuntimeError, listen_address::choose_listen_address, startup::open_disk};
+use crate::{RuntimeError, startup::open_disk};
 
 /// A validator that is not in the committee yet.
 pub struct NewValidator {
@@ -32,8 +32,7 @@ impl NewValidator {
             return Err(RuntimeError::FileExists(path.clone()));
         }
         config.status_address = self.status_address.unwrap_or(config.status_address);
-        config.service_listen_address =
-            Some(choose_listen_address(None, &self.addresses.service_address));
+        config.joining_service_address = Some(self.addresses.service_address.clone());
         let (rng, keys) = (&mut rand::rng(), IdentityKeys::generate(&mut rand::rng()));
         let seat = Seat::new(self.name, Some(self.addresses), (&keys.identity, &keys.ring), rng);
         seat.check_fields(self.index)?;
@@ -54,7 +53,7 @@ impl NewValidator {
 pub fn prepare_key_rotation(
     config: &ValidatorConfig,
 ) -> Result<(ValidatorIndex, Seat), RuntimeError> {
-    Ok(KeyFile::new(config.key_file.clone()).update_keys(|keys| {
+    Ok(KeyFile::new(config.key_file.clone()).update_file(|keys| {
         let rng = &mut rand::rng();
         let next = keys.next_keys.get_or_insert_with(|| IdentityKeys::generate(rng));
         ((keys.index, Seat::new(String::new(), None, (&next.identity, &next.ring), rng)), true)

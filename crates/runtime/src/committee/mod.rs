@@ -1,4 +1,4 @@
-//! A validator's membership in the committee: its epoch, its share and its part in resharing.
+//! The files and sockets of a validator's membership in the committee.
 
 mod key_file;
 mod keygen;
@@ -7,6 +7,6 @@ mod server;
 
 pub use self::keygen::{NewValidator, prepare_key_rotation};
 pub(crate) use self::{
-    membership::{Membership, Seating},
-    server::Role,
+    membership::{LocalMember, build_cryptography},
+    server::{CommitteeServer, Role},
 };

@@ -1,151 +1,147 @@
-//! Answers the requests of the committee protocol.
+//! Reads the requests of the committee protocol, and runs them within limits of memory and CPU time.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
-use pelham_resharing::{MAX_MESSAGE_BYTES, Purpose, Reply, Request, Response, Session, Step};
-use pelham_tls::{
-    PublicKey,
-    stream::{Connection, Protocol},
+use pelham_crypto::signature::PublicKey;
+use pelham_resharing::{
+    MAX_MESSAGE_BYTES, Membership, Request, RequestQueue, Requester, Responder, Response,
 };
-use pelham_types::{CommitteeProof, wire};
-use pelham_validator::record_unused_share;
-use tokio::time::{Instant, sleep_until, timeout};
-
-use super::Membership;
+use pelham_tls::stream::Connection;
+use pelham_types::{Configuration, OPERATOR, ValidatorIndex, frame::Relayed, wire};
+use tokio::{
+    sync::{Notify, oneshot},
+    task::{AbortHandle, spawn_blocking},
+    time::{Instant, timeout, timeout_at},
+};
 
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
+/// A further connection closes the oldest one of its role. An operator has one for each relayed step.
+const MAX_VALIDATOR_CONNECTIONS: usize = 3;
+const MAX_OTHER_CONNECTIONS: usize = 32;
 
-/// What the ledger's configuration says about a requester's key.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// What the validator knows about a requester's key. All keys of one role share their limits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Role {
     Operator,
-    Member,
+    Validator(ValidatorIndex),
+    /// Neither the epoch nor the ledger lists the key.
     Unlisted,
+    /// The validator has not opened its ledger yet.
+    Unknown,
 }
 
-/// Limits requests to a third of a core, and serves their requesters in turn.
+type Job = Box<dyn FnOnce() + Send>;
+
+/// Runs one job at a time, on a task that starts with the first.
 #[derive(Default)]
-pub(super) struct StepLimiter {
-    requesters: Mutex<HashMap<PublicKey, Arc<tokio::sync::Mutex<()>>>>,
-    next_start: tokio::sync::Mutex<Option<Instant>>,
+struct Worker {
+    queue: Mutex<RequestQueue<Role, Job>>,
+    new_job: Notify,
+    task: OnceLock<AbortHandle>,
 }
 
-impl StepLimiter {
-    async fn run_job(
-        &self,
-        requester: PublicKey,
-        job: impl FnOnce() -> Response + Send + 'static,
-    ) -> Option<Response> {
-        self.requesters.lock().retain(|_, queue| Arc::strong_count(queue) > 1);
-        let queue = self.requesters.lock().entry(requester).or_default().clone();
-        let _turn = queue.lock().await;
-        let mut next_start = self.next_start.lock().await;
-        sleep_until(next_start.unwrap_or_else(Instant::now)).await;
-        let started_at = Instant::now();
-        let response = tokio::task::spawn_blocking(job).await.ok();
-        *next_start = Some(started_at + 3 * started_at.elapsed());
-        response
+/// Has a worker for each kind of request, so that a flood of one kind delays no other.
+pub(crate) struct CommitteeServer {
+    membership: Arc<Membership>,
+    connections: Mutex<HashMap<Role, VecDeque<AbortHandle>>>,
+    proof_worker: Arc<Worker>,
+    recovery_worker: Arc<Worker>,
+    resharing_worker: Arc<Worker>,
+}
+
+impl Worker {
+    fn submit_job(self: &Arc<Self>, role: Role, job: impl FnOnce() + Send + 'static) {
+        self.queue.lock().push_job(role, Box::new(job));
+        self.new_job.notify_one();
+        self.task.get_or_init(|| tokio::spawn(self.clone().run_jobs()).abort_handle());
+    }
+
+    async fn run_jobs(self: Arc<Self>) {
+        let origin = Instant::now();
+        let read_clock_us = || origin.elapsed().as_micros() as u64;
+        loop {
+            let start_us = read_clock_us();
+            let next_job = self.queue.lock().pop_job(start_us);
+            let deadline_us = self.queue.lock().get_deadline_us();
+            if let Some((role, job)) = next_job {
+                _ = spawn_blocking(job).await;
+                self.queue.lock().record_usage(role, start_us, read_clock_us());
+            } else if let Some(deadline_us) = deadline_us {
+                _ = timeout_at(
+                    origin + Duration::from_micros(deadline_us),
+                    self.new_job.notified(),
+                )
+                .await;
+            } else {
+                self.new_job.notified().await;
+            }
+        }
     }
 }
 
-impl Membership {
-    /// Answers one request.
-    pub async fn serve_connection(self: Arc<Self>, connection: Connection, role: Role) {
-        if connection.get_protocol() != Protocol::Committee {
-            return;
-        }
-        let requester = connection.get_peer_key();
-        let (mut reader, mut writer) = connection.split(MAX_MESSAGE_BYTES);
-        let answer_request = async {
-            let bytes = reader.read_message().await.ok()??;
-            let membership = self.clone();
-            let job = move || {
-                let Ok(request) = borsh::from_slice(&bytes) else {
-                    return Response::Refused("the request is malformed".into());
-                };
-                membership
-                    .handle_request(requester, role == Role::Operator, request)
-                    .unwrap_or_else(Response::Refused)
-            };
-            // Unlisted keys cost nothing to generate, so they share one queue.
-            let queue_key = if role == Role::Unlisted { [0; 32] } else { requester };
-            let response = self.limiter.run_job(queue_key, job).await?;
-            writer.write_message(&wire::to_bytes(&response)).await.ok()
+impl CommitteeServer {
+    pub fn new(membership: Arc<Membership>) -> Self {
+        let (connections, proof_worker, recovery_worker, resharing_worker) = Default::default();
+        Self { membership, connections, proof_worker, recovery_worker, resharing_worker }
+    }
+
+    /// Answers one request in a new task.
+    pub fn serve_connection(self: &Arc<Self>, connection: Connection, role: Role) {
+        let task = tokio::spawn(timeout(
+            CONNECTION_TIMEOUT,
+            self.clone().answer_request(connection, role),
+        ));
+        let mut connections = self.connections.lock();
+        let tasks = connections.entry(role).or_default();
+        tasks.retain(|task| !task.is_finished());
+        tasks.push_back(task.abort_handle());
+        let max_count = match role {
+            Role::Validator(_) => MAX_VALIDATOR_CONNECTIONS,
+            _ => MAX_OTHER_CONNECTIONS,
         };
-        _ = timeout(CONNECTION_TIMEOUT, answer_request).await;
+        let excess_count = tasks.len().saturating_sub(max_count);
+        tasks.drain(..excess_count).for_each(|task| task.abort());
     }
 
-    fn handle_request(
-        &self,
-        requester: PublicKey,
-        is_operator: bool,
-        request: Request,
-    ) -> Result<Response, String> {
-        match request {
-            Request::ExchangeProofs(presented) => {
-                let (network, number) =
-                    (self.get_network(), presented.as_ref().map_or(0, |it| it.get_epoch_number()));
-                if let Some(presented) = presented.filter(|_| number > network.epoch.get_number()) {
-                    presented.verify(&network).map_err(|error| error.to_string())?;
-                    *self.presented_proof.lock() = Some(presented);
-                }
-                let proof = self.proof.lock().clone();
-                Ok(Response::Epoch(proof.filter(|proof| proof.get_epoch_number() > number)))
-            }
-            Request::Reshare(..) if !is_operator => Err("the requester is not an operator".into()),
-            Request::Reshare(proof, step) => self.take_step(&self.open_resharing(&proof)?, step),
-            Request::Recover(number, step) => {
-                self.take_step(&self.open_recovery(requester, number)?, step)
-            }
-        }
-    }
-
-    fn open_resharing(&self, proof: &Arc<CommitteeProof>) -> Result<Session, String> {
-        let network = self.get_network();
-        proof.verify(&network).map_err(|error| error.to_string())?;
-        // A new validator may reach none of the validators of the genesis.
-        if network
-            .epoch
-            .roster
-            .iter_seats()
-            .all(|(_, seat)| seat.validator_key.0 != self.get_identity().get_public_key())
-        {
-            self.adopt_proof(proof.clone()).map_err(|error| error.to_string())?;
-        }
-        let plan = proof
-            .committee
-            .plan
-            .clone()
-            .filter(|_| proof.get_epoch_number() >= network.epoch.get_number());
-        let plan = plan.ok_or("the proof has no plan for a future epoch")?;
-        Ok(Session::new(network, proof.committee.epoch.clone(), Purpose::Reshare(plan)))
-    }
-
-    fn open_recovery(&self, requester: PublicKey, number: u32) -> Result<Session, String> {
-        let network = self.get_network();
-        let epoch = network.epoch.clone();
-        if epoch.get_number() != number {
-            return Err(format!("it is in epoch {}", epoch.get_number()));
-        }
-        let seat = epoch.roster.iter_seats().find(|(_, seat)| seat.validator_key.0 == requester);
-        let (index, _) = seat.ok_or("the requester is not a validator")?;
-        Ok(Session::new(network, epoch, Purpose::Recover(index)))
-    }
-
-    fn take_step(&self, session: &Session, step: Step) -> Result<Response, String> {
-        let result = self.key_file.update_keys(|keys| {
-            let reply = self.participant.lock().handle_step(session, keys, step, &mut rand::rng());
-            let is_changed = matches!(reply, Ok(Reply::Confirmation { .. }));
-            if let Some((epoch_number, key)) = keys.get_first_share(session).filter(|_| is_changed)
-            {
-                record_unused_share(&*self.mirror, epoch_number, key);
-            }
-            (reply, is_changed)
+    async fn answer_request(self: Arc<Self>, connection: Connection, role: Role) -> Option<()> {
+        let is_operator = matches!(role, Role::Operator | Role::Unknown);
+        let requester = Requester { key: PublicKey(connection.get_peer_key()), is_operator };
+        let (mut reader, mut writer) = connection.split(MAX_MESSAGE_BYTES);
+        let bytes = reader.read_message().await.ok()??;
+        let worker = match Request::is_proof_exchange(&bytes) {
+            true => &self.proof_worker,
+            false if is_operator => &self.resharing_worker,
+            false => &self.recovery_worker,
+        };
+        let ((sender, response), membership) = (oneshot::channel(), self.membership.clone());
+        let responder: Responder = Box::new(move |response| _ = sender.send(response));
+        worker.submit_job(role, move || match borsh::from_slice(&bytes) {
+            Ok(request) => membership.handle_request(requester, request, responder),
+            Err(_) => responder(Response::Refused("the request is malformed".into())),
         });
-        let result =
-            result.inspect_err(|error| tracing::error!(%error, "cannot store a new share"));
-        let reply = result.map_err(|_| "it cannot update its key file")?;
-        reply.map(Response::Reply).map_err(|refusal| refusal.to_string())
+        writer.write_message(&wire::to_bytes(&response.await.ok()?)).await.ok()
+    }
+
+    /// Queues a message from the mesh. `configuration` has the operators' keys.
+    pub fn handle_relayed(
+        &self,
+        peer: ValidatorIndex,
+        relayed: Relayed,
+        configuration: Arc<Configuration>,
+    ) {
+        let is_operator = move |key| {
+            let mut keys = configuration.iter_keys().filter(|(owner, _)| *owner == OPERATOR);
+            keys.any(|(_, record)| record.key == key && record.revoked_height.is_none())
+        };
+        if relayed.envelope.len() <= MAX_MESSAGE_BYTES {
+            let membership = self.membership.clone();
+            let job = move || membership.handle_relayed(peer, relayed, is_operator);
+            self.resharing_worker.submit_job(Role::Validator(peer), job);
+        }
     }
 }

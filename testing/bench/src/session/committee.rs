@@ -62,7 +62,7 @@ pub async fn change_committee(
     let min_height = apply_operation(&client, Operation::PlanCommittee(change)).await?;
     let certified = client.fetch_configuration(ReadOptions { validator: None, min_height }).await?;
     let (key, planned_at_us) = (cluster.load_credentials(OPERATOR)?.key, get_unix_us());
-    let coordinator = CommitteeClient::new(cluster.get_network().clone(), key.get_current(), None);
+    let coordinator = CommitteeClient::new(cluster.get_network().clone(), key.get_current());
     let result =
         coordinator.reshare_key(CommitteeProof::from_configuration(certified), STEP_TIMEOUT);
     let (activation, _) = result.await.context("the plan is gone")??;

@@ -1,0 +1,210 @@
+//! Delivers a coordinator's steps, directly or through another validator.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use futures_util::{
+    StreamExt,
+    future::{BoxFuture, select},
+    stream::FuturesUnordered,
+};
+use parking_lot::Mutex;
+use pelham_crypto::{hash_value, signature::SigningKey, threshold::SecretShare};
+use pelham_types::{
+    Activation, CommitteeProof, Digest, Epoch, MemberSet, Network, Roster, Seat, ValidatorIndex,
+    frame::Relayed,
+};
+
+use crate::{
+    Coordinator, Purpose, Reply, Request, Response, Session, SessionError, Step, StepSender,
+    TlsTransport, Transport, envelope::EnvelopeContext, transport::run_until,
+};
+
+/// The pause after an attempt that got no response.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// While a step has no reply, one more validator relays it in each interval.
+const RELAY_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_RELAY_COUNT: usize = 12;
+
+/// Coordinates sessions.
+pub struct CommitteeClient {
+    /// The network, in any epoch.
+    pub network: Arc<Network>,
+    /// The key of an operator or a validator.
+    pub key: SigningKey,
+    /// The network connections and the clock.
+    pub transport: Arc<dyn Transport>,
+    /// Differs in each session, so that a relay cannot replay the responses of another.
+    pub nonce: u128,
+}
+
+/// Carries the steps of one session.
+struct SessionSender<'a> {
+    client: &'a CommitteeClient,
+    epoch: &'a Epoch,
+    /// The proof of the plan, or `None` in a recovery.
+    plan_proof: Option<Arc<CommitteeProof>>,
+    /// The current validators that have responded on their own connection, next relay first.
+    relays: Mutex<Vec<ValidatorIndex>>,
+}
+
+impl CommitteeClient {
+    /// Returns a client that authenticates over TLS with `key`.
+    pub fn new(network: Arc<Network>, key: &SigningKey) -> Self {
+        let transport = Arc::new(TlsTransport::new(&network));
+        Self { network, key: key.clone(), transport, nonce: rand::random() }
+    }
+
+    /// Coordinates the resharing to the plan in the verified `proof`, or returns `None` if it has
+    /// none. The result includes the faulty dealers.
+    pub async fn reshare_key(
+        self,
+        proof: Arc<CommitteeProof>,
+        step_timeout: Duration,
+    ) -> Option<Result<(Activation, MemberSet), SessionError>> {
+        let purpose = Purpose::Reshare(proof.committee.plan.clone()?);
+        let session = Session::new(self.network.clone(), proof.committee.epoch.clone(), purpose);
+        let sender = self.create_sender(&session, Some(proof));
+        let mut coordinator = Coordinator::new(&session, &sender, step_timeout);
+        Some(coordinator.reshare_key().await.map(|it| (it, coordinator.get_faulty_dealers())))
+    }
+
+    /// Recovers the share of `epoch` that belongs to this client's key at `index`.
+    pub(crate) async fn recover_share(
+        self,
+        epoch: Arc<Epoch>,
+        index: ValidatorIndex,
+        step_timeout: Duration,
+    ) -> Result<SecretShare, SessionError> {
+        let session = Session::new(self.network.clone(), epoch, Purpose::Recover(index));
+        let sender = self.create_sender(&session, None);
+        Coordinator::new(&session, &sender, step_timeout).recover_share().await
+    }
+
+    fn create_sender<'a>(
+        &'a self,
+        session: &'a Session,
+        plan_proof: Option<Arc<CommitteeProof>>,
+    ) -> SessionSender<'a> {
+        SessionSender { client: self, epoch: &session.epoch, plan_proof, relays: Mutex::default() }
+    }
+
+    /// Repeats `request` at the address of `seat` until it gets a response under the key of `seat`,
+    /// or under the one at `index` in `roster`, which a validator uses until its key rotation ends.
+    pub(crate) async fn wait_for_response(
+        &self,
+        roster: &Roster,
+        (index, seat): (ValidatorIndex, &Seat),
+        request: &Request,
+    ) -> Response {
+        let address = self.network.get_addresses(index, seat).service_address;
+        let keys = [seat, roster.get_seat(index).unwrap_or(seat)].map(|seat| seat.validator_key);
+        loop {
+            match self.transport.send_request(&self.key, &address, request).await {
+                Some((key, response)) if keys.contains(&key) => return response,
+                _ => self.transport.start_timer(RETRY_INTERVAL).await,
+            }
+        }
+    }
+}
+
+impl SessionSender<'_> {
+    /// Sends `request` over the mesh, through more and more relays. A TLS connection needs several
+    /// round trips in a row, which a validator that is reachable only for moments does not get.
+    async fn wait_for_relayed_reply(&self, recipient: ValidatorIndex, request: &Request) -> Reply {
+        let CommitteeClient { network, transport, .. } = self.client;
+        let interval =
+            RELAY_INTERVAL + Duration::from_millis(4 * network.genesis.timing.round_trip_ms);
+        let (mut attempts, mut used_relays) =
+            (FuturesUnordered::new(), MemberSet::from_iter([recipient]));
+        loop {
+            let mut timer = transport.start_timer(interval);
+            while let Some(result) = run_until(&mut timer, wait_for_next(&mut attempts)).await {
+                if let Some(Response::Reply(reply)) = result {
+                    return reply;
+                }
+            }
+            let mut relays = self.relays.lock();
+            if used_relays.len() <= MAX_RELAY_COUNT
+                && let Some(position) =
+                    relays.iter().position(|relay| !used_relays.contains(*relay))
+            {
+                used_relays.insert(relays[position]);
+                attempts.push(self.relay_request(relays[position], recipient, request));
+                relays[position..].rotate_left(1);
+            }
+        }
+    }
+
+    async fn relay_request(
+        &self,
+        relay: ValidatorIndex,
+        recipient: ValidatorIndex,
+        request: &Request,
+    ) -> Option<Response> {
+        let (CommitteeClient { network, key, nonce, .. }, roster) =
+            (self.client, &self.epoch.roster);
+        let request_id: Digest =
+            hash_value("pelham/resharing/request", &(nonce, recipient, request));
+        let context =
+            EnvelopeContext { network_id: network.id, request_id, recipient: Some(recipient) };
+        let envelope = context.seal_envelope(key, request);
+        let request =
+            Request::Relay(Relayed { recipient, request_id, is_response: false, envelope });
+        let response =
+            self.client.wait_for_response(roster, (relay, roster.get_seat(relay)?), &request);
+        let Response::Relayed(envelope) = response.await else { return None };
+        let expected_key = roster.get_seat(recipient)?.validator_key;
+        EnvelopeContext { recipient: None, ..context }
+            .open_envelope(&envelope, |key| key == expected_key)
+    }
+}
+
+/// Returns the next output of `futures`, and never returns if that is empty.
+pub(crate) async fn wait_for_next<F: Future>(futures: &mut FuturesUnordered<F>) -> F::Output {
+    if let Some(output) = futures.next().await {
+        return output;
+    }
+    std::future::pending().await
+}
+
+impl StepSender for SessionSender<'_> {
+    async fn send_step(&self, index: ValidatorIndex, seat: &Seat, step: Step) -> Option<Reply> {
+        let request = match &self.plan_proof {
+            Some(proof) => Request::Reshare(proof.clone(), step),
+            None => Request::Recover(self.epoch.get_number(), step),
+        };
+        let roster = &self.epoch.roster;
+        let is_on_mesh = roster.get_seat(index).is_some_and(|it| it.addresses == seat.addresses);
+        let direct = pin!(async {
+            let response = self.client.wait_for_response(roster, (index, seat), &request).await;
+            let mut relays = self.relays.lock();
+            if is_on_mesh && !relays.contains(&index) {
+                // In the order of the responses, Byzantine validators could be all the first relays.
+                relays.push(index);
+                relays.sort_by_cached_key(|relay| {
+                    hash_value("pelham/resharing/relay", &(self.client.nonce, relay))
+                });
+            }
+            response
+        });
+        let response = if is_on_mesh && self.plan_proof.is_some() {
+            let relayed =
+                pin!(async { Response::Reply(self.wait_for_relayed_reply(index, &request).await) });
+            select(direct, relayed).await.factor_first().0
+        } else {
+            direct.await
+        };
+        match response {
+            Response::Reply(reply) => return Some(reply),
+            Response::Refused(reason) => {
+                tracing::warn!(index, ?reason, "a validator refused a step")
+            }
+            Response::Epoch(_) | Response::Relayed(_) => {}
+        }
+        None
+    }
+
+    fn start_timer(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.client.transport.start_timer(duration)
+    }
+}
