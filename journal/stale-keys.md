@@ -19,3 +19,10 @@ at that height or later. Any later key is newer than the signed height, so no co
 
 The client encrypts again only after a gateway reports `PartlyExecuted`. Doing so on every new configuration would save the affected payments a commit,
 but would let a member make all banks send copies once a second. It keeps each plaintext until the result, which doubles the memory of pending payloads.
+
+## Repeated batches
+
+A batch with a skipped instruction cannot count as complete, because another configuration may execute that instruction. In 0.2.0 one bundle under a
+revoked key in each batch made a Byzantine proposer's repeat of the window cost 80 ms instead of 0.2, and stale keys would give any bank that lever.
+A revoked signing key is final, so it no longer counts. The other batches are skipped while the configuration is unchanged, and a block that changes
+it runs a second time with them. A member can cause that only with its 128 rotations. Making every verdict final would have needed a new block version.

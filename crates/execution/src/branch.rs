@@ -58,6 +58,12 @@ impl Branch {
         self.0.iter().any(|block| block.has_executed(id) && !block.incomplete_batches.contains(id))
     }
 
+    /// Returns the last height that left the batch `id` incomplete.
+    pub fn find_incomplete_height(&self, id: &BatchId) -> Option<Height> {
+        let block = self.0.iter().rfind(|block| block.incomplete_batches.contains(id))?;
+        Some(block.execution.header.height)
+    }
+
     /// Drops the blocks at `height` and above.
     pub fn drop_blocks_from(&mut self, height: Height) {
         self.0.retain(|block| block.execution.header.height < height);

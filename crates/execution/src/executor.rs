@@ -12,7 +12,7 @@ use crate::{
     checkpoint::SavedState,
     error::Result,
     history::{BatchReference, HistoryWriter, MAX_CERTIFICATE_LAG_HEIGHTS},
-    recent_batches::RecentBatches,
+    recent_batches::{IncompleteBatches, RecentBatches},
     sealing::SealingPoint,
 };
 
@@ -75,6 +75,7 @@ pub struct Executor {
     has_restored_ids: bool,
     history_writer: HistoryWriter,
     recent_batches: RecentBatches,
+    incomplete_batches: IncompleteBatches,
     early_certificates: BTreeMap<Height, CertifiedHeader>,
 }
 
@@ -104,6 +105,7 @@ impl Executor {
             execution_count: 0,
             has_restored_ids: false,
             recent_batches: RecentBatches::default(),
+            incomplete_batches: IncompleteBatches::default(),
             early_certificates: BTreeMap::new(),
         })
     }
@@ -267,9 +269,36 @@ impl Executor {
             !self.recent_batches.contains(&batch.id) && !self.branch.has_completed(&batch.id)
         };
         let new_batches: Vec<_> = batches.iter().filter(is_new).cloned().collect();
+        let configuration_height = self.get_configuration_height();
+        let may_add_entries = |batch: &&StoredBatch| {
+            let height = self.branch.find_incomplete_height(&batch.id);
+            (height.or_else(|| self.incomplete_batches.get_height(&batch.id)))
+                .is_none_or(|height| height <= configuration_height)
+        };
+        let selected: Vec<_> = new_batches.iter().filter(may_add_entries).cloned().collect();
+        let header = self.execute_batches(block, &selected)?;
+        if selected.len() == new_batches.len() || self.get_configuration_height() < header.height {
+            return Ok(header);
+        }
+        // The block has changed the configuration, so an omitted batch may add entries after all.
+        self.branch.drop_blocks_from(header.height);
+        self.execute_batches(block, &new_batches)
+    }
+
+    /// Returns the height of the last change to the configuration, prepared blocks included.
+    fn get_configuration_height(&self) -> Height {
+        self.branch.get_ledger(&self.state.ledger).get_configuration().height
+    }
+
+    /// Executes `new_batches` of `block`, and skips its other batches.
+    fn execute_batches(
+        &mut self,
+        block: &FullBlock,
+        new_batches: &[StoredBatch],
+    ) -> Result<Header> {
         // A referenced record may precede the replay position, so only a full replay finds its damage.
         let contents =
-            self.store.load_batches(block.block.round, &new_batches).inspect_err(|error| {
+            self.store.load_batches(block.block.round, new_batches).inspect_err(|error| {
                 if matches!(error, StoreError::Storage(StorageError::Damaged { .. })) {
                     self.store.request_rebuild(error);
                 }
@@ -305,6 +334,7 @@ impl Executor {
         self.state.ledger = ledger;
         let complete = block.batches.iter().filter(|id| !prepared.incomplete_batches.contains(id));
         self.recent_batches.record_block(header.height, complete.copied());
+        self.incomplete_batches.record_block(header.height, &prepared.incomplete_batches);
         self.index.commit_staged(new_ids)?;
         let (history, FullBlock { block, batches: batch_ids }) = (&self.store.history, block);
         self.history_writer.append_block(history, block, references, &execution, &balances)?;

@@ -3,7 +3,10 @@
 //! A Byzantine proposer can repeat every batch of the inclusion window. Executing a batch again
 //! changes nothing, so skipping it is only an optimization, and the set may be empty after a restart.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use pelham_ledger::Execution;
 use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, HashedBatch, Height};
@@ -26,8 +29,25 @@ impl RecentBatches {
     }
 }
 
-/// Returns those of the executed `batches` that must not be skipped if they are included again,
-/// because a change of the configuration may let a skipped instruction execute.
+/// The last height that executed each recent batch of [`list_incomplete_batches`]. Executing one
+/// again changes nothing, unless the configuration has changed at that height or later.
+#[derive(Debug, Default)]
+pub struct IncompleteBatches(BTreeMap<BatchId, Height>);
+
+impl IncompleteBatches {
+    pub fn get_height(&self, id: &BatchId) -> Option<Height> {
+        self.0.get(id).copied()
+    }
+
+    /// Records that the block at `height` left `ids` incomplete.
+    pub fn record_block(&mut self, height: Height, ids: &BTreeSet<BatchId>) {
+        self.0.extend(ids.iter().map(|id| (*id, height)));
+        self.0.retain(|id, _| id.name.round + BATCH_WINDOW_ROUNDS > height);
+    }
+}
+
+/// Returns those of the executed `batches` with a skipped instruction that another configuration
+/// may execute.
 pub fn list_incomplete_batches(
     batches: &[Arc<HashedBatch>],
     execution: &Execution,

@@ -1,8 +1,10 @@
 //! Changes to the configuration across restarts, repeated batches and reads of old heights.
 
 use pelham_crypto::signature::SigningKey;
-use pelham_execution::testing::{TestBundle, TestChain};
-use pelham_types::{AccountId, Currency, CurrencyCode, Operation, REPEAT_WINDOW_ROUNDS};
+use pelham_execution::testing::{EUR, TestBundle, TestChain};
+use pelham_types::{
+    AccountId, Currency, CurrencyCode, Instruction, Operation, REPEAT_WINDOW_ROUNDS, TransferId,
+};
 
 use crate::{check_certified_heights, execute_chain, open_validator};
 
@@ -25,6 +27,49 @@ fn a_repeated_batch_is_executed_again_if_its_bundle_has_gained_authority() {
     chain.add_block_with_repeats(&[1], Vec::new());
     assert_eq!([1, 2].map(|height| chain.get_block(height).entries.len()), [1, 3]);
     check_certified_heights(&execute_chain(&chain, true).1.store, &chain);
+}
+
+#[test]
+fn a_repeated_batch_is_executed_again_after_a_change_in_the_repeating_block() {
+    let mut chain = TestChain::new(6, 1);
+    let operator_key = SigningKey::from_bytes(&[8; 32]);
+    let added = vec![operator_key.get_public_key()];
+    let addition = chain.sign_operation(Operation::ChangeOperators {
+        added,
+        revoked: Vec::new(),
+        threshold: None,
+    });
+    chain.keys.operator_key = operator_key;
+    let replacement = replace_key(&mut chain);
+    let early = chain.generate_bundle(MEMBER, 3, 0);
+    // The first block's bundle has authority only after the second, and then authorizes the third's.
+    [replacement, addition, early]
+        .into_iter()
+        .for_each(|bundle| chain.add_block(vec![vec![bundle]]));
+    chain.add_block_with_repeats(&[1, 3], Vec::new());
+    assert_eq!([1, 2, 3, 4].map(|height| chain.get_block(height).entries.len()), [0, 1, 0, 4]);
+    check_certified_heights(&execute_chain(&chain, true).1.store, &chain);
+}
+
+#[test]
+fn a_repeated_batch_is_skipped_despite_a_revoked_unknown_or_stale_key() {
+    let mut chain = TestChain::new(6, 1);
+    let revoked = chain.generate_bundle(MEMBER, 1, 0);
+    let replacement = replace_key(&mut chain);
+    chain.keys.client_keys[3] = SigningKey::from_bytes(&[9; 32]);
+    let unknown = chain.generate_bundle(AccountId(3), 1, 0);
+    let instructions = vec![Instruction::new(TransferId::max(), MEMBER, EUR, 1, b"payload")];
+    let mut stale = chain.sign_bundle(AccountId(2), instructions, b"payload".into());
+    stale.bundle.recipients = Some(chain.network.genesis_configuration.get_recipients());
+    stale.bundle.signature =
+        chain.keys.client_keys[2].sign(&stale.bundle.compute_digest(&chain.network.id));
+    chain.add_block(vec![vec![replacement, revoked]]);
+    chain.add_block(vec![vec![unknown], vec![stale]]);
+    chain.add_block_with_repeats(&[1, 2], Vec::new());
+    assert_eq!([1, 2, 3].map(|height| chain.get_block(height).entries.len()), [1, 0, 0]);
+    let store = execute_chain(&chain, true).1.store;
+    check_certified_heights(&store, &chain);
+    assert_eq!(store.get_block(3).unwrap().unwrap().bundles, []);
 }
 
 #[test]
