@@ -41,6 +41,21 @@ fn readiness_follows_the_quorum_and_health_does_not() {
 }
 
 #[test]
+fn status_shows_the_version_of_each_peer_and_client() {
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+    let mut test = TestCluster::create();
+    test.start_validators(0..5);
+    test.run_as(3, "balance --validator 0").expect_exit(0);
+    let report = wait_until("the running validators have versions", || {
+        let report: Value = serde_json::from_str(&test.fetch_page(0, "/status")?.1).unwrap();
+        (0..5).all(|index| report["peers"][index]["version"] == VERSION).then_some(report)
+    });
+    assert_eq!(report["peers"][5].get("version"), Some(&Value::Null));
+    let [client] = &report["clients"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert!(client["member"] == 3 && client["version"] == VERSION, "{client}");
+}
+
+#[test]
 fn metrics_and_status_count_transfers_and_name_no_proposer() {
     let mut test = TestCluster::start();
     test.kill_validators([5]);

@@ -11,7 +11,10 @@ use pelham_tls::{
 };
 use pelham_types::{AccountId, Configuration, OPERATOR, ValidatorIndex};
 
-use crate::committee::{CommitteeServer, LocalMember, Role};
+use crate::{
+    committee::{CommitteeServer, LocalMember, Role},
+    status::SharedStatus,
+};
 
 /// Who has authenticated.
 #[derive(Clone, Copy)]
@@ -45,7 +48,12 @@ impl Service {
 
     /// Serves each connection in its own task. The listener bounds their number, and allows the
     /// keys that the ledger's configuration lists as current.
-    pub async fn serve_connections(mut self, sync: Arc<SyncService>, gateway: Arc<Gateway>) {
+    pub async fn serve_connections(
+        mut self,
+        sync: Arc<SyncService>,
+        gateway: Arc<Gateway>,
+        status: Arc<SharedStatus>,
+    ) {
         let (mut configurations, mut callers) = (gateway.watch_configuration(), Vec::new());
         let mut networks = self.membership.watch_network();
         configurations.mark_changed();
@@ -75,6 +83,12 @@ impl Service {
                 self.committee_server.serve_connection(connection, role);
                 continue;
             };
+            if let Some(version) = connection.get_peer_release() {
+                match caller {
+                    Caller::Validator(peer) => status.versions.lock().record_peer(peer, version),
+                    Caller::Client(member) => status.versions.lock().record_client(member, version),
+                }
+            }
             match caller {
                 Caller::Validator(peer) => {
                     let sync = sync.clone();

@@ -34,6 +34,9 @@ const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// The DER bytes that precede an Ed25519 public key in a SubjectPublicKeyInfo (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+/// Precedes the release in a client's second ALPN name, which no listener selects.
+const RELEASE_PREFIX: &[u8] = b"pelham-release/";
+const MAX_RELEASE_BYTES: usize = 32;
 
 /// An endpoint's Ed25519 key pair and the id of the network in which it is used. Cheap to clone.
 #[derive(Clone)]
@@ -73,7 +76,10 @@ impl Identity {
                 expected_key.map(|key| vec![*key]).into(),
             )))
             .with_client_cert_resolver(Arc::new(resolver));
-        config.alpn_protocols = vec![self.build_alpn_name(protocol)];
+        config.alpn_protocols = vec![
+            self.build_alpn_name(protocol),
+            [RELEASE_PREFIX, env!("CARGO_PKG_VERSION").as_bytes()].concat(),
+        ];
         config.resumption = Resumption::disabled();
         Ok(Arc::new(config))
     }
@@ -113,6 +119,14 @@ fn build_provider() -> Arc<CryptoProvider> {
 
 fn decode_public_key(encoded: &[u8]) -> Option<PublicKey> {
     encoded.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok()
+}
+
+/// Returns the release in the ALPN `name`, if it has only the characters of a semantic version.
+pub(crate) fn parse_release(name: &[u8]) -> Option<String> {
+    let release = str::from_utf8(name.strip_prefix(RELEASE_PREFIX)?).ok()?;
+    let is_valid = (1..=MAX_RELEASE_BYTES).contains(&release.len())
+        && release.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".+-".contains(&byte));
+    is_valid.then(|| release.into())
 }
 
 /// Fails if the handshake skipped ALPN, and with it the comparison of network ids.
@@ -204,4 +218,16 @@ impl ClientCertVerifier for PinnedKeys {
     }
 
     define_signature_methods!();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_release_with_markup_or_excess_length_is_ignored() {
+        let parse_text = |text: &str| parse_release(&[RELEASE_PREFIX, text.as_bytes()].concat());
+        assert_eq!(parse_text("1.0.0-rc.1").as_deref(), Some("1.0.0-rc.1"));
+        assert_eq!(["", "1\"} 2\n", &"1".repeat(33)].map(parse_text), [None, None, None]);
+    }
 }

@@ -203,6 +203,12 @@ impl Encoder {
                 1,
             )?;
         }
+        self.write_header("peer_version_info", "The release that the peer last named", "gauge")?;
+        for peer in peers() {
+            let (index, version) = (peer.index.to_string(), peer.version.as_deref());
+            let labels = [("peer", &index[..]), ("version", version.unwrap_or("unknown"))];
+            self.write_sample("peer_version_info", &labels, 1)?;
+        }
         for (kind, metrics) in [("gauge", &PEER_GAUGES[..]), ("counter", &PEER_COUNTERS)] {
             for (name, help, get_value) in metrics {
                 self.write_header(name, help, kind)?;

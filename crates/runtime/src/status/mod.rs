@@ -9,6 +9,7 @@ mod peers;
 mod report;
 mod server;
 mod shared;
+mod versions;
 
 pub(crate) use server::start_server;
 pub(crate) use shared::SharedStatus;

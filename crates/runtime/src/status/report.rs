@@ -7,7 +7,7 @@ use pelham_types::{Digest, Height, Round, ValidatorIndex};
 use pelham_validator::{Counters, Phase, Status};
 use serde::Serialize;
 
-use super::{SharedStatus, peers::PeerState, shared::Snapshot};
+use super::{SharedStatus, peers::PeerState, shared::Snapshot, versions::ClientReport};
 use crate::archiving::StorageReport;
 
 /// A younger certificate outweighs the count of voters, which an attack that rotates over its
@@ -70,6 +70,7 @@ pub(super) struct Report {
     pub counters: Counters,
     pub gateway: GatewayMetrics,
     pub peers: Vec<PeerReport>,
+    pub clients: Vec<ClientReport>,
 }
 
 /// One validator as this one sees it.
@@ -79,6 +80,7 @@ pub(super) struct PeerReport {
     pub name: String,
     pub bic: Option<String>,
     pub mesh_address: String,
+    pub version: Option<String>,
     pub state: PeerState,
     pub state_duration_ms: u64,
     pub round: Round,
@@ -143,6 +145,7 @@ impl SharedStatus {
             counters: status.counters,
             gateway: gateway.map(|gateway| gateway.get_metrics()).unwrap_or_default(),
             peers: self.describe_peers(status, snapshot.as_deref()),
+            clients: self.versions.lock().describe_clients(),
         }
     }
 
@@ -191,6 +194,7 @@ impl SharedStatus {
                 name: account.map_or(&seat.name, |account| &account.name).clone(),
                 bic: account.and_then(|account| account.bic.clone()),
                 mesh_address: network.get_addresses(index, seat).mesh_address,
+                version: self.versions.lock().get_peer_version(index),
                 state,
                 state_duration_ms: since.elapsed().as_millis() as u64,
                 round: status.peer_rounds.get(usize::from(index)).copied().unwrap_or(0),

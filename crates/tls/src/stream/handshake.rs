@@ -16,7 +16,7 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use super::socket::{SharedSocket, open_socket};
 use super::{Connection, Protocol};
-use crate::tls::{PinnedKeys, require_alpn};
+use crate::tls::{PinnedKeys, parse_release, require_alpn};
 use crate::{Identity, NetworkError, PublicKey};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -88,7 +88,12 @@ async fn run_client_handshake(
     let mut stream = TlsConnector::from(config).connect(server_name, socket).await?;
     require_alpn(stream.get_ref().1).map_err(io::Error::other)?;
     stream.read_u8().await?;
-    Ok(Connection { stream: stream.into(), remote_address, receive_budget: None })
+    Ok(Connection {
+        stream: stream.into(),
+        remote_address,
+        receive_budget: None,
+        peer_release: None,
+    })
 }
 
 /// A listener's TLS configurations, of which the client's protocol selects one.
@@ -114,13 +119,15 @@ pub(super) async fn run_server_handshake(
     configs: Arc<ServerConfigs>,
 ) -> io::Result<Connection> {
     let start = LazyConfigAcceptor::new(Default::default(), SharedSocket::new(stream)?).await?;
-    let offered = start.client_hello().alpn();
-    let is_committee = offered.is_some_and(|names| names.eq([&configs.committee_alpn[..]]));
+    let hello = start.client_hello();
+    let mut names = hello.alpn().into_iter().flatten();
+    let is_committee = names.next() == Some(&configs.committee_alpn[..]);
+    let peer_release = names.last().and_then(parse_release);
     let config = if is_committee { &configs.any_key } else { &configs.allowed_keys };
     let mut stream = start.into_stream(config.clone()).await?;
     let state = stream.get_ref().1;
     require_alpn(state).map_err(io::Error::other)?;
     stream.write_u8(CONFIRMATION_BYTE).await?;
     stream.flush().await?;
-    Ok(Connection { stream: stream.into(), remote_address, receive_budget: None })
+    Ok(Connection { stream: stream.into(), remote_address, receive_budget: None, peer_release })
 }

@@ -27,6 +27,7 @@ const MAX_WRITE_BYTES: usize = 640 << 10;
 pub struct Connection {
     pub(crate) stream: TlsStream<SharedSocket>,
     pub(crate) remote_address: SocketAddr,
+    pub(crate) peer_release: Option<String>,
     /// The bytes that the other side's large messages may still take, over all its connections.
     pub(crate) receive_budget: Option<Arc<Semaphore>>,
 }
@@ -35,6 +36,11 @@ impl Connection {
     /// Returns the key with which the other side has authenticated.
     pub fn get_peer_key(&self) -> PublicKey {
         get_peer_key(self.stream.get_ref().1).expect("the handshake has verified a pinned key")
+    }
+
+    /// Returns the version of Pelham that the client of an accepted connection claims to run.
+    pub fn get_peer_release(&self) -> Option<&str> {
+        self.peer_release.as_deref()
     }
 
     /// Returns the other side's TCP address.

@@ -129,7 +129,8 @@ function renderPeers(report) {
     const createRow = (state, details) =>
       createElement("li", severity, createElement("b", "", peer.name),
         createElement("span", "state", state), createElement("span", "note", details));
-    cells.push(createRow(label, role));
+    const version = peer.version === report.version ? "" : ` · version ${peer.version ?? "unknown"}`;
+    cells.push(createRow(label, role + version));
     const details = [role, peer.bic, peer.mesh_address].filter(Boolean).join(" · ");
     if (severity === "error" || peer.state !== "voting") problems.push(createRow(label + duration, details));
   }
