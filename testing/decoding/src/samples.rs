@@ -10,7 +10,7 @@ use std::{collections::HashSet, io};
 use crate::MAX_INPUT_BYTES;
 
 /// Ends the decoding of a prefix whose last value is a large count, not a marker.
-const MAX_SAMPLE_BYTES: u64 = 4096;
+const MAX_SAMPLE_BYTES: usize = 4096;
 
 /// A valid encoding.
 #[derive(Clone, Default)]
@@ -74,7 +74,13 @@ pub fn list_samples(decode: impl Fn(&mut dyn io::Read) -> bool) -> Vec<Sample> {
     while let Some((Sample { bytes, lists }, parent_index)) = prefixes.pop() {
         let prefix_length = bytes.len();
         let mut reader = TracingReader { bytes, position: 0, fields: Vec::new() };
-        if !decode(&mut io::Read::take(&mut reader, MAX_SAMPLE_BYTES)) {
+        if !decode(&mut io::Read::take(&mut reader, MAX_SAMPLE_BYTES as u64)) {
+            assert!(
+                [prefix_length, MAX_SAMPLE_BYTES].contains(&reader.position),
+                "the decoder rejects the zeros after {:?}, which hides its later fields; \
+                 validate that value after decoding",
+                &reader.bytes[..prefix_length]
+            );
             continue;
         }
         let TracingReader { bytes, mut fields, .. } = reader;
@@ -96,7 +102,6 @@ pub fn list_samples(decode: impl Fn(&mut dyn io::Read) -> bool) -> Vec<Sample> {
         }
         samples.push(Sample { bytes, lists });
     }
-    assert!(!samples.is_empty(), "the decoder rejects the encoding that has only zeros");
     samples
 }
 
