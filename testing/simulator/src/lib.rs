@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod checker;
+mod committee_change;
 mod cryptography;
 mod families;
 mod faults;
@@ -23,6 +24,7 @@ mod traffic;
 mod workload;
 
 pub use checker::Violation;
+pub use committee_change::{ChangeKind, ChangeStep, CommitteeChange, Interruption, StepFault};
 pub use cryptography::Election;
 pub use families::Family;
 pub use faults::{Fault, Silencing};
@@ -31,6 +33,6 @@ pub use planted_bug::PlantedBug;
 pub use report::{
     BundleTiming, Burst, BurstKind, CertificateStatistics, DownloadStatistics, Intervention, Report,
 };
-pub use scenario::{CommitteeChange, ProposerStrike, Scenario};
+pub use scenario::{ProposerStrike, Scenario};
 pub use simulation::Simulation;
 pub use traffic::{Flood, FloodKind, GatewayTactic, Traffic, TrafficReport};

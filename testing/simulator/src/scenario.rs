@@ -1,9 +1,11 @@
 //! The parameters of one run.
 
-use pelham_adversary::{Control, Strategy};
-use pelham_types::{FaultBounds, GenesisError, MemberSet, Timing, TimingPolicy, ValidatorIndex};
+use std::time::Duration;
 
-use crate::{Election, Fault, PlantedBug, Traffic};
+use pelham_adversary::{Control, Strategy};
+use pelham_types::{FaultBounds, GenesisError, MemberSet, Timing, TimingPolicy};
+
+use crate::{CommitteeChange, Election, Fault, PlantedBug, Traffic};
 
 /// Everything that determines a run.
 #[derive(Clone, Debug)]
@@ -40,6 +42,10 @@ pub struct Scenario {
     pub round_faults: Vec<Vec<(u64, Fault)>>,
     /// The changes of the committee, in order. The run ends only after the last.
     pub committee_changes: Vec<CommitteeChange>,
+    /// How long each step of a resharing waits for validators that do not reply.
+    pub resharing_step_timeout: Duration,
+    /// The validators that stop for ever, right after the network has started.
+    pub absent: MemberSet,
     /// Whether the Byzantine validators withhold the mesh's acknowledgements.
     pub is_loss_feigned: bool,
     /// An attacker that knows all tags, and pauses the honest proposer with the lowest one.
@@ -59,19 +65,6 @@ pub struct Scenario {
     pub control: Option<Control>,
     /// A deliberate bug in every honest validator.
     pub planted_bug: Option<PlantedBug>,
-}
-
-/// A change of one seat.
-#[derive(Clone, Debug)]
-pub struct CommitteeChange {
-    /// The earliest time at which it is planned.
-    pub at_us: u64,
-    /// The seat, which may be the next new one.
-    pub index: ValidatorIndex,
-    /// Whether the seat becomes vacant. Otherwise it gets a new honest validator.
-    pub is_removal: bool,
-    /// Faults whose times count from the submission of the activation.
-    pub faults: Vec<(u64, Fault)>,
 }
 
 /// When the proposer with the lowest tag is paused.
@@ -102,6 +95,8 @@ impl Scenario {
             faults: Vec::new(),
             round_faults: Vec::new(),
             committee_changes: Vec::new(),
+            resharing_step_timeout: Duration::from_millis(700),
+            absent: MemberSet::default(),
             is_loss_feigned: true,
             proposer_strike: None,
             is_within_threat_model: false,

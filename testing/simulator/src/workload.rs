@@ -23,7 +23,7 @@ struct PendingBundle {
 pub(crate) struct Workload {
     network: Arc<Network>,
     client_keys: Vec<SigningKey>,
-    operator_key: SigningKey,
+    pub operator_key: SigningKey,
     pending: Vec<PendingBundle>,
     /// A bundle without an outcome is sent to another gateway after this long.
     resubmit_interval_us: u64,

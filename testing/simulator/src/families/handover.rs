@@ -1,9 +1,13 @@
 //! Committee changes, with crashes, lost disks and cut-offs around each boundary.
 
+use clap::ValueEnum;
 use pelham_types::{MemberSet, Timing, ValidatorIndex};
 use rand::{Rng, seq::IteratorRandom};
 
-use crate::{CommitteeChange, Fault, Scenario, Silencing};
+use crate::{
+    ChangeKind::{Join, Refresh, Remove, RotateKeys},
+    CommitteeChange, Fault, Scenario, Silencing, StepFault,
+};
 
 /// Replaces a validator, adds one and removes that again, at random times.
 pub(super) fn add_changes(scenario: &mut Scenario, rng: &mut impl Rng) {
@@ -17,9 +21,9 @@ pub(super) fn add_changes(scenario: &mut Scenario, rng: &mut impl Rng) {
     for index in &unreliable {
         scenario.faults.push((rng.random_range(0..scenario.duration_us), Fault::Snapshot(*index)));
     }
-    let mut seats = vec![(added, false), (added, true)];
-    seats.insert(rng.random_range(0..3), (replaced, false));
-    for (index, is_removal) in seats {
+    let mut seats = vec![(added, Join), (added, Remove)];
+    seats.insert(rng.random_range(0..3), (replaced, Join));
+    for (index, kind) in seats {
         let mut faults = Vec::new();
         for _ in 0..rng.random_range(1..5) {
             // An activation is certified about 7 steps after its submission.
@@ -33,7 +37,9 @@ pub(super) fn add_changes(scenario: &mut Scenario, rng: &mut impl Rng) {
             ]);
         }
         let at_us = rng.random_range(scenario.duration_us / 8..scenario.duration_us / 2);
-        scenario.committee_changes.push(CommitteeChange { at_us, index, is_removal, faults });
+        scenario
+            .committee_changes
+            .push(CommitteeChange { faults, ..CommitteeChange::new(at_us, index, kind) });
     }
 }
 
@@ -50,4 +56,43 @@ fn draw_fault(rng: &mut impl Rng, staying: MemberSet, unreliable: &[ValidatorInd
         (3, Some(index)) => [Fault::Restore(index, true), start_one(index)],
         (_, Some(index)) => [Fault::Wipe(index), start_one(index)],
     }
+}
+
+/// One change of any kind while only q validators run, with up to three interruptions at its steps.
+pub(super) fn add_interrupted_change(scenario: &mut Scenario, rng: &mut impl Rng) {
+    scenario.timing = Timing::from_round_trip(rng.random_range(1..60));
+    let quorum = scenario.bounds.quorum as ValidatorIndex;
+    let (added, current) =
+        (scenario.bounds.validator_count as ValidatorIndex, rng.random_range(0..quorum));
+    scenario.absent = (quorum..added).collect();
+    let changes = [
+        (current, Join),
+        (current, RotateKeys),
+        (current, Refresh),
+        (added, Join),
+        (added, Remove),
+    ];
+    let (index, kind) = changes[rng.random_range(0..changes.len())];
+    let mut change = CommitteeChange::new(scenario.duration_us / 8, index, kind);
+    if kind == Remove {
+        scenario.committee_changes.push(CommitteeChange::new(0, index, Join));
+    }
+    for _ in 0..rng.random_range(1..=3) {
+        let subject = (kind != Join).then_some(index);
+        let targets = [subject, subject, Some(current), Some(rng.random_range(0..quorum))];
+        let max_duration_us = if rng.random() { 100_000 } else { 2_000_000 };
+        change.step_faults.push(StepFault {
+            target: targets[rng.random_range(0..targets.len())],
+            step: draw_variant(rng),
+            delay_us: u64::from(rng.random::<bool>())
+                * rng.random_range(0..10 * scenario.get_step_us()),
+            interruption: draw_variant(rng),
+            duration_us: rng.random_range(1000..max_duration_us),
+        });
+    }
+    scenario.committee_changes.push(change);
+}
+
+fn draw_variant<T: ValueEnum + Copy>(rng: &mut impl Rng) -> T {
+    T::value_variants()[rng.random_range(0..T::value_variants().len())]
 }

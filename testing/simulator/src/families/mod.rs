@@ -60,6 +60,8 @@ pub enum Family {
     Snapshots,
     /// A validator is replaced, one is added and removed, with crashes and lost disks at each boundary.
     Handover,
+    /// Only q validators run, and some crash or are cut off at the steps of a committee change.
+    Resharing,
 }
 
 impl Scenario {
@@ -70,6 +72,10 @@ impl Scenario {
         match family {
             Family::Restarts => {
                 restarts::add_faults(scenario, rng);
+                return self;
+            }
+            Family::Resharing => {
+                handover::add_interrupted_change(scenario, rng);
                 return self;
             }
             Family::Archive => archive::add_faults(scenario, rng),

@@ -71,7 +71,10 @@ impl Simulation {
         let has_lost_data = |index: &ValidatorIndex| {
             let machine = &self.machines[usize::from(*index)];
             let is_replaced = self.scenario.committee_changes.iter().any(|it| it.index == *index);
-            machine.has_lost_log || machine.has_corrupt_file || is_replaced
+            machine.has_lost_log
+                || machine.has_corrupt_file
+                || is_replaced
+                || self.scenario.absent.contains(*index)
         };
         let remaining = self.scenario.get_members().subtract(&self.scenario.get_corruptible());
         let damaged: MemberSet = remaining.iter().filter(has_lost_data).collect();

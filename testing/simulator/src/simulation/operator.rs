@@ -6,7 +6,7 @@
 use pelham_types::MemberSet;
 use pelham_validator::{
     NetworkRestartError, NetworkRestartOptions, Phase, RestartFiles, RestartPlan, RestartStep,
-    StartMode, advance_network_restart,
+    StartMode, advance_network_restart, save_committee_proof,
 };
 
 use super::Simulation;
@@ -68,6 +68,10 @@ impl Simulation {
         let mut files = RestartFiles { receipts, ..RestartFiles::default() };
         let (mut plan, mut applied) = (None, MemberSet::default());
         for index in [self.honest; EXCHANGE_COUNT].iter().flat_map(MemberSet::iter) {
+            if let Some(proof) = self.committee.newest_proof.clone() {
+                let result = save_committee_proof(&*self.get_machine(index).file_system, &proof);
+                result.map_err(|error| Violation::RestartRefused(error.to_string()))?;
+            }
             let setup = self.create_setup(index);
             options.is_attested = self.get_machine(index).is_log_current;
             let mut step = advance_network_restart(&setup, &options, &mut files);

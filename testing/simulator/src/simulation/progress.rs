@@ -4,21 +4,26 @@ use pelham_types::ValidatorIndex;
 use pelham_validator::{Phase, Status};
 
 use super::Simulation;
-use crate::{Violation, machine::Process};
+use crate::{
+    Violation,
+    machine::{Machine, Process},
+};
 
 /// After the last fault, every transfer must be certified and every validator ready within this time.
 const PROGRESS_TIMEOUT_US: u64 = 20_000_000;
 /// The operators act after this time, if they must. The progress timeout then starts again.
 const OPERATOR_DELAY_US: u64 = 5_000_000;
-/// A pending disk fault can fire after an intervention, and require another.
+/// A fault of a late committee change can follow an intervention, and require another.
 const MAX_INTERVENTION_COUNT: usize = 4;
 
 impl Simulation {
     /// Returns whether the run is complete, and fails if it should be by now.
     pub(super) fn check_progress(&mut self) -> Result<bool, Violation> {
+        self.machines.iter_mut().for_each(Machine::disarm_power_losses);
         if self.workload.get_pending_count() == 0
             && self.committee.remaining.is_empty()
             && self.honest.iter().all(|index| self.has_rejoined(index))
+            && self.list_outdated_hosts().is_empty()
         {
             return Ok(true);
         }
@@ -63,8 +68,9 @@ impl Simulation {
         let states: Vec<_> =
             self.honest.iter().map(|index| self.get_status(index).map(summarize)).collect();
         let pending_count = self.workload.get_pending_count();
+        let (change_count, outdated) = (self.committee.remaining.len(), self.list_outdated_hosts());
         format!(
-            "{pending_count} bundles are pending; (phase, round, finalized, executed, certified) = {states:?}"
+            "{pending_count} bundles and {change_count} committee changes are pending; machines {outdated:?} have outdated keys; (phase, round, finalized, executed, certified) = {states:?}"
         )
     }
 }

@@ -1,7 +1,14 @@
 //! Committee changes with faults at the boundary.
 
+use std::time::Duration;
+
+use clap::ValueEnum;
 use pelham_adversary::Strategy;
-use pelham_simulator::{CommitteeChange, Family, Fault, Intervention, Scenario};
+use pelham_simulator::{
+    ChangeKind::{self, Join, Refresh, Remove, RotateKeys},
+    ChangeStep, CommitteeChange, Family, Fault, Interruption, Intervention, Scenario, StepFault,
+};
+use pelham_types::ValidatorIndex;
 
 use crate::{SECOND_US, run_scenario};
 
@@ -17,8 +24,7 @@ fn handover_passes_with_byzantine_validators_at_the_boundary() {
 
 #[test]
 fn network_restart_works_in_a_later_epoch() {
-    let change =
-        CommitteeChange { at_us: SECOND_US / 2, index: 0, is_removal: false, faults: Vec::new() };
+    let change = CommitteeChange::new(SECOND_US / 2, 0, Join);
     let mut faults = Vec::from([1, 2, 3].map(|index| (4 * SECOND_US, Fault::Wipe(index))));
     faults.push((5 * SECOND_US, Fault::Start((1..4).collect())));
     let scenario = Scenario::new(0, 6, 6 * SECOND_US).unwrap();
@@ -38,7 +44,73 @@ fn restart_after_a_long_overrun_forgets_the_void_rounds() {
             (delay_us, Fault::Kill(everyone)),
             (delay_us + 1000, Fault::Start(everyone)),
         ];
-        let change = CommitteeChange { at_us: SECOND_US / 2, index: 6, is_removal: false, faults };
+        let change = CommitteeChange { faults, ..CommitteeChange::new(SECOND_US / 2, 6, Join) };
         run_scenario(Scenario { committee_changes: vec![change], ..scenario.clone() });
+    }
+}
+
+/// Runs a change with `fault`, while only q = 4 of 6 validators run.
+fn check_change_without_spare(
+    seed: u64,
+    (index, kind): (ValidatorIndex, ChangeKind),
+    fault: StepFault,
+) {
+    println!("seed {seed}: {kind:?} at index {index}, {fault:?}");
+    let mut committee_changes =
+        Vec::from_iter((kind == Remove).then(|| CommitteeChange::new(0, index, Join)));
+    committee_changes
+        .push(CommitteeChange { step_faults: vec![fault], ..CommitteeChange::new(0, index, kind) });
+    let scenario = Scenario::new(seed, 6, SECOND_US).unwrap();
+    let report = run_scenario(Scenario { committee_changes, absent: (4..6).collect(), ..scenario });
+    assert_eq!(report.interventions, []);
+}
+
+#[test]
+fn every_change_survives_a_crash_or_a_cut_off_at_every_step_without_a_spare_validator() {
+    let cases = [
+        (0, Join, None),
+        (0, Join, Some(0)),
+        (6, Join, None),
+        (0, RotateKeys, Some(0)),
+        (6, Remove, Some(6)),
+        (0, Refresh, Some(1)),
+    ];
+    for (seed, (index, kind, target)) in (0..).zip(cases) {
+        for &step in ChangeStep::value_variants() {
+            for interruption in [Interruption::Kill, Interruption::CutOff] {
+                let fault =
+                    StepFault { target, step, delay_us: 0, interruption, duration_us: SECOND_US };
+                check_change_without_spare(seed, (index, kind), fault);
+            }
+        }
+    }
+}
+
+/// With some of these delays, its header share is lost, so that it alone certifies the boundary.
+#[test]
+fn only_holder_of_the_proof_passes_it_on_after_its_key_is_replaced() {
+    for kind in [RotateKeys, Join] {
+        for delay_us in (100_000..400_000).step_by(20_000) {
+            let (step, interruption) = (ChangeStep::Activated, Interruption::CutOutbound);
+            let fault =
+                StepFault { target: Some(0), step, delay_us, interruption, duration_us: SECOND_US };
+            check_change_without_spare(0, (0, kind), fault);
+        }
+    }
+}
+
+#[test]
+fn resharing_includes_the_validators_that_are_reachable_only_for_moments() {
+    for seed in 0..2 {
+        let scenario = Scenario::new(seed, 13, 20 * SECOND_US).unwrap().with_faults(Family::Rotate);
+        let honest = scenario.get_members().subtract(&scenario.get_corruptible());
+        let report = run_scenario(Scenario {
+            committee_changes: vec![CommitteeChange::new(2 * SECOND_US, 0, Refresh)],
+            resharing_step_timeout: Duration::from_secs(10),
+            strategy: Some(Strategy::Equivocate),
+            bundle_interval_us: 200_000,
+            ..scenario
+        });
+        assert_eq!(report.confirmers[0].intersect(&honest), honest);
     }
 }
