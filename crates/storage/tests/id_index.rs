@@ -200,6 +200,41 @@ fn filters_stay_within_their_limit_and_lose_precision_gradually() {
     }
 }
 
+/// Returns the number of bytes that the calling thread has read.
+fn count_read_bytes() -> u64 {
+    let counters = std::fs::read_to_string("/proc/thread-self/io").expect("I/O counters");
+    counters.split_whitespace().nth(1).and_then(|rchar| rchar.parse().ok()).expect("rchar")
+}
+
+#[test]
+fn opening_reads_no_more_than_the_filters_that_it_keeps() {
+    const ID_COUNT: u64 = 600_000;
+    let directory = tempfile::tempdir().unwrap();
+    let file_system = Arc::new(DiskFileSystem::open(&directory).unwrap());
+    // The complete filters take 3 MB.
+    let config = IdIndexConfig { memtable_capacity: 10_000, max_filter_bytes: 800_000 };
+    import_ids(file_system.clone(), config, ID_COUNT).unwrap();
+    let measure_opening = || {
+        let initial_bytes = count_read_bytes();
+        let (mut index, _) = IdIndex::open_with_config(file_system.clone(), "ids", config).unwrap();
+        let result = (count_read_bytes() - initial_bytes, index.get_statistics().filter_bytes);
+        assert_values(&index, ID_COUNT - 2000..ID_COUNT + 2000, ID_COUNT);
+        save_checkpoint(&mut index);
+        result
+    };
+    measure_opening();
+    let (read_bytes, filter_bytes) = measure_opening();
+    assert!(read_bytes < 1_100_000 && filter_bytes > 700_000, "{read_bytes}, {filter_bytes}");
+
+    for name in file_system.list_files().unwrap().iter().filter(|name| name.ends_with(".filter")) {
+        let mut content = std::fs::read(directory.path().join(name)).unwrap();
+        content[PAGE_BYTES..].fill(0);
+        std::fs::write(directory.path().join(name), content).unwrap();
+    }
+    assert!(measure_opening().0 > 3_000_000);
+    assert!(measure_opening().0 < 1_100_000);
+}
+
 #[test]
 fn staging_reads_nothing_after_a_look_up_and_finds_ids_inserted_since() {
     let file_system = MemoryFileSystem::new(0);

@@ -7,7 +7,7 @@ use std::{
 };
 
 use pelham_storage::{
-    File, FileSystem, IdIndex, IdIndexReader, LogLocation, LogPosition, LogReader,
+    File, FileSystem, IdIndex, IdIndexConfig, IdIndexReader, LogLocation, LogPosition, LogReader,
     ReadOnlyFileSystem, StorageError,
 };
 use pelham_types::{BatchId, Height, Network, ValidatorIndex};
@@ -20,6 +20,9 @@ use crate::{
     history::{BACKFILL_LOG_NAME, History},
     repair::RepairedChunks,
 };
+
+/// The audit may run beside the validator, and looks up only repeated IDs.
+const MAX_FILTER_BYTES: u64 = 64 << 20;
 
 /// A consistent view, also beside a running validator: each file is opened after those that refer
 /// to it. The open runs of the index stay readable when a merge removes them.
@@ -44,7 +47,8 @@ impl Source {
         own_index: ValidatorIndex,
     ) -> Result<Self, AuditError> {
         let file_system: Arc<dyn FileSystem> = Arc::new(ReadOnlyFileSystem::new(file_system));
-        let (index, saved) = IdIndex::open(file_system.clone(), INDEX_NAME)?;
+        let config = IdIndexConfig { max_filter_bytes: MAX_FILTER_BYTES, ..Default::default() };
+        let (index, saved) = IdIndex::open_with_config(file_system.clone(), INDEX_NAME, config)?;
         let last_height = History::open(&file_system, None)?.read_last_height()?;
         // Each history file knows only the segments that existed when it was opened.
         let history = History::open(&file_system, None)?;

@@ -24,7 +24,7 @@ use crate::{FileSystem, Result};
 const MERGE_RATE: u64 = 64;
 /// A merge is interrupted only by one that is this many times smaller.
 const INTERRUPTION_RATIO: u64 = 4;
-/// The filter bytes that opening reads at most, and after which a step loads no further filter.
+/// The filter bytes after which a step loads no further filter.
 const FILTER_READ_BYTES: u64 = 64 << 20;
 
 /// Owns the run files. Runs are synced only by a checkpoint, and a run that the last checkpoint
@@ -71,8 +71,8 @@ impl Compactor {
             runs.add_run(Arc::new(run));
         }
         remove_unlisted_runs(&*file_system, name, &descriptors)?;
-        let may_read = |read_bytes, size_bytes| read_bytes + size_bytes <= FILTER_READ_BYTES;
-        let are_filters_loaded = resize_filters(&mut runs, config.max_filter_bytes, may_read)?;
+        // Without its filter a run costs each new ID a disk read, which would also starve the load.
+        resize_filters(&*file_system, &mut runs, config.max_filter_bytes, u64::MAX)?;
         let checkpointed_numbers: Vec<_> = descriptors.iter().map(|run| run.number).collect();
         let next_number = checkpointed_numbers.iter().max().map_or(0, |number| number + 1);
         let compactor = Self {
@@ -81,7 +81,7 @@ impl Compactor {
             policy,
             secret,
             runs,
-            are_filters_stale: Arc::new(AtomicBool::new(!are_filters_loaded)),
+            are_filters_stale: Arc::default(),
             merges: Vec::new(),
             merge_credit: 0,
             flushed_entry_count: 0,
@@ -107,8 +107,8 @@ impl Compactor {
     /// Runs one step of dividing the memory limit among the current runs.
     pub fn resize_filters(&mut self) -> Result<()> {
         self.are_filters_stale.store(false, SeqCst);
-        let may_read = |read_bytes, _| read_bytes < FILTER_READ_BYTES;
-        if !resize_filters(&mut self.runs, self.config.max_filter_bytes, may_read)? {
+        let (file_system, max_bytes) = (&*self.files.file_system, self.config.max_filter_bytes);
+        if !resize_filters(file_system, &mut self.runs, max_bytes, FILTER_READ_BYTES)? {
             self.are_filters_stale.store(true, SeqCst);
         }
         Ok(())

@@ -101,7 +101,11 @@ impl Filter {
         self.block_count * self.word_count * WORD_BYTES
     }
 
-    fn new(block_count: usize, word_count: usize) -> io::Result<Self> {
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.memory[..self.count_bytes()]
+    }
+
+    pub fn new(block_count: usize, word_count: usize) -> io::Result<Self> {
         let length = block_count * word_count * WORD_BYTES;
         // The kernel aligns a mapping of whole huge pages. The excess is never touched.
         let is_large = length >= HUGE_PAGE_BYTES;
@@ -122,7 +126,7 @@ impl Filter {
         Ok(Self { memory, block_count, word_count })
     }
 
-    fn get_words_mut(&mut self) -> &mut [Word] {
+    pub fn get_words_mut(&mut self) -> &mut [Word] {
         &mut self.memory.as_chunks_mut().0[..self.block_count * self.word_count]
     }
 }

@@ -4,15 +4,17 @@
 //! taken in descending order of reads saved per byte, so small runs keep precise filters and the
 //! largest lose theirs first.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::filter::{BLOCK_BYTES, BLOCK_WORDS, Filter, WORD_BYTES, compute_word_match_rate};
+use super::filter_file::{read_filter, write_filter};
 use super::key::SHARD_COUNT;
-use super::run::Descriptor;
+use super::run::{Descriptor, Run};
 use super::run_set::RunSet;
-use crate::Result;
 use crate::error::IoContext;
+use crate::{FileSystem, Result};
 
 /// Returns the number of words for each block of each of `runs`, within `max_bytes`.
 fn allocate_words(runs: &RunSet, max_bytes: u64) -> Vec<usize> {
@@ -42,12 +44,12 @@ fn allocate_words(runs: &RunSet, max_bytes: u64) -> Vec<usize> {
 }
 
 /// Truncates the filters that exceed their shares of `max_bytes`. Then loads those that are below
-/// their shares, smallest first, while `may_read` accepts the bytes read so far and those of the
-/// next filter. Returns whether all are loaded.
+/// their shares, smallest first, until it has read `max_read_bytes`. Returns whether all are loaded.
 pub(super) fn resize_filters(
+    file_system: &dyn FileSystem,
     runs: &mut RunSet,
     max_bytes: u64,
-    may_read: impl Fn(u64, u64) -> bool,
+    max_read_bytes: u64,
 ) -> Result<bool> {
     // The gap keeps a large filter from being reloaded whenever the root is split.
     let [min_counts, max_counts] =
@@ -59,19 +61,44 @@ pub(super) fn resize_filters(
             let truncated = (max_count > 0).then(|| filter.truncate_blocks(max_count));
             filtered.filter =
                 truncated.transpose().for_file(&filtered.run.pages.name)?.map(Arc::new);
+            filtered.filter.iter().for_each(|x| save_partial_filter(file_system, &filtered.run, x));
         } else if filtered.get_word_count() < min_count.min(max_count) {
-            loads.push((filtered, max_count));
+            loads.push((filtered, min_count.min(max_count)..=max_count));
         }
     }
     loads.sort_by_key(|(filtered, _)| filtered.run.descriptor.filter_block_count);
     let mut read_bytes = 0;
-    for (filtered, word_count) in loads {
+    for (filtered, word_counts) in loads {
         let size_bytes = filtered.run.descriptor.filter_block_count * BLOCK_BYTES as u64;
-        if !may_read(read_bytes, size_bytes) {
+        if read_bytes >= max_read_bytes {
             return Ok(false);
         }
         read_bytes += size_bytes;
-        filtered.filter = Some(Arc::new(Filter::load(&filtered.run, word_count)?));
+        filtered.filter = Some(Arc::new(load_filter(file_system, &filtered.run, word_counts)?));
     }
     Ok(true)
+}
+
+fn load_filter(
+    file_system: &dyn FileSystem,
+    run: &Run,
+    word_counts: RangeInclusive<usize>,
+) -> Result<Filter> {
+    let max_count = *word_counts.end();
+    let filter = match read_filter(file_system, run) {
+        Some(saved) if word_counts.contains(&saved.word_count) => return Ok(saved),
+        Some(saved) if saved.word_count > max_count => {
+            saved.truncate_blocks(max_count).for_file(&run.pages.name)?
+        }
+        _ => Filter::load(run, max_count)?,
+    };
+    save_partial_filter(file_system, run, &filter);
+    Ok(filter)
+}
+
+fn save_partial_filter(file_system: &dyn FileSystem, run: &Run, filter: &Filter) {
+    if filter.word_count < BLOCK_WORDS {
+        // The copy is optional, and the directory may be read-only or full.
+        _ = write_filter(file_system, run, filter);
+    }
 }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::run::{Descriptor, ENTRIES_PER_PAGE, get_run_name, parse_run_name};
+use super::run::{Descriptor, ENTRIES_PER_PAGE, parse_run_name};
 use crate::error::IoContext;
 use crate::{FileSystem, Result, StorageError, state_file};
 
@@ -80,8 +80,7 @@ pub(super) fn remove_unlisted_runs(
     listed_runs: &[Descriptor],
 ) -> Result<()> {
     let names = file_system.list_files().for_file(index_name)?;
-    (names.iter().filter_map(|name| parse_run_name(index_name, name)))
-        .filter(|&number| listed_runs.iter().all(|run| run.number != number))
-        .map(|number| get_run_name(index_name, number))
-        .try_for_each(|name| file_system.remove_file(&name).for_file(&name))
+    let is_unlisted = |number| listed_runs.iter().all(|run| run.number != number);
+    (names.iter().filter(|name| parse_run_name(index_name, name).is_some_and(is_unlisted)))
+        .try_for_each(|name| file_system.remove_file(name).for_file(name))
 }

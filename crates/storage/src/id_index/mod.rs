@@ -20,6 +20,7 @@
 mod compactor;
 mod filter;
 mod filter_budget;
+mod filter_file;
 mod importer;
 mod inspection;
 mod job;

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::filter::BLOCK_BYTES;
+use super::filter_file::FILTER_SUFFIX;
 use super::key::{Entry, Key, SHARD_BITS, scale_position};
 use super::pages::{BODY_BYTES, Page, PageFile};
 use super::ranges::IdRanges;
@@ -79,7 +80,9 @@ pub(super) fn get_run_name(index_name: &str, number: u64) -> String {
     format!("{index_name}.{number:08}.run")
 }
 
+/// Returns the number of the run whose entries or filter the file holds.
 pub(super) fn parse_run_name(index_name: &str, file_name: &str) -> Option<u64> {
+    let file_name = file_name.strip_suffix(FILTER_SUFFIX).unwrap_or(file_name);
     let number = file_name.strip_prefix(index_name)?.strip_prefix('.')?.strip_suffix(".run")?;
     number.parse().ok().filter(|number| get_run_name(index_name, *number) == file_name)
 }

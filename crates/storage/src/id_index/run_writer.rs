@@ -8,6 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use super::filter::{self, count_blocks};
+use super::filter_file::FILTER_SUFFIX;
 use super::key::{Entry, SHARD_BITS, scale_position};
 use super::pages::{BODY_BYTES, PageFile, PageWriter};
 use super::ranges::IdRanges;
@@ -94,6 +95,7 @@ impl RunFiles {
 
     pub fn remove_run(&self, number: u64) -> Result<()> {
         let name = get_run_name(&self.index_name, number);
+        self.file_system.remove_file(&format!("{name}{FILTER_SUFFIX}")).for_file(&name)?;
         self.file_system.remove_file(&name).for_file(&name)
     }
 }
