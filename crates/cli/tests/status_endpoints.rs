@@ -10,6 +10,7 @@ use std::{
     io::{ErrorKind, Read, Write},
     net::TcpStream,
     process::{Command, Stdio},
+    time::{Duration, Instant},
 };
 
 use pelham_config::{LogFormat, ValidatorConfig};
@@ -174,6 +175,30 @@ fn unreachable_validators_lower_the_margin_at_once() {
         fetch_report(&test, 0).filter(|report| report["connected_peer_count"] == 3)
     });
     assert_eq!(report["disk_loss_margin"], 0);
+}
+
+#[test]
+fn validator_that_resumes_or_starts_never_reports_a_stopped_network() {
+    let mut test = TestCluster::start();
+    let wait_for_conclusion = |test: &TestCluster| {
+        let deadline = Instant::now() + TIMEOUT;
+        while !fetch_report(test, 0)
+            .inspect(|report| assert_ne!(report["settlement"], "stopped"))
+            .is_some_and(|report| report["is_conclusive"] == true)
+        {
+            assert!(Instant::now() < deadline);
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    };
+    wait_for_conclusion(&test);
+    let mut validator = test.take_validator(0);
+    validator.send_signal(pelham_cluster::Signal::STOP);
+    std::thread::sleep(Duration::from_secs(6));
+    validator.send_signal(pelham_cluster::Signal::CONT);
+    wait_for_conclusion(&test);
+    drop(validator);
+    test.spawn_validator(0, &[]);
+    wait_for_conclusion(&test);
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub struct Durability {
     pub lost_batch_count: u64,
     /// The validators that are not complete or did not answer their last poll.
     pub incomplete_validators: MemberSet,
+    /// The validators that answered their last poll, and this one once it has counted its chunks.
+    pub known_validators: MemberSet,
     /// The number of further disks that can be lost without losing a payload.
     pub disk_loss_margin: usize,
 }
@@ -51,6 +53,20 @@ pub struct RepairReports {
     /// The heights whose repair needs chunks that no disk holds. They are retried, but not awaited.
     pub unrecoverable_heights: BTreeSet<Height>,
     repaired_peers: MemberSet,
+    answering_peers: MemberSet,
+}
+
+impl RepairReports {
+    fn record_response(&mut self, peer: ValidatorIndex, response: &PeerResponse) {
+        self.repaired_peers.remove(peer);
+        self.answering_peers.remove(peer);
+        if let PeerResponse::RepairStatus(is_complete) = *response {
+            self.answering_peers.insert(peer);
+            if is_complete {
+                self.repaired_peers.insert(peer);
+            }
+        }
+    }
 }
 
 impl SyncService {
@@ -73,6 +89,9 @@ impl SyncService {
             is_complete,
             lost_batch_count: reports.lost_batch_count.unwrap_or(0),
             incomplete_validators,
+            known_validators: (reports.answering_peers.iter())
+                .chain(reports.lost_batch_count.map(|_| self.own_index))
+                .collect(),
             disk_loss_margin: spare_count.saturating_sub(incomplete_validators.len()),
         }
     }
@@ -96,11 +115,7 @@ impl SyncService {
                     self.live_holders.send_request(peer, PeerRequest::RepairStatus).map(move |x| (peer, x))
                 })),
                 Some((peer, response)) = responses.next() => {
-                    let repaired_peers = &mut self.repair_reports.lock().repaired_peers;
-                    match response {
-                        PeerResponse::RepairStatus(true) => _ = repaired_peers.insert(peer),
-                        _ => repaired_peers.remove(peer),
-                    }
+                    self.repair_reports.lock().record_response(peer, &response);
                 }
             }
         }

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use pelham_gateway::GatewayMetrics;
+use pelham_sync::Durability;
 use pelham_types::{Digest, Height, Round, ValidatorIndex};
 use pelham_validator::{Counters, Phase, Status};
 use serde::Serialize;
@@ -24,7 +25,8 @@ pub(super) const PHASE_NAMES: [&str; 5] =
 pub(super) enum Settlement {
     Settling,
     Stopped,
-    /// This validator is not current, or a quorum that it does not hear may be settling.
+    /// This validator is not current, has just started or resumed, or a quorum that it does not
+    /// hear may be settling.
     Unknown,
 }
 
@@ -43,6 +45,8 @@ pub(super) struct Report {
     pub is_ready: bool,
     pub unready_reason: Option<String>,
     pub settlement: Settlement,
+    /// False just after a start or a pause, when a peer that seems to have failed may be intact.
+    pub is_conclusive: bool,
     pub voting_count: usize,
     pub round: Round,
     pub finalized_height: Height,
@@ -85,6 +89,8 @@ pub(super) struct PeerReport {
     pub state_duration_ms: u64,
     pub round: Round,
     pub is_repaired: bool,
+    /// Whether the validator itself has stated `is_repaired`.
+    pub is_repair_known: bool,
     pub is_link_up: bool,
     pub is_faulty: bool,
     pub has_evidence: bool,
@@ -117,6 +123,7 @@ impl SharedStatus {
             settlement: snapshot
                 .as_ref()
                 .map_or(Settlement::Unknown, |snapshot| self.infer_settlement(snapshot)),
+            is_conclusive: snapshot.as_deref().is_some_and(Snapshot::is_conclusive),
             voting_count: snapshot
                 .as_ref()
                 .map_or(0, |snapshot| snapshot.peers.count_validators(PeerState::Voting)),
@@ -158,8 +165,7 @@ impl SharedStatus {
             && snapshot.get_certificate_age().is_some_and(|age| age < FRESH_CERTIFICATE_AGE)
         {
             Settlement::Settling
-        } else if self.check_health().is_err() || count_validators(PeerState::Unreachable) >= quorum
-        {
+        } else if !snapshot.is_conclusive() || count_validators(PeerState::Unreachable) >= quorum {
             Settlement::Unknown
         } else if count_validators(PeerState::Voting) < quorum {
             Settlement::Stopped
@@ -173,7 +179,8 @@ impl SharedStatus {
     }
 
     fn describe_peers(&self, status: &Status, snapshot: Option<&Snapshot>) -> Vec<PeerReport> {
-        let incomplete = self.get_durability().incomplete_validators;
+        let Durability { incomplete_validators: incomplete, known_validators, .. } =
+            self.get_durability();
         let signers = self.evidence.get_signers();
         let network = self.get_network();
         let configuration = self.services.get().map(|(store, _)| store.get_configuration());
@@ -199,6 +206,7 @@ impl SharedStatus {
                 state_duration_ms: since.elapsed().as_millis() as u64,
                 round: status.peer_rounds.get(usize::from(index)).copied().unwrap_or(0),
                 is_repaired: snapshot.is_some() && !incomplete.contains(index),
+                is_repair_known: known_validators.contains(index),
                 is_link_up: link.is_up,
                 is_faulty: status.faulty.contains(index)
                     || self.malformed_messages.has_sender(index),

@@ -29,15 +29,36 @@ const formatNumber = (value) =>
 const formatCount = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 
 // Unchanged text is kept, so that it stays selected and a screen reader does not repeat it.
-function setText(id, text) {
-  if (getElement(id).textContent !== text) getElement(id).textContent = text;
+function updateText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
 }
+
+const setText = (id, text) => updateText(getElement(id), text);
 
 function createElement(tag, className, ...children) {
   const element = Object.assign(document.createElement(tag), { className });
   element.append(...children);
   return element;
 }
+
+// Updates a list in place, so that a selection in it survives. `rows` ascend by `index`.
+function renderRows(id, rows) {
+  const list = getElement(id);
+  for (const item of [...list.children]) {
+    if (!rows.some((row) => row.index === item.value)) item.remove();
+  }
+  rows.forEach(({ index, severity, texts }, position) => {
+    if (list.children[position]?.value !== index) {
+      const cells = [createElement("b", ""), createElement("span", "state"), createElement("span", "note")];
+      list.insertBefore(Object.assign(createElement("li", "", ...cells), { value: index }), list.children[position] ?? null);
+    }
+    list.children[position].className = severity;
+    texts.forEach((text, column) => updateText(list.children[position].children[column], text));
+  });
+}
+
+// A validator that has just started or resumed, or is cut off, cannot tell which others have failed.
+const isConclusive = (report) => report.is_conclusive && report.settlement !== "unknown";
 
 function formatDuration(totalMs) {
   const units = [["d", 86400], ["h", 3600], ["min", 60]];
@@ -117,7 +138,8 @@ function describePeer(report, peer) {
   const duration = severity === "ok" ? "" : ` for ${formatDuration(peer.state_duration_ms)}`;
   if (peer.has_evidence) return ["error", `${label}; signed conflicting votes`, ""];
   if (peer.is_faulty) return ["error", `${label}; sent invalid data`, ""];
-  if (severity === "ok" && !peer.is_repaired) return ["warning", "voting; chunks incomplete", ""];
+  if (severity !== "ok" && !isConclusive(report)) return ["unknown", "unknown", ""];
+  if (severity === "ok" && peer.is_repair_known && !peer.is_repaired) return ["warning", "voting; chunks incomplete", ""];
   return [severity, label, duration];
 }
 
@@ -126,30 +148,29 @@ function renderPeers(report) {
   for (const peer of report.peers) {
     const [severity, label, duration] = describePeer(report, peer);
     const role = `validator ${peer.index}${peer.index === report.index ? ", this one" : ""}`;
-    const createRow = (state, details) =>
-      createElement("li", severity, createElement("b", "", peer.name),
-        createElement("span", "state", state), createElement("span", "note", details));
+    const createRow = (state, details) => ({ index: peer.index, severity, texts: [peer.name, state, details] });
     const version = peer.version === report.version ? "" : ` · version ${peer.version ?? "unknown"}`;
     cells.push(createRow(label, role + version));
     const details = [role, peer.bic, peer.mesh_address].filter(Boolean).join(" · ");
-    if (severity === "error" || peer.state !== "voting") problems.push(createRow(label + duration, details));
+    const isProblem = severity === "error" || (severity === "warning" && peer.state !== "voting");
+    if (isProblem) problems.push(createRow(label + duration, details));
   }
-  getElement("peers").replaceChildren(...cells);
-  getElement("problems").replaceChildren(...problems);
-  // A validator that is starting or cut off cannot tell which of the others have failed.
-  getElement("attention").hidden = problems.length === 0 || report.settlement === "unknown";
+  renderRows("peers", cells);
+  renderRows("problems", problems);
+  getElement("attention").hidden = problems.length === 0;
 }
 
 function renderSummary(report) {
   const margin = report.voting_count - report.quorum;
   const votes = `${report.voting_count} of ${report.peers.length} validators vote, and ${report.quorum} must.`;
   const reason = report.unready_reason ? `Not ready: ${report.unready_reason}.` : "";
-  const disks = report.disk_loss_margin === 0
-    ? "One more lost disk can lose payloads."
-    : `Payloads survive the loss of ${formatCount(report.disk_loss_margin, "more disk")}.`;
-  setText("disks", report.settlement === "unknown" ? "" : disks);
+  const areDisksKnown = isConclusive(report) && report.peers.every((peer) => peer.is_repair_known || peer.state !== "voting");
+  const hasNoSpareDisk = report.disk_loss_margin === 0 && areDisksKnown;
+  if (hasNoSpareDisk) setText("disks", "One more lost disk can lose payloads.");
+  else if (report.disk_loss_margin === 0) setText("disks", "The number of spare disks is unknown.");
+  else setText("disks", `Payloads survive the loss of ${formatCount(report.disk_loss_margin, "more disk")}.`);
   if (report.settlement === "unknown") {
-    const advice = report.phase !== "starting" && report.peers.length - report.connected_peer_count > report.quorum
+    const advice = report.is_conclusive && report.peers.length - report.connected_peer_count > report.quorum
       ? `It hears ${formatCount(report.connected_peer_count, "other validator")}. Check its network first.`
       : "Open another validator's status page.";
     showSummary("warning", "This validator cannot tell whether payments settle", advice, reason);
@@ -158,10 +179,12 @@ function renderSummary(report) {
       ? `Payments resume when ${formatCount(-margin, "more validator")} can vote.`
       : "No certificate arrives: check the validators' logs and disks.";
     showSummary("error", "Payments are not settling", `${votes} ${advice}`, reason);
+  } else if (margin < report.silenced_count && !report.is_conclusive) {
+    showSummary(reason ? "warning" : "ok", "Payments are settling", "This validator is still counting the voters.", reason);
   } else if (margin <= 0) {
     showSummary("warning", "Payments are settling, but one more failure stops them", votes, reason);
   } else {
-    const severity = margin < report.silenced_count || report.disk_loss_margin === 0 || reason ? "warning" : "ok";
+    const severity = margin < report.silenced_count || hasNoSpareDisk || reason ? "warning" : "ok";
     showSummary(severity, "Payments are settling", `${votes} ${margin} more can fail.`, reason);
   }
 }
@@ -175,11 +198,13 @@ function renderReport(report) {
   else showState("warning", report.phase === "ready" ? "not ready" : report.phase.replace("_", " "));
   renderSummary(report);
 
-  setText("height", formatNumber(report.certified_height));
-  setText("progress", `round ${formatNumber(report.round)} · finalized ${formatNumber(report.finalized_height)}`);
-  setText("voting", `${report.voting_count} / ${report.peers.length}`);
+  const hasStarted = report.phase !== "starting";
+  const votingCount = isConclusive(report) || report.voting_count === report.peers.length ? report.voting_count : null;
+  setText("height", formatNumber(hasStarted ? report.certified_height : null));
+  setText("progress", !hasStarted ? "" : `round ${formatNumber(report.round)} · finalized ${formatNumber(report.finalized_height)}`);
+  setText("voting", `${formatNumber(votingCount)} / ${report.peers.length}`);
   setText("quorum", `the quorum is ${report.quorum} (dashed)`);
-  appendSample("voting", report.voting_count, { maximum: report.peers.length, limit: report.quorum });
+  appendSample("voting", votingCount, { maximum: report.peers.length, limit: report.quorum });
   renderRates(report);
   renderPeers(report);
 }
