@@ -2,16 +2,18 @@
 
 use std::{collections::BTreeMap, fmt, io, ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use pelham_storage::{ArchiveFailure, BoundedCache, File};
 
 use crate::{
     ArchiveBackend,
     backend::ArchiveResult,
-    object::{BLOCK_BYTES, Block, PART_BLOCK_COUNT, SegmentObjects},
+    object::{BLOCK_BYTES, Block, ENCODED_BLOCK_BYTES, PART_BLOCK_COUNT, SegmentObjects},
+    read_ahead::{Extent, ReadAhead},
 };
 
-const CACHE_BYTES: usize = 32 << 20;
+const CACHE_BYTES: usize = 64 << 20;
 const MAX_FAILED_READS: usize = 256;
 
 /// The state that all handles of one data directory share.
@@ -21,6 +23,9 @@ pub struct BlockReader {
     cache: Mutex<BoundedCache<(u64, u64), Block>>,
     /// The reads that found damage, by file name and part. A missing object is not requested again.
     failed_reads: Mutex<BTreeMap<(String, u64), Option<ArchiveFailure>>>,
+    read_ahead: Mutex<ReadAhead>,
+    /// By series id, the number of blocks in the segment that was read last.
+    segment_blocks: Mutex<BTreeMap<u64, u64>>,
 }
 
 impl fmt::Debug for BlockReader {
@@ -32,7 +37,8 @@ impl fmt::Debug for BlockReader {
 impl BlockReader {
     pub fn new(backend: Option<Arc<dyn ArchiveBackend>>) -> Self {
         let cache = Mutex::new(BoundedCache::new(CACHE_BYTES));
-        Self { backend, cache, failed_reads: Mutex::default() }
+        let (failed_reads, read_ahead, segment_blocks) = Default::default();
+        Self { backend, cache, failed_reads, read_ahead, segment_blocks }
     }
 
     /// Returns the names of the files in which reads have found damage since the last call.
@@ -53,8 +59,11 @@ impl BlockReader {
         if let Some(Some(absence)) = self.failed_reads.lock().get(&object) {
             return Err(absence.clone());
         }
-        let (key, range) = objects.locate_blocks(&indices);
-        let bytes = self.get_backend()?.read_range(&key, range);
+        let series_id = objects.get_series_id();
+        let needed = Extent { segment_index: objects.index, blocks: indices.clone() };
+        let segment_blocks = self.segment_blocks.lock().get(&series_id).copied().unwrap_or(0);
+        let extents = self.read_ahead.lock().plan_extents(series_id, needed, segment_blocks);
+        let bytes = self.fetch_extents(objects, &extents);
         let is_damage = |x: &ArchiveFailure| matches!(x, ArchiveFailure::Damaged { .. });
         let absence = bytes.clone().err().filter(is_damage);
         bytes.and_then(|bytes| objects.decode_blocks(indices, &bytes)).inspect_err(|failure| {
@@ -63,6 +72,26 @@ impl BlockReader {
                 failed_reads.insert(object, absence);
             }
         })
+    }
+
+    /// Caches the valid blocks of `extents`, and returns the bytes of the first.
+    fn fetch_extents(&self, first: &SegmentObjects, extents: &[Extent]) -> ArchiveResult<Bytes> {
+        let segments = Vec::from_iter(
+            extents.iter().map(|x| (first.locate_sibling(x.segment_index), &x.blocks)),
+        );
+        let ranges = Vec::from_iter(segments.iter().map(|(x, blocks)| x.locate_blocks(blocks)));
+        let mut results = self.get_backend()?.read_ranges(&ranges[0], &ranges[1..])?;
+        for ((objects, Range { start, .. }), bytes) in segments.into_iter().zip(&results) {
+            let indices = *start..start + bytes.len() as u64 / ENCODED_BLOCK_BYTES;
+            let blocks = objects.decode_blocks(indices.clone(), bytes).unwrap_or_default();
+            let block_count = blocks.first().map(|block| block.file_length.div_ceil(BLOCK_BYTES));
+            self.segment_blocks.lock().extend(block_count.map(|x| (objects.get_series_id(), x)));
+            let mut cache = self.cache.lock();
+            for (index, block) in indices.zip(blocks) {
+                cache.insert((objects.id, index), block, BLOCK_BYTES as usize);
+            }
+        }
+        Ok(results.swap_remove(0))
     }
 
     pub fn get_backend(&self) -> ArchiveResult<&dyn ArchiveBackend> {
@@ -83,13 +112,7 @@ impl BlockReader {
             return Ok(vec![block]);
         }
         let part_end = (indices.start + 1).next_multiple_of(PART_BLOCK_COUNT);
-        let indices = indices.start..indices.end.min(part_end);
-        let blocks = self.fetch_blocks(objects, indices.clone())?;
-        let mut cache = self.cache.lock();
-        for (index, block) in indices.zip(&blocks) {
-            cache.insert((objects.id, index), block.clone(), block.data.len());
-        }
-        Ok(blocks)
+        self.fetch_blocks(objects, indices.start..indices.end.min(part_end))
     }
 }
 

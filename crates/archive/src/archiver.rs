@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use bytes::Bytes;
-use pelham_execution::{CHUNK_LOG_NAMES, ID_CHAIN_NAME, INDEX_NAME, Store, StoreError};
+use pelham_execution::{
+    CHUNK_LOG_NAMES, ID_CHAIN_NAME, INDEX_NAME, SealedCounts, Store, StoreError,
+};
 use pelham_storage::{
     Access, ArchiveFailure, FileSystem, IoContext, Log, Result, Series, StorageError,
 };
@@ -15,6 +17,8 @@ use crate::{
     object::{PART_BYTES, PROBE_NAME, SegmentObjects, count_parts},
 };
 
+const RESERVE_NAME: &str = "archive.reserve";
+const RESERVE_BYTES: usize = 64 << 10;
 const MIN_SEGMENT_BYTES: u64 = 256 << 10;
 
 /// The disk space of each file.
@@ -103,67 +107,76 @@ impl Archiver {
         Ok(true)
     }
 
-    /// Moves one sealed segment of `store` if the directory is too large. Returns whether it did.
-    ///
-    /// The segment is the oldest of the series that has the most sealed data. So the small files
-    /// that locate a transfer stay local for the longest time.
+    /// Moves one sealed segment of `store` if the directory is too large. Returns whether any
+    /// segment has moved, in either direction.
     pub fn move_segment(&mut self, store: &Store) -> std::result::Result<bool, StoreError> {
         let (sizes, catalog) =
             (measure_files(&*self.file_system.local)?, self.file_system.get_catalog());
-        if self.remove_leftover(&sizes, store)? {
+        let is_move_due = sizes.values().sum::<u64>() > self.target_bytes
+            || sizes.keys().any(|name| catalog.find_segment(name).is_some());
+        if is_move_due && self.free_space(&store.count_sealed_segments()?)? {
+            store.close_segments();
             return Ok(true);
         }
-        if sizes.values().sum::<u64>() <= self.target_bytes {
-            return Ok(self.recall_id_segment(store)?);
+        Ok(self.recall_id_segment(store)?)
+    }
+
+    /// Moves one sealed segment, and returns whether there was one. An open store must then close
+    /// its segments.
+    ///
+    /// The segment is the oldest of the series that has the most sealed data. So the small files
+    /// that locate a transfer stay local for the longest time.
+    pub fn free_space(&mut self, sealed_counts: &SealedCounts) -> Result<bool> {
+        let (sizes, catalog) =
+            (measure_files(&*self.file_system.local)?, self.file_system.get_catalog());
+        if self.remove_leftover(&sizes, sealed_counts)? {
+            return Ok(true);
         }
-        let candidates =
-            store.count_sealed_segments()?.into_iter().filter_map(|(series, sealed_count)| {
-                let first_index = catalog.get_entry(&series).map_or(0, |entry| entry.segment_count);
-                let indices = first_index..sealed_count;
-                let sealed_bytes: u64 = indices
-                    .clone()
-                    .filter_map(|index| sizes.get(&series.get_file_name(index)))
-                    .sum();
-                (!indices.is_empty()).then_some((sealed_bytes, series, first_index))
-            });
-        let Some((_, series, index)) = candidates.max_by_key(|(sealed_bytes, ..)| *sealed_bytes)
-        else {
-            return Ok(self.recall_id_segment(store)?);
-        };
-        self.move_sealed_segment(&series, index, store)?;
-        Ok(true)
+        let candidates = sealed_counts.iter().filter_map(|(series, sealed_count)| {
+            let first_index = catalog.get_entry(series).map_or(0, |entry| entry.segment_count);
+            let names = (first_index..*sealed_count).map(|index| series.get_file_name(index));
+            let sealed_bytes: u64 = names.filter_map(|name| sizes.get(&name)).sum();
+            (first_index < *sealed_count).then_some((sealed_bytes, series, first_index))
+        });
+        match candidates.max_by_key(|(sealed_bytes, ..)| *sealed_bytes) {
+            Some((_, series, index)) => self.move_sealed_segment(series, index).map(|()| true),
+            None => Ok(false),
+        }
     }
 
     /// Moves the segment `index`, which must be sealed and the first local one of `series`.
-    pub fn move_sealed_segment(
-        &mut self,
-        series: &Series,
-        index: u32,
-        store: &Store,
-    ) -> Result<()> {
+    pub fn move_sealed_segment(&mut self, series: &Series, index: u32) -> Result<()> {
         self.check_archive()?;
         self.archive_segment(series, index)?;
-        self.remove_local_file(&series.get_file_name(index), store)
+        self.remove_local_file(&series.get_file_name(index))
+    }
+
+    /// Creates the file whose removal makes room for the catalog on a full disk, unless it exists.
+    pub fn reserve_space(&self) -> Result<()> {
+        let local = &self.file_system.local;
+        let length = local.open_file(RESERVE_NAME, Access::Buffered).and_then(|x| x.get_length());
+        if length.is_ok_and(|length| length == RESERVE_BYTES as u64) {
+            return Ok(());
+        }
+        // A compressing file system would allocate nothing for zeros.
+        let bytes = std::iter::repeat_with(|| local.generate_salt().to_le_bytes()).flatten();
+        let file = local.create_file(RESERVE_NAME, Access::Buffered).for_file(RESERVE_NAME)?;
+        file.write_all_at(&Vec::from_iter(bytes.take(RESERVE_BYTES)), 0).for_file(RESERVE_NAME)
     }
 
     /// Removes a file that the catalog already lists, as after a crash. It is verified again,
     /// because it may also come from a backup that was copied over the directory.
-    fn remove_leftover(
-        &self,
-        sizes: &FileSizes,
-        store: &Store,
-    ) -> std::result::Result<bool, StoreError> {
+    fn remove_leftover(&self, sizes: &FileSizes, sealed_counts: &SealedCounts) -> Result<bool> {
         let catalog = self.file_system.get_catalog();
         let Some((entry, index)) = sizes.keys().find_map(|name| catalog.find_segment(name)) else {
             return Ok(false);
         };
-        let sealed_counts = store.count_sealed_segments()?;
         if !sealed_counts.iter().any(|(series, count)| *series == entry.series && index < *count) {
             return Ok(false);
         }
         let objects = self.file_system.locate_segment(entry, index);
         self.upload_segment(&objects)?;
-        self.remove_local_file(&objects.file_name, store)?;
+        self.remove_local_file(&objects.file_name)?;
         Ok(true)
     }
 
@@ -212,10 +225,16 @@ impl Archiver {
         Ok(length_bytes)
     }
 
-    fn remove_local_file(&self, name: &str, store: &Store) -> Result<()> {
-        self.file_system.save_catalog()?;
-        self.file_system.local.remove_file(name).for_file(name)?;
-        store.close_segments();
-        self.file_system.sync_directory().for_file(name)
+    fn remove_local_file(&self, name: &str) -> Result<()> {
+        let local = &self.file_system.local;
+        match self.file_system.save_catalog() {
+            Err(StorageError::DiskFull { .. }) => {
+                local.remove_file(RESERVE_NAME).for_file(RESERVE_NAME)?;
+                local.sync_directory().for_file(RESERVE_NAME)?;
+                self.file_system.save_catalog()
+            }
+            result => result,
+        }?;
+        local.remove_file(name).and_then(|()| local.sync_directory()).for_file(name)
     }
 }

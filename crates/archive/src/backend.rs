@@ -7,6 +7,9 @@ use pelham_storage::ArchiveFailure;
 
 pub(crate) type ArchiveResult<T> = Result<T, ArchiveFailure>;
 
+/// A key, and a range of that object's bytes.
+pub(crate) type ObjectRange = (String, Range<u64>);
+
 /// A store of immutable objects. Every method returns within a timeout.
 pub trait ArchiveBackend: Debug + Send + Sync {
     /// Durably stores `content` as `key`, unless that object exists.
@@ -18,8 +21,13 @@ pub trait ArchiveBackend: Debug + Send + Sync {
     /// Returns the whole object `key`, for verification.
     fn read_object(&self, key: &str) -> ArchiveResult<Bytes>;
 
-    /// Returns at most `range` of the object `key`. It may refuse at once during an outage.
-    fn read_range(&self, key: &str, range: Range<u64>) -> ArchiveResult<Bytes>;
+    /// Returns the existing bytes of `needed`, and then of each of `optional`, which are empty after
+    /// a failure. The requests overlap. It may refuse at once during an outage.
+    fn read_ranges(
+        &self,
+        needed: &ObjectRange,
+        optional: &[ObjectRange],
+    ) -> ArchiveResult<Vec<Bytes>>;
 }
 
 pub(crate) fn create_damage_error(key: &str, reason: &str) -> ArchiveFailure {

@@ -21,12 +21,15 @@
 mod archived_file;
 mod archiver;
 mod backend;
+mod bucket;
 mod catalog;
 mod chunk_importer;
 mod directory;
+mod environment;
 mod file_system;
 mod generations;
 mod object;
+mod read_ahead;
 mod read_limiter;
 mod remote;
 #[cfg(feature = "s3-server")]

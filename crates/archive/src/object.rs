@@ -26,7 +26,7 @@ const MAGIC: &[u8; 8] = b"PLHMARCH";
 const FORMAT_VERSION: u32 = 1;
 const HEADER_BYTES: u64 = 512;
 pub const BLOCK_BYTES: u64 = 32 << 10;
-const ENCODED_BLOCK_BYTES: u64 = BLOCK_BYTES + 16;
+pub const ENCODED_BLOCK_BYTES: u64 = BLOCK_BYTES + 16;
 pub const PART_BLOCK_COUNT: u64 = 256;
 pub const PART_BYTES: u64 = PART_BLOCK_COUNT * BLOCK_BYTES;
 
@@ -57,6 +57,9 @@ pub struct Block {
 pub struct SegmentObjects {
     owner: ArchiveOwner,
     pub file_name: String,
+    series: Series,
+    generation: u64,
+    pub index: u32,
     key_prefix: String,
     /// A hash of `key_prefix`.
     pub id: u64,
@@ -67,7 +70,18 @@ impl SegmentObjects {
         let (file_name, group) = (series.get_file_name(index), index / 1000);
         let key_prefix =
             owner.get_key(&format!("{}/{generation:016x}/{group:05}/{file_name}", series.name));
-        Self { owner, file_name, id: XxHash3_64::oneshot(key_prefix.as_bytes()), key_prefix }
+        let id = XxHash3_64::oneshot(key_prefix.as_bytes());
+        Self { owner, file_name, series: series.clone(), generation, index, key_prefix, id }
+    }
+
+    /// Returns the objects of the segment `index` of the same generation, which may not exist.
+    pub fn locate_sibling(&self, index: u32) -> Self {
+        Self::new(self.owner, &self.series, self.generation, index)
+    }
+
+    /// Returns a hash of the series and the generation.
+    pub fn get_series_id(&self) -> u64 {
+        XxHash3_64::oneshot_with_seed(self.generation, self.series.name.as_bytes())
     }
 
     pub fn get_key(&self, part: u64) -> String {

@@ -12,7 +12,7 @@ pub const MAX_CONCURRENT_READS: usize = 16;
 /// After a failure, reads fail at once for this long. Then one at a time is tried.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// The part of a read's duration that counts against a member's quota.
+/// The part of a read's duration that counts against a member's quota, for each MiB.
 const CHARGED_TIME: Duration = Duration::from_millis(1);
 
 #[derive(Debug, Default)]
@@ -25,10 +25,18 @@ struct State {
 }
 
 impl ReadLimiter {
-    pub fn run_read<T>(&self, read: impl FnOnce() -> ArchiveResult<T>) -> ArchiveResult<T> {
+    pub fn run_read<T>(
+        &self,
+        length_bytes: u64,
+        read: impl FnOnce() -> ArchiveResult<T>,
+    ) -> ArchiveResult<T> {
         self.0.lock().start_read()?;
         let (started_at, result) = (Instant::now(), read());
-        add_archive_wait(started_at.elapsed().saturating_sub(CHARGED_TIME));
+        add_archive_wait(
+            started_at
+                .elapsed()
+                .saturating_sub(CHARGED_TIME * length_bytes.div_ceil(1 << 20) as u32),
+        );
         let mut state = self.0.lock();
         state.running_count -= 1;
         state.failure = match &result {
@@ -63,7 +71,7 @@ mod tests {
 
     /// Starts each read inside the previous one, and returns how many were admitted.
     fn count_concurrent_reads(limiter: &ReadLimiter) -> usize {
-        limiter.run_read(|| Ok(count_concurrent_reads(limiter) + 1)).unwrap_or(0)
+        limiter.run_read(1, || Ok(count_concurrent_reads(limiter) + 1)).unwrap_or(0)
     }
 
     #[test]
@@ -71,7 +79,7 @@ mod tests {
         let (limiter, failure) =
             (ReadLimiter::default(), ArchiveFailure::Unavailable("test".into()));
         assert_eq!(count_concurrent_reads(&limiter), MAX_CONCURRENT_READS);
-        assert_eq!(limiter.run_read::<()>(|| Err(failure.clone())), Err(failure));
+        assert_eq!(limiter.run_read::<()>(1, || Err(failure.clone())), Err(failure));
         std::thread::sleep(RETRY_DELAY);
         assert_eq!(count_concurrent_reads(&limiter), 1);
         assert_eq!(count_concurrent_reads(&limiter), MAX_CONCURRENT_READS);

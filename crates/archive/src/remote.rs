@@ -1,26 +1,26 @@
 //! The backend of a `file://` or `s3://` URL.
 
 use std::{
-    ops::Range,
     sync::{Arc, mpsc},
     time::Duration,
 };
 
 use bytes::Bytes;
-use object_store::{
-    Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
-    local::LocalFileSystem,
-    path::Path,
-};
+use futures_util::future::join_all;
+use object_store::{Error, ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path};
 use pelham_storage::ArchiveFailure;
-use tokio::runtime::{Builder, Runtime};
+use tokio::{
+    runtime::{Builder, Runtime},
+    time::timeout,
+};
 use url::Url;
 
 use crate::{
     ArchiveBackend, MAX_CONCURRENT_READS,
-    backend::{ArchiveResult, create_damage_error},
+    backend::{ArchiveResult, ObjectRange, create_damage_error},
+    bucket::Bucket,
     directory,
+    environment::read_environment,
     read_limiter::ReadLimiter,
 };
 
@@ -40,7 +40,8 @@ pub struct InvalidArchive(String);
 pub struct RemoteBackend {
     store: Arc<dyn ObjectStore>,
     prefix: Path,
-    is_directory: bool,
+    /// `None` for a directory.
+    bucket: Option<Arc<Bucket>>,
     /// `None` only while it is dropped.
     runtime: Option<Runtime>,
     read_limiter: ReadLimiter,
@@ -56,14 +57,13 @@ impl RemoteBackend {
         Self::open_url(url, environment).map_err(|cause| InvalidArchive(cause.to_string()))
     }
 
-    /// Calls [`Self::open`] with the process's environment.
-    pub fn open_from_environment(url: &str) -> Result<Self, InvalidArchive> {
-        let variables = std::env::vars_os();
-        Self::open(
-            url,
-            variables
-                .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok())),
-        )
+    /// Calls [`Self::open`] with the process's environment, or else with `environment_file`.
+    pub fn open_from_environment(
+        url: &str,
+        environment_file: Option<&std::path::Path>,
+    ) -> Result<Self, InvalidArchive> {
+        let environment_file = environment_file.filter(|_| url.starts_with("s3://"));
+        Self::open(url, read_environment(environment_file).map_err(InvalidArchive)?)
     }
 
     fn open_url(
@@ -80,12 +80,14 @@ impl RemoteBackend {
                 && url.query().or(url.fragment()).is_none()
         });
         let url = url.ok_or(EXPECTED)?;
-        let store: Arc<dyn ObjectStore> = match (url.scheme(), url.host_str()) {
-            ("file", None) => Arc::new(LocalFileSystem::new().with_fsync(true)),
-            ("s3", Some(bucket)) => {
-                Arc::new(configure_s3(environment)?.with_bucket_name(bucket).build()?)
-            }
+        let bucket = match (url.scheme(), url.host_str()) {
+            ("file", None) => None,
+            ("s3", Some(name)) => Some(Arc::new(Bucket::open(name, environment)?)),
             _ => return Err(EXPECTED.into()),
+        };
+        let store: Arc<dyn ObjectStore> = match &bucket {
+            Some(bucket) => bucket.store.clone(),
+            None => Arc::new(LocalFileSystem::new().with_fsync(true)),
         };
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)
@@ -94,8 +96,12 @@ impl RemoteBackend {
             .enable_all()
             .build()?;
         let prefix = Path::from_url_path(url.path())?;
-        let (is_directory, read_limiter) = (url.scheme() == "file", ReadLimiter::default());
-        Ok(Self { store, prefix, is_directory, runtime: Some(runtime), read_limiter })
+        let (runtime, read_limiter) = (Some(runtime), ReadLimiter::default());
+        Ok(Self { store, prefix, bucket, runtime, read_limiter })
+    }
+
+    fn build_path(&self, key: &str) -> Path {
+        self.prefix.parts().chain(key.split('/').map(Into::into)).collect()
     }
 
     fn run_request<T: Send + 'static, Request>(
@@ -107,7 +113,7 @@ impl RemoteBackend {
     where
         Request: Future<Output = Result<T, Error>> + Send + 'static,
     {
-        let path = self.prefix.parts().chain(key.split('/').map(Into::into)).collect();
+        let path = self.build_path(key);
         let (request, (sender, receiver)) =
             (create_request(self.store.clone(), path), mpsc::sync_channel(1));
         let runtime = self.runtime.as_ref().expect("the runtime exists until the drop");
@@ -130,45 +136,16 @@ impl Drop for RemoteBackend {
     }
 }
 
-/// Requires explicit credentials, so that no instance metadata service is ever asked for them.
-fn configure_s3(
-    environment: impl IntoIterator<Item = (String, String)>,
-) -> Result<AmazonS3Builder, &'static str> {
-    let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
-    let mut builder = AmazonS3Builder::new().with_retry(retry);
-    for (name, value) in environment.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
-        if name.starts_with("AWS_ENDPOINT") && value.starts_with("http://") {
-            builder = builder.with_allow_http(true);
-        }
-        if let Ok(key) = name.to_ascii_lowercase().parse() {
-            builder = builder.with_config(key, value);
-        }
-    }
-    let keys = [AmazonS3ConfigKey::AccessKeyId, AmazonS3ConfigKey::SecretAccessKey];
-    match keys.iter().all(|key| builder.get_config_value(key).is_some()) {
-        true => Ok(builder),
-        false => {
-            Err("s3:// needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
-        }
-    }
-}
-
 impl ArchiveBackend for RemoteBackend {
     fn create_object(&self, key: &str, content: Bytes) -> ArchiveResult<()> {
-        if self.is_directory {
-            let create_file = |store, path| directory::create_file(store, path, content);
-            return self.run_request(key, OBJECT_TIMEOUT, create_file);
-        }
-        // Some servers ignore the condition of a write.
-        if self.has_object(key)? {
+        let bucket = self.bucket.clone();
+        if bucket.is_some() && self.has_object(key)? {
             return Ok(());
         }
         self.run_request(key, OBJECT_TIMEOUT, |store, path| async move {
-            match store.put_opts(&path, content.into(), PutMode::Create.into()).await {
-                Ok(_) | Err(Error::AlreadyExists { .. }) => Ok(()),
-                // It is the bucket that is absent.
-                Err(Error::NotFound { source, .. }) => Err(Error::Generic { store: "S3", source }),
-                Err(error) => Err(error),
+            match bucket {
+                Some(bucket) => bucket.create_object(path, content).await,
+                None => directory::create_file(store, path, content).await,
             }
         })
     }
@@ -190,16 +167,33 @@ impl ArchiveBackend for RemoteBackend {
         })
     }
 
-    fn read_range(&self, key: &str, range: Range<u64>) -> ArchiveResult<Bytes> {
-        let timeout =
-            BASE_TIMEOUT + Duration::from_secs((range.end - range.start) / MIN_BYTES_PER_SECOND);
-        let read_range = |store: Arc<dyn ObjectStore>, path| async move {
-            match store.get_range(&path, range.clone()).await {
-                // A truncated object is damage, not an outage.
-                Err(_) if store.head(&path).await?.size < range.end => Ok(Bytes::new()),
-                result => result,
+    fn read_ranges(
+        &self,
+        needed: &ObjectRange,
+        optional: &[ObjectRange],
+    ) -> ArchiveResult<Vec<Bytes>> {
+        let total_bytes: u64 = optional.iter().chain([needed]).map(|(_, x)| x.end - x.start).sum();
+        let transfer_time = Duration::from_secs(total_bytes / MIN_BYTES_PER_SECOND);
+        let read_optional = |(key, range): &ObjectRange| {
+            let (store, path, range) = (self.store.clone(), self.build_path(key), range.clone());
+            async move {
+                let read = timeout(BASE_TIMEOUT / 3 + transfer_time, store.get_range(&path, range));
+                read.await.ok().and_then(Result::ok).unwrap_or_default()
             }
         };
-        self.read_limiter.run_read(|| self.run_request(key, timeout, read_range))
+        let (optional, range) = (join_all(optional.iter().map(read_optional)), needed.1.clone());
+        let read_ranges = |store: Arc<dyn ObjectStore>, path| async move {
+            let read_needed = async {
+                match store.get_range(&path, range.clone()).await {
+                    // A truncated object is damage, not an outage.
+                    Err(_) if store.head(&path).await?.size <= range.start => Ok(Bytes::new()),
+                    result => result,
+                }
+            };
+            let (first, others) = tokio::try_join!(read_needed, async { Ok(optional.await) })?;
+            Ok([first].into_iter().chain(others).collect())
+        };
+        let read = || self.run_request(&needed.0, BASE_TIMEOUT + transfer_time, read_ranges);
+        self.read_limiter.run_read(total_bytes, read)
     }
 }

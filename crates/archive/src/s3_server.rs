@@ -33,6 +33,12 @@ pub enum ServerFault {
     SlowWrite,
     /// Confirms every write, and keeps only half of the object.
     PartialWrite,
+    /// Refuses a write without a checksum, like a bucket with Object Lock.
+    RequiredChecksum,
+    /// Refuses a write with this header.
+    UnsupportedHeader(&'static str),
+    /// Delays every request by this time.
+    Latency(Duration),
 }
 
 /// A running server, which stops when it is dropped.
@@ -108,13 +114,23 @@ impl Handler {
         let (fault, is_write) = (*self.fault.lock(), request.method() == Method::PUT);
         let path = self.root.join(&request.uri().path()[1..]);
         assert!(is_write || request.method().is_safe(), "{request:?} changes the archive");
+        let headers = request.headers().clone();
+        let has_header = |name| headers.contains_key(name);
         match fault {
             Some(ServerFault::Disconnect) => return Err(HttpError::new("injected".into())),
             Some(ServerFault::Hang) => std::future::pending().await,
             Some(ServerFault::FullBucket) if is_write => {
-                let body = "<Error><Code>QuotaExceeded</Code></Error>".to_owned();
-                return Ok(Response::builder().status(403).body(body.into()).unwrap());
+                return refuse_request(403, "QuotaExceeded");
             }
+            Some(ServerFault::RequiredChecksum)
+                if is_write && !has_header("x-amz-checksum-sha256") =>
+            {
+                return refuse_request(400, "InvalidRequest");
+            }
+            Some(ServerFault::UnsupportedHeader(name)) if is_write && has_header(name) => {
+                return refuse_request(501, "NotImplemented");
+            }
+            Some(ServerFault::Latency(delay)) => tokio::time::sleep(delay).await,
             Some(ServerFault::SlowWrite) if is_write => {
                 tokio::time::sleep(Duration::from_secs(4)).await
             }
@@ -127,4 +143,9 @@ impl Handler {
         }
         response
     }
+}
+
+fn refuse_request(status: u16, code: &str) -> Result<Response<Body>, HttpError> {
+    let body = format!("<Error><Code>{code}</Code></Error>");
+    Ok(Response::builder().status(status).body(body.into()).unwrap())
 }

@@ -1,6 +1,6 @@
 //! A deterministic archive in memory, with fault injection.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -8,7 +8,7 @@ use pelham_storage::ArchiveFailure;
 
 use crate::{
     ArchiveBackend,
-    backend::{ArchiveResult, create_damage_error},
+    backend::{ArchiveResult, ObjectRange, create_damage_error},
 };
 
 /// How a [`MemoryBackend`] misbehaves.
@@ -29,6 +29,8 @@ pub struct MemoryBackend {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     /// The objects that exist, but whose reads fail.
     pub unreadable_keys: Mutex<Vec<String>>,
+    /// The number of bytes that each call of `read_ranges` has returned.
+    pub read_lengths: Mutex<Vec<usize>>,
     /// The current fault.
     pub fault: Mutex<Option<ArchiveFault>>,
 }
@@ -72,9 +74,19 @@ impl ArchiveBackend for MemoryBackend {
         object.ok_or_else(|| create_damage_error(key, "it does not exist"))
     }
 
-    fn read_range(&self, key: &str, range: Range<u64>) -> ArchiveResult<Bytes> {
-        let object = self.read_object(key)?;
-        let [start, end] = [range.start, range.end].map(|offset| object.len().min(offset as usize));
-        Ok(object.slice(start..end))
+    fn read_ranges(
+        &self,
+        needed: &ObjectRange,
+        optional: &[ObjectRange],
+    ) -> ArchiveResult<Vec<Bytes>> {
+        let read_range = |(key, range): &ObjectRange| -> ArchiveResult<Bytes> {
+            let object = self.read_object(key)?;
+            let [start, end] = [range.start, range.end].map(|x| object.len().min(x as usize));
+            Ok(object.slice(start..end))
+        };
+        let mut results = vec![read_range(needed)?];
+        results.extend(optional.iter().map(|range| read_range(range).unwrap_or_default()));
+        self.read_lengths.lock().push(results.iter().map(Bytes::len).sum());
+        Ok(results)
     }
 }

@@ -209,6 +209,13 @@ fn expired_objects_lower_the_margin_and_are_restored_from_the_peers() {
     cluster.test.start_validators(4..6);
     wait_for_margin(&cluster, 2);
 
+    // From here on, the credentials come from archive.env, as under `sudo -u pelham`.
+    let variables = std::mem::take(&mut cluster.test.environment);
+    let lines = Vec::from_iter(variables.iter().map(|(name, value)| format!("{name}=\"{value}\"")));
+    for index in 0..6 {
+        let path = cluster.test.get_path(&format!("cluster/members/{index}/archive.env"));
+        fs::write(path, lines.join("\n")).unwrap();
+    }
     cluster.test.kill_validators(0..6);
     cluster.test.start_validators(0..5);
     cluster.test.kill_validators([4]);

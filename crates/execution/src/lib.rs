@@ -72,5 +72,6 @@ pub use peer_requests::{MAX_RESPONSE_BYTES, ResponseBudget};
 pub use progress::ExecutionProgress;
 pub use repair::{CHUNK_LOG_NAMES, MissingBatch, RepairedBatch};
 pub use restoration::HistoryRestorer;
+pub use sealing::{SealedCounts, read_sealed_counts};
 pub use snapshot::{SnapshotHead, SnapshotInstaller};
 pub use store::Store;

@@ -3,12 +3,24 @@
 //! A segment is *sealed* once it is durable, will never change, and is read neither by agreement
 //! nor by execution nor by a restart from the last durable checkpoint.
 
-use std::sync::atomic::Ordering;
+use std::sync::{Arc, atomic::Ordering};
 
-use pelham_storage::{LogPosition, Series};
-use pelham_types::Height;
+use pelham_storage::{
+    FileSystem, IdIndex, IdIndexConfig, IoContext, LogPosition, ReadOnlyFileSystem, Series,
+};
+use pelham_types::{Height, Network, ValidatorIndex};
 
-use crate::{LOG_NAME, Store, checkpoint::SavedState, error::Result, old_ids::RETAINED_HEIGHTS};
+use crate::{
+    INDEX_NAME, LOG_NAME, Store,
+    checkpoint::SavedState,
+    error::Result,
+    history::History,
+    old_ids::RETAINED_HEIGHTS,
+    repair::{CHUNK_LOG_NAME, read_replay_position},
+};
+
+/// Each series, with the number of its leading segments that are sealed.
+pub type SealedCounts = Vec<(Series, u32)>;
 
 /// The part of a checkpoint that determines the sealed segments.
 #[derive(Clone, Copy, Debug)]
@@ -33,16 +45,11 @@ impl Store {
         self.durable_checkpoint.lock().executed_height
     }
 
-    /// Returns each series with the number of its leading segments that are sealed. The numbers
-    /// never fall while the series exists.
-    pub fn count_sealed_segments(&self) -> Result<Vec<(Series, u32)>> {
+    /// Returns the sealed segments. Their numbers never fall while a series exists.
+    pub fn count_sealed_segments(&self) -> Result<SealedCounts> {
         let point = *self.durable_checkpoint.lock();
-        self.detect_damage(|| {
-            let mut counts = self.history.count_sealed_segments(point.certified_height)?;
-            counts.push((Series::from_log_name(LOG_NAME), self.count_sealed_log_segments(point)?));
-            counts.push(self.repair.count_sealed_segments());
-            Ok(counts)
-        })
+        let repair_position = self.repair.get_replay_position();
+        self.detect_damage(|| point.count_segments(&self.history, repair_position))
     }
 
     /// Returns whether sealed segments keep the data directory near its limit. Whatever restores a
@@ -62,17 +69,47 @@ impl Store {
         self.repair.close_segments();
         self.get_log().iter().for_each(|log| log.close_segments());
     }
+}
+
+impl SealingPoint {
+    fn count_segments(
+        self,
+        history: &History,
+        repair_position: LogPosition,
+    ) -> Result<SealedCounts> {
+        let mut counts = history.count_sealed_segments(self.certified_height)?;
+        counts.push((Series::from_log_name(LOG_NAME), self.count_log_segments(history)?));
+        counts.push((Series::from_log_name(CHUNK_LOG_NAME), repair_position.get_segment_index()));
+        Ok(counts)
+    }
 
     /// A restart replays the log, and reads the batches of the last heights for their IDs.
-    fn count_sealed_log_segments(&self, point: SealingPoint) -> Result<u32> {
-        let mut first_position = point.replay_position;
-        let first_height = point.executed_height.saturating_sub(RETAINED_HEIGHTS);
-        for height in first_height.max(self.history.get_base_height())..point.executed_height {
-            let record = self.history.read_record(&self.history.read_summary(height + 1)?)?;
+    fn count_log_segments(self, history: &History) -> Result<u32> {
+        let mut first_position = self.replay_position;
+        let first_height = self.executed_height.saturating_sub(RETAINED_HEIGHTS);
+        for height in first_height.max(history.get_base_height())..self.executed_height {
+            let record = history.read_record(&history.read_summary(height + 1)?)?;
             let positions = record.batches.iter().map(|batch| batch.location.get_position());
             first_position = positions.fold(first_position, LogPosition::min);
         }
         // A batch record may refer to the previous segment.
         Ok(first_position.get_segment_index().saturating_sub(1))
     }
+}
+
+/// Like [`Store::count_sealed_segments`], for a store that is not open. It writes no file, so it
+/// works on a full disk.
+pub fn read_sealed_counts(
+    file_system: Arc<dyn FileSystem>,
+    network: &Network,
+    own_index: ValidatorIndex,
+) -> Result<SealedCounts> {
+    // A crash may have kept the last checkpoint from becoming durable.
+    file_system.sync_directory().for_file(INDEX_NAME)?;
+    let file_system: Arc<dyn FileSystem> = Arc::new(ReadOnlyFileSystem::new(file_system));
+    let config = IdIndexConfig { max_filter_bytes: 0, ..IdIndexConfig::default() };
+    let (_, saved) = IdIndex::open_with_config(file_system.clone(), INDEX_NAME, config)?;
+    let Some(saved) = saved else { return Ok(Vec::new()) };
+    let point = SealingPoint::from(&SavedState::decode(network, own_index, &saved)?);
+    point.count_segments(&History::open(&file_system, None)?, read_replay_position(&*file_system)?)
 }

@@ -1,6 +1,11 @@
 //! The thread that moves segments to the archive, and measures the data directory.
 
-use std::{path::PathBuf, sync::Arc, thread, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use pelham_archive::{
@@ -8,8 +13,9 @@ use pelham_archive::{
     measure_hot_bytes,
 };
 use pelham_config::ValidatorConfig;
-use pelham_execution::{Store, StoreError};
+use pelham_execution::{Store, StoreError, read_sealed_counts};
 use pelham_storage::FileSystem;
+use pelham_types::{Network, ValidatorIndex};
 use serde::Serialize;
 
 use crate::RuntimeError;
@@ -21,6 +27,9 @@ const MIN_STEP_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_STEP_INTERVAL: Duration = Duration::from_secs(10);
 /// The time between two checks of an archive to which nothing is moving.
 const CHECK_INTERVAL: Duration = Duration::from_secs(30);
+
+/// With less free space than this and than a quarter of the disk, every sealed segment moves.
+const LOW_SPACE_BYTES: u64 = 2 << 30;
 
 /// The state of the disk and of the archive.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -60,19 +69,23 @@ pub(crate) fn describe_loss(lost_segment_count: u64) -> String {
 }
 
 /// Wraps the data directory `local`, so that segments in the archive at `archive_url` can be read.
+/// Its credentials may be in the file `archive.env` beside `key_file`.
 pub fn attach_archive(
     local: Arc<dyn FileSystem>,
     archive_url: Option<&str>,
+    key_file: Option<&Path>,
     owner: ArchiveOwner,
 ) -> Result<Arc<ArchivedFileSystem>, RuntimeError> {
-    let backend = archive_url.map(RemoteBackend::open_from_environment).transpose()?;
+    let environment_file = key_file.map(|path| path.with_file_name("archive.env"));
+    let open_backend = |url| RemoteBackend::open_from_environment(url, environment_file.as_deref());
+    let backend = archive_url.map(open_backend).transpose()?;
     let backend = backend.map(|backend| Arc::new(backend) as Arc<dyn ArchiveBackend>);
     Ok(ArchivedFileSystem::open(local, backend, owner)?)
 }
 
 /// No error of this thread stops the validator.
 pub(crate) struct ArchiveLoop {
-    file_system: Arc<ArchivedFileSystem>,
+    pub file_system: Arc<ArchivedFileSystem>,
     directory: PathBuf,
     /// `None` without `archive_url`.
     archiver: Option<Archiver>,
@@ -112,6 +125,41 @@ impl ArchiveLoop {
         }
     }
 
+    /// Moves segments while the disk is nearly full, because the validator's first write would fail.
+    /// The store must not be open.
+    pub fn free_space_for_start(&mut self, network: &Network, own_index: ValidatorIndex) {
+        self.measure_disk();
+        if self.archiver.is_some()
+            && self.is_space_low()
+            && let Err(error) = self.move_segments_offline(network, own_index)
+        {
+            tracing::warn!("the disk is nearly full, and no segment can move: {error}");
+        }
+    }
+
+    fn move_segments_offline(
+        &mut self,
+        network: &Network,
+        own_index: ValidatorIndex,
+    ) -> Result<(), StoreError> {
+        tracing::info!("the disk is nearly full; moving segments to the archive first");
+        let sealed_counts = read_sealed_counts(self.file_system.clone(), network, own_index)?;
+        while self.is_space_low()
+            && let Some(archiver) = &mut self.archiver
+            && archiver.free_space(&sealed_counts)?
+        {
+            // The next segment's space may be needed too.
+            _ = archiver.reserve_space();
+            self.measure_disk();
+        }
+        Ok(())
+    }
+
+    fn is_space_low(&self) -> bool {
+        let report = self.report.lock();
+        report.disk_free_bytes < LOW_SPACE_BYTES.min(report.disk_size_bytes / 4)
+    }
+
     pub fn run(mut self, store: &Store) -> ! {
         let (mut delay, mut unchecked_time) = (self.step_interval, CHECK_INTERVAL);
         loop {
@@ -119,7 +167,8 @@ impl ArchiveLoop {
             let is_check_due = unchecked_time >= CHECK_INTERVAL;
             let result = self.run_step(store, is_check_due);
             // Without a sealed segment to move, waiting would free nothing.
-            store.set_archive_backlog(self.is_near_limit() && !matches!(result, Ok(false)));
+            let is_full = self.is_near_limit() || self.is_space_low();
+            store.set_archive_backlog(is_full && !matches!(result, Ok(false)));
             match result {
                 Ok(has_moved) => {
                     (delay, unchecked_time) = (
@@ -143,11 +192,20 @@ impl ArchiveLoop {
 
     /// Returns whether a segment has moved.
     fn run_step(&mut self, store: &Store, is_check_due: bool) -> Result<bool, StoreError> {
+        let is_space_low = self.is_space_low();
         let Some(archiver) = &mut self.archiver else { return Ok(false) };
+        // This fails on a full disk, from which segments must still move.
+        _ = archiver.reserve_space();
         if is_check_due {
             archiver.check_archive()?;
         }
-        let has_moved = archiver.move_segment(store)?;
+        let has_moved = match is_space_low {
+            true => archiver.free_space(&store.count_sealed_segments()?)?,
+            false => archiver.move_segment(store)?,
+        };
+        if has_moved && is_space_low {
+            store.close_segments();
+        }
         if self.report.lock().archive_error.take().is_some() {
             tracing::info!("the archive works again");
         }

@@ -7,7 +7,7 @@ use pelham_archive::{
     testing::{ArchiveFault, MemoryBackend},
 };
 use pelham_execution::{
-    LOG_NAME, StoreConfig,
+    LOG_NAME, StoreConfig, read_sealed_counts,
     testing::{TestValidator, audit_directory},
 };
 use pelham_faultfs::MemoryFileSystem;
@@ -50,6 +50,40 @@ fn directory_stays_under_its_limit_and_every_height_stays_readable() {
     drop(validator);
     let report = audit_directory(file_system, CHAIN.network.clone(), OWN_INDEX);
     assert_eq!(report.unwrap().certified_height, 1700);
+}
+
+#[test]
+fn sequential_reads_take_few_round_trips_and_a_single_read_stays_small() {
+    let (disk, backend, _) = create_archived_ledger(1700);
+    let process = Process::open(&disk, backend.clone()).unwrap();
+    let take_read_lengths = || std::mem::take(&mut *backend.read_lengths.lock());
+    process.check_heights(300..=300).unwrap();
+    assert!(take_read_lengths().iter().sum::<usize>() < 1 << 20);
+    process.check_heights(1..=1700).unwrap();
+    let (round_trip_count, object_count) =
+        (take_read_lengths().len(), backend.objects.lock().len());
+    assert!(round_trip_count < object_count / 8, "{round_trip_count} for {object_count} objects");
+}
+
+#[test]
+fn full_disk_is_freed_without_opening_the_store() {
+    let (disk, backend, mut process) = create_archived_ledger(10);
+    process.archiver.reserve_space().unwrap();
+    process.execute_to(300).unwrap();
+    disk.set_capacity(Some(disk.get_used_bytes() + 10_000));
+    assert!(process.execute_to(400).is_err());
+    let capacity_bytes = disk.get_used_bytes();
+    disk.set_capacity(Some(capacity_bytes));
+    let Process { file_system, validator, .. } = process;
+    drop(validator);
+
+    let counts = read_sealed_counts(file_system.clone(), &CHAIN.network, OWN_INDEX).unwrap();
+    let mut archiver = Archiver::new(file_system, u64::MAX);
+    while archiver.free_space(&counts).unwrap() {}
+    assert!(disk.get_used_bytes() < capacity_bytes / 4 * 3);
+    let mut process = Process::open(&disk, backend).unwrap();
+    process.execute_to(330).unwrap();
+    process.check_heights(1..=330).unwrap();
 }
 
 #[test]

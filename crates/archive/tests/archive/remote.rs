@@ -118,6 +118,26 @@ fn failed_writes_to_a_bucket_remove_nothing() {
 }
 
 #[test]
+fn writes_adapt_to_object_lock_and_to_unsupported_headers() {
+    let server = S3Server::start();
+    let backend = server.connect_client(SECRET_KEY);
+    for (key, fault) in [
+        ("locked", ServerFault::RequiredChecksum),
+        ("unconditional", ServerFault::UnsupportedHeader("if-none-match")),
+        ("unchecked", ServerFault::UnsupportedHeader("x-amz-checksum-sha256")),
+        ("locked-later", ServerFault::RequiredChecksum),
+    ] {
+        *server.fault.lock() = Some(fault);
+        backend.create_object(key, "first".into()).unwrap();
+        backend.create_object(key, "second".into()).unwrap();
+        assert_eq!(backend.read_object(key).unwrap(), "first");
+    }
+    *server.fault.lock() = Some(ServerFault::UnsupportedHeader("host"));
+    let message = backend.create_object("refused", "first".into()).unwrap_err().to_string();
+    assert!(message.contains("NotImplemented"), "{message}");
+}
+
+#[test]
 fn reads_are_unavailable_during_an_outage_and_resume_after_it() {
     let (server, disk) = (S3Server::start(), MemoryFileSystem::new(1));
     let mut process = Process::open(&disk, server.connect_client(SECRET_KEY)).unwrap();

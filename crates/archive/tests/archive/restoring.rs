@@ -162,8 +162,9 @@ fn snapshots_need_no_archive_even_if_an_earlier_release_moved_the_id_chain() {
     assert!(matches!(expected, PeerResponse::IdLinks(_)));
     for index in 0..4 {
         let series = Series::from_file_name(ID_CHAIN_NAME);
-        process.archiver.move_sealed_segment(&series, index, &process.validator.store).unwrap();
+        process.archiver.move_sealed_segment(&series, index).unwrap();
     }
+    process.validator.store.close_segments();
     assert_eq!(fetch_links_during_outage(), PeerResponse::Unavailable);
     let is_lost = |key: &str| key.contains("ids.part") || key.contains("ids.00000002");
     backend.objects.lock().retain(|key, _| !is_lost(key));

@@ -57,11 +57,17 @@ enum Detail {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let (directory, genesis_file, index, archive_url) = match arguments {
+    let (directory, genesis_file, index, archive_url, key_file) = match arguments {
         Arguments { config: Some(path), .. } => {
             let config = ValidatorConfig::load(&path)?;
             let keys: pelham_resharing::StoredKeys = load_secret(&config.key_file)?;
-            (config.data_directory, config.genesis_file, keys.index, config.archive_url)
+            (
+                config.data_directory,
+                config.genesis_file,
+                keys.index,
+                config.archive_url,
+                Some(config.key_file),
+            )
         }
         Arguments {
             directory: Some(path),
@@ -69,7 +75,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             validator: Some(index),
             archive_url,
             ..
-        } => (path, genesis, index, archive_url),
+        } => (path, genesis, index, archive_url, None),
         _ => unreachable!("clap requires one complete source"),
     };
     let network = load_network(&genesis_file)?;
@@ -78,7 +84,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         DiskFileSystem::open_read_only(&directory)?,
         ArchiveOwner { network_id: network.id, index },
     );
-    let file_system = attach_archive(Arc::new(local), archive_url.as_deref(), owner)?;
+    let file_system =
+        attach_archive(Arc::new(local), archive_url.as_deref(), key_file.as_deref(), owner)?;
     file_system.follow_catalog();
     // This fails only if the niceness is higher already.
     _ = rustix::process::setpriority_process(None, NICENESS);

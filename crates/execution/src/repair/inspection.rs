@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pelham_crypto::erasure::Chunk;
-use pelham_storage::{FileSystem, LogLocation, LogReader, Result, StorageError, state_file};
+use pelham_storage::{FileSystem, LogLocation, LogReader, Result, StorageError};
 
-use super::{CHUNK_LOG_NAME, FORMAT_VERSION, LOCATIONS_NAME, PROGRESS_NAME, Progress};
+use super::{CHUNK_LOG_NAME, LOCATIONS_NAME, read_replay_position};
 use crate::slot_file::SlotFile;
 
 /// The repair files of a validator.
@@ -32,14 +32,7 @@ impl RepairedChunks {
                 return Ok(reader.clone());
             }
             Some(reader) => reader.get_synced_position(),
-            None => {
-                let progress = state_file::read_value::<Progress>(
-                    &*self.file_system,
-                    PROGRESS_NAME,
-                    FORMAT_VERSION,
-                )?;
-                progress.unwrap_or_default().log_position
-            }
+            None => read_replay_position(&*self.file_system)?,
         };
         let opened = LogReader::open(self.file_system.clone(), CHUNK_LOG_NAME, start, |_, _| ())?;
         Ok(reader.insert(opened).clone())

@@ -15,8 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use pelham_crypto::erasure::Chunk;
 use pelham_storage::{
-    ArchiveFailure, FileSystem, Log, LogLocation, LogPosition, LogReader, Series, StorageError,
-    state_file,
+    ArchiveFailure, FileSystem, Log, LogLocation, LogPosition, LogReader, StorageError, state_file,
 };
 use pelham_types::{Height, wire};
 
@@ -173,10 +172,9 @@ impl Repair {
         Ok(self.locations.read_slot(sequence)?)
     }
 
-    /// Returns the segments of the chunk log that precede the position from which it is replayed.
-    pub fn count_sealed_segments(&self) -> (Series, u32) {
-        let position = self.writer.lock().saved_progress.log_position;
-        (Series::from_log_name(CHUNK_LOG_NAME), position.get_segment_index())
+    /// Returns the position from which a restart replays the chunk log.
+    pub fn get_replay_position(&self) -> LogPosition {
+        self.writer.lock().saved_progress.log_position
     }
 
     pub fn close_segments(&self) {
@@ -217,4 +215,10 @@ impl Repair {
         }
         Ok(())
     }
+}
+
+/// Like [`Repair::get_replay_position`], for files that are not open.
+pub fn read_replay_position(file_system: &dyn FileSystem) -> pelham_storage::Result<LogPosition> {
+    let progress = state_file::read_value::<Progress>(file_system, PROGRESS_NAME, FORMAT_VERSION)?;
+    Ok(progress.unwrap_or_default().log_position)
 }

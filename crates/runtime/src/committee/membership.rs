@@ -64,7 +64,12 @@ impl LocalMember {
     pub fn attach_archive(&self) -> Result<Arc<ArchivedFileSystem>, RuntimeError> {
         let (network_id, index) = (self.membership.get_network().id, self.membership.get_index());
         let archive_url = self.config.archive_url.as_deref();
-        attach_archive(self.file_system.clone(), archive_url, ArchiveOwner { network_id, index })
+        attach_archive(
+            self.file_system.clone(),
+            archive_url,
+            Some(&self.config.key_file),
+            ArchiveOwner { network_id, index },
+        )
     }
 
     /// Returns the local service address, and makes it the source of later committee requests.
