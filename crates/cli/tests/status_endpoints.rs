@@ -10,6 +10,7 @@ use std::{
     io::{ErrorKind, Read, Write},
     net::TcpStream,
     process::{Command, Stdio},
+    time::{Duration, Instant},
 };
 
 use pelham_config::{LogFormat, ValidatorConfig};
@@ -38,6 +39,21 @@ fn readiness_follows_the_quorum_and_health_does_not() {
     test.kill_validators(3..6);
     wait_for_reason(&test, "no recent certificate; 3 validators are reachable, the quorum is 4");
     assert_eq!(test.fetch_page(0, "/missing").unwrap().0, 404);
+}
+
+#[test]
+fn status_shows_the_version_of_each_peer_and_client() {
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+    let mut test = TestCluster::create();
+    test.start_validators(0..5);
+    test.run_as(3, "balance --validator 0").expect_exit(0);
+    let report = wait_until("the running validators have versions", || {
+        let report: Value = serde_json::from_str(&test.fetch_page(0, "/status")?.1).unwrap();
+        (0..5).all(|index| report["peers"][index]["version"] == VERSION).then_some(report)
+    });
+    assert_eq!(report["peers"][5].get("version"), Some(&Value::Null));
+    let [client] = &report["clients"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert!(client["member"] == 3 && client["version"] == VERSION, "{client}");
 }
 
 #[test]
@@ -159,6 +175,30 @@ fn unreachable_validators_lower_the_margin_at_once() {
         fetch_report(&test, 0).filter(|report| report["connected_peer_count"] == 3)
     });
     assert_eq!(report["disk_loss_margin"], 0);
+}
+
+#[test]
+fn validator_that_resumes_or_starts_never_reports_a_stopped_network() {
+    let mut test = TestCluster::start();
+    let wait_for_conclusion = |test: &TestCluster| {
+        let deadline = Instant::now() + TIMEOUT;
+        while !fetch_report(test, 0)
+            .inspect(|report| assert_ne!(report["settlement"], "stopped"))
+            .is_some_and(|report| report["is_conclusive"] == true)
+        {
+            assert!(Instant::now() < deadline);
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    };
+    wait_for_conclusion(&test);
+    let mut validator = test.take_validator(0);
+    validator.send_signal(pelham_cluster::Signal::STOP);
+    std::thread::sleep(Duration::from_secs(6));
+    validator.send_signal(pelham_cluster::Signal::CONT);
+    wait_for_conclusion(&test);
+    drop(validator);
+    test.spawn_validator(0, &[]);
+    wait_for_conclusion(&test);
 }
 
 #[test]

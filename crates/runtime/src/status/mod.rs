@@ -3,11 +3,13 @@
 //! Everything shown is a height, a round, a link state or a total. Nothing depends on an election
 //! tag or on who proposed a block.
 
+mod malformed;
 mod metrics;
 mod peers;
 mod report;
 mod server;
 mod shared;
+mod versions;
 
 pub(crate) use server::start_server;
 pub(crate) use shared::SharedStatus;

@@ -51,7 +51,7 @@ pub async fn change_committee(
     let replaced = deployment.honest.iter().last().context("no validator is honest")?;
     let added = network.bounds.validator_count as ValidatorIndex;
     let create_seat =
-        |index| anyhow::Ok((index, Some(create_validator(deployment, index, replaced)?)));
+        |index| anyhow::Ok((index, Some(create_validator(deployment, index, replaced)?.into())));
     let seats = vec![create_seat(replaced)?, create_seat(added)?];
     fleet.lock().start_candidates(replaced, added)?;
     let client = cluster.create_client(OPERATOR)?;
@@ -62,7 +62,7 @@ pub async fn change_committee(
     let min_height = apply_operation(&client, Operation::PlanCommittee(change)).await?;
     let certified = client.fetch_configuration(ReadOptions { validator: None, min_height }).await?;
     let (key, planned_at_us) = (cluster.load_credentials(OPERATOR)?.key, get_unix_us());
-    let coordinator = CommitteeClient::new(cluster.get_network().clone(), key.get_current(), None);
+    let coordinator = CommitteeClient::new(cluster.get_network().clone(), key.get_current());
     let result =
         coordinator.reshare_key(CommitteeProof::from_configuration(certified), STEP_TIMEOUT);
     let (activation, _) = result.await.context("the plan is gone")??;
