@@ -1,7 +1,5 @@
 //! Which peers to ask first, and how long to wait for them.
 
-use std::cmp::Reverse;
-
 use pelham_types::{MemberSet, ValidatorIndex};
 
 use crate::config::{
@@ -73,10 +71,14 @@ impl PeerRanking {
         peers
     }
 
-    /// Returns the best of `candidates`, and among equals the one with the fewest requests.
+    /// Returns the best of `candidates`. Each request in flight lowers a peer by one step, so an
+    /// unknown peer is tried only when the reliable ones are busy.
     pub fn select_peer(&self, now_us: u64, candidates: MemberSet) -> Option<ValidatorIndex> {
         let peers = self.preference_order.iter().copied().filter(|&x| candidates.contains(x));
-        peers.min_by_key(|&x| (self.get_rank(now_us, x), self.count_requests(x)))
+        peers.min_by_key(|&peer| {
+            let (is_banned, is_stalled, step) = self.get_rank(now_us, peer);
+            (is_banned, is_stalled, step + self.count_requests(peer))
+        })
     }
 
     /// Returns the number of requests to `peer` that are in flight.
@@ -151,12 +153,12 @@ impl PeerRanking {
     }
 
     /// A peer that has left a request unanswered for the hedge delay ranks below all that have not.
-    fn get_rank(&self, now_us: u64, peer: ValidatorIndex) -> impl Ord + use<> {
+    fn get_rank(&self, now_us: u64, peer: ValidatorIndex) -> (bool, bool, u32) {
         let Peer { in_flight_count, waiting_since_us, .. } = self.peers[usize::from(peer)];
         let is_stalled =
             in_flight_count > 0 && waiting_since_us + self.get_hedge_delay_us() <= now_us;
-        let grade = (self.get_success_rate(now_us, peer) * RANK_STEP_COUNT).round() as u8;
-        (self.is_banned(now_us, peer), is_stalled, Reverse(grade))
+        let step = ((1.0 - self.get_success_rate(now_us, peer)) * RANK_STEP_COUNT).round() as u32;
+        (self.is_banned(now_us, peer), is_stalled, step)
     }
 
     fn record_latency(&mut self, latency_us: f64) {

@@ -7,18 +7,20 @@
 
 use std::collections::BTreeMap;
 
+use pelham_flow::{PeerRanking, Verdict};
 use pelham_types::{
-    BATCH_WINDOW_ROUNDS, BatchId, BatchName, BlockId, Digest, Height, MemberSet, Round,
-    TimingPolicy, ValidatorIndex,
+    BATCH_WINDOW_ROUNDS, BatchId, BatchName, BlockId, Digest, FaultBounds, Height, MemberSet,
+    Round, TimingPolicy, ValidatorIndex,
     peer_protocol::{MAX_REQUEST_ITEMS, MAX_RESPONSE_BLOCKS, PeerRequest},
 };
+use rand::{Rng, seq::SliceRandom};
 
-use crate::{RequestId, peer_selector::PeerSelector};
+use crate::RequestId;
 
 /// The distance above the delivered height at which a certificate is requested.
 const ANCHOR_DISTANCE: u64 = 96;
 /// After this many failures any peer is asked, because the known holders may all be Byzantine.
-const MAX_HOLDER_FAILURES: u32 = 2;
+const MAX_HOLDER_FAILURES: usize = 2;
 const MAX_REQUESTS_IN_FLIGHT: usize = 64;
 /// Catch-up responses are large and not urgent, so their timeout is this many times longer.
 const CATCH_UP_TIMEOUT_FACTOR: u64 = 4;
@@ -34,7 +36,8 @@ struct MissingItem {
     /// `None` while a request is in flight.
     due_us: Option<u64>,
     holders: MemberSet,
-    failure_count: u32,
+    /// The peers that have failed to send the item.
+    failed_peers: MemberSet,
 }
 
 impl MissingItem {
@@ -42,10 +45,25 @@ impl MissingItem {
         self.due_us.is_some_and(|due_us| due_us <= now_us)
     }
 
-    fn retry(&mut self, due_us: u64) {
+    /// Chooses a reachable peer, if possible a holder that has not failed.
+    fn start_request(
+        &self,
+        ranking: &mut PeerRanking,
+        context: &FetchContext,
+    ) -> Option<ValidatorIndex> {
+        let select_peer = |candidates| ranking.select_peer(context.now_us, candidates);
+        let untried = context.links.subtract(&self.failed_peers);
+        let peer = [self.holders.intersect(&untried), untried, context.links]
+            .into_iter()
+            .find_map(select_peer)?;
+        ranking.record_request(context.now_us, peer);
+        Some(peer)
+    }
+
+    fn retry(&mut self, due_us: u64, failed_peer: ValidatorIndex) {
         self.due_us = Some(due_us);
-        self.failure_count += 1;
-        if self.failure_count >= MAX_HOLDER_FAILURES {
+        self.failed_peers.insert(failed_peer);
+        if self.failed_peers.len() >= MAX_HOLDER_FAILURES {
             self.holders = MemberSet::default();
         }
     }
@@ -68,6 +86,7 @@ enum Subject {
 struct Request {
     peer: ValidatorIndex,
     subject: Subject,
+    sent_at_us: u64,
     deadline_us: u64,
 }
 
@@ -85,7 +104,7 @@ pub(crate) struct FetchContext<'a> {
 /// The missing items and the requests in flight.
 pub(crate) struct Fetcher {
     timing: TimingPolicy,
-    selector: PeerSelector,
+    ranking: PeerRanking,
     blocks: BTreeMap<BlockPurpose, (BlockId, MissingItem)>,
     /// Each missing batch, with the height of a finalized block that includes it.
     batches: BTreeMap<BatchId, (Option<Height>, MissingItem)>,
@@ -96,11 +115,13 @@ pub(crate) struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn new(timing: TimingPolicy, selector: PeerSelector) -> Self {
+    pub fn new(timing: TimingPolicy, bounds: FaultBounds, mut rng: impl Rng) -> Self {
+        let mut order = Vec::from_iter(bounds.iter_members());
+        order.shuffle(&mut rng);
         let (blocks, batches, requests) = Default::default();
         Self {
             timing,
-            selector,
+            ranking: PeerRanking::new(order, timing.fetch_timeout_us),
             blocks,
             batches,
             requests,
@@ -110,8 +131,8 @@ impl Fetcher {
     }
 
     /// Forgets all items and requests. Their late responses match no new request.
-    pub fn replace_peers(&mut self, selector: PeerSelector) {
-        *self = Self { request_count: self.request_count, ..Self::new(self.timing, selector) };
+    pub fn replace_peers(&mut self, bounds: FaultBounds, rng: impl Rng) {
+        *self = Self { request_count: self.request_count, ..Self::new(self.timing, bounds, rng) };
     }
 
     pub fn get_request_count(&self) -> u64 {
@@ -146,7 +167,11 @@ impl Fetcher {
     }
 
     fn create_missing_item(&self, now_us: u64, holders: MemberSet) -> MissingItem {
-        MissingItem { due_us: Some(now_us + self.timing.fetch_delay_us), holders, failure_count: 0 }
+        MissingItem {
+            due_us: Some(now_us + self.timing.fetch_delay_us),
+            holders,
+            failed_peers: MemberSet::default(),
+        }
     }
 
     pub fn is_batch_missing(&self, name: BatchName) -> bool {
@@ -167,7 +192,8 @@ impl Fetcher {
     /// Ends a request, unless it has timed out. Whatever is still missing is requested again.
     /// `is_useful` says whether the response to a request for blocks brought progress.
     pub fn finish_request(&mut self, now_us: u64, id: RequestId, is_useful: bool) {
-        let Some(Request { peer, subject, deadline_us }) = self.requests.remove(&id) else {
+        let Some(Request { peer, subject, sent_at_us, deadline_us }) = self.requests.remove(&id)
+        else {
             return;
         };
         // A peer that refuses at once must not cause a busy loop.
@@ -178,26 +204,27 @@ impl Fetcher {
                 Some((_, item)) if is_useful => {
                     *item = MissingItem { due_us: Some(now_us), ..MissingItem::default() }
                 }
-                Some((_, item)) => item.retry(retry_us),
+                Some((_, item)) => item.retry(retry_us, peer),
                 None => {}
             },
             Subject::Batches(ids) => {
                 is_success = true;
                 for id in ids {
                     if let Some((_, item)) = self.batches.get_mut(&id) {
-                        item.retry(retry_us);
+                        item.retry(retry_us, peer);
                         is_success = false;
                     }
                 }
             }
         }
-        self.selector.finish_request(peer, is_success);
+        let verdict = if is_success { Verdict::Complete } else { Verdict::Failed };
+        self.ranking.record_response(now_us, peer, sent_at_us, verdict);
     }
 
     /// Ends a request for blocks that the own store has answered. The next one is due at once.
     pub fn cancel_request(&mut self, now_us: u64, id: RequestId) {
         let Some(Request { peer, subject, .. }) = self.requests.remove(&id) else { return };
-        self.selector.cancel_request(peer);
+        self.ranking.cancel_request(peer);
         if let Subject::Block(purpose) = subject
             && let Some((_, item)) = self.blocks.get_mut(&purpose)
         {
@@ -225,7 +252,10 @@ impl Fetcher {
         let deadline_us = context.now_us + factor * self.timing.fetch_timeout_us;
         let register = |(peer, subject, request)| {
             self.request_count += 1;
-            self.requests.insert(self.request_count, Request { peer, subject, deadline_us });
+            self.requests.insert(
+                self.request_count,
+                Request { peer, subject, sent_at_us: context.now_us, deadline_us },
+            );
             (self.request_count, peer, request)
         };
         started.into_iter().map(register).collect()
@@ -237,7 +267,7 @@ impl Fetcher {
     ) -> Vec<(ValidatorIndex, Subject, PeerRequest)> {
         let due = self.blocks.iter_mut().filter(|(_, (_, item))| item.is_due(context.now_us));
         let start = |(&purpose, (newest, item)): (&BlockPurpose, &mut (BlockId, MissingItem))| {
-            let peer = self.selector.start_request(item.holders, context.links)?;
+            let peer = item.start_request(&mut self.ranking, context)?;
             item.due_us = None;
             let distance = match purpose {
                 BlockPurpose::Execution => newest.round - context.delivered_round,
@@ -279,7 +309,7 @@ impl Fetcher {
             if let Some((_, _, ids)) = existing {
                 ids.push(*id);
             } else if self.requests.len() + groups.len() < MAX_REQUESTS_IN_FLIGHT
-                && let Some(peer) = self.selector.start_request(item.holders, context.links)
+                && let Some(peer) = item.start_request(&mut self.ranking, context)
             {
                 groups.push((peer, *height, vec![*id]));
             } else {
