@@ -10,6 +10,8 @@ pub(crate) const UNKNOWN_SUCCESS_RATE: f64 = 0.5;
 /// The weight of one response in a success rate. A reliable peer still outranks unknown ones after
 /// one failure, because a cut-off is usually brief.
 pub(crate) const RESPONSE_WEIGHT: f64 = 0.25;
+/// The same in the success rate of all peers, which thus covers a few reads from slices.
+pub(crate) const OVERALL_RESPONSE_WEIGHT: f64 = 1.0 / 64.0;
 /// Success rates are ranked in this many steps, so that small differences do not move the load.
 pub(crate) const RANK_STEP_COUNT: f64 = 6.0;
 /// The time in which a success rate returns to its prior, so that a failed peer is tried again.

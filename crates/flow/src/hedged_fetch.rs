@@ -60,7 +60,7 @@ impl HedgedFetch {
         let target = missing_count.max(overdue_count / OVERDUE_REQUESTS_PER_HEDGE) as f64;
         let get_rate = |peer| match self.redundancy {
             Redundancy::Exact => 1.0,
-            Redundancy::Spare => ranking.get_success_rate(now_us, peer).max(MIN_SUCCESS_RATE),
+            Redundancy::Spare => ranking.estimate_success(now_us, peer).max(MIN_SUCCESS_RATE),
         };
         let awaited = self.peers.iter().filter(|x| matches!(x.1, PeerState::Awaited { .. }));
         let rates = awaited.map(|&(peer, _)| get_rate(peer));

@@ -3,8 +3,8 @@
 use pelham_types::{MemberSet, ValidatorIndex};
 
 use crate::config::{
-    BAN_US, HEDGE_LATENCY_FACTOR, LATENCY_STEP, MAX_HEDGE_FACTOR, RANK_STEP_COUNT,
-    RANKING_MEMORY_US, RESPONSE_WEIGHT, UNKNOWN_SUCCESS_RATE,
+    BAN_US, HEDGE_LATENCY_FACTOR, LATENCY_STEP, MAX_HEDGE_FACTOR, OVERALL_RESPONSE_WEIGHT,
+    RANK_STEP_COUNT, RANKING_MEMORY_US, RESPONSE_WEIGHT, UNKNOWN_SUCCESS_RATE,
 };
 
 /// What a response contained.
@@ -42,6 +42,8 @@ pub struct PeerRanking {
     peers: Vec<Peer>,
     min_hedge_delay_us: f64,
     median_latency_us: f64,
+    /// The success rate of the recent responses of all peers.
+    overall_rate: f64,
 }
 
 impl PeerRanking {
@@ -51,7 +53,7 @@ impl PeerRanking {
         let min_hedge_delay_us = min_hedge_delay_us as f64;
         let median_latency_us = min_hedge_delay_us / HEDGE_LATENCY_FACTOR;
         let peers = vec![peer; MemberSet::CAPACITY];
-        Self { preference_order, peers, min_hedge_delay_us, median_latency_us }
+        Self { preference_order, peers, min_hedge_delay_us, median_latency_us, overall_rate: 1.0 }
     }
 
     /// Assumes that `peer` answers, unless it has failed recently.
@@ -86,8 +88,13 @@ impl PeerRanking {
         self.peers[usize::from(peer)].in_flight_count
     }
 
-    /// Returns the estimated probability that `peer` answers the next request completely in time.
-    pub fn get_success_rate(&self, now_us: u64, peer: ValidatorIndex) -> f64 {
+    /// Returns the probability that `peer` answers the next request completely in time. A cut-off
+    /// also hits peers that have never failed, so it is at most the rate of all recent responses.
+    pub fn estimate_success(&self, now_us: u64, peer: ValidatorIndex) -> f64 {
+        self.get_success_rate(now_us, peer).min(self.overall_rate)
+    }
+
+    fn get_success_rate(&self, now_us: u64, peer: ValidatorIndex) -> f64 {
         let Peer { prior_rate, rate_offset, updated_at_us, .. } = self.peers[usize::from(peer)];
         let remaining_us = RANKING_MEMORY_US.saturating_sub(now_us.saturating_sub(updated_at_us));
         prior_rate + rate_offset * remaining_us as f64 / RANKING_MEMORY_US as f64
@@ -146,6 +153,7 @@ impl PeerRanking {
             self.ban_peer(now_us, peer);
         }
         self.cancel_request(peer);
+        self.overall_rate += OVERALL_RESPONSE_WEIGHT * (success - self.overall_rate);
         let rate = self.get_success_rate(now_us, peer);
         let state = &mut self.peers[usize::from(peer)];
         state.rate_offset = rate + RESPONSE_WEIGHT * (success - rate) - state.prior_rate;
