@@ -171,6 +171,14 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
         self.piece_sets.iter().map(|set| self.count_missing(set)).max().unwrap_or(0)
     }
 
+    /// Returns how many more answers `set` needs, at the rate at which holders have denied it. An
+    /// author can leave half of the honest validators without a chunk.
+    fn estimate_answer_count(&self, set: &PieceSet) -> usize {
+        let missing_count = self.count_missing(set);
+        let denial_count = (missing_count * set.denied.len()).div_ceil(set.pieces.len() + 1);
+        missing_count + denial_count.min(missing_count)
+    }
+
     fn is_usable(&self, holder: ValidatorIndex) -> bool {
         Query::IS_VERIFIED || !self.holders.ranking.lock().is_banned(get_time_us(), holder)
     }
@@ -184,7 +192,9 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
     }
 
     fn send_requests(&mut self, now_us: u64) {
-        let (sets, missing_count) = (&self.piece_sets, self.count_most_missing());
+        let sets = &self.piece_sets;
+        let missing_count =
+            sets.iter().map(|set| self.estimate_answer_count(set)).max().unwrap_or(0);
         let open = Vec::from_iter((0..sets.len()).filter(|&x| self.count_missing(&sets[x]) > 0));
         let iter_needed = |holder| {
             let is_needed =
