@@ -37,14 +37,16 @@ pub(crate) const MIN_SUCCESS_RATE: f64 = 0.5;
 pub(crate) const THROTTLE_MEMORY_US: u64 = 1_000_000;
 /// The CPU time of a request outside its job: wake-ups, system calls and TLS.
 pub const REQUEST_COST_NS: u64 = 40_000;
+/// The same for a request that shares its packets with the previous one, as in a request batch.
+pub const PIPELINED_REQUEST_COST_NS: u64 = 10_000;
 /// The charge for reading one record of the log, which bypasses the page cache.
 pub const DISK_READ_COST_NS: u64 = 100_000;
 
 /// A peer's requests for certificates, blocks and batches, on which its execution may wait.
 pub const LEDGER_BUDGET: crate::Budget = create_budget([0.2, 0.025], 1, [4, 250]);
-/// Slices of recent heights: 20 MB/s for one peer, and 10 MB/s for f. A longer delay would hold up
+/// Slices of recent heights: 20 MB/s for one peer, and 15 MB/s for f. A longer delay would hold up
 /// the connection's later requests, and the reader has other holders.
-pub const SLICE_BUDGET: crate::Budget = create_budget([0.2, 0.1], 10, [10, 20]);
+pub const SLICE_BUDGET: crate::Budget = create_budget([0.2, 0.15], 10, [10, 20]);
 /// Reads of the log: 20 MB/s or 2,000 records a second for one peer, and 3 MB/s or 300 for f.
 pub const DISK_BUDGET: crate::Budget = create_budget([0.2, 0.03], 10, [10, 20]);
 /// Snapshots, backfills and old chunks: 80 MB/s for one peer, and 8 MB/s for f.

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use pelham_flow::config::{
-    DISK_BUDGET, DISK_READ_COST_NS, DOWNLOAD_BUDGET, LEDGER_BUDGET, SLICE_BUDGET,
+    DISK_BUDGET, DISK_READ_COST_NS, DOWNLOAD_BUDGET, LEDGER_BUDGET, PIPELINED_REQUEST_COST_NS,
+    SLICE_BUDGET,
 };
 use pelham_tls::stream::{Connection, MessageWriter};
 use pelham_types::{
@@ -81,7 +82,9 @@ impl SyncService {
         let request_timeout = get_request_timeout(&self.network);
         loop {
             // Requests that arrived together are answered in one write.
-            let result = match reader.read_message().now_or_never() {
+            let buffered = reader.read_message().now_or_never();
+            let is_pipelined = buffered.is_some();
+            let result = match buffered {
                 Some(result) => result,
                 None => match timeout(request_timeout, writer.flush()).await {
                     Ok(Ok(())) => reader.read_message().await,
@@ -89,7 +92,7 @@ impl SyncService {
                 },
             };
             let Ok(Some(message)) = result else { return };
-            if self.serve_request(peer, &message, &mut writer).await.is_none() {
+            if self.serve_request(peer, &message, is_pipelined, &mut writer).await.is_none() {
                 return;
             }
         }
@@ -100,6 +103,7 @@ impl SyncService {
         &self,
         peer: ValidatorIndex,
         message: &[u8],
+        is_pipelined: bool,
         writer: &mut MessageWriter,
     ) -> Option<()> {
         let (id, request) = wire::decode_peer_message(message)
@@ -112,6 +116,9 @@ impl SyncService {
         let _response_permit = timeout(request_timeout, slot).await.ok()?.ok()?;
         let response = match class.throttle.admit_request(peer).await {
             Some(mut permit) => {
+                if is_pipelined {
+                    permit.cost_ns = PIPELINED_REQUEST_COST_NS;
+                }
                 permit.charge_bytes(message.len());
                 permit.add_cost(disk_read_count * DISK_READ_COST_NS);
                 self.build_response(permit, peer, id, request).await

@@ -33,7 +33,7 @@ pub struct Throttle {
 pub struct Permit {
     throttle: Arc<Throttle>,
     member: u16,
-    cost_ns: u64,
+    pub(crate) cost_ns: u64,
     _member_lock: OwnedMutexGuard<()>,
 }
 

@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// The most requests that are queued for one peer, and the most that await its response.
-const MAX_REQUESTS_PER_PEER: usize = 64;
+const MAX_REQUESTS_PER_PEER: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
