@@ -132,6 +132,9 @@ struct PlanArguments {
     /// The number of operator keys that must approve funding or a change. With 1, one stolen key can create money.
     #[arg(long, value_name = "COUNT", default_value_t = 2)]
     operator_threshold: u8,
+    /// Accept that all operator keys must approve, so that losing one ends all funding and changes.
+    #[arg(long)]
+    allow_no_spare_key: bool,
     /// The round trip of the slowest link between validators.
     #[arg(long)]
     round_trip_ms: u64,
@@ -198,6 +201,10 @@ fn create_plan(arguments: PlanArguments) -> Result<Report, CeremonyError> {
         arguments.operators.iter().map(|path| load_operator_key(path)).collect::<Result<_, _>>()?;
     let threshold = arguments.operator_threshold;
     policy::check_operator_count(other_keys.len(), threshold)?;
+    // `--operator-threshold 1` is itself the explicit choice of a single key.
+    if !arguments.allow_no_spare_key && threshold > 1 {
+        policy::check_spare_operator(other_keys.len(), threshold)?;
+    }
     let cards = arguments.cards.iter().map(|path| load_json(path, MAX_FOREIGN_FILE_BYTES));
     let plan = CheckedPlan::new(Plan {
         nonce: Digest(rand::rng().random()),

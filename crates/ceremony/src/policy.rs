@@ -98,13 +98,24 @@ pub fn check_currency(Currency { code, exponent }: Currency) -> Result<(), Cerem
     ))
 }
 
+/// Fails if the loss of one of `key_count` operator keys would leave fewer than `threshold`.
+pub fn check_spare_operator(key_count: usize, threshold: u8) -> Result<(), CeremonyError> {
+    if key_count != usize::from(threshold) {
+        return Ok(());
+    }
+    refuse(format!(
+        "{threshold} of {key_count} operator keys would have to approve, so losing one would end all \
+         funding and changes for ever; add another key holder, or pass --allow-no-spare-key"
+    ))
+}
+
 pub fn check_operator_count(card_count: usize, threshold: u8) -> Result<(), CeremonyError> {
     if card_count >= threshold.into() {
         return Ok(());
     }
     refuse(format!(
         "{threshold} operator keys must approve, but --operator names {card_count}; pass one card \
-         for each key holder, or accept the risk with a lower --operator-threshold"
+         for each key holder and a spare one, or accept the risk with a lower --operator-threshold"
     ))
 }
 

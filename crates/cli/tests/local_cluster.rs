@@ -6,7 +6,7 @@ use std::{fs, path::Path};
 
 use pelham_cluster::{ChildProcess, Cluster, Signal};
 use pelham_runtime::get_mirror_path;
-use support::{CommandResult, TIMEOUT, build_command_in, wait_until};
+use support::{CommandResult, TIMEOUT, TestCluster, build_command_in, wait_until};
 
 /// Stops detached validators even if the test fails.
 struct StopGuard<'a>(&'a Path);
@@ -90,4 +90,20 @@ fn cluster_keeps_its_ledger_across_stop_and_start() {
 
     run("cluster start --directory net").expect_exit(0);
     assert_eq!(run(&format!("balance {member}")).expect_json(0)["balances"]["GBP"], "999999999.99");
+}
+
+#[test]
+fn cluster_stop_ends_a_validator_that_was_started_by_hand() {
+    let test = TestCluster::create();
+    let command = build_command_in(
+        &test.get_path("cluster"),
+        "validator run --config members/0/validator.toml",
+    );
+    let mut validator = ChildProcess::spawn(command).unwrap();
+    wait_until("validator 0 runs", || test.fetch_page(0, "/healthz"));
+    assert_eq!(
+        test.run_command("cluster stop --directory cluster --json").expect_json(0)["stopped_count"],
+        1
+    );
+    assert!(validator.wait_for_exit(TIMEOUT).is_some());
 }

@@ -27,8 +27,18 @@ impl Cluster {
         self.write_pid_file(index, child.id())
     }
 
-    /// Returns the pid of validator `index`, if the process in its pid file is still running.
+    /// Returns the pid of validator `index`, if it is running.
     pub fn find_pid(&self, index: ValidatorIndex) -> Option<u32> {
+        self.read_pid_file(index).or_else(|| {
+            // A validator that was started by hand has no pid file.
+            let config_file = Some(self.get_validator_config_file(index).canonicalize().ok()?);
+            let entries = fs::read_dir("/proc").ok()?.flatten();
+            let mut pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+            pids.find(|pid| read_config_argument(*pid) == config_file)
+        })
+    }
+
+    fn read_pid_file(&self, index: ValidatorIndex) -> Option<u32> {
         let recorded = fs::read_to_string(self.get_pid_file(index)).ok()?;
         let pid = recorded.split(' ').next()?.parse().ok()?;
         (identify_process(pid)? == recorded).then_some(pid)
@@ -80,13 +90,13 @@ impl Cluster {
     }
 
     fn open_pidfd(&self, index: ValidatorIndex) -> Result<Option<OwnedFd>, ClusterError> {
-        let Some(pid) = self.find_pid(index).and_then(|pid| Pid::from_raw(pid.cast_signed()))
-        else {
+        let found_pid = self.find_pid(index);
+        let Some(pid) = found_pid.and_then(|pid| Pid::from_raw(pid.cast_signed())) else {
             return Ok(None);
         };
         let pidfd = pidfd_open(pid, PidfdFlags::empty());
         // The second check proves that the pid was not reused before the pidfd was opened.
-        let pidfd = self.find_pid(index).map(|_| pidfd).transpose();
+        let pidfd = (self.find_pid(index) == found_pid).then_some(pidfd).transpose();
         pidfd.map_err(ClusterError::from_io(format!("open the process of validator {index}")))
     }
 }
@@ -99,6 +109,14 @@ fn identify_process(pid: u32) -> Option<String> {
     let (state, start_time) = (fields.next()?, fields.nth(18)?);
     let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     (state != "Z").then(|| format!("{pid} {start_time} {}\n", boot_id.trim()))
+}
+
+/// Returns the canonical path of `--config`, if the process is a `PROGRAM validator run`.
+fn read_config_argument(pid: u32) -> Option<PathBuf> {
+    let command_line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
+    let options = command_line.split_once('\0')?.1.strip_prefix("validator\0run")?;
+    let value = options.split_once("\0--config")?.1.strip_prefix(['\0', '='])?;
+    PathBuf::from(format!("/proc/{pid}/cwd")).join(value.split('\0').next()?).canonicalize().ok()
 }
 
 fn wait_for_exit(pidfd: &OwnedFd, deadline: Instant) -> bool {

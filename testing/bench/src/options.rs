@@ -103,9 +103,12 @@ pub struct AttackOptions {
     /// Apply the faults in this CSV file
     #[arg(long, value_name = "FILE")]
     pub faults: Option<PathBuf>,
-    /// This long into the load, replace the last honest validator and add another. Only with `run`
+    /// This long into the load, change the committee
     #[arg(long, value_name = "SECONDS")]
     pub committee_change: Option<u32>,
+    /// What --committee-change does beside the resharing
+    #[arg(long, value_name = "KIND", value_enum, default_value_t, requires = "committee_change")]
+    pub committee_change_kind: crate::session::ChangeKind,
 }
 
 #[derive(Clone, Debug, Args)]

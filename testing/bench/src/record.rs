@@ -113,6 +113,9 @@ impl Record {
             self.rounds.get_or_insert_default().merge_from(rounds);
         }
         self.max_silenced_count = self.max_silenced_count.max(other.max_silenced_count);
+        if let Some((change, other)) = self.committee_change.as_mut().zip(other.committee_change) {
+            change.merge_from(other);
+        }
         self.restarts.extend(other.restarts);
         self.resources.validators.extend(other.resources.validators);
         self.resources.generator.merge_from(&other.resources.generator);

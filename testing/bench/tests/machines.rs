@@ -23,7 +23,7 @@ fn results_of_separate_nodes_merge_into_one_report() {
         format!("prepare --cluster cluster --round-trip-ms 1 --hosts {}", hosts.join(","));
     assert!(run_command(&arguments).status.success());
 
-    let cases = "# Two cases.\nfirst --attacker alternate --silence-by pause\nsecond --rate 100";
+    let cases = "# Two cases.\nfirst --attacker alternate --silence-by pause\nsecond --rate 100 --committee-change 0";
     fs::write(directory.path().join("cases"), cases).unwrap();
     let start_at_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() + 6000;
     let spawn_node = |index| {
@@ -47,6 +47,7 @@ fn results_of_separate_nodes_merge_into_one_report() {
     let reports: serde_json::Value =
         serde_json::from_slice(&run_command("table --json results").stdout).unwrap();
     assert_eq!(reports["second"]["certified_count"], 200);
+    assert_eq!(reports["second"]["committee_change"]["confirmation_count"], 6);
 
     fs::remove_file(directory.path().join("results/first/2.result")).unwrap();
     assert_eq!(run_command("report results/first").status.code(), Some(1));

@@ -1,12 +1,14 @@
 //! `pelham committee`: replaces, adds, removes and moves validators.
 
-use std::{fmt, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, fmt, path::PathBuf, time::Duration};
 
 use anyhow::{Context, ensure};
-use pelham_client::ReadOptions;
+use pelham_client::{CertifiedEntry, ReadOptions};
+use pelham_crypto::hash_value;
 use pelham_resharing::CommitteeClient;
 use pelham_types::{
-    CommitteeProof, Network, Operation, Roster, RosterChange, Seat, ValidatorIndex,
+    CommitteeProof, Network, OPERATOR, Operation, Outcome, Roster, RosterChange, Seat, TransferId,
+    ValidatorIndex, input::parse_transfer_id,
 };
 use serde::Serialize;
 
@@ -14,7 +16,7 @@ use super::validator_keys::{AddressArguments, ValidatorCard};
 use crate::{
     exit::Exit,
     output::start_spinner,
-    proposal::OperatorArguments,
+    proposal::{OperatorArguments, find_entry},
     session::{ClientArguments, Session, convert_read_error},
 };
 
@@ -80,16 +82,7 @@ struct CommitteeReport {
 pub async fn run(action: Action) -> anyhow::Result<Exit> {
     match action {
         Action::Show(client) => show_committee(&client.open_session().await?).await,
-        Action::Change(arguments) => {
-            let operator = &arguments.activation.operator;
-            let session = operator.client.open_operator_session().await?;
-            let plan = Operation::PlanCommittee(arguments.build_change(&session)?);
-            if operator.proposal.file.is_some() {
-                return operator.run_operation(&session, plan).await;
-            }
-            operator.apply_first_operation(&session, plan).await?;
-            activate_plan(&arguments.activation).await
-        }
+        Action::Change(arguments) => change_committee(&arguments).await,
         Action::Activate(arguments) => activate_plan(&arguments).await,
         Action::SetAddresses { index, addresses, operator } => {
             let session = operator.client.open_operator_session().await?;
@@ -105,12 +98,67 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
     }
 }
 
+async fn change_committee(arguments: &ChangeArguments) -> anyhow::Result<Exit> {
+    let operator = &arguments.activation.operator;
+    let session = operator.client.open_operator_session().await?;
+    let build_plan = || arguments.build_change(&session).map(Operation::PlanCommittee);
+    if operator.proposal.file.is_some() {
+        return operator.run_operation(&session, build_plan()?).await;
+    }
+    let plan_id = arguments.derive_plan_id(&session)?;
+    let was_planned = find_entry(&session, plan_id).await?.is_some();
+    if let Some(entry) = operator.find_earlier_entry(&session).await? {
+        return report_earlier_activation(&session, operator, &entry, was_planned).await;
+    }
+    // Another plan may have replaced that of an attempt whose resharing failed.
+    let plan_id = if was_planned { TransferId::now_v7() } else { plan_id };
+    operator.apply_first_operation(&session, plan_id, build_plan()?).await?;
+    activate_plan(&arguments.activation).await
+}
+
+/// Reports a conflict unless `has_same_plan` and `entry` has ended an epoch or was rejected.
+async fn report_earlier_activation(
+    session: &Session,
+    operator: &OperatorArguments,
+    entry: &CertifiedEntry,
+    has_same_plan: bool,
+) -> anyhow::Result<Exit> {
+    let min_height = entry.get_header().height;
+    let certified = session.client.fetch_configuration(ReadOptions { validator: None, min_height });
+    let epoch = certified.await.map_err(convert_read_error)?.configuration.committee.epoch.clone();
+    let boundary_index = epoch.boundaries.iter().position(|block| block.round == min_height);
+    let is_activation = match entry.get_outcome() {
+        Outcome::Applied => boundary_index.is_some(),
+        _ => entry.get_entry().instruction.creditor == OPERATOR,
+    };
+    let description = boundary_index
+        .map_or("start the next epoch".into(), |index| format!("start epoch {}", index + 1));
+    operator.report_earlier_entry(session, entry, description, has_same_plan && is_activation)
+}
+
 fn get_seat(session: &Session, index: ValidatorIndex) -> anyhow::Result<&Seat> {
     let roster = &session.get_configuration().committee.epoch.roster;
     roster.get_seat(index).with_context(|| format!("seat {index} has no validator"))
 }
 
 impl ChangeArguments {
+    /// Returns an id that depends on `--id` and on the change, so that a repeat can be recognized.
+    fn derive_plan_id(&self, session: &Session) -> anyhow::Result<TransferId> {
+        let Some(reference) = &self.activation.operator.id else { return Ok(TransferId::now_v7()) };
+        let mut keys = BTreeMap::from_iter(self.remove.iter().map(|index| (*index, None)));
+        for path in self.add.iter().chain(&self.replace) {
+            let card = ValidatorCard::load(path, &session.network)?;
+            keys.insert(card.index, Some(card.seat.validator_key));
+        }
+        let change = (
+            parse_transfer_id(reference)?.as_u128(),
+            keys,
+            self.byzantine_count,
+            self.silenced_count,
+        );
+        Ok(parse_transfer_id(&format!("plan-{}", hash_value("pelham/committee-change", &change)))?)
+    }
+
     fn build_change(&self, session: &Session) -> anyhow::Result<RosterChange> {
         let mut seats = Vec::from_iter(self.remove.iter().map(|index| (*index, None)));
         for path in &self.add {
@@ -142,6 +190,9 @@ impl ChangeArguments {
 async fn activate_plan(arguments: &ActivateArguments) -> anyhow::Result<Exit> {
     let session = arguments.operator.client.open_operator_session().await?;
     arguments.operator.proposal.check_threshold(&session)?;
+    if let Some(entry) = arguments.operator.find_earlier_entry(&session).await? {
+        return report_earlier_activation(&session, &arguments.operator, &entry, true).await;
+    }
     let certified = session.client.fetch_configuration(ReadOptions::default()).await;
     let proof = CommitteeProof::from_configuration(certified.map_err(convert_read_error)?);
     let client = CommitteeClient::new(session.network.clone(), session.keys.get_current());

@@ -52,16 +52,22 @@ async fn rotate_key(arguments: &OperatorArguments) -> anyhow::Result<Exit> {
     let file = KeyFile::lock(&arguments.client)?;
     let session = arguments.client.open_session().await?;
     arguments.proposal.check_threshold(&session)?;
+    if let Some(entry) = arguments.find_earlier_entry(&session).await? {
+        let (instruction, keys) = (&entry.get_entry().instruction, &session.keys);
+        let pairs =
+            keys.iter().flat_map(|new| keys.iter().map(move |old| (old.get_public_key(), new)));
+        let mut rotations =
+            pairs.map(|(old_key, new_key)| build_rotation(&session, old_key, new_key));
+        return match rotations.find(|it| it.to_instruction(instruction.id) == *instruction) {
+            Some(rotation) => arguments.run_operation(&session, rotation).await,
+            None => {
+                arguments.report_earlier_entry(&session, &entry, "rotate the key".into(), false)
+            }
+        };
+    }
     // The secret is durable before the ledger can depend on it.
     let new_key = file.add_new_key()?;
-    let operation = match session.member {
-        OPERATOR => Operation::ChangeOperators {
-            added: vec![new_key.get_public_key()],
-            revoked: vec![session.client.get_public_key()],
-            threshold: None,
-        },
-        member => Operation::build_rotation(&session.network.id, member, &new_key),
-    };
+    let operation = build_rotation(&session, session.client.get_public_key(), &new_key);
     let exit = arguments.run_operation(&session, operation).await?;
     if exit == Exit::Success && arguments.proposal.file.is_none() {
         let mut keys = session.keys.clone();
@@ -70,6 +76,17 @@ async fn rotate_key(arguments: &OperatorArguments) -> anyhow::Result<Exit> {
         wait_for_validators(&session, keys).await?;
     }
     Ok(exit)
+}
+
+fn build_rotation(session: &Session, old_key: PublicKey, new_key: &SigningKey) -> Operation {
+    match session.member {
+        OPERATOR => Operation::ChangeOperators {
+            added: vec![new_key.get_public_key()],
+            revoked: vec![old_key],
+            threshold: None,
+        },
+        member => Operation::build_rotation(&session.network.id, member, new_key),
+    }
 }
 
 /// A validator allows the new key and refuses the old one in the same step. One that is unreachable

@@ -3,11 +3,14 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use pelham_ceremony::load_operator_key;
+use pelham_ceremony::{check_spare_operator, load_operator_key};
 use pelham_crypto::signature::PublicKey;
 use pelham_types::{Currency, CurrencyCode, Operation, Timing};
 
-use crate::{exit::Exit, proposal::OperatorArguments};
+use crate::{
+    exit::Exit,
+    proposal::{OperatorArguments, count_operator_keys},
+};
 
 #[derive(clap::Subcommand)]
 pub enum CurrencyAction {
@@ -34,6 +37,9 @@ pub enum OperatorAction {
         /// The number of keys that must approve funding or a change.
         #[arg(long, value_name = "COUNT", group = "changes")]
         threshold: Option<u8>,
+        /// Accept that all operator keys must approve, so that losing one ends all funding and changes.
+        #[arg(long)]
+        allow_no_spare_key: bool,
         #[command(flatten)]
         operator: OperatorArguments,
     },
@@ -77,9 +83,19 @@ pub async fn add_currency(
 }
 
 pub async fn change_operators(action: OperatorAction) -> anyhow::Result<Exit> {
-    let OperatorAction::Change { add, revoke: revoked, threshold, operator } = action;
-    let added = add.iter().map(|path| load_operator_key(path)).collect::<Result<_, _>>()?;
-    run_operation(&operator, Operation::ChangeOperators { added, revoked, threshold }).await
+    let OperatorAction::Change { add, revoke: revoked, threshold, allow_no_spare_key, operator } =
+        action;
+    let added: Vec<_> = add.iter().map(|path| load_operator_key(path)).collect::<Result<_, _>>()?;
+    let session = operator.client.open_operator_session().await?;
+    let configuration = session.get_configuration();
+    let current = (count_operator_keys(configuration, &[], &[]), configuration.operator_threshold);
+    let next =
+        (count_operator_keys(configuration, &added, &revoked), threshold.unwrap_or(current.1));
+    // Replacing a stolen key is urgent, and adds no risk.
+    if !allow_no_spare_key && next != current {
+        check_spare_operator(next.0, next.1)?;
+    }
+    operator.run_operation(&session, Operation::ChangeOperators { added, revoked, threshold }).await
 }
 
 pub async fn set_timing(action: TimingAction) -> anyhow::Result<Exit> {

@@ -1,6 +1,7 @@
 //! What an approver reads. It is derived from the signed values, and shows all of them.
 
 use anyhow::{Context, ensure};
+use pelham_crypto::signature::PublicKey;
 use pelham_types::{
     AccountStatus, Action, Configuration, Currency, MemberIdentity, Operation, RosterChange, Seat,
     SeatAddresses,
@@ -68,11 +69,7 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
             format!("add the currency {code} with {exponent} decimal digits")
         }
         Operation::ChangeOperators { added, revoked, threshold } => {
-            let key_count =
-                (configuration.operator_keys.iter_current().chain(added.iter().copied()))
-                    .filter(|key| !revoked.contains(key))
-                    .collect::<std::collections::BTreeSet<_>>()
-                    .len();
+            let key_count = count_operator_keys(configuration, added, revoked);
             let mut parts =
                 Vec::from_iter(added.iter().map(|key| format!("add the operator key {key}")));
             parts.extend(revoked.iter().map(|key| format!("revoke the operator key {key}")));
@@ -109,6 +106,16 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
             timing.round_trip_ms, timing.tick_ms
         ),
     })
+}
+
+/// Returns the number of operator keys after a change.
+pub fn count_operator_keys(
+    configuration: &Configuration,
+    added: &[PublicKey],
+    revoked: &[PublicKey],
+) -> usize {
+    let keys = configuration.operator_keys.iter_current().chain(added.iter().copied());
+    std::collections::BTreeSet::from_iter(keys.filter(|key| !revoked.contains(key))).len()
 }
 
 fn describe_identity(identity: &MemberIdentity) -> anyhow::Result<String> {

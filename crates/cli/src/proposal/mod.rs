@@ -6,14 +6,17 @@ mod file;
 use std::{fmt, path::PathBuf};
 
 use anyhow::{anyhow, ensure};
-use pelham_client::{Lookup, ReadOptions, TransferResult};
+use pelham_client::{CertifiedEntry, Lookup, ReadOptions, TransferResult};
 use pelham_types::{
     Action, Height, OPERATOR, Operation, OperationContext, Outcome, ProposedAction, Receipt,
     TransferId, input::parse_transfer_id,
 };
 use serde::Serialize;
 
-pub use self::{description::describe_action, file::ProposalFile};
+pub use self::{
+    description::{count_operator_keys, describe_action},
+    file::ProposalFile,
+};
 use crate::{
     exit::Exit,
     files,
@@ -29,7 +32,7 @@ pub struct OperatorArguments {
     pub client: ClientArguments,
     /// The reference of the decision, or a UUID. Repeating it is safe [default: a new UUID].
     #[arg(long, value_name = "ID", value_parser = check_reference)]
-    id: Option<String>,
+    pub id: Option<String>,
     /// Save the receipt in this file.
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
@@ -82,16 +85,52 @@ impl OperatorArguments {
         submit_action(session, &proposed, self.receipt.as_deref()).await
     }
 
+    /// Returns the entry of `--id`, if that has an outcome and no proposal is requested.
+    pub async fn find_earlier_entry(
+        &self,
+        session: &Session,
+    ) -> anyhow::Result<Option<CertifiedEntry>> {
+        match self.id.as_deref().filter(|_| self.proposal.file.is_none()) {
+            Some(reference) => find_entry(session, parse_transfer_id(reference)?).await,
+            None => Ok(None),
+        }
+    }
+
+    /// Prints the outcome of `entry`, whose operation has `description` but cannot be rebuilt, or a
+    /// conflict unless `is_repeat`.
+    pub fn report_earlier_entry(
+        &self,
+        session: &Session,
+        entry: &CertifiedEntry,
+        description: String,
+        is_repeat: bool,
+    ) -> anyhow::Result<Exit> {
+        let outcome = if is_repeat { entry.get_outcome().get_name() } else { "conflict" };
+        let (id, height) =
+            (entry.get_entry().instruction.id, is_repeat.then(|| entry.get_header().height));
+        if let Some(path) = self.receipt.as_deref().filter(|_| is_repeat) {
+            files::write_receipt(path, &entry.to_receipt())?;
+        }
+        session.output.print_value(&ChangeReport {
+            outcome,
+            id,
+            height,
+            member: None,
+            description,
+        })?;
+        Ok(Exit::from_success(is_repeat && entry.get_outcome() == Outcome::Applied))
+    }
+
     /// Applies `operation` without a report, for a command that goes on to a second operation.
     pub async fn apply_first_operation(
         &self,
         session: &Session,
+        id: TransferId,
         operation: Operation,
     ) -> anyhow::Result<()> {
         self.proposal.check_threshold(session)?;
-        let reference = TransferId::now_v7().to_string();
         let proposed =
-            build_immediate_action(session, reference, Action::Change(operation)).await?;
+            build_immediate_action(session, id.to_string(), Action::Change(operation)).await?;
         check_action(session, &proposed).await?;
         match session.client.submit_action(&proposed).await {
             TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Applied => Ok(()),
@@ -101,6 +140,18 @@ impl OperatorArguments {
             ))),
         }
     }
+}
+
+/// Returns the entry of the session's own action with `id`, if that has an outcome.
+pub async fn find_entry(
+    session: &Session,
+    id: TransferId,
+) -> anyhow::Result<Option<CertifiedEntry>> {
+    let lookup = session.client.lookup_transfer(session.member, id, ReadOptions::default());
+    Ok(match lookup.await.map_err(convert_read_error)? {
+        Lookup::Found(entry) => Some(entry),
+        Lookup::Absent { .. } => None,
+    })
 }
 
 async fn build_immediate_action(
@@ -215,8 +266,7 @@ async fn check_action(session: &Session, proposed: &ProposedAction) -> anyhow::R
     let (client, options) = (&session.client, ReadOptions::default());
     let configuration = session.get_configuration();
     describe_action(&proposed.action, configuration)?;
-    let lookup = client.lookup_transfer(session.member, proposed.to_instruction().id, options);
-    if let Lookup::Found(_) = lookup.await.map_err(convert_read_error)? {
+    if find_entry(session, proposed.to_instruction().id).await?.is_some() {
         return Ok(true);
     }
     let Action::Change(operation) = &proposed.action else { return Ok(false) };

@@ -34,7 +34,8 @@ fn run_ceremony(scratch: &TestCluster) {
         "ceremony plan --json --exchange exchange --name Test --currency EUR:2 --round-trip-ms 1 \
          --operator operator/operator.json --operator second/operator.json {cards}"
     );
-    let plan = scratch.run_command(&command).expect_json(0);
+    scratch.run_command(&command).expect_error(2, "--allow-no-spare-key");
+    let plan = scratch.run_command(&format!("{command} --allow-no-spare-key")).expect_json(0);
     let exchange =
         format!("--exchange exchange --plan-hash {}", plan["plan_hash"].as_str().unwrap());
     thread::scope(|scope| {

@@ -60,8 +60,49 @@ fn a_change_is_never_replayed_and_a_revoked_operators_approval_does_not_count() 
     let pending =
         test.run_json("cluster/operator", &format!("{FUNDING} --proposal funding.json"), 0);
     let first_key = pending["approved_by"][0].as_str().unwrap();
-    apply_proposal(&format!("operator change --revoke {first_key}"), "revoke.json");
+    apply_proposal(
+        &format!("operator change --revoke {first_key} --allow-no-spare-key"),
+        "revoke.json",
+    );
     test.run_command("approve funding.json --config second/client.toml")
         .expect_error(2, "1 of the approvals still count");
     assert_eq!(test.run_json("third", "approve funding.json", 0)["outcome"], "settled");
+}
+
+#[test]
+fn operator_change_keeps_a_spare_key_unless_told_otherwise() {
+    let test = TestCluster::start();
+    test.create_client_directory("second", "ceremony operator-keygen");
+    let change = "operator change --add second/operator.json --threshold 2";
+    test.run_as(OPERATOR, change).expect_error(2, "--allow-no-spare-key");
+    test.apply_change(&format!("{change} --allow-no-spare-key"));
+}
+
+#[test]
+fn repeated_key_rotation_or_committee_change_reports_its_first_outcome() {
+    let test = TestCluster::start();
+    for (directory, command) in [
+        ("cluster/members/0", "key rotate --id first"),
+        ("cluster/operator", "key rotate --id first"),
+        ("cluster/operator", "committee change --id second"),
+    ] {
+        let first = test.run_json(directory, command, 0);
+        test.run_json(directory, &format!("{command}-successor"), 0);
+        let repeated = test.run_json(directory, command, 0);
+        assert_eq!(
+            (&repeated["outcome"], &repeated["height"]),
+            (&first["outcome"], &first["height"])
+        );
+    }
+    test.apply_change("committee activate --id second");
+    for command in [
+        "key rotate --id second",
+        "committee change --id first",
+        "committee change --id second --byzantine-count 0",
+    ] {
+        assert_eq!(test.run_json("cluster/operator", command, 1)["outcome"], "conflict");
+    }
+    let committee = test.run_json("cluster/operator", "committee show", 0);
+    assert!(committee["epoch"] == 2 && committee["planned_roster"].is_null(), "{committee}");
+    assert_eq!(test.pay_one_euro(0, 1), "settled");
 }

@@ -141,13 +141,13 @@ impl Fleet {
         std::mem::take(&mut self.crashes)
     }
 
-    /// Starts the successor of `replaced`, and the validator for the seat `added`.
+    /// Starts the new validators at `indexes`, which behave like `replaced`.
     pub fn start_candidates(
         &mut self,
         replaced: ValidatorIndex,
-        added: ValidatorIndex,
+        indexes: &[ValidatorIndex],
     ) -> Result<()> {
-        for index in [replaced, added] {
+        for &index in indexes {
             let behavior =
                 Behavior { index, probe: None, ..self.validators[&replaced].behavior.clone() };
             let process = start_process(&self.deployment, self.firewall.is_some(), &behavior)?;

@@ -1,6 +1,6 @@
-//! Replaces one honest validator and adds another while the load runs.
+//! Changes the committee while the load runs.
 
-use std::{fmt, net::SocketAddr, time::Duration};
+use std::{collections::BTreeMap, fmt, net::SocketAddr, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pelham_client::{Client, ReadOptions, TransferResult};
 use pelham_config::ValidatorConfig;
 use pelham_resharing::CommitteeClient;
-use pelham_runtime::NewValidator;
+use pelham_runtime::{NewValidator, prepare_key_rotation};
 use pelham_types::{
     Action, CommitteeProof, Genesis, Height, OPERATOR, Operation, Outcome, ProposedAction,
     RosterChange, Seat, SeatAddresses, TransferId, ValidatorIndex,
@@ -24,11 +24,25 @@ use crate::{
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// What happens to the last honest validator.
+#[derive(Clone, Copy, Debug, Default, clap::ValueEnum)]
+pub enum ChangeKind {
+    /// A new process on its machine replaces the last honest validator. `run` also adds a validator
+    #[default]
+    Replace,
+    /// The last honest validator rotates its keys
+    RotateKeys,
+    /// Nothing
+    Refresh,
+}
+
 /// The course of a committee change. Times count from the start of the load.
-#[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct CommitteeChange {
     pub resharing_ms: u64,
     pub confirmation_count: usize,
+    /// The planned validators that got no share in the resharing.
+    pub left_out_count: usize,
     pub activated_at_ms: u64,
     pub plan_height: Height,
     pub boundary_height: Height,
@@ -38,22 +52,42 @@ pub struct CommitteeChange {
     pub handover_gap_ms: u64,
     /// The longest time in the run in which no client got a receipt for a new highest height.
     pub max_certificate_gap_ms: u64,
+    /// The time of each height's first receipt, and its number of receipts.
+    #[serde(skip)]
+    receipts: BTreeMap<Height, (u64, usize)>,
 }
 
-/// Starts the new validators, and changes the committee `delay_us` after `start_us`.
+/// On the auditor's machine, changes the committee `delay_us` after `start_us`.
 pub async fn change_committee(
     deployment: &Deployment,
     fleet: &Mutex<Fleet>,
     start_us: u64,
     delay_us: u64,
+    kind: ChangeKind,
 ) -> Result<CommitteeChange> {
+    if !deployment.is_auditor() {
+        return Ok(CommitteeChange::default());
+    }
     let (cluster, network) = (&deployment.cluster, deployment.get_network());
     let replaced = deployment.honest.iter().last().context("no validator is honest")?;
-    let added = network.bounds.validator_count as ValidatorIndex;
-    let create_seat =
-        |index| anyhow::Ok((index, Some(create_validator(deployment, index, replaced)?.into())));
-    let seats = vec![create_seat(replaced)?, create_seat(added)?];
-    fleet.lock().start_candidates(replaced, added)?;
+    let seats = match kind {
+        ChangeKind::Replace => {
+            let added =
+                deployment.is_whole_cluster().then_some(network.bounds.validator_count as _);
+            let indexes = Vec::from_iter([replaced].into_iter().chain(added));
+            let create_seat =
+                |&index| Ok((index, Some(create_validator(deployment, index, replaced)?.into())));
+            let seats = indexes.iter().map(create_seat).collect::<Result<_>>()?;
+            fleet.lock().start_candidates(replaced, &indexes)?;
+            seats
+        }
+        ChangeKind::RotateKeys => {
+            let config = ValidatorConfig::load(&cluster.get_validator_config_file(replaced))?;
+            let seat = Seat { name: "Rotated".into(), ..prepare_key_rotation(&config)?.1 };
+            vec![(replaced, Some(seat.into()))]
+        }
+        ChangeKind::Refresh => Vec::new(),
+    };
     let client = cluster.create_client(OPERATOR)?;
     tokio::time::sleep(get_time_until(start_us + delay_us)).await;
 
@@ -61,6 +95,13 @@ pub async fn change_committee(
     let change = RosterChange { epoch_number: 1, seats, byzantine_count, silenced_count };
     let min_height = apply_operation(&client, Operation::PlanCommittee(change)).await?;
     let certified = client.fetch_configuration(ReadOptions { validator: None, min_height }).await?;
+    let planned_count = certified
+        .configuration
+        .committee
+        .plan
+        .iter()
+        .flat_map(|plan| plan.roster.iter_seats())
+        .count();
     let (key, planned_at_us) = (cluster.load_credentials(OPERATOR)?.key, get_unix_us());
     let coordinator = CommitteeClient::new(cluster.get_network().clone(), key.get_current());
     let result =
@@ -74,12 +115,11 @@ pub async fn change_committee(
     Ok(CommitteeChange {
         resharing_ms: resharing_us / 1000,
         confirmation_count,
+        left_out_count: planned_count - confirmation_count,
         activated_at_ms: (get_unix_us() - start_us) / 1000,
         plan_height: min_height,
         boundary_height,
-        new_epoch_receipt_count: 0,
-        handover_gap_ms: 0,
-        max_certificate_gap_ms: 0,
+        ..CommitteeChange::default()
     })
 }
 
@@ -120,12 +160,30 @@ fn create_validator(
 }
 
 impl CommitteeChange {
-    pub fn measure_gaps(&mut self, answers: &[Answer]) {
+    pub fn record_receipts(&mut self, answers: &[Answer]) {
         let receipts = answers.iter().filter(|answer| !matches!(answer.verdict, Verdict::Unknown));
-        let mut receipts = Vec::from_iter(receipts.map(|it| (it.answered_at_us / 1000, it.height)));
+        self.add_receipts(receipts.map(|it| (it.height, (it.answered_at_us / 1000, 1))));
+    }
+
+    /// Adds the receipts of another machine. Only the auditor's has the other fields.
+    pub fn merge_from(&mut self, mut other: Self) {
+        if other.boundary_height > 0 {
+            std::mem::swap(self, &mut other);
+        }
+        self.add_receipts(other.receipts);
+    }
+
+    fn add_receipts(&mut self, receipts: impl IntoIterator<Item = (Height, (u64, usize))>) {
+        for (height, (at_ms, count)) in receipts {
+            let (first_ms, total_count) = self.receipts.entry(height).or_insert((at_ms, 0));
+            (*first_ms, *total_count) = (at_ms.min(*first_ms), *total_count + count);
+        }
+        let new_heights = self.receipts.range(self.boundary_height + 1..);
+        self.new_epoch_receipt_count = new_heights.map(|(_, (_, count))| count).sum();
+        let mut receipts =
+            Vec::from_iter(self.receipts.iter().map(|(height, (at_ms, _))| (*at_ms, *height)));
         receipts.sort_unstable();
         let mut new_receipts = receipts.iter().filter(|(_, height)| *height > self.boundary_height);
-        self.new_epoch_receipt_count = new_receipts.clone().count();
         self.handover_gap_ms =
             new_receipts.next().map_or(0, |(at_ms, _)| at_ms.saturating_sub(self.activated_at_ms));
         receipts.dedup_by(|next, highest| next.1 <= highest.1);
@@ -138,8 +196,9 @@ impl fmt::Display for CommitteeChange {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             out,
-            "committee   {} confirmed in {} ms; handover at {} ms took {} ms, {} receipts since; longest gap {} ms",
+            "committee   {} confirmed and {} left out in {} ms; handover at {} ms took {} ms, {} receipts since; longest gap {} ms",
             self.confirmation_count,
+            self.left_out_count,
             self.resharing_ms,
             self.activated_at_ms,
             self.handover_gap_ms,

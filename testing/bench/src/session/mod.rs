@@ -24,7 +24,7 @@ use pelham_cluster::Funding;
 use pelham_types::{AccountId, MemberSet};
 use tokio::runtime::{Builder, Runtime};
 
-pub use self::committee::CommitteeChange;
+pub use self::committee::{ChangeKind, CommitteeChange};
 use crate::{
     attack::{Attack, Schedule},
     check::{Checker, Findings},
@@ -101,10 +101,6 @@ pub fn run_session(
     directory: &Path,
 ) -> Result<Record> {
     pelham_runtime::raise_descriptor_limit();
-    ensure!(
-        scenario.attack.committee_change.is_none() || deployment.is_whole_cluster(),
-        "--committee-change needs the command `run`"
-    );
     let deployment = Arc::new(deployment);
     let first_local = deployment.local.iter().next().unwrap_or(0);
     let start_clock_sync = |start_us| ClockSync::start(&deployment, first_local, start_us);
@@ -291,6 +287,7 @@ impl Session<'_> {
                     fleet,
                     start_us,
                     delay_us,
+                    self.scenario.attack.committee_change_kind,
                 ))
             };
             let operator = spawn_thread(scope, "operator", move || {
@@ -311,7 +308,7 @@ impl Session<'_> {
             script_result?;
             let mut committee_change =
                 join_thread(operator).context("the committee change failed")?;
-            committee_change.iter_mut().for_each(|change| change.measure_gaps(&answers));
+            committee_change.iter_mut().for_each(|change| change.record_receipts(&answers));
             join_thread(impairer)?;
             let health = MachineHealth {
                 move_delays: join_thread(moves)?.unwrap_or_default(),
