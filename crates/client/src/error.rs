@@ -19,6 +19,8 @@ pub enum SubmitError {
     PayloadTooLarge(usize),
     #[error("the currency code is not three upper-case letters")]
     MalformedCurrency,
+    #[error("a guard exceeds its limits, has its transfer's id, or is submitted as a transfer")]
+    InvalidGuard,
     #[error("the client's key is revoked, or its tokio runtime has shut down")]
     Stopped,
 }

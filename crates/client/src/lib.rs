@@ -56,4 +56,4 @@ pub use read::{
     TransferStream,
 };
 pub use routing::Statistics;
-pub use transfer::{PendingTransfer, Reference, ResultHandler, Transfer, TransferResult};
+pub use transfer::{Guard, PendingTransfer, Reference, ResultHandler, Transfer, TransferResult};

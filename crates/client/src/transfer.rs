@@ -36,6 +36,26 @@ pub struct Transfer {
     /// [`ClientOptions::expiry`](crate::ClientOptions::expiry) after submission. To share a bundle,
     /// a transfer may expire earlier by up to 1/64 of its remaining lifetime, but never later.
     pub expires_at_ms: Option<u64>,
+    /// Up to [`Guard::MAX_COUNT`] further ids that the same commit uses up.
+    pub guards: Vec<Guard>,
+}
+
+/// A second id of a transfer, which gets an entry that moves no money. If another instruction has it,
+/// the transfer gets no entry, and its result is a [`TransferResult::Conflict`] with that instruction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Guard {
+    /// Differs from the transfer's other ids.
+    pub id: TransferId,
+    /// Up to [`Guard::MAX_PAYLOAD_BYTES`] for the debtor itself. An equal guard counts as a retry, so
+    /// this must name the transfer.
+    pub payload: Bytes,
+}
+
+impl Guard {
+    /// The most guards of one transfer.
+    pub const MAX_COUNT: usize = 3;
+    /// The largest payload of a guard.
+    pub const MAX_PAYLOAD_BYTES: usize = 128;
 }
 
 /// A text in Unicode NFC, and the id that is derived from it.
@@ -84,6 +104,7 @@ impl Transfer {
             payload: Bytes::new(),
             reference: None,
             expires_at_ms: None,
+            guards: Vec::new(),
         }
     }
 
@@ -115,9 +136,12 @@ impl Transfer {
         !self.payload.is_empty() || self.get_reference().is_some()
     }
 
-    /// Returns an upper bound on the length of the stored payload.
+    /// Returns an upper bound on the length of the stored payloads, the guards' included.
     pub(crate) fn get_max_stored_bytes(&self) -> usize {
-        self.payload.len() + MAX_HEADER_BYTES + self.get_reference().map_or(0, str::len)
+        self.guards.len() * (Guard::MAX_PAYLOAD_BYTES + MAX_HEADER_BYTES)
+            + self.payload.len()
+            + MAX_HEADER_BYTES
+            + self.get_reference().map_or(0, str::len)
     }
 
     pub(crate) fn to_instruction(&self, payload_hash: Digest) -> Instruction {

@@ -62,6 +62,12 @@ impl BankReferences {
         self.message_type.as_ref().is_some_and(|name| name.starts_with(return_name))
     }
 
+    /// Returns the elements of `PmtId`.
+    pub fn to_references(&self) -> References {
+        let Self { instruction_id, end_to_end_id, transaction_id, uetr, .. } = self.clone();
+        References { instruction_id, end_to_end_id, transaction_id, uetr }
+    }
+
     /// Returns each reference with its name in JSON and CSV.
     pub fn list_fields(&self) -> [(&'static str, &Option<String>); 10] {
         [

@@ -54,6 +54,11 @@ pub struct Scope<'a> {
 }
 
 impl Booking {
+    /// Returns whether the transfer id follows from a reference of the message in the payload.
+    pub fn is_identified_by_message(&self) -> bool {
+        self.references.to_references().iter_ids().any(|(_, id)| id == self.entry.instruction.id)
+    }
+
     /// Returns the change of `member`'s balance in minor units.
     pub fn get_balance_change(&self, member: AccountId) -> i64 {
         let amount = self.entry.instruction.amount;
@@ -110,11 +115,8 @@ fn write_account(xml: &mut XmlWriter<impl Write>, scope: Scope, currency: Curren
     xml.write_nested("Acct", |xml| {
         xml.write_text("Id/Othr/Id", &format_account_id(scope.member, currency))?;
         xml.write_text("Ccy", &currency.code.to_string())?;
-        xml.write_limited(
-            "Ownr/Nm",
-            &scope.configuration.members[usize::from(scope.member)].name,
-            140,
-        )
+        let owner = scope.configuration.get_account(scope.member);
+        owner.map_or(Ok(()), |account| xml.write_limited("Ownr/Nm", &account.name, 140))
     })
 }
 
@@ -226,6 +228,8 @@ fn write_agents(
         {
             if let Some(member) = configuration.members.get(usize::from(index)) {
                 xml.write_nested(path, |xml| write_institution(xml, member))?;
+            } else if index != OPERATOR {
+                xml.write_nested(path, |xml| xml.write_text("Othr/Id", &index.to_string()))?;
             }
         }
         Ok(())

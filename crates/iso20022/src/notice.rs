@@ -4,7 +4,7 @@ use pelham_crypto::Digest;
 use pelham_types::{AccountId, Configuration, input::is_placeholder};
 
 use crate::{
-    OriginalPayment, Reason, Rejection,
+    MessageError, OriginalPayment, Reason, Rejection,
     agents::Agents,
     document::{find_text, hash_content},
     envelope::Envelope,
@@ -22,8 +22,10 @@ pub struct Notice {
     pub type_name: &'static str,
     /// `Assgnmt/Id`.
     pub id: String,
-    /// The payments that a camt.056 asks to cancel.
-    pub cancelled_payments: Vec<OriginalPayment>,
+    /// Whether this is a camt.056, whose sender is the payments' debtor.
+    pub is_request: bool,
+    /// The payments that the notice is about. A camt.056 has at least one.
+    pub payments: Vec<OriginalPayment>,
     /// Equal for two copies that differ only in envelope, formatting and `CreDtTm`.
     pub content_digest: Digest,
     agents: Agents,
@@ -34,7 +36,6 @@ impl Notice {
         envelope.check_content().and_then(|()| check_structure(&envelope))?;
         let elements = envelope.list_transactions();
         let declared_count = find_text(envelope.body, "CtrlData/NbOfTxs");
-        // The cancellation of a whole group lists no transactions.
         if let Some(text) =
             declared_count.filter(|text| !elements.is_empty() && text.parse() != Ok(elements.len()))
         {
@@ -43,16 +44,16 @@ impl Notice {
             return Err(reject_malformed(detail));
         }
         let id = envelope.find_message_id().filter(|text| !is_placeholder(text));
-        let originals = match envelope.message_type {
-            MessageType::CancellationRequest => {
-                OriginalPayment::parse_all(&elements, envelope.message_type)
-            }
-            _ => Vec::new(),
-        };
+        let is_request = envelope.message_type == MessageType::CancellationRequest;
+        if is_request && elements.is_empty() {
+            return Err(MessageError::NoTransaction("Undrlyg/TxInf").into());
+        }
+        let payments = OriginalPayment::parse_all(&elements, envelope.message_type).into_iter();
         Ok(Self {
             type_name: envelope.message_type.get_name(),
             id: id.ok_or_else(|| reject_malformed("Assgnmt/Id is absent or a placeholder"))?,
-            cancelled_payments: originals.into_iter().collect::<Result<_, _>>()?,
+            is_request,
+            payments: payments.collect::<Result<_, _>>()?,
             content_digest: hash_content(envelope.body, &["CreDtTm"]),
             agents: Agents::parse_notice(&envelope, &elements)?,
             name: envelope.name,

@@ -3,12 +3,12 @@
 use pelham_types::{
     Configuration, CurrencyCode, Instruction, TransferId,
     client_protocol::Cursor,
-    input::{Notation, is_placeholder, parse_amount, parse_transfer_id},
+    input::{Notation, is_placeholder, parse_amount},
 };
 use roxmltree::Node;
 
 use crate::{
-    Reason, References, Rejection,
+    IdElement, Reason, References, Rejection,
     camt053::Booking,
     document::{find_element, find_text, get_currency, get_text, iter_children},
     format_ledger_reference, format_time,
@@ -108,26 +108,13 @@ impl OriginalPayment {
         }
         let detail = "the transaction has no OrgnlUETR, OrgnlTxId, OrgnlEndToEndId or clearing \
                       system reference of the form HEIGHT-POSITION";
-        let is_identified = self.location.is_some() || self.iter_ids().next().is_some();
+        let is_identified = self.location.is_some() || self.references.iter_ids().next().is_some();
         if is_identified { Ok(self) } else { Err(reject_malformed(detail)) }
     }
 
-    /// Iterates over the transfer ids that the payment may have, the most probable first.
-    pub fn iter_ids(&self) -> impl Iterator<Item = TransferId> {
-        let References { uetr, transaction_id, end_to_end_id, .. } = &self.references;
-        let ids = [uetr, transaction_id, end_to_end_id]
-            .map(|text| parse_transfer_id(text.as_ref()?).ok());
-        ids.into_iter().flatten()
-    }
-
-    /// Returns whether a reference is stated that a bank, and not its customer, chose.
-    pub fn has_unique_id(&self) -> bool {
-        self.references.uetr.is_some() || self.references.transaction_id.is_some()
-    }
-
-    /// Returns the stated currency and minor units, if they are valid.
-    pub fn resolve_amount(&self, configuration: &Configuration) -> Option<(CurrencyCode, i64)> {
-        resolve_amount(configuration, self.amounts.first()?)
+    /// Returns whether the original settlement amount is stated.
+    pub fn states_amount(&self) -> bool {
+        !self.amounts.is_empty()
     }
 
     /// Returns whether every stated amount is that of `instruction`.
@@ -141,47 +128,53 @@ impl OriginalPayment {
     }
 
     /// Returns the type in `OrgnlMsgNmId`, such as `pacs.008`, if it is an ISO 20022 name.
-    pub(crate) fn get_type_name(&self) -> Option<String> {
+    pub fn get_type_name(&self) -> Option<String> {
         let name = self.message_name.as_ref()?.get(.."pacs.008".len())?;
         (name.find('.') == Some("pacs".len())).then(|| name.to_ascii_lowercase())
     }
 
-    /// Checks that the identifiers select `booking`, and that no stated value contradicts it.
-    pub fn check_match(
+    /// Checks that `booking` has every stated reference. A transfer that is no message has only its
+    /// id, which each stated element of `PmtId` must then map to.
+    pub fn check_references(&self, booking: &Booking) -> Result<(), Rejection> {
+        let (actual, id) = (booking.references.to_references(), booking.entry.instruction.id);
+        let is_equal = |stated: Option<&str>, actual: Option<&str>| {
+            stated.is_none_or(|text| actual.is_some_and(|other| text.eq_ignore_ascii_case(other)))
+        };
+        let has_element = |element: &IdElement| {
+            let may_be_id = *element == IdElement::Uetr || !booking.is_identified_by_message();
+            let actual_id = actual.derive_id(*element).or(may_be_id.then_some(id));
+            is_equal(self.references.get_text(*element), actual.get_text(*element))
+                || (actual_id.is_some() && self.references.derive_id(*element) == actual_id)
+        };
+        let name = match IdElement::ALL.into_iter().find(|element| !has_element(element)) {
+            Some(element) => element.get_name(),
+            None if !is_equal(
+                self.message_id.as_deref(),
+                booking.references.message_id.as_deref(),
+            ) =>
+            {
+                "MsgId"
+            }
+            None if actual.instruction_id.is_some()
+                && !is_equal(
+                    self.references.instruction_id.as_deref(),
+                    actual.instruction_id.as_deref(),
+                ) =>
+            {
+                "InstrId"
+            }
+            None => return Ok(()),
+        };
+        Err(reject_mismatch(Reason::UnknownOriginal, &format!("Orgnl{name}"), booking))
+    }
+
+    /// Checks the stated message type, amounts and dates against `booking`.
+    pub fn check_values(
         &self,
         configuration: &Configuration,
         booking: &Booking,
     ) -> Result<(), Rejection> {
-        let Some((reason, name)) = self.find_contradiction(configuration, booking) else {
-            return Ok(());
-        };
-        let location = format_ledger_reference(booking.location);
-        Err(Rejection::new(reason, format!("{name} is not that of the payment at {location}")))
-    }
-
-    fn find_contradiction(
-        &self,
-        configuration: &Configuration,
-        booking: &Booking,
-    ) -> Option<(Reason, &str)> {
-        let (stated, actual) = (&self.references, &booking.references);
-        let instruction = booking.entry.instruction;
-        let compare = |stated: &Option<String>, actual: &Option<String>| {
-            let actual = actual.as_ref().filter(|text| !is_placeholder(text))?;
-            Some(stated.as_ref()?.eq_ignore_ascii_case(actual))
-        };
-        let [stated_uetr, actual_uetr] =
-            [&stated.uetr, &actual.uetr].map(|text| TransferId::try_parse(text.as_ref()?).ok());
-        let is_same_uetr = stated_uetr.zip(actual_uetr).map(|(left, right)| left == right);
-        let is_same_transaction = compare(&stated.transaction_id, &actual.transaction_id);
-        let is_same_message = compare(&self.message_id, &actual.message_id);
-        let has_first_id = self.iter_ids().next() == Some(instruction.id);
-        // A regenerated message has a new `MsgId`, so that decides only without a unique reference.
-        let is_selected = self.location == Some(booking.location)
-            || (has_first_id && self.has_unique_id())
-            || is_same_message.unwrap_or(
-                has_first_id || (is_same_transaction == Some(true) && !self.amounts.is_empty()),
-            );
+        let actual = &booking.references;
         let is_other_type = self
             .get_type_name()
             .zip(actual.message_type.as_ref())
@@ -192,24 +185,22 @@ impl OriginalPayment {
                 .iter()
                 .any(|stated| dates.iter().all(|date| date.get(..10) != stated.get(..10)))
         });
-        let is_other_end_to_end =
-            compare(&stated.end_to_end_id, &actual.end_to_end_id) == Some(false);
-        [
-            (is_same_uetr == Some(false), Reason::UnknownOriginal, "OrgnlUETR"),
-            (is_same_transaction == Some(false), Reason::UnknownOriginal, "OrgnlTxId"),
-            (is_other_end_to_end, Reason::UnknownOriginal, "OrgnlEndToEndId"),
-            (!is_selected, Reason::UnknownOriginal, "OrgnlMsgId"),
-            (is_other_type, Reason::UnknownOriginal, "OrgnlMsgNmId"),
-            (
-                !self.has_amount(configuration, &instruction),
-                Reason::WrongAmount,
-                "the original settlement amount",
-            ),
-            (is_other_date, Reason::InvalidDate, "the original settlement date"),
-        ]
-        .into_iter()
-        .find_map(|(is_contradicted, reason, name)| is_contradicted.then_some((reason, name)))
+        let (reason, name) = if is_other_type {
+            (Reason::UnknownOriginal, "OrgnlMsgNmId")
+        } else if !self.has_amount(configuration, &booking.entry.instruction) {
+            (Reason::WrongAmount, "the original settlement amount")
+        } else if is_other_date {
+            (Reason::InvalidDate, "the original settlement date")
+        } else {
+            return Ok(());
+        };
+        Err(reject_mismatch(reason, name, booking))
     }
+}
+
+fn reject_mismatch(reason: Reason, name: &str, booking: &Booking) -> Rejection {
+    let location = format_ledger_reference(booking.location);
+    Rejection::new(reason, format!("{name} is not that of the payment at {location}"))
 }
 
 /// Returns the text at `path`, unless it is absent or a placeholder such as `NOTPROVIDED`.

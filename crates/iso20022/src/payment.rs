@@ -1,7 +1,7 @@
 //! The checks that every input format applies to a payment before it is signed.
 
 use pelham_types::{
-    AccountId, Configuration, Currency, OPERATOR, TransferId,
+    AccountId, Configuration, Currency, Instruction, OPERATOR, TransferId,
     input::{Notation, parse_amount},
 };
 
@@ -39,6 +39,12 @@ impl Payment {
             amount_text,
             Notation::XmlDecimal,
         )
+    }
+
+    /// Returns whether `instruction` has the same creditor, currency and amount.
+    pub fn has_values(&self, instruction: &Instruction) -> bool {
+        (self.creditor, self.currency.code, self.amount)
+            == (instruction.creditor, instruction.currency, instruction.amount)
     }
 
     /// Checks the parties, the currency code and the amount against `configuration`.

@@ -45,6 +45,8 @@ pub enum Reason {
     ClosedAccount,
     /// The ledger has no settled payment that matches the original references.
     UnknownOriginal,
+    /// The transaction lacks the element that identifies the payment.
+    MissingElement,
 }
 
 /// A reason, with a description for people.
@@ -81,6 +83,7 @@ impl Reason {
             Self::BlockedAccount => "AC06",
             Self::ClosedAccount => "AC04",
             Self::UnknownOriginal => "AG09",
+            Self::MissingElement => "CH21",
         }
     }
 

@@ -19,6 +19,34 @@ pub struct References {
     pub uetr: Option<String>,
 }
 
+/// An element of `PmtId` from which a transfer id can follow, in the order of precedence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "the names document the variants")]
+pub enum IdElement {
+    Uetr,
+    TransactionId,
+    EndToEndId,
+}
+
+impl IdElement {
+    /// All elements, in the order of precedence.
+    pub const ALL: [Self; 3] = [Self::Uetr, Self::TransactionId, Self::EndToEndId];
+
+    /// Returns the element's XML name.
+    pub fn get_name(self) -> &'static str {
+        ["UETR", "TxId", "EndToEndId"][self as usize]
+    }
+}
+
+impl std::str::FromStr for IdElement {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let element = Self::ALL.into_iter().find(|item| item.get_name().eq_ignore_ascii_case(text));
+        element.ok_or("expected UETR, TxId or EndToEndId")
+    }
+}
+
 impl References {
     pub(crate) fn parse(transaction: Node) -> Self {
         Self {
@@ -45,38 +73,47 @@ impl References {
         Self { instruction_id: id.clone(), transaction_id: id, ..Self::parse_original(transaction) }
     }
 
-    /// Returns the UETR, or else the id that is derived from `TxId`, or else from `EndToEndId`.
+    /// Returns the id that follows from [`Self::get_first_element`].
     ///
     /// An unusable reference is an error. Falling back to the next one would give a transaction
     /// that an earlier release accepted a second id.
     pub fn get_transfer_id(&self) -> Result<TransferId, Rejection> {
-        let (name, text) = self
-            .get_primary()
+        let (element, text) = self
+            .get_first_element()
             .ok_or_else(|| reject_malformed("the transaction has no UETR, TxId or EndToEndId"))?;
-        if name == "UETR" && TransferId::try_parse(text).is_err() {
+        if element == IdElement::Uetr && TransferId::try_parse(text).is_err() {
             return Err(reject_malformed(format!("UETR {text:?} is not a UUID")));
         }
-        parse_transfer_id(text).map_err(|error| reject_malformed(format!("{name}: {error}")))
+        parse_transfer_id(text)
+            .map_err(|error| reject_malformed(format!("{}: {error}", element.get_name())))
     }
 
     /// Returns the id under which the ledger may hold the transaction, even if
     /// [`Self::get_transfer_id`] refuses its reference.
     pub fn derive_unchecked_id(&self) -> Option<TransferId> {
-        match self.get_primary()? {
-            ("UETR", text) => TransferId::try_parse(text).ok(),
+        match self.get_first_element()? {
+            (IdElement::Uetr, text) => TransferId::try_parse(text).ok(),
             (_, text) => Some(derive_transfer_id(text)),
         }
     }
 
-    /// Returns the id that `TxId` alone would give, unless it is absent or unusable.
-    pub fn derive_id_without_uetr(&self) -> Option<TransferId> {
-        parse_transfer_id(self.transaction_id.as_ref()?).ok()
+    /// Returns the id that follows from `element`, unless that is absent or unusable.
+    pub fn derive_id(&self, element: IdElement) -> Option<TransferId> {
+        parse_transfer_id(self.get_text(element)?).ok()
     }
 
-    fn get_primary(&self) -> Option<(&'static str, &String)> {
-        [("UETR", &self.uetr), ("TxId", &self.transaction_id), ("EndToEndId", &self.end_to_end_id)]
-            .into_iter()
-            .find_map(|(name, text)| Some((name, text.as_ref()?)))
+    /// Iterates over the usable elements and their ids, in the order of precedence.
+    pub fn iter_ids(&self) -> impl Iterator<Item = (IdElement, TransferId)> {
+        IdElement::ALL.into_iter().filter_map(|element| Some((element, self.derive_id(element)?)))
+    }
+
+    /// Returns the present element with the highest precedence, and its text.
+    pub fn get_first_element(&self) -> Option<(IdElement, &str)> {
+        IdElement::ALL.into_iter().find_map(|element| Some((element, self.get_text(element)?)))
+    }
+
+    pub(crate) fn get_text(&self, element: IdElement) -> Option<&str> {
+        [&self.uetr, &self.transaction_id, &self.end_to_end_id][element as usize].as_deref()
     }
 }
 

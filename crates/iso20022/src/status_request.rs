@@ -63,29 +63,32 @@ impl StatusQuery {
         })
     }
 
-    /// If the subject is a pacs.004, returns the payment that it returns. `OrgnlUETR` and
-    /// `OrgnlEndToEndId` identify that, as in the return's own status report.
-    pub fn get_returned_payment(&self) -> Option<OriginalPayment> {
-        let references = self.subject.references.clone();
-        (self.subject.get_type_name()? == MessageType::Return.get_name()).then(|| OriginalPayment {
-            references: References { instruction_id: None, transaction_id: None, ..references },
-            message_id: None,
-            message_name: None,
-            location: None,
-            amounts: Vec::new(),
-            dates: Vec::new(),
-        })
+    /// Returns whether the subject is a pacs.004.
+    pub fn is_about_return(&self) -> bool {
+        self.subject.get_type_name().is_some_and(|name| name == MessageType::Return.get_name())
     }
 
-    /// Returns whether the subject is `booking`, a return of [`Self::get_returned_payment`].
-    /// `OrgnlTxId` or `OrgnlInstrId` holds its `RtrId`. Without either, `OrgnlMsgId` decides.
-    pub fn is_about_return(&self, configuration: &Configuration, booking: &Booking) -> bool {
-        let References { transaction_id, instruction_id, .. } = &self.subject.references;
-        let is_selected = match transaction_id.as_ref().or(instruction_id.as_ref()) {
-            Some(id) => booking.references.return_id.as_ref() == Some(id),
-            None => self.subject.message_id == booking.references.message_id,
-        };
-        is_selected && self.subject.has_amount(configuration, &booking.entry.instruction)
+    /// Returns whether the subject is the return `booking`. `OrgnlTxId` or `OrgnlInstrId` may hold its
+    /// `RtrId`, as in its own status report. The other references are those of the returned `payment`.
+    pub fn matches_return(
+        &self,
+        configuration: &Configuration,
+        booking: &Booking,
+        payment: &Booking,
+    ) -> bool {
+        let (mut remainder, actual) = (self.subject.clone(), &booking.references);
+        let References { transaction_id, instruction_id, .. } = &mut remainder.references;
+        let return_ids = [transaction_id, instruction_id]
+            .map(|text| text.take_if(|text| actual.return_id.as_ref() == Some(text)));
+        let matches = [
+            remainder.message_id.take().map(|id| Some(id) == actual.message_id),
+            remainder.location.map(|location| location == booking.location),
+            return_ids.iter().flatten().next().map(|_| true),
+        ];
+        matches.contains(&Some(true))
+            && !matches.contains(&Some(false))
+            && remainder.check_references(payment).is_ok()
+            && self.subject.has_amount(configuration, &booking.entry.instruction)
     }
 
     /// Checks that `signer` sends the request. Returns the payment's debtor, and the other party
@@ -102,7 +105,7 @@ impl StatusQuery {
         let (debtor, creditor) = (debtor?, creditor?);
         let receiver = resolve(self.agents.get_receivers()[0].first())?.filter(|id| *id != signer);
         let is_incoming = debtor != Some(signer)
-            && (self.get_returned_payment().is_some()
+            && (self.is_about_return()
                 || creditor == Some(signer)
                 || (debtor.is_some() && debtor == receiver));
         if !is_incoming {

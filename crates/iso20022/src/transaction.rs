@@ -7,7 +7,7 @@ use pelham_types::{AccountId, Configuration, TransferId};
 use roxmltree::Node;
 
 use crate::{
-    OriginalPayment, Payment, Reason, References, Rejection,
+    CREDIT_TRANSFER_TYPES, OriginalPayment, Payment, Reason, References, Rejection,
     agents::Agents,
     amounts::{check_instructed_amount, parse_decimal},
     camt053::format_account_id,
@@ -105,7 +105,7 @@ impl Transaction {
             amount: amount.and_then(get_text),
             currency: amount.and_then(get_currency).map(str::to_owned),
             original: original
-                .map(|original| original?.check_subject(&["pacs.008", "pacs.009"]).map(Box::new)),
+                .map(|original| original?.check_subject(&CREDIT_TRANSFER_TYPES).map(Box::new)),
             range: element.range(),
             agents,
             schedule,
@@ -158,6 +158,11 @@ impl Transaction {
     /// Returns whether the transaction is in a pacs.004.
     pub fn is_return(&self) -> bool {
         self.original.is_some()
+    }
+
+    /// Returns the message type without its version, such as `pacs.008`.
+    pub fn get_type_name(&self) -> &'static str {
+        self.group.kind.0.get_name()
     }
 
     /// Returns `MsgId`.

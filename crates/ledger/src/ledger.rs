@@ -172,50 +172,52 @@ impl Ledger {
             }
             let operation = bundle.get_operation();
             let balances = Arc::make_mut(&mut self.balances);
-            for instruction in &bundle.instructions {
-                if bundle.recipients.is_some_and(|recipients| {
-                    self.configuration.has_stale_keys(recipients, bundle.expires_at_ms, instruction)
-                }) {
-                    incomplete_bundles.insert(bundle_index);
-                    outcomes.push(None);
-                    continue;
-                }
-                if !index.insert_if_absent(debtor, instruction.id, self.entry_count)? {
-                    outcomes.push(None);
-                    continue;
-                }
-                let outcome = match operation {
-                    _ if is_expired => Outcome::Expired,
-                    Some(operation) => {
-                        let has_balance = &|member| balances.has_balance(member);
-                        let (network_id, height) = (self.network_id, block.round);
-                        let block_digest = block.compute_id().digest;
-                        let context = OperationContext {
-                            network_id,
-                            height,
-                            block_digest,
-                            debtor,
-                            has_balance,
-                        };
-                        match self.configuration.apply_operation(operation, &context) {
-                            Ok(next) => {
-                                balances.extend_to(&next);
-                                self.configuration_digest = next.compute_digest();
-                                self.configuration = Arc::new(next);
-                                Outcome::Applied
+            for group in bundle.iter_groups() {
+                let (last, outcome_count) = (&group[group.len() - 1], outcomes.len() + group.len());
+                let has_stale_keys = bundle.recipients.is_some_and(|recipients| {
+                    self.configuration.has_stale_keys(recipients, bundle.expires_at_ms, last)
+                });
+                incomplete_bundles.extend(has_stale_keys.then_some(bundle_index));
+                for instruction in group {
+                    if has_stale_keys
+                        || !index.insert_if_absent(debtor, instruction.id, self.entry_count)?
+                    {
+                        break;
+                    }
+                    let outcome = match operation {
+                        _ if is_expired => Outcome::Expired,
+                        Some(operation) => {
+                            let has_balance = &|member| balances.has_balance(member);
+                            let (network_id, height) = (self.network_id, block.round);
+                            let block_digest = block.compute_id().digest;
+                            let context = OperationContext {
+                                network_id,
+                                height,
+                                block_digest,
+                                debtor,
+                                has_balance,
+                            };
+                            match self.configuration.apply_operation(operation, &context) {
+                                Ok(next) => {
+                                    balances.extend_to(&next);
+                                    self.configuration_digest = next.compute_digest();
+                                    self.configuration = Arc::new(next);
+                                    Outcome::Applied
+                                }
+                                Err(_) => Outcome::InvalidOperation,
                             }
-                            Err(_) => Outcome::InvalidOperation,
                         }
-                    }
-                    None => {
-                        let restriction =
-                            self.configuration.find_restriction(debtor, instruction.creditor);
-                        balances.apply_instruction(debtor, instruction, restriction)
-                    }
-                };
-                self.entry_count += 1;
-                outcomes.push(Some(outcome));
-                entries.push(Entry { debtor, instruction: *instruction, outcome });
+                        None => {
+                            let restriction =
+                                self.configuration.find_restriction(debtor, instruction.creditor);
+                            balances.apply_instruction(debtor, instruction, restriction)
+                        }
+                    };
+                    self.entry_count += 1;
+                    outcomes.push(Some(outcome));
+                    entries.push(Entry { debtor, instruction: *instruction, outcome });
+                }
+                outcomes.resize(outcome_count, None);
             }
         }
         let tree = build_outcome_tree(&entries);

@@ -7,7 +7,8 @@
 //!    [stale keys](pelham_types::Configuration::has_stale_keys).
 //! 2. An instruction whose transfer ID, the pair (debtor, id), is already in the
 //!    [`TransferIndex`] is skipped and gets no entry. The first outcome of an ID is therefore
-//!    final, a rejection too, and executing a bundle again changes nothing.
+//!    final, a rejection too, and executing a bundle again changes nothing. If that instruction is a
+//!    [guard](pelham_types::Instruction::is_guard), the one that it guards is skipped too.
 //! 3. Any other instruction gets one entry. It is `Expired` if the block's time, the later of the
 //!    parent's time and the proposal's timestamp, is after the bundle's expiry time. Otherwise
 //!    [`Balances::apply_instruction`] or the bundle's operation determines the outcome.

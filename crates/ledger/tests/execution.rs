@@ -258,3 +258,33 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_guard_whose_id_is_in_use_skips_only_its_own_instruction() {
+    let build_instruction = |(id, is_guard)| match is_guard {
+        true => Instruction::new(
+            TransferId::from_u128(id),
+            OPERATOR,
+            Instruction::GUARD_CURRENCY,
+            0,
+            b"",
+        ),
+        false => Instruction::new(TransferId::from_u128(id), AccountId(1), EUR, 5, b""),
+    };
+    let groups: [&[u128]; 7] = [&[1], &[1, 2], &[3, 4], &[3], &[5, 4, 6], &[2], &[7, 1]];
+    let instructions =
+        groups.iter().flat_map(|ids| (1..).zip(*ids).map(|(count, id)| (*id, count < ids.len())));
+    let instructions = Vec::from_iter(instructions.map(build_instruction));
+    let current = Some(NETWORK.genesis_configuration.get_recipients());
+    for (recipients, expected) in
+        [(current, &[1, 3, 4, 5, 2, 7][..]), (None, &[1, 2, 3, 4, 5, 6, 7])]
+    {
+        let template = build_bundle(0, AccountId(0), AccountId(1), 5);
+        let bundle = Bundle { instructions: instructions.clone(), recipients, ..template };
+        let entries = Fixture::new().execute_block(1, &[bundle.clone(), bundle]).entries;
+        assert_eq!(
+            Vec::from_iter(entries.iter().map(|entry| entry.instruction.id.as_u128())),
+            expected
+        );
+    }
+}

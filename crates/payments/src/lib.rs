@@ -2,6 +2,7 @@
 //!
 //! | module | job |
 //! | --- | --- |
+//! | `identity` | gives each payment one transfer id in all interfaces |
 //! | [`message`] | carries out an ISO 20022 message and builds its pacs.002 |
 //! | [`payment_file`] | checks and settles a CSV file |
 //! | [`settlement`] | results, as all interfaces report them |
@@ -16,8 +17,11 @@
 mod booking;
 mod duplicates;
 mod heights;
+mod identity;
+mod ledger;
 pub mod message;
 pub mod payment_file;
+mod resolution;
 pub mod settlement;
 mod spool;
 mod spreadsheet;
@@ -29,6 +33,7 @@ mod totals;
 pub use booking::extract_references;
 pub use duplicates::find_duplicates;
 pub use heights::HeightTracker;
+pub use resolution::ResolveError;
 pub use settlement::OutcomeCounts;
 pub use submission::{Settler, Submission};
 pub use totals::PaymentTotals;

@@ -5,6 +5,7 @@ use std::{fmt, iter::Sum};
 use bytes::Bytes;
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_iso20022::{Payment, Reason, Rejection, format_time, pacs002::Status};
+use pelham_types::TransferId;
 use serde::Serialize;
 
 /// The number of transfers with each kind of result.
@@ -94,6 +95,14 @@ pub fn explain_result(result: &TransferResult, is_already_settled: bool) -> Opti
 /// Describes a transfer that an earlier submission settled at `time_ms`.
 pub fn describe_repeat(time_ms: u64) -> String {
     format!("already settled at {}; this submission moved no money", format_time(time_ms))
+}
+
+/// Explains why a look-up of `id`, whose entry is no payment, gives no outcome.
+pub fn describe_record(id: TransferId) -> String {
+    format!(
+        "id {id} is no transfer id, but another reference of an ISO 20022 payment, which may have \
+         settled; look that up by the element that its debtor has registered, such as its UETR"
+    )
 }
 
 /// Returns the outcome's name, `conflict` or `unknown`.

@@ -8,7 +8,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::future::join;
 use pelham_client::{Client, PendingTransfer, Transfer, TransferResult};
-use pelham_types::{Height, Outcome, TransferId};
+use pelham_iso20022::IdElement;
+use pelham_types::{Height, Outcome};
 use tokio::{
     sync::{Mutex, OnceCell},
     time::{Instant, sleep, timeout, timeout_at},
@@ -17,7 +18,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     HeightTracker,
-    message::{AliasMarkers, resolve_transfer_ids},
+    identity::{Registry, follow_records, replace_aliased_ids},
+    ledger::Ledger,
     stall::StallMonitor,
 };
 
@@ -35,7 +37,7 @@ pub struct Settler {
     heights: Arc<HeightTracker>,
     /// When the last read of the height ended. It is locked during a read.
     height_read_at: Arc<Mutex<Option<Instant>>>,
-    alias_markers: Arc<AliasMarkers>,
+    registry: Arc<Registry>,
     stall_monitor: Arc<StallMonitor>,
     timeout: Duration,
     cancellation: CancellationToken,
@@ -54,17 +56,8 @@ impl Settler {
     /// Gives each submission `timeout` for its results.
     pub fn new(client: Client, timeout: Duration) -> Self {
         let heights = Arc::new(HeightTracker::new(client.clone()));
-        let alias_markers = Arc::new(AliasMarkers::new());
-        let (height_read_at, stall_monitor, cancellation) = Default::default();
-        Self {
-            client,
-            heights,
-            height_read_at,
-            alias_markers,
-            stall_monitor,
-            timeout,
-            cancellation,
-        }
+        let (height_read_at, registry, stall_monitor, cancellation) = Default::default();
+        Self { client, heights, height_read_at, registry, stall_monitor, timeout, cancellation }
     }
 
     /// Returns whether a submission has waited for over two seconds to send, and still does.
@@ -82,12 +75,21 @@ impl Settler {
         self.cancellation.cancel();
     }
 
-    /// Returns the final outcome of the member's `id`, which is `expired` if it had none. Never pays.
-    pub async fn resolve_id(&self, id: TransferId) -> TransferResult {
-        match self.begin_submission().run_until_deadline(self.client.expire_id(id)).await {
-            Some(Ok(Some(entry))) => TransferResult::Certified(entry),
-            _ => TransferResult::Unknown,
-        }
+    /// Registers `element` for the message type `type_name`, unless the member has an element for it.
+    /// Returns the one in force, or `None` if the ledger gave no answer.
+    pub async fn register_element(&self, type_name: &str, element: IdElement) -> Option<IdElement> {
+        let submission = self.begin_submission();
+        let ledger = Ledger::new(&submission);
+        let registration =
+            self.registry.register_once(&ledger, type_name, || async { Ok(element) });
+        Some(registration.await.ok()?.0)
+    }
+
+    /// Returns the member's element for `type_name`, if any, or `None` if the ledger gave no answer.
+    pub async fn fetch_element(&self, type_name: &str) -> Option<Option<IdElement>> {
+        let submission = self.begin_submission();
+        let (ledger, member) = (Ledger::new(&submission), self.client.get_member());
+        Some(self.registry.list_elements(&ledger, member, Some(type_name)).await.ok()?.pop())
     }
 
     /// Starts the timeout.
@@ -184,23 +186,14 @@ impl Submission {
         if transfers.is_empty() {
             return Some(());
         }
-        let select_candidates = async {
-            let mut candidates = Vec::new();
-            for transfer in transfers {
-                let marker = self.get_alias_markers().select_marker(transfer.id);
-                if marker.check_presence(self.get_client()).await {
-                    candidates.push(transfer);
-                }
-            }
-            candidates
-        };
-        let reads = self.run_until_deadline(join(select_candidates, self.read_start_height()));
-        let (candidates, ()) = self.watch_sending(reads).await?;
-        resolve_transfer_ids(self, candidates).await
+        let ledger = Ledger::new(self);
+        let (result, time) =
+            join(replace_aliased_ids(&ledger, transfers), self.wait_for_ledger_time()).await;
+        time.and(result.ok())
     }
 
-    pub(crate) fn get_alias_markers(&self) -> &AliasMarkers {
-        &self.settler.alias_markers
+    pub(crate) fn get_registry(&self) -> &Registry {
+        &self.settler.registry
     }
 
     /// Awaits `sending`, and makes [`Settler::is_stalled`] true if that takes long.
@@ -227,8 +220,22 @@ impl Submission {
         self.start_height.get_or_init(|| Box::pin(self.settler.wait_for_height())).await;
     }
 
-    /// A transfer that was not sent is unknown too, because an earlier attempt may have sent it.
+    /// Like [`Self::wait_for_entry`], but a conflict with a record is one with its payment.
     pub(crate) async fn wait_for_result(&self, pending: Option<PendingTransfer>) -> TransferResult {
+        match self.wait_for_entry(pending).await {
+            TransferResult::Conflict(entry) if entry.get_entry().instruction.is_alias() => {
+                let payment = Box::pin(follow_records(&Ledger::new(self), entry)).await;
+                payment
+                    .ok()
+                    .and_then(Result::ok)
+                    .map_or(TransferResult::Unknown, TransferResult::Conflict)
+            }
+            result => result,
+        }
+    }
+
+    /// A transfer that was not sent is unknown too, because an earlier attempt may have sent it.
+    pub(crate) async fn wait_for_entry(&self, pending: Option<PendingTransfer>) -> TransferResult {
         let Some(pending) = pending else { return TransferResult::Unknown };
         let result = self.run_until_deadline(tokio::task::unconstrained(pending)).await;
         if let Some(TransferResult::Certified(entry) | TransferResult::Conflict(entry)) = &result {

@@ -144,6 +144,12 @@ impl Bundle {
         bundle
     }
 
+    /// Iterates over the instructions, each together with the guards that precede it. A bundle from
+    /// before release 0.3.0 has no guards.
+    pub fn iter_groups(&self) -> impl Iterator<Item = &[Instruction]> {
+        self.instructions.split_inclusive(|item| !item.is_guard() || self.recipients.is_none())
+    }
+
     /// Returns the message that the debtor signs, which also identifies the bundle.
     pub fn compute_digest(&self, network_id: &Digest) -> Digest {
         let digest = hash_value("pelham/bundle", &(network_id, self.debtor, Body(self)));

@@ -129,6 +129,9 @@ pub struct Entry {
 }
 
 impl Instruction {
+    /// The code that ISO 4217 reserves for no currency.
+    pub const GUARD_CURRENCY: CurrencyCode = CurrencyCode(*b"XXX");
+
     /// Builds an instruction that commits to the unencrypted `payload`.
     pub fn new(
         id: TransferId,
@@ -145,6 +148,12 @@ impl Instruction {
     /// addressed to the operator, which has no account, so it never settles.
     pub fn is_alias(&self) -> bool {
         self.creditor == crate::OPERATOR && self.amount == 0
+    }
+
+    /// Returns whether this is a *guard*: an alias that, if its id is in use, makes the ledger skip
+    /// the rest of its [group](crate::Bundle::iter_groups).
+    pub fn is_guard(&self) -> bool {
+        self.is_alias() && self.currency == Self::GUARD_CURRENCY
     }
 
     /// Returns whether this instruction commits to `stored_payload`.

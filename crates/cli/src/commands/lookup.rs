@@ -3,6 +3,7 @@
 use std::{fmt, path::PathBuf};
 
 use pelham_client::Lookup;
+use pelham_payments::settlement::describe_record;
 use pelham_types::{Height, OPERATOR, Outcome, TransferId, input::parse_transfer_id};
 use serde::Serialize;
 
@@ -50,6 +51,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let options = arguments.read.to_options();
     let lookup = session.client.lookup_transfer(debtor, id, options).await;
     let entry = match lookup.map_err(convert_read_error)? {
+        Lookup::Found(entry) if entry.get_entry().instruction.is_alias() => {
+            return Err(Exit::Unknown.wrap_error(anyhow::Error::msg(describe_record(id))));
+        }
         Lookup::Found(entry) => entry,
         Lookup::Absent { height } => {
             session.output.print_value(&Absent { id, certified_height: height })?;
@@ -80,7 +84,8 @@ impl fmt::Display for Absent {
             formatter,
             "unknown: id {id} has no outcome up to height {certified_height}, but it may still \
              settle, even after its expiry time\nthe debtor gets a final answer from `pelham resolve \
-             {id}`; for an incoming transfer, name its sender with --debtor"
+             {id}`, or for a message from `pelham resolve --message FILE`; for an incoming \
+             transfer, name its sender with --debtor"
         )
     }
 }

@@ -17,6 +17,7 @@ mod lookup;
 mod member;
 mod network;
 mod network_restart;
+mod register;
 mod resolve;
 mod statement;
 mod submit;
@@ -45,7 +46,9 @@ pub enum Command {
     Balance(balance::Arguments),
     /// Show a transfer's certified outcome, and save its receipt or payload.
     Lookup(lookup::Arguments),
-    /// Get a transfer id's final outcome without paying: it expires unless it has one.
+    /// Show or set the element that identifies one's ISO 20022 payments.
+    Register(register::Arguments),
+    /// Get the final outcome of a transfer id or a message without paying: it expires unless it has one.
     Resolve(resolve::Arguments),
     /// Show a certified block.
     Block(block::Arguments),
@@ -105,6 +108,7 @@ impl Command {
             Self::Submit(arguments) => block_on(submit::run(arguments)),
             Self::Balance(arguments) => block_on(balance::run(arguments)),
             Self::Lookup(arguments) => block_on(lookup::run(arguments)),
+            Self::Register(arguments) => block_on(register::run(arguments)),
             Self::Resolve(arguments) => block_on(resolve::run(arguments)),
             Self::Block(arguments) => block_on(block::run(arguments)),
             Self::Watch(arguments) => block_on(watch::run(arguments)),

@@ -1,4 +1,4 @@
-//! `pelham resolve`: the final outcome of one's own transfer id, without paying.
+//! `pelham resolve`: the final outcome of one's own transfer id or message, without paying.
 
 use std::path::PathBuf;
 
@@ -11,8 +11,14 @@ use crate::{
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The transfer's UUID or reference. Without an outcome, it is certified as expired for ever.
-    #[arg(value_parser = parse_transfer_id)]
-    id: TransferId,
+    #[arg(value_parser = parse_transfer_id, required_unless_present = "message")]
+    id: Option<TransferId>,
+    /// State that ID is the payment's transfer id, and no other reference of an ISO 20022 message.
+    #[arg(long)]
+    transfer_id: bool,
+    /// Resolve the transactions of this pacs.008, pacs.009 or pacs.004, and write NAME.pacs002.xml.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["id", "transfer_id", "receipt"])]
+    message: Option<PathBuf>,
     #[command(flatten)]
     client: ClientArguments,
     /// Save the receipt in this file.
@@ -20,7 +26,13 @@ pub struct Arguments {
     receipt: Option<PathBuf>,
 }
 
-pub async fn run(Arguments { id, client, receipt }: Arguments) -> anyhow::Result<Exit> {
+pub async fn run(
+    Arguments { id, transfer_id, message, client, receipt }: Arguments,
+) -> anyhow::Result<Exit> {
+    let Some(id) = id else {
+        let path = message.expect("clap requires an id or a message");
+        return super::submit::resolve_message(&client.open_member_session().await?, &path).await;
+    };
     let session = client.open_session().await?;
     anyhow::ensure!(
         session.member != OPERATOR || session.get_configuration().operator_threshold == 1,
@@ -28,8 +40,13 @@ pub async fn run(Arguments { id, client, receipt }: Arguments) -> anyhow::Result
     );
     receipt.as_deref().map(files::check_writable).transpose()?;
     let spinner = start_spinner(format!("waiting for the outcome of {id}"));
-    let result = session.create_settler()?.resolve_id(id).await;
+    let result = session.create_settler()?.resolve_id(id, transfer_id).await;
     drop(spinner);
+    let result = result.map_err(|error| {
+        anyhow::anyhow!(
+            "{error}; resolve a message with --message FILE, or a transfer id with --transfer-id"
+        )
+    })?;
     Reporter { session: &session, id, receipt_file: receipt.as_deref() }
         .report_result(&result, false)
 }

@@ -16,17 +16,17 @@ use crate::{
 };
 
 pub const PACS004: &str = include_str!("../../../../examples/messages/pacs004.xml");
-const PACS028: &str = include_str!("../../../../examples/messages/pacs028.xml");
-const CAMT056: &str = include_str!("../../../../examples/messages/camt056.xml");
-const CAMT029: &str = include_str!("../../../../examples/messages/camt029.xml");
+pub const PACS028: &str = include_str!("../../../../examples/messages/pacs028.xml");
+pub const CAMT056: &str = include_str!("../../../../examples/messages/camt056.xml");
+pub const CAMT029: &str = include_str!("../../../../examples/messages/camt029.xml");
 
 /// Replaces the first element called `name`.
-fn replace_element(message: &str, name: &str, replacement: &str) -> String {
+pub fn replace_element(message: &str, name: &str, replacement: &str) -> String {
     let (before, remainder) = message.split_once(&format!("<{name}")).unwrap();
     format!("{before}{replacement}{}", remainder.split_once(&format!("</{name}>")).unwrap().1)
 }
 
-fn format_agent(role: &str, bic: &str) -> String {
+pub fn format_agent(role: &str, bic: &str) -> String {
     format!("<{role}><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></{role}>")
 }
 
@@ -35,7 +35,7 @@ fn build_return(id: &str, amount: &str) -> String {
 }
 
 #[track_caller]
-fn assert_statuses<const N: usize>(connector: &TestConnector, cases: [(String, &str); N]) {
+pub fn assert_statuses<const N: usize>(connector: &TestConnector, cases: [(String, &str); N]) {
     for (message, expected) in cases {
         let report = post_message(connector, &message);
         assert_eq!(summarize_report(&report), expected, "{message}\n{report}");
@@ -72,7 +72,10 @@ fn a_return_settles_only_against_its_original() {
 
     let add_to_header = |element| PACS004.replace("<NbOfTxs>", &format!("{element}<NbOfTxs>"));
     let add_element = |element| PACS004.replace("<InstgAgt>", &format!("{element}<InstgAgt>"));
-    let of_overdraft = PACS004.replace("3f6c1b52", "00000001").replace("-4471", "-1");
+    let of_overdraft = PACS004
+        .replace("3f6c1b52", "00000001")
+        .replace("-4471", "-1")
+        .replace("EXAMPLE-0008", "M-1");
     let chain = [("IntrmyAgt1", "BKACZZ00"), ("CdtrAgt", "BKAAZZ00")]
         .map(|(role, bic)| format_agent(role, bic));
     assert_statuses(
@@ -124,7 +127,8 @@ fn a_return_settles_only_against_its_original() {
             (by_location(PACS004), "RJCT AM05 ORIGINAL-ACSC"),
             (PACS004.replace("120.00", "1"), "RJCT AM05 ORIGINAL-ACSC"),
             (replace_element(&build_return("R-2", "2"), "RtrId", ""), "ACSC"),
-            (replace_element(&build_return("R-3", "2"), "RtrId", ""), "ACSC"),
+            (replace_element(&build_return("R-3", "2"), "RtrId", ""), "RJCT AM05"),
+            (build_return("R-3", "2"), "RJCT AM05"),
             (by_location(&build_return("R-4", "3.51")), "RJCT AM09"),
             (by_location(&build_return("R-4", "3")), "ACSC"),
             (replace_element(&build_return("R-5", "0.50"), "InstdAgt", &original_debtor), "ACSC"),
@@ -170,6 +174,8 @@ fn a_return_without_funds_leaves_the_whole_amount_returnable() {
     cluster.run_as(1, "transfer --to 2 --amount 1000100 --currency EUR").expect_exit(0);
     let [first, second] = ["R-1", "R-2"].map(|id| {
         replace_element(&build_return(id, "125.50"), "OrgnlUETR", "<OrgnlTxId>INV-1</OrgnlTxId>")
+            .replace("EXAMPLE-0008", "NOTPROVIDED")
+            .replace("ORDER-4471", "NOTPROVIDED")
     });
     assert_statuses(&creditor, [(first.clone(), "RJCT AM04")]);
     cluster.run_as(2, "transfer --to 1 --amount 1000 --currency EUR").expect_exit(0);
@@ -228,8 +234,8 @@ fn a_status_request_gets_the_certified_outcome_and_absence_is_pending() {
             (PACS028.into(), "PDNG"),
             (PACS008.into(), "ACSC"),
             (PACS028.into(), "ACSC"),
-            (without_uetr.clone(), "ACSC"),
-            (without_uetr.replace("EXAMPLE-0008", "M-9"), "PDNG"),
+            (without_uetr, "PDNG"),
+            (PACS028.replace("EXAMPLE-0008", "M-9"), "PDNG"),
             (PACS028.replace("3f6c1b52", "00000002"), "PDNG"),
             (PACS028.replace(">pacs.008", ">pacs.009"), "PDNG"),
             (add_reference("<IntrBkSttlmAmt Ccy='EUR'>125.5</IntrBkSttlmAmt>"), "ACSC"),
@@ -238,10 +244,18 @@ fn a_status_request_gets_the_certified_outcome_and_absence_is_pending() {
             (add_element(&format_agent("InstgAgt", "BKACZZ00")), "AG01"),
             (replace_element(PACS028, "TxInf", ""), "FF01"),
             (build_message(1, "UETR").replace("125.50", "2000000"), "RJCT AM04"),
-            (PACS028.replace("3f6c1b52", "00000001").replace("-4471", "-1"), "RJCT AM04"),
+            (
+                PACS028
+                    .replace("3f6c1b52", "00000001")
+                    .replace("-4471", "-1")
+                    .replace("EXAMPLE-0008", "M-1"),
+                "RJCT AM04",
+            ),
         ],
     );
-    debtor.post_body(&format!("/v1/transfers/00000002{}/resolve", &UETR[8..]), "").expect_json(200);
+    debtor
+        .post_body(&format!("/v1/transfers/00000002{}/resolve?transfer_id=true", &UETR[8..]), "")
+        .expect_json(200);
     assert_statuses(&debtor, [(PACS028.replace("3f6c1b52", "00000002"), "RJCT AB03")]);
 
     let [payment, answer] = [PACS008, PACS028].map(|message| post_message(&debtor, message));

@@ -143,20 +143,20 @@ fn the_stream_resumes_after_any_transfer() {
 fn messages_get_status_reports_and_reach_their_creditors() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = [0, 3].map(|member| TestConnector::start(&cluster, member, ""));
-    let submit = |query: &str, message: &str| {
-        let report = debtor.post_body(&format!("/v1/iso20022{query}"), message).expect_text(200);
+    let submit = |message: &str| {
+        let report = debtor.post_body("/v1/iso20022", message).expect_text(200);
         [list_texts(&report, "TxSts"), list_texts(&report, "Rsn/Cd")].concat().join(" ")
     };
-    assert_eq!(submit("", PACS008), "ACSC");
-    assert_eq!(submit("", PACS008), "ACSC");
-    assert_eq!(submit("", &PACS008.replace("125.50", "126")), "RJCT AM05");
+    assert_eq!(submit(PACS008), "ACSC");
+    assert_eq!(submit(PACS008), "ACSC");
+    assert_eq!(submit(&PACS008.replace("125.50", "126")), "RJCT AM05");
     let other_id = PACS008.replace(UETR, &UETR.replace('3', "5"));
-    assert_eq!(submit("", &other_id.replace("125.50", "2000000")), "RJCT AM04");
-    assert_eq!(submit("", &PACS009.replace("0104-0002", "0104-0001")), "ACSC RJCT AM05");
+    assert_eq!(submit(&other_id.replace("125.50", "2000000")), "RJCT AM04");
+    assert_eq!(submit(&PACS009.replace("0104-0002", "0104-0001")), "ACSC RJCT AM05");
 
     let (plain, split) = (PACS009.replace("0104-", "plain-"), PACS009.replace("0104-", "split-"));
-    assert_eq!(submit("", &plain.replace("USD", "CHF")), "RJCT ACSC AM03");
-    assert_eq!(submit("?split=true", &split), "ACSC ACSC");
+    assert_eq!(submit(&plain.replace("USD", "CHF")), "RJCT ACSC AM03");
+    assert_eq!(submit(&split), "ACSC ACSC");
     let read_payload = |id: &str| {
         let path = format!("/v1/transfers/{id}/payload?debtor=BKAAZZ00");
         wait_until("the creditor has it", || {

@@ -46,17 +46,17 @@ fn submit_message(cluster: &TestCluster, message: &str) -> String {
 
 /// Checks the number of member 0's payments, after a transfer that follows all of them.
 #[track_caller]
-fn assert_payment_count(cluster: &TestCluster, expected: usize) {
+pub fn assert_payment_count(cluster: &TestCluster, expected: usize) {
     let last = cluster.run_as(0, "transfer --to 5 --amount 1 --currency EUR --json").expect_json(0);
     let arguments = format!("statement --to-height {}", last["height"]);
     let statement = cluster.run_as(0, &arguments).expect_exit(0).stdout;
     assert_eq!(statement.matches("\ndebit,").count() - 1, expected, "{statement}");
 }
 
-/// Each pair of sets of references with which one payment can be sent.
+/// Each pair of sets of references with which one payment can be sent, if the first has its `UETR`.
 fn list_reference_pairs() -> impl Iterator<Item = (u32, [&'static str; 2])> {
-    let sets = ["", "TxId", "UETR", "TxId UETR"];
-    (0..).zip(sets.into_iter().flat_map(move |first| sets.map(|second| [first, second])))
+    let sets = ["UETR", "TxId UETR", "", "TxId"];
+    (0..).zip(sets.into_iter().take(2).flat_map(move |first| sets.map(|second| [first, second])))
 }
 
 #[test]
@@ -66,6 +66,10 @@ fn a_payment_settles_once_whichever_references_each_copy_has() {
     for (index, [first, second]) in list_reference_pairs() {
         let original = post_message(&connector, &build_message(index, first));
         let repeat = submit_message(&cluster, &build_message(index, second));
+        if !second.split_whitespace().any(|name| first.contains(name)) {
+            assert_eq!(summarize_report(&repeat), "RJCT CH21");
+            continue;
+        }
         assert_eq!(summarize_report(&repeat), "ACSC", "{first:?}, then {second:?}");
         assert!(!original.contains("already settled"));
         // Identical bytes are recognized by their height, which a lagging validator may not have.
@@ -74,7 +78,7 @@ fn a_payment_settles_once_whichever_references_each_copy_has() {
             assert_eq!(list_texts(&repeat, path), list_texts(&original, path));
         }
     }
-    assert_payment_count(&cluster, 16);
+    assert_payment_count(&cluster, 8);
     let page =
         connector.get_path("/v1/transfers?direction=outgoing&rejected=true").expect_text(200);
     assert!(page.contains("125.50") && !page.contains("unknown_creditor"), "{page}");
@@ -84,6 +88,7 @@ fn a_payment_settles_once_whichever_references_each_copy_has() {
 fn copies_that_race_through_two_connectors_settle_once() {
     let cluster = TestCluster::start();
     let connectors = [(); 2].map(|()| TestConnector::start(&cluster, 0, ""));
+    cluster.run_as(0, "register EndToEndId").expect_exit(0);
     thread::scope(|scope| {
         for (index, pair) in list_reference_pairs() {
             for (connector, names) in connectors.iter().zip(pair) {
@@ -94,7 +99,7 @@ fn copies_that_race_through_two_connectors_settle_once() {
             }
         }
     });
-    assert_payment_count(&cluster, 16);
+    assert_payment_count(&cluster, 8);
 }
 
 #[test]
@@ -127,12 +132,11 @@ fn a_transaction_with_a_uetr_is_not_paid_again_under_its_transaction_id() {
     submit_message(&cluster, &build_message(4, "TxId UETR").replace("TX-4", uuid));
     connector.post_body("/v1/transfers", build_transfer(uuid, "125.50")).expect_json(409);
 
-    // With other values, the id names another payment.
-    connector.post_body("/v1/transfers", build_transfer("TX-2", "7")).expect_json(200);
+    connector.post_body("/v1/transfers", build_transfer("TX-2", "7")).expect_json(409);
     assert_eq!(summarize_report(&submit_message(&cluster, &build_message(2, "TxId UETR"))), "ACSC");
-    assert_payment_count(&cluster, 5);
+    assert_payment_count(&cluster, 4);
     let (_, status) = cluster.fetch_page(0, "/metrics").unwrap();
-    assert!(status.contains("\npelham_rejected_transfers_total 0\n"), "aliases count: {status}");
+    assert!(status.contains("\npelham_rejected_transfers_total 0\n"), "records count: {status}");
 }
 
 #[test]
@@ -175,13 +179,21 @@ fn a_reused_reference_is_a_new_payment_only_with_another_uetr() {
     let duplicate = "RJCT AM05 ORIGINAL-ACSC";
     for (message, expected) in [
         (build_message(1, "TxId UETR"), "ACSC"),
-        (build_message(1, "TxId").replace("125.50", "126"), duplicate),
+        (build_message(1, "TxId").replace("125.50", "126"), "RJCT CH21 ORIGINAL-ACSC"),
+        (build_message(1, "TxId other-UETR").replace("125.50", "126"), duplicate),
         (build_message(1, "TxId other-UETR"), duplicate),
         (move_to_message("TxId", "M-2"), "ACSC"),
         (move_to_message("TxId other-UETR", "M-3"), "ACSC"),
         (move_to_message("TxId", "M-3"), "ACSC"),
-        (build_message(7, ""), "ACSC"),
-        (build_message(7, "").replace("M-7", "M-8"), duplicate),
+        (move_to_message("TxId other-UETR", "M-3"), "ACSC"),
+        (move_to_message("TxId other-UETR", "M-3").replace("-0000-", "-0001-"), duplicate),
+        (
+            move_to_message("TxId other-UETR", "M-3")
+                .replace("-0000-", "-0002-")
+                .replace("ORDER-1", "ORDER-2")
+                .replace("125.50", "3"),
+            "ACSC",
+        ),
     ] {
         assert_eq!(summarize_report(&post_message(&connector, &message)), expected, "{message}");
     }

@@ -31,22 +31,25 @@ fn an_id_that_two_inputs_share_is_refused() {
 #[test]
 fn a_later_submission_is_reported_as_already_settled_with_its_time() {
     let cluster = TestCluster::start();
-    let rows = "id,creditor,amount,currency,Value date\nA,1,5,EUR,today\n";
+    let rows = "id,creditor,amount,currency,ValueDate\nA,1,5,EUR,today\n";
     write_files(
         &cluster,
         &[("a.csv", rows), ("b.csv", &format!("{rows}B,1,5,EUR\n")), ("c.xml", PACS008)],
     );
-    let first = cluster.run_as(0, "submit a.csv c.xml --json").expect_json(0);
+    cluster.run_as(0, "submit a.csv c.xml").expect_error(2, "--ignore-column");
+    let first =
+        cluster.run_as(0, "submit a.csv c.xml --json --ignore-column valuedate").expect_json(0);
     assert_eq!((&first["settled_count"], &first["already_settled_count"]), (&json!(2), &json!(0)));
-    assert_eq!(first["files"][0]["ignored_columns"], json!(["Value date"]));
+    assert_eq!(first["files"][0]["ignored_columns"], json!(["ValueDate"]));
     let time = select_columns(&read_file(&cluster, "a.outcomes.csv"), "time").remove(0);
     let height = &cluster.run_as(0, &format!("lookup {UETR} --json")).expect_json(0)["height"];
     cluster.run_as(0, &format!("balance --validator 0 --min-height {height}")).expect_exit(0);
 
-    let second = cluster.run_as(0, "submit b.csv c.xml").expect_exit(0).stdout;
+    let second =
+        cluster.run_as(0, "submit b.csv c.xml --ignore-column ValueDate").expect_exit(0).stdout;
     assert!(second.contains("b.csv: 1 settled, 1 already settled"), "{second}");
     assert!(second.contains("c.xml: 0 settled, 1 already settled"), "{second}");
-    assert!(second.contains("ignored columns: [\"Value date\"]"), "{second}");
+    assert!(second.contains("ignored columns: [\"ValueDate\"]"), "{second}");
     let detail = format!("already settled at {time}; this submission moved no money");
     let outcomes = select_columns(&read_file(&cluster, "b.outcomes.csv"), "outcome detail");
     assert_eq!(outcomes, [format!("settled {detail}"), "settled ".into()]);

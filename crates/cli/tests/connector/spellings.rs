@@ -128,7 +128,7 @@ fn build_message(Spelling { id, creditor, amount }: &Spelling, currency: &str) -
         format!("{}{replacement}{}", &text[..start], &text[text.find(&end).unwrap() + end.len()..])
     };
     let references = match TransferId::try_parse(id.trim()) {
-        Ok(_) => format!("<EndToEndId>NOTPROVIDED</EndToEndId><UETR>{id}</UETR>"),
+        Ok(_) => format!("<EndToEndId>NOTPROVIDED</EndToEndId><TxId>{id}</TxId><UETR>{id}</UETR>"),
         Err(_) => format!("<EndToEndId>NOTPROVIDED</EndToEndId><TxId>{id}</TxId>"),
     };
     assert!(PACS008.contains(UETR) && PACS008.contains("Ccy=\"EUR\">125.50"));
@@ -198,6 +198,7 @@ fn submit_payment(
 fn the_same_payment_has_one_id_and_settles_once_on_every_interface() {
     let cluster = TestCluster::start();
     let connector = TestConnector::start(&cluster, 0, "");
+    cluster.run_as(0, "register TxId").expect_exit(0);
     let totals = [("EUR", 100, Cell::new(0)), ("JPY", 1, Cell::new(0))];
     // The ledger keeps a case's id, so a failure cannot be shrunk by running it again.
     let config =

@@ -92,22 +92,24 @@ fn split_into_groups<T>(
     now_ms: u64,
 ) -> Vec<Vec<(Transfer, T)>> {
     let mut groups: Vec<Vec<(Transfer, T)>> = Vec::new();
-    let mut payload_bytes = 0;
+    let (mut payload_bytes, mut instruction_count) = (0, 0);
     let mut items: Vec<_> = items.collect();
     items.sort_by_key(|item| item.0.expires_at_ms);
     for item in items {
+        instruction_count += 1 + item.0.guards.len();
         payload_bytes += item.0.get_max_stored_bytes();
         let earliest_expiry_ms = (item.0.expires_at_ms)
             .map(|time_ms| time_ms - time_ms.saturating_sub(now_ms) / LIFETIME_LOSS_DIVISOR);
         match groups.last_mut() {
             Some(group)
-                if group.len() < max_transfers
+                if instruction_count <= max_transfers
                     && payload_bytes <= Bundle::MAX_TOTAL_PAYLOAD_BYTES
                     && group[0].0.expires_at_ms >= earliest_expiry_ms =>
             {
                 group.push(item);
             }
             _ => {
+                instruction_count = 1 + item.0.guards.len();
                 payload_bytes = item.0.get_max_stored_bytes();
                 groups.push(vec![item]);
             }

@@ -11,6 +11,7 @@ mod admission;
 mod bundler;
 mod comparison;
 mod driver;
+mod guards;
 mod history;
 mod key_refresh;
 mod ledger_clock;
@@ -28,7 +29,7 @@ use std::{
 };
 
 use futures_util::{FutureExt, future::select};
-use pelham_types::{Height, MAX_PAYLOAD_BYTES};
+use pelham_types::{Digest, Height, MAX_PAYLOAD_BYTES};
 use tokio::{
     sync::{Notify, Semaphore, SemaphorePermit, mpsc, oneshot, watch},
     time::{Instant, sleep, timeout_at},
@@ -39,7 +40,7 @@ use self::{
     stale_keys::StaleKeyHandler,
 };
 use crate::{
-    ResultHandler, Statistics, SubmitError, Transfer, TransferResult, endpoint::Endpoint,
+    Guard, ResultHandler, Statistics, SubmitError, Transfer, TransferResult, endpoint::Endpoint,
     read::Reader,
 };
 
@@ -241,6 +242,14 @@ fn check_transfer(transfer: &Transfer) -> Result<u32, SubmitError> {
     }
     if !transfer.currency.is_well_formed() {
         return Err(SubmitError::MalformedCurrency);
+    }
+    let is_valid =
+        |guard: &Guard| guard.id != transfer.id && guard.payload.len() <= Guard::MAX_PAYLOAD_BYTES;
+    if transfer.guards.len() > Guard::MAX_COUNT
+        || !transfer.guards.iter().all(is_valid)
+        || transfer.to_instruction(Digest::ZERO).is_guard()
+    {
+        return Err(SubmitError::InvalidGuard);
     }
     Ok(get_reserved_bytes(transfer.payload.len()) as u32)
 }

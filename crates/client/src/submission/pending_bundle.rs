@@ -8,7 +8,12 @@ use pelham_types::{
 };
 use tokio::time::Instant;
 
-use super::{Caller, comparison::Comparison, get_reserved_bytes};
+use super::{
+    Caller,
+    comparison::Comparison,
+    get_reserved_bytes,
+    guards::{SentGuards, expand_guards},
+};
 use crate::{
     CertifiedEntry, Transfer, TransferResult, encryption::BundleContent, endpoint::Endpoint,
     routing::BundleId,
@@ -39,6 +44,7 @@ pub(super) struct PendingBundle {
     expires_at_ms: u64,
     /// Sorted by transfer id, which need not be unique.
     transfers: Vec<SentTransfer>,
+    guards: SentGuards,
     /// No waiting caller has an earlier deadline.
     next_deadline: Instant,
     unanswered_count: usize,
@@ -92,11 +98,14 @@ impl PendingBundle {
         let reserved_bytes = transfers.iter().map(|x| get_reserved_bytes(x.payload.len())).sum();
         let configuration = endpoint.get_configuration();
         let recipients = configuration.get_recipients();
-        let (content, digests) =
-            endpoint.cipher.seal_transfers(&configuration, &transfers).ok_or(reserved_bytes)?;
-        let sealed = content.instructions.iter().zip(digests);
+        let (content, digests) = endpoint
+            .cipher
+            .seal_transfers(&configuration, &expand_guards(&transfers))
+            .ok_or(reserved_bytes)?;
+        let (guards, sealed) =
+            SentGuards::extract_from(content.instructions.iter().copied().zip(digests));
         let mut transfers: Vec<_> = (transfers.into_iter().zip(callers).zip(sealed))
-            .map(|((transfer, caller), (&instruction, digests))| SentTransfer {
+            .map(|((transfer, caller), (instruction, digests))| SentTransfer {
                 transfer,
                 instruction,
                 digests,
@@ -122,6 +131,7 @@ impl PendingBundle {
             next_deadline: Instant::now(),
             unanswered_count: transfers.len(),
             transfers,
+            guards,
         })
     }
 
@@ -150,9 +160,6 @@ impl PendingBundle {
     /// Replaces the bundle with one of only its unanswered transfers, in the same order. Returns
     /// false, and changes nothing, if none is answered.
     pub fn sign_unanswered(&mut self, endpoint: &Endpoint) -> bool {
-        if self.unanswered_count == self.transfers.len() {
-            return false;
-        }
         let Ok((_, ClientRequest::Submit { bundle, payloads })) =
             wire::decode_message::<(BundleId, _)>(&self.submit_message)
         else {
@@ -160,13 +167,25 @@ impl PendingBundle {
         };
         self.transfers.retain(|transfer| transfer.caller.is_waiting());
         let mut content = BundleContent::default();
-        for (index, range) in bundle.iter_payload_ranges().enumerate() {
+        let is_retained = bundle.iter_groups().flat_map(|group| {
+            let is_waiting = self.transfers.iter().any(|x| Some(&x.instruction) == group.last());
+            let guards = &self.guards;
+            group
+                .iter()
+                .map(move |item| is_waiting && (!item.is_guard() || guards.is_pending(item)))
+        });
+        for (index, (range, is_retained)) in
+            bundle.iter_payload_ranges().zip(is_retained).enumerate()
+        {
             let instruction = bundle.instructions[index];
-            if self.transfers.binary_search_by_key(&instruction.id, |x| x.instruction.id).is_ok() {
+            if is_retained {
                 content.instructions.push(instruction);
                 content.envelope_lengths.extend(bundle.envelope_lengths.get(index));
                 content.payloads.extend_from_slice(&payloads[range]);
             }
+        }
+        if content.instructions.len() == bundle.instructions.len() {
+            return false;
         }
         (self.weight, self.submit_message, self.await_message) =
             sign_requests(endpoint, self.id, self.expires_at_ms, self.recipients, content);
@@ -176,6 +195,14 @@ impl PendingBundle {
     /// Answers every transfer with the id of `entry`, or adds it to `comparisons`. The debtor of
     /// `entry` must be the client's member.
     pub fn answer_transfers(&mut self, entry: &CertifiedEntry, comparisons: &mut Vec<Comparison>) {
+        for blocked in self.guards.handle_entry(&entry.get_entry().instruction) {
+            let is_blocked =
+                |x: &&mut SentTransfer| x.instruction == blocked && x.caller.is_waiting();
+            for transfer in self.transfers.iter_mut().filter(is_blocked) {
+                self.unanswered_count -= 1;
+                transfer.caller.send_result(TransferResult::Conflict(entry.clone()));
+            }
+        }
         let id = entry.get_entry().instruction.id;
         let start = self.transfers.partition_point(|transfer| transfer.instruction.id < id);
         let same_id = self.transfers[start..].iter_mut().take_while(|x| x.instruction.id == id);

@@ -75,6 +75,7 @@ fn list_routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(submit::submit_transfer, stream::list_transfers))
         .routes(routes!(submit::submit_batch))
         .routes(routes!(submit::submit_message))
+        .routes(routes!(submit::resolve_message))
         .routes(routes!(submit::resolve_transfer))
         .routes(routes!(stream::stream_transfers))
         .routes(routes!(reads::get_transfer))

@@ -6,6 +6,7 @@ use axum::{Json, extract::State, http::StatusCode};
 use bytes::Bytes;
 use pelham_client::{CertifiedEntry, Lookup, ReadOptions};
 use pelham_iso20022::format_time;
+use pelham_payments::settlement::describe_record;
 use pelham_types::{AccountId, Digest, Header, HeaderProof, OPERATOR, Receipt};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -319,12 +320,16 @@ async fn find_entry(
     service.settler.get_heights().check_height(query.min_height).await?;
     let options = ReadOptions { min_height: query.min_height, ..ReadOptions::default() };
     match service.client.lookup_transfer(debtor, id, options).await? {
+        Lookup::Found(entry) if entry.get_entry().instruction.is_alias() => {
+            Err(ApiError::from_absence(describe_record(id)))
+        }
         Lookup::Found(entry) => Ok(entry),
         Lookup::Absent { height } => {
             let message = format!(
                 "debtor {debtor} has no transfer {id} up to height {height}, but it may still \
                  settle, even after its expiry time; the debtor gets a final answer from POST \
-                 /v1/transfers/{id}/resolve; for an incoming transfer, add ?debtor=MEMBER"
+                 /v1/transfers/{id}/resolve, or for a message from POST /v1/iso20022/resolve; for \
+                 an incoming transfer, add ?debtor=MEMBER"
             );
             Err(ApiError::from_absence(message))
         }

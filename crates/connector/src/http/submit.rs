@@ -84,12 +84,18 @@ pub(super) struct SubmitQuery {
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-pub(super) struct MessageQuery {
-    /// Has no effect: each creditor always gets only its own transaction.
+pub(super) struct ResolveQuery {
+    /// Whether the result includes its receipt.
     #[serde(default)]
-    #[allow(dead_code, reason = "existing callers pass it")]
-    split: bool,
+    receipt: bool,
+    /// States that `id` is the payment's transfer id, and no other reference of a message.
+    #[serde(default)]
+    transfer_id: bool,
 }
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct EmptyQuery {}
 
 /// Submit one transfer and wait for its outcome
 #[utoipa::path(
@@ -163,7 +169,7 @@ pub(super) async fn submit_batch(
 
 /// Submit a pacs.008, pacs.009, pacs.004, pacs.028, camt.056 or camt.029 and wait for its pacs.002
 #[utoipa::path(
-    post, path = "/v1/iso20022", tag = "submit", params(MessageQuery),
+    post, path = "/v1/iso20022", tag = "submit",
     request_body(content = String, content_type = "application/xml"),
     responses(
         (status = 200, description = "A pacs.002: ACSC, RJCT, PDNG, or ACTC for a delivered notice",
@@ -174,13 +180,45 @@ pub(super) async fn submit_batch(
 )]
 pub(super) async fn submit_message(
     State(service): State<Arc<Service>>,
-    Query(_): Query<MessageQuery>,
+    Query(_): Query<EmptyQuery>,
     Extension(record): Extension<Arc<RequestRecord>>,
     request: Request,
 ) -> Result<Response, ApiError> {
+    answer_message(service, record, request, |_| {}).await
+}
+
+/// Get the final outcomes of a pacs.008, pacs.009 or pacs.004, without paying
+///
+/// A transaction without an outcome is certified as expired (AB03), so that no copy of it can settle.
+#[utoipa::path(
+    post, path = "/v1/iso20022/resolve", tag = "submit",
+    request_body(content = String, content_type = "application/xml"),
+    responses(
+        (status = 200, description = "A pacs.002: ACSC, RJCT or PDNG",
+            body = String, content_type = "application/xml"),
+        (status = 400, description = "A pacs.002 that rejects the whole message",
+            body = String, content_type = "application/xml"),
+    )
+)]
+pub(super) async fn resolve_message(
+    State(service): State<Arc<Service>>,
+    Query(_): Query<EmptyQuery>,
+    Extension(record): Extension<Arc<RequestRecord>>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    answer_message(service, record, request, PreparedMessage::expire_transactions).await
+}
+
+async fn answer_message(
+    service: Arc<Service>,
+    record: Arc<RequestRecord>,
+    request: Request,
+    adjust_message: fn(&mut PreparedMessage),
+) -> Result<Response, ApiError> {
     let (body, permit) = service.admission.read_body(request).await?;
-    let message =
+    let mut message =
         PreparedMessage::new(&service.get_configuration(), service.client.get_member(), &body);
+    adjust_message(&mut message);
     let permits = service.admission.reserve_transfers(&message.list_transfers(), permit)?;
     let settlement = async move {
         let report = message.settle_transactions(&service.settler.begin_submission()).await;
@@ -205,9 +243,10 @@ pub(super) async fn submit_message(
 /// An id without an outcome is certified as `expired`, so that no transfer can settle under it.
 #[utoipa::path(
     post, path = "/v1/transfers/{id}/resolve", tag = "submit",
-    params(("id" = String, Path, description = "A UUID or reference"), SubmitQuery),
+    params(("id" = String, Path, description = "A UUID or reference"), ResolveQuery),
     responses(
         (status = 200, description = "The final outcome, settled or not", body = ResultView),
+        (status = 409, description = "The id may be a message's other reference", body = ApiError),
         (status = 429, description = "Overloaded; this request sent nothing", body = ApiError),
         (status = 504, description = "Outcome unknown; send it again", body = ResultView),
     )
@@ -215,10 +254,13 @@ pub(super) async fn submit_message(
 pub(super) async fn resolve_transfer(
     State(service): State<Arc<Service>>,
     Path(id): Path<String>,
-    Query(query): Query<SubmitQuery>,
+    Query(query): Query<ResolveQuery>,
 ) -> Result<(StatusCode, Json<ResultView>), ApiError> {
     let (id, _permit) = (parse_path_id(&id)?, service.admission.reserve_one_transfer()?);
-    let result = service.settler.resolve_id(id).await;
+    let result = service.settler.resolve_id(id, query.transfer_id).await.map_err(|error| {
+        let fix = "POST a message to /v1/iso20022/resolve, or resolve a transfer id with ?transfer_id=true";
+        ApiError::new(StatusCode::CONFLICT, "ambiguous_id", format!("{error}; {fix}"))
+    })?;
     let is_final = !matches!(result, TransferResult::Unknown);
     let status = if is_final { StatusCode::OK } else { StatusCode::GATEWAY_TIMEOUT };
     Ok((

@@ -3,12 +3,11 @@
 //! Each transaction of a credit transfer or a return is one transfer, and is accepted or rejected
 //! by itself. Its creditor receives the message without the other transactions.
 
-mod alias;
-mod ledger;
-mod marker;
+mod credit_transfer;
 mod notice;
 mod original;
 mod prepare;
+mod return_index;
 mod returns;
 mod status_query;
 mod transaction;
@@ -22,21 +21,19 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use pelham_client::Transfer;
 use pelham_iso20022::{
-    Rejection, Request,
+    Reason, Rejection, Request,
     pacs002::{Status, StatusReport, TransactionStatus},
     scan_identity,
 };
 use pelham_types::{AccountId, Configuration};
 
-pub(crate) use self::{alias::resolve_transfer_ids, marker::AliasMarkers};
 use self::{
-    ledger::Ledger,
     notice::PreparedNotice,
     prepare::{prepare_transactions, reject_repeat},
     status_query::PreparedQuery,
     transaction::PreparedTransaction,
 };
-use crate::{OutcomeCounts, PaymentTotals, Submission};
+use crate::{OutcomeCounts, PaymentTotals, Submission, ledger::Ledger};
 
 /// A checked message, with the payment or the rejection of each transaction.
 #[derive(Default)]
@@ -96,10 +93,22 @@ impl PreparedMessage {
         })
     }
 
+    /// Makes [`Self::settle_transactions`] pay nothing: each transaction gets its earlier outcome, or
+    /// else expires for ever. A message that has no such transactions is rejected.
+    pub fn expire_transactions(&mut self) {
+        for order in self.transactions.iter_mut().flat_map(|item| &mut item.order) {
+            order.deadline_ms = Some(0);
+        }
+        if self.notice.take().is_some() || !std::mem::take(&mut self.queries).is_empty() {
+            let detail = "only a pacs.008, pacs.009 or pacs.004 can be resolved";
+            self.rejection = Some(Rejection::new(Reason::Malformed, detail));
+        }
+    }
+
     /// Returns the control totals of the transactions that passed the checks.
     pub fn compute_totals(&self) -> PaymentTotals {
         let valid = self.transactions.iter().filter(|item| item.order.is_ok());
-        valid.filter_map(|item| Some(item.payment?.0)).collect()
+        valid.filter_map(|item| item.payment).collect()
     }
 
     /// Returns the transfers of the transactions that passed the checks, for admission control.
@@ -128,6 +137,10 @@ impl PreparedMessage {
         if !self.queries.is_empty() {
             let pending = self.queries.iter().map(|query| query.fetch_status(&ledger));
             return self.build_report(join_all(pending).await);
+        }
+        // Otherwise any of the transactions could register. Each reports a failure by itself.
+        if let Some(first) = self.transactions.iter().find(|item| item.order.is_ok()) {
+            first.register_element(&ledger).await.ok();
         }
         let pending = self.transactions.iter().map(|item| item.settle_once(&ledger, accepts_copy));
         let mut statuses = join_all(pending).await;

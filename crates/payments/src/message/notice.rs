@@ -9,12 +9,11 @@ use pelham_iso20022::{
 };
 use pelham_types::{AccountId, Configuration};
 
-use super::{
+use super::{original::OriginalSearch, prepare::check_payload_length};
+use crate::{
     ledger::{Ledger, Unavailable},
-    original::OriginalSearch,
-    prepare::check_payload_length,
+    settlement::get_status,
 };
-use crate::settlement::get_status;
 
 /// A notice that has passed the checks that need no network.
 pub(super) struct PreparedNotice {
@@ -50,9 +49,9 @@ impl PreparedNotice {
     }
 
     async fn submit_notice(&self, ledger: &Ledger<'_>) -> Result<Status, Unavailable> {
-        let result = match self.find_wrong_receiver(ledger).await? {
+        let result = match self.find_mismatch(ledger).await? {
             None => ledger.settle_transfer(self.transfer.clone()).await,
-            // An earlier copy may have been delivered before the payment was certified.
+            // An earlier release delivered notices about unknown payments.
             Some(rejection) => match ledger.find_entry(self.transfer.id, 0).await? {
                 Some(entry) => TransferResult::Conflict(entry),
                 None => return Ok(Status::Rejected(rejection)),
@@ -66,17 +65,21 @@ impl PreparedNotice {
         })
     }
 
-    /// A cancellation request holds customers' data, which only the payment's creditor may get.
-    async fn find_wrong_receiver(
-        &self,
-        ledger: &Ledger<'_>,
-    ) -> Result<Option<Rejection>, Unavailable> {
-        let (debtor, counterparty) = (ledger.get_member(), Some(self.transfer.creditor));
-        let searches = self.notice.cancelled_payments.iter().map(|original| async move {
-            Ok(OriginalSearch { original, debtor, counterparty }.find_payment(ledger).await?.err())
+    /// A notice holds customers' data, which only the other party of each of its payments may get.
+    async fn find_mismatch(&self, ledger: &Ledger<'_>) -> Result<Option<Rejection>, Unavailable> {
+        let receiver = self.transfer.creditor;
+        let debtor = if self.notice.is_request { ledger.get_member() } else { receiver };
+        let searches = self.notice.payments.iter().map(|original| async move {
+            let search = OriginalSearch { original, debtor, counterparty: Some(receiver) };
+            Ok(match search.find_payment_with_retry(ledger).await? {
+                Ok((_, booking)) if booking.entry.is_closed_id() => Some(Rejection::new(
+                    Reason::UnknownOriginal,
+                    "the payment's id was resolved as expired",
+                )),
+                result => result.err(),
+            })
         });
-        let rejections: Vec<Option<Rejection>> = try_join_all(searches).await?;
-        Ok(rejections.into_iter().flatten().find(|item| item.reason == Reason::IncorrectAgent))
+        Ok(try_join_all(searches).await?.into_iter().flatten().next())
     }
 
     async fn is_copy_of(

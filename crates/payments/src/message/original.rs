@@ -1,16 +1,25 @@
 //! Finds the certified entry of the payment that a message refers to.
+//!
+//! The location selects it, or else the reference from which its transfer id follows. Every other
+//! stated value is only compared, and must agree.
 
 use pelham_client::CertifiedEntry;
 use pelham_iso20022::{
-    OriginalPayment, Reason, Rejection, camt053::Booking, format_ledger_reference,
+    IdElement, OriginalPayment, Reason, Rejection, camt053::Booking, format_ledger_reference,
 };
-use pelham_types::{AccountId, TransferId, client_protocol::Cursor};
+use pelham_types::{AccountId, client_protocol::Cursor};
 
-use super::{
-    alias::{find_by_message_alias, find_by_transaction_alias},
+use crate::{
+    booking::build_booking,
+    identity::{History, derive_reuse_id},
     ledger::{Ledger, Unavailable},
 };
-use crate::booking::build_booking;
+
+/// The bank may know a payment from a validator that is this far ahead of those that answered.
+const SEARCH_RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(500);
+
+/// The entry, settled or not, or else why none matches.
+pub(super) type Match = Result<(CertifiedEntry, Booking), Rejection>;
 
 /// A search among the payments between the signing member and another one.
 pub(super) struct OriginalSearch<'a> {
@@ -20,90 +29,170 @@ pub(super) struct OriginalSearch<'a> {
     pub counterparty: Option<AccountId>,
 }
 
-/// One way to reach an entry.
-#[derive(Clone, Copy, PartialEq)]
-enum Key {
-    Location(Cursor),
-    Id(TransferId),
-    MessageAlias,
-    TransactionAlias,
-}
-
 impl OriginalSearch<'_> {
-    /// Returns the first entry that matches, settled or not, or else why none does.
-    pub async fn find_payment(
-        &self,
-        ledger: &Ledger<'_>,
-    ) -> Result<Result<(CertifiedEntry, Booking), Rejection>, Unavailable> {
-        let (mut mismatch, first_id) = (None, self.original.iter_ids().next().map(Key::Id));
-        for key in self.list_keys() {
-            let Some(certified) = self.find_entry(ledger, key).await? else { continue };
-            let entry = certified.get_entry();
-            let parties = [entry.debtor, entry.instruction.creditor];
-            let is_closed = entry.is_closed_id() && Some(key) == first_id;
-            if !parties.contains(&ledger.get_member())
-                || (entry.instruction.amount == 0 && !is_closed)
-            {
-                continue;
+    /// Like [`Self::find_payment`], for a message that is rejected if nothing matches.
+    pub async fn find_payment_with_retry(&self, ledger: &Ledger<'_>) -> Result<Match, Unavailable> {
+        match self.find_payment(ledger).await? {
+            Err(rejection) if rejection.reason == Reason::UnknownOriginal => {
+                tokio::time::sleep(SEARCH_RETRY_DELAY).await;
+                self.find_payment(ledger).await
             }
-            let is_unique_key = matches!(key, Key::Location(_))
-                || (Some(key) == first_id && self.original.has_unique_id());
-            // Any other key needs the payload's references to confirm the entry.
-            let booking = (ledger.fetch_booking(&certified).await?)
-                .or_else(|| is_unique_key.then(|| build_booking(&certified, None)))
-                .ok_or(Unavailable)?;
-            let result = match self.counterparty.filter(|member| !parties.contains(member)) {
-                _ if is_closed => Ok(()),
-                other => (self.original.check_match(&ledger.get_configuration(), &booking))
-                    .and(other.map_or(Ok(()), |member| Err(reject_counterparty(member, &booking)))),
-            };
-            match result {
-                Ok(()) => return Ok(Ok((certified, booking))),
-                Err(rejection) if matches!(key, Key::Location(_)) => return Ok(Err(rejection)),
-                Err(rejection) => mismatch = mismatch.or(Some(rejection)),
+            result => Ok(result),
+        }
+    }
+
+    pub async fn find_payment(&self, ledger: &Ledger<'_>) -> Result<Match, Unavailable> {
+        if let Some(location) = self.original.location {
+            return self.find_at_location(ledger, location).await;
+        }
+        let (mut mismatch, mut closed_entry) = (None, None);
+        for (index, (element, id)) in
+            Vec::from_iter(self.original.references.iter_ids().enumerate())
+        {
+            let Some(entry) = ledger.find_debtor_entry(self.debtor, id, 0).await? else { continue };
+            if is_own_payment(ledger, &entry) {
+                let is_unique = index == 0 && element != IdElement::EndToEndId;
+                match self.compare_entry(ledger, entry, is_unique).await? {
+                    Ok(found) if self.is_selected_by(ledger, element, &found.1).await? => {
+                        return Ok(Ok(found));
+                    }
+                    Ok(_) => mismatch = mismatch.or(Some(reject_ambiguous(element))),
+                    Err(rejection) => mismatch = mismatch.or(Some(rejection)),
+                }
+            } else if entry.get_entry().is_closed_id()
+                && self.is_stopped_by(ledger, element, index == 0).await?
+            {
+                closed_entry = Some(entry);
             }
         }
-        let detail =
-            format!("member {} has no certified payment with these references", self.debtor);
-        Ok(Err(mismatch.unwrap_or_else(|| Rejection::new(Reason::UnknownOriginal, detail))))
+        let missing = self.find_missing_element(ledger).await?;
+        Ok(match (missing.or(mismatch), closed_entry) {
+            (Some(rejection), _) => Err(rejection),
+            (None, Some(entry)) => Ok((entry.clone(), build_booking(&entry, None))),
+            (None, None) => Err(self.reject_absent()),
+        })
     }
 
-    /// Lists the unique keys first. A customer chooses `EndToEndId`, so its id is the last resort.
-    fn list_keys(&self) -> Vec<Key> {
-        let location = self.original.location.map(Key::Location);
-        let mut keys: Vec<_> =
-            location.into_iter().chain(self.original.iter_ids().map(Key::Id)).collect();
-        let last = keys.pop_if(|key| {
-            matches!(key, Key::Id(_)) && self.original.references.end_to_end_id.is_some()
-        });
-        keys.extend([Key::MessageAlias, Key::TransactionAlias].into_iter().chain(last));
-        keys
-    }
-
-    async fn find_entry(
+    async fn find_at_location(
         &self,
         ledger: &Ledger<'_>,
-        key: Key,
-    ) -> Result<Option<CertifiedEntry>, Unavailable> {
-        let OriginalPayment { references, message_id, .. } = self.original;
-        let amount = self.original.resolve_amount(&ledger.get_configuration());
-        let transaction = references.derive_id_without_uetr().zip(self.counterparty).zip(amount);
-        let id = match (key, message_id, transaction) {
-            (Key::Location(location), ..) => return ledger.find_entry_at(location).await,
-            (Key::Id(id), ..) => Some(id),
-            // Only its debtor can read an alias.
-            _ if self.debtor != ledger.get_member() => None,
-            (Key::MessageAlias, Some(id), _) => {
-                find_by_message_alias(ledger, id, references).await?
+        location: Cursor,
+    ) -> Result<Match, Unavailable> {
+        match ledger.find_entry_at(location).await?.filter(|entry| is_own_payment(ledger, entry)) {
+            Some(entry) => self.compare_entry(ledger, entry, true).await,
+            None => {
+                let location = format_ledger_reference(location);
+                let detail = format!("the signing member has no payment at {location}");
+                Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)))
             }
-            (Key::TransactionAlias, _, Some(((id, creditor), (currency, amount)))) => {
-                find_by_transaction_alias(ledger, id, (creditor, currency, amount)).await?
-            }
-            _ => None,
-        };
-        let Some(id) = id else { return Ok(None) };
-        ledger.find_debtor_entry(self.debtor, id, 0).await
+        }
     }
+
+    /// If the payload's key is lost, an entry counts only if a reference that `is_unique` found it.
+    async fn compare_entry(
+        &self,
+        ledger: &Ledger<'_>,
+        entry: CertifiedEntry,
+        is_unique: bool,
+    ) -> Result<Match, Unavailable> {
+        let (result, booking) = match ledger.fetch_booking(&entry).await? {
+            Some(booking) => (self.original.check_references(&booking), booking),
+            None if is_unique => (Ok(()), build_booking(&entry, None)),
+            None => return Err(Unavailable),
+        };
+        let other = self.counterparty.filter(|member| !booking.entry.has_party(*member));
+        Ok(result
+            .and(other.map_or(Ok(()), |member| Err(reject_counterparty(member, &booking))))
+            .and(self.original.check_values(&ledger.get_configuration(), &booking))
+            .map(|()| (entry, booking)))
+    }
+
+    /// Returns whether no payment but `booking`, whose id follows from `element`, can be meant.
+    async fn is_selected_by(
+        &self,
+        ledger: &Ledger<'_>,
+        element: IdElement,
+        booking: &Booking,
+    ) -> Result<bool, Unavailable> {
+        let OriginalPayment { references, message_id, .. } = self.original;
+        Ok(match element {
+            _ if references.uetr.is_some() || message_id.is_some() => true,
+            IdElement::EndToEndId if !booking.is_identified_by_message() => false,
+            IdElement::EndToEndId => {
+                references.transaction_id.is_some()
+                    || self.list_elements(ledger).await? == [element]
+            }
+            _ => {
+                let reuse_id = derive_reuse_id(booking.entry.instruction.id);
+                self.original.states_amount()
+                    || ledger.find_debtor_entry(self.debtor, reuse_id, 0).await?.is_none()
+            }
+        })
+    }
+
+    /// Returns whether the payment can never settle, given that the id of `element` is closed.
+    async fn is_stopped_by(
+        &self,
+        ledger: &Ledger<'_>,
+        element: IdElement,
+        is_first_stated: bool,
+    ) -> Result<bool, Unavailable> {
+        let registered = self.list_elements(ledger).await?;
+        let is_identity = registered == [element] || (registered.is_empty() && is_first_stated);
+        // An earlier release paid under the `UETR`, whatever else was closed.
+        Ok(is_identity
+            && (element == IdElement::Uetr
+                || ledger.get_registry().fetch_history(ledger, self.debtor).await?
+                    < History::Messages))
+    }
+
+    async fn find_missing_element(
+        &self,
+        ledger: &Ledger<'_>,
+    ) -> Result<Option<Rejection>, Unavailable> {
+        let registered = self.list_elements(ledger).await?;
+        let is_missing =
+            |element: &&IdElement| self.original.references.derive_id(**element).is_none();
+        Ok(registered.first().filter(is_missing).map(|element| {
+            let (debtor, name) = (self.debtor, element.get_name());
+            let detail = format!("Orgnl{name} is missing; member {debtor} identifies its messages' payments by {name}");
+            Rejection::new(Reason::MissingElement, detail)
+        }))
+    }
+
+    /// Returns the distinct elements that may identify the payment, in the order of precedence.
+    async fn list_elements(&self, ledger: &Ledger<'_>) -> Result<Vec<IdElement>, Unavailable> {
+        let (registry, type_name) = (ledger.get_registry(), self.original.get_type_name());
+        let mut elements =
+            registry.list_elements(ledger, self.debtor, type_name.as_deref()).await?;
+        elements.sort();
+        elements.dedup();
+        Ok(elements)
+    }
+
+    fn reject_absent(&self) -> Rejection {
+        let hint = match self.original.references.uetr {
+            Some(_) => "",
+            None => "state OrgnlUETR if the payment has one; ",
+        };
+        let detail =
+            format!("{hint}member {} has no certified payment with these references", self.debtor);
+        Rejection::new(Reason::UnknownOriginal, detail)
+    }
+}
+
+/// Returns whether `entry` is a payment, settled or not, to or from the signing member.
+pub(super) fn is_own_payment(ledger: &Ledger<'_>, entry: &CertifiedEntry) -> bool {
+    entry.get_entry().has_party(ledger.get_member()) && entry.get_entry().instruction.amount != 0
+}
+
+fn reject_ambiguous(element: IdElement) -> Rejection {
+    let fix = match element {
+        IdElement::EndToEndId => "add OrgnlMsgId, or OrgnlTxId for a transfer that is no message",
+        _ => "add OrgnlUETR or the original amount",
+    };
+    let detail = format!("Orgnl{} alone may name several payments; {fix}", element.get_name());
+    Rejection::new(Reason::MissingElement, detail)
 }
 
 fn reject_counterparty(member: AccountId, booking: &Booking) -> Rejection {

@@ -4,13 +4,10 @@ use std::collections::{HashMap, HashSet};
 
 use bytes::Bytes;
 use pelham_crypto::hash_bytes;
-use pelham_iso20022::{Message, MessageError, Payment, Reason, References, Rejection};
+use pelham_iso20022::{IdElement, Message, MessageError, Payment, Reason, References, Rejection};
 use pelham_types::{AccountId, Configuration, MAX_PAYLOAD_BYTES, TransferId};
 
-use super::{
-    alias::Claim,
-    transaction::{Order, PreparedTransaction},
-};
+use super::transaction::{Order, PreparedTransaction};
 
 /// Splitting repeats the envelope in every payload, so their total needs its own limit.
 const MAX_TOTAL_PAYLOAD_BYTES: usize = 32 * 1024 * 1024;
@@ -42,11 +39,10 @@ pub(super) fn prepare_transactions(
             Ok(Order { payload, deadline_ms })
         });
         let repeat_count = repeat_counts.entry(&references.end_to_end_id).or_insert(0);
-        let payment = (payment.ok()).map(|item| {
-            (item, Claim::new(message.id.as_deref(), references, *repeat_count, &item))
-        });
+        let (transaction, payment, repeat_index) =
+            (transaction.clone(), payment.ok(), *repeat_count);
         *repeat_count += 1;
-        PreparedTransaction { transaction: transaction.clone(), payment, order, payload_hashes }
+        PreparedTransaction { transaction, payment, order, payload_hashes, repeat_index }
     });
     Ok(transactions.collect())
 }
@@ -94,7 +90,7 @@ fn reserve_ids(
     payment: &Payment,
     references: &References,
 ) -> Result<(), Rejection> {
-    let ids = [payment.id, references.derive_id_without_uetr().unwrap_or(payment.id)];
+    let ids = [payment.id, references.derive_id(IdElement::TransactionId).unwrap_or(payment.id)];
     if ids.iter().any(|id| used_ids.contains(id)) {
         return Err(reject_repeat());
     }

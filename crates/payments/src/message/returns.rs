@@ -5,24 +5,23 @@
 //! entries of all lower ones, and the ledger gives each id to one instruction. So it knows exactly
 //! what has been returned, whoever submits concurrently. See `journal/returns-and-notices.md`.
 
-use std::time::Duration;
-
+use futures_util::future::join;
 use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_iso20022::{
-    BankReferences, OriginalPayment, Payment, Reason, Rejection, format_return_reference,
+    BankReferences, Payment, Reason, Rejection,
+    camt053::Booking,
+    format_ledger_reference, format_return_reference,
     pacs002::{Status, TransactionStatus},
 };
-use pelham_types::{Entry, Outcome, derive_transfer_id};
+use pelham_types::{Entry, Height, Outcome, derive_transfer_id};
 
 use super::{
-    ledger::{Ledger, Unavailable},
-    original::OriginalSearch,
-    transaction::PreparedTransaction,
+    original::OriginalSearch, return_index::index_return, transaction::PreparedTransaction,
 };
+use crate::ledger::{Ledger, Unavailable};
 
 /// The most returns of one payment, including those that the ledger rejected.
 const MAX_RETURN_COUNT: u32 = 100;
-const SEARCH_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Iterates over the references of the possible returns of `original`, in order.
 pub(super) fn iter_return_references(original: Entry) -> impl Iterator<Item = String> {
@@ -38,29 +37,43 @@ impl PreparedTransaction {
         &self,
         ledger: &Ledger<'_>,
     ) -> Result<TransactionStatus, Unavailable> {
-        let Some(((payment, _), original)) = self.payment.zip(self.transaction.get_original())
-        else {
+        let Some((payment, original)) = self.payment.zip(self.transaction.get_original()) else {
             return Ok(self.get_local_status());
-        };
-        let reject = |rejection| {
-            Ok(self.build_status(Status::Rejected(
-                self.order.as_ref().err().cloned().unwrap_or(rejection),
-            )))
         };
         if self.order.is_ok() {
             self.confirm_start(ledger, &payment).await?;
         }
         let final_height = self.find_final_height(ledger).await?;
-        let original = match find_returned_entry(ledger, original, &payment).await? {
-            Ok(entry) => entry,
-            Err(rejection) => return reject(rejection),
-        };
+        let debtor = payment.creditor;
+        let search = OriginalSearch { original, debtor, counterparty: Some(debtor) };
+        let found = search.find_payment_with_retry(ledger).await?;
+        match found.and_then(|(entry, _)| check_returnable(&entry, &payment)) {
+            Ok(original) => self.take_return_number(ledger, payment, original, final_height).await,
+            Err(rejection) => Ok(self.reject_return(rejection)),
+        }
+    }
+
+    /// Submits the return under the first unused number, unless an earlier number is its copy.
+    async fn take_return_number(
+        &self,
+        ledger: &Ledger<'_>,
+        payment: Payment,
+        original: Entry,
+        final_height: Option<Height>,
+    ) -> Result<TransactionStatus, Unavailable> {
+        let reject = |rejection| Ok(self.reject_return(rejection));
+        let mut ambiguity = None;
         let mut remaining_amount = original.instruction.amount;
         for reference in iter_return_references(original) {
             let id = derive_transfer_id(&reference);
-            let holder = match self.to_transfer().filter(|_| payment.amount <= remaining_amount) {
+            let is_allowed = ambiguity.is_none() && payment.amount <= remaining_amount;
+            let holder = match self.to_transfer().filter(|_| is_allowed) {
                 Some(transfer) => {
-                    match ledger.settle_transfer(transfer.with_reference(&reference)).await {
+                    let settlement = ledger.settle_transfer(transfer.with_reference(&reference));
+                    match join(settlement, index_return(ledger, &self.transaction, original))
+                        .await
+                        .0
+                    {
                         TransferResult::Certified(entry) if !entry.get_entry().is_closed_id() => {
                             return self
                                 .report_submitted(ledger, id, TransferResult::Certified(entry))
@@ -76,51 +89,54 @@ impl PreparedTransaction {
                 None => match ledger.find_entry(id, final_height.unwrap_or(0)).await? {
                     Some(entry) => entry,
                     None if final_height.is_none() => return Err(Unavailable),
-                    None => return reject(reject_excess(&payment, remaining_amount)),
+                    None => {
+                        return reject(
+                            ambiguity.unwrap_or_else(|| reject_excess(&payment, remaining_amount)),
+                        );
+                    }
                 },
             };
             let booking = ledger.fetch_booking(&holder).await?.ok_or(Unavailable)?;
-            if self.is_same_return(&payment, &booking.entry, &booking.references) {
+            if self.is_same_return(&booking.references) {
                 return self.report_submitted(ledger, id, TransferResult::Conflict(holder)).await;
             }
             if holder.get_outcome() == Outcome::Settled {
                 remaining_amount = (remaining_amount - booking.entry.instruction.amount).max(0);
+                ambiguity = ambiguity.or_else(|| self.find_ambiguity(&payment, &booking));
             }
         }
         let detail = format!("the payment already has {MAX_RETURN_COUNT} returns; send a pacs.009");
         reject(Rejection::new(Reason::Forbidden, detail))
     }
 
-    /// Decides for an earlier return of the same payment. Without two `RtrId` values, a settled
-    /// return of the same amount may be this one in a regenerated message, so it counts as the same.
-    fn is_same_return(&self, payment: &Payment, entry: &Entry, earlier: &BankReferences) -> bool {
+    fn reject_return(&self, rejection: Rejection) -> TransactionStatus {
+        self.build_status(Status::Rejected(self.order.as_ref().err().cloned().unwrap_or(rejection)))
+    }
+
+    /// Decides for an earlier return of the same payment.
+    fn is_same_return(&self, earlier: &BankReferences) -> bool {
         match self.transaction.references.transaction_id.as_ref().zip(earlier.return_id.as_ref()) {
             Some((own_id, earlier_id)) => own_id.eq_ignore_ascii_case(earlier_id),
             None => {
-                (earlier.is_return()
-                    && self.transaction.get_message_id() == earlier.message_id.as_deref())
-                    || (entry.outcome == Outcome::Settled
-                        && entry.instruction.amount == payment.amount)
+                earlier.is_return()
+                    && self.transaction.get_message_id() == earlier.message_id.as_deref()
             }
         }
     }
-}
 
-/// Returns the settled entry that `payment` reverses.
-async fn find_returned_entry(
-    ledger: &Ledger<'_>,
-    original: &OriginalPayment,
-    payment: &Payment,
-) -> Result<Result<Entry, Rejection>, Unavailable> {
-    let debtor = payment.creditor;
-    let search = OriginalSearch { original, debtor, counterparty: Some(debtor) };
-    let mut result = search.find_payment(ledger).await?;
-    if result.as_ref().is_err_and(|rejection| rejection.reason == Reason::UnknownOriginal) {
-        // The bank may know the payment from a validator that is ahead of those that answered.
-        tokio::time::sleep(SEARCH_RETRY_DELAY).await;
-        result = search.find_payment(ledger).await?;
+    /// Without two `RtrId` values, the `settled` return of the same amount may be another return, or
+    /// this one in a regenerated message.
+    fn find_ambiguity(&self, payment: &Payment, settled: &Booking) -> Option<Rejection> {
+        let has_two_ids = self.transaction.references.transaction_id.is_some()
+            && settled.references.return_id.is_some();
+        (!has_two_ids && settled.entry.instruction.amount == payment.amount).then(|| {
+            let detail = format!(
+                "the return at {} settled the same amount; two returns of one amount both need a RtrId",
+                format_ledger_reference(settled.location)
+            );
+            Rejection::new(Reason::ConflictingId, detail)
+        })
     }
-    Ok(result.and_then(|(entry, _)| check_returnable(&entry, payment)))
 }
 
 fn check_returnable(original: &CertifiedEntry, payment: &Payment) -> Result<Entry, Rejection> {

@@ -6,14 +6,17 @@ use pelham_iso20022::{
     camt053::Booking,
     pacs002::{Inquiry, Status, TransactionStatus},
 };
-use pelham_types::{AccountId, Configuration, derive_transfer_id};
+use pelham_types::{AccountId, Configuration, TransferId, derive_transfer_id};
 
 use super::{
-    ledger::{Ledger, Unavailable},
-    original::OriginalSearch,
+    original::{Match, OriginalSearch, is_own_payment},
+    return_index::find_returned_ids,
     returns::iter_return_references,
 };
-use crate::settlement::get_status;
+use crate::{
+    ledger::{Ledger, Unavailable},
+    settlement::get_status,
+};
 
 /// A query, and the members between which its payment is searched.
 pub(super) struct PreparedQuery {
@@ -66,29 +69,65 @@ impl PreparedQuery {
         Box::new(Inquiry { request_id: id.clone(), message_id, message_name, detail })
     }
 
-    async fn find_subject(
+    async fn find_subject(&self, ledger: &Ledger<'_>) -> Result<Match, Unavailable> {
+        let (original, debtor) = (&self.query.subject, self.debtor);
+        if !self.query.is_about_return() {
+            let search = OriginalSearch { original, debtor, counterparty: self.counterparty };
+            return search.find_payment(ledger).await;
+        }
+        let mut found = self.find_return(ledger, self.list_stated_payments(ledger).await?).await?;
+        if found.is_none() {
+            found = self
+                .find_return(ledger, find_returned_ids(ledger, debtor, original).await?)
+                .await?;
+        }
+        let detail = "no certified return matches; state the payment's OrgnlUETR if it has one, and the RtrId or MsgId";
+        Ok(found.ok_or_else(|| Rejection::new(Reason::UnknownOriginal, detail)))
+    }
+
+    /// Returns the ids that the returned payment may have, by what the request states.
+    async fn list_stated_payments(
         &self,
         ledger: &Ledger<'_>,
-    ) -> Result<Result<(CertifiedEntry, Booking), Rejection>, Unavailable> {
-        let &Self { ref query, debtor, counterparty } = self;
-        let returned_payment = query.get_returned_payment();
-        let original = returned_payment.as_ref().unwrap_or(&query.subject);
-        let payment =
-            match (OriginalSearch { original, debtor, counterparty }).find_payment(ledger).await? {
-                Ok((_, booking)) if returned_payment.is_some() => booking.entry,
-                result => return Ok(result),
-            };
-        for reference in iter_return_references(payment) {
-            let (creditor, id) = (payment.instruction.creditor, derive_transfer_id(&reference));
-            let Some(entry) = ledger.find_debtor_entry(creditor, id, 0).await? else { break };
-            if entry.get_entry().instruction.creditor == payment.debtor {
-                let booking = ledger.fetch_booking(&entry).await?.ok_or(Unavailable)?;
-                if query.is_about_return(&ledger.get_configuration(), &booking) {
-                    return Ok(Ok((entry, booking)));
+    ) -> Result<Vec<TransferId>, Unavailable> {
+        let Some(location) = self.query.subject.location else {
+            return Ok(self.query.subject.references.iter_ids().map(|(_, id)| id).collect());
+        };
+        let booking =
+            fetch_own_booking(ledger, ledger.find_entry_at(location).await?.as_ref()).await?;
+        Ok(Vec::from_iter(booking.and_then(|booking| booking.references.original_id?.parse().ok())))
+    }
+
+    /// Searches the returns of the debtor's payments with `payment_ids`.
+    async fn find_return(
+        &self,
+        ledger: &Ledger<'_>,
+        payment_ids: Vec<TransferId>,
+    ) -> Result<Option<(CertifiedEntry, Booking)>, Unavailable> {
+        for id in payment_ids {
+            let entry = ledger.find_debtor_entry(self.debtor, id, 0).await?;
+            let Some(payment) = fetch_own_booking(ledger, entry.as_ref()).await? else { continue };
+            for reference in iter_return_references(payment.entry) {
+                let (creditor, id) =
+                    (payment.entry.instruction.creditor, derive_transfer_id(&reference));
+                let Some(entry) = ledger.find_debtor_entry(creditor, id, 0).await? else { break };
+                if entry.get_entry().instruction.creditor == self.debtor
+                    && let Some(booking) = fetch_own_booking(ledger, Some(&entry)).await?
+                    && self.query.matches_return(&ledger.get_configuration(), &booking, &payment)
+                {
+                    return Ok(Some((entry, booking)));
                 }
             }
         }
-        let detail = "the original has no certified return with this RtrId or MsgId";
-        Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)))
+        Ok(None)
     }
+}
+
+/// Returns `None` unless `entry` is a payment to or from the member.
+async fn fetch_own_booking(
+    ledger: &Ledger<'_>,
+    entry: Option<&CertifiedEntry>,
+) -> Result<Option<Booking>, Unavailable> {
+    let Some(entry) = entry.filter(|entry| is_own_payment(ledger, entry)) else { return Ok(None) };
+    ledger.fetch_booking(entry).await?.ok_or(Unavailable).map(Some)
 }

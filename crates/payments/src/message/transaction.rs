@@ -1,4 +1,4 @@
-//! Settles one transaction, or finds the outcome of its earlier submission.
+//! What the transactions of credit transfers and of returns share: times, copies and statuses.
 
 use bytes::Bytes;
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
@@ -9,11 +9,10 @@ use pelham_iso20022::{
 };
 use pelham_types::{Height, TransferId};
 
-use super::{
-    alias::{Access, Claim},
+use crate::{
     ledger::{Ledger, Unavailable},
+    settlement::{build_transfer, get_status},
 };
-use crate::settlement::{build_transfer, get_status};
 
 /// How far a recent block's time may be behind a correct clock.
 const MAX_LEDGER_LAG_MS: u64 = 10_000;
@@ -22,11 +21,13 @@ const MAX_LEDGER_LAG_MS: u64 = 10_000;
 pub(super) struct PreparedTransaction {
     pub transaction: Transaction,
     /// Present if the transaction describes a payment, even one that may not be made.
-    pub payment: Option<(Payment, Claim)>,
+    pub payment: Option<Payment>,
     pub order: Result<Order, Rejection>,
     /// The lengths and hashes of the plaintexts that prove an entry to be this transaction: the
     /// split message, and the whole one, which release 0.1.0 sent. Empty if the payload is too large.
     pub payload_hashes: Vec<(usize, Digest)>,
+    /// The number of earlier transactions in the message with this `EndToEndId`.
+    pub repeat_index: u32,
 }
 
 /// What a valid transaction sends.
@@ -39,7 +40,7 @@ pub(super) struct Order {
 impl PreparedTransaction {
     /// Returns the transfer under the transaction's own id, if it is valid.
     pub fn to_transfer(&self) -> Option<Transfer> {
-        let ((payment, _), order) = self.payment.zip(self.order.as_ref().ok())?;
+        let (payment, order) = self.payment.zip(self.order.as_ref().ok())?;
         Some(build_transfer(payment, order.payload.clone(), order.deadline_ms))
     }
 
@@ -56,24 +57,19 @@ impl PreparedTransaction {
             _ if self.transaction.is_return() && !accepts_copy => Ok(self.get_local_status()),
             // Boxed, so that the future of a credit transfer stays small.
             _ if self.transaction.is_return() => Box::pin(self.settle_return(ledger)).await,
-            (Some(transfer), Some((payment, claim))) => {
-                self.submit_payment(ledger, transfer, &payment, claim).await
+            (Some(transfer), Some(payment)) => {
+                self.submit_payment(ledger, transfer, &payment).await
             }
-            _ => Box::pin(self.find_earlier_status(ledger, accepts_copy)).await,
+            _ => {
+                Box::pin(self.find_earlier_status(ledger, self.get_local_status(), accepts_copy))
+                    .await
+            }
         };
-        result.unwrap_or_else(|Unavailable| self.build_status(Status::Pending))
-    }
-
-    async fn submit_payment(
-        &self,
-        ledger: &Ledger<'_>,
-        transfer: Transfer,
-        payment: &Payment,
-        claim: Claim,
-    ) -> Result<TransactionStatus, Unavailable> {
-        self.confirm_start(ledger, payment).await?;
-        let id = claim.resolve_id(ledger, Access::Register).await?;
-        self.report_submitted(ledger, id, ledger.settle_transfer(transfer.with_id(id)).await).await
+        result.unwrap_or_else(|Unavailable| {
+            let element = ledger.get_registry().get_own_element(self.transaction.get_type_name());
+            let transfer_id = element.and_then(|item| self.transaction.references.derive_id(item));
+            TransactionStatus { transfer_id, ..self.build_status(Status::Pending) }
+        })
     }
 
     /// Reports the `result` of submitting the transaction under `id`.
@@ -114,45 +110,6 @@ impl PreparedTransaction {
         Ok(())
     }
 
-    async fn find_earlier_status(
-        &self,
-        ledger: &Ledger<'_>,
-        accepts_copy: bool,
-    ) -> Result<TransactionStatus, Unavailable> {
-        let reason = self.order.as_ref().err().map(|rejection| rejection.reason);
-        let own_id = self.transaction.references.derive_unchecked_id();
-        let Some(own_id) = own_id.filter(|_| self.may_have_been_sent(reason)) else {
-            return Ok(self.get_local_status());
-        };
-        let final_height = self.find_final_height(ledger).await?;
-        let id = match self.payment {
-            Some((_, claim)) if accepts_copy => claim.resolve_id(ledger, Access::ReadOnly).await?,
-            _ => own_id,
-        };
-        match ledger.find_entry(id, final_height.unwrap_or(0)).await? {
-            Some(entry) if self.matches_entry(ledger, &entry, accepts_copy).await? => {
-                Ok(self.report_repeat(entry))
-            }
-            // An advice shares its UETR with the cover payment, which is no earlier copy of it.
-            Some(entry) if accepts_copy && reason != Some(Reason::NotSettlementInstruction) => {
-                let status = self.get_local_status();
-                let original = status.transfer_id.map(|_| describe_original(&entry));
-                Ok(TransactionStatus { original, ..status })
-            }
-            None if final_height.is_none() => Err(Unavailable),
-            _ => Ok(self.get_local_status()),
-        }
-    }
-
-    /// No release has sent a transaction whose amount, currency or size is invalid, so its
-    /// rejection needs no network.
-    fn may_have_been_sent(&self, reason: Option<Reason>) -> bool {
-        use Reason::{AmountTooLarge, TooManyDecimals, UnknownCurrency, ZeroAmount};
-        !matches!(reason, Some(UnknownCurrency | TooManyDecimals | ZeroAmount | AmountTooLarge))
-            && self.transaction.has_decimal_amount()
-            && !self.payload_hashes.is_empty()
-    }
-
     /// Returns the height from which an absence confirms the rejection. An earlier submission can
     /// still settle until the ledger's time has passed the deadline too.
     pub async fn find_final_height(
@@ -163,7 +120,7 @@ impl PreparedTransaction {
             return Ok(Some(0));
         }
         let header = ledger.fetch_latest_header().await?;
-        let is_refused = self.payment.is_none_or(|(payment, _)| {
+        let is_refused = self.payment.is_none_or(|payment| {
             self.transaction
                 .check_conditions(&payment, ledger.get_member(), header.time_ms)
                 .is_err()
@@ -173,7 +130,7 @@ impl PreparedTransaction {
 
     /// Returns whether `entry` is this transaction: from the same bytes, or, if `accepts_copy`,
     /// from a regenerated message.
-    async fn matches_entry(
+    pub async fn matches_entry(
         &self,
         ledger: &Ledger<'_>,
         entry: &CertifiedEntry,
@@ -185,7 +142,7 @@ impl PreparedTransaction {
             return Ok(true);
         }
         let accepts_copy =
-            accepts_copy && self.payment.is_some_and(|(_, claim)| claim.has_values(instruction));
+            accepts_copy && self.payment.is_some_and(|payment| payment.has_values(instruction));
         let length = instruction.payload_length as usize;
         if !accepts_copy && self.payload_hashes.iter().all(|own| own.0 != length) {
             return Ok(false);
@@ -204,7 +161,7 @@ impl PreparedTransaction {
         }))
     }
 
-    fn report_repeat(&self, entry: CertifiedEntry) -> TransactionStatus {
+    pub fn report_repeat(&self, entry: CertifiedEntry) -> TransactionStatus {
         let id = entry.get_entry().instruction.id;
         TransactionStatus {
             is_repeat: true,
@@ -212,7 +169,7 @@ impl PreparedTransaction {
         }
     }
 
-    fn report_result(&self, id: TransferId, result: &TransferResult) -> TransactionStatus {
+    pub fn report_result(&self, id: TransferId, result: &TransferResult) -> TransactionStatus {
         let original = match result {
             TransferResult::Conflict(entry) => Some(describe_original(entry)),
             _ => None,
@@ -232,6 +189,6 @@ impl PreparedTransaction {
     }
 }
 
-fn describe_original(entry: &CertifiedEntry) -> Original {
+pub(super) fn describe_original(entry: &CertifiedEntry) -> Original {
     Original { location: entry.get_cursor(), reason: Reason::from_outcome(entry.get_outcome()) }
 }

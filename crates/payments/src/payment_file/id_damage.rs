@@ -70,7 +70,7 @@ fn is_grouped(id: &str, separator: char) -> bool {
 }
 
 /// Recognizes the forms in which spreadsheets display dates, such as `02. Jan` and `1/2/2027`.
-fn is_date(id: &str) -> bool {
+pub(super) fn is_date(id: &str) -> bool {
     let is_short = |text: &str| text.len() <= 2 && is_digits(text);
     let is_month = |text: &str| MONTHS.iter().any(|month| month.eq_ignore_ascii_case(text));
     let is_day = |text: &str| text.len() <= 2 && matches!(text.parse(), Ok(1..=31_u8));

@@ -6,6 +6,7 @@
 
 mod decimal_marks;
 mod id_damage;
+mod ignored_columns;
 mod record;
 mod respelling;
 mod row;
@@ -26,6 +27,8 @@ use pelham_types::{AccountId, Configuration, TransferId};
 
 use self::{
     decimal_marks::MarkUsage,
+    ignored_columns::ColumnCheck,
+    respelling::SpellingSummary,
     row::CheckedRow,
     table::{Row, Table},
 };
@@ -49,12 +52,15 @@ pub struct CheckOptions<'a> {
     pub decimal_mark: Option<DecimalMark>,
     /// Accepts ids that look rewritten by a spreadsheet, such as `202701070000012000`.
     pub has_intact_ids: bool,
+    /// The columns that have no effect, whatever they hold.
+    pub ignored_columns: &'a [String],
 }
 
 /// A file in which every row is a valid payment with its own id.
 pub struct PaymentFile {
     rows: Spool<CheckedRow>,
     ignored_columns: Vec<String>,
+    spellings: SpellingSummary,
 }
 
 /// A file that cannot be submitted.
@@ -67,6 +73,11 @@ pub enum FileError {
     RepeatedColumn(&'static str),
     #[error("the column transfer_id marks an outcomes file or statement; submit the original file")]
     OutputFile,
+    #[error(
+        "every row would be paid now, but these columns may say otherwise: {0}; remove the rows \
+         that are not due, and pass --ignore-column NAME for each column"
+    )]
+    UnreadConditions(String),
     #[error("line {line}: the row has an unclosed double quote or exceeds 1 MiB")]
     UnterminatedRow { line: u64 },
     #[error("{0}")]
@@ -92,11 +103,10 @@ impl PaymentFile {
             let message = "the row looks like a payment, but is not below the header; move it there or delete it";
             problems.add_problem(line, message.into());
         }
-        let rows = check_rows(&mut table, options, &mut problems)?;
+        let file = check_rows(&mut table, options, &mut problems)?;
         if !options.has_intact_ids {
-            id_damage::find_damaged_ids(&rows, &mut problems)?;
+            id_damage::find_damaged_ids(&file.rows, &mut problems)?;
         }
-        let file = Self { rows, ignored_columns: table.list_ignored_columns() };
         find_duplicates(
             file.get_row_count(),
             || file.iter_ids(),
@@ -135,7 +145,9 @@ fn check_rows(
     table: &mut Table,
     options: &CheckOptions,
     problems: &mut Problems,
-) -> Result<Spool<CheckedRow>, FileError> {
+) -> Result<PaymentFile, FileError> {
+    let (columns, mut spellings) = (table.list_ignored_columns(), SpellingSummary::default());
+    let mut column_check = ColumnCheck::new(&columns, options.ignored_columns);
     let (mut writer, mut marks) = (SpoolWriter::create()?, MarkUsage::default());
     while let Some(record) = table.read_record()? {
         let row = Row { header: &table.header, fields: &record.fields };
@@ -145,6 +157,8 @@ fn check_rows(
             Ok(checked) => {
                 let amount = row.get_value("amount").unwrap_or_default();
                 marks.add_amount(record.line, amount, checked.payment.currency);
+                column_check.check_fields(record.line, &record.fields);
+                spellings.add_reference(&checked.reference);
                 writer.append_record(&checked)?;
             }
             Err(message) => problems.add_problem(record.line, message),
@@ -153,7 +167,9 @@ fn check_rows(
     if options.decimal_mark.is_none() {
         marks.report_conflicts(table.header.delimiter, problems);
     }
-    Ok(writer.finish_writing()?)
+    column_check.into_result()?;
+    let ignored_columns = columns.into_iter().map(|(_, name)| name).collect();
+    Ok(PaymentFile { rows: writer.finish_writing()?, ignored_columns, spellings })
 }
 
 impl Problems {

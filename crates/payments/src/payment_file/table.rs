@@ -65,19 +65,19 @@ impl Table {
         Ok(None)
     }
 
-    /// Returns the names of the columns that no payment uses, as the file spells them.
-    pub(super) fn list_ignored_columns(&self) -> Vec<String> {
+    /// Returns the indexes and names of the columns that no payment uses, as the file spells them.
+    pub(super) fn list_ignored_columns(&self) -> Vec<(usize, String)> {
         let is_known = |name: &str| {
             REQUIRED_COLUMNS.iter().chain(&OPTIONAL_COLUMNS).any(|known| *known == name)
         };
         let fields = self.preamble.last().map_or(&[][..], |record| &record.fields);
         let columns = fields.iter().zip(&self.header.names).take(self.header.count_named_columns());
-        (1..)
-            .zip(columns)
+        columns
+            .enumerate()
             .filter(|(_, (_, name))| !is_known(name))
-            .map(|(number, (field, _))| match String::from_utf8_lossy(&field.value).trim() {
-                "" => format!("column {number}"),
-                name => name.to_owned(),
+            .map(|(index, (field, _))| match String::from_utf8_lossy(&field.value).trim() {
+                "" => (index, format!("column {}", index + 1)),
+                name => (index, name.to_owned()),
             })
             .collect()
     }

@@ -22,6 +22,7 @@ fn check_bytes(bytes: impl Into<Vec<u8>>) -> Result<PaymentFile, FileError> {
         signer: AccountId(0),
         decimal_mark: None,
         has_intact_ids: false,
+        ignored_columns: &["note".into(), "VALUE DATE".into()],
     };
     PaymentFile::check(Cursor::new(bytes.into()), &options)
 }
@@ -174,6 +175,7 @@ fn ids_that_a_spreadsheet_rewrote_are_refused() {
         let text = format!("{HEADER}{id},1,5,EUR\n202701070000012346,1,5,EUR\n");
         assert!(get_error(text.clone()).contains("by a spreadsheet"), "{id}");
         let options = CheckOptions {
+            ignored_columns: &[],
             configuration: &CONFIGURATION,
             signer: AccountId(0),
             decimal_mark: None,
@@ -208,6 +210,7 @@ fn ignored_columns_are_listed() {
 fn the_operator_cannot_sign_a_file() {
     let signer = pelham_types::OPERATOR;
     let options = CheckOptions {
+        ignored_columns: &[],
         configuration: &CONFIGURATION,
         signer,
         decimal_mark: None,
@@ -285,5 +288,39 @@ fn a_comma_before_three_zeros_is_ambiguous_in_a_file_with_semicolons() {
         (text.replace(",000", ",500"), 450_500),
     ] {
         assert_eq!(list_payments(text)[0].amount, expected);
+    }
+}
+
+#[test]
+fn an_unread_column_that_may_hold_a_condition_stops_the_file() {
+    let build_file = |name, value| {
+        format!("id,creditor,amount,currency,{name},z\nA,1,5,EUR,\nB,1,5,EUR,{value}\n")
+    };
+    for (name, value) in [
+        ("value_date", "2027-06-30"),
+        ("ExecutionDate", "46568"),
+        ("Status", "7"),
+        ("on hold", "x"),
+        ("Fälligkeit", "morgen"),
+        ("päivä", "30.06.2027"),
+        ("x", "20270630"),
+        ("x", "6/30/2027 10:00"),
+        ("x", "2027-06-30T10:00:00Z"),
+        ("remark", "Cancelled"),
+        ("remark", "do not pay"),
+        ("", "FALSE"),
+    ] {
+        let message = get_error(build_file(name, value));
+        assert!(message.contains(&format!("({value:?} on line 3)")), "{message}");
+    }
+    for (name, value) in [
+        ("status", ""),
+        ("Value Date", "2027-06-30"),
+        ("account holder", "No Limits Ltd"),
+        ("mandate", "M-1"),
+        ("cost center", "20271399"),
+        ("description", "rent until 2027-06-30"),
+    ] {
+        assert_eq!(list_payments(build_file(name, value)).len(), 2);
     }
 }

@@ -62,6 +62,9 @@ pub enum Format {
 /// A reconciled statement.
 pub struct Statement {
     configuration: Arc<Configuration>,
+    /// What no later change affects: the members as the genesis names them, and the currencies as of
+    /// the closing height. A camt.053 uses it, so that its `MsgId` always has the same content.
+    fixed_configuration: Configuration,
     member: AccountId,
     opening: Boundary,
     closing: Boundary,
@@ -116,12 +119,22 @@ impl Statement {
         let heights @ (opening, last_height) = range::resolve_range(client, *range, *read).await?;
         let (bookings, closing) =
             bookings::fetch_bookings(client, heights, &options, on_progress).await?;
-        let configuration = client.get_configuration();
+        let mut opening = fetch_boundary(client, opening, *read).await?;
+        let mut closing = fetch_boundary(client, closing, *read).await?;
+        let (configuration, currency_count) = (client.get_configuration(), closing.balances.len());
+        for boundary in [&mut opening, &mut closing] {
+            boundary.balances.resize(configuration.currencies.len(), 0);
+        }
+        let mut fixed_configuration =
+            Configuration::clone(&client.get_network().genesis_configuration);
+        fixed_configuration.currencies =
+            configuration.currencies.iter().copied().take(currency_count).collect();
         let statement = Self {
             member,
             range: *range,
-            opening: fetch_boundary(client, &configuration, opening, *read).await?,
-            closing: fetch_boundary(client, &configuration, closing, *read).await?,
+            opening,
+            closing,
+            fixed_configuration,
             bookings,
             last_height,
             configuration,
@@ -164,7 +177,8 @@ impl Statement {
         match format {
             Format::Csv => self.write_csv(output),
             Format::Camt053 => {
-                camt053::write_statement(output, self.get_scope(), || self.bookings.iter_records())
+                let scope = Scope { configuration: &self.fixed_configuration, ..self.get_scope() };
+                camt053::write_statement(output, scope, || self.bookings.iter_records())
             }
             Format::Json => self.write_json(output),
         }
@@ -191,16 +205,16 @@ impl Statement {
     }
 }
 
+/// The balances are those of the currencies that existed at `height`.
 async fn fetch_boundary(
     client: &Client,
-    configuration: &Configuration,
     height: Height,
     read: ReadOptions,
 ) -> Result<Boundary, ReadError> {
     let network = client.get_network();
     if height == 0 {
         let time_ms = client.get_header(Some(1), read).await?.header.time_ms;
-        let balances = vec![0; configuration.currencies.len()];
+        let balances = vec![0; network.genesis.currencies.len()];
         return Ok(Boundary { height, time_ms, header_digest: network.id, balances });
     }
     let certified = client.get_balances(Some(height), read).await?;
@@ -209,7 +223,8 @@ async fn fetch_boundary(
         height,
         time_ms: header.time_ms,
         header_digest: header.compute_digest(&network.id),
-        balances: certified.list_balances(configuration, client.get_member()),
+        balances: (certified.balances.get(usize::from(client.get_member())).cloned())
+            .unwrap_or_else(|| vec![0; certified.balances[0].len()]),
     })
 }
 
@@ -249,6 +264,7 @@ mod tests {
             let bookings = writer.finish_writing().unwrap();
             let configuration = Arc::new(configuration.clone());
             Statement {
+                fixed_configuration: Configuration::clone(&configuration),
                 configuration,
                 member: AccountId(0),
                 opening,

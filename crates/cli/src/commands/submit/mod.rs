@@ -3,7 +3,10 @@
 mod input;
 mod report;
 
-use std::{fs::File, path::PathBuf};
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Context;
 use futures_util::{StreamExt, stream};
@@ -17,7 +20,12 @@ use self::{
     input::{Content, Input},
     report::{FileReport, Report},
 };
-use crate::{exit::Exit, files, output::start_progress_bar, session::ClientArguments};
+use crate::{
+    exit::Exit,
+    files,
+    output::{Output, start_progress_bar},
+    session::{ClientArguments, Session},
+};
 
 /// The most messages that await their outcomes.
 const MAX_PENDING_MESSAGES: usize = 1024;
@@ -39,9 +47,9 @@ pub struct Arguments {
     /// Accept CSV ids that look rewritten by a spreadsheet, such as 202701070000012000.
     #[arg(long)]
     intact_ids: bool,
-    /// Has no effect: each creditor always gets only its own transaction.
-    #[arg(long, hide = true)]
-    split: bool,
+    /// Pay every row, whatever this CSV column holds. Needed for one with dates, states or flags.
+    #[arg(long, value_name = "NAME")]
+    ignore_column: Vec<String>,
     /// Check the files and print their totals, but send nothing.
     #[arg(long)]
     check: bool,
@@ -55,6 +63,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         signer,
         decimal_mark: arguments.decimal_mark,
         has_intact_ids: arguments.intact_ids,
+        ignored_columns: &arguments.ignore_column,
     };
     let directory = arguments.output_directory.as_deref();
     let inputs = (arguments.paths.iter())
@@ -73,23 +82,47 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     if !arguments.intact_ids {
         check_earlier_spellings(&settler, &inputs).await?;
     }
-    let files = settle_inputs(&settler, &inputs).await;
-    files.and_then(|files| Report::new(files, false).print_report(session.output)).map_err(
-        |error| {
-            let context =
-                "payments may have settled; run the same command again to learn their outcomes";
-            Exit::Unknown.wrap_error(error.context(context))
-        },
-    )
+    settle_and_report(&settler, &inputs, session.output).await
+}
+
+/// Gets the final outcome of each transaction of the message at `path`, without paying.
+pub async fn resolve_message(session: &Session, path: &Path) -> anyhow::Result<Exit> {
+    let (configuration, signer) = (session.get_configuration(), session.member);
+    let options = CheckOptions {
+        configuration,
+        signer,
+        decimal_mark: None,
+        has_intact_ids: true,
+        ignored_columns: &[],
+    };
+    let mut inputs = [Input::read(path, None, &options)
+        .with_context(|| format!("cannot use {}", path.display()))?];
+    let Content::Message(message) = &mut inputs[0].content else {
+        anyhow::bail!("--message {} is no ISO 20022 message", path.display());
+    };
+    message.expire_transactions();
+    input::prepare_outputs(&inputs)?;
+    settle_and_report(&session.create_settler()?, &inputs, session.output).await
+}
+
+async fn settle_and_report(
+    settler: &Settler,
+    inputs: &[Input],
+    output: Output,
+) -> anyhow::Result<Exit> {
+    let files = settle_inputs(settler, inputs).await;
+    files.and_then(|files| Report::new(files, false).print_report(output)).map_err(|error| {
+        let context =
+            "payments may have settled; run the same command again to learn their outcomes";
+        Exit::Unknown.wrap_error(error.context(context))
+    })
 }
 
 /// If the ledger does not answer, cancels the submissions, so that every outcome is unknown.
 async fn check_earlier_spellings(settler: &Settler, inputs: &[Input]) -> anyhow::Result<()> {
     for input in inputs {
         let Content::Table(file) = &input.content else { continue };
-        let submission = settler.begin_submission();
-        let check = file.check_earlier_spellings(submission.get_client());
-        match submission.run_until_deadline(check).await {
+        match file.check_earlier_spellings(settler.begin_submission()).await {
             Some(result) => result
                 .with_context(|| format!("nothing was sent because of {}", input.path.display()))?,
             None => {

@@ -1,7 +1,8 @@
 //! The submissions and reads for one message, or for one list of transfers.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use pelham_client::{
     CertifiedEntry, Client, Lookup, ReadError, ReadOptions, Transfer, TransferContent,
@@ -14,20 +15,20 @@ use pelham_types::{
 };
 use tokio::sync::Semaphore;
 
-use super::AliasMarkers;
-use crate::{Submission, booking::build_booking};
+use crate::{Submission, booking::build_booking, identity::Registry};
 
 /// The most concurrent look-ups of its own ids for one message. The client combines them.
 const MAX_PENDING_LOOKUPS: u32 = 2048;
 /// Any other read counts as this many.
 const READ_WEIGHT: u32 = 64;
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The ledger gave no answer, so the transaction's outcome is unknown.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Unavailable;
+pub(crate) struct Unavailable;
 
 /// A submission, with a limit on concurrent reads.
-pub(super) struct Ledger<'a> {
+pub(crate) struct Ledger<'a> {
     submission: &'a Submission,
     client: &'a Client,
     /// Closed after a failed read, so that the queued ones do not each wait for their timeout.
@@ -48,8 +49,12 @@ impl<'a> Ledger<'a> {
         self.client.get_configuration()
     }
 
-    pub fn get_alias_markers(&self) -> &AliasMarkers {
-        self.submission.get_alias_markers()
+    pub fn get_client(&self) -> &Client {
+        self.client
+    }
+
+    pub fn get_registry(&self) -> &Registry {
+        self.submission.get_registry()
     }
 
     /// Returns whether the block at `height` was certified before this submission sent anything.
@@ -61,7 +66,36 @@ impl<'a> Ledger<'a> {
         let submission = self.submission;
         // Boxed, so that a transaction is small while it waits for its certificate.
         let pending = Box::pin(submission.watch_sending(submission.start_transfer(transfer))).await;
-        submission.wait_for_result(pending).await
+        submission.wait_for_entry(pending).await
+    }
+
+    /// Submits `transfer`, and returns the first entry with its id.
+    pub async fn write_once(&self, transfer: Transfer) -> Result<CertifiedEntry, Unavailable> {
+        match self.settle_transfer(transfer).await {
+            TransferResult::Certified(entry) | TransferResult::Conflict(entry) => Ok(entry),
+            _ => Err(Unavailable),
+        }
+    }
+
+    /// Uses up `id` unless it has an entry, and returns its entry.
+    pub async fn close_id(&self, id: TransferId) -> Result<CertifiedEntry, Unavailable> {
+        let close = async { self.client.expire_id(id).await.ok().flatten().ok_or(Unavailable) };
+        self.run_until_deadline(close).await
+    }
+
+    pub async fn run_until_deadline<T>(
+        &self,
+        future: impl Future<Output = Result<T, Unavailable>>,
+    ) -> Result<T, Unavailable> {
+        self.submission.run_until_deadline(future).await.ok_or(Unavailable)?
+    }
+
+    /// Like [`Self::run_until_deadline`] for `setup`, without which nothing can be sent.
+    pub async fn wait_for_setup<T>(
+        &self,
+        setup: impl Future<Output = Result<T, Unavailable>>,
+    ) -> Result<T, Unavailable> {
+        self.submission.watch_sending(self.run_until_deadline(setup)).await
     }
 
     /// Returns the member's entry with `id`, as of `min_height` or later.
@@ -71,6 +105,12 @@ impl<'a> Ledger<'a> {
         min_height: Height,
     ) -> Result<Option<CertifiedEntry>, Unavailable> {
         self.find_debtor_entry(self.get_member(), id, min_height).await
+    }
+
+    /// Returns whether the member's `id` has an entry. Repeats a failed read until the deadline.
+    pub async fn wait_for_presence(&self, id: TransferId) -> Result<bool, Unavailable> {
+        self.run_until_deadline(async { Ok(wait_for_lookup(self.client, id).await.is_some()) })
+            .await
     }
 
     pub async fn find_debtor_entry(
@@ -103,25 +143,33 @@ impl<'a> Ledger<'a> {
         &self,
         entry: &CertifiedEntry,
     ) -> Result<Option<Booking>, Unavailable> {
-        Ok(match self.read_payload(entry).await? {
-            PayloadResult::MissingKey => None,
-            payload => {
-                Some(build_booking(entry, Some(&TransferContent { payload, reference: None })))
-            }
-        })
+        let content = self.read_content(entry).await?;
+        let has_key = !matches!(content.payload, PayloadResult::MissingKey);
+        Ok(has_key.then(|| build_booking(entry, Some(&content))))
     }
 
     /// Returns no bytes for a payload that is badly encoded.
     pub async fn fetch_payload(&self, entry: &CertifiedEntry) -> Result<Bytes, Unavailable> {
-        match self.read_payload(entry).await? {
+        match self.read_content(entry).await?.payload {
             PayloadResult::Available(payload) => Ok(payload),
             PayloadResult::BadEncoding => Ok(Bytes::new()),
             PayloadResult::MissingKey => Err(Unavailable),
         }
     }
 
-    async fn read_payload(&self, entry: &CertifiedEntry) -> Result<PayloadResult, Unavailable> {
-        self.run_read(READ_WEIGHT, || self.client.get_payload(entry, ReadOptions::default())).await
+    /// Decodes the payload that [`encode_value`] wrote with `version`.
+    pub async fn fetch_value<T: BorshDeserialize>(
+        &self,
+        entry: &CertifiedEntry,
+        version: u8,
+    ) -> Result<T, Unavailable> {
+        let decoded = borsh::from_slice::<(u8, T)>(&self.fetch_payload(entry).await?).ok();
+        decoded.filter(|item| item.0 == version).map(|item| item.1).ok_or(Unavailable)
+    }
+
+    async fn read_content(&self, entry: &CertifiedEntry) -> Result<TransferContent, Unavailable> {
+        let read = || self.client.get_contents(std::slice::from_ref(entry), ReadOptions::default());
+        Ok(self.run_read(READ_WEIGHT, read).await?.swap_remove(0))
     }
 
     pub async fn wait_for_time(&self) -> Result<u64, Unavailable> {
@@ -147,5 +195,21 @@ impl<'a> Ledger<'a> {
             self.read_permits.close();
             Unavailable
         })
+    }
+}
+
+/// Returns the payload of an entry that holds `value` in the format `version`.
+pub(crate) fn encode_value(version: u8, value: &impl BorshSerialize) -> Bytes {
+    borsh::to_vec(&(version, value)).expect("writing to a Vec cannot fail").into()
+}
+
+/// Returns the entry of the member's `id`, and waits for as long as no validator answers.
+pub(crate) async fn wait_for_lookup(client: &Client, id: TransferId) -> Option<CertifiedEntry> {
+    loop {
+        match client.lookup_transfer(client.get_member(), id, ReadOptions::default()).await {
+            Ok(Lookup::Found(entry)) => return Some(entry),
+            Ok(Lookup::Absent { .. }) => return None,
+            Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+        }
     }
 }

@@ -1,32 +1,32 @@
-//! Gives one transfer id to a transaction that is sent with different subsets of its references.
+//! Reads the aliases that an earlier release wrote. Nothing writes one now.
 //!
-//! A transfer has one id, and a transaction has up to three references. So before it is paid, a
-//! transaction registers a [`Claim`] under *aliases*: ids, derived from its other references, of
-//! instructions that move no money. The ledger keeps the first instruction with each id, so all
-//! submitters, also concurrent ones, read the same holder of an alias. A transaction whose alias
-//! belongs to the same payment uses that holder's transfer id. See `journal/iso20022-duplicates.md`.
+//! Before it paid a transaction, that release registered a [`Claim`] under *aliases*: ids, derived
+//! from the other references, of instructions that move no money. A transaction whose alias belongs
+//! to the same payment uses that holder's transfer id. See `journal/iso20022-duplicates.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::{try_join, try_join_all};
-use pelham_client::{CertifiedEntry, Transfer, TransferResult};
+use pelham_client::{CertifiedEntry, Transfer};
 use pelham_crypto::{Digest, hash_value};
-use pelham_iso20022::{Payment, References, derive_custom_id};
-use pelham_types::{AccountId, CurrencyCode, Instruction, OPERATOR, Outcome, TransferId};
+use pelham_iso20022::{IdElement, Payment, References, derive_custom_id};
+use pelham_types::{Outcome, TransferId};
 
-use super::ledger::{Ledger, Unavailable};
-use crate::Submission;
+use super::record::{Values, get_values};
+use crate::ledger::{Ledger, Unavailable};
 
+/// The ids that have an entry if the member has an alias of a `TxId` that is a UUID, and a reference.
+const MARKER_IDS: [TransferId; 2] = [
+    uuid::uuid!("70656c68-616d-8000-8000-000000000000"),
+    uuid::uuid!("70656c68-616d-8000-8000-000000000001"),
+];
 /// The first byte of an alias's payload.
 const FORMAT_VERSION: u8 = 1;
 /// A chain of holders has at most three links, unless concurrent submitters made a cycle.
 const MAX_CHAIN_LENGTH: usize = 8;
 
-/// The creditor, the currency and the amount.
-pub(super) type Values = (AccountId, CurrencyCode, i64);
-
 /// What identifies a payment. Its encoding and the derivation of the aliases are stored formats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Claim {
+pub(crate) struct Claim {
     /// The id that follows from the transaction's own references.
     id: TransferId,
     has_uetr: bool,
@@ -37,13 +37,6 @@ pub(super) struct Claim {
     /// The alias of `MsgId` and `EndToEndId`.
     message_alias: TransferId,
     values: Values,
-}
-
-/// What to do with an alias that has no holder.
-#[derive(Clone, Copy)]
-pub(super) enum Access {
-    Register,
-    ReadOnly,
 }
 
 impl Claim {
@@ -59,62 +52,53 @@ impl Claim {
         Self {
             id: payment.id,
             has_uetr: references.uetr.is_some(),
-            transaction_id: references.derive_id_without_uetr(),
+            transaction_id: references.derive_id(IdElement::TransactionId),
             message_digest,
             message_alias: derive_message_alias(message_digest, end_to_end_id, repeat_index),
             values: (payment.creditor, payment.currency.code, payment.amount),
         }
     }
 
-    pub fn has_values(&self, instruction: &Instruction) -> bool {
-        self.values == (instruction.creditor, instruction.currency, instruction.amount)
+    /// Returns the element of the highest precedence that this or the first submission has.
+    pub async fn select_element(self, ledger: &Ledger<'_>) -> Result<IdElement, Unavailable> {
+        let get_element = |claim: Self| match (claim.has_uetr, claim.transaction_id) {
+            (true, _) => IdElement::Uetr,
+            (false, Some(_)) => IdElement::TransactionId,
+            (false, None) => IdElement::EndToEndId,
+        };
+        Ok(get_element(self).min(get_element(self.follow_aliases(ledger).await?)))
     }
 
-    /// Returns the id under which the payment is, or is to be, in the ledger.
-    pub async fn resolve_id(
+    /// Returns the id of an earlier copy, if that differs from the claim's own.
+    pub async fn find_earlier_id(
         self,
         ledger: &Ledger<'_>,
-        access: Access,
-    ) -> Result<TransferId, Unavailable> {
-        let register_marker = async {
-            match (access, self.transaction_id) {
-                (Access::Register, Some(id)) if id != self.id => {
-                    ledger
-                        .get_alias_markers()
-                        .select_marker(id)
-                        .register_marker(ledger, self.values.1)
-                        .await
-                }
-                _ => Ok(()),
-            }
-        };
-        let (first, ()) = try_join(self.follow_aliases(ledger, access), register_marker).await?;
+    ) -> Result<Option<TransferId>, Unavailable> {
+        let first = self.follow_aliases(ledger).await?;
+        if first == self {
+            return Ok(None);
+        }
         // Transfers from CSV files, from JSON and from release 0.1.0 have no aliases.
         let is_paid = |entry: &CertifiedEntry| {
             entry.get_outcome() == Outcome::Settled
-                && first.has_values(&entry.get_entry().instruction)
+                && first.values == get_values(&entry.get_entry().instruction)
         };
         let id = match first.transaction_id.filter(|id| *id != first.id) {
             Some(id) if ledger.find_entry(id, 0).await?.as_ref().is_some_and(is_paid) => id,
             _ => first.id,
         };
         // Release 0.1.0 may have paid both, and then each keeps its own outcome.
-        let has_own_entry = id != self.id && ledger.find_entry(self.id, 0).await?.is_some();
-        Ok(if has_own_entry { self.id } else { id })
+        Ok((id != self.id && ledger.find_entry(self.id, 0).await?.is_none()).then_some(id))
     }
 
     /// Returns the claim of the payment's first submission.
-    async fn follow_aliases(
-        mut self,
-        ledger: &Ledger<'_>,
-        access: Access,
-    ) -> Result<Self, Unavailable> {
+    async fn follow_aliases(mut self, ledger: &Ledger<'_>) -> Result<Self, Unavailable> {
         let mut chain = Vec::new();
         while chain.len() < MAX_CHAIN_LENGTH {
             chain.push(self);
             let (by_message, by_transaction) = try_join(
-                self.fetch_holder(ledger, Some(self.message_alias), access),
-                self.fetch_holder(ledger, self.derive_transaction_alias(), access),
+                self.fetch_holder(ledger, Some(self.message_alias)),
+                self.fetch_holder(ledger, self.derive_transaction_alias()),
             )
             .await?;
             match self.select_predecessor(by_message, by_transaction) {
@@ -161,82 +145,49 @@ impl Claim {
         self,
         ledger: &Ledger<'_>,
         alias: Option<TransferId>,
-        access: Access,
     ) -> Result<Self, Unavailable> {
         let Some(alias) = alias else { return Ok(self) };
-        let entry = match access {
-            Access::ReadOnly => ledger.find_entry(alias, 0).await?,
-            Access::Register => match ledger.settle_transfer(self.to_transfer(alias)).await {
-                TransferResult::Certified(_) => None,
-                TransferResult::Conflict(entry) => Some(entry),
-                TransferResult::NoCreditorKey | TransferResult::Unknown => return Err(Unavailable),
-            },
-        };
-        let Some(entry) = entry else { return Ok(self) };
-        Self::fetch_claim(ledger, &entry).await
+        Ok(fetch_claim(ledger, alias).await?.unwrap_or(self))
     }
+}
 
-    async fn fetch_claim(ledger: &Ledger<'_>, alias: &CertifiedEntry) -> Result<Self, Unavailable> {
-        match borsh::from_slice(&ledger.fetch_payload(alias).await?) {
-            Ok((FORMAT_VERSION, holder)) => Ok(holder),
-            _ => Err(Unavailable),
+/// Gives each of `transfers` whose id and values are the `TxId` and the values of an aliased
+/// transaction that transaction's transfer id.
+pub(crate) async fn replace_aliased_ids(
+    ledger: &Ledger<'_>,
+    transfers: &mut [Transfer],
+) -> Result<(), Unavailable> {
+    let read_markers = || Box::pin(try_join_all(MARKER_IDS.map(|id| ledger.wait_for_presence(id))));
+    let markers = ledger.get_registry().alias_markers.get_or_try_init(read_markers);
+    let has_marker = ledger.wait_for_setup(markers).await?;
+    let mut replacements = Vec::new();
+    for transfer in transfers {
+        if has_marker[usize::from(transfer.id.get_version() == Some(uuid::Version::Sha1))] {
+            replacements.push(replace_aliased_id(ledger, transfer));
         }
     }
+    try_join_all(replacements).await.map(drop)
+}
 
-    fn to_transfer(self, alias: TransferId) -> Transfer {
-        let payload = borsh::to_vec(&(FORMAT_VERSION, self)).expect("writing to a Vec cannot fail");
-        Transfer::new(OPERATOR, self.values.1, 0).with_id(alias).with_payload(payload)
+async fn replace_aliased_id(
+    ledger: &Ledger<'_>,
+    transfer: &mut Transfer,
+) -> Result<(), Unavailable> {
+    let values = (transfer.creditor, transfer.currency, transfer.amount);
+    if let Some(claim) = fetch_claim(ledger, derive_transaction_alias(transfer.id, values)).await?
+        && ledger
+            .find_entry(transfer.id, 0)
+            .await?
+            .is_none_or(|entry| entry.get_entry().is_closed_id())
+    {
+        transfer.id = claim.find_earlier_id(ledger).await?.unwrap_or(claim.id);
     }
+    Ok(())
 }
 
-/// Gives each of `transfers` whose id and values are the `TxId` and the values of an earlier
-/// transaction that transaction's transfer id. Returns `None` if the ledger gave no answer.
-pub(crate) async fn resolve_transfer_ids(
-    submission: &Submission,
-    transfers: Vec<&mut Transfer>,
-) -> Option<()> {
-    let ledger = Ledger::new(submission);
-    let resolve_id = async |transfer: &mut Transfer| {
-        let values = (transfer.creditor, transfer.currency, transfer.amount);
-        let Some(id) = find_by_transaction_alias(&ledger, transfer.id, values).await? else {
-            return Ok::<_, Unavailable>(());
-        };
-        if id != transfer.id && ledger.find_entry(transfer.id, 0).await?.is_none() {
-            transfer.id = id;
-        }
-        Ok(())
-    };
-    try_join_all(transfers.into_iter().map(resolve_id)).await.ok().map(drop)
-}
-
-/// Returns the transfer id of the member's transaction with this `TxId` and these `values`.
-pub(super) async fn find_by_transaction_alias(
-    ledger: &Ledger<'_>,
-    transaction_id: TransferId,
-    values: Values,
-) -> Result<Option<TransferId>, Unavailable> {
-    find_by_alias(ledger, derive_transaction_alias(transaction_id, values)).await
-}
-
-/// Returns the transfer id of the only transaction with this `EndToEndId` in the member's message.
-pub(super) async fn find_by_message_alias(
-    ledger: &Ledger<'_>,
-    message_id: &str,
-    references: &References,
-) -> Result<Option<TransferId>, Unavailable> {
-    let end_to_end_id = references.end_to_end_id.as_deref().or(Some("NOTPROVIDED"));
-    let [first, second] = [0, 1]
-        .map(|index| derive_message_alias(hash_message_id(Some(message_id)), end_to_end_id, index));
-    let (id, repeat) = try_join(find_by_alias(ledger, first), ledger.find_entry(second, 0)).await?;
-    Ok(id.filter(|_| repeat.is_none()))
-}
-
-async fn find_by_alias(
-    ledger: &Ledger<'_>,
-    alias: TransferId,
-) -> Result<Option<TransferId>, Unavailable> {
+async fn fetch_claim(ledger: &Ledger<'_>, alias: TransferId) -> Result<Option<Claim>, Unavailable> {
     let Some(entry) = ledger.find_entry(alias, 0).await? else { return Ok(None) };
-    Claim::fetch_claim(ledger, &entry).await?.resolve_id(ledger, Access::ReadOnly).await.map(Some)
+    ledger.fetch_value(&entry, FORMAT_VERSION).await.map(Some)
 }
 
 fn hash_message_id(message_id: Option<&str>) -> Digest {
@@ -257,9 +208,10 @@ fn derive_transaction_alias(transaction_id: TransferId, values: Values) -> Trans
 
 #[cfg(test)]
 mod tests {
-    use pelham_types::{Currency, derive_transfer_id};
+    use pelham_types::{AccountId, Currency, CurrencyCode, derive_transfer_id};
 
     use super::*;
+    use crate::ledger::encode_value;
 
     fn build_claim(message_id: &str, transaction_id: Option<&str>, uetr: Option<u128>) -> Claim {
         let references = References {
@@ -278,11 +230,10 @@ mod tests {
     fn the_stored_format_of_aliases_is_fixed() {
         let claim = build_claim("M", Some("T"), Some(1));
         assert_eq!(claim.transaction_id, Some(derive_transfer_id("T")));
-        let transfer = claim.to_transfer(claim.derive_transaction_alias().unwrap());
-        assert_eq!((transfer.creditor, transfer.amount), (OPERATOR, 0));
-        let payload_hash = pelham_crypto::hash_bytes(&transfer.payload);
+        let alias = claim.derive_transaction_alias().unwrap();
+        let payload_hash = pelham_crypto::hash_bytes(&encode_value(FORMAT_VERSION, &claim));
         assert_eq!(
-            format!("{} {} {payload_hash}", claim.message_alias, transfer.id),
+            format!("{} {alias} {payload_hash}", claim.message_alias),
             "4955988f-151b-88e0-a355-ce78f776e1e6 4fddc7ea-4226-883e-a1d6-8a8925149fa0 \
              c201a0112963e4e536dd690736584ecbad40c989eb406cdb4baab9258d5b4d31"
         );

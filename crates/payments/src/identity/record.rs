@@ -1,0 +1,120 @@
+//! An entry that moves no money, and states which payment has the reference of its id.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_client::{CertifiedEntry, Guard, Transfer};
+use pelham_iso20022::{References, camt053::Booking, derive_custom_id};
+use pelham_types::{AccountId, CurrencyCode, Instruction, OPERATOR, TransferId};
+
+use crate::ledger::{Ledger, Unavailable, encode_value};
+
+/// The first byte of a record's payload. An alias has 1.
+const FORMAT_VERSION: u8 = 2;
+/// Each link is another reference of one payment.
+const MAX_CHAIN_LENGTH: usize = 4;
+
+/// The creditor, the currency and the amount.
+pub(super) type Values = (AccountId, CurrencyCode, i64);
+
+/// What tells a copy from another payment with the same `TxId`. Its encoding is a stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Record {
+    /// The payment's transfer id.
+    pub id: TransferId,
+    pub(super) has_uetr: bool,
+    message_hash: TransferId,
+    end_to_end_hash: TransferId,
+    values: Values,
+}
+
+impl Record {
+    pub fn new(
+        id: TransferId,
+        message_id: Option<&str>,
+        references: &References,
+        values: Values,
+    ) -> Self {
+        let [message_hash, end_to_end_hash] = [message_id, references.end_to_end_id.as_deref()]
+            .map(|text| derive_custom_id("pelham/record/reference", &text));
+        Self { id, has_uetr: references.uetr.is_some(), message_hash, end_to_end_hash, values }
+    }
+
+    pub(super) fn from_booking(Booking { entry, references, .. }: &Booking) -> Self {
+        let (id, values) = (entry.instruction.id, get_values(&entry.instruction));
+        Self::new(id, references.message_id.as_deref(), &references.to_references(), values)
+    }
+
+    pub fn with_id(self, id: TransferId) -> Self {
+        Self { id, ..self }
+    }
+
+    pub fn has_values(&self, instruction: &Instruction) -> bool {
+        self.values == get_values(instruction)
+    }
+
+    /// Decides for two transactions with one `TxId`, which a bank may use again on another day.
+    pub(super) fn is_same_payment(&self, other: &Self) -> bool {
+        let has_same_values = self.values == other.values;
+        match self.has_same_message(other) {
+            true => has_same_values || self.end_to_end_hash == other.end_to_end_hash,
+            false => has_same_values && !(self.has_uetr && other.has_uetr),
+        }
+    }
+
+    pub(super) fn has_same_message(&self, other: &Self) -> bool {
+        self.message_hash == other.message_hash
+    }
+
+    /// Returns the ids under which a transaction may record `transaction_id`. It takes the first
+    /// that no other payment holds, and so do its copies.
+    pub(super) fn list_guard_ids(&self, transaction_id: TransferId) -> [TransferId; 3] {
+        let Self { message_hash, end_to_end_hash, values, .. } = self;
+        let second = match self.has_uetr {
+            true => derive_custom_id("pelham/record/message", &(transaction_id, message_hash)),
+            false => derive_custom_id("pelham/record/values", &(transaction_id, values)),
+        };
+        let key = (transaction_id, message_hash, end_to_end_hash, values);
+        [transaction_id, second, derive_custom_id("pelham/record/transaction", &key)]
+    }
+
+    pub fn to_guard(self, id: TransferId) -> Guard {
+        Guard { id, payload: encode_value(FORMAT_VERSION, &self) }
+    }
+
+    /// Returns the record as an instruction that guards nothing.
+    pub(super) fn to_transfer(self, id: TransferId) -> Transfer {
+        Transfer::new(OPERATOR, self.values.1, 0)
+            .with_id(id)
+            .with_payload(self.to_guard(id).payload)
+    }
+}
+
+pub(super) fn get_values(instruction: &Instruction) -> Values {
+    (instruction.creditor, instruction.currency, instruction.amount)
+}
+
+/// Reads the record in the member's own `entry`.
+pub(crate) async fn fetch_record(
+    ledger: &Ledger<'_>,
+    entry: &CertifiedEntry,
+) -> Result<Record, Unavailable> {
+    ledger.fetch_value(entry, FORMAT_VERSION).await
+}
+
+/// Returns `entry`, or if it is a record, its payment's entry. The inner error is the id of a
+/// payment that the ledger has skipped so far.
+pub(crate) async fn follow_records(
+    ledger: &Ledger<'_>,
+    mut entry: CertifiedEntry,
+) -> Result<Result<CertifiedEntry, TransferId>, Unavailable> {
+    for _ in 0..MAX_CHAIN_LENGTH {
+        if !entry.get_entry().instruction.is_alias() {
+            return Ok(Ok(entry));
+        }
+        let id = fetch_record(ledger, &entry).await?.id;
+        match ledger.find_entry(id, 0).await? {
+            Some(next) => entry = next,
+            None => return Ok(Err(id)),
+        }
+    }
+    Err(Unavailable)
+}

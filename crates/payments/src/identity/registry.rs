@@ -1,0 +1,156 @@
+//! The element from which each member's transfer ids follow.
+//!
+//! A registration is a write-once entry that moves no money. Its value is its currency code, which
+//! every member can read without a key. The ids and the codes are stored formats.
+
+use std::collections::HashMap;
+
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+use pelham_client::{CertifiedEntry, Transfer};
+use pelham_iso20022::{CREDIT_TRANSFER_TYPES, IdElement, derive_custom_id};
+use pelham_types::{AccountId, CurrencyCode, OPERATOR, TransferId};
+use tokio::sync::OnceCell;
+
+use super::history::{History, HistoryScan};
+use crate::ledger::{Ledger, Unavailable};
+
+const ELEMENT_CODES: Codes<IdElement> = [
+    (IdElement::Uetr, *b"XUE"),
+    (IdElement::TransactionId, *b"XTX"),
+    (IdElement::EndToEndId, *b"XEE"),
+];
+const HISTORY_CODES: Codes<History> =
+    [(History::Transfers, *b"XHT"), (History::ClosedIds, *b"XHC"), (History::Messages, *b"XHM")];
+
+/// The values of a write-once entry, each with its currency code.
+type Codes<T> = [(T, [u8; 3]); 3];
+
+/// What a process knows of the write-once entries.
+#[derive(Default)]
+pub(crate) struct Registry {
+    /// At most three for each member.
+    known_codes: Mutex<HashMap<(AccountId, TransferId), CurrencyCode>>,
+    /// In the order of [`CREDIT_TRANSFER_TYPES`].
+    own_registrations: [OnceCell<(IdElement, History)>; 2],
+    history_scan: HistoryScan,
+    /// Whether the member has aliases of `TxId` values that are UUIDs, and that are references.
+    pub(super) alias_markers: OnceCell<Vec<bool>>,
+}
+
+impl Registry {
+    /// Returns the member's element for `type_name`, and its history. If it has no element yet,
+    /// registers the result of `select_element`.
+    pub async fn register_once<F: Future<Output = Result<IdElement, Unavailable>>>(
+        &self,
+        ledger: &Ledger<'_>,
+        type_name: &str,
+        select_element: impl FnOnce() -> F,
+    ) -> Result<(IdElement, History), Unavailable> {
+        let cell = self.select_cell(type_name).ok_or(Unavailable)?;
+        if let Some(registration) = cell.get() {
+            return Ok(*registration);
+        }
+        let register = || async {
+            let (member, id) = (ledger.get_member(), derive_registration_id(type_name));
+            let element = match self.read_value(ledger, member, id, ELEMENT_CODES).await? {
+                Some(element) => element,
+                None => write_value(ledger, id, select_element().await?, ELEMENT_CODES).await?,
+            };
+            Ok((element, self.record_history(ledger).await?))
+        };
+        ledger.wait_for_setup(Box::pin(cell.get_or_try_init(register))).await.copied()
+    }
+
+    /// Returns the member's element for `type_name`, if this process has used it.
+    pub fn get_own_element(&self, type_name: &str) -> Option<IdElement> {
+        Some(self.select_cell(type_name)?.get()?.0)
+    }
+
+    /// Returns the elements that `debtor` has registered for `type_name`, or else for any type.
+    pub async fn list_elements(
+        &self,
+        ledger: &Ledger<'_>,
+        debtor: AccountId,
+        type_name: Option<&str>,
+    ) -> Result<Vec<IdElement>, Unavailable> {
+        let type_names = type_name.map_or(CREDIT_TRANSFER_TYPES.into(), |name| vec![name]);
+        let ids = Vec::from_iter(type_names.into_iter().map(derive_registration_id));
+        let reads = ids.into_iter().map(|id| self.read_value(ledger, debtor, id, ELEMENT_CODES));
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+    }
+
+    /// Returns what `debtor` sent before its first registration, or until now if it has none. Only
+    /// the debtor itself can find that out, so for another one the answer is then the worst case.
+    pub async fn fetch_history(
+        &self,
+        ledger: &Ledger<'_>,
+        debtor: AccountId,
+    ) -> Result<History, Unavailable> {
+        match self.read_value(ledger, debtor, derive_history_id(), HISTORY_CODES).await? {
+            Some(history) => Ok(history),
+            None if debtor == ledger.get_member() => self.history_scan.scan_entries(ledger).await,
+            None => Ok(History::Messages),
+        }
+    }
+
+    /// This follows the registration, so a concurrent resolution either sees that or is seen here.
+    async fn record_history(&self, ledger: &Ledger<'_>) -> Result<History, Unavailable> {
+        let id = derive_history_id();
+        match self.read_value(ledger, ledger.get_member(), id, HISTORY_CODES).await? {
+            Some(history) => Ok(history),
+            None => {
+                let history = self.history_scan.scan_or_assume_messages(ledger).await;
+                write_value(ledger, id, history, HISTORY_CODES).await
+            }
+        }
+    }
+
+    async fn read_value<T: Copy>(
+        &self,
+        ledger: &Ledger<'_>,
+        debtor: AccountId,
+        id: TransferId,
+        codes: Codes<T>,
+    ) -> Result<Option<T>, Unavailable> {
+        let mut code = self.known_codes.lock().get(&(debtor, id)).copied();
+        if code.is_none() {
+            code = ledger.find_debtor_entry(debtor, id, 0).await?.as_ref().map(get_code);
+            self.known_codes.lock().extend(code.map(|code| ((debtor, id), code)));
+        }
+        code.map(|code| decode_value(code, codes)).transpose()
+    }
+
+    fn select_cell(&self, type_name: &str) -> Option<&OnceCell<(IdElement, History)>> {
+        let index = CREDIT_TRANSFER_TYPES.iter().position(|name| *name == type_name)?;
+        Some(&self.own_registrations[index])
+    }
+}
+
+/// Returns the first value that was written under `id`.
+async fn write_value<T: Copy + PartialEq>(
+    ledger: &Ledger<'_>,
+    id: TransferId,
+    value: T,
+    codes: Codes<T>,
+) -> Result<T, Unavailable> {
+    let (_, code) = codes.into_iter().find(|item| item.0 == value).expect("each value has a code");
+    let transfer = Transfer::new(OPERATOR, CurrencyCode(code), 0).with_id(id);
+    decode_value(get_code(&ledger.write_once(transfer).await?), codes)
+}
+
+fn get_code(entry: &CertifiedEntry) -> CurrencyCode {
+    entry.get_entry().instruction.currency
+}
+
+fn decode_value<T>(code: CurrencyCode, codes: Codes<T>) -> Result<T, Unavailable> {
+    codes.into_iter().find(|item| item.1 == code.0).map(|item| item.0).ok_or(Unavailable)
+}
+
+fn derive_registration_id(type_name: &str) -> TransferId {
+    derive_custom_id("pelham/registration", &type_name)
+}
+
+fn derive_history_id() -> TransferId {
+    derive_custom_id("pelham/registration/history", &())
+}

@@ -1,0 +1,178 @@
+//! Reads who holds a transaction's references. A new payment with unused references never needs it.
+
+use futures_util::future::{try_join, try_join_all};
+use pelham_client::{CertifiedEntry, Transfer};
+use pelham_iso20022::{IdElement, References, derive_custom_id};
+use pelham_types::{Height, OPERATOR, TransferId};
+
+use super::{Record, fetch_record, follow_records};
+use crate::{
+    booking::build_booking,
+    ledger::{Ledger, Unavailable},
+};
+
+/// A transaction's transfer id, and the ids of its other references.
+pub(crate) struct Identity {
+    /// Holds the transfer id.
+    pub record: Record,
+    uetr: Option<TransferId>,
+    transaction_id: Option<TransferId>,
+}
+
+/// What the ledger holds under the ids of an [`Identity`].
+#[derive(Default)]
+pub(crate) struct SearchResult {
+    /// The payments and closed ids that the transaction repeats, without duplicates.
+    pub entries: Vec<CertifiedEntry>,
+    /// The id that a record reserves for the transaction, if that has no entry yet.
+    pub reserved_id: Option<TransferId>,
+    /// The ids that have no entry.
+    pub unused_ids: Vec<TransferId>,
+    /// Another payment's transfer id, which is also this transaction's `TxId`.
+    reused_id: Option<TransferId>,
+}
+
+impl Identity {
+    pub fn new(record: Record, references: &References) -> Self {
+        let [uetr, transaction_id] = [IdElement::Uetr, IdElement::TransactionId]
+            .map(|element| references.derive_id(element).filter(|id| *id != record.id));
+        Self { record, uetr, transaction_id: transaction_id.filter(|id| Some(*id) != uetr) }
+    }
+
+    /// Returns `transfer` as it is sent if no reference is in use, or else after `search`.
+    pub fn guard_transfer(&self, transfer: Transfer, search: Option<&SearchResult>) -> Transfer {
+        let id = search.and_then(|search| search.reserved_id).unwrap_or(self.record.id);
+        let ids = match search {
+            Some(search) => search.unused_ids.clone(),
+            None => self.uetr.into_iter().chain(self.transaction_id).collect(),
+        };
+        let (record, ids) = (self.record.with_id(id), ids.into_iter().filter(|other| *other != id));
+        Transfer { id, guards: ids.map(|other| record.to_guard(other)).collect(), ..transfer }
+    }
+
+    /// Reads the holders of all ids, as of `min_height` or later.
+    pub async fn search_entries(
+        &self,
+        ledger: &Ledger<'_>,
+        min_height: Height,
+    ) -> Result<SearchResult, Unavailable> {
+        let mut result = SearchResult::default();
+        let unique_ids = [self.record.id].into_iter().chain(self.uetr);
+        let reads =
+            unique_ids.map(|id| async move { Ok((id, ledger.find_entry(id, min_height).await?)) });
+        let by_transaction =
+            self.find_transaction_holder(ledger, min_height, &mut result.reused_id);
+        let (holders, by_transaction) = try_join(try_join_all(reads), by_transaction).await?;
+        for (id, holder) in holders.into_iter().chain(by_transaction) {
+            let Some(holder) = holder else {
+                result.unused_ids.push(id);
+                continue;
+            };
+            match follow_records(ledger, holder).await? {
+                Ok(entry) => result.entries.push(entry),
+                Err(id) => result.reserved_id = result.reserved_id.or(Some(id)),
+            }
+        }
+        result.entries.dedup_by_key(|entry| entry.get_cursor());
+        Ok(result)
+    }
+
+    /// Returns the first guard id of `TxId` that is unused or belongs to this payment, and its entry.
+    async fn find_transaction_holder(
+        &self,
+        ledger: &Ledger<'_>,
+        min_height: Height,
+        reused_id: &mut Option<TransferId>,
+    ) -> Result<Option<(TransferId, Option<CertifiedEntry>)>, Unavailable> {
+        let Some(transaction_id) = self.transaction_id else { return Ok(None) };
+        for id in self.record.list_guard_ids(transaction_id) {
+            let holder = ledger.find_entry(id, min_height).await?;
+            let Some(entry) = holder.as_ref().filter(|entry| !entry.get_entry().is_closed_id())
+            else {
+                return Ok(Some((id, holder)));
+            };
+            let is_record = entry.get_entry().instruction.is_alias();
+            let other = match is_record {
+                true => fetch_record(ledger, entry).await?,
+                false => describe_payment(ledger, entry).await?,
+            };
+            if other.id == self.record.id || self.record.is_same_payment(&other) {
+                return Ok(Some((id, holder)));
+            }
+            *reused_id = reused_id.or((!is_record).then_some(id));
+        }
+        Err(Unavailable)
+    }
+
+    /// Makes `unused_ids` lead to `entry`, so that a copy with only those references does not pay.
+    /// Returns false if another instruction took one of them first.
+    pub async fn record_references(
+        &self,
+        ledger: &Ledger<'_>,
+        unused_ids: &[TransferId],
+        entry: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        let (instruction, is_closed) =
+            (entry.get_entry().instruction, entry.get_entry().is_closed_id());
+        if !is_closed && !self.record.has_values(&instruction) {
+            return Ok(true);
+        }
+        // If both have a `UETR`, an unused one is not the payment's.
+        let has_two_uetrs = self.record.has_uetr
+            && !is_closed
+            && !unused_ids.is_empty()
+            && describe_payment(ledger, entry).await?.has_uetr;
+        let other_uetr = has_two_uetrs.then(|| self.uetr.unwrap_or(self.record.id));
+        let writes =
+            unused_ids.iter().copied().filter(|id| Some(*id) != other_uetr).map(|id| async move {
+                match is_closed {
+                    true => ledger.close_id(id).await,
+                    false => {
+                        ledger.write_once(self.record.with_id(instruction.id).to_transfer(id)).await
+                    }
+                }
+            });
+        Ok(try_join_all(writes)
+            .await?
+            .iter()
+            .all(|entry| entry.get_entry().instruction.amount == 0))
+    }
+}
+
+impl SearchResult {
+    /// Publishes that the `TxId` alone no longer names one payment, if that is so.
+    pub async fn record_reuse(&self, ledger: &Ledger<'_>) -> Result<(), Unavailable> {
+        let Some(id) = self.reused_id else { return Ok(()) };
+        let transfer = Transfer::new(OPERATOR, ledger.get_configuration().currencies[0].code, 0);
+        ledger.write_once(transfer.with_id(derive_reuse_id(id))).await.map(drop)
+    }
+}
+
+impl Record {
+    /// Returns whether the entry under `id`, which follows from `EndToEndId`, is closed or is this
+    /// payment. Both can date only from before the registration.
+    pub async fn is_held_by(
+        &self,
+        ledger: &Ledger<'_>,
+        id: TransferId,
+    ) -> Result<bool, Unavailable> {
+        let Some(entry) = ledger.find_entry(id, 0).await? else { return Ok(false) };
+        Ok(entry.get_entry().is_closed_id()
+            || (self.has_values(&entry.get_entry().instruction)
+                && self.has_same_message(&describe_payment(ledger, &entry).await?)))
+    }
+}
+
+/// Returns the id that has an entry if the transfer `id` is also another payment's `TxId`.
+pub(crate) fn derive_reuse_id(id: TransferId) -> TransferId {
+    derive_custom_id("pelham/record/reuse", &id)
+}
+
+/// Without the payload's key, only the values are known.
+async fn describe_payment(
+    ledger: &Ledger<'_>,
+    entry: &CertifiedEntry,
+) -> Result<Record, Unavailable> {
+    let booking = ledger.fetch_booking(entry).await?;
+    Ok(Record::from_booking(&booking.unwrap_or_else(|| build_booking(entry, None))))
+}
