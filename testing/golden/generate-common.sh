@@ -21,7 +21,7 @@ start_validator() {
 }
 stop_process() { kill "-$2" "${pids[$1]}" && { wait "${pids[$1]}" || true; } && unset "pids[$1]"; }
 wait_for_status() {
-    until curl -s --noproxy '*' "127.0.0.1:$((base_port + 3 * $1 + 2))/status" | grep -q "$2"; do
+    until curl -s --noproxy '*' "127.0.0.1:$((base_port + 3 * $1 + 2))/status" | grep "$2" >/dev/null; do
         sleep 0.05
     done
 }

@@ -133,7 +133,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--upgrade-from",
         type=Path,
-        help="the pelham of release 0.1.0, which starts the last cluster",
+        help="the pelham of an earlier release, which starts the last cluster",
     )
     return parser.parse_args()
 

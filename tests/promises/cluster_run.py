@@ -81,7 +81,7 @@ def upgrade_cluster(submitter: Submitter, workload: Workload, program: Path) -> 
         batch = workload.choose_batch(index % CONNECTOR_COUNT)
         wait_until(partial(submitter.send_transfers, batch), "a request has certified answers")
     if cluster.program != program:
-        record.plaintext_keys = {item.instruction.key for item in record.submissions}
+        record.pre_upgrade_keys = {item.instruction.key for item in record.submissions}
     cluster.stop_validators(cluster.indexes, signal.SIGKILL)
     cluster.program = program
     cluster.configure_archive()
@@ -100,18 +100,16 @@ def report_storage_coverage(cluster: Cluster) -> None:
         raise ValueError(f"the run has {snapshot_count=} and {object_count=}")
 
 
-def fetch_openings(reader: Reader) -> dict[TransferKey, JsonObject]:
-    """Fails unless every payload in the ledger is encrypted, except for `plaintext_keys`."""
+def fetch_openings(reader: Reader) -> dict[TransferKey, JsonObject | None]:
+    """Fails unless every payload in the ledger is encrypted, except for `pre_upgrade_keys`."""
     entries = reader.record.list_entries()
     instructions = [entry.instruction for entry in entries if entry.outcome != "applied"]
     by_key = {item.key: item for item in instructions if item.payload_length}
-    for key in reader.record.plaintext_keys:
-        by_key.pop(key, None)
     with ThreadPoolExecutor(2 * CONNECTOR_COUNT) as pool:
         return dict(zip(by_key, pool.map(reader.fetch_opening, by_key.values()), strict=True))
 
 
-def apply_openings(record: Record, openings: dict[TransferKey, JsonObject]) -> None:
+def apply_openings(record: Record, openings: dict[TransferKey, JsonObject | None]) -> None:
     """Replaces the hash of each sent or read plaintext with the hash that its entry would have."""
 
     def convert_hash(item: Instruction | PayloadRead) -> str:

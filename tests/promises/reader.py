@@ -164,7 +164,7 @@ class Reader:
         answer = json.loads(body)
         return Block(answer["proof"]["header"], list(map(parse_entry, answer["transfers"])))
 
-    def fetch_opening(self, instruction: Instruction) -> JsonObject:
+    def fetch_opening(self, instruction: Instruction) -> JsonObject | None:
         """Returns the `payload_opening` of the receipt that the instruction's debtor gets."""
         if instruction.debtor == OPERATOR:
             path = self.cluster.directory / f"{instruction.id}.json"
@@ -173,7 +173,10 @@ class Reader:
         else:
             connector = self.connectors[instruction.debtor]
             _, body = self.fetch_body(connector, f"/v1/transfers/{instruction.id}/receipt")
-        return dict(json.loads(body)["payload_opening"])
+        receipt = json.loads(body)
+        if "payload_opening" not in receipt and instruction.key in self.record.pre_upgrade_keys:
+            return None
+        return dict(receipt["payload_opening"])
 
     def record_payload(self, member: int, key: TransferKey, payload: bytes) -> None:
         self.record.payload_reads.append(PayloadRead(member, key, blake3(payload).hexdigest()))

@@ -143,8 +143,8 @@ class Record:
     opening_height: int = 0
     finished_unix_ms: int = 0
     operation_count: int = 0
-    # Transfers that release 0.1.0 sent, whose payloads are not encrypted.
-    plaintext_keys: set[TransferKey] = field(default_factory=set)
+    # Transfers that an earlier release sent. Those of 0.1.0 are not encrypted.
+    pre_upgrade_keys: set[TransferKey] = field(default_factory=set)
     blocks: list[Block] = field(default_factory=list)
     submissions: list[Submission] = field(default_factory=list)
     receipts: list[JsonObject] = field(default_factory=list)

@@ -21,10 +21,10 @@ pub enum NetworkError {
         /// The operating system's error, or a timeout.
         source: io::Error,
     },
-    /// One side refused the other's key or network id.
+    /// One side refused the other's key, wire version or network id.
     #[error(
-        "handshake with {address} failed: {source}; check that both sides use the same genesis \
-         file and a key listed in it"
+        "handshake with {address} failed: {source}; check that both sides use the same release \
+         and genesis file, and a current key"
     )]
     Handshake {
         /// The remote address.
