@@ -247,7 +247,8 @@ impl Log {
         let (start, end_frame) = (self.group_start, self.append_frame(GROUP_END_TAG));
         self.last_end_frame = end_frame;
         self.group_start = self.segments.format.get_next_group(end_frame);
-        let next_group = Vec::with_capacity(self.group.len());
+        // Small and large groups alternate, and growing a buffer copies it into untouched pages.
+        let next_group = Vec::with_capacity(self.group.len().max(self.group.capacity() / 8 * 7));
         let frames = std::mem::replace(&mut self.group, next_group);
         Some(SyncJob { writer: self.writer.clone(), frames, start, end_frame })
     }
