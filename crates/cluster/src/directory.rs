@@ -55,7 +55,7 @@ impl Cluster {
             let config = ValidatorConfig {
                 status_address: endpoints.status_address,
                 worker_thread_count: options.worker_thread_count,
-                real_time_priority: options.real_time_priority,
+                raise_thread_priorities: options.raise_thread_priorities,
                 min_repair_interval_ms: options.min_repair_interval_ms,
                 ..ValidatorConfig::new("../../genesis.json", "validator.key", "data")
             };

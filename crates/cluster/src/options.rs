@@ -27,8 +27,8 @@ pub struct ClusterOptions {
     pub max_batch_weight: u32,
     /// Each validator's threads for clients and bulk requests; the validator's default if `None`.
     pub worker_thread_count: Option<NonZeroUsize>,
-    /// Each validator's `real_time_priority`.
-    pub real_time_priority: Option<bool>,
+    /// Each validator's `raise_thread_priorities`.
+    pub raise_thread_priorities: Option<bool>,
     /// Each validator's `min_repair_interval_ms`.
     pub min_repair_interval_ms: Option<u32>,
 }
@@ -54,7 +54,7 @@ impl ClusterOptions {
             },
             max_batch_weight: batch_weight.clamp(min_weight, Genesis::DEFAULT_MAX_BATCH_WEIGHT),
             worker_thread_count: NonZeroUsize::new((core_count / validator_count).clamp(1, 4)),
-            real_time_priority: Some(false),
+            raise_thread_priorities: Some(false),
             min_repair_interval_ms: (validator_count >= MIN_STAGGERED_VALIDATOR_COUNT)
                 .then(|| REPAIR_STAGGER_MS * validator_count as u32),
         })
@@ -69,7 +69,7 @@ impl ClusterOptions {
             timing: Timing::from_round_trip(round_trip_ms),
             max_batch_weight: Genesis::DEFAULT_MAX_BATCH_WEIGHT,
             worker_thread_count: None,
-            real_time_priority: None,
+            raise_thread_priorities: None,
             min_repair_interval_ms: None,
         })
     }

@@ -38,9 +38,9 @@ pub struct ValidatorConfig {
     pub status_address: SocketAddr,
     /// The number of threads for clients and bulk requests; one per core, up to 8, if omitted.
     pub worker_thread_count: Option<NonZeroUsize>,
-    /// Whether the frame and log threads take real-time priority; true if omitted. Validators that
+    /// Whether the threads of a round get a raised priority; true if omitted. Validators that
     /// share cores must not, because those threads would starve all others.
-    pub real_time_priority: Option<bool>,
+    pub raise_thread_priorities: Option<bool>,
     /// The least time between two steps of routine chunk repair; 0 if omitted.
     pub min_repair_interval_ms: Option<u32>,
     /// The format of the log lines on standard error.
@@ -79,7 +79,7 @@ impl ValidatorConfig {
             joining_service_address: None,
             status_address: get_default_status_address(),
             worker_thread_count: None,
-            real_time_priority: None,
+            raise_thread_priorities: None,
             min_repair_interval_ms: None,
             log_format: LogFormat::default(),
         }
