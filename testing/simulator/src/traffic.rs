@@ -24,15 +24,21 @@ pub enum GatewayTactic {
     Defecting,
     /// Drops every bundle, and reports every request as available.
     Lying,
+    /// Refuses every bundle as overload.
+    Refusing,
 }
 
-/// Every Byzantine bank submits whatever its targets admit.
+/// Byzantine banks submit whatever their targets admit.
 #[derive(Clone, Copy, Debug)]
 pub struct Flood {
     /// The content of the bundles.
     pub kind: FloodKind,
     /// The number of honest gateways that are flooded, from index 0.
     pub gateway_count: usize,
+    /// The most banks that flood.
+    pub bank_count: usize,
+    /// The time from the start of the honest load to that of the flood.
+    pub delay_ms: u64,
 }
 
 /// The content of a flood.
@@ -44,6 +50,9 @@ pub enum FloodKind {
     Payments,
     /// Transfers that settle, with the same bundle for all gateways.
     Copies,
+    /// Bundles that the bank's own validator has just sealed. The gateways queue them, and withdraw
+    /// them once that batch is available.
+    WithdrawnCopies,
 }
 
 /// What the honest banks observed. A latency counts from the transfer's scheduled time.
@@ -53,6 +62,8 @@ pub struct TrafficReport {
     pub p50_ms: u64,
     /// The 99th percentile.
     pub p99_ms: u64,
+    /// The 99.9th percentile.
+    pub p999_ms: u64,
     /// The highest 99th percentile of one bank.
     pub worst_bank_p99_ms: u64,
     /// The lowest number of results in any 5 s of the load, as a percentage of the offered load.

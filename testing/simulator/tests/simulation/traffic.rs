@@ -2,9 +2,12 @@
 
 use pelham_adversary::Strategy;
 use pelham_simulator::{
-    Family, Fault, Flood, FloodKind, GatewayTactic, Scenario, Silencing, Traffic, TrafficReport,
+    CostModel, Family, Fault, Flood, FloodKind, GatewayTactic, Scenario, Silencing, Traffic,
+    TrafficReport,
 };
-use pelham_types::Timing;
+use pelham_types::{MemberSet, Timing};
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
 
 use crate::{SECOND_US, run_scenario};
 
@@ -13,8 +16,61 @@ const ALL_GATEWAYS: usize = usize::MAX;
 #[derive(Clone, Copy, Debug)]
 struct Case {
     family: Option<Family>,
+    attacker: Option<Attacker>,
     strategy: Option<Strategy>,
     traffic: Traffic,
+}
+
+/// The attackers of `pelham-bench`, with its default hold of 150 ms.
+#[derive(Clone, Copy, Debug)]
+enum Attacker {
+    Random,
+    /// Silences all but one of the validators of the k + 1 largest banks.
+    Rotate(Silencing),
+}
+
+impl Case {
+    fn new(traffic: Traffic) -> Self {
+        Self { family: None, attacker: None, strategy: None, traffic }
+    }
+}
+
+/// Starts `attacker` together with the load, on a model of the reference cluster.
+fn add_attacker(scenario: &mut Scenario, attacker: Attacker) {
+    let (mut rng, count) =
+        (ChaCha8Rng::seed_from_u64(scenario.seed), scenario.bounds.silenced_count);
+    let honest = scenario.get_members().subtract(&scenario.get_corruptible());
+    let mut order: Vec<_> = honest.iter().collect();
+    let (hold_us, silencing) = match attacker {
+        Attacker::Random => (150_000, Silencing::CutOff),
+        Attacker::Rotate(silencing) => (150_000 / count, silencing),
+    };
+    for at_us in (2 * SECOND_US..scenario.duration_us).step_by(hold_us) {
+        match attacker {
+            Attacker::Random => order.shuffle(&mut rng),
+            Attacker::Rotate(_) => order[..=count].rotate_left(1),
+        }
+        let victims = order[..count].iter().copied().collect();
+        scenario.faults.push((at_us, Fault::Silence(victims, silencing)));
+    }
+    scenario.faults.push((scenario.duration_us, Fault::Silence(MemberSet::default(), silencing)));
+    scenario.site_count = Some(3);
+    let validator_count = scenario.bounds.validator_count;
+    scenario.costs = Some(CostModel { validator_count, cpu_percent: 100 });
+}
+
+fn build_mixed_attack(attacker: Attacker, rate: u64) -> Case {
+    Case {
+        attacker: Some(attacker),
+        strategy: Some(Strategy::Mixed),
+        ..Case::new(Traffic::new(rate))
+    }
+}
+
+/// The Byzantine gateways refuse the honest banks, which must share the honest gateways.
+fn build_withdrawn_copies(rate: u64) -> Case {
+    let case = build_flood(FloodKind::WithdrawnCopies, ALL_GATEWAYS, rate);
+    Case { traffic: Traffic { gateway_tactic: GatewayTactic::Refusing, ..case.traffic }, ..case }
 }
 
 fn build_attack(
@@ -24,20 +80,24 @@ fn build_attack(
     rate: u64,
 ) -> Case {
     let traffic = Traffic { gateway_tactic, ..Traffic::new(rate) };
-    Case { family: Some(family), strategy: Some(strategy), traffic }
+    Case { family: Some(family), strategy: Some(strategy), ..Case::new(traffic) }
 }
 
 /// The executors handle 1,000,000 units of weight a second.
 fn build_flood(kind: FloodKind, gateway_count: usize, rate: u64) -> Case {
-    let flood = Some(Flood { kind, gateway_count });
+    let flood = Some(Flood { kind, gateway_count, bank_count: usize::MAX, delay_ms: 0 });
     let traffic = Traffic { flood, execution_ns_per_weight: 1000, ..Traffic::new(rate) };
-    Case { family: Some(Family::Static), strategy: Some(Strategy::GatewayFlood), traffic }
+    Case {
+        family: Some(Family::Static),
+        strategy: Some(Strategy::GatewayFlood),
+        ..Case::new(traffic)
+    }
 }
 
 /// Offers `factor` times the 20,000 units of weight a second that the executors handle.
 fn build_overload(factor: u64) -> Case {
     let traffic = Traffic { execution_ns_per_weight: 50_000, ..Traffic::new(20_000 * factor) };
-    Case { family: None, strategy: None, traffic }
+    Case::new(traffic)
 }
 
 /// Returns `case` with validators 30 ms apart. Victims are cut off, so their banks still reach them.
@@ -51,6 +111,7 @@ fn build_scenario(case: Case, seed: u64, validator_count: usize, duration_s: u64
             *silencing = Silencing::CutOff;
         }
     }
+    case.attacker.inspect(|&attacker| add_attacker(&mut scenario, attacker));
     Scenario {
         timing: Timing::from_round_trip(30),
         strategy: case.strategy,
@@ -95,7 +156,7 @@ fn banks_keep_the_deadline_against_byzantine_and_silenced_gateways() {
 
 #[test]
 fn largest_bank_leaves_its_gateway_when_that_stops_executing() {
-    let case = Case { family: None, strategy: Some(Strategy::Silent), traffic: Traffic::new(1000) };
+    let case = Case { strategy: Some(Strategy::Silent), ..Case::new(Traffic::new(1000)) };
     let mut scenario = build_scenario(case, 0, 13, 10);
     let victim = [0].into_iter().collect();
     scenario.faults.push((4 * SECOND_US, Fault::SlowExecutor(victim, 100 * SECOND_US)));
@@ -139,10 +200,14 @@ fn print_traffic_table() {
         traffic: Traffic { execution_ns_per_weight, ..case.traffic },
         ..case
     };
+    let set_flood = |case: Case, bank_count, delay_ms| {
+        let flood = case.traffic.flood.map(|flood| Flood { bank_count, delay_ms, ..flood });
+        Case { traffic: Traffic { flood, ..case.traffic }, ..case }
+    };
     let flooding_authors =
         build_attack(Family::Static, Strategy::Flood, GatewayTactic::Honest, rate);
     let others = [
-        Case { family: None, strategy: None, traffic: Traffic::new(rate) },
+        Case::new(Traffic::new(rate)),
         build_flood(FloodKind::Junk, ALL_GATEWAYS, rate),
         build_flood(FloodKind::Payments, ALL_GATEWAYS, rate),
         build_flood(FloodKind::Copies, ALL_GATEWAYS, rate),
@@ -151,6 +216,16 @@ fn print_traffic_table() {
         build_overload(3),
         set_cost(build_flood(FloodKind::Payments, ALL_GATEWAYS, rate), 4000),
         set_cost(flooding_authors, 40_000),
+        build_mixed_attack(Attacker::Random, rate),
+        build_mixed_attack(Attacker::Rotate(Silencing::CutOff), rate),
+        build_mixed_attack(Attacker::Rotate(Silencing::Pause), rate),
+        build_withdrawn_copies(rate),
+        set_flood(build_flood(FloodKind::Junk, ALL_GATEWAYS, rate), 1, 0),
+        set_flood(
+            set_cost(build_flood(FloodKind::Payments, ALL_GATEWAYS, rate), 4000),
+            usize::MAX,
+            3000,
+        ),
     ];
     for (index, case) in (0..).zip(list_attacks(rate).into_iter().chain(others)) {
         if selection.is_empty() || selection.contains(&index) {

@@ -45,7 +45,7 @@ pub(super) fn summarize_results(
         report.unanswered_count += latencies_ms.len() as u64;
         latencies_ms.extend(bank.results_ms.iter().map(|&(latency_ms, _)| latency_ms));
         report.worst_bank_p99_ms =
-            report.worst_bank_p99_ms.max(get_percentile(&mut latencies_ms, 99));
+            report.worst_bank_p99_ms.max(get_percentile(&mut latencies_ms, 990));
         all_ms.extend(latencies_ms);
         let (sum, own) = (&mut report.statistics, bank.router.get_statistics());
         sum.bundle_count += own.bundle_count;
@@ -53,8 +53,8 @@ pub(super) fn summarize_results(
         sum.hedge_count += own.hedge_count;
         sum.refusal_count += own.refusal_count;
     }
-    (report.p50_ms, report.p99_ms) =
-        (get_percentile(&mut all_ms, 50), get_percentile(&mut all_ms, 99));
+    [report.p50_ms, report.p99_ms, report.p999_ms] =
+        [500, 990, 999].map(|permille| get_percentile(&mut all_ms, permille));
     let mut times_ms: Vec<_> = banks.iter().flat_map(|x| &x.results_ms).map(|x| x.1).collect();
     times_ms.sort_unstable();
     let count_before = |time_ms| times_ms.partition_point(|&x| x < time_ms) as u64;
@@ -66,7 +66,7 @@ pub(super) fn summarize_results(
     report
 }
 
-fn get_percentile(values: &mut [u64], percent: usize) -> u64 {
-    let index = values.len().checked_sub(1).map(|last| last * percent / 100);
+fn get_percentile(values: &mut [u64], permille: usize) -> u64 {
+    let index = values.len().checked_sub(1).map(|last| last * permille / 1000);
     index.map_or(0, |index| *values.select_nth_unstable(index).1)
 }
