@@ -1,17 +1,19 @@
 //! The gateway's bundles that wait for its next batch.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::sync::Arc;
 
-use pelham_types::{AccountId, Bundle, Digest, EncodedBundle, Height, REPEAT_WINDOW_ROUNDS, Round};
+use pelham_types::{AccountId, Digest, EncodedBundle, Height, REPEAT_WINDOW_ROUNDS, Round};
 
-#[derive(Default)]
-struct DebtorQueue {
-    /// Each with the height up to which none of its IDs has an entry.
-    bundles: VecDeque<(Arc<EncodedBundle>, Height)>,
+/// The most weight that waits, in batches of the largest weight. The last bundles are dropped beyond it.
+const MAX_QUEUED_BATCHES: u32 = 3;
+
+struct QueuedBundle {
+    encoded: Arc<EncodedBundle>,
+    /// The height up to which none of its IDs has an entry.
+    checked_height: Height,
     weight: u32,
+    /// Its debtor's recent weight, divided by the debtor's share.
+    relative_usage: u64,
 }
 
 /// A sealed bundle.
@@ -23,16 +25,18 @@ struct RetainedBundle {
     included_height: Option<Height>,
 }
 
-/// A bounded queue that gives each debtor a fair share of every batch.
+/// A bounded queue that serves the debtor with the least relative usage first.
 ///
-/// It admits about one batch's weight, so overload is refused instead of adding delay. Even when
-/// it is full it admits a debtor that is below its equal share, so small banks get through.
+/// It admits a bundle only if the next batch would have it, so overload is refused instead of adding
+/// delay, and the heaviest debtors are refused first.
 pub struct BundleQueue {
     max_batch_weight: u32,
-    total_weight: u32,
-    debtors: BTreeMap<AccountId, DebtorQueue>,
-    /// The debtors that have bundles, in the order in which they are served.
-    rotation: VecDeque<AccountId>,
+    /// The weight at which the next batch ends. Its last bundle may exceed that.
+    pub allowance: u32,
+    /// The weight that no batch exceeds now. Any one bundle fits.
+    pub weight_limit: u32,
+    /// In the order of service.
+    bundles: Vec<QueuedBundle>,
     /// Whether sealed bundles are kept until they are stale, because a handover may void their batch.
     pub is_retaining: bool,
     /// The round of the next batch.
@@ -43,12 +47,11 @@ pub struct BundleQueue {
 impl BundleQueue {
     /// Creates a queue for batches of at most `max_batch_weight`.
     pub fn new(max_batch_weight: u32) -> Self {
-        let (debtors, rotation) = Default::default();
         Self {
             max_batch_weight,
-            total_weight: 0,
-            debtors,
-            rotation,
+            allowance: max_batch_weight,
+            weight_limit: max_batch_weight,
+            bundles: Vec::new(),
             is_retaining: false,
             round: 0,
             retained: Vec::new(),
@@ -57,33 +60,42 @@ impl BundleQueue {
 
     /// Returns whether no bundle is waiting.
     pub fn is_empty(&self) -> bool {
-        self.rotation.is_empty()
+        self.bundles.is_empty()
     }
 
-    /// Returns whether [`BundleQueue::push`] would admit a bundle of `weight` from `debtor`.
-    pub fn has_capacity(&self, debtor: AccountId, weight: u32) -> bool {
-        let limit = self.max_batch_weight;
-        let own_weight = self.debtors.get(&debtor).map_or(0, |queue| queue.weight);
-        let equal_share = limit / (self.rotation.len() as u32 + 1);
-        let is_below_share = own_weight == 0 || own_weight + weight <= equal_share;
-        self.total_weight + weight <= limit
-            || (is_below_share && self.total_weight < 2 * limit + Bundle::MAX_WEIGHT)
+    /// Returns whether the queue would admit a bundle from `debtor`, who has `relative_usage`.
+    pub fn has_capacity(&self, debtor: AccountId, relative_usage: u64) -> bool {
+        let is_earlier = |it: &&QueuedBundle| {
+            it.relative_usage <= relative_usage || it.encoded.bundle.debtor == debtor
+        };
+        self.bundles.iter().filter(is_earlier).map(|it| it.weight).sum::<u32>()
+            < self.allowance.clamp(1, self.weight_limit)
+    }
+
+    /// Like [`Self::push_with_usage`], for a debtor without recent weight.
+    pub fn push(&mut self, encoded: Arc<EncodedBundle>, checked_height: Height) -> bool {
+        self.push_with_usage(encoded, checked_height, 0)
     }
 
     /// Queues `encoded`, or returns false if the gateway must refuse it as overload. The caller
     /// must have checked that none of its IDs has an entry up to `checked_height`.
-    pub fn push(&mut self, encoded: Arc<EncodedBundle>, checked_height: Height) -> bool {
+    pub fn push_with_usage(
+        &mut self,
+        encoded: Arc<EncodedBundle>,
+        checked_height: Height,
+        relative_usage: u64,
+    ) -> bool {
         let (debtor, weight) = (encoded.bundle.debtor, encoded.bundle.get_weight());
-        if !self.has_capacity(debtor, weight) {
+        if !self.has_capacity(debtor, relative_usage) {
             return false;
         }
-        let queue = self.debtors.entry(debtor).or_default();
-        if queue.bundles.is_empty() {
-            self.rotation.push_back(debtor);
-        }
-        queue.bundles.push_back((encoded, checked_height));
-        queue.weight += weight;
-        self.total_weight += weight;
+        self.bundles.push(QueuedBundle { encoded, checked_height, weight, relative_usage });
+        // A debtor's bundles keep their order.
+        let own = self.bundles.iter_mut().filter(|it| it.encoded.bundle.debtor == debtor);
+        own.for_each(|it| it.relative_usage = relative_usage);
+        self.bundles.sort_by_key(|it| it.relative_usage);
+        self.bundles
+            .truncate(self.count_leading(u32::MAX, MAX_QUEUED_BATCHES * self.max_batch_weight));
         true
     }
 
@@ -118,47 +130,34 @@ impl BundleQueue {
 
     fn drop_bundles(&mut self, should_drop: impl Fn(&EncodedBundle, Height) -> bool) {
         self.retained.retain(|it| !should_drop(&it.encoded, it.checked_height));
-        self.rotation.retain(|debtor| {
-            let queue = self.debtors.entry(*debtor).or_default();
-            queue.bundles.retain(|(encoded, checked_height)| {
-                let is_dropped = should_drop(encoded, *checked_height);
-                if is_dropped {
-                    queue.weight -= encoded.bundle.get_weight();
-                    self.total_weight -= encoded.bundle.get_weight();
-                }
-                !is_dropped
-            });
-            !queue.bundles.is_empty()
-        });
+        self.bundles.retain(|it| !should_drop(&it.encoded, it.checked_height));
     }
 
-    /// Removes the bundles of one batch of up to `max_weight`, taking one from each debtor in turn.
-    pub fn take_batch(&mut self, max_weight: u32) -> Vec<Arc<EncodedBundle>> {
-        let (mut bundles, mut remaining_weight) =
-            (Vec::new(), self.max_batch_weight.min(max_weight));
-        while let Some(&debtor) = self.rotation.front()
-            && let Some(queue) = self.debtors.get_mut(&debtor)
-            && let Some((encoded, checked_height)) =
-                queue.bundles.pop_front_if(|(next, _)| next.bundle.get_weight() <= remaining_weight)
-        {
-            let weight = encoded.bundle.get_weight();
-            remaining_weight -= weight;
-            queue.weight -= weight;
-            self.total_weight -= weight;
+    /// Returns the number of first bundles that start below `allowance`, and end within `max_weight`.
+    fn count_leading(&self, allowance: u32, max_weight: u32) -> usize {
+        let mut total_weight = 0;
+        let is_within_limits = |it: &&QueuedBundle| {
+            total_weight += it.weight;
+            total_weight - it.weight < allowance && total_weight <= max_weight
+        };
+        self.bundles.iter().take_while(is_within_limits).count()
+    }
+
+    /// Removes the bundles of one batch, which ends once it has reached `allowance`.
+    pub fn take_batch(&mut self, allowance: u32) -> Vec<Arc<EncodedBundle>> {
+        let count = self.count_leading(allowance, self.weight_limit);
+        let retain_bundle = |QueuedBundle { encoded, checked_height, .. }| {
             if self.is_retaining {
+                let (encoded, batch_round) = (Arc::clone(&encoded), self.round);
                 self.retained.push(RetainedBundle {
-                    encoded: encoded.clone(),
+                    encoded,
                     checked_height,
-                    batch_round: self.round,
+                    batch_round,
                     included_height: None,
                 });
             }
-            bundles.push(encoded);
-            self.rotation.pop_front();
-            if !queue.bundles.is_empty() {
-                self.rotation.push_back(debtor);
-            }
-        }
-        bundles
+            encoded
+        };
+        self.bundles.drain(..count).map(retain_bundle).collect()
     }
 }

@@ -28,7 +28,8 @@ impl Scenario {
 
     fn with_validator_count(validator_count: usize) -> Self {
         let bounds = FaultBounds::from_validator_count(validator_count).unwrap();
-        let dealt = DevelopmentNetwork::generate(bounds, &mut ChaCha12Rng::seed_from_u64(3));
+        let mut dealt = DevelopmentNetwork::generate(bounds, &mut ChaCha12Rng::seed_from_u64(3));
+        dealt.genesis.max_batch_weight = Bundle::MAX_WEIGHT;
         let network = Arc::new(Network::new(dealt.genesis).unwrap());
         let mut availability = Availability::new(network.clone(), 0);
         availability.start_signing(1);
@@ -291,11 +292,14 @@ fn full_queue_refuses_the_heavy_debtor_but_serves_a_small_one() {
     let scenario = Scenario::new();
     let mut queue = BundleQueue::new(600);
     let heavy = Arc::new(scenario.build_bundle(AccountId(1), 184));
-    assert_eq!([(); 4].map(|()| queue.push(heavy.clone(), 0)), [true, true, true, false]);
+    assert_eq!(
+        [(); 4].map(|()| queue.push_with_usage(heavy.clone(), 0, 9000)),
+        [true, true, true, false]
+    );
     assert!(queue.push(Arc::new(scenario.build_bundle(AccountId(2), 1)), 0));
     let mut take_debtors =
         || Vec::from_iter(queue.take_batch(u32::MAX).iter().map(|encoded| encoded.bundle.debtor.0));
-    assert_eq!([take_debtors(), take_debtors(), take_debtors()], [vec![1, 2, 1], vec![1], vec![]]);
+    assert_eq!([take_debtors(), take_debtors(), take_debtors()], [vec![2, 1, 1], vec![1], vec![]]);
 }
 
 #[test]
@@ -304,10 +308,11 @@ fn withdrawn_bundle_frees_its_weight_and_is_not_sealed() {
     let mut queue = BundleQueue::new(600);
     let [withdrawn, kept] =
         [256, 184].map(|count| Arc::new(scenario.build_bundle(AccountId(1), count)));
+    queue.allowance = 400;
     assert!(queue.push(withdrawn.clone(), 0) && queue.push(kept.clone(), 0));
-    assert!(!queue.has_capacity(AccountId(1), 400));
+    assert!(!queue.has_capacity(AccountId(1), 0));
     queue.withdraw_bundle(&withdrawn.digest);
-    assert!(queue.has_capacity(AccountId(1), 400));
+    assert!(queue.has_capacity(AccountId(1), 0));
     assert_eq!(Vec::from_iter(queue.take_batch(u32::MAX).iter().map(|x| x.digest)), [kept.digest]);
 }
 
@@ -340,21 +345,23 @@ fn batch_is_reported_to_clients_only_in_the_first_half_of_its_inclusion_window()
 }
 
 #[test]
-fn batch_beyond_the_budget_waits_until_it_is_available_or_tokens_are_refilled() {
+fn batch_beyond_the_limit_waits_until_it_is_available_or_tokens_are_refilled() {
     let mut scenario = Scenario::new();
     scenario.availability.advance_round(30);
     let mut waiting_ids = Vec::new();
-    for round in 1..=30 {
+    for round in 18..=30 {
         let (id, batch) = scenario.build_batch(round, scenario.build_bundle(AccountId(1), 256), 0);
         if scenario.receive_message(5..6, &batch).is_empty() {
             waiting_ids.push(id);
         }
     }
-    assert_eq!(waiting_ids.len(), 5, "6,600 tokens admit 25 batches of weight 272");
+    assert_eq!(waiting_ids.len(), 5, "2,112 tokens admit 8 batches of weight 272");
     assert!(scenario.availability.get_faulty().is_empty());
 
     let id = waiting_ids[3];
     assert!(scenario.receive_message(1..3, &build_explicit_ready(id)).contains(&build_ack(id)));
+    assert_eq!(scenario.accept_batches(1_000_000, false).len(), 0);
+    scenario.availability.advance_round(33);
     assert_eq!(scenario.accept_batches(1_000_000, false).len(), 4);
 }
 
@@ -368,7 +375,7 @@ fn queue_drops_bundles_that_were_checked_before_the_repeat_window() {
         );
     }
     queue.drop_stale_bundles(8 + pelham_types::REPEAT_WINDOW_ROUNDS);
-    assert!(queue.has_capacity(AccountId(2), 400));
+    assert!(queue.has_capacity(AccountId(2), 0));
     assert_eq!(Vec::from_iter(queue.take_batch(u32::MAX).iter().map(|x| x.bundle.debtor.0)), [2]);
     assert!(queue.is_empty());
 }

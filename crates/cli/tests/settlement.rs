@@ -271,14 +271,9 @@ async fn submit_raw_bundle(
     let (mut reader, mut writer) = connection.await.unwrap().split(MAX_MESSAGE_BYTES);
     let request = ClientRequest::Submit { bundle, payloads: Default::default() };
     writer.write_message(&wire::encode_message(&(1u64, request))).await.unwrap();
-    loop {
-        let response = tokio::time::timeout(support::TIMEOUT, reader.read_message()).await;
-        let response = response.expect("the bundle got no final answer").unwrap().unwrap();
-        match wire::decode_message::<(u64, _)>(&response).unwrap().1 {
-            ServerMessage::Sealed { .. } => {}
-            message => return message,
-        }
-    }
+    let response = tokio::time::timeout(support::TIMEOUT, reader.read_message()).await;
+    let response = response.expect("the bundle got no final answer").unwrap().unwrap();
+    wire::decode_message::<(u64, _)>(&response).unwrap().1
 }
 
 #[test]

@@ -46,6 +46,13 @@ pub struct ExecutedBundle {
     payload_length: u32,
 }
 
+impl ExecutedBundle {
+    /// Returns the weight of the bundle's signature, instructions and payloads.
+    pub fn get_weight(&self) -> u32 {
+        pelham_types::compute_weight(self.instruction_count as usize, self.payload_length as usize)
+    }
+}
+
 /// What is needed to fetch and verify a bundle's concatenated payloads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PayloadCommitment {

@@ -2,6 +2,68 @@
 
 // Admission.
 
+/// Submissions that enter no batch, and `Await` requests: 75 a second of each member never wait.
+pub const SUBMISSION_BUDGET: crate::Budget = create_budget([0.1, 0.05], 1, [50, 0]);
+/// The least weight per second of all authors together. The two thirds of them that an attack leaves
+/// can then carry twice the peak load, which is 100,000 with the bundles' signatures.
+pub const MIN_AUTHORS_WEIGHT_PER_SECOND: u64 = 360_000;
+/// That weight is granted in rounds of up to this many times the configured length. A flood that
+/// makes them longer reduces its own rate.
+pub const MAX_ROUND_FACTOR: u64 = 4;
+/// The rounds for which an author's unused limit accumulates. An honest author leaves one unused,
+/// because validators' limits and rounds differ slightly.
+pub const AUTHOR_BURST_ROUNDS: i64 = 4;
+/// The time from a batch's storage to its finalization above which the authors' limit falls, in
+/// configured rounds. It takes 4 without faults, and about 10 under attack.
+pub const MAX_FINALIZATION_ROUNDS: u64 = 12;
+/// The weight that a debtor may submit to all gateways together before any of it settles.
+pub const INITIAL_CREDIT_WEIGHT: f64 = 131_072.0;
+/// The credit that settled weight earns, and that a wholly rejected bundle loses, as a multiple of
+/// that weight. A debtor is unrestricted while a quarter of its weight settles.
+pub const CREDIT_FACTOR: f64 = 4.0;
+/// The credit per second that all gateways together divide among the debtors that lack some.
+pub const CREDIT_WEIGHT_PER_SECOND: f64 = 16_000.0;
+/// The time constant of the settled weight from which debtors' shares follow.
+pub const SHARE_HISTORY_S: f64 = 86_400.0;
+/// The most weight per second that counts toward shares: the peak load. A flood of settling
+/// transfers thus earns a share no faster than ordinary traffic.
+pub const MAX_HISTORY_WEIGHT_PER_SECOND: f64 = 65_000.0;
+
+/// The standby gateways of a bundle. If 43 of 120 gateways are useless, all five are in 0.6% of draws.
+pub const STANDBY_COUNT: usize = 5;
+/// The standby gateways that return the bundle's receipts too, and the number that a timeout adds.
+pub const RECEIPT_STANDBY_COUNT: usize = 2;
+/// The requests after which a client copies a bundle. A gateway that returns from a cut-off lacks
+/// batches, so a single request is often false.
+pub const HEDGE_REQUEST_COUNT: usize = 2;
+/// A standby gateway earns one copy for this many awaited bundles, so false requests add at most
+/// a third to a client's upload.
+pub const AWAITS_PER_COPY: u64 = 16;
+/// A standby gateway saves up to four copies, which cover the bundles in flight at a failure.
+pub const AWAIT_CREDIT: crate::Rate = crate::Rate { per_second: 0, burst: 4 * AWAITS_PER_COPY };
+/// The resubmissions of refused bundles, besides two for each answered bundle. Without a limit, a
+/// client that all gateways refuse would upload its whole backlog in each round trip.
+pub const RETRY_RATE: crate::Rate = crate::Rate { per_second: 10, burst: 32 };
+
+/// Returns the time by which two healthy gateways may differ in seeing one bundle or batch.
+pub fn get_reordering_ms(timing: pelham_types::Timing) -> u64 {
+    timing.round_trip_ms + timing.tick_ms.max(25)
+}
+
+/// Returns the weight by which copies may exceed half of a client's timely bundles: 15 small
+/// bundles, and at least a second of its load. If every gateway is congested, copies then stop.
+pub fn get_max_copy_debt(weight_per_second: f64) -> u64 {
+    let excess_weight = (weight_per_second as u64).saturating_sub(64);
+    272 + excess_weight + (8 * excess_weight).min(2048)
+}
+
+/// Returns the time between the bundles of a client with a load of `weight_per_second`. Each bundle
+/// costs every validator a signature check. For a given number of bundles in the network, the mean
+/// wait is least if the interval is inversely proportional to the square root of the load.
+pub fn get_bundle_interval_ms(timing: pelham_types::Timing, weight_per_second: f64) -> u64 {
+    (timing.get_round_ms() as f64 * (20.0 / weight_per_second.sqrt()).clamp(0.25, 1.0)) as u64
+}
+
 // Reads.
 
 /// The success rate of a peer without recent responses. Over a third may be faulty, and an author

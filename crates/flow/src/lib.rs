@@ -5,12 +5,16 @@
 
 #![forbid(unsafe_code)]
 
+mod author_limit;
 pub mod config;
+mod fair_share;
 mod hedged_fetch;
 mod peer_ranking;
 mod shared_budget;
 mod token_bucket;
 
+pub use author_limit::AuthorLimit;
+pub use fair_share::DebtorShares;
 pub use hedged_fetch::{HedgedFetch, Redundancy};
 pub use peer_ranking::{PeerRanking, Verdict};
 pub use shared_budget::{Budget, SharedBudget};

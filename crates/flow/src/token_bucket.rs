@@ -52,6 +52,12 @@ impl TokenBucket {
         self.updated_at_us = self.updated_at_us.max(now_us);
     }
 
+    /// Adds `count` tokens, up to the burst.
+    pub fn add_tokens(&mut self, now_us: u64, count: u64) {
+        self.charge_tokens(now_us, 0);
+        self.micro_tokens += i128::from(count) * US_PER_SECOND;
+    }
+
     /// Returns the time until the refill covers `cost`: for 0, until the debt is repaid. It is
     /// `u64::MAX` if tokens are missing and `per_second` is 0.
     pub fn get_delay_us(&self, now_us: u64, cost: u64) -> u64 {

@@ -7,13 +7,13 @@
 //! | module | job |
 //! | --- | --- |
 //! | `session` | one connection: request dispatch, heartbeats and the outgoing queue |
-//! | `state` | without I/O: admission, each debtor's rate, the waiting requests and their receipts |
+//! | `state` | without I/O: admission, the waiting requests, overdue bundles and receipts |
 //! | `submission` | runs `Submit` and `Await` within each member's share of time |
 //! | `outcomes` | the tasks that answer certified blocks and repeated ids |
 //! | `pushes` | pushes and announces payloads to their creditors |
 //! | `reads` | look-ups, headers, balances, entries and payloads |
 //! | `read_budget` | each member's share of the CPU time and bandwidth for reads |
-//! | `quota` | each member's share of memory and CPU time |
+//! | `quota` | each member's share of memory |
 
 #![forbid(unsafe_code)]
 
@@ -36,6 +36,7 @@ use std::{
 use parking_lot::Mutex;
 use pelham_execution::{Store, StoreError};
 use pelham_flow::config::{RETRY_BUDGET, ReadTiming};
+use pelham_flow::{SharedBudget, config::SUBMISSION_BUDGET};
 use pelham_sync::{SyncService, Throttle};
 use pelham_types::{
     AccountId, BatchId, CertifiedConfiguration, Configuration, Digest, EncodedBundle, HeaderProof,
@@ -54,13 +55,15 @@ use self::{
 
 /// The queue of bundles for the validator's next batch.
 pub trait BundleSink: Send + Sync {
-    /// Returns whether [`Self::submit_bundle`] would admit such a bundle now. It must be cheap.
-    fn check_capacity(&self, debtor: AccountId, weight: u32) -> Result<(), Refusal>;
+    /// Returns whether [`Self::submit_bundle`] would admit a bundle now. It must be cheap.
+    /// The debtor with the least `relative_usage` is served first.
+    fn check_capacity(&self, debtor: AccountId, relative_usage: u64) -> Result<(), Refusal>;
     /// Queues a valid bundle, none of whose ids has an entry up to `checked_height`.
     fn submit_bundle(
         &self,
         bundle: Arc<EncodedBundle>,
         checked_height: Height,
+        relative_usage: u64,
     ) -> Result<(), Refusal>;
     /// Drops the bundle with `digest` if it is still queued, because another copy has succeeded.
     fn withdraw_bundle(&self, digest: &Digest);
@@ -79,6 +82,9 @@ pub struct Gateway {
     sink: Arc<dyn BundleSink>,
     certified_height: watch::Receiver<Height>,
     state: Arc<GatewayState<Requester>>,
+    submission_budget: Mutex<SharedBudget>,
+    /// Whether the task that resolves overdue `Await` requests is running.
+    is_polling_overdue: Mutex<bool>,
     /// The header for subscribers, from which clients learn the ledger's time.
     subscribed_header: Mutex<Option<HeaderProof>>,
     /// The changed configuration for subscribers, and the time at which it was read.
@@ -131,6 +137,10 @@ impl Gateway {
 
         let gateway = Arc::new(Self {
             quotas: Mutex::default(),
+            submission_budget: Mutex::new(SharedBudget::new(
+                network.bounds.byzantine_count,
+                SUBMISSION_BUDGET,
+            )),
             configuration: watch::Sender::new(store.get_configuration()),
             subscribed_configuration: Mutex::default(),
             read_budgets: ReadBudgets::new(network.genesis_bounds, own_index),
@@ -144,6 +154,7 @@ impl Gateway {
             sink,
             certified_height,
             state,
+            is_polling_overdue: Mutex::default(),
             subscribed_header: Mutex::default(),
             metrics: Mutex::default(),
             started_at,
@@ -153,7 +164,7 @@ impl Gateway {
         gateway
     }
 
-    /// Reports to the clients that await their bundles that the batches `ids` have q READYs.
+    /// Records that the batches `ids` have 2f + 1 READYs.
     pub fn record_proposable_batches(&self, ids: &[BatchId]) {
         self.state.record_proposable_batches(ids);
         self.pusher.record_available_batches(ids);

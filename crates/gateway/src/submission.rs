@@ -1,28 +1,26 @@
-//! Runs `Submit` and `Await` on the blocking pool, within each member's share of time.
+//! Runs `Submit` and `Await` within each member's share of time.
 //!
-//! A bundle that is queued is paid for by its debtor's rate limit. Everything else is charged here.
+//! A bundle that is queued is paid for by its debtor's credit. Everything else is charged here. A
+//! member that exceeds its share is slowed down, by no longer reading its requests.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use pelham_flow::config::SUBMISSION_BUDGET;
 use pelham_types::{
-    Bundle, Digest, EncodedBundle, MemberSet, TransferId,
-    client_protocol::{Refusal, ServerMessage},
+    Bundle, Digest, EncodedBundle, MemberSet,
+    client_protocol::{AwaitRequest, Refusal, ServerMessage},
 };
+use tokio::time::sleep;
 
 use crate::{
-    Admission, Gateway, Recipient,
-    quota::{MemberQuota, Pacer},
+    Admission, Gateway, Recipient, Waiter,
     session::Requester,
-    state::refuse_bundle,
+    state::{STANDBY_POLL_INTERVAL_MS, refuse_bundle},
 };
 
-/// The cost of receiving one payload byte.
-const RECEIVE_COST_PER_BYTE: Duration = Duration::from_nanos(1);
-/// The number of members that can each use their whole share on refused or repeated requests.
-const MAX_FULL_SHARES: u32 = 2;
-/// The total share of more exhausted members than this falls in inverse proportion to their number.
-const MAX_ORDINARY_MEMBERS: u32 = 4;
+/// The cost of receiving and answering any request, beyond its measured time.
+const REQUEST_COST: Duration = Duration::from_micros(20);
 
 impl Gateway {
     pub(crate) async fn handle_submit(
@@ -31,10 +29,10 @@ impl Gateway {
         bundle: Bundle,
         payloads: Bytes,
     ) {
-        let pacer = &requester.session.quota.submission_pacer;
-        pacer.wait_for_turn().await;
+        self.wait_for_budget(&requester).await;
         let transfer_count = bundle.instructions.len() as u64;
-        let receive_cost = RECEIVE_COST_PER_BYTE * payloads.len() as u32;
+        let receive_cost =
+            Duration::from_nanos(SUBMISSION_BUDGET.byte_cost_ns * payloads.len() as u64);
         let key = self.network.genesis_configuration.get_signing_key(&bundle);
         let check = match key == Some(requester.session.key) {
             true => {
@@ -82,39 +80,67 @@ impl Gateway {
                 Err(_) => metrics.refused_bundle_count += 1,
             }
         }
-        self.charge_shared(pacer, |quota| &quota.submission_pacer, cost + receive_cost);
+        self.charge_budget(&requester, cost + receive_cost);
         self.finish_request(&requester, result);
     }
 
     pub(crate) async fn handle_await(
         self: &Arc<Self>,
         requester: Requester,
-        digest: Digest,
-        ids: Vec<TransferId>,
+        request: AwaitRequest,
     ) {
-        let pacer = &requester.session.quota.submission_pacer;
-        pacer.wait_for_turn().await;
-        let job_requester = requester.clone();
-        let job = self.run_blocking(move |gateway| {
-            gateway.state.await_bundle(gateway.get_time_ms(), &job_requester, digest, ids)
-        });
-        let (result, cost) = job.await;
-        self.charge_shared(pacer, |quota| &quota.submission_pacer, cost);
+        self.wait_for_budget(&requester).await;
+        let result = self.state.await_bundle(self.get_time_ms(), &requester, request);
+        self.charge_budget(&requester, Duration::ZERO);
+        self.finish_request(&requester, result.map(|()| Admission::Waiting));
+        if !std::mem::replace(&mut *self.is_polling_overdue.lock(), true) {
+            tokio::spawn(Arc::clone(self).poll_overdue());
+        }
+    }
+
+    /// Resolves overdue `Await` requests until none is waiting.
+    async fn poll_overdue(self: Arc<Self>) {
+        loop {
+            sleep(Duration::from_millis(STANDBY_POLL_INTERVAL_MS)).await;
+            for (digest, waiter) in self.state.poll_overdue(self.get_time_ms()) {
+                tokio::spawn(Arc::clone(&self).resolve_overdue(digest, waiter));
+            }
+            let mut is_polling = self.is_polling_overdue.lock();
+            *is_polling = self.state.has_standby_waiters();
+            if !*is_polling {
+                return;
+            }
+        }
+    }
+
+    async fn resolve_overdue(self: Arc<Self>, digest: Digest, waiter: Waiter<Requester>) {
+        let requester = waiter.recipient.clone();
+        let _permit = requester.session.quota.active_overdue_checks.acquire().await;
+        self.wait_for_budget(&requester).await;
+        let job = move |gateway: &Self| {
+            gateway.state.resolve_overdue(gateway.get_time_ms(), digest, &waiter)
+        };
+        let (result, cost) = self.run_blocking(job).await;
+        self.charge_budget(&requester, cost);
         self.finish_request(&requester, result);
     }
 
-    /// Charges `cost` to `pacer`. While many members have exhausted their pacers of that kind,
-    /// each of them is charged more, so that together they get `MAX_FULL_SHARES` shares, and in a
-    /// flood less: a quarter of a share for 33 members.
-    fn charge_shared(&self, pacer: &Pacer, get_pacer: fn(&MemberQuota) -> &Pacer, cost: Duration) {
-        if !pacer.is_exhausted() {
-            return pacer.charge_request(cost);
+    async fn wait_for_budget(&self, requester: &Requester) {
+        let (now_us, member) = (1000 * self.get_time_ms(), requester.get_quota_id().0);
+        let delay_ms = self.submission_budget.lock().get_delay_us(now_us, member) / 1000;
+        // Each sleep costs a wake-up and a packet, so short delays accumulate.
+        if delay_ms > 10 {
+            sleep(Duration::from_millis(delay_ms)).await;
         }
-        let quotas = self.quotas.lock();
-        let member_count =
-            quotas.values().filter(|quota| get_pacer(quota).is_exhausted()).count() as u32;
-        let flood_factor = (member_count / MAX_ORDINARY_MEMBERS).max(1);
-        pacer.charge_requests(cost, flood_factor * member_count.div_ceil(MAX_FULL_SHARES).max(1));
+    }
+
+    fn charge_budget(&self, requester: &Requester, cost: Duration) {
+        let (now_us, member) = (1000 * self.get_time_ms(), requester.get_quota_id().0);
+        self.submission_budget.lock().charge_member(
+            now_us,
+            member,
+            (cost + REQUEST_COST).as_nanos() as u64,
+        );
     }
 
     fn finish_request(

@@ -26,21 +26,22 @@ impl QueueSink {
 }
 
 impl BundleSink for QueueSink {
-    fn check_capacity(&self, debtor: AccountId, weight: u32) -> Result<(), Refusal> {
+    fn check_capacity(&self, debtor: AccountId, relative_usage: u64) -> Result<(), Refusal> {
         if !self.is_ready() {
             return Err(Refusal::NotReady);
         }
-        self.refuse_unless(self.queue.lock().has_capacity(debtor, weight))
+        self.refuse_unless(self.queue.lock().has_capacity(debtor, relative_usage))
     }
 
     fn submit_bundle(
         &self,
         bundle: Arc<EncodedBundle>,
         checked_height: Height,
+        relative_usage: u64,
     ) -> Result<(), Refusal> {
         let mut queue = self.queue.lock();
         let was_empty = queue.is_empty();
-        self.refuse_unless(queue.push(bundle, checked_height))?;
+        self.refuse_unless(queue.push_with_usage(bundle, checked_height, relative_usage))?;
         drop(queue);
         if was_empty {
             self.inbox.wake_frame_thread();

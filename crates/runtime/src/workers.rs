@@ -1,9 +1,6 @@
 //! The threads that verify batches and compute settlement certificates.
 
-use std::{
-    sync::{Arc, mpsc},
-    time::Instant,
-};
+use std::sync::{Arc, mpsc};
 
 use pelham_validator::{Input, WorkerJob, WorkerJobKind};
 
@@ -45,10 +42,9 @@ fn start_worker_thread(
     spawn_thread(name, inbox, move || {
         lower_thread_niceness();
         for job in jobs {
-            let started_at = Instant::now();
             job.run();
-            // The input also wakes the frame thread, which takes the job's result.
-            frame_inbox.push_input(Input::BusyTime(started_at.elapsed().as_micros() as u64));
+            // The input wakes the frame thread, which takes the job's result.
+            frame_inbox.push_input(Input::WorkerJobFinished);
         }
         Ok(())
     })?;

@@ -372,6 +372,7 @@ impl EncodedBundle {
     }
 }
 
-const fn compute_weight(instruction_count: usize, payload_bytes: usize) -> u32 {
+/// Returns the weight of a bundle without an [`Authority`]. See [`Bundle::get_weight`].
+pub const fn compute_weight(instruction_count: usize, payload_bytes: usize) -> u32 {
     (16 + instruction_count + payload_bytes / 2048) as u32
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use crate::{
     AccountActivity, AccountId, Bundle, CertifiedBalances, CertifiedConfiguration, Configuration,
-    Digest, EntryRange, HeaderProof, Height, Instruction, MemberSet, Receipt, Round, StateProof,
+    Digest, EntryRange, HeaderProof, Height, Instruction, MemberSet, Receipt, StateProof,
     TransferId,
 };
 
@@ -19,14 +19,8 @@ use crate::{
 pub const MAX_REQUEST_BYTES: usize = Bundle::MAX_TOTAL_PAYLOAD_BYTES + 32 * 1024;
 /// The largest message from a validator.
 pub const MAX_MESSAGE_BYTES: usize = 8 * 1024 * 1024;
-/// The longest time between two heartbeats after an `Await`.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
-/// The longest time between two heartbeats after a `Submit`.
-const CARRIER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// The longest time between two heartbeats on an idle connection. See [`HeartbeatSchedule`].
-pub const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// The time after a `Submit` for which a connection is not idle.
-const CARRIER_PERIOD_MS: u64 = 1000;
+/// The longest time between two heartbeats to a subscriber.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// The ledger time between two headers for [`ClientRequest::SubscribeWithHeaders`].
 pub const HEADER_INTERVAL_MS: u64 = 5000;
 /// The longest time for which a read waits for a height before it is refused.
@@ -43,56 +37,6 @@ const MAX_DECODED_ITEMS: usize = 2048;
 pub const MAX_PAGE_PAYLOADS: usize = 512;
 /// The largest total payload length of one [`ClientRequest::Payloads`].
 pub const MAX_PAGE_PAYLOAD_BYTES: usize = 1024 * 1024;
-
-/// When a subscriber's next heartbeat is due. The gateway follows the schedule, and the client
-/// derives its timeouts from it. Times are milliseconds on the owner's clock.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct HeartbeatSchedule {
-    /// The period in which the interval is [`HEARTBEAT_INTERVAL`].
-    witness_period: Period,
-    /// The period in which it is at most [`CARRIER_HEARTBEAT_INTERVAL`].
-    carrier_period: Period,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-struct Period {
-    from_ms: u64,
-    until_ms: u64,
-}
-
-impl HeartbeatSchedule {
-    /// Records a `Submit` at `now_ms`, which changes the heartbeats within `delay_ms`.
-    pub fn record_submit(&mut self, now_ms: u64, delay_ms: u64) {
-        self.carrier_period.extend_period(now_ms + delay_ms, now_ms + CARRIER_PERIOD_MS);
-    }
-
-    /// Records an `Await` likewise. It gets one timely heartbeat, which shows that no report is due.
-    pub fn record_await(&mut self, now_ms: u64, delay_ms: u64) {
-        self.witness_period
-            .extend_period(now_ms + delay_ms, now_ms + HEARTBEAT_INTERVAL.as_millis() as u64);
-    }
-
-    /// Returns the latest time of the heartbeat after the one at `last_ms`.
-    pub fn get_next_ms(&self, last_ms: u64) -> u64 {
-        [
-            (self.witness_period, HEARTBEAT_INTERVAL),
-            (self.carrier_period, CARRIER_HEARTBEAT_INTERVAL),
-        ]
-        .into_iter()
-        .filter(|(period, _)| last_ms < period.until_ms)
-        .map(|(period, interval)| last_ms.max(period.from_ms) + interval.as_millis() as u64)
-        .fold(last_ms + IDLE_HEARTBEAT_INTERVAL.as_millis() as u64, u64::min)
-    }
-}
-
-impl Period {
-    fn extend_period(&mut self, from_ms: u64, until_ms: u64) {
-        if from_ms > self.until_ms {
-            self.from_ms = from_ms;
-        }
-        self.until_ms = self.until_ms.max(until_ms);
-    }
-}
 
 /// A point in the ledger's order.
 #[derive(
@@ -117,11 +61,11 @@ impl Cursor {
 #[allow(missing_docs, reason = "the variants document their fields")]
 pub enum ClientRequest {
     /// Disseminates `bundle` with its concatenated `payloads`, unless one of its ids has a
-    /// certified outcome. Answered like `Await`, or by `Outcomes` and then `PartlyExecuted`.
+    /// certified outcome. Answered by `Outcomes`, and then by `PartlyExecuted` if some id has none.
     Submit { bundle: Bundle, payloads: Bytes },
-    /// Waits for the outcomes of the member's bundle. Answered by `Disseminated`, `Available`,
-    /// and `Outcomes` until every id has one.
-    Await { bundle_digest: Digest, ids: Vec<TransferId> },
+    /// Makes the validator a standby gateway of the member's bundle. Answered by `BundleRequest`
+    /// while the bundle is overdue.
+    Await(AwaitRequest),
     /// Returns a transfer's receipt.
     Lookup { debtor: AccountId, id: TransferId, min_height: Height },
     /// Returns all balances at `height`, or at the highest certified height.
@@ -135,7 +79,7 @@ pub enum ClientRequest {
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
         cursors: Vec<Cursor>,
     },
-    /// Asks for a `Heartbeat` now and then on a [`HeartbeatSchedule`]. A ready validator also
+    /// Asks for a `Heartbeat` now and then every [`HEARTBEAT_INTERVAL`]. A ready validator also
     /// sends a certified `Header` now, and another whenever the ledger's time has reached the next
     /// multiple of [`HEADER_INTERVAL_MS`]. Before those, it sends each `Configuration` whose height is
     /// above `configuration_height`.
@@ -161,6 +105,30 @@ pub enum ClientRequest {
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
         indexes: Vec<u16>,
     },
+}
+
+/// What a standby gateway needs to know about a bundle.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct AwaitRequest {
+    /// The bundle's digest.
+    pub bundle_digest: Digest,
+    /// The bundle's ids. The first suffices, unless `needs_outcomes`.
+    #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
+    pub ids: Vec<TransferId>,
+    /// Whether the request is answered like a `Submit` once the bundle is executed.
+    pub needs_outcomes: bool,
+}
+
+impl AwaitRequest {
+    /// Creates the request for a bundle with all of `ids`.
+    pub fn new(
+        bundle_digest: Digest,
+        ids: impl Iterator<Item = TransferId>,
+        needs_outcomes: bool,
+    ) -> Self {
+        let ids = ids.take(if needs_outcomes { usize::MAX } else { 1 }).collect();
+        Self { bundle_digest, ids, needs_outcomes }
+    }
 }
 
 /// Some of one block's entries, with their proofs.
@@ -219,8 +187,6 @@ impl AccountPage {
 pub enum ServerMessage {
     /// Tells a subscriber the height. `is_ready` is false while starting or catching up.
     Heartbeat { certified_height: Height, is_ready: bool },
-    /// The validator has stored another validator's batch with the bundle.
-    Disseminated,
     /// The first outcomes of some of a bundle's ids. An entry whose instruction differs from the
     /// submitted one proves a conflict. `carriers` authored the block's batches with the bundle.
     Outcomes { entries: Box<BlockEntries>, carriers: MemberSet },
@@ -242,13 +208,8 @@ pub enum ServerMessage {
     /// Some ids of the submitted bundle have the `Outcomes` that were just sent, so it was not
     /// disseminated. The client signs a new bundle with the other ids.
     PartlyExecuted,
-    /// No longer sent. It keeps the indexes of the later variants.
-    Busy,
-    /// A quorum holds another validator's batch with the bundle, so that it no longer depends on
-    /// that validator; or the bundle has outcomes. Implies `Disseminated`.
-    Available,
-    /// The submitted bundle is in the validator's own batch of `round`, after `queued_ms` in its queue.
-    Sealed { round: Round, queued_ms: u16 },
+    /// Later batches have overtaken the awaited bundle, so this standby gateway asks for it.
+    BundleRequest,
     /// Transfers to the member that this gateway has just sealed, with their payloads. They are not
     /// certified, and any may be omitted.
     PushedPayloads(Vec<(Instruction, Bytes)>),

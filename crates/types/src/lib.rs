@@ -43,7 +43,7 @@ pub use batch::{
     BATCH_WINDOW_ROUNDS, Batch, BatchId, BatchName, HashedBatch, REPEAT_WINDOW_ROUNDS,
 };
 pub use block::{Block, BlockId, BlockVersion, FullBlock, Notarization, Proposal};
-pub use bundle::{Bundle, BundleError, BundleLayout, EncodedBundle};
+pub use bundle::{Bundle, BundleError, BundleLayout, EncodedBundle, compute_weight};
 pub use client_keys::ClientKeys;
 pub use committee::{
     Activation, CommitteeError, CommitteeProof, CommitteeState, Epoch, Plan, Roster, RosterChange,

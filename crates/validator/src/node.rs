@@ -76,8 +76,8 @@ pub enum Input {
     Links(Links),
     /// The executor prepared or committed a block.
     Executed(ExecutionResult),
-    /// A [`Node::poll_output`] or a [`WorkerJob`] took this many microseconds.
-    BusyTime(u64),
+    /// A [`WorkerJob`] has finished. The next poll takes its result.
+    WorkerJobFinished,
     /// A peer answered a bulk request.
     Response(RequestId, PeerResponse),
 }

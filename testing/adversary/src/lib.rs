@@ -10,11 +10,13 @@ mod behaviors;
 mod coalition;
 mod control;
 mod feigned_loss;
+mod junk;
 mod node;
 mod own_votes;
 mod responses;
 mod strategy;
 
+pub use behaviors::WithdrawnCopies;
 pub use coalition::Coalition;
 pub use control::{Control, LeakyNode, TagOracle};
 pub use feigned_loss::rewrite_packet;

@@ -37,4 +37,4 @@ pub use report::{
 };
 pub use scenario::{ProposerStrike, Scenario};
 pub use simulation::Simulation;
-pub use traffic::{Flood, FloodKind, GatewayTactic, Traffic, TrafficReport};
+pub use traffic::{Flood, FloodKind, GatewayTactic, Surge, Traffic, TrafficReport};

@@ -11,8 +11,36 @@ pub struct Traffic {
     pub gateway_tactic: GatewayTactic,
     /// What the Byzantine banks submit to honest gateways.
     pub flood: Option<Flood>,
+    /// A temporary increase of the load.
+    pub surge: Option<Surge>,
     /// The time that an executor spends on each unit of weight.
     pub execution_ns_per_weight: u64,
+}
+
+/// The largest banks multiply their rates for a while. Like callers of `try_submit`, they give up
+/// the transfers that their congestion windows refuse.
+#[derive(Clone, Copy, Debug)]
+pub struct Surge {
+    /// The number of banks.
+    pub bank_count: usize,
+    /// The multiple of their usual rates.
+    pub factor: f64,
+    /// Its start and its end, from the start of the run.
+    pub period_ms: (f64, f64),
+}
+
+impl Surge {
+    /// Returns the time that the usual rate takes for the transfers up to `time_ms`.
+    pub(crate) fn expand_time(self, time_ms: f64) -> f64 {
+        let (start_ms, end_ms) = self.period_ms;
+        time_ms + (self.factor - 1.0) * (time_ms.clamp(start_ms, end_ms) - start_ms)
+    }
+
+    /// The inverse of [`Self::expand_time`].
+    pub(crate) fn compress_time(self, time_ms: f64) -> f64 {
+        let period_ms = (self.period_ms.0, self.expand_time(self.period_ms.1));
+        Self { factor: 1.0 / self.factor, period_ms, ..self }.expand_time(time_ms)
+    }
 }
 
 /// The behavior of a Byzantine gateway towards clients.
@@ -22,7 +50,7 @@ pub enum GatewayTactic {
     Honest,
     /// Drops bundles for 3 s in every 8 s.
     Defecting,
-    /// Drops every bundle, and reports every request as available.
+    /// Drops every bundle, asks for every awaited one, and returns no receipt.
     Lying,
     /// Refuses every bundle as overload.
     Refusing,
@@ -64,6 +92,12 @@ pub struct TrafficReport {
     pub p99_ms: u64,
     /// The 99.9th percentile.
     pub p999_ms: u64,
+    /// The highest latency.
+    pub max_ms: u64,
+    /// The highest latency of the transfers that were scheduled in the load's last second.
+    pub final_max_ms: u64,
+    /// The transfers that a client refused during a [`Surge`].
+    pub shed_count: u64,
     /// The highest 99th percentile of one bank.
     pub worst_bank_p99_ms: u64,
     /// The lowest number of results in any 5 s of the load, as a percentage of the offered load.
@@ -87,6 +121,7 @@ impl Traffic {
             transfers_per_second,
             gateway_tactic: GatewayTactic::Honest,
             flood: None,
+            surge: None,
             execution_ns_per_weight: 0,
         }
     }

@@ -31,7 +31,7 @@ fn run_byzantine_validator() {
             thread::spawn(move || {
                 // A batch may expire, so the bundle is queued again as a client would resubmit it.
                 loop {
-                    _ = queue.submit_bundle(encoded.clone(), u32::MAX.into());
+                    _ = queue.submit_bundle(encoded.clone(), u32::MAX.into(), 0);
                     thread::sleep(Duration::from_secs(2));
                 }
             });

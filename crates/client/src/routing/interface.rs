@@ -1,7 +1,7 @@
 //! The router's inputs and outputs.
 
 use pelham_types::{
-    Height, MemberSet, Timing, ValidatorIndex,
+    Height, Timing, ValidatorIndex,
     client_protocol::{Refusal, ServerMessage},
 };
 
@@ -22,12 +22,8 @@ pub struct RouterConfig {
 pub enum GatewayEvent {
     /// The gateway has reached `certified_height`, and serves clients if `is_ready`.
     Heartbeat { certified_height: Height, is_ready: bool },
-    /// The gateway has stored another validator's batch with the bundle.
-    Disseminated(BundleId),
-    /// A quorum holds another validator's batch with the bundle.
-    Available(BundleId),
-    /// The gateway says that `authors` sealed the executed copies of `bundle`.
-    Outcomes { bundle: BundleId, authors: MemberSet },
+    /// The standby gateway asks for the bundle.
+    BundleRequest(BundleId),
     /// The gateway dropped the request for `bundle`, and wants no other for `retry_after_ms`.
     Refused { bundle: BundleId, retry_after_ms: u64 },
     /// The connection ended.
@@ -44,20 +40,20 @@ pub enum Action {
     Connect(ValidatorIndex),
     /// Close the connection.
     Disconnect(ValidatorIndex),
-    /// Make `gateway` a carrier of `bundle`, for `reason`.
+    /// Make `gateway` a primary of `bundle`, for `reason`.
     Submit { bundle: BundleId, gateway: ValidatorIndex, reason: SubmitReason },
-    /// Make `gateway` a witness of `bundle`.
-    Await { bundle: BundleId, gateway: ValidatorIndex },
+    /// Make `gateway` a standby of `bundle`, which returns its receipts if `needs_outcomes`.
+    Await { bundle: BundleId, gateway: ValidatorIndex, needs_outcomes: bool },
 }
 
-/// Why a gateway becomes a carrier.
+/// Why a gateway becomes a primary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SubmitReason {
     /// The bundle is new.
     First,
-    /// The earlier carriers are silent, closed or refusing.
+    /// The earlier primaries are closed or refusing.
     Failover,
-    /// The bundle is not available in time.
+    /// The gateway has asked for the bundle.
     Hedge,
 }
 
@@ -66,11 +62,9 @@ pub enum SubmitReason {
 pub struct Statistics {
     /// Bundles signed.
     pub bundle_count: u64,
-    /// Always 0: the client sends no copy without evidence of a failure.
-    pub speculative_count: u64,
-    /// Copies sent because the earlier gateways were silent, closed or refusing.
+    /// Copies sent because the earlier gateways were closed or refusing.
     pub failover_count: u64,
-    /// Copies sent because a bundle was not available in time.
+    /// Copies sent because standby gateways asked for them.
     pub hedge_count: u64,
     /// Refusals by overloaded or starting gateways.
     pub refusal_count: u64,
@@ -89,11 +83,7 @@ impl GatewayEvent {
             ServerMessage::Heartbeat { certified_height, is_ready } => {
                 Self::Heartbeat { certified_height, is_ready }
             }
-            ServerMessage::Outcomes { carriers, .. } => {
-                Self::Outcomes { bundle, authors: carriers }
-            }
-            ServerMessage::Disseminated => Self::Disseminated(bundle),
-            ServerMessage::Available => Self::Available(bundle),
+            ServerMessage::BundleRequest => Self::BundleRequest(bundle),
             ServerMessage::Refused(Refusal::Overloaded { retry_after_ms }) => {
                 Self::Refused { bundle, retry_after_ms: retry_after_ms.into() }
             }

@@ -35,6 +35,8 @@ pub(super) struct CongestionWindow {
     target_ms: u64,
     limit_weight: f64,
     pending_weight: u64,
+    /// Whether no gateway has room for a bundle.
+    is_blocked: bool,
     /// The last time at which a receipt came within the target, until the window has closed.
     timely_at_ms: Option<u64>,
     /// The last time at which a bundle was older than the target or, since then, the window was full.
@@ -47,13 +49,14 @@ impl CongestionWindow {
             target_ms: MIN_TARGET_MS.max(TARGET_STEP_COUNT * (tick_ms + round_trip_ms / 2)),
             limit_weight: INITIAL_WEIGHT,
             pending_weight: 0,
+            is_blocked: false,
             timely_at_ms: Some(0),
             congested_at_ms: None,
         }
     }
 
     pub fn get_limit_weight(&self) -> u64 {
-        self.limit_weight as u64
+        (if self.is_blocked { MIN_WEIGHT } else { self.limit_weight }) as u64
     }
 
     /// Returns whether congestion limits the client's load.
@@ -87,7 +90,7 @@ impl CongestionWindow {
         let is_overdue = oldest_age_ms > self.target_ms;
         let is_stale = |time_ms: &mut u64| now_ms > *time_ms + self.target_ms / 2;
         if oldest_age_ms > self.target_ms * 4 / 3 && self.timely_at_ms.take_if(is_stale).is_some() {
-            self.close_unused_part();
+            self.limit_weight = (self.pending_weight as f64).clamp(MIN_WEIGHT, self.limit_weight);
         }
         if is_overdue || self.is_limiting() {
             self.congested_at_ms = Some(now_ms);
@@ -97,17 +100,10 @@ impl CongestionWindow {
         }
     }
 
-    /// Closes the unused part of the window if no gateway has had room for a bundle for a third of
-    /// the target. After a sudden overload that happens well before any receipt is late.
-    pub fn record_unsent_bundle(&mut self, now_ms: u64, age_ms: u64) {
-        if age_ms > self.target_ms / 3 {
-            self.close_unused_part();
-            self.congested_at_ms = Some(now_ms);
-        }
-    }
-
-    fn close_unused_part(&mut self) {
-        self.limit_weight = (self.pending_weight as f64).clamp(MIN_WEIGHT, self.limit_weight);
+    /// Keeps the window at its minimum while a refused bundle of `age_ms` has no gateway. After a
+    /// sudden overload that happens well before any receipt is late.
+    pub fn record_refused_bundle(&mut self, age_ms: Option<u64>) {
+        self.is_blocked = age_ms > Some(self.target_ms / 12);
     }
 }
 
@@ -189,11 +185,11 @@ mod tests {
     fn bundle_that_no_gateway_accepts_closes_the_window_before_any_receipt_is_late() {
         let mut window = CongestionWindow::new(Timing { round_trip_ms: 1, tick_ms: 25 });
         window.add_weight(5000);
-        window.record_unsent_bundle(500, 500);
-        assert_eq!(window.limit_weight, INITIAL_WEIGHT);
-        window.record_unsent_bundle(520, 520);
-        assert!(window.is_limiting());
-        assert_eq!(window.limit_weight, 5000.0);
+        let limits = [Some(100), Some(130), None].map(|age_ms| {
+            window.record_refused_bundle(age_ms);
+            window.get_limit_weight() as f64
+        });
+        assert_eq!(limits, [INITIAL_WEIGHT, MIN_WEIGHT, INITIAL_WEIGHT]);
     }
 
     #[test]

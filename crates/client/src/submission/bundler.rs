@@ -1,20 +1,24 @@
 //! Groups transfers into bundles.
 //!
-//! Every validator checks every bundle's signature, and a gateway seals one batch a round. The
-//! bundler therefore emits about one bundle per round for each gateway in use, plus any that the
-//! size limits force. A transfer that arrives after a longer gap is sent at once.
+//! Every validator checks every bundle's signature, so the bundler leaves an interval between two
+//! bundles, unless the size limits force more. A transfer that arrives after a longer gap is sent at once.
 
-use std::{iter, num::NonZero, sync::Arc, thread};
+use std::{
+    iter,
+    num::NonZero,
+    sync::{Arc, atomic::Ordering},
+    thread,
+    time::Duration,
+};
 
 use pelham_types::Bundle;
 use tokio::{
-    sync::{Semaphore, mpsc, watch},
+    sync::{Semaphore, mpsc},
     time::{Instant, sleep_until, timeout_at},
 };
 
 use super::{
     Caller, SharedState, get_reserved_bytes,
-    pacer::{Pacer, Seal},
     pending_bundle::{BundleTimes, PendingBundle},
 };
 use crate::{Transfer, endpoint::Endpoint, routing::BundleId};
@@ -32,8 +36,7 @@ pub(super) async fn run_bundler(
     let max_transfers = endpoint.options.max_bundle_transfers.clamp(1, Bundle::MAX_INSTRUCTIONS);
     let workers = Arc::new(Semaphore::new(thread::available_parallelism().map_or(1, NonZero::get)));
     let mut next_id: BundleId = 1;
-    let mut pacer = Pacer::new(endpoint.network.genesis.timing);
-    let mut seals = shared.last_seal.subscribe();
+    let mut next_bundle_at = Instant::now();
     let clock = shared.ledger_clock.subscribe();
     let lifetime_ms = u64::try_from(endpoint.options.expiry.as_millis()).unwrap_or(u64::MAX);
     while let Some(first) = transfers.recv().await {
@@ -43,10 +46,12 @@ pub(super) async fn run_bundler(
             shared.free_bytes.add_permits(get_reserved_bytes(first.0.payload.len()));
             continue;
         }
-        let gateway_count = shared.statistics.borrow().target_gateway_count;
-        wait_for_turn(&mut pacer, &mut seals, gateway_count).await;
+        if Instant::now() < next_bundle_at && transfers.len() < max_transfers {
+            sleep_until(next_bundle_at).await;
+        }
         let times = BundleTimes { arrived_at, formed_at: Instant::now() };
-        pacer.record_bundle(times.formed_at);
+        let interval = Duration::from_millis(shared.bundle_interval_ms.load(Ordering::Relaxed));
+        next_bundle_at = times.formed_at + interval;
         let others = (0..transfers.len()).map_while(|_| transfers.try_recv().ok());
         let now_ms = clock.borrow().get_time_ms();
         for group in split_into_groups(iter::once(first).chain(others), max_transfers, now_ms) {
@@ -63,23 +68,6 @@ pub(super) async fn run_bundler(
                 }
                 drop(worker);
             });
-        }
-    }
-}
-
-/// Waits until the time that `pacer` sets, which each reported seal may change.
-async fn wait_for_turn(
-    pacer: &mut Pacer,
-    seals: &mut watch::Receiver<Option<Seal>>,
-    gateway_count: usize,
-) {
-    loop {
-        seals.borrow_and_update().inspect(|&seal| pacer.record_seal(seal));
-        let next_time = pacer.get_next_time(gateway_count);
-        let Some(next_time) = next_time.filter(|time| *time > Instant::now()) else { return };
-        tokio::select! {
-            () = sleep_until(next_time) => return,
-            Ok(()) = seals.changed() => {}
         }
     }
 }

@@ -18,7 +18,6 @@ use super::{
     admission::AdmissionLimit,
     comparison::{Comparator, Comparison},
     link::{EventContent, Link, LinkEvent},
-    pacer::Seal,
     pending_bundle::PendingBundle,
     stale_keys::StaleKeyHandler,
 };
@@ -139,8 +138,7 @@ impl Driver {
             EventContent::Message(id, message) => self.handle_message(gateway, id, &message),
             EventContent::Outcomes(id, ranges, authors) => {
                 self.deliver_results(id, gateway, &ranges, authors);
-                let event = GatewayEvent::Outcomes { bundle: id, authors };
-                self.router.handle_event(self.get_time_ms(), gateway, event)
+                false
             }
             EventContent::End(event) => {
                 self.links.remove(&gateway);
@@ -166,12 +164,6 @@ impl Driver {
             }
             (ServerMessage::Heartbeat { certified_height: 0, is_ready: true }, _) => {
                 self.record_ledger_time(gateway, 0, 0);
-            }
-            (&ServerMessage::Sealed { round, queued_ms }, Some(bundle))
-                if bundle.first_carrier == Some(gateway) =>
-            {
-                let time = bundle.times.formed_at + Duration::from_millis(queued_ms.into());
-                self.shared.last_seal.send_replace(Some(Seal { round, time }));
             }
             (ServerMessage::PartlyExecuted, Some(bundle)) => {
                 bundle.is_partly_executed = true;
@@ -280,17 +272,19 @@ impl Driver {
                 Action::Submit { bundle, gateway, reason } => {
                     let bundle = self.bundles.get_mut(&bundle).expect("the bundle is unfinished");
                     bundle.record_event(format_args!("{reason:?}"), gateway);
-                    bundle.first_carrier.get_or_insert(gateway);
                     self.links[&gateway].send_message(bundle.submit_message.clone());
                 }
-                Action::Await { bundle, gateway } => {
+                Action::Await { bundle, gateway, needs_outcomes } => {
                     let bundle = self.bundles.get_mut(&bundle).expect("the bundle is unfinished");
                     bundle.record_event(format_args!("Await"), gateway);
-                    self.links[&gateway].send_message(bundle.await_message.clone());
+                    self.links[&gateway].send_message(bundle.encode_await(needs_outcomes));
                 }
             }
         }
         self.admission.set_window(self.router.get_window_weight());
+        self.shared
+            .bundle_interval_ms
+            .store(self.router.get_bundle_interval_ms(), Ordering::Relaxed);
         self.shared.statistics.send_replace(self.router.get_statistics());
     }
 }

@@ -26,9 +26,7 @@ impl PendingBundle {
     /// Records a gateway's report about the bundle.
     pub fn record_message(&mut self, message: &ServerMessage, gateway: ValidatorIndex) {
         let name = match message {
-            ServerMessage::Sealed { .. } => "Sealed",
-            ServerMessage::Disseminated => "Disseminated",
-            ServerMessage::Available => "Available",
+            ServerMessage::BundleRequest => "BundleRequest",
             ServerMessage::Refused(_) => "Refused",
             _ => return,
         };

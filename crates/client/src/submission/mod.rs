@@ -1,7 +1,7 @@
 //! The path of a transfer through the client.
 //!
 //! The [`Submitter`] reserves memory for a transfer and queues it. The `bundler` task groups
-//! queued transfers, at the times that its `pacer` sets, and encrypts and signs them on the
+//! queued transfers, at the interval that the router sets, and encrypts and signs them on the
 //! blocking pool with an expiry from the `ledger_clock`. The `driver` task feeds the bundles to the
 //! [`Router`](crate::routing::Router), carries out its actions through one `link` task for each
 //! gateway, and delivers the results that the links have verified. The router's congestion window
@@ -16,7 +16,6 @@ mod history;
 mod key_refresh;
 mod ledger_clock;
 mod link;
-mod pacer;
 mod pending_bundle;
 mod stale_keys;
 
@@ -36,7 +35,7 @@ use tokio::{
 };
 
 use self::{
-    admission::AdmissionLimit, comparison::Comparator, ledger_clock::LedgerClock, pacer::Seal,
+    admission::AdmissionLimit, comparison::Comparator, ledger_clock::LedgerClock,
     stale_keys::StaleKeyHandler,
 };
 use crate::{
@@ -82,8 +81,8 @@ struct SharedState {
     /// Starts the driver before the first bundle.
     start_signal: Notify,
     statistics: watch::Sender<Statistics>,
-    /// The latest seal that a first carrier has reported, for the `pacer`.
-    last_seal: watch::Sender<Option<Seal>>,
+    /// The least time between two bundles that are not full.
+    bundle_interval_ms: AtomicU64,
     ledger_clock: watch::Sender<LedgerClock>,
     /// Whether the time and the keys are known well enough to sign bundles.
     is_ready: watch::Sender<bool>,
@@ -130,7 +129,7 @@ impl Submitter {
             result_height: AtomicU64::new(0),
             start_signal: Notify::new(),
             statistics: watch::Sender::default(),
-            last_seal: watch::Sender::default(),
+            bundle_interval_ms: AtomicU64::new(0),
             is_ready: watch::Sender::default(),
             ledger_clock: watch::Sender::new(LedgerClock::new(
                 endpoint.network.bounds.get_weak_quorum(),

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use pelham_crypto::envelope::PayloadDigests;
 use pelham_types::{
-    Bundle, Configuration, Instruction, Recipients, ValidatorIndex, client_protocol::ClientRequest,
+    Bundle, Configuration, Instruction, Recipients,
+    client_protocol::{AwaitRequest, ClientRequest},
     wire,
 };
 use tokio::time::Instant;
@@ -27,17 +28,16 @@ pub(super) struct BundleTimes {
 }
 
 pub(super) struct PendingBundle {
-    /// Also the request id of both messages.
+    /// Also the request id of its messages.
     pub id: BundleId,
     pub weight: u32,
     pub reserved_bytes: usize,
     pub signed_at: Instant,
     pub times: BundleTimes,
-    pub first_carrier: Option<ValidatorIndex>,
     /// The events so far, for the debug log.
     pub history: String,
     pub submit_message: Bytes,
-    pub await_message: Bytes,
+    await_request: AwaitRequest,
     /// Whether a gateway has reported that some ids got no entry.
     pub is_partly_executed: bool,
     recipients: Recipients,
@@ -112,7 +112,7 @@ impl PendingBundle {
                 caller,
             })
             .collect();
-        let (weight, submit_message, await_message) =
+        let (weight, submit_message, await_request) =
             sign_requests(endpoint, id, expires_at_ms, recipients, content);
         transfers.sort_by_key(|transfer| transfer.instruction.id);
         Ok(Self {
@@ -121,10 +121,9 @@ impl PendingBundle {
             reserved_bytes,
             signed_at: Instant::now(),
             times,
-            first_carrier: None,
             history: String::new(),
             submit_message,
-            await_message,
+            await_request,
             is_partly_executed: false,
             recipients,
             expires_at_ms,
@@ -187,7 +186,7 @@ impl PendingBundle {
         if content.instructions.len() == bundle.instructions.len() {
             return false;
         }
-        (self.weight, self.submit_message, self.await_message) =
+        (self.weight, self.submit_message, self.await_request) =
             sign_requests(endpoint, self.id, self.expires_at_ms, self.recipients, content);
         true
     }
@@ -225,6 +224,12 @@ impl PendingBundle {
         self.unanswered_count = waiting.len();
     }
 
+    pub fn encode_await(&self, needs_outcomes: bool) -> Bytes {
+        let AwaitRequest { bundle_digest, ids, .. } = &self.await_request;
+        let request = AwaitRequest::new(*bundle_digest, ids.iter().copied(), needs_outcomes);
+        wire::encode_message(&(self.id, ClientRequest::Await(request))).into()
+    }
+
     pub fn get_age_ms(&self) -> u64 {
         self.signed_at.elapsed().as_millis() as u64
     }
@@ -234,14 +239,14 @@ impl PendingBundle {
     }
 }
 
-/// Signs a bundle, and returns its weight and its encoded `Submit` and `Await`.
+/// Signs a bundle, and returns its weight, its encoded `Submit` and its `Await`.
 fn sign_requests(
     Endpoint { network, member, key, .. }: &Endpoint,
     id: BundleId,
     expires_at_ms: u64,
     recipients: Recipients,
     BundleContent { instructions, envelope_lengths, payloads }: BundleContent,
-) -> (u32, Bytes, Bytes) {
+) -> (u32, Bytes, AwaitRequest) {
     let bundle = Bundle::sign_encrypted(
         network,
         *member,
@@ -251,12 +256,8 @@ fn sign_requests(
         (envelope_lengths, Some(recipients)),
         &payloads,
     );
-    let bundle_digest = bundle.compute_digest(&network.id);
-    let ids = bundle.instructions.iter().map(|instruction| instruction.id).collect();
-    let encode_request = |request| Bytes::from(wire::encode_message(&(id, request)));
-    (
-        bundle.get_weight(),
-        encode_request(ClientRequest::Submit { bundle, payloads: payloads.into() }),
-        encode_request(ClientRequest::Await { bundle_digest, ids }),
-    )
+    let (weight, digest) = (bundle.get_weight(), bundle.compute_digest(&network.id));
+    let await_request = AwaitRequest::new(digest, bundle.instructions.iter().map(|x| x.id), true);
+    let request = ClientRequest::Submit { bundle, payloads: payloads.into() };
+    (weight, wire::encode_message(&(id, request)).into(), await_request)
 }

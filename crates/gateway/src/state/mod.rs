@@ -8,7 +8,6 @@
 //! read, and peers suspend the author of an old one. Neither is a bundle that is available in
 //! another batch, because its copy would only lengthen the backlog that has made it late.
 
-mod debtors;
 mod progress;
 mod receipts;
 mod waiters;
@@ -17,14 +16,15 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use pelham_execution::Store;
+use pelham_flow::DebtorShares;
 use pelham_types::{
     AccountId, AuthorityError, BatchId, Bundle, BundleError, Configuration, Digest, EncodedBundle,
-    HashedBatch, Network, TransferId, ValidatorIndex,
-    client_protocol::{Refusal, ServerMessage},
+    HashedBatch, Network, OPERATOR, TransferId, ValidatorIndex,
+    client_protocol::{AwaitRequest, Refusal, ServerMessage},
 };
 use tokio::sync::Semaphore;
 
-use self::{debtors::DebtorLimits, waiters::Waiters};
+use self::waiters::{QueuedCopy, Waiters};
 pub use self::{
     receipts::{BlockReport, FoundEntries},
     waiters::Waiter,
@@ -35,10 +35,8 @@ use crate::{BundleSink, quota::get_quota_id};
 const MAX_AWAITED_IDS: usize = 128 * 1024;
 /// The least number of ids that a waiter is charged for.
 const MIN_CHARGED_IDS: usize = 16;
-/// The number of last ids of an awaited bundle that are looked up before all of them.
-const AWAIT_SAMPLE_IDS: usize = 6;
-/// The rounds for which a gateway above its fair load asks a heavy debtor to stay away.
-const DIVERSION_ROUNDS: u32 = 10;
+/// The longest time between two calls of [`GatewayState::poll_overdue`].
+pub(crate) const STANDBY_POLL_INTERVAL_MS: u64 = 10;
 /// The delay that a member who awaits too many ids is asked to observe.
 const RETRY_AFTER_MS: u32 = 250;
 
@@ -64,8 +62,7 @@ pub enum Admission<R> {
     Queued(Arc<EncodedBundle>),
     /// The request is answered when the bundle is certified.
     Waiting,
-    /// All ids of an awaited bundle, or some ids of a submitted one, have certified outcomes. The
-    /// caller answers the waiter with their proofs.
+    /// Some ids have certified outcomes. The caller answers the waiter with their proofs.
     Executed(Waiter<R>, FoundEntries),
 }
 
@@ -79,7 +76,7 @@ pub struct GatewayState<R> {
     awaited_ids: Mutex<BTreeMap<AccountId, Arc<Semaphore>>>,
     /// Locked before `debtors`.
     waiters: Mutex<Waiters<R>>,
-    debtors: Mutex<DebtorLimits>,
+    debtors: Mutex<DebtorShares>,
 }
 
 impl<R: Recipient> GatewayState<R> {
@@ -90,18 +87,18 @@ impl<R: Recipient> GatewayState<R> {
         store: Arc<Store>,
         sink: Arc<dyn BundleSink>,
     ) -> Self {
-        let mut debtors = DebtorLimits::new(network.bounds, network.genesis.timing, own_index);
-        debtors.set_rate_limits(&store.get_configuration());
-        Self {
+        let state = Self {
             own_index,
             round_ms: network.genesis.timing.get_round_ms() as u32,
             network_id: network.id,
             awaited_ids: Mutex::default(),
-            waiters: Mutex::new(Waiters::new(Arc::clone(&sink))),
-            debtors: Mutex::new(debtors),
+            waiters: Mutex::new(Waiters::new(Arc::clone(&sink), network.genesis.timing)),
+            debtors: Mutex::new(DebtorShares::new(network.bounds.validator_count)),
             store,
             sink,
-        }
+        };
+        state.set_rate_limits(&state.store.get_configuration());
+        state
     }
 
     /// Returns the number of bundles whose outcomes are awaited.
@@ -116,7 +113,9 @@ impl<R: Recipient> GatewayState<R> {
     }
 
     pub(crate) fn set_rate_limits(&self, configuration: &Configuration) {
-        self.debtors.lock().set_rate_limits(configuration);
+        let members = configuration.iter_accounts().filter(|(account, _)| *account != OPERATOR);
+        let limits = members.map(|(member, account)| (member, account.max_transfers_per_second));
+        self.debtors.lock().set_rate_limits(limits);
     }
 
     pub(crate) fn check_ready(&self) -> Result<(), Refusal> {
@@ -141,21 +140,27 @@ impl<R: Recipient> GatewayState<R> {
         let key = configuration.get_current_signing_key(bundle);
         let key = key.ok_or_else(|| refuse_authority(AuthorityError::UnknownKey))?;
         let quota_id = get_quota_id(&configuration, member, &key);
-        self.sink.check_capacity(member, bundle.get_weight())?;
-        let mut debtors = self.debtors.lock();
-        if !debtors.has_tokens(now_ms, quota_id) {
-            return Err(Refusal::Overloaded { retry_after_ms: self.round_ms });
-        }
-        if debtors.should_divert(quota_id) {
-            return Err(Refusal::Overloaded { retry_after_ms: DIVERSION_ROUNDS * self.round_ms });
-        }
+        self.check_capacity(now_ms, member, quota_id)?;
         // Charging before the verification also limits concurrent and invalid bundles, and copies.
-        debtors.charge_admission(quota_id, bundle.get_weight());
+        self.debtors.lock().charge_credit(quota_id, bundle.get_weight().into());
         Ok(())
     }
 
+    fn check_capacity(
+        &self,
+        now_ms: u64,
+        member: AccountId,
+        quota_id: AccountId,
+    ) -> Result<(), Refusal> {
+        let mut debtors = self.debtors.lock();
+        if !debtors.is_admitted(1000 * now_ms, quota_id) {
+            return Err(Refusal::Overloaded { retry_after_ms: self.round_ms });
+        }
+        self.sink.check_capacity(member, debtors.get_relative_usage(quota_id))
+    }
+
     /// Queues `bundle`, whose digest is `digest`, unless that is unnecessary. A bundle with a
-    /// certified id is answered like an `Await`, without the cost of `verify_bundle`.
+    /// certified id is answered without the cost of `verify_bundle`.
     pub fn admit_bundle(
         &self,
         now_ms: u64,
@@ -165,60 +170,76 @@ impl<R: Recipient> GatewayState<R> {
     ) -> Result<Admission<R>, Refusal> {
         let instructions = bundle.instructions.iter();
         let ids: Arc<[TransferId]> = instructions.map(|instruction| instruction.id).collect();
-        self.register_waiter(now_ms, recipient, digest, Arc::clone(&ids))?;
+        let waiter = self.create_waiter(now_ms, recipient, Arc::clone(&ids))?;
+        self.waiters.lock().insert_waiter(digest, waiter);
         let queue_bundle = || {
             let checked_height = self.store.get_certified_height();
             // Peers rely on this check being no older than `checked_height`.
             let configuration = self.store.get_configuration();
             configuration.check_authority(&self.network_id, &bundle).map_err(refuse_authority)?;
             let found = self.find_entries(bundle.debtor, &ids)?;
+            let (quota_id, weight) = (recipient.get_quota_id(), bundle.get_weight());
             if !found.is_empty() {
-                if let Some(key) = configuration.get_current_signing_key(&bundle) {
-                    let quota_id = get_quota_id(&configuration, bundle.debtor, &key);
-                    self.debtors.lock().refund_admission(quota_id, bundle.get_weight());
-                }
+                self.debtors.lock().charge_credit(quota_id, -f64::from(weight));
                 return Ok(self.take_executed(digest, recipient, found));
             }
-            let weight = bundle.get_weight();
             let encoded = verify_bundle(bundle)?;
             if self.waiters.lock().has_pending_copy(now_ms, &digest, checked_height) {
                 return Ok(Admission::Waiting);
             }
-            self.sink.submit_bundle(Arc::clone(&encoded), checked_height)?;
-            self.debtors.lock().record_queuing(weight);
-            self.waiters.lock().record_queuing(now_ms, &digest);
+            let relative_usage = self.debtors.lock().get_relative_usage(quota_id);
+            self.sink.submit_bundle(Arc::clone(&encoded), checked_height, relative_usage)?;
+            let copy = QueuedCopy { queued_at_ms: now_ms, quota_id, weight };
+            self.waiters.lock().record_queuing(&digest, copy);
             Ok(Admission::Queued(encoded))
         };
         queue_bundle().inspect_err(|_| _ = self.waiters.lock().remove_waiter(digest, recipient))
     }
 
-    /// Handles an `Await`.
+    /// Handles an `Await`, without blocking.
     pub fn await_bundle(
         &self,
         now_ms: u64,
         recipient: &R,
-        digest: Digest,
-        ids: Vec<TransferId>,
-    ) -> Result<Admission<R>, Refusal> {
+        AwaitRequest { bundle_digest, ids, needs_outcomes }: AwaitRequest,
+    ) -> Result<(), Refusal> {
         self.check_ready()?;
         if !(1..=Bundle::MAX_INSTRUCTIONS).contains(&ids.len()) {
             return Err(refuse_bundle(BundleError::InstructionCount(ids.len())));
         }
-        let ids: Arc<[TransferId]> = ids.into();
-        self.register_waiter(now_ms, recipient, digest, Arc::clone(&ids))?;
-        // A new bundle costs one look-up, and a partly executed one usually a few.
-        let member = recipient.get_member();
-        for sample in [&ids[..1], &ids[ids.len().saturating_sub(AWAIT_SAMPLE_IDS)..]] {
-            if self.find_entries(member, sample)?.is_partial {
-                return Ok(Admission::Waiting);
-            }
+        let waiter = self.create_waiter(now_ms, recipient, ids.into())?;
+        self.waiters
+            .lock()
+            .insert_waiter(bundle_digest, Waiter { is_standby: true, needs_outcomes, ..waiter });
+        Ok(())
+    }
+
+    pub(crate) fn has_standby_waiters(&self) -> bool {
+        self.waiters.lock().has_checks()
+    }
+
+    /// Returns the `Await` requests whose bundles are overdue. [`Self::resolve_overdue`] follows.
+    pub fn poll_overdue(&self, now_ms: u64) -> Vec<(Digest, Waiter<R>)> {
+        let height = self.store.get_certified_height();
+        self.waiters.lock().poll_overdue(now_ms, height)
+    }
+
+    /// Asks the client for an overdue bundle, unless its ids have outcomes or it would be refused.
+    pub fn resolve_overdue(
+        &self,
+        now_ms: u64,
+        digest: Digest,
+        waiter: &Waiter<R>,
+    ) -> Result<Admission<R>, Refusal> {
+        let Waiter { recipient, ids, .. } = waiter;
+        let found = self.find_entries(recipient.get_member(), ids)?;
+        if !found.is_empty() {
+            return Ok(self.take_executed(digest, recipient, found));
         }
-        let found = self.find_entries(member, &ids)?;
-        Ok(if found.is_partial {
-            Admission::Waiting
-        } else {
-            self.take_executed(digest, recipient, found)
-        })
+        if self.check_capacity(now_ms, recipient.get_member(), recipient.get_quota_id()).is_ok() {
+            recipient.send_message(&ServerMessage::BundleRequest);
+        }
+        Ok(Admission::Waiting)
     }
 
     /// Records that the validator has stored `batch`, which may be its own.
@@ -227,29 +248,30 @@ impl<R: Recipient> GatewayState<R> {
         let (mut waiters, mut debtors) = (self.waiters.lock(), self.debtors.lock());
         for (bundle, digest) in batch.batch.bundles.iter().zip(&batch.bundle_digests) {
             // Anyone can sign a bundle that names a debtor and an unknown key.
-            let key = configuration.get_current_signing_key(bundle);
-            let debtor = key
-                .filter(|_| waiters.is_copy_attributable(digest))
-                .map(|key| get_quota_id(&configuration, bundle.debtor, &key));
-            debtors.record_usage(now_ms, debtor, bundle.get_weight());
-            debtor.inspect(|debtor| debtors.record_transfers(*debtor, bundle.instructions.len()));
+            if waiters.progress.record_bundle(digest, batch.id.name.round)
+                && let Some(key) = configuration.get_current_signing_key(bundle)
+            {
+                let debtor = get_quota_id(&configuration, bundle.debtor, &key);
+                let transfer_count = bundle.instructions.len() as u64;
+                debtors.record_stored(1000 * now_ms, debtor, bundle.get_weight(), transfer_count);
+            }
         }
-        // Its own batch is stored before it is sent, which shows nothing about dissemination.
-        if batch.id.name.author == self.own_index {
-            waiters.record_own_batch(now_ms, batch);
-        } else {
-            waiters.record_stored_batch(batch);
-        }
+        let available = waiters.progress.record_stored(now_ms, batch.id, &batch.bundle_digests);
+        waiters.withdraw_copies(&available);
     }
 
-    /// Reports to the clients that await their bundles that the batches `ids` have q READYs.
+    /// Records that the batches `ids` have 2f + 1 READYs.
     pub fn record_proposable_batches(&self, ids: &[BatchId]) {
-        ids.iter().for_each(|&id| self.waiters.lock().record_proposable_batch(id));
+        for &id in ids {
+            let mut waiters = self.waiters.lock();
+            let available = waiters.progress.record_proposable(id);
+            waiters.withdraw_copies(&available);
+        }
     }
 
-    /// Stops reporting the known batches as available. A handover voids those that no block includes.
+    /// Forgets the known batches. A handover voids those that no block includes.
     pub fn forget_batches(&self) {
-        self.waiters.lock().forget_batches();
+        self.waiters.lock().progress.forget_batches();
     }
 
     /// Forgets old requests and those of closed connections.
@@ -257,13 +279,12 @@ impl<R: Recipient> GatewayState<R> {
         self.waiters.lock().remove_expired(now_ms);
     }
 
-    fn register_waiter(
+    fn create_waiter(
         &self,
         now_ms: u64,
         recipient: &R,
-        digest: Digest,
         ids: Arc<[TransferId]>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Waiter<R>, Refusal> {
         let create_semaphore = || Arc::new(Semaphore::new(MAX_AWAITED_IDS));
         let permit = Arc::clone(
             self.awaited_ids
@@ -273,20 +294,22 @@ impl<R: Recipient> GatewayState<R> {
         )
         .try_acquire_many_owned(ids.len().max(MIN_CHARGED_IDS) as u32)
         .map_err(|_| Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS })?;
-        self.waiters
-            .lock()
-            .insert_waiter(digest, Waiter::new(recipient.clone(), ids, now_ms, permit));
-        Ok(())
+        let (recipient, permit) = (recipient.clone(), Arc::new(permit));
+        Ok(Waiter {
+            recipient,
+            ids,
+            is_standby: false,
+            needs_outcomes: true,
+            registered_at_ms: now_ms,
+            permit,
+        })
     }
 
     /// A new block may have answered the waiter meanwhile.
     fn take_executed(&self, digest: Digest, recipient: &R, found: FoundEntries) -> Admission<R> {
-        let Some(waiter) = self.waiters.lock().remove_waiter(digest, recipient) else {
-            return Admission::Waiting;
-        };
-        // Old blocks take time to read, in which the client should not hedge.
-        recipient.send_message(&ServerMessage::Available);
-        Admission::Executed(waiter, found)
+        let waiter = self.waiters.lock().remove_waiter(digest, recipient);
+        let waiter = waiter.filter(|waiter| waiter.needs_outcomes);
+        waiter.map_or(Admission::Waiting, |waiter| Admission::Executed(waiter, found))
     }
 }
 

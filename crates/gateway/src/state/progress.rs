@@ -1,29 +1,32 @@
-//! How far the recent bundles in other validators' batches have got.
+//! How far each recent bundle has got, and whether later batches have overtaken it.
 //!
 //! A stored batch can still fail: its author may have sent it to too few validators, or may have
 //! been silenced before a quorum had it. A batch with 2f + 1 READYs cannot, because every honest
 //! validator will propose it. The validator reports only batches that are far from their expiry.
 //!
-//! Bundles are retained for a number of rounds, whatever the load. When execution lags, clients ask
-//! about bundles that became available seconds ago, and copy those that no gateway confirms.
+//! A bundle is compared with the median batch of a later round, so none is overdue merely because
+//! the whole network is slow or stalled.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use pelham_types::{
-    BATCH_WINDOW_ROUNDS, BatchId, Digest, Height, Round, client_protocol::ServerMessage,
-};
+use pelham_flow::config::get_reordering_ms;
+use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, Digest, Height, Round, Timing};
 
 /// The rounds that one generation of `ProgressTracker::stages` covers, unless it is full earlier.
 const GENERATION_ROUNDS: u64 = 2 * BATCH_WINDOW_ROUNDS;
 /// The most bundles in one generation: about 9 s at 600,000 transfers/s.
 const GENERATION_CAPACITY: usize = 7 * 16 * 1024;
+/// The certified blocks after which a batch that is not available is overdue, even if no other is.
+const MAX_STORED_BLOCKS: u64 = 6;
+/// The number of rounds whose times of arrival are remembered.
+const ARRIVAL_COUNT: usize = 8;
 
+/// Each stage has the round of the batch that reached it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Stage {
-    /// This validator has stored a batch with the bundle.
-    Disseminated,
-    /// Such a batch has 2f + 1 READYs.
-    Available,
+enum Stage {
+    Stored(Round),
+    Available(Round),
+    Certified,
 }
 
 /// A batch for which one of the two events has occurred. They come in either order.
@@ -33,101 +36,145 @@ enum PartialBatch {
 }
 
 #[derive(Default)]
-pub(crate) struct ProgressTracker {
-    /// Each bundle's furthest stage, and the last round of a batch that reached it. Newer
-    /// generation first.
-    stages: [HashMap<Digest, (Stage, Round)>; 2],
-    /// The round of the batch that started the newer generation.
-    generation_round: Round,
-    /// The batches of the last [`BATCH_WINDOW_ROUNDS`] rounds.
-    batches: BTreeMap<BatchId, PartialBatch>,
+struct RoundBatches {
+    partial: BTreeMap<BatchId, PartialBatch>,
+    stored_count: usize,
+    available_count: usize,
 }
 
-impl Stage {
-    pub fn to_message(self) -> ServerMessage {
-        match self {
-            Self::Disseminated => ServerMessage::Disseminated,
-            Self::Available => ServerMessage::Available,
-        }
-    }
+#[derive(Default)]
+pub(crate) struct ProgressTracker {
+    reordering_ms: u64,
+    /// Each bundle's furthest stage. Newer generation first.
+    stages: [HashMap<Digest, Stage>; 2],
+    /// The `stored_round` at the start of the newer generation.
+    generation_round: Round,
+    /// The last [`BATCH_WINDOW_ROUNDS`] rounds.
+    rounds: BTreeMap<Round, RoundBatches>,
+    /// The last round with half as many stored batches as its predecessor.
+    stored_round: Round,
+    /// The last times at which `stored_round` rose, newest first.
+    arrivals_ms: VecDeque<u64>,
+    /// The last round in which most stored batches are available.
+    available_round: Round,
 }
 
 impl ProgressTracker {
-    pub fn get_stage(&self, digest: &Digest) -> Option<Stage> {
-        self.find_bundle(digest).map(|(stage, _)| stage)
+    pub fn new(timing: Timing) -> Self {
+        Self { reordering_ms: get_reordering_ms(timing), ..Self::default() }
+    }
+
+    pub fn forget_batches(&mut self) {
+        *self = Self { reordering_ms: self.reordering_ms, ..Self::default() };
     }
 
     /// Returns whether an available batch has the bundle, and a block above `height` may include it.
     pub fn is_includable(&self, digest: &Digest, height: Height) -> bool {
-        self.find_bundle(digest).is_some_and(|(stage, round)| {
-            stage == Stage::Available && height < round + BATCH_WINDOW_ROUNDS
-        })
+        matches!(self.get_stage(digest), Some(Stage::Available(x)) if height < x + BATCH_WINDOW_ROUNDS)
     }
 
-    /// Records that batch `id` is stored, and calls `report` for each bundle whose stage rises.
-    pub fn record_stored(
-        &mut self,
-        id: BatchId,
-        bundle_digests: &[Digest],
-        report: impl FnMut(&Digest, Stage),
-    ) {
-        let stage = if let Some(PartialBatch::Proposable) = self.batches.remove(&id) {
-            Stage::Available
-        } else {
-            self.insert_batch(id, PartialBatch::Stored { bundle_digests: bundle_digests.to_vec() });
-            Stage::Disseminated
-        };
-        self.raise_stages(bundle_digests, stage, id.name.round, report);
-    }
-
-    /// Records that batch `id` has 2f + 1 READYs, and calls `report` for each bundle whose stage rises.
-    pub fn record_proposable(&mut self, id: BatchId, report: impl FnMut(&Digest, Stage)) {
-        match self.batches.remove(&id) {
-            Some(PartialBatch::Stored { bundle_digests }) => {
-                self.raise_stages(&bundle_digests, Stage::Available, id.name.round, report);
+    /// Returns whether a bundle that has been awaited since `since_ms` will not be answered in time
+    /// by a block above the certified `height`.
+    pub fn is_overdue(&self, digest: &Digest, since_ms: u64, now_ms: u64, height: Height) -> bool {
+        match self.get_stage(digest) {
+            None => {
+                // The primary had the bundle before it sealed these rounds. A short cut-off explains one.
+                let missed_ms =
+                    since_ms + self.reordering_ms..=now_ms.saturating_sub(self.reordering_ms / 2);
+                let is_idle = height >= self.stored_round;
+                self.arrivals_ms.iter().filter(|&time_ms| missed_ms.contains(time_ms)).count() >= 2
+                    || (is_idle && now_ms >= since_ms + 5 * self.reordering_ms)
             }
-            _ => self.insert_batch(id, PartialBatch::Proposable),
+            Some(Stage::Stored(round)) => {
+                self.is_overtaken(round) || height >= round + MAX_STORED_BLOCKS
+            }
+            Some(Stage::Available(_) | Stage::Certified) => !self.is_includable(digest, height),
         }
     }
 
-    fn find_bundle(&self, digest: &Digest) -> Option<(Stage, Round)> {
+    /// Returns whether a batch of `round` has taken twice the rounds of the median one to become available.
+    fn is_overtaken(&self, round: Round) -> bool {
+        self.available_round >= round + (self.stored_round - self.available_round).max(1)
+    }
+
+    /// Records a bundle in a stored batch of `round`, and returns whether it is the first copy. A
+    /// later one counts only once the last is overtaken, or authors could postpone all requests.
+    pub fn record_bundle(&mut self, digest: &Digest, round: Round) -> bool {
+        let stage = self.get_stage(digest);
+        let is_first = stage.is_none();
+        if is_first || matches!(stage, Some(Stage::Stored(last)) if self.is_overtaken(last)) {
+            self.raise_stage(digest, Stage::Stored(round));
+        }
+        is_first
+    }
+
+    /// Records that batch `id` is stored. Returns its bundles if it is available.
+    pub fn record_stored(&mut self, now_ms: u64, id: BatchId, digests: &[Digest]) -> Vec<Digest> {
+        let round = id.name.round;
+        let previous = self.rounds.get(&round.wrapping_sub(1));
+        let previous_count = previous.map_or(0, |batches| batches.stored_count);
+        let batches = self.get_round_mut(round);
+        batches.stored_count += 1;
+        if 2 * batches.stored_count >= previous_count && round > self.stored_round {
+            self.stored_round = round;
+            self.arrivals_ms.truncate(ARRIVAL_COUNT - 1);
+            self.arrivals_ms.push_front(now_ms);
+        }
+        self.merge_event(id, PartialBatch::Stored { bundle_digests: digests.to_vec() })
+    }
+
+    /// Records that batch `id` has 2f + 1 READYs. Returns its bundles if it is stored.
+    pub fn record_proposable(&mut self, id: BatchId) -> Vec<Digest> {
+        self.merge_event(id, PartialBatch::Proposable)
+    }
+
+    pub fn record_certified(&mut self, digest: &Digest) {
+        self.raise_stage(digest, Stage::Certified);
+    }
+
+    fn merge_event(&mut self, id: BatchId, event: PartialBatch) -> Vec<Digest> {
+        use PartialBatch::{Proposable, Stored};
+        let round = id.name.round;
+        let batches = self.get_round_mut(round);
+        let digests = match (batches.partial.remove(&id), event) {
+            (Some(Stored { bundle_digests }), Proposable)
+            | (Some(Proposable), Stored { bundle_digests }) => bundle_digests,
+            (_, event) => {
+                batches.partial.insert(id, event);
+                return Vec::new();
+            }
+        };
+        batches.available_count += 1;
+        if 2 * batches.available_count > batches.stored_count && round <= self.stored_round {
+            self.available_round = self.available_round.max(round);
+        }
+        digests.iter().for_each(|digest| self.raise_stage(digest, Stage::Available(round)));
+        digests
+    }
+
+    fn get_stage(&self, digest: &Digest) -> Option<Stage> {
         self.stages.iter().find_map(|generation| generation.get(digest)).copied()
     }
 
-    fn insert_batch(&mut self, id: BatchId, batch: PartialBatch) {
-        self.batches.insert(id, batch);
-        let last_round: Round = self.batches.last_key_value().map_or(0, |(id, _)| id.name.round);
-        while let Some(oldest) = self.batches.first_entry()
-            && oldest.key().name.round + BATCH_WINDOW_ROUNDS < last_round
+    fn get_round_mut(&mut self, round: Round) -> &mut RoundBatches {
+        while let Some(oldest) = self.rounds.first_entry()
+            && oldest.key() + BATCH_WINDOW_ROUNDS < round
         {
             oldest.remove();
         }
+        self.rounds.entry(round).or_default()
     }
 
-    fn raise_stages(
-        &mut self,
-        digests: &[Digest],
-        stage: Stage,
-        round: Round,
-        mut report: impl FnMut(&Digest, Stage),
-    ) {
-        for digest in digests {
-            let previous = self.find_bundle(digest);
-            if previous >= Some((stage, round)) {
-                continue;
-            }
-            if self.stages[0].len() == GENERATION_CAPACITY
-                || round >= self.generation_round + GENERATION_ROUNDS
-            {
-                self.generation_round = self.generation_round.max(round);
-                self.stages.swap(0, 1);
-                self.stages[0].clear();
-            }
-            self.stages[0].insert(*digest, (stage, round));
-            if previous.is_none_or(|(previous_stage, _)| previous_stage < stage) {
-                report(digest, stage);
-            }
+    fn raise_stage(&mut self, digest: &Digest, stage: Stage) {
+        let stage = self.get_stage(digest).map_or(stage, |previous| previous.max(stage));
+        if self.stages[0].len() == GENERATION_CAPACITY
+            || self.stored_round >= self.generation_round + GENERATION_ROUNDS
+        {
+            self.generation_round = self.stored_round;
+            self.stages.swap(0, 1);
+            self.stages[0].clear();
         }
+        self.stages[0].insert(*digest, stage);
     }
 }
 
@@ -139,59 +186,62 @@ mod tests {
 
     const BUNDLE: Digest = Digest([1; 32]);
 
-    fn build_id(round: Round, digest_byte: u8) -> BatchId {
-        BatchId { name: BatchName { round, author: 1 }, digest: Digest([digest_byte; 32]) }
+    fn build_id(round: Round, author: u16) -> BatchId {
+        BatchId { name: BatchName { round, author }, digest: Digest::ZERO }
+    }
+
+    /// Returns a tracker that has stored four batches of round 10 at time 0.
+    fn create_tracker() -> ProgressTracker {
+        let mut tracker = ProgressTracker::new(Timing::from_round_trip(30));
+        (0..4).for_each(|author| _ = tracker.record_stored(0, build_id(10, author), &[]));
+        tracker
     }
 
     #[test]
-    fn bundle_is_available_once_its_batch_is_both_stored_and_proposable() {
-        let (mut tracker, mut stages) = (ProgressTracker::default(), Vec::new());
-        tracker.record_stored(build_id(1, 7), &[BUNDLE], |_, stage| stages.push(stage));
+    fn missing_bundle_is_overdue_after_a_later_round_or_when_idle_but_not_in_a_stall() {
+        let mut tracker = create_tracker();
+        assert_eq!(
+            [274, 275].map(|now_ms| tracker.is_overdue(&BUNDLE, 0, now_ms, 12)),
+            [false, true]
+        );
+        tracker.record_stored(90, build_id(11, 0), &[]);
+        assert!(!tracker.is_overdue(&BUNDLE, 0, 20_000, 8));
+        tracker.record_stored(100, build_id(11, 1), &[]);
+        assert!(!tracker.is_overdue(&BUNDLE, 0, 20_000, 8));
+        tracker.record_stored(200, build_id(12, 0), &[]);
+        assert_eq!(
+            [226, 227].map(|now_ms| tracker.is_overdue(&BUNDLE, 0, now_ms, 8)),
+            [false, true]
+        );
+        assert!(!tracker.is_overdue(&BUNDLE, 46, 20_000, 8), "round 11 may predate the bundle");
+    }
+
+    #[test]
+    fn stored_bundle_is_overdue_while_most_of_a_later_round_is_available_without_it() {
+        let mut tracker = create_tracker();
+        for round in [9, 10] {
+            assert_eq!(tracker.record_bundle(&BUNDLE, round), round == 9);
+            tracker.record_stored(0, build_id(round, 5), &[BUNDLE]);
+        }
         // The author's conflicting batch with the same name need not have the bundle.
-        tracker.record_proposable(build_id(1, 8), |_, stage| stages.push(stage));
-        assert_eq!(stages, [Stage::Disseminated]);
-        tracker.record_proposable(build_id(2, 9), |_, stage| stages.push(stage));
-        tracker.record_stored(build_id(2, 9), &[BUNDLE], |_, stage| stages.push(stage));
-        tracker.record_stored(build_id(3, 9), &[BUNDLE], |_, stage| stages.push(stage));
-        assert_eq!(stages, [Stage::Disseminated, Stage::Available]);
-        assert_eq!(tracker.get_stage(&BUNDLE), Some(Stage::Available));
-    }
-
-    #[test]
-    fn bundle_is_includable_until_its_last_available_batch_expires() {
-        let (mut tracker, mut report_count) = (ProgressTracker::default(), 0);
-        for round in [1, 10] {
-            tracker.record_stored(build_id(round, 0), &[BUNDLE], |_, _| report_count += 1);
-            assert!(!tracker.is_includable(&BUNDLE, round + BATCH_WINDOW_ROUNDS - 1));
-            tracker.record_proposable(build_id(round, 0), |_, _| report_count += 1);
-            assert!(tracker.is_includable(&BUNDLE, round + BATCH_WINDOW_ROUNDS - 1));
-            assert!(!tracker.is_includable(&BUNDLE, round + BATCH_WINDOW_ROUNDS));
+        assert_eq!(tracker.record_proposable(BatchId { digest: BUNDLE, ..build_id(9, 5) }), []);
+        for (author, expected) in [(0, false), (1, false), (2, true), (5, false)] {
+            tracker.record_proposable(build_id(10, author));
+            assert_eq!(tracker.is_overdue(&BUNDLE, 0, 0, 8), expected, "author {author}");
         }
-        assert_eq!(report_count, 2);
+        assert!(tracker.is_overdue(&BUNDLE, 0, 0, 10 + BATCH_WINDOW_ROUNDS));
     }
 
     #[test]
-    fn bundle_is_retained_for_one_to_two_generations_of_a_heavy_load() {
-        let mut tracker = ProgressTracker::default();
-        let first_round = GENERATION_ROUNDS - 1;
-        tracker.record_stored(build_id(first_round, 0), &[BUNDLE], |_, _| ());
-        for round in first_round + 1..=2 * GENERATION_ROUNDS {
-            assert_eq!(tracker.get_stage(&BUNDLE), Some(Stage::Disseminated), "round {round}");
-            let build_digest = |index: u64| {
-                let mut bytes = [0; 32];
-                bytes[..8].copy_from_slice(&(round << 16 | index).to_le_bytes());
-                Digest(bytes)
-            };
-            let digests: Vec<_> = (0..1500).map(build_digest).collect();
-            tracker.record_stored(build_id(round, 0), &digests, |_, _| ());
+    fn old_batches_and_bundles_are_removed() {
+        let mut tracker = create_tracker();
+        tracker.record_bundle(&BUNDLE, 10);
+        for round in 11..=2 * GENERATION_ROUNDS {
+            assert!(!tracker.record_bundle(&BUNDLE, round), "round {round}");
+            tracker.record_stored(0, build_id(round, 0), &[]);
+            tracker.record_bundle(&pelham_crypto::hash_value("", &round), round);
         }
-        assert_eq!(tracker.get_stage(&BUNDLE), None);
-    }
-
-    #[test]
-    fn expired_batches_are_removed() {
-        let mut tracker = ProgressTracker::default();
-        (1..200).for_each(|round| tracker.record_stored(build_id(round, 0), &[BUNDLE], |_, _| ()));
-        assert_eq!(tracker.batches.len() as u64, BATCH_WINDOW_ROUNDS + 1);
+        assert!(tracker.get_stage(&BUNDLE).is_none());
+        assert_eq!(tracker.rounds.len() as u64, BATCH_WINDOW_ROUNDS + 1);
     }
 }

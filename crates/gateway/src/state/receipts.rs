@@ -8,11 +8,11 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use pelham_execution::{ExecutedBlock, ExecutedBundle, StoreError};
 use pelham_types::{
-    AccountId, Digest, HeaderProof, Height, MemberSet, TransferId,
+    AccountId, Digest, HeaderProof, Height, MemberSet, Outcome, TransferId,
     client_protocol::{BlockEntries, Refusal, ServerMessage},
 };
 
-use super::{GatewayState, Recipient, Waiter};
+use super::{GatewayState, Recipient, Waiter, waiters::QueuedCopy};
 use crate::report_store_error;
 
 /// What is left to do after a block's receipts have been sent.
@@ -38,19 +38,25 @@ impl FoundEntries {
     }
 }
 
+fn count_settled(block: &ExecutedBlock, ExecutedBundle { positions, .. }: &ExecutedBundle) -> u32 {
+    let entries = &block.entries[positions.start as usize..positions.end as usize];
+    entries.iter().filter(|entry| entry.outcome == Outcome::Settled).count() as u32
+}
+
 impl<R: Recipient> GatewayState<R> {
-    /// Records each debtor's rejections in a certified `block`. Returns whether a request waits for
+    /// Records each debtor's settled transfers in a certified `block`. Returns whether a request waits for
     /// one of its bundles.
     pub fn record_block(&self, block: &ExecutedBlock) -> bool {
         let mut debtors = self.debtors.lock();
-        for bundle in block.bundles.iter().filter(|bundle| !bundle.positions.is_empty()) {
-            let entries =
-                &block.entries[bundle.positions.start as usize..bundle.positions.end as usize];
-            let is_own = bundle.address.batch.name.author == self.own_index;
-            debtors.record_entries(bundle.debtor, 16 + entries.len() as u32, entries, is_own);
+        for bundle in &block.bundles {
+            let weight = bundle.get_weight() * count_settled(block, bundle)
+                / bundle.instruction_count.max(1);
+            debtors.record_settled(bundle.debtor, weight);
         }
         drop(debtors);
-        !self.group_awaited_bundles(block).is_empty()
+        let mut waiters = self.waiters.lock();
+        block.bundles.iter().for_each(|bundle| waiters.progress.record_certified(&bundle.digest));
+        block.bundles.iter().any(|bundle| waiters.is_awaited(&bundle.digest))
     }
 
     /// Sends the waiters of the bundles in the certified block at `height` their outcomes.
@@ -59,9 +65,16 @@ impl<R: Recipient> GatewayState<R> {
         let mut report = BlockReport { repeats: Vec::new(), latencies_ms: Vec::new() };
         for (digest, copies) in self.group_awaited_bundles(&block) {
             let Some(awaited) = self.waiters.lock().remove_bundle(&digest) else { continue };
-            report.latencies_ms.extend(awaited.queued_at_ms.map(|x| now_ms.saturating_sub(x)));
             let carriers = copies.iter().map(|copy| copy.address.batch.name.author).collect();
-            let ExecutedBundle { positions, instruction_count, .. } = copies[0];
+            let ExecutedBundle { positions, instruction_count, address, .. } = copies[0];
+            if let Some(QueuedCopy { queued_at_ms, quota_id, weight }) = awaited.queued {
+                report.latencies_ms.push(now_ms.saturating_sub(queued_at_ms));
+                if address.batch.name.author == self.own_index && !positions.is_empty() {
+                    let fraction =
+                        f64::from(count_settled(&block, copies[0])) / f64::from(*instruction_count);
+                    self.debtors.lock().return_credit(quota_id, weight, fraction);
+                }
+            }
             if positions.len() < *instruction_count as usize {
                 report.repeats.extend(awaited.waiters.into_iter().map(|waiter| (waiter, carriers)));
                 continue;
@@ -71,7 +84,6 @@ impl<R: Recipient> GatewayState<R> {
             let message = ServerMessage::Outcomes { entries, carriers };
             awaited.waiters.iter().for_each(|waiter| waiter.recipient.send_message(&message));
         }
-        report.latencies_ms.iter().for_each(|&x| self.debtors.lock().record_latency(x));
         Ok(report)
     }
 

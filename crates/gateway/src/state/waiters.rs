@@ -1,16 +1,15 @@
 //! The requests that wait for a bundle, by the bundle's digest.
 
-use std::{collections::HashMap, sync::Arc};
-
-use pelham_types::{
-    BatchId, Digest, HashedBatch, Height, TransferId, client_protocol::ServerMessage,
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
 };
+
+use pelham_flow::config::get_reordering_ms;
+use pelham_types::{AccountId, Digest, Height, Timing, TransferId};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{
-    Recipient,
-    progress::{ProgressTracker, Stage},
-};
+use super::{Recipient, STANDBY_POLL_INTERVAL_MS, progress::ProgressTracker};
 use crate::BundleSink;
 
 /// The time after which a request is forgotten. Clients repeat theirs sooner.
@@ -21,40 +20,48 @@ const REQUEUE_DELAY_MS: u64 = 2000;
 pub(crate) struct Waiters<R> {
     sink: Arc<dyn BundleSink>,
     bundles: HashMap<Digest, AwaitedBundle<R>>,
-    progress: ProgressTracker,
+    /// Each `AwaitedBundle::check_at_ms` with its digest.
+    checks: BTreeSet<(u64, Digest)>,
+    /// The least time between two requests for one bundle.
+    request_interval_ms: u64,
+    pub progress: ProgressTracker,
 }
 
 pub(crate) struct AwaitedBundle<R> {
     pub waiters: Vec<Waiter<R>>,
-    /// The last time at which this gateway queued the bundle.
-    pub queued_at_ms: Option<u64>,
+    pub queued: Option<QueuedCopy>,
+    /// The next time at which its standby waiters are checked, if it has any.
+    check_at_ms: Option<u64>,
 }
 
-/// A request for the outcomes of some ids.
+/// The last copy of a bundle that this gateway has queued.
+#[derive(Clone, Copy)]
+pub(crate) struct QueuedCopy {
+    pub queued_at_ms: u64,
+    /// The id whose credit has paid for `weight`.
+    pub quota_id: AccountId,
+    pub weight: u32,
+}
+
+/// A `Submit` or an `Await` that has yet to be answered.
+#[derive(Clone)]
 pub struct Waiter<R> {
     /// The destination of the answers.
     pub recipient: R,
     /// The ids whose outcomes it awaits.
     pub ids: Arc<[TransferId]>,
-    registered_at_ms: u64,
+    pub(super) is_standby: bool,
+    pub(super) needs_outcomes: bool,
+    pub(super) registered_at_ms: u64,
     /// The waiter's part of its member's awaited ids.
-    _permit: OwnedSemaphorePermit,
-}
-
-impl<R> Waiter<R> {
-    pub(super) fn new(
-        recipient: R,
-        ids: Arc<[TransferId]>,
-        now_ms: u64,
-        permit: OwnedSemaphorePermit,
-    ) -> Self {
-        Self { recipient, ids, registered_at_ms: now_ms, _permit: permit }
-    }
+    pub(super) permit: Arc<OwnedSemaphorePermit>,
 }
 
 impl<R: Recipient> Waiters<R> {
-    pub fn new(sink: Arc<dyn BundleSink>) -> Self {
-        Self { sink, bundles: HashMap::new(), progress: ProgressTracker::default() }
+    pub fn new(sink: Arc<dyn BundleSink>, timing: Timing) -> Self {
+        let (bundles, checks) = Default::default();
+        let request_interval_ms = 2 * get_reordering_ms(timing);
+        Self { sink, bundles, checks, request_interval_ms, progress: ProgressTracker::new(timing) }
     }
 
     pub fn get_bundle_count(&self) -> usize {
@@ -63,12 +70,42 @@ impl<R: Recipient> Waiters<R> {
 
     /// Adds `waiter`, which replaces an earlier one of the same connection.
     pub fn insert_waiter(&mut self, digest: Digest, waiter: Waiter<R>) {
-        if let Some(stage) = self.progress.get_stage(&digest) {
-            waiter.recipient.send_message(&stage.to_message());
-        }
         self.remove_waiter(digest, &waiter.recipient);
-        let bundle = AwaitedBundle { waiters: Vec::new(), queued_at_ms: None };
-        self.bundles.entry(digest).or_insert(bundle).waiters.push(waiter);
+        let bundle = AwaitedBundle { waiters: Vec::new(), queued: None, check_at_ms: None };
+        let bundle = self.bundles.entry(digest).or_insert(bundle);
+        if waiter.is_standby && bundle.check_at_ms.is_none() {
+            self.checks.insert((*bundle.check_at_ms.insert(waiter.registered_at_ms), digest));
+        }
+        bundle.waiters.push(waiter);
+    }
+
+    pub fn has_checks(&self) -> bool {
+        !self.checks.is_empty()
+    }
+
+    /// Returns the standby waiters whose bundles are overdue at the certified `height`, except those
+    /// that the caller still holds. The checks of a bundle get rarer with its age.
+    pub fn poll_overdue(&mut self, now_ms: u64, height: Height) -> Vec<(Digest, Waiter<R>)> {
+        let mut overdue = Vec::new();
+        while let Some(&(due_ms, digest)) = self.checks.first().filter(|check| check.0 <= now_ms) {
+            self.checks.pop_first();
+            let bundle = self.bundles.get_mut(&digest);
+            let Some(bundle) = bundle.filter(|x| x.check_at_ms == Some(due_ms)) else { continue };
+            let check_waiter = |waiter: &Waiter<R>| {
+                let age_ms = now_ms.saturating_sub(waiter.registered_at_ms);
+                if !self.progress.is_overdue(&digest, waiter.registered_at_ms, now_ms, height) {
+                    return now_ms + STANDBY_POLL_INTERVAL_MS.max(age_ms / 16);
+                }
+                if Arc::strong_count(&waiter.permit) == 1 {
+                    overdue.push((digest, waiter.clone()));
+                }
+                now_ms + self.request_interval_ms.max(age_ms / 4)
+            };
+            bundle.check_at_ms =
+                bundle.waiters.iter().filter(|x| x.is_standby).map(check_waiter).min();
+            self.checks.extend(bundle.check_at_ms.map(|time_ms| (time_ms, digest)));
+        }
+        overdue
     }
 
     pub fn remove_waiter(&mut self, digest: Digest, recipient: &R) -> Option<Waiter<R>> {
@@ -76,16 +113,17 @@ impl<R: Recipient> Waiters<R> {
         let is_same = |waiter: &Waiter<R>| waiter.recipient.has_same_connection(recipient);
         let index = bundle.waiters.iter().position(is_same)?;
         let waiter = bundle.waiters.swap_remove(index);
-        if bundle.waiters.is_empty() && bundle.queued_at_ms.is_none() {
+        if bundle.waiters.is_empty() && bundle.queued.is_none() {
             self.bundles.remove(&digest);
         }
         Some(waiter)
     }
 
-    /// Removes a bundle that has been executed, also from the queue.
+    /// Removes a bundle that has been executed, also from the queue. Returns it with the waiters to answer.
     pub fn remove_bundle(&mut self, digest: &Digest) -> Option<AwaitedBundle<R>> {
-        let bundle = self.bundles.remove(digest)?;
-        if bundle.queued_at_ms.is_some() {
+        let mut bundle = self.bundles.remove(digest)?;
+        bundle.waiters.retain(|waiter| waiter.needs_outcomes);
+        if bundle.queued.is_some() {
             self.sink.withdraw_bundle(digest);
         }
         Some(bundle)
@@ -102,47 +140,18 @@ impl<R: Recipient> Waiters<R> {
             || self.progress.is_includable(digest, height)
     }
 
-    /// Returns whether the debtor is charged for one more copy of a bundle. Any validator can copy
-    /// a bundle, so only the first counts, unless the debtor has sent it to this gateway too.
-    pub fn is_copy_attributable(&self, digest: &Digest) -> bool {
-        self.progress.get_stage(digest).is_none()
-            || self.bundles.get(digest).is_some_and(|bundle| bundle.queued_at_ms.is_some())
-    }
-
-    pub fn record_queuing(&mut self, now_ms: u64, digest: &Digest) {
+    pub fn record_queuing(&mut self, digest: &Digest, copy: QueuedCopy) {
         if let Some(bundle) = self.bundles.get_mut(digest) {
-            bundle.queued_at_ms = Some(now_ms);
+            bundle.queued = Some(copy);
         }
     }
 
-    /// Tells the waiters of the bundles in this validator's `batch` how long those were queued.
-    pub fn record_own_batch(&self, now_ms: u64, batch: &HashedBatch) {
-        let round = batch.id.name.round;
-        for bundle in batch.bundle_digests.iter().filter_map(|digest| self.bundles.get(digest)) {
-            let Some(queued_at_ms) = bundle.queued_at_ms else { continue };
-            let queued_ms = u16::try_from(now_ms.saturating_sub(queued_at_ms)).unwrap_or(u16::MAX);
-            for waiter in &bundle.waiters {
-                waiter.recipient.send_message(&ServerMessage::Sealed { round, queued_ms });
-            }
-        }
-    }
-
-    /// Reports to their waiters that another validator's `batch` has the bundles.
-    pub fn record_stored_batch(&mut self, batch: &HashedBatch) {
-        let report =
-            |digest: &Digest, stage| report_stage(&self.bundles, &*self.sink, digest, stage);
-        self.progress.record_stored(batch.id, &batch.bundle_digests, report);
-    }
-
-    /// Reports to the waiters of its bundles that batch `id` has q READYs.
-    pub fn record_proposable_batch(&mut self, id: BatchId) {
-        let report =
-            |digest: &Digest, stage| report_stage(&self.bundles, &*self.sink, digest, stage);
-        self.progress.record_proposable(id, report);
-    }
-
-    pub fn forget_batches(&mut self) {
-        self.progress = ProgressTracker::default();
+    /// Withdraws this gateway's copies of the bundles `digests`, which are available. A copy that is
+    /// only stored is not enough, because its author may withhold it from the other validators.
+    pub fn withdraw_copies(&self, digests: &[Digest]) {
+        let is_queued =
+            |digest: &&Digest| self.bundles.get(digest).is_some_and(|x| x.queued.is_some());
+        digests.iter().filter(is_queued).for_each(|digest| self.sink.withdraw_bundle(digest));
     }
 
     /// Forgets old requests and those of closed connections.
@@ -157,25 +166,8 @@ impl<R: Recipient> Waiters<R> {
     }
 }
 
-/// Also withdraws this gateway's copy once another is available. A copy that is only disseminated
-/// is not enough, because its author may withhold it from the other validators.
-fn report_stage<R: Recipient>(
-    bundles: &HashMap<Digest, AwaitedBundle<R>>,
-    sink: &dyn BundleSink,
-    digest: &Digest,
-    stage: Stage,
-) {
-    let Some(bundle) = bundles.get(digest) else { return };
-    if stage == Stage::Available && bundle.queued_at_ms.is_some() {
-        sink.withdraw_bundle(digest);
-    }
-    for waiter in &bundle.waiters {
-        waiter.recipient.send_message(&stage.to_message());
-    }
-}
-
 impl<R> AwaitedBundle<R> {
     fn is_queued(&self, now_ms: u64) -> bool {
-        self.queued_at_ms.is_some_and(|queued_at_ms| now_ms < queued_at_ms + REQUEUE_DELAY_MS)
+        self.queued.is_some_and(|copy| now_ms < copy.queued_at_ms + REQUEUE_DELAY_MS)
     }
 }

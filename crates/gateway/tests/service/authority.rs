@@ -19,10 +19,10 @@ use pelham_types::{
 struct Stub;
 
 impl BundleSink for Stub {
-    fn check_capacity(&self, _: AccountId, _: u32) -> Result<(), Refusal> {
+    fn check_capacity(&self, _: AccountId, _: u64) -> Result<(), Refusal> {
         Ok(())
     }
-    fn submit_bundle(&self, _: Arc<EncodedBundle>, _: Height) -> Result<(), Refusal> {
+    fn submit_bundle(&self, _: Arc<EncodedBundle>, _: Height, _: u64) -> Result<(), Refusal> {
         Ok(())
     }
     fn withdraw_bundle(&self, _: &Digest) {}

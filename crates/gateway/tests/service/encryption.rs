@@ -133,7 +133,7 @@ async fn a_gateway_that_withholds_a_revocation_gets_no_payload_for_the_revoked_k
         if matches!(message, ServerMessage::Configuration(_))
             && is_first.swap(false, Ordering::Relaxed)
         {
-            *message = ServerMessage::Disseminated;
+            *message = ServerMessage::BundleRequest;
         }
     });
     // The debtor can authenticate only the dishonest validator.

@@ -63,11 +63,11 @@ pub struct RawClient {
 }
 
 impl BundleSink for RecordingSink {
-    fn check_capacity(&self, _debtor: AccountId, _weight: u32) -> Result<(), Refusal> {
+    fn check_capacity(&self, _debtor: AccountId, _: u64) -> Result<(), Refusal> {
         self.refusal.lock().clone().map_or(Ok(()), Err)
     }
 
-    fn submit_bundle(&self, bundle: Arc<EncodedBundle>, _: Height) -> Result<(), Refusal> {
+    fn submit_bundle(&self, bundle: Arc<EncodedBundle>, _: Height, _: u64) -> Result<(), Refusal> {
         self.bundles.lock().push(bundle);
         Ok(())
     }

@@ -6,7 +6,8 @@ use pelham_execution::testing::{TestBundle, TestChain};
 use pelham_types::{
     AccountId, Instruction, MemberSet,
     client_protocol::{
-        ClientRequest, Cursor, IDLE_HEARTBEAT_INTERVAL, MAX_PAGE_ENTRIES, Refusal, ServerMessage,
+        AwaitRequest, ClientRequest, Cursor, HEARTBEAT_INTERVAL, MAX_PAGE_ENTRIES, Refusal,
+        ServerMessage,
     },
 };
 use tokio::time::timeout;
@@ -21,13 +22,8 @@ fn build_submit(bundle: &TestBundle) -> ClientRequest {
 }
 
 fn build_await(fixture: &Fixture, TestBundle { bundle, .. }: &TestBundle) -> ClientRequest {
-    let ids = bundle.instructions.iter().map(|instruction| instruction.id).collect();
-    ClientRequest::Await { bundle_digest: bundle.compute_digest(&fixture.network.id), ids }
-}
-
-async fn expect_seal(client: &mut RawClient) {
-    let message = client.read_message().await;
-    assert!(matches!(message, ServerMessage::Sealed { .. }), "{message:?}");
+    let ids = bundle.instructions.iter().map(|instruction| instruction.id);
+    ClientRequest::Await(AwaitRequest::new(bundle.compute_digest(&fixture.network.id), ids, true))
 }
 
 /// Reads and verifies one `Outcomes` message, and returns its height, instructions and carriers.
@@ -53,13 +49,12 @@ async fn repeated_submit_is_queued_once_and_answered_with_the_original_entries()
     wait_until(|| fixture.gateway.get_metrics().repeated_bundle_count == 1).await;
     assert_eq!(fixture.sink.bundles.lock().len(), 1);
     fixture.certify_queued_bundles();
-    expect_seal(&mut client).await;
     let expected = (1, bundle.bundle.instructions.clone(), [0].into_iter().collect());
     assert_eq!(read_outcomes(&fixture, &mut client).await, expected);
 
     fixture.certify_block(Vec::new());
     for request in [build_submit(&bundle), build_await(&fixture, &bundle)] {
-        assert_eq!(client.exchange_request(request).await, ServerMessage::Available);
+        client.send_request(request).await;
         let (height, instructions, _) = read_outcomes(&fixture, &mut client).await;
         assert_eq!((height, &instructions), (1, &expected.1));
     }
@@ -81,7 +76,6 @@ async fn bundle_whose_ids_repeat_after_queuing_gets_the_entries_of_both_blocks()
     wait_until(|| fixture.sink.bundles.lock().len() == 1).await;
     fixture.certify_block(vec![first]);
     fixture.certify_queued_bundles();
-    expect_seal(&mut client).await;
     for expected in [(1, vec![old[0], old[2]]), (2, vec![new[0], new[1]])] {
         let (height, instructions, _) = read_outcomes(&fixture, &mut client).await;
         assert_eq!((height, instructions), expected);
@@ -97,31 +91,32 @@ async fn bundle_with_one_certified_id_is_answered_and_not_queued() {
     let mixed =
         fixture.chain.lock().sign_bundle(AccountId(2), vec![new[0], old[1], new[1]], Vec::new());
     let mut client = fixture.connect_raw(AccountId(2)).await;
-    assert_eq!(client.exchange_request(build_submit(&mixed)).await, ServerMessage::Available);
+    client.send_request(build_submit(&mixed)).await;
     assert_eq!(read_outcomes(&fixture, &mut client).await.1, [old[1]]);
     assert_eq!(client.read_message().await, ServerMessage::PartlyExecuted);
     assert!(fixture.sink.bundles.lock().is_empty());
 }
 
 #[tokio::test]
-async fn await_reports_each_stage_and_gets_outcomes_only_with_a_certificate() {
+async fn standby_asks_for_a_missing_bundle_and_sends_outcomes_only_with_a_certificate() {
     let fixture = Fixture::start().await;
     let (filler, bundle) =
         (fixture.generate_bundle(AccountId(3), 1), fixture.generate_bundle(AccountId(2), 4));
     let mut client = fixture.connect_raw(AccountId(2)).await;
     client.send_request(build_await(&fixture, &bundle)).await;
-    wait_until(|| fixture.gateway.get_metrics().awaited_bundle_count == 1).await;
+    assert_eq!(client.read_message().await, ServerMessage::BundleRequest);
     fixture.chain.lock().add_block(vec![vec![filler], vec![bundle.clone()], vec![bundle.clone()]]);
     fixture.validator.lock().execute_heights(&fixture.chain.lock(), 1..=1, true).unwrap();
-    assert_eq!(client.read_message().await, ServerMessage::Disseminated);
     let batch_ids = fixture.chain.lock().get_block(1).block.batches.clone();
     fixture.gateway.record_proposable_batches(&batch_ids);
-    assert_eq!(client.read_message().await, ServerMessage::Available);
 
     let id = bundle.bundle.instructions[0].id;
-    let lookup =
-        client.exchange_request(ClientRequest::Lookup { debtor: AccountId(2), id, min_height: 0 });
-    assert_eq!(lookup.await, ServerMessage::Lookup { receipt: None, certified_height: 0 });
+    let lookup = ClientRequest::Lookup { debtor: AccountId(2), id, min_height: 0 };
+    let mut response = client.exchange_request(lookup).await;
+    while response == ServerMessage::BundleRequest {
+        response = client.read_message().await;
+    }
+    assert_eq!(response, ServerMessage::Lookup { receipt: None, certified_height: 0 });
 
     // Height 1 gets no certificate of its own.
     fixture.certify_block(Vec::new());
@@ -139,13 +134,11 @@ async fn bundle_that_is_available_elsewhere_is_withdrawn_or_not_queued() {
     wait_until(|| fixture.gateway.get_metrics().accepted_bundle_count == 1).await;
     fixture.chain.lock().add_block(vec![vec![filler], vec![early, late.clone()]]);
     fixture.validator.lock().execute_heights(&fixture.chain.lock(), 1..=1, true).unwrap();
-    assert_eq!(client.read_message().await, ServerMessage::Disseminated);
     assert_eq!(fixture.sink.bundles.lock().len(), 1, "the other author may withhold its batch");
 
     let batch_ids = fixture.chain.lock().get_block(1).block.batches.clone();
     fixture.gateway.record_proposable_batches(&batch_ids);
-    assert_eq!(client.read_message().await, ServerMessage::Available);
-    assert_eq!(client.exchange_request(build_submit(&late)).await, ServerMessage::Available);
+    client.send_request(build_submit(&late)).await;
     wait_until(|| fixture.gateway.get_metrics().repeated_bundle_count == 1).await;
     assert!(fixture.sink.bundles.lock().is_empty());
 
@@ -262,7 +255,7 @@ async fn extreme_read_parameters_are_refused() {
         ClientRequest::Balances { height: None, min_height: u64::MAX },
         ClientRequest::Payloads { cursors: vec![Cursor { height: 1, ..last }] },
         ClientRequest::Payloads { cursors: vec![Cursor { height: 1, position: 0 }; 513] },
-        ClientRequest::Await { bundle_digest: fixture.network.id, ids: Vec::new() },
+        ClientRequest::Await(AwaitRequest::new(fixture.network.id, std::iter::empty(), true)),
     ];
     let mut client = fixture.connect_raw(AccountId(2)).await;
     for request in &requests {
@@ -291,7 +284,6 @@ async fn member_that_does_not_read_is_paused_while_another_is_served() {
     client.send_request(build_submit(&fixture.generate_bundle(AccountId(3), 5))).await;
     wait_until(|| fixture.sink.bundles.lock().len() == 1).await;
     fixture.certify_queued_bundles();
-    expect_seal(&mut client).await;
     assert_eq!(read_outcomes(&fixture, &mut client).await.0, 2);
     let header = client.exchange_request(ClientRequest::Header { height: None, min_height: 2 });
     assert!(matches!(header.await, ServerMessage::Header(_)));
@@ -309,7 +301,7 @@ async fn idle_subscriber_gets_few_heartbeats_and_each_response_carries_one() {
     for _ in 0..3 {
         assert_eq!(client.read_message().await, heartbeat);
     }
-    assert!(started_at.elapsed() > IDLE_HEARTBEAT_INTERVAL * 3 / 2);
+    assert!(started_at.elapsed() > HEARTBEAT_INTERVAL * 3 / 2);
 
     client.send_request(ClientRequest::Header { height: None, min_height: 0 }).await;
     while client.read_message().await == heartbeat {}

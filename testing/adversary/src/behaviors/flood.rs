@@ -3,21 +3,21 @@
 //! Some members reuse their own transfer IDs, to make the executor read the ID index from disk.
 //! Most are *paced*: they obey the window of unACKed weight, so no validator drops their junk, and
 //! the coalition ACKs it. They send it to few honest validators, so that the rest must fetch it.
-//! No member reports overload, which would reduce the budget for junk.
+//! Every member advertises the highest limit for authors.
 
 use std::sync::Arc;
 
 use pelham_crypto::erasure::EncodedData;
 use pelham_types::{
-    AccountId, Batch, BatchName, BlockId, Bundle, Digest, EncodedBundle, Header, Height,
-    Instruction, MemberSet, Round, TransferId, ValidatorIndex,
+    AccountId, Batch, BatchName, BlockId, Bundle, Digest, EncodedBundle, Header, Height, MemberSet,
+    Round, TransferId, ValidatorIndex,
     frame::{AvailabilityMessage, ConsensusMessage, Message, ShareKind},
     peer_protocol::PeerRequest,
 };
 use rand::Rng;
 
 use super::{AddressedMessage, Behavior, Context, Withhold};
-use crate::Coalition;
+use crate::{Coalition, junk::sign_junk_bundle};
 
 const FUTURE_MESSAGE_COUNT: u64 = 8;
 const REQUESTS_PER_ROUND: usize = 8;
@@ -66,24 +66,9 @@ fn build_junk_batch(coalition: &Coalition, round: Round) -> (Batch, EncodedData)
     let (instruction_count, reused_ids) = generate_ids(coalition, source_round);
     let fresh_ids = generate_ids(coalition, round).1.skip(SPARSE_ID_COUNT);
     let mut ids = reused_ids.take(reused_count).chain(fresh_ids);
-    let template = Instruction::new(
-        TransferId::nil(),
-        AccountId(0),
-        network.genesis.currencies[0].code,
-        0,
-        &[],
-    );
     let mut build_bundle = || {
         let ids = ids.by_ref().take(instruction_count);
-        let instructions = ids.map(|id| Instruction { id, ..template }).collect();
-        Bundle::sign(
-            network,
-            AccountId(*own_index),
-            client_key,
-            u64::MAX - round,
-            instructions,
-            &[],
-        )
+        sign_junk_bundle(network, (AccountId(*own_index), client_key), ids, u64::MAX - round).bundle
     };
     let mut bundles = vec![build_bundle()];
     bundles.extend(
@@ -147,10 +132,7 @@ impl Behavior for Flood {
             return;
         }
         let mut queue = context.bundle_queue.lock();
-        if queue.has_capacity(
-            AccountId(coalition.own_index),
-            coalition.network.genesis.max_batch_weight,
-        ) {
+        if queue.has_capacity(AccountId(coalition.own_index), 0) {
             self.queued_round = round;
             let (batch, chunks) = build_junk_batch(coalition, round);
             for bundle in batch.bundles {
@@ -173,8 +155,9 @@ impl Behavior for Flood {
             }
             return Vec::new();
         }
-        if addressed.message == Message::Availability(AvailabilityMessage::Overloaded) {
-            return Vec::new();
+        if matches!(addressed.message, Message::Availability(AvailabilityMessage::AuthorLimit(_))) {
+            let message = Message::Availability(AvailabilityMessage::AuthorLimit(u32::MAX));
+            return vec![AddressedMessage { message, ..addressed }];
         }
         if !matches!(addressed.message, Message::Statement(_)) || round <= self.flooded_round {
             return vec![addressed];

@@ -93,9 +93,9 @@ impl Findings {
 }
 
 /// Returns whether a Byzantine validator may have signed this transfer itself, with its bank's key.
-/// Such transfers move no money, and no client has a receipt for them.
+/// Such transfers move at most one minor unit, and no client has a receipt for them.
 fn is_junk(debtor: AccountId, amount: i64, honest_count: usize) -> bool {
-    amount == 0 && usize::from(debtor) >= honest_count
+    (0..=1).contains(&amount) && usize::from(debtor) >= honest_count
 }
 
 /// Returns 64 bits of `digest`, which keeps result files small.

@@ -13,7 +13,7 @@ use std::sync::{Arc, LazyLock};
 pub use disk::fuzz_disk;
 pub use inputs::fuzz_inputs;
 use pelham_faultfs::{MemoryFileSystem, Snapshot};
-use pelham_types::frame::{AvailabilityMessage, Message};
+use pelham_types::frame::Message;
 use pelham_validator::Input;
 pub use records::fuzz_records;
 pub use wire::fuzz_wire;
@@ -27,16 +27,14 @@ const HOSTILE_PEER: u16 = 5;
 static RECORDING: LazyLock<Recording> =
     LazyLock::new(|| Recording::new(Scenario::new(0, 6, 500_000).expect("6 validators are valid")));
 
-/// The hostile peer's recorded messages, each with the index of its input. The first is an overload
-/// report, which a run without faults lacks.
+/// The hostile peer's recorded messages, each with the index of its input.
 static MESSAGES: LazyLock<Vec<(usize, Message)>> = LazyLock::new(|| {
     let recorded =
         RECORDING.inputs.iter().enumerate().filter_map(|(index, (_, input))| match input {
             Input::Message(HOSTILE_PEER, message) => Some((index, message.clone())),
             _ => None,
         });
-    let report = Message::Availability(AvailabilityMessage::Overloaded);
-    std::iter::once((RECORDING.inputs.len() / 2, report)).chain(recorded).collect()
+    recorded.collect()
 });
 
 /// A change to one of several byte strings.

@@ -6,9 +6,7 @@ mod model;
 
 use std::thread;
 
-use pelham_client::routing::{
-    Action, GatewayEvent, Router, RouterConfig, Statistics, SubmitReason,
-};
+use pelham_client::routing::{Action, GatewayEvent, Router, RouterConfig, Statistics};
 use pelham_types::Timing;
 
 use self::model::{Behavior, GATEWAY_COUNT, Report, Scenario};
@@ -375,11 +373,14 @@ fn gateway_that_is_behind_a_verified_certificate_gets_no_request() {
             GatewayEvent::Heartbeat { certified_height, is_ready: true },
         );
     }
-    for (bundle, verified_height, carrier, witness) in [(1, 100, 0, 1), (2, 110, 1, 2)] {
+    for (bundle, verified_height, expected) in [(1, 100, &[0, 1, 2][..]), (2, 110, &[1, 2])] {
         router.handle_verified_height(verified_height);
         router.handle_bundle(10, bundle, 18);
-        let submit = Action::Submit { bundle, gateway: carrier, reason: SubmitReason::First };
-        assert_eq!(router.poll_actions(10), [submit, Action::Await { bundle, gateway: witness }]);
+        let get_gateway = |action| match action {
+            Action::Submit { gateway, .. } | Action::Await { gateway, .. } => gateway,
+            _ => panic!("{action:?}"),
+        };
+        assert_eq!(Vec::from_iter(router.poll_actions(10).into_iter().map(get_gateway)), expected);
         router.abandon_bundle(bundle);
     }
 }

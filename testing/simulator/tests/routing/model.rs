@@ -3,9 +3,11 @@
 //! A gateway seals its bundles at the start of a round. The batch is available one and a half
 //! rounds later, and certified four rounds later, or after further rounds if their blocks are empty.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use pelham_types::{Height, MemberSet, Timing, ValidatorIndex, client_protocol::HeartbeatSchedule};
+use pelham_types::{
+    Height, MemberSet, Timing, ValidatorIndex, client_protocol::HEARTBEAT_INTERVAL,
+};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -38,7 +40,7 @@ pub enum Behavior {
     Withholding,
     /// Is honest for a time of up to 10 s, and then withholding.
     Defecting,
-    /// Drops every bundle, reports it as available, and inflates its height.
+    /// Drops every bundle, asks for every awaited one, and inflates its height.
     Lying,
     /// Drops every bundle, and sends nothing but heartbeats.
     Unresponsive,
@@ -108,14 +110,18 @@ pub struct Report {
 struct Link {
     /// TCP's backoff blocks the connection until this time.
     blocked_until_ms: u64,
-    heartbeats: HeartbeatSchedule,
     heartbeat_at_ms: Option<u64>,
-    /// The events that wait for the next heartbeat.
-    deferred_events: Vec<GatewayEvent>,
     requests: Vec<Action>,
-    watched: BTreeSet<BundleId>,
-    reported_disseminated: BTreeSet<BundleId>,
-    reported_available: BTreeSet<BundleId>,
+    waiters: BTreeMap<BundleId, Waiter>,
+}
+
+struct Waiter {
+    since_ms: u64,
+    /// Whether the gateway has stored a batch with the bundle.
+    is_stored: bool,
+    needs_outcomes: bool,
+    /// The earliest time of the next `BundleRequest`.
+    request_at_ms: u64,
 }
 
 #[derive(Default)]
@@ -123,10 +129,12 @@ struct BundleState {
     weight: u64,
     created_at_ms: u64,
     is_answered: bool,
-    /// The authors that have sent a batch with the bundle to the witnesses, even if to no quorum.
+    /// The authors that have sent a batch with the bundle to the standbys, even if to no quorum.
     disseminators: MemberSet,
+    /// The time at which its first batch has taken twice the rounds of the median one to become available.
+    overtaken_at_ms: Option<u64>,
     copies: Vec<SealedCopy>,
-    carriers: Option<MemberSet>,
+    is_certified: bool,
 }
 
 /// A copy of a bundle in a batch that can reach a quorum.
@@ -145,6 +153,7 @@ struct Model {
     height: Height,
     certified_height: Height,
     is_round_split: bool,
+    seal_times_ms: Vec<u64>,
     silenced: MemberSet,
     /// The groups that an alternating attacker cuts off in turn.
     victims: [MemberSet; 2],
@@ -252,6 +261,7 @@ impl Model {
             height: 1,
             certified_height: 1,
             is_round_split: false,
+            seal_times_ms: Vec::new(),
             silenced: MemberSet::default(),
             links: BTreeMap::new(),
             bundles: Vec::new(),
@@ -276,9 +286,6 @@ impl Model {
         let mut is_poll_due = self.offer_bundles() || self.now_ms.is_multiple_of(POLL_INTERVAL_MS);
         for gateway in self.links.keys().copied().collect::<Vec<_>>() {
             for event in self.serve_link(gateway) {
-                if let GatewayEvent::Outcomes { bundle, .. } = event {
-                    self.complete_bundle(bundle);
-                }
                 is_poll_due |= self.router.handle_event(self.now_ms, gateway, event);
             }
         }
@@ -329,12 +336,15 @@ impl Model {
             self.certified_height = self.height;
         }
         if !was_split && !self.rng.random_bool(self.scenario.empty_block_share) {
-            for bundle in self.bundles.iter_mut().filter(|bundle| bundle.carriers.is_none()) {
-                let included = bundle.copies.iter().filter(|copy| copy.min_height <= self.height);
-                let carriers: MemberSet = included.map(|copy| copy.author).collect();
-                bundle.carriers = (!carriers.is_empty()).then_some(carriers);
+            for bundle in self.bundles.iter_mut().filter(|bundle| !bundle.is_certified) {
+                bundle.is_certified =
+                    bundle.copies.iter().any(|copy| copy.min_height <= self.height);
             }
         }
+        self.seal_times_ms.push(self.now_ms);
+        let is_slow = self.now_ms >= self.scenario.slow_quorum_from_ms;
+        let overtaken_at_ms =
+            self.now_ms + if is_slow { 21 } else { 5 } * self.scenario.round_ms / 2;
         let is_sealed = |(gateway, _, time_ms): &mut (ValidatorIndex, BundleId, u64)| {
             let ready_at_ms = self.catching_up.get(gateway).copied().unwrap_or(0);
             ready_at_ms.max(*time_ms) <= self.now_ms && !self.silenced.contains(*gateway)
@@ -342,8 +352,9 @@ impl Model {
         for (gateway, id, _) in self.queue.extract_if(.., is_sealed) {
             let bundle = &mut self.bundles[id as usize];
             bundle.disseminators.insert(gateway);
+            bundle.overtaken_at_ms.take_if(|time_ms| *time_ms <= self.now_ms);
+            bundle.overtaken_at_ms.get_or_insert(overtaken_at_ms);
             if !self.scenario.is_withholding(gateway, self.now_ms) {
-                let is_slow = self.now_ms >= self.scenario.slow_quorum_from_ms;
                 let extra_rounds = if is_slow { self.rng.random_range(1..=6) } else { 0 };
                 bundle.copies.push(SealedCopy {
                     author: gateway,
@@ -392,44 +403,49 @@ impl Model {
                 continue;
             };
             let is_submit = matches!(request, Action::Submit { .. });
-            if is_submit {
-                link.heartbeats.record_submit(self.now_ms, 0);
-            } else {
-                link.heartbeats.record_await(self.now_ms, 0);
-            }
             if behavior == Behavior::Refusing || (is_submit && !self.accept_bundle(gateway, bundle))
             {
                 events
                     .push(GatewayEvent::Refused { bundle, retry_after_ms: self.scenario.round_ms });
-            } else if behavior != Behavior::Unresponsive {
-                link.watched.insert(bundle);
-                link.reported_available.remove(&bundle);
-                link.reported_disseminated.remove(&bundle);
+                continue;
+            }
+            let (needs_outcomes, request_at_ms) = match request {
+                Action::Await { needs_outcomes, .. } => (needs_outcomes, self.now_ms),
+                _ => (true, u64::MAX),
+            };
+            if behavior != Behavior::Unresponsive {
+                link.waiters.insert(
+                    bundle,
+                    Waiter {
+                        since_ms: self.now_ms,
+                        is_stored: false,
+                        needs_outcomes,
+                        request_at_ms,
+                    },
+                );
             }
         }
-        link.watched.retain(|&id| {
-            let bundle = &self.bundles[id as usize];
-            let is_disseminated =
-                (bundle.disseminators.iter()).any(|x| x != gateway && !self.silenced.contains(x));
-            if is_disseminated && link.reported_disseminated.insert(id) {
-                link.deferred_events.push(GatewayEvent::Disseminated(id));
+        link.waiters.retain(|&id, waiter| {
+            waiter.is_stored |=
+                !self.bundles[id as usize].disseminators.subtract(&self.silenced).is_empty();
+            let is_lying = behavior == Behavior::Lying;
+            if self.bundles[id as usize].is_certified {
+                if waiter.needs_outcomes {
+                    self.complete_bundle(id);
+                }
+                return false;
             }
-            let is_available = (bundle.copies.iter())
-                .any(|copy| copy.author != gateway && copy.available_at_ms <= self.now_ms);
-            if (is_available || behavior == Behavior::Lying) && link.reported_available.insert(id) {
-                events.push(GatewayEvent::Available(id));
+            if self.now_ms >= waiter.request_at_ms && (is_lying || self.is_overdue(id, waiter)) {
+                events.push(GatewayEvent::BundleRequest(id));
+                let interval_ms =
+                    (2 * self.get_reordering_ms()).max((self.now_ms - waiter.since_ms) / 4);
+                waiter.request_at_ms = self.now_ms + interval_ms;
             }
-            let Some(mut carriers) = bundle.carriers else { return true };
-            if behavior == Behavior::Lying {
-                carriers = (0..33).collect();
-            }
-            events.push(GatewayEvent::Outcomes { bundle: id, authors: carriers });
-            false
+            true
         });
-        let due_ms = link.heartbeat_at_ms.map_or(0, |x| link.heartbeats.get_next_ms(x));
+        let due_ms = link.heartbeat_at_ms.map_or(0, |x| x + HEARTBEAT_INTERVAL.as_millis() as u64);
         if !events.is_empty() || self.now_ms >= due_ms {
             link.heartbeat_at_ms = Some(self.now_ms);
-            events.splice(..0, link.deferred_events.drain(..));
             let certified_height =
                 self.certified_height * if behavior == Behavior::Lying { 10 } else { 1 };
             self.report.heartbeat_count += 1;
@@ -439,13 +455,36 @@ impl Model {
         events
     }
 
-    /// Returns false if the network is overloaded.
-    fn accept_bundle(&mut self, gateway: ValidatorIndex, id: BundleId) -> bool {
-        let get_weight = |id: BundleId| self.bundles[id as usize].weight;
-        let queued_weight: u64 = self.queue.iter().map(|item| get_weight(item.1)).sum();
-        if queued_weight >= self.scenario.round_capacity_weight {
+    fn is_overloaded(&self) -> bool {
+        let weights = self.queue.iter().map(|item| self.bundles[item.1 as usize].weight);
+        weights.sum::<u64>() >= self.scenario.round_capacity_weight
+    }
+
+    fn get_reordering_ms(&self) -> u64 {
+        let Scenario { round_trip_ms, tick_ms, .. } = self.scenario;
+        pelham_flow::config::get_reordering_ms(Timing { round_trip_ms, tick_ms })
+    }
+
+    /// The rule of a real standby gateway for bundle `id`.
+    fn is_overdue(&self, id: BundleId, &Waiter { since_ms, is_stored, .. }: &Waiter) -> bool {
+        let bundle = &self.bundles[id as usize];
+        if bundle.copies.iter().any(|copy| copy.available_at_ms <= self.now_ms)
+            || self.is_overloaded()
+        {
             return false;
         }
+        if is_stored {
+            return bundle.overtaken_at_ms <= Some(self.now_ms);
+        }
+        self.seal_times_ms.iter().nth_back(1) >= Some(&(since_ms + self.get_reordering_ms()))
+    }
+
+    /// Returns false if the network is overloaded.
+    fn accept_bundle(&mut self, gateway: ValidatorIndex, id: BundleId) -> bool {
+        if self.is_overloaded() {
+            return false;
+        }
+        let get_weight = |id: BundleId| self.bundles[id as usize].weight;
         let delay_ms = match self.scenario.get_behavior(gateway) {
             Behavior::Honest if self.scenario.max_queue_delay_ms > 0 => {
                 self.rng.random_range(0..self.scenario.max_queue_delay_ms)
@@ -483,7 +522,7 @@ impl Model {
                     self.report.connect_count += 1;
                 }
                 Action::Disconnect(gateway) => assert!(self.links.remove(&gateway).is_some()),
-                Action::Submit { bundle, gateway, .. } | Action::Await { bundle, gateway } => {
+                Action::Submit { bundle, gateway, .. } | Action::Await { bundle, gateway, .. } => {
                     assert!(!self.bundles[bundle as usize].is_answered);
                     self.links.get_mut(&gateway).unwrap().requests.push(action);
                 }

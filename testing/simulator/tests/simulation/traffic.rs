@@ -2,7 +2,7 @@
 
 use pelham_adversary::Strategy;
 use pelham_simulator::{
-    CostModel, Family, Fault, Flood, FloodKind, GatewayTactic, Scenario, Silencing, Traffic,
+    CostModel, Family, Fault, Flood, FloodKind, GatewayTactic, Scenario, Silencing, Surge, Traffic,
     TrafficReport,
 };
 use pelham_types::{MemberSet, Timing};
@@ -170,6 +170,49 @@ fn junk_at_every_honest_gateway_is_limited_and_delays_no_bank() {
     let report = run_case(build_flood(FloodKind::Junk, ALL_GATEWAYS, 1000), 0, 13, 10);
     assert!(is_within_promises(&report), "{report:?}");
     assert!((1000..40_000).contains(&report.flood_weight_per_second), "{report:?}");
+}
+
+#[test]
+fn withdrawn_copies_take_little_capacity_and_cause_no_refusal() {
+    let case = build_flood(FloodKind::WithdrawnCopies, ALL_GATEWAYS, 30_000);
+    let report = run_case(case, 0, 13, 6);
+    assert!(report.max_ms < 2000 && report.statistics.refusal_count == 0, "{report:?}");
+    assert!((1000..100_000).contains(&report.flood_weight_per_second), "{report:?}");
+}
+
+#[test]
+fn tenfold_burst_of_the_largest_bank_passes() {
+    let surge = Some(Surge { bank_count: 1, factor: 10.0, period_ms: (3000.0, 5000.0) });
+    let report = run_case(Case::new(Traffic { surge, ..Traffic::new(20_000) }), 0, 13, 6);
+    assert!(report.max_ms < 600 && report.shed_count == 0, "{report:?}");
+}
+
+#[test]
+fn tenfold_overload_is_shed_and_latency_is_normal_two_seconds_later() {
+    // The executors handle 50,000 transfers a second.
+    let surge = Some(Surge { bank_count: 6, factor: 100.0, period_ms: (3000.0, 8000.0) });
+    let traffic = Traffic { surge, execution_ns_per_weight: 20_000, ..Traffic::new(5000) };
+    let report = run_case(Case::new(traffic), 0, 6, 11);
+    assert!((2_000_000..2_300_000).contains(&report.shed_count), "{report:?}");
+    assert!(report.final_max_ms < 600 && report.unanswered_count == 0, "{report:?}");
+}
+
+#[test]
+fn no_transfer_is_late_when_the_busiest_gateways_die() {
+    // At the lower rate each bank uses its own gateway. At the higher one the largest uses 8 of 12.
+    for (rate, build_fault) in
+        [(2000, Fault::Pause as fn(_) -> _), (20_000, Fault::Pause), (20_000, Fault::Kill)]
+    {
+        let mut scenario = build_scenario(Case::new(Traffic::new(rate)), 0, 13, 6);
+        let victims = (0..4).collect();
+        scenario.faults.push((3 * SECOND_US, build_fault(victims)));
+        scenario
+            .faults
+            .extend([Fault::Resume(victims), Fault::Start(victims)].map(|x| (6 * SECOND_US, x)));
+        let report = run_scenario(scenario).traffic.unwrap();
+        let copy_count = report.statistics.hedge_count + report.statistics.failover_count;
+        assert!(report.max_ms < 1500 && copy_count > 0, "{rate}/s: {report:?}");
+    }
 }
 
 #[test]

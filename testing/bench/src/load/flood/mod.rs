@@ -53,6 +53,11 @@ pub enum FloodKind {
     Reads,
     /// New bundles of the bank's own old transfers, scattered over many blocks
     Retries,
+    /// Bundles of 64 funded transfers of one minor unit, to the next Byzantine bank
+    Settling,
+    /// The bundles that the bank's validator has just sealed
+    #[value(skip)]
+    SealedCopies,
 }
 
 pub struct Flood {
@@ -75,6 +80,7 @@ impl Flood {
         let (options, byzantine_count) = (&scenario.flood, scenario.attack.byzantine);
         let (default_count, default_rate) = match (options.flood, scenario.attack.strategy) {
             (Some(_), _) => (byzantine_count.max(1), DEFAULT_WEIGHT_PER_SECOND),
+            (_, Strategy::WithdrawnCopies) => (byzantine_count, DEFAULT_WEIGHT_PER_SECOND),
             (_, Strategy::GatewayFlood) => (byzantine_count.min(1), DEFAULT_WEIGHT_PER_SECOND),
             (_, Strategy::Mixed) => {
                 (byzantine_count.min(1), DEFAULT_WEIGHT_PER_SECOND.min(scenario.load.shape.rate))
@@ -89,7 +95,10 @@ impl Flood {
         );
         let banks = deployment.get_network().bounds.iter_members().rev().take(bank_count).collect();
         Ok(Self {
-            kind: options.flood.unwrap_or(FloodKind::Junk),
+            kind: options.flood.unwrap_or(match scenario.attack.strategy {
+                Strategy::WithdrawnCopies => FloodKind::SealedCopies,
+                _ => FloodKind::Junk,
+            }),
             weight_per_second: options.flood_rate.unwrap_or(default_rate),
             banks,
             excluded_banks: if is_mixed { MemberSet::default() } else { banks },
@@ -193,7 +202,7 @@ async fn send_requests(
         credit_weight += f64::from(weight_per_second) * SEND_INTERVAL.as_secs_f64();
         let first_request_id = request_id;
         while credit_weight > 0.0 {
-            let (request, weight) = source.build_request();
+            let Some((request, weight)) = source.build_request() else { break };
             (credit_weight, request_id) = (credit_weight - weight as f64, request_id + 1);
             writer.queue_message(&wire::encode_message(&(request_id, request))).await?;
         }

@@ -1,7 +1,8 @@
-//! The requests of a flood. Its transfers have amount 0, so they move no money.
+//! The requests of a flood. Its transfers have amount 0, or 1 if they are to settle.
 
 use std::sync::Arc;
 
+use pelham_adversary::WithdrawnCopies;
 use pelham_config::ClientCredentials;
 use pelham_crypto::hash_value;
 use pelham_types::{
@@ -21,6 +22,9 @@ const ORIGINAL_INTERVAL_US: u64 = 20_000;
 /// The age from which a transfer is retried.
 const RETRY_AGE_US: u64 = 2_000_000;
 const RETRIES_PER_BUNDLE: usize = 64;
+const PAYMENTS_PER_BUNDLE: usize = 64;
+/// The time from a bundle's queuing at the bank's own validator to its copies: 100 ms after the seal.
+const COPY_DELAY_MS: u64 = 150;
 
 /// Builds one bank's requests for one gateway.
 pub struct RequestSource {
@@ -33,6 +37,7 @@ pub struct RequestSource {
     gateway_count: u64,
     /// A bundle without payloads, whose chunk root fits every bundle of the flood.
     template: Bundle,
+    copies: WithdrawnCopies,
 }
 
 impl RequestSource {
@@ -45,17 +50,46 @@ impl RequestSource {
     ) -> Self {
         let ClientCredentials { network, member, key } = &*credentials;
         let currency = network.genesis.currencies[0].code;
-        let instruction = Instruction::new(TransferId::nil(), AccountId(0), currency, 0, &[]);
+        let byzantine =
+            (gateway_count..network.bounds.validator_count).map(|index| AccountId(index as u16));
+        let mut others = byzantine
+            .clone()
+            .filter(|other| other > member)
+            .chain(byzantine.filter(|other| other < member));
+        let creditor =
+            others.next().filter(|_| kind == FloodKind::Settling).unwrap_or(AccountId(0));
+        let amount = (kind == FloodKind::Settling).into();
+        let instruction = Instruction::new(TransferId::nil(), creditor, currency, amount, &[]);
         let template =
             Bundle::sign(network, *member, key.get_current(), u64::MAX, vec![instruction], &[]);
         let (next_original, gateway_count) = (gateway.into(), gateway_count as u64);
-        Self { credentials, gateway, kind, start_us, next_original, gateway_count, template }
+        let copies = WithdrawnCopies::default();
+        Self {
+            credentials,
+            gateway,
+            kind,
+            start_us,
+            next_original,
+            gateway_count,
+            template,
+            copies,
+        }
     }
 
-    /// Returns the next request and its weight.
-    pub fn build_request(&mut self) -> (ClientRequest, usize) {
+    /// Returns the next request and its weight, if one is due.
+    pub fn build_request(&mut self) -> Option<(ClientRequest, usize)> {
         let elapsed_us = get_unix_us().saturating_sub(self.start_us);
-        match self.kind {
+        Some(match self.kind {
+            FloodKind::Settling => {
+                self.build_submission(rand::random_iter().take(PAYMENTS_PER_BUNDLE))
+            }
+            FloodKind::SealedCopies => {
+                let ClientCredentials { network, member, key } = &*self.credentials;
+                let unix_ms = get_unix_us() / 1000 - COPY_DELAY_MS;
+                build_submit(
+                    self.copies.poll_bundle(network, (*member, key.get_current()), unix_ms)?.bundle,
+                )
+            }
             FloodKind::Junk => self.build_submission([rand::random()]),
             FloodKind::Reads => (self.build_read(elapsed_us), READ_WEIGHT),
             FloodKind::Retries if self.next_original * ORIGINAL_INTERVAL_US <= elapsed_us => {
@@ -69,7 +103,7 @@ impl RequestSource {
                 let sequences = rand::seq::index::sample(&mut rand::rng(), old_count, retry_count);
                 self.build_submission(sequences.into_iter().map(|sequence| sequence as u64))
             }
-        }
+        })
     }
 
     fn build_submission(&self, sequences: impl IntoIterator<Item = u64>) -> (ClientRequest, usize) {
@@ -79,8 +113,7 @@ impl RequestSource {
         let mut bundle = Bundle { instructions, ..self.template.clone() };
         let ClientCredentials { network, key, .. } = &*self.credentials;
         bundle.signature = key.get_current().sign(&bundle.compute_digest(&network.id));
-        let weight = bundle.get_weight() as usize;
-        (ClientRequest::Submit { bundle, payloads: Vec::new().into() }, weight)
+        build_submit(bundle)
     }
 
     fn build_read(&self, elapsed_us: u64) -> ClientRequest {
@@ -95,6 +128,11 @@ impl RequestSource {
             }
         }
     }
+}
+
+fn build_submit(bundle: Bundle) -> (ClientRequest, usize) {
+    let weight = bundle.get_weight() as usize;
+    (ClientRequest::Submit { bundle, payloads: Vec::new().into() }, weight)
 }
 
 /// Returns an id that looks random, like a UETR.

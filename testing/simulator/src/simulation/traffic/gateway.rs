@@ -15,7 +15,7 @@ use pelham_gateway::{Admission, BundleSink, GatewayState, Recipient, Waiter};
 use pelham_types::{
     AccountId, BatchId, Digest, EncodedBundle, HashedBatch, Height, MemberSet, Network,
     ValidatorIndex,
-    client_protocol::{Refusal, ServerMessage},
+    client_protocol::{AwaitRequest, Refusal, ServerMessage},
 };
 use pelham_validator::{BundleQueue, Phase};
 
@@ -68,12 +68,17 @@ impl Recipient for Requester {
 }
 
 impl BundleSink for QueueSink {
-    fn check_capacity(&self, debtor: AccountId, weight: u32) -> Result<(), Refusal> {
-        refuse_unless(self.queue.lock().has_capacity(debtor, weight))
+    fn check_capacity(&self, debtor: AccountId, relative_usage: u64) -> Result<(), Refusal> {
+        refuse_unless(self.queue.lock().has_capacity(debtor, relative_usage))
     }
 
-    fn submit_bundle(&self, bundle: Arc<EncodedBundle>, height: Height) -> Result<(), Refusal> {
-        refuse_unless(self.queue.lock().push(bundle, height))
+    fn submit_bundle(
+        &self,
+        bundle: Arc<EncodedBundle>,
+        height: Height,
+        relative_usage: u64,
+    ) -> Result<(), Refusal> {
+        refuse_unless(self.queue.lock().push_with_usage(bundle, height, relative_usage))
     }
 
     fn withdraw_bundle(&self, digest: &Digest) {
@@ -133,6 +138,12 @@ impl Gateway {
                 }
             }
         }
+        for (digest, waiter) in self.state.poll_overdue(now_ms) {
+            self.finish_request(
+                &waiter.recipient,
+                self.state.resolve_overdue(now_ms, digest, &waiter),
+            );
+        }
         batches
     }
 
@@ -155,12 +166,9 @@ impl Gateway {
         is_queued
     }
 
-    pub fn await_bundle(&self, now_ms: u64, requester: &Requester, encoded: &EncodedBundle) {
-        let ids = encoded.bundle.instructions.iter().map(|instruction| instruction.id).collect();
-        self.finish_request(
-            requester,
-            self.state.await_bundle(now_ms, requester, encoded.digest, ids),
-        );
+    pub fn await_bundle(&self, now_ms: u64, requester: &Requester, request: AwaitRequest) {
+        let result = self.state.await_bundle(now_ms, requester, request);
+        self.finish_request(requester, result.map(|()| Admission::Waiting));
     }
 
     fn finish_request(&self, requester: &Requester, result: Result<Admission<Requester>, Refusal>) {

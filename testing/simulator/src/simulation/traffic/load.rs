@@ -47,14 +47,20 @@ pub(super) fn summarize_results(
         report.worst_bank_p99_ms =
             report.worst_bank_p99_ms.max(get_percentile(&mut latencies_ms, 990));
         all_ms.extend(latencies_ms);
+        let last_results = bank
+            .results_ms
+            .iter()
+            .filter(|(latency_ms, time_ms)| time_ms - latency_ms + 1000 >= period_ms.end);
+        report.final_max_ms = last_results.map(|x| x.0).fold(report.final_max_ms, u64::max);
+        report.shed_count += bank.shed_count;
         let (sum, own) = (&mut report.statistics, bank.router.get_statistics());
         sum.bundle_count += own.bundle_count;
         sum.failover_count += own.failover_count;
         sum.hedge_count += own.hedge_count;
         sum.refusal_count += own.refusal_count;
     }
-    [report.p50_ms, report.p99_ms, report.p999_ms] =
-        [500, 990, 999].map(|permille| get_percentile(&mut all_ms, permille));
+    [report.p50_ms, report.p99_ms, report.p999_ms, report.max_ms] =
+        [500, 990, 999, 1000].map(|permille| get_percentile(&mut all_ms, permille));
     let mut times_ms: Vec<_> = banks.iter().flat_map(|x| &x.results_ms).map(|x| x.1).collect();
     times_ms.sort_unstable();
     let count_before = |time_ms| times_ms.partition_point(|&x| x < time_ms) as u64;
