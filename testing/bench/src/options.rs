@@ -59,7 +59,19 @@ pub struct LoadOptions {
     pub lookup_rate: u32,
     /// Let this many creditors, the largest first, stream their transfers with payloads
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    #[arg(default_value_if("interface", "iso20022", "65535"))]
     pub watchers: usize,
+    /// How the banks pay and read
+    #[arg(long, value_name = "NAME", default_value = "library")]
+    pub interface: Interface,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Interface {
+    /// The client library
+    Library,
+    /// One pacs.008 for each transfer, through each bank's connector. By default all creditors read
+    Iso20022,
 }
 
 #[derive(Clone, Debug, Args)]

@@ -239,3 +239,14 @@ fn long_run_options_archive_segments_and_record_samples() {
     );
     assert!(read_file("plot.svg").contains("<polyline"));
 }
+
+#[test]
+fn messages_through_connectors_are_checked_and_delivered_also_if_rejected_or_repeated() {
+    let directory =
+        create_files(&[("balances.csv", "member,currency,balance\n0,EUR,100000000000\n")]);
+    let arguments = "--validators 6 --rate 200 --duration 2 --interface iso20022 --balances balances.csv --repeat-rate 50 --repeat-from 1";
+    let report = run_bench(directory.path(), arguments).unwrap();
+    assert_eq!(report["certified_count"], report["submitted_count"]);
+    assert_eq!(report["reads"]["undelivered_count"], 0);
+    assert!(report["reads"]["streamed_payload_count"].as_u64().unwrap() > 350, "{report}");
+}

@@ -66,6 +66,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         max_pending_transfers: arguments.max_pending_transfers,
         outcome_timeout: session.options.receipt_timeout,
         read_timeout: session.options.read_timeout,
+        logs_requests: true,
     };
     let mut server = Server::bind(session.client.clone(), &options)?;
     let (url, token_file) = (server.get_url(), &options.token_file);

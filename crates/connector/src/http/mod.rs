@@ -89,7 +89,7 @@ fn list_routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(metrics::get_metrics))
 }
 
-fn build_router(service: Service, tokens: Arc<[Token]>) -> Router {
+fn build_router(service: Service, tokens: Arc<[Token]>, logs_requests: bool) -> Router {
     let refuse_route = |status| {
         let message = "no such method and path; GET /openapi.json lists the routes";
         move || async move { ApiError::new(status, "unknown_route", message) }
@@ -100,7 +100,7 @@ fn build_router(service: Service, tokens: Arc<[Token]>) -> Router {
         .method_not_allowed_fallback(refuse_route(StatusCode::METHOD_NOT_ALLOWED))
         .layer(middleware::from_fn_with_state(tokens, token::require_token))
         .layer(middleware::from_fn_with_state(
-            Arc::clone(&service.metrics),
+            (Arc::clone(&service.metrics), logs_requests),
             request_log::record_request,
         ))
         .layer(middleware::map_response(forbid_caching))

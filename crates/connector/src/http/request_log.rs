@@ -25,6 +25,7 @@ const DISCONNECTED_STATUS: u16 = 499;
 /// caller has disconnected is logged with its outcomes too.
 pub(super) struct RequestRecord {
     metrics: Arc<Metrics>,
+    is_logged: bool,
     started_at: Instant,
     peer: SocketAddr,
     method: Method,
@@ -62,13 +63,14 @@ impl RequestRecord {
 
 /// Gives the request its [`RequestRecord`].
 pub(super) async fn record_request(
-    State(metrics): State<Arc<Metrics>>,
+    State((metrics, is_logged)): State<(Arc<Metrics>, bool)>,
     Extension(peer): Extension<SocketAddr>,
     mut request: Request,
     next: Next,
 ) -> Response {
     let record = Arc::new(RequestRecord {
         metrics,
+        is_logged,
         started_at: Instant::now(),
         peer,
         method: request.method().clone(),
@@ -97,6 +99,9 @@ impl Drop for RequestRecord {
             .request_durations
             .with_label_values(&[method, route])
             .observe(duration.as_secs_f64());
+        if !self.is_logged {
+            return;
+        }
         tracing::info!(
             target: "pelham_connector::request",
             peer = %self.peer,

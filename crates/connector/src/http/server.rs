@@ -1,4 +1,4 @@
-//! The listener: HTTP/1.1, with TLS unless the address is loopback.
+//! The listener: HTTP/1.1 and HTTP/2, with TLS unless the address is loopback.
 
 use std::{io, net::SocketAddr, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
@@ -6,11 +6,11 @@ use axum::Router;
 use hyper::{
     Request,
     body::Incoming,
-    server::conn::http1,
+    server::conn::{http1, http2},
     service::{Service as _, service_fn},
 };
 use hyper_util::{
-    rt::{TokioIo, TokioTimer},
+    rt::{TokioExecutor, TokioIo, TokioTimer},
     server::graceful::{GracefulShutdown, Watcher},
     service::TowerToHyperService,
 };
@@ -19,7 +19,7 @@ use pelham_config::{ConfigError, read_private_file};
 use pelham_payments::Settler;
 use pelham_types::OPERATOR;
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader},
     net::{TcpListener, TcpSocket, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore},
     task::JoinHandle,
@@ -38,8 +38,12 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Service, Token, admission::Admission, build_router, metrics::Metrics};
 
-/// Each pending single transfer occupies a connection.
+/// In HTTP/1.1, each pending request occupies a connection.
 const MAX_CONNECTION_COUNT: usize = 20_000;
+/// The most pending requests on one HTTP/2 connection.
+const MAX_CONCURRENT_STREAMS: u32 = 2048;
+/// The start of HTTP/2's connection preface, and of no route's method.
+const HTTP2_PREFIX: &[u8] = b"PR";
 const BACKLOG_LENGTH: u32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Also the time after which an idle connection is closed.
@@ -68,6 +72,8 @@ pub struct ServerOptions {
     pub outcome_timeout: Duration,
     /// The time after which a read gets 503.
     pub read_timeout: Duration,
+    /// Whether each request gets a log line.
+    pub logs_requests: bool,
 }
 
 /// PEM files.
@@ -140,7 +146,7 @@ impl Server {
             read_timeout,
             shutdown: shutdown.clone(),
         };
-        let router = build_router(service, tokens);
+        let router = build_router(service, tokens, options.logs_requests);
         Ok(Self { listener, url, tls, router, shutdown })
     }
 
@@ -213,10 +219,11 @@ impl TlsFiles {
             .map_err(|error| build_error(&self.certificate_file, error.to_string()))?;
         let key = PrivateKeyDer::from_pem_slice(&read_private_file(&self.key_file)?)
             .map_err(|_| build_error(&self.key_file, "it holds no PEM private key".into()))?;
-        let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
             .map_err(|error| build_error(&self.certificate_file, error.to_string()))?;
+        config.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
         Ok(Arc::new(config).into())
     }
 }
@@ -251,7 +258,7 @@ async fn serve_socket(
 }
 
 async fn serve_http(
-    stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     peer: SocketAddr,
     router: Router,
     watcher: Watcher,
@@ -261,6 +268,17 @@ async fn serve_http(
         request.extensions_mut().insert(peer);
         router.call(request)
     });
+    let mut stream = BufReader::with_capacity(HTTP2_PREFIX.len(), stream);
+    if timeout(HEADER_TIMEOUT, stream.fill_buf()).await?? == HTTP2_PREFIX {
+        let connection = http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+            // Flow control hides a stopped consumer from the socket's write timeout.
+            .keep_alive_interval(WRITE_TIMEOUT)
+            .keep_alive_timeout(WRITE_TIMEOUT)
+            .serve_connection(TokioIo::new(stream), service);
+        return watcher.watch(connection).await.map_err(io::Error::other);
+    }
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)

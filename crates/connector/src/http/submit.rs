@@ -9,6 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
+use futures_util::FutureExt;
 use pelham_client::{Transfer, TransferResult};
 use pelham_iso20022::{Payment, pacs002::Status};
 use pelham_types::{
@@ -291,19 +292,18 @@ async fn settle_admitted(
 
 /// Runs `settlement` in a task of its own, so that a caller's disconnection neither submits half of
 /// a request nor releases its `permits` while transfers are pending.
-async fn run_detached<T: Send + 'static>(
+fn run_detached<T: Send + 'static>(
     permits: [OwnedSemaphorePermit; 3],
     settlement: impl Future<Output = T> + Send + 'static,
-) -> T {
-    let task = tokio::spawn(async move {
-        let _permits = permits;
-        settlement.await
-    });
-    match task.await {
-        Ok(output) => output,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and drops this request next.
-        Err(_) => std::future::pending().await,
+) -> impl Future<Output = T> {
+    let task = tokio::spawn(settlement.inspect(|_| drop(permits)));
+    async {
+        match task.await {
+            Ok(output) => output,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and drops this request next.
+            Err(_) => std::future::pending().await,
+        }
     }
 }
 

@@ -59,7 +59,7 @@ impl Registry {
             };
             Ok((element, self.record_history(ledger).await?))
         };
-        ledger.wait_for_setup(Box::pin(cell.get_or_try_init(register))).await.copied()
+        Box::pin(ledger.wait_for_setup(Box::pin(cell.get_or_try_init(register)))).await.copied()
     }
 
     /// Returns the member's element for `type_name`, if this process has used it.

@@ -28,6 +28,8 @@ pub struct AuditSetup<'a> {
     pub answers: &'a [Answer],
     /// Whether no other machine has submitted transfers, so that any other entry is forged.
     pub is_only_source: bool,
+    /// Whether connectors add registrations and guards, which move no money.
+    pub has_connectors: bool,
     /// The height of each operation that the benchmark has applied.
     pub operation_heights: Vec<Height>,
 }
@@ -130,7 +132,9 @@ impl<'a> Audit<'a> {
         let Entry { debtor, instruction, outcome } = entry;
         let is_submitted = if *debtor == OPERATOR {
             self.remove_funding(entry)
-        } else if is_junk(*debtor, instruction.amount, self.setup.honest_count) {
+        } else if is_junk(*debtor, instruction.amount, self.setup.honest_count)
+            || (self.setup.has_connectors && instruction.is_alias())
+        {
             true
         } else {
             self.tallies.add_entry(cursor, *debtor, instruction, *outcome);

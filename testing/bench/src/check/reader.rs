@@ -188,7 +188,12 @@ impl Checker<'_> {
                 retry_read(|| client.lookup_transfer(submission.debtor, submission.id, options));
             let Lookup::Found(entry) = lookup.await? else { bail!("it is absent") };
             let payload = retry_read(|| client.get_payload(&entry, options)).await?;
-            compare_sample(&submission, answer, entry.get_cursor(), &payload)
+            compare_sample(
+                self.clients.build_payload(&submission),
+                answer,
+                entry.get_cursor(),
+                &payload,
+            )
         };
         check
             .await
@@ -216,6 +221,7 @@ impl Checker<'_> {
             workload: self.workload,
             answers: self.answers,
             is_only_source: self.deployment.is_whole_cluster(),
+            has_connectors: self.clients.has_connectors(),
         });
         let options =
             ReadOptions { validator: pick_validator(validators, 0), min_height: last_height };
@@ -254,7 +260,7 @@ pub(super) fn pick_validator(validators: &[ValidatorIndex], turn: usize) -> Opti
 }
 
 fn compare_sample(
-    submission: &Submission,
+    expected_payload: Vec<u8>,
     answer: &Answer,
     cursor: Cursor,
     payload: &PayloadResult,
@@ -263,10 +269,7 @@ fn compare_sample(
         Some(cursor) == answer.get_cursor(),
         "it is at {cursor:?}, but the client got {answer:?}"
     );
-    ensure!(
-        *payload == PayloadResult::Available(submission.build_payload().into()),
-        "its payload differs"
-    );
+    ensure!(*payload == PayloadResult::Available(expected_payload.into()), "its payload differs");
     Ok(())
 }
 
@@ -328,7 +331,13 @@ mod tests {
             Answer { height: 3, verdict: Verdict::Certified(Outcome::Settled), ..Answer::UNKNOWN };
         let is_accepted = |position, payload: Vec<u8>| {
             let payload = PayloadResult::Available(payload.into());
-            compare_sample(&submission, &answer, Cursor { height: 3, position }, &payload).is_ok()
+            compare_sample(
+                submission.build_payload(),
+                &answer,
+                Cursor { height: 3, position },
+                &payload,
+            )
+            .is_ok()
         };
         assert!(is_accepted(0, submission.build_payload()));
         assert!(!is_accepted(1, submission.build_payload()));

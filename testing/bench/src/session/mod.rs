@@ -38,7 +38,7 @@ use crate::{
         Answer, Clients, CreditorSummary, Flood, Load, LoadSummary, ReadSummary, Readers,
         RunningLoad, Watchers, write_outcomes,
     },
-    options::Scenario,
+    options::{Interface, Scenario},
     probe::listen_for_events,
     record::{Record, Resources, RunSetup},
     stages::{self, StageSummary},
@@ -114,6 +114,7 @@ pub fn run_session(
     let workload = Arc::new(setup::build_workload(scenario, &deployment, deployment.get_shard())?);
     let creditors = Watchers::collect_creditors(deployment.addresses.len(), scenario.load.watchers);
     let whole_load = setup::build_workload(scenario, &deployment, Shard::WHOLE)?;
+    setup::check_message_lengths(scenario, &workload)?;
     let watchers = Watchers::new(creditors.intersect(&deployment.local), &whole_load);
     let read_script = |path: &Path| Script::read(path, deployment.addresses.len());
     let script =
@@ -485,7 +486,10 @@ impl Session<'_> {
 
 fn build_runtime(scenario: &Scenario, deployment: &Deployment) -> Result<Runtime> {
     let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    let thread_count = scenario.tuning.client_threads.map_or(core_count.div_ceil(4), usize::from);
+    // `pelham connector` has a thread for each core.
+    let has_connectors = scenario.load.interface == Interface::Iso20022;
+    let default_count = if has_connectors { core_count } else { core_count.div_ceil(4) };
+    let thread_count = scenario.tuning.client_threads.map_or(default_count, usize::from);
     // A Byzantine validator that generates junk would starve its bank's client, which stays honest.
     let is_byzantine = deployment.local.intersect(&deployment.honest).is_empty();
     Ok(Builder::new_multi_thread()

@@ -11,7 +11,8 @@ use crate::{
     deployment::Deployment,
     faults::{Action, Script},
     fleet::{Fleet, FleetState},
-    options::{AttackerKind, Scenario, SilenceMethod},
+    load::MIN_MESSAGE_BYTES,
+    options::{AttackerKind, Interface, Scenario, SilenceMethod},
     probe::ProbeRole,
     stages::{MAX_SAMPLE_RATE, get_event_file},
     system::Firewall,
@@ -43,6 +44,17 @@ pub fn build_workload(
         member_count,
         currencies,
     )))
+}
+
+/// Fails if a payload of `workload` is too short for the interface.
+pub fn check_message_lengths(scenario: &Scenario, workload: &Workload) -> Result<()> {
+    let is_long_enough = |index| workload.get_submission(index).payload_bytes >= MIN_MESSAGE_BYTES;
+    ensure!(
+        scenario.load.interface != Interface::Iso20022
+            || (0..workload.get_submission_count()).all(is_long_enough),
+        "--interface iso20022 needs payloads of at least {MIN_MESSAGE_BYTES} bytes"
+    );
+    Ok(())
 }
 
 /// Starts the local validators. They report to the FIFO `probe_path` if the scenario needs it.

@@ -71,6 +71,7 @@ fn audit_history(history: &History) -> String {
         workload: &history.workload,
         answers: &history.answers,
         is_only_source: true,
+        has_connectors: false,
     });
     audit.check_block(&history.header, STATE_DIGEST, &history.entries);
     audit.finish(&history.balances).1.into_messages().join("\n")

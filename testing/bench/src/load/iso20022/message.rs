@@ -1,0 +1,55 @@
+//! The pacs.008 of a submission, and the location in its pacs.002.
+
+use base64::{Engine, prelude::BASE64_STANDARD_NO_PAD};
+use pelham_client::Cursor;
+use pelham_types::Network;
+
+use crate::workload::Submission;
+
+/// The longest message without remittance text fits in this many bytes.
+pub const MIN_MESSAGE_BYTES: u32 = 1600;
+const SUFFIX: &str = "</Ustrd></RmtInf></CdtTrfTxInf></FIToFICstmrCdtTrf></Document>";
+
+/// Returns a message of exactly `payload_bytes`, whose `UETR` is the submission's id. It also has a
+/// `TxId`, which costs a second entry.
+pub fn format_message(network: &Network, submission: &Submission) -> Vec<u8> {
+    let (configuration, Submission { id, currency, .. }) =
+        (&network.genesis_configuration, submission);
+    let amount = configuration.find_display_currency(*currency).format_amount(submission.amount);
+    let [debtor, creditor] = [submission.debtor, submission.creditor].map(|member| {
+        configuration
+            .get_account(member)
+            .and_then(|account| account.bic.as_deref())
+            .unwrap_or_default()
+    });
+    let reference = BASE64_STANDARD_NO_PAD.encode(id);
+    let mut text = format!(
+        "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\
+         <Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08\"><FIToFICstmrCdtTrf>\
+         <GrpHdr><MsgId>M-{reference}</MsgId><CreDtTm>2027-01-04T09:15:00Z</CreDtTm><NbOfTxs>1</NbOfTxs>\
+         <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr><CdtTrfTxInf>\
+         <PmtId><EndToEndId>E-{reference}</EndToEndId><TxId>T-{reference}</TxId><UETR>{id}</UETR></PmtId>\
+         <IntrBkSttlmAmt Ccy=\"{currency}\">{amount}</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr>\
+         <InstgAgt><FinInstnId><BICFI>{debtor}</BICFI></FinInstnId></InstgAgt>\
+         <InstdAgt><FinInstnId><BICFI>{creditor}</BICFI></FinInstnId></InstdAgt>\
+         <Dbtr><Nm>Example Exports</Nm><PstlAdr><StrtNm>Mill Lane</StrtNm><BldgNb>12</BldgNb>\
+         <PstCd>60311</PstCd><TwnNm>Frankfurt</TwnNm><Ctry>DE</Ctry></PstlAdr></Dbtr>\
+         <DbtrAcct><Id><IBAN>DE89370400440532013000</IBAN></Id></DbtrAcct>\
+         <DbtrAgt><FinInstnId><BICFI>{debtor}</BICFI></FinInstnId></DbtrAgt>\
+         <CdtrAgt><FinInstnId><BICFI>{creditor}</BICFI></FinInstnId></CdtrAgt>\
+         <Cdtr><Nm>Harbor Supplies</Nm><PstlAdr><StrtNm>Quai Nord</StrtNm><BldgNb>7</BldgNb>\
+         <PstCd>13002</PstCd><TwnNm>Marseille</TwnNm><Ctry>FR</Ctry></PstlAdr></Cdtr>\
+         <CdtrAcct><Id><IBAN>FR1420041010050500013M02606</IBAN></Id></CdtrAcct><RmtInf><Ustrd>"
+    );
+    let length = submission.payload_bytes as usize - SUFFIX.len();
+    BASE64_STANDARD_NO_PAD.encode_string(&submission.build_payload()[text.len()..], &mut text);
+    text.truncate(length);
+    (text + SUFFIX).into_bytes()
+}
+
+/// Returns the location in `report`, if its status is ACSC.
+pub fn find_settlement(report: &str) -> Option<Cursor> {
+    let text = report.split_once("<TxSts>ACSC<")?.1.split_once("<ClrSysRef>")?.1;
+    let (height, position) = text.split_once('<')?.0.split_once('-')?;
+    Some(Cursor { height: height.parse().ok()?, position: position.parse().ok()? })
+}
