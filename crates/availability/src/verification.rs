@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pelham_crypto::erasure::Chunk;
-use pelham_types::{Batch, HashedBatch, MemberSet, Network, ValidatorIndex};
+use pelham_types::{Batch, Digest, HashedBatch, MemberSet, Network, ValidatorIndex};
 
 use crate::{AcceptedBatch, PendingAck};
 
@@ -11,7 +11,15 @@ use crate::{AcceptedBatch, PendingAck};
 pub struct AdmittedBatches {
     pub(crate) network: Arc<Network>,
     pub(crate) own_index: ValidatorIndex,
-    pub(crate) batches: Vec<(Arc<Batch>, Vec<Chunk>)>,
+    pub(crate) batches: Vec<AdmittedBatch>,
+}
+
+pub(crate) struct AdmittedBatch {
+    pub batch: Arc<Batch>,
+    pub chunks: Vec<Chunk>,
+    /// Those of its name. If there are any, it has bypassed the author's limit and the search for
+    /// violations, so it is dropped unless it has one of them.
+    pub available_digests: Vec<Digest>,
 }
 
 /// The result of [`AdmittedBatches::verify_batches`].
@@ -23,16 +31,17 @@ pub struct VerifiedBatches {
 impl AdmittedBatches {
     /// Returns the number of signatures, and of chunks, to verify.
     pub fn count_bundles(&self) -> usize {
-        self.batches.iter().map(|(batch, _)| batch.bundles.len()).sum()
+        self.batches.iter().map(|admitted| admitted.batch.bundles.len()).sum()
     }
 
     /// Hashes the batches, and checks their signatures and chunks.
     pub fn verify_batches(mut self) -> VerifiedBatches {
-        let hash_batch = |(batch, chunks)| {
+        let hash_batch = |AdmittedBatch { batch, chunks, available_digests }| {
             let batch = Arc::new(HashedBatch::new(&self.network.id, batch));
-            AcceptedBatch { ack: PendingAck(batch.id), batch, chunks }
+            (available_digests.is_empty() || available_digests.contains(&batch.id.digest))
+                .then(|| AcceptedBatch { ack: PendingAck(batch.id), batch, chunks })
         };
-        let mut batches: Vec<_> = self.batches.drain(..).map(hash_batch).collect();
+        let mut batches: Vec<_> = self.batches.drain(..).filter_map(hash_batch).collect();
         let mut faulty_authors = MemberSet::default();
         let are_signatures_valid = self.has_valid_signatures(&batches);
         batches.retain(|accepted| {

@@ -331,6 +331,19 @@ fn old_id_suspends_the_author_for_ten_seconds() {
 }
 
 #[test]
+fn available_digest_exempts_no_other_batch_of_its_name_from_the_checks() {
+    for (is_same_digest, expected_count) in [(true, 1), (false, 0)] {
+        let mut scenario = Scenario::new();
+        let [(id, first), (_, second)] = [1, 256]
+            .map(|count| scenario.build_batch(1, scenario.build_bundle(AccountId(1), count), 0));
+        scenario.receive_message(1..3, &build_explicit_ready(id));
+        scenario.availability.handle_message(AUTHOR, if is_same_digest { first } else { second });
+        assert_eq!(scenario.accept_batches(0, true).len(), expected_count);
+        assert!(!scenario.availability.has_unverified_batches());
+    }
+}
+
+#[test]
 fn batch_is_reported_to_clients_only_in_the_first_half_of_its_inclusion_window() {
     for (current_round, is_reported) in [(1, true), (17, true), (18, false), (33, false)] {
         let mut scenario = Scenario::new();
