@@ -2,7 +2,8 @@
 //!
 //! A stored batch can still fail: its author may have sent it to too few validators, or may have
 //! been silenced before a quorum had it. A batch with 2f + 1 READYs cannot, because every honest
-//! validator will propose it. The validator reports only batches that are far from their expiry.
+//! validator will propose it, unless its author has made another batch of its name available. The
+//! validator stores that one too, and reports only batches that are far from their expiry.
 //!
 //! A bundle is compared with the median batch of a later round, so none is overdue merely because
 //! the whole network is slow or stalled.
@@ -10,7 +11,10 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use pelham_flow::config::get_reordering_ms;
-use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, Digest, Height, Round, Timing};
+use pelham_types::{
+    BATCH_WINDOW_ROUNDS, BatchId, BatchName, Digest, Height, MemberSet, Round, Timing,
+    ValidatorIndex,
+};
 
 /// The rounds that one generation of `ProgressTracker::stages` covers, unless it is full earlier.
 const GENERATION_ROUNDS: u64 = 2 * BATCH_WINDOW_ROUNDS;
@@ -21,11 +25,11 @@ const MAX_STORED_BLOCKS: u64 = 6;
 /// The number of rounds whose times of arrival are remembered.
 const ARRIVAL_COUNT: usize = 8;
 
-/// Each stage has the round of the batch that reached it.
+/// Each stage has the round or the name of the batch that reached it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
     Stored(Round),
-    Available(Round),
+    Available(BatchName),
     Certified,
 }
 
@@ -38,6 +42,10 @@ enum PartialBatch {
 #[derive(Default)]
 struct RoundBatches {
     partial: BTreeMap<BatchId, PartialBatch>,
+    /// The digest of each author's first stored batch.
+    first_digests: BTreeMap<ValidatorIndex, Digest>,
+    /// The authors of two stored batches, of which a block includes only one.
+    equivocators: MemberSet,
     stored_count: usize,
     available_count: usize,
 }
@@ -70,7 +78,12 @@ impl ProgressTracker {
 
     /// Returns whether an available batch has the bundle, and a block above `height` may include it.
     pub fn is_includable(&self, digest: &Digest, height: Height) -> bool {
-        matches!(self.get_stage(digest), Some(Stage::Available(x)) if height < x + BATCH_WINDOW_ROUNDS)
+        let Some(Stage::Available(name)) = self.get_stage(digest) else { return false };
+        height < name.round + BATCH_WINDOW_ROUNDS && !self.is_equivocated(name)
+    }
+
+    fn is_equivocated(&self, name: BatchName) -> bool {
+        self.rounds.get(&name.round).is_some_and(|round| round.equivocators.contains(name.author))
     }
 
     /// Returns whether a bundle that has been awaited since `since_ms` will not be answered in time
@@ -114,6 +127,9 @@ impl ProgressTracker {
         let previous = self.rounds.get(&round.wrapping_sub(1));
         let previous_count = previous.map_or(0, |batches| batches.stored_count);
         let batches = self.get_round_mut(round);
+        if *batches.first_digests.entry(id.name.author).or_insert(id.digest) != id.digest {
+            batches.equivocators.insert(id.name.author);
+        }
         batches.stored_count += 1;
         if 2 * batches.stored_count >= previous_count && round > self.stored_round {
             self.stored_round = round;
@@ -136,7 +152,7 @@ impl ProgressTracker {
         use PartialBatch::{Proposable, Stored};
         let round = id.name.round;
         let batches = self.get_round_mut(round);
-        let digests = match (batches.partial.remove(&id), event) {
+        let mut digests = match (batches.partial.remove(&id), event) {
             (Some(Stored { bundle_digests }), Proposable)
             | (Some(Proposable), Stored { bundle_digests }) => bundle_digests,
             (_, event) => {
@@ -148,8 +164,13 @@ impl ProgressTracker {
         if 2 * batches.available_count > batches.stored_count && round <= self.stored_round {
             self.available_round = self.available_round.max(round);
         }
-        digests.iter().for_each(|digest| self.raise_stage(digest, Stage::Available(round)));
-        digests
+        // A later copy does not count, or its author could postpone all requests, or cause them.
+        digests.retain(|digest| match self.get_stage(digest) {
+            Some(Stage::Available(first)) => round > first.round + BATCH_WINDOW_ROUNDS / 2,
+            _ => true,
+        });
+        digests.iter().for_each(|digest| self.raise_stage(digest, Stage::Available(id.name)));
+        if self.is_equivocated(id.name) { Vec::new() } else { digests }
     }
 
     fn get_stage(&self, digest: &Digest) -> Option<Stage> {
@@ -180,8 +201,6 @@ impl ProgressTracker {
 
 #[cfg(test)]
 mod tests {
-    use pelham_types::BatchName;
-
     use super::*;
 
     const BUNDLE: Digest = Digest([1; 32]);
@@ -230,6 +249,21 @@ mod tests {
             assert_eq!(tracker.is_overdue(&BUNDLE, 0, 0, 8), expected, "author {author}");
         }
         assert!(tracker.is_overdue(&BUNDLE, 0, 0, 10 + BATCH_WINDOW_ROUNDS));
+    }
+
+    #[test]
+    fn only_an_equivocation_of_its_first_available_batch_makes_a_bundle_overdue() {
+        for equivocated_round in [10, 11] {
+            let mut tracker = create_tracker();
+            for round in 10..=12 {
+                tracker.record_stored(0, build_id(round, 5), &[BUNDLE]);
+                let withdrawn_count = tracker.record_proposable(build_id(round, 5)).len();
+                assert_eq!(withdrawn_count, usize::from(round == 10));
+                let digest = if round == equivocated_round { BUNDLE } else { Digest::ZERO };
+                tracker.record_stored(0, BatchId { digest, ..build_id(round, 5) }, &[]);
+                assert_eq!(tracker.is_overdue(&BUNDLE, 0, 0, 8), equivocated_round == 10);
+            }
+        }
     }
 
     #[test]

@@ -5,18 +5,19 @@
 use std::sync::Arc;
 
 use pelham_types::{
-    AccountId, Batch, BatchName, Bundle, Digest, HashedBatch, Instruction, MemberSet, Round,
+    AccountId, Batch, BatchName, Bundle, Digest, EncodedBundle, HashedBatch, MemberSet, Round,
     TransferId, ValidatorIndex,
     frame::{AvailabilityMessage, Message},
 };
 use rand::Rng;
 
 use super::{AddressedMessage, Behavior, Context};
-use crate::Coalition;
+use crate::{Coalition, junk::sign_junk_bundle};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Division {
-    /// Each half of the honest validators gets another batch, and both become available.
+    /// Each half of the honest validators gets another batch, and both become available. Only one
+    /// has the clients' bundles, so a block that includes the other leaves those out.
     Equivocation,
     /// At most f honest validators, and the partially cut ones, get the coalition's ACKs and READYs.
     /// If those proposed the batch too early, the others could not vote for their blocks.
@@ -26,6 +27,8 @@ pub(crate) enum Division {
 pub(crate) struct DividedBatches {
     division: Division,
     authored_round: Round,
+    /// The clients' bundles for the next batch.
+    bundles: Vec<Arc<EncodedBundle>>,
     /// The coalition's batches that this member has not yet replied to, with their digests.
     unanswered: Vec<(BatchName, Vec<Digest>)>,
 }
@@ -35,18 +38,22 @@ fn send_message(context: &mut Context, recipients: MemberSet, message: Availabil
     context.send_after(0, AddressedMessage { recipients, message: Message::Availability(message) });
 }
 
-/// Sends the batch `variant` of `name` to `holders`, and returns its digest.
-fn send_batch(context: &mut Context, name: BatchName, variant: u64, holders: MemberSet) -> Digest {
+/// Sends `holders` the batch `variant` of `name`, which ends with `bundles`. Returns its digest.
+fn send_batch(
+    context: &mut Context,
+    (name, variant): (BatchName, u64),
+    bundles: Vec<Arc<EncodedBundle>>,
+    holders: MemberSet,
+) -> Digest {
     let Coalition { network, client_key, .. } = context.coalition;
-    let id = TransferId::from_u64_pair(u64::MAX - variant, name.round);
-    let currency = network.genesis.currencies[0].code;
-    let instructions = vec![Instruction::new(id, AccountId(0), currency, 0, &[])];
-    let bundle =
-        Bundle::sign(network, AccountId(name.author), client_key, u64::MAX, instructions, &[]);
-    let (batch, chunks) =
-        (Arc::new(Batch { name, bundles: vec![bundle] }), network.erasure_code.encode(&[]));
+    let ids = [TransferId::from_u64_pair(u64::MAX - variant, name.round)].into_iter();
+    let junk = sign_junk_bundle(network, (AccountId(name.author), client_key), ids, u64::MAX);
+    let encoded = Vec::from_iter([Arc::new(junk)].into_iter().chain(bundles));
+    let bundles = encoded.iter().map(|encoded| encoded.bundle.clone()).collect();
+    let batch = Arc::new(Batch { name, bundles });
     for peer in holders.iter() {
-        let message = AvailabilityMessage::Batch(batch.clone(), vec![chunks.get_chunk(peer)]);
+        let chunks = encoded.iter().map(|encoded| encoded.chunks.get_chunk(peer)).collect();
+        let message = AvailabilityMessage::Batch(batch.clone(), chunks);
         send_message(context, MemberSet::from_iter([peer]), message);
     }
     HashedBatch::new(&network.id, batch).id.digest
@@ -54,7 +61,7 @@ fn send_batch(context: &mut Context, name: BatchName, variant: u64, holders: Mem
 
 impl DividedBatches {
     pub fn new(division: Division) -> Self {
-        Self { division, authored_round: 0, unanswered: Vec::new() }
+        Self { division, authored_round: 0, bundles: Vec::new(), unanswered: Vec::new() }
     }
 
     /// Returns the recipients of each variant of `name`, and those of the coalition's ACKs for it.
@@ -114,6 +121,15 @@ impl Behavior for DividedBatches {
         }
     }
 
+    fn prepare_poll(&mut self, context: &mut Context) {
+        let weight: u32 = self.bundles.iter().map(|encoded| encoded.bundle.get_weight()).sum();
+        let has_capacity =
+            weight + 2 * Bundle::MAX_WEIGHT <= context.coalition.network.genesis.max_batch_weight;
+        if self.division == Division::Equivocation && has_capacity {
+            self.bundles.extend(context.bundle_queue.lock().take_batch(1));
+        }
+    }
+
     fn rewrite_message(
         &mut self,
         context: &mut Context,
@@ -128,8 +144,9 @@ impl Behavior for DividedBatches {
             self.authored_round = round;
             let name = BatchName { round, author: context.coalition.own_index };
             let variants = (0..).zip(self.choose_recipients(context.coalition, name));
-            let send_variant =
-                |(variant, [holders, _]): (_, [_; 2])| send_batch(context, name, variant, holders);
+            let send_variant = |(variant, [holders, _]): (_, [_; 2])| {
+                send_batch(context, (name, variant), std::mem::take(&mut self.bundles), holders)
+            };
             let own_digests = Vec::from_iter(variants.map(send_variant));
             let digests = own_digests.iter().map(|digest| (name.author, *digest)).collect();
             let (members, acked_authors) = (context.coalition.members, MemberSet::default());

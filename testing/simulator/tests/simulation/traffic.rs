@@ -181,6 +181,13 @@ fn withdrawn_copies_take_little_capacity_and_cause_no_refusal() {
 }
 
 #[test]
+fn bundle_in_the_losing_batch_of_an_equivocating_gateway_is_sealed_again_in_time() {
+    let strategy = Some(Strategy::EquivocatedBatches);
+    let report = run_case(Case { strategy, ..Case::new(Traffic::new(20_000)) }, 0, 13, 6);
+    assert!(report.max_ms < 2000 && report.statistics.hedge_count > 0, "{report:?}");
+}
+
+#[test]
 fn tenfold_burst_of_the_largest_bank_passes() {
     let surge = Some(Surge { bank_count: 1, factor: 10.0, period_ms: (3000.0, 5000.0) });
     let report = run_case(Case::new(Traffic { surge, ..Traffic::new(20_000) }), 0, 13, 6);
