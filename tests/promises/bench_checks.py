@@ -108,7 +108,7 @@ def check_outage(record: BenchRecord) -> Iterator[str]:
 
 
 def check_payload_recovery(record: BenchRecord) -> Iterator[str]:
-    """With f disks deleted and k validators paused, each nonempty payload is read back."""
+    """With f of the fewest holders deleted and k paused, each nonempty payload is read back."""
     if record.scenario.faults == "holders":
         recovered_count = record.report["checks"]["recovered_payload_count"]
         if recovered_count != (expected_count := count_payloads(record)):

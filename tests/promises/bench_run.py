@@ -31,6 +31,7 @@ class BenchScenario:
     strategy: str | None
     faults: str
     attacker: str | None = None
+    silence_by: str | None = None
 
 
 @dataclass(frozen=True)
@@ -162,11 +163,14 @@ def record_bench_run(
         lost_count = bounds.byzantine_count + bounds.silenced_count
         options["--deleted-holders"] = f"0-{bounds.byzantine_count - 1}"
         options["--silenced-holders"] = f"{bounds.byzantine_count}-{lost_count - 1}"
+        options["--non-holders"] = f"{bounds.holder_count}-{bounds.validator_count - 1}"
     if scenario.strategy:
         options["--byzantine"] = bounds.byzantine_count
         options["--strategy"] = scenario.strategy
     if scenario.attacker:
         options["--attacker"] = scenario.attacker
+    if scenario.silence_by:
+        options["--silence-by"] = scenario.silence_by
     command = [str(program), "run", "--json", *(f"{key}={value}" for key, value in options.items())]
     result = subprocess.run(
         command, capture_output=True, text=True, timeout=RUN_TIMEOUT_S, check=False

@@ -57,6 +57,13 @@ BENCH_SCENARIOS = [
     BenchScenario(13, "second-block", "none", attacker="rotate"),
     BenchScenario(13, "postdate", "none", attacker="partial"),
     BenchScenario(9, "gateway-flood", "kill"),
+    BenchScenario(13, "equivocated-batches", "none"),
+    BenchScenario(13, "equivocated-batches", "restart"),
+    BenchScenario(13, "selective-acks", "none", attacker="partial"),
+    BenchScenario(13, "selective-votes", "none", attacker="random"),
+    BenchScenario(13, "front-running", "kill"),
+    BenchScenario(13, "slow-gateway", "cut"),
+    BenchScenario(13, "mixed", "none", attacker="rotate", silence_by="pause"),
 ]
 
 

@@ -31,6 +31,12 @@ class FaultBounds:
     def quorum(self) -> int:
         return (self.validator_count + self.byzantine_count) // 2 + 1
 
+    @property
+    def holder_count(self) -> int:
+        """The fewest holders of a certified batch: q - k, and 2 more than f + k where q allows."""
+        fault_count = self.byzantine_count + self.silenced_count
+        return min(self.quorum, max(self.quorum - self.silenced_count, fault_count + 2))
+
 
 @dataclass(frozen=True)
 class Instruction:

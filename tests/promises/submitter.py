@@ -155,7 +155,8 @@ class Submitter:
             future.result()
 
     def settle_command(self, transfer: Transfer, has_slow_clock: bool = False) -> None:
-        wait_until(lambda: self.run_transfer(transfer, has_slow_clock), "a command has an answer")
+        description = f"the command for {transfer.to_instruction()} has an answer"
+        wait_until(lambda: self.run_transfer(transfer, has_slow_clock), description)
 
     def send_transfers(self, transfers: list[Transfer]) -> bool:
         """Makes one attempt through the connector, and returns whether all were answered."""

@@ -134,6 +134,9 @@ pub struct PayloadLossOptions {
     /// Pause these validators during those reads
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_index_range, requires = "deleted_holders")]
     pub silenced_holders: Option<MemberSet>,
+    /// These validators vote, but never store or repair a chunk of a peer's batch
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_index_range)]
+    pub non_holders: Option<MemberSet>,
 }
 
 #[derive(Clone, Debug, Args)]

@@ -114,6 +114,23 @@ fn payloads_need_exactly_two_of_six_holders() {
     assert!(violation.starts_with("the certified payloads of member"), "{violation}");
 }
 
+/// At n = 13, f + k is 4, d is 4, and a batch needs 8 ACKs, which is one less than q.
+#[test]
+fn payloads_with_the_fewest_holders_survive_exactly_f_plus_k_losses() {
+    let directory = tempdir().unwrap();
+    let options =
+        "--validators 13 --rate 100 --duration 1 --non-holders 8-12 --deleted-holders 0-2";
+    let report = run_bench(directory.path(), &format!("{options} --silenced-holders 3-3")).unwrap();
+    assert_eq!(report["checks"]["recovered_payload_count"], 100);
+
+    let _guard = lock_machine();
+    let arguments = format!("run --json {options} --silenced-holders 3-4");
+    let output = build_command(directory.path(), &arguments).output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let violation = report["violations"][0].as_str().unwrap();
+    assert!(violation.starts_with("the certified payloads of member"), "{violation}");
+}
+
 #[test]
 fn nothing_is_certified_while_a_quorum_is_cut_off() {
     let faults = "at_ms,action,validators\n500,cut,0 1 2\n4000,heal,0 1 2";

@@ -2,6 +2,7 @@
 //! that `pelham validator run` starts, with timed fsyncs and stages.
 
 mod misbehavior;
+mod non_holder;
 mod timed_disk;
 
 use std::{
@@ -28,7 +29,7 @@ use signal_hook::{
 };
 
 pub use self::misbehavior::Misbehavior;
-use self::timed_disk::Timed;
+use self::{non_holder::NonHolder, timed_disk::Timed};
 use crate::{
     health::FsyncTable,
     initial_ids::refuse_backfills,
@@ -57,6 +58,8 @@ pub struct Behavior {
     /// SIGUSR2 skews the clock: ahead for an even index, and behind for an odd one.
     pub has_faulty_clock: bool,
     pub has_initial_ids: bool,
+    /// It stores no chunk of a peer's batch, and repairs none.
+    pub is_non_holder: bool,
 }
 
 struct SkewedNode {
@@ -67,7 +70,7 @@ struct SkewedNode {
 
 /// Runs the validator until it fails or receives SIGTERM.
 pub fn run_child(config_file: &Path, behavior: &Behavior) -> Result<()> {
-    let (config, mut hooks) = (ValidatorConfig::load(config_file)?, Hooks::default());
+    let (mut config, mut hooks) = (ValidatorConfig::load(config_file)?, Hooks::default());
     if let Some(misbehavior) = behavior.misbehavior.clone() {
         misbehavior.install_hooks(
             &mut hooks,
@@ -78,6 +81,10 @@ pub fn run_child(config_file: &Path, behavior: &Behavior) -> Result<()> {
     install_disk(&mut hooks, behavior)?;
     if behavior.has_initial_ids {
         refuse_backfills(&mut hooks);
+    }
+    if behavior.is_non_holder {
+        config.min_repair_interval_ms = Some(u32::MAX);
+        add_wrapper(&mut hooks, |node, _| Box::new(NonHolder(node)));
     }
     if behavior.has_faulty_clock {
         let is_skewed = Arc::new(AtomicBool::new(false));

@@ -98,6 +98,7 @@ pub fn start_fleet(
             has_faulty_disk: faulty_disks.contains(index),
             has_faulty_clock: faulty_clocks.contains(index),
             has_initial_ids: deployment.has_initial_ids,
+            is_non_holder: scenario.payload_loss.non_holders.is_some_and(|x| x.contains(index)),
         }
     };
     let state = FleetState::new(deployment.honest, deployment.silenced_count, method);
