@@ -133,6 +133,17 @@ fn idle_round_waits_until_there_is_work() {
 }
 
 #[test]
+fn first_vote_follows_a_weak_quorum_only_for_the_lowest_known_tag() {
+    for first_rank in [0, 1] {
+        let mut scenario = Scenario::new();
+        let proposals = scenario.receive_proposals(first_rank..5);
+        scenario.receive_votes(1..3, &scenario.build_first_proposal(1));
+        let votes = [0, TIMEOUTS.grace_us].map(|elapsed_us| scenario.take_step(elapsed_us).votes);
+        assert_eq!(votes.concat(), proposals[..1]);
+    }
+}
+
+#[test]
 fn vote_for_a_higher_tag_needs_an_unimpaired_voter_and_forbids_finalizing() {
     let (mut scenario, proposals) = vote_for_lowest_tag();
     scenario.receive_votes(0..1, &proposals[3]);

@@ -252,6 +252,45 @@ fn no_periodic_cut_off_keeps_an_urgent_message_from_arriving() {
 }
 
 #[test]
+fn every_packet_of_a_cut_off_counts_alone_and_also_for_a_new_process() {
+    let (mut cluster, mut lost_packets) = (Cluster::start_connected(3, 1400), Vec::new());
+    for step in 0..100 {
+        cluster.publish(0, 0, &[step], Priority::Urgent);
+        cluster.run(1, |now_ms, packet| {
+            let is_lost = packet.sender == 0 && packet.recipient == 2;
+            lost_packets.extend(is_lost.then(|| (step, packet.clone())));
+            spare_all_but_2(now_ms, packet)
+        });
+        cluster.run(49, spare_all_but_2);
+    }
+    for step in 0..100 {
+        cluster.endpoints[2] = create_endpoint(2, 3);
+        cluster.delivered.clear();
+        cluster.deliver_packet(&lost_packets.iter().find(|lost| lost.0 == step).unwrap().1);
+        assert_eq!(cluster.list_messages(2), [[step]]);
+    }
+}
+
+/// No window is long enough for a packet and its acknowledgement, and each message needs 4 packets.
+/// No step depends on an optional message, which such a link does not repeat.
+#[test]
+fn windows_shorter_than_a_round_trip_deliver_every_needed_message() {
+    for (cut_off_ms, period_ms) in [(0, 30), (0, 80), (3000, 30), (3000, 80), (3000, 125)] {
+        let (mut cluster, phase_ms) =
+            (Cluster::start_connected(3, 1400), rand::random_range(0..250));
+        let priorities = [Priority::Urgent, Priority::Normal, Priority::Background];
+        for (topic, priority) in (1..).zip(priorities) {
+            cluster.publish(0, topic, &[topic as u8; 5000], priority);
+        }
+        cluster.run(1 + cut_off_ms, spare_all_but_2);
+        cluster.run(60_000, |now_ms, packet| {
+            (now_ms + phase_ms) % period_ms < period_ms / 5 || spare_all_but_2(now_ms, packet)
+        });
+        assert_eq!(cluster.list_messages(2).len(), 3, "{cut_off_ms}, {period_ms}, {phase_ms} ms");
+    }
+}
+
+#[test]
 fn link_is_intermittent_while_cut_offs_follow_each_other() {
     let mut cluster = Cluster::start_connected(3, 1400);
     for _ in 0..2 {

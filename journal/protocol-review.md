@@ -1,0 +1,47 @@
+# Review of the protocol changes of 0.3.0
+
+A model that wrote neither the protocol nor its adversary tried to break what changed since 0fb3323: by reading the code, and with scenario tests and new Byzantine behaviors.
+It found no fork and no lost payload. Two digests under one name broke two assumptions outside the voting rule, and both are fixed.
+
+## Findings
+
+| finding | evidence | fix |
+| --- | --- | --- |
+| **A losing digest held up its bundles.** Gateways took 2f + 1 READYs as proof that a block will include a batch, so they withdrew their copies and no standby asked for one, for 32 rounds. An equivocating gateway could renew that | `equivocated-batches` used to drop its clients' bundles. With them in one of its two batches, n = 13 and 20,000 transfers/s gave p99 2,211 ms and a maximum of 2,400 ms, without any silenced validator | a gateway that stores two batches of a name trusts neither. Only a bundle's first available batch counts, so an author can neither renew the wait nor draw copies of others' bundles |
+| **An available name exempted any batch from admission.** After making a tiny batch available, its author could send the other 53 honest validators a full one under that name. They ACKed it without tokens, suspension or the search for old IDs, and it became available too. That voided the authors' limit and the bound on repeated IDs | `available_digest_exempts_no_other_batch_of_its_name_from_the_checks` | an exempt batch is dropped after hashing, unless its digest is available |
+| **`--deleted-holders` was not strict.** It ran after the checks, when every validator had received or repaired a chunk, so it lost 43 of 120 holders and not of 67 | read | `--non-holders`. At n = 13, 8 holders survive 4 losses and fail at 5 |
+
+## Attacks that failed
+
+| attack | result |
+| --- | --- |
+| `selective-votes`: the coalition votes only toward 52 of 120, which open each round first and may end their collection before the others' proposals arrive | no gain. Cost model, n = 48, two seeds, `rotation`: 78% of rounds finalized and p99 827 ms, against 78% and 877 ms under `split`. With pauses: 76% and 729 ms, against 78% and 720 ms |
+| framing a timely validator as a straggler | needs one timely author among f + k + 1, whose batch gets that validator's READY |
+| a third available digest, or a singular selector | each digest needs 34 of 87 honest ACKs. The tag is unknown until a step before the votes, and a new digest takes three |
+| an honest author that equivocates after a restart | the frame's record has the sealed round and is fsynced first. After a lost disk, the bound R + 2 covers it |
+| 67 ACKs for a 34-of-120 bundle | new batches refuse it, and a replayed one is not ACKed again |
+| a false `disk_loss_margin` | both codes leave f + k spare holders. A vacant index lowers the threshold and the margin alike |
+| moving the authors' limit | 33 advertisements move the median only among the honest values |
+| reading another member's payload through an announcement | the replica builds the locations from its own batch, for the creditor alone, and the client checks each hash |
+
+## Limits that remain
+
+- A validator that is paused repeatedly discards its old packets, so "any packet that arrives counts" has that one exception. They are not acknowledged, so their senders repeat them.
+- A network restart rebuilds a block without reported digests from all reported batches. Byzantine authors can give each validator another one, and exceed the selector's 512 unknowns.
+  That takes the loss of every voter that stored the digests, and the restart is then refused, not wrong.
+- A first frame has up to three votes if a Byzantine proposer equivocates under the lowest known tag, and one if a lost own proposal has a lower one. That can expose only a proposal that no peer received.
+
+## The test of I3
+
+3d96b28 exempted the first two windows from its test. a1f62ea replaced that test with two that exempt nothing, and made dormant links repeat urgent messages. They covered only
+urgent messages and one direction, so two more now require that each packet of a cut-off counts alone, also for a new process, and that windows shorter than a round trip deliver every priority
+but `Optional`. My first version required that too and failed: an intermittent link never repeats those, by design, and its peer fetches what it needs of them.
+
+## Changed tests
+
+| test | verdict |
+| --- | --- |
+| `exactly_24_honest_holders…`, the checker's ACK threshold, the holders of `withhold` | follow the new code and threshold. Each is still exact |
+| `routing`, `traffic`, `attacks` | no limit, workload or seed is weaker. The routing model takes any available copy as final, so it could not see the first finding |
+| `first_vote_follows_a_weak_quorum_only_for_the_lowest_known_tag` | deleted, although the rule holds at the end of the collection. Restored |
+| the authors' budget: honest authors never wait, and a backlog leaves a debt of one batch | deleted with the mechanism, although the new limit promises both. Restored in `crates/flow/tests` |
