@@ -442,3 +442,21 @@ fn timeouts_are_extended_from_a_long_unfinalized_run_until_they_are_reset() {
     scenario.consensus.reset_timeouts();
     assert!(has_normal_timeouts(&mut scenario, 1016, 1020));
 }
+
+#[test]
+fn short_votes_are_adopted_once_a_peer_relays_their_proposal() {
+    let mut scenario = Scenario::new();
+    let proposal = scenario.build_first_proposal(0);
+    let (id, false_tag) = (proposal.block.compute_id(), scenario.build_first_proposal(1).block.tag);
+    let message = id.get_vote_message(&scenario.network.id);
+    for peer in 0..4 {
+        let share = scenario.signers[usize::from(scenario.peers[peer])].sign_share(&message);
+        let tag = if peer == 3 { false_tag } else { proposal.block.tag };
+        scenario.receive_message(peer, ConsensusMessage::ShortVote(id, tag, share));
+    }
+    assert_eq!(scenario.take_step(0).votes, []);
+    // A summary's relay overtakes its sender's vote if that vote waited for the round to begin.
+    scenario.receive_message(4, ConsensusMessage::Relay(proposal.clone()));
+    let sent = scenario.take_step(0);
+    assert_eq!((sent.votes, sent.finalize_votes), (vec![proposal], vec![id]));
+}

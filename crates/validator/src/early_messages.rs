@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use pelham_types::{
     Round, ValidatorIndex,
-    frame::{Message, Topic},
+    frame::{ConsensusMessage, Message, Topic},
 };
 
 const MAX_MESSAGES_PER_PEER: usize = 32;
@@ -21,6 +21,9 @@ pub(crate) struct EarlyMessages {
 
 /// Returns the first round in which `message` can be handled.
 pub(crate) fn get_first_round(message: &Message) -> Round {
+    if let Message::Consensus(ConsensusMessage::ShortVote(block, ..)) = message {
+        return block.round;
+    }
     match message.get_topic() {
         Topic::Batch(round) | Topic::BatchReplies(round) => round,
         Topic::Finalize(round) => round.saturating_add(1),

@@ -38,6 +38,9 @@ impl OwnVoteFilter {
             Message::Consensus(ConsensusMessage::Vote(proposal, _)) => {
                 *get_or_insert(&mut self.voters, proposal.block.compute_id(), peer) != peer
             }
+            Message::Consensus(ConsensusMessage::ShortVote(block, ..)) => {
+                *get_or_insert(&mut self.voters, *block, peer) != peer
+            }
             Message::HeaderShare(header, ..) => {
                 *get_or_insert(&mut self.signers, **header, peer) != peer
             }

@@ -168,7 +168,9 @@ impl Scenario {
         let mut sent = Sent::default();
         for message in step.messages {
             match message {
-                ConsensusMessage::VoteSupport(..) => unreachable!("a step has no support"),
+                ConsensusMessage::VoteSupport(..)
+                | ConsensusMessage::ShortVote(..)
+                | ConsensusMessage::Relay(_) => unreachable!("a step sent {message:?}"),
                 ConsensusMessage::Proposal(proposal) => sent.proposals.push(proposal),
                 ConsensusMessage::Vote(proposal, _) => sent.votes.push(proposal),
                 ConsensusMessage::Finalize(block) => sent.finalize_votes.push(block),

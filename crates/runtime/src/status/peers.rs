@@ -39,9 +39,11 @@ impl RestartedPeers {
         for message in messages {
             let is_restarted = match message {
                 Message::RestartQuery(..) => true,
-                Message::Consensus(ConsensusMessage::Proposal(..) | ConsensusMessage::Vote(..)) => {
-                    false
-                }
+                Message::Consensus(
+                    ConsensusMessage::Proposal(..)
+                    | ConsensusMessage::Vote(..)
+                    | ConsensusMessage::ShortVote(..),
+                ) => false,
                 _ => continue,
             };
             self.0[usize::from(peer)].store(is_restarted, Ordering::Relaxed);

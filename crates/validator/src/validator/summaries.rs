@@ -55,7 +55,10 @@ impl Validator {
         let awaited = self.get_peers().subtract(&counted);
         let recipients = awaited.iter().choose_multiple(&mut self.sampling_rng, RECIPIENT_COUNT);
         let notarization = ConsensusMessage::Notarization(self.consensus.get_notarization());
-        let votes = [notarization].into_iter().chain(self.consensus.build_support());
+        let votes =
+            [Some(notarization), self.consensus.build_relay(), self.consensus.build_support()]
+                .into_iter()
+                .flatten();
         let header_support = header.and_then(|(header, _)| self.certifier.build_support(header));
         let messages = votes.map(Message::Consensus).chain(header_support);
         outbox.push_shared(MemberSet::from_iter(recipients), messages.collect());
