@@ -4,14 +4,17 @@ use std::collections::BTreeSet;
 
 use pelham_types::{BatchId, BatchName, MemberSet, ValidatorIndex};
 
-use crate::{Thresholds, slots::Slot};
+use crate::{
+    Thresholds,
+    slots::{ShortAck, Slot},
+};
 
 /// An available batch that this validator has not received, and must fetch for execution.
 #[derive(Debug)]
 pub struct MissingBatch {
     /// The batch.
     pub id: BatchId,
-    /// The validators that have ACKed it.
+    /// The validators that have sent its ACK or READY. The first honest ones store it.
     pub holders: MemberSet,
 }
 
@@ -51,11 +54,22 @@ impl Progress {
         let index = slot.insert_version(id.digest);
         let version = &mut slot.versions[index];
         version.ackers.insert(sender);
-        if !version.is_available && self.thresholds.has_enough_acks(version.ackers, 0) {
+        if !version.is_available && self.thresholds.has_enough_acks(version.ackers) {
             self.mark_available(slot, id.name, index);
         }
         if slot.unresolved_readies.contains(sender) {
             self.count_ready(slot, sender, id.name, index);
+        }
+    }
+
+    /// Adds `ack` if it is for the stored digest, or keeps it until a batch is stored.
+    pub fn add_short_ack(&mut self, slot: &mut Slot, name: BatchName, ack: ShortAck) {
+        match slot.stored {
+            Some(digest) if ack.key.hash_digest(&digest) == ack.hash => {
+                self.add_ack(slot, ack.sender, BatchId { name, digest });
+            }
+            None if slot.early_ackers.insert(ack.sender) => slot.early_acks.push(ack),
+            _ => {}
         }
     }
 
@@ -109,7 +123,8 @@ impl Progress {
         }
         self.unsettled.insert(name);
         if slot.stored != Some(id.digest) {
-            self.missing.push(MissingBatch { id, holders: version.ackers });
+            self.missing
+                .push(MissingBatch { id, holders: version.ackers.unite(&version.ready_senders) });
         }
     }
 }

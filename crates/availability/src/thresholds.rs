@@ -32,10 +32,9 @@ impl Thresholds {
         Self { bounds, ack_count, chunk_count, holders: genesis.iter_members().collect() }
     }
 
-    /// Returns whether `ackers` make a batch available even without any `spare_count` of them.
-    pub fn has_enough_acks(&self, ackers: MemberSet, spare_count: usize) -> bool {
-        ackers.len() >= self.ack_count + spare_count
-            && ackers.intersect(&self.holders).len() >= self.chunk_count + spare_count
+    /// Returns whether `ackers` make a batch available.
+    pub fn has_enough_acks(&self, ackers: MemberSet) -> bool {
+        ackers.len() >= self.ack_count && ackers.intersect(&self.holders).len() >= self.chunk_count
     }
 
     /// Returns the most digests of one name that can be available: an honest validator ACKs one.

@@ -191,14 +191,34 @@ fn build_id(round: u64, author: ValidatorIndex, digest_byte: u8) -> BatchId {
 }
 
 #[test]
-fn batch_of_120_validators_is_available_on_67_acks_and_proposable_on_110() {
+fn batch_of_120_validators_is_available_on_67_acks_but_not_proposable_on_any_count() {
     let (mut scenario, id) = (Scenario::with_validator_count(120), build_id(1, AUTHOR, 1));
     assert_eq!(scenario.receive_message(1..67, &build_ack(id)), []);
     assert_eq!(scenario.receive_message(67..68, &build_ack(id)), [build_explicit_ready(id)]);
-    scenario.receive_message(68..110, &build_ack(id));
+    scenario.receive_message(68..120, &build_ack(id));
     assert_eq!(scenario.list_proposable(2), []);
-    scenario.receive_message(110..111, &build_ack(id));
-    assert_eq!(scenario.list_proposable(2), [id]);
+}
+
+fn build_short_ack(id: BatchId) -> AvailabilityMessage {
+    let key = pelham_crypto::ShortHashKey::generate(&mut rand::rng());
+    let hashes = vec![(id.name.author, key.hash_digest(&id.digest))];
+    AvailabilityMessage::ShortAcks { round: id.name.round, key, hashes }
+}
+
+#[test]
+fn short_acks_count_only_for_the_stored_digest_even_if_they_precede_the_batch() {
+    let mut scenario = Scenario::new();
+    let (id, batch) = scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), 0);
+    let other_ack = build_short_ack(build_id(1, AUTHOR, 1));
+    scenario.receive_message(1..3, &build_short_ack(id));
+    scenario.receive_message(3..4, &other_ack);
+    assert_eq!(scenario.receive_message(5..6, &batch), [build_ack(id)]);
+    assert_eq!(scenario.receive_message(4..5, &other_ack), []);
+    let [ready] = &scenario.receive_message(5..6, &build_short_ack(id))[..] else {
+        panic!("the fourth ACK caused no READY");
+    };
+    let expected = [3, 4].map(|peer| (peer, build_explicit_ready(id)));
+    assert_eq!(scenario.availability.expand_readies(ready, (1..6).collect()), expected);
 }
 
 #[test]
@@ -217,7 +237,7 @@ fn proposal_has_only_as_many_batches_of_an_author_as_the_selector_resolves() {
     let mut scenario = Scenario::with_validator_count(120);
     scenario.availability.advance_round(21);
     let ids = Vec::from_iter((1..=20).map(|round| build_id(round, AUTHOR, 1)));
-    ids.iter().for_each(|id| _ = scenario.receive_message(1..120, &build_ack(*id)));
+    ids.iter().for_each(|id| _ = scenario.receive_message(1..120, &build_explicit_ready(*id)));
     assert_eq!(scenario.list_proposable(21), ids[..14]);
 }
 
@@ -241,10 +261,7 @@ fn validators_added_after_the_genesis_do_not_count_as_holders() {
     let [genesis, grown] = [13, 15].map(|count| FaultBounds::new(count, 3, 1).unwrap());
     let thresholds = pelham_availability::Thresholds::from_bounds(grown, genesis, 0);
     let list_ackers = |count: u16| (13 - count..15).collect();
-    assert_eq!(
-        [7, 8].map(|count| thresholds.has_enough_acks(list_ackers(count), 0)),
-        [false, true]
-    );
+    assert_eq!([7, 8].map(|count| thresholds.has_enough_acks(list_ackers(count))), [false, true]);
 }
 
 #[test]

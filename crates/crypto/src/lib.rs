@@ -24,6 +24,7 @@ mod hash_lanes;
 pub mod merkle;
 mod multiscalar;
 pub mod ring;
+mod short_hash;
 pub mod signature;
 pub mod threshold;
 
@@ -31,3 +32,4 @@ pub use error::CryptoError;
 pub use hash::{Digest, hash_bytes, hash_value};
 pub use hash_lanes::hash_each;
 pub use multiscalar::has_vector_kernels;
+pub use short_hash::ShortHashKey;

@@ -20,8 +20,10 @@ pub struct AvailabilityRules {
     pub ack_count: usize,
     /// The READYs that make it available.
     pub ready_count: usize,
-    /// The ACKs that make it proposable.
-    pub proposal_ack_count: usize,
+    /// The ACKs that make it proposable without READYs. The protocol has no such rule.
+    pub proposal_ack_count: Option<usize>,
+    /// Whether a READY has its digest if the recipient has not ACKed that. ACKs never have one.
+    pub are_readies_expanded: bool,
     /// The READYs that make it proposable, counting the validators that are known to be untimely.
     pub proposal_ready_count: usize,
     /// The available digests of one name for which a block's selector has room.
@@ -75,17 +77,22 @@ impl AvailabilityRules {
     }
 
     /// Each argument counts the timely and the impaired senders. A proposer may hear all of them and
-    /// know all untimely validators. A voter is certain to hear only the timely ones.
+    /// know all untimely validators. A voter is certain to hear only the timely ones, and to
+    /// read short ACKs only if it stores the batch.
     fn check_proposal(
         &self,
         ackers: (usize, usize),
         ready_senders: (usize, usize),
     ) -> Result<(), AvailabilityViolation> {
         let untimely_count = self.byzantine_count + self.impaired_count;
-        let is_proposable = ackers.0 + ackers.1 + self.byzantine_count >= self.proposal_ack_count
+        let ack_count = ackers.0 + ackers.1 + self.byzantine_count;
+        let is_proposable = self.proposal_ack_count.is_some_and(|count| ack_count >= count)
             || (ready_senders.0 + ready_senders.1 > self.byzantine_count
                 && ready_senders.0 + untimely_count >= self.proposal_ready_count);
-        let is_valid = ackers.0 >= self.ack_count || ready_senders.0 >= self.ready_count;
+        let is_stored_by_all = ackers.0 == self.validator_count - untimely_count;
+        let is_valid = (is_stored_by_all && ackers.0 >= self.ack_count)
+            || ((is_stored_by_all || self.are_readies_expanded)
+                && ready_senders.0 >= self.ready_count);
         (is_valid || !is_proposable).then_some(()).ok_or(AvailabilityViolation::InvalidProposal)
     }
 }

@@ -7,19 +7,16 @@ use pelham_types::FaultBounds;
 
 fn build_rules(bounds: FaultBounds) -> AvailabilityRules {
     let thresholds = Thresholds::from_bounds(bounds, bounds, 0);
-    let count_acks = |spare_count| {
-        let is_enough =
-            |count: &u16| thresholds.has_enough_acks((0..*count).collect(), spare_count);
-        (1..=bounds.validator_count as u16).find(is_enough).unwrap().into()
-    };
+    let is_enough = |count: &u16| thresholds.has_enough_acks((0..*count).collect());
     AvailabilityRules {
         validator_count: bounds.validator_count,
         byzantine_count: bounds.byzantine_count,
         impaired_count: bounds.silenced_count,
         data_chunk_count: bounds.get_data_chunk_count(),
-        ack_count: count_acks(0),
+        ack_count: (1..=bounds.validator_count as u16).find(is_enough).unwrap().into(),
         ready_count: bounds.get_weak_quorum(),
-        proposal_ack_count: count_acks(bounds.get_fault_count()),
+        proposal_ack_count: None,
+        are_readies_expanded: true,
         proposal_ready_count: bounds.quorum,
         max_digest_count: thresholds.get_max_digest_count(),
     }
@@ -49,7 +46,8 @@ fn each_changed_threshold_breaks_an_invariant() {
         (AvailabilityRules { data_chunk_count: 25, ..rules }, LostPayload),
         (AvailabilityRules { ready_count: 33, ..rules }, LostPayload),
         (AvailabilityRules { max_digest_count: 1, ..rules }, TooManyDigests),
-        (AvailabilityRules { proposal_ack_count: 109, ..rules }, InvalidProposal),
+        (AvailabilityRules { proposal_ack_count: Some(110), ..rules }, InvalidProposal),
+        (AvailabilityRules { are_readies_expanded: false, ..rules }, InvalidProposal),
         (AvailabilityRules { proposal_ready_count: 76, ..rules }, InvalidProposal),
         (AvailabilityRules { ack_count: 68, ..rules }, NoProgress),
     ] {

@@ -33,6 +33,8 @@ pub struct Report {
     pub bursts: Vec<Burst>,
     /// The mean rate at which an honest validator sent packets.
     pub packets_per_second: u64,
+    /// The same for their bytes.
+    pub bytes_per_second: u64,
     /// A hash of the time, sender, recipients and shared content of every transmission.
     pub trace_digest: Digest,
 }

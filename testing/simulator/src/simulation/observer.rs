@@ -85,6 +85,7 @@ impl Simulation {
                 packets.iter().map(|packet| (packet.to, packet.bytes.len())).collect();
             let (round, shape_digest) = (process.proposed_round, hash_value("shape", &shape));
             self.packet_count += packets.len() as u64;
+            self.sent_bytes += shape.iter().map(|(_, byte_count)| *byte_count as u64).sum::<u64>();
             self.bursts.push(Burst {
                 round,
                 kind: BurstKind::Packets,
