@@ -21,7 +21,7 @@ pub enum Verdict {
 /// The result of one submission. The receipt's fields are 0 if `verdict` is [`Verdict::Unknown`].
 #[derive(Clone, Copy, Debug)]
 pub struct Answer {
-    /// When the client's congestion window admitted the transfer, from the start of the load.
+    /// When the client admitted the transfer, from the start of the load.
     pub admitted_at_us: Option<u64>,
     /// When the client had verified the receipt, from the start of the load.
     pub answered_at_us: u64,

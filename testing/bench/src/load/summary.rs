@@ -25,7 +25,7 @@ pub struct LoadSummary {
     /// The number of submissions, retries included, by the name of their outcome.
     pub outcome_counts: Counters,
     pub latencies: Latencies<3>,
-    /// From admission by the client's congestion window, for the transfers that it admitted.
+    /// From admission by the client, for the transfers that it admitted.
     pub admitted_latencies: Latencies<2>,
     /// Of the answered submissions that repeat an earlier one's transfer ID.
     pub retry_latencies: Latencies<2>,

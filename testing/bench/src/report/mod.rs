@@ -80,7 +80,7 @@ pub struct LatencyReport {
     pub worst_member: Option<AccountId>,
 }
 
-/// The transfers that the clients' congestion windows admitted, with the latency from admission.
+/// The transfers that the clients admitted, with the latency from admission.
 #[derive(Debug, Serialize)]
 pub struct AdmissionReport {
     pub admitted_count: u64,

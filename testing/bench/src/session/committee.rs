@@ -124,7 +124,7 @@ pub async fn change_committee(
 }
 
 /// Returns the height at which `operation` was applied.
-async fn apply_operation(client: &Client, operation: Operation) -> Result<Height> {
+pub(super) async fn apply_operation(client: &Client, operation: Operation) -> Result<Height> {
     let (reference, action) = (TransferId::now_v7().to_string(), Action::Change(operation));
     let expires_at_ms = client.get_time_ms() + 60_000;
     let proposed = ProposedAction { reference, expires_at_ms, action, approvals: Vec::new() };

@@ -21,7 +21,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use pelham_cluster::Funding;
-use pelham_types::{AccountId, MemberSet};
+use pelham_types::{AccountId, Height, MemberSet};
 use tokio::runtime::{Builder, Runtime};
 
 pub use self::committee::{ChangeKind, CommitteeChange};
@@ -154,8 +154,10 @@ pub fn run_session(
 
 impl Session<'_> {
     fn run_phases(&self, attack: Option<Attack>, watchers: Watchers) -> Result<Record> {
-        let (load, launched_at_ms) = (Load::new(self.workload.clone()), get_unix_us() / 1000);
-        let start_us = self.prepare_cluster()?;
+        let (load, launched_at_ms) =
+            (Load::new(self.workload.clone(), self.scenario.load.shed), get_unix_us() / 1000);
+        let mut operation_heights = Vec::new();
+        let start_us = self.prepare_cluster(&mut operation_heights)?;
         let Measurement {
             answers,
             drained_at_us,
@@ -168,6 +170,8 @@ impl Session<'_> {
             committee_change,
             health,
         } = self.measure_load(load, attack, watchers, start_us)?;
+        operation_heights
+            .extend(committee_change.iter().flat_map(|it| [it.plan_height, it.boundary_height]));
         let checker = Checker {
             deployment: &self.deployment,
             clients: &self.clients,
@@ -177,10 +181,7 @@ impl Session<'_> {
             workload: &self.workload,
             answers: &answers,
             earliest_submission_ms: launched_at_ms,
-            operation_heights: committee_change
-                .iter()
-                .flat_map(|it| [it.plan_height, it.boundary_height])
-                .collect(),
+            operation_heights,
             wiped: self.script.collect_subjects(&[Action::Wipe]),
         };
         let mut findings = self.check_ledger(&checker)?;
@@ -220,7 +221,8 @@ impl Session<'_> {
     }
 
     /// Waits for the validators, funds the members, and returns the start time of the load.
-    fn prepare_cluster(&self) -> Result<u64> {
+    /// Adds the height of each operation that it applies to `operation_heights`.
+    fn prepare_cluster(&self, operation_heights: &mut Vec<Height>) -> Result<u64> {
         let Deployment { cluster, opening_balances, honest, local, .. } = &*self.deployment;
         let get_timeout = |default| self.timeline.start_us.map_or(default, get_time_until);
         if self.deployment.is_auditor() {
@@ -237,6 +239,10 @@ impl Session<'_> {
                 })
                 .collect();
             self.runtime.block_on(cluster.fund_accounts(&fundings))?;
+            if self.scenario.flood.rate_limits {
+                let limits = setup::set_rate_limits(self.scenario, &self.deployment);
+                operation_heights.extend(self.runtime.block_on(limits)?);
+            }
         }
         let debtors = self.workload.list_debtors();
         let timeout =
@@ -265,7 +271,8 @@ impl Session<'_> {
         let (is_stopped, faults) =
             (&AtomicBool::new(false), &FaultRunner::new(&self.deployment, &self.fleet));
         let (fleet, script) = (&self.fleet, &self.script);
-        let flood = self.flood.start(&self.deployment, &self.clients, start_us)?;
+        let flood_start_us = start_us + u64::from(self.scenario.flood.flood_from) * 1_000_000;
+        let flood = self.flood.start(&self.deployment, &self.clients, flood_start_us)?;
         thread::scope(|scope| {
             let run_attack =
                 move |attack: Attack| attack.run_until_stopped(fleet, start_us, is_stopped);

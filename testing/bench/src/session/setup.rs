@@ -3,8 +3,10 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Result, ensure};
-use pelham_types::{MemberSet, ValidatorIndex};
+use futures_util::future::try_join_all;
+use pelham_types::{AccountId, Height, MemberSet, OPERATOR, Operation, ValidatorIndex};
 
+use super::committee::apply_operation;
 use crate::{
     attack::Schedule,
     child::{Behavior, Misbehavior},
@@ -44,6 +46,22 @@ pub fn build_workload(
         member_count,
         currencies,
     )))
+}
+
+/// Applies the limits of `--rate-limits`, and returns the height of each operation.
+pub async fn set_rate_limits(scenario: &Scenario, deployment: &Deployment) -> Result<Vec<Height>> {
+    let workload = build_workload(scenario, deployment, Shard::WHOLE)?;
+    let mut transfer_counts = vec![0; deployment.addresses.len()];
+    for index in 0..workload.get_submission_count() {
+        transfer_counts[usize::from(workload.get_submission(index).debtor)] += 1;
+    }
+    let client = deployment.cluster.create_client(OPERATOR)?;
+    let set_limit = |(member, transfer_count): (u16, u64)| {
+        let rate = 2 * transfer_count * 1_000_000 / workload.get_duration_us().max(1);
+        let (member, max_transfers_per_second) = (AccountId(member), Some(rate.max(100) as u32));
+        apply_operation(&client, Operation::SetRateLimit { member, max_transfers_per_second })
+    };
+    try_join_all((0..).zip(transfer_counts).map(set_limit)).await
 }
 
 /// Fails if a payload of `workload` is too short for the interface.

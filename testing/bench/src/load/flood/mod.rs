@@ -43,6 +43,12 @@ pub struct FloodOptions {
     /// The weight per second from each bank to each gateway [default: 40000; at most --rate for `mixed`]
     #[arg(long, value_name = "WEIGHT")]
     pub flood_rate: Option<u32>,
+    /// The second of the load at which the flood starts, so that honest banks have a history
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    pub flood_from: u32,
+    /// Before the load, limit each bank to twice its rate in the workload, and at least 100/s
+    #[arg(long)]
+    pub rate_limits: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
