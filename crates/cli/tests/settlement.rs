@@ -256,7 +256,7 @@ fn tampered_receipts_and_forged_bundles_fail() {
     }
     let response =
         submit_raw_bundle(network, &identity, sign_bundle(network, AccountId(0), &own_key));
-    assert!(matches!(runtime.block_on(response), ServerMessage::Outcomes { .. }));
+    assert!(matches!(runtime.block_on(response), ServerMessage::Outcomes(_)));
 }
 
 /// Submits `bundle` to validator 0, and returns the first response other than `Sealed`.

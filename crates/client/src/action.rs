@@ -55,7 +55,7 @@ async fn send_bundle(
         writer.write_message(message).await.ok()?;
         loop {
             match wire::decode_message::<(u64, _)>(&reader.read_message().await.ok()??).ok()?.1 {
-                ServerMessage::Outcomes { entries, .. } => return Some(entries),
+                ServerMessage::Outcomes(entries) => return Some(entries),
                 ServerMessage::Refused(_) | ServerMessage::PartlyExecuted => return None,
                 _ => {}
             }

@@ -24,8 +24,8 @@ pub struct ClientOptions {
     /// The limit on the payloads of unanswered transfers, plus 256 bytes each. Each is held as
     /// plaintext and as ciphertext. Default: 256 MiB. At least one transfer always fits.
     pub max_pending_bytes: usize,
-    /// The longest time from the call that submits a transfer to its result, including any wait for
-    /// the congestion window. The result is then [`TransferResult::Unknown`], or
+    /// The longest time from the call that submits a transfer to its result, including any wait during
+    /// an overload. The result is then [`TransferResult::Unknown`], or
     /// [`SubmitError::Overloaded`] if the transfer was never queued. Default: 60 s.
     pub receipt_timeout: Duration,
     /// The lifetime of a transfer that has no `expires_at_ms`, from the later of the certified
@@ -167,8 +167,8 @@ impl Client {
         })
     }
 
-    /// Queues `transfer`, first waiting until it fits in `max_pending_bytes` and in the client's
-    /// congestion window. Fails with [`SubmitError::Overloaded`] after `receipt_timeout`. Cancel-safe.
+    /// Queues `transfer`, first waiting until it fits in `max_pending_bytes` and any overload
+    /// has ended. Fails with [`SubmitError::Overloaded`] after `receipt_timeout`. Cancel-safe.
     pub async fn submit(&self, transfer: Transfer) -> Result<PendingTransfer, SubmitError> {
         let (sender, receiver) = oneshot::channel();
         self.submitter.submit(transfer, Responder::Future(sender)).await?;

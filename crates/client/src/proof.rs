@@ -7,8 +7,7 @@ use pelham_crypto::{
     merkle::{PartialTree, hash_leaves},
 };
 use pelham_types::{
-    Entry, EntryRange, Header, HeaderProof, Height, Outcome, ProofError, Receipt,
-    client_protocol::Cursor,
+    Entry, EntryRange, Header, HeaderProof, Outcome, ProofError, Receipt, client_protocol::Cursor,
 };
 
 /// An entry of a certified block. The client has verified its Merkle proof and its certificate.
@@ -42,10 +41,6 @@ impl ProvedRange {
             .filter(|tree| tree.get_root() == proof.header.outcomes_root)
             .ok_or(ProofError::OutcomesRootMismatch)?;
         Ok(Arc::new(Self { proof: proof.clone(), first_position, entries, tree }))
-    }
-
-    pub fn get_height(&self) -> Height {
-        self.proof.header.height
     }
 
     pub fn select_entries(

@@ -31,8 +31,8 @@ pub const MAX_HISTORY_WEIGHT_PER_SECOND: f64 = 65_000.0;
 
 /// The standby gateways of a bundle. If 43 of 120 gateways are useless, all five are in 0.6% of draws.
 pub const STANDBY_COUNT: usize = 5;
-/// The standby gateways that return the bundle's receipts too, and the number that a timeout adds.
-pub const RECEIPT_STANDBY_COUNT: usize = 2;
+/// The standby gateways that each timeout of a bundle adds.
+pub const TIMEOUT_STANDBY_COUNT: usize = 2;
 /// The requests after which a client copies a bundle. A gateway that returns from a cut-off lacks
 /// batches, so a single request is often false.
 pub const HEDGE_REQUEST_COUNT: usize = 2;
@@ -41,9 +41,25 @@ pub const HEDGE_REQUEST_COUNT: usize = 2;
 pub const AWAITS_PER_COPY: u64 = 16;
 /// A standby gateway saves up to four copies, which cover the bundles in flight at a failure.
 pub const AWAIT_CREDIT: crate::Rate = crate::Rate { per_second: 0, burst: 4 * AWAITS_PER_COPY };
+/// A client may replace the silent primary of one in this many bundles. So late acknowledgements on
+/// a loaded machine add little load, and a primary that is mostly paused still gets a low rank.
+pub const BUNDLES_PER_SILENCE_COPY: u64 = 16;
+/// A client saves up to two such copies.
+pub const SILENCE_CREDIT: crate::Rate =
+    crate::Rate { per_second: 0, burst: 2 * BUNDLES_PER_SILENCE_COPY };
 /// The resubmissions of refused bundles, besides two for each answered bundle. Without a limit, a
 /// client that all gateways refuse would upload its whole backlog in each round trip.
 pub const RETRY_RATE: crate::Rate = crate::Rate { per_second: 10, burst: 32 };
+
+/// The weight of a client's late and refused bundles at which it takes no more transfers: about
+/// 1,200 of 2 KB. A few faulty gateways do not cause that much, and a small member never has it.
+pub const MAX_BACKLOG_WEIGHT: u64 = 2560;
+
+/// Returns the age at which a bundle is late: 28 steps, where a healthy one takes about 8, and
+/// more than almost every bundle takes under full attack.
+pub fn get_late_ms(timing: pelham_types::Timing) -> u64 {
+    (28 * (timing.tick_ms + timing.round_trip_ms / 2)).max(1500)
+}
 
 /// Returns the time by which two healthy gateways may differ in seeing one bundle or batch.
 pub fn get_reordering_ms(timing: pelham_types::Timing) -> u64 {
@@ -59,9 +75,16 @@ pub fn get_max_copy_debt(weight_per_second: f64) -> u64 {
 
 /// Returns the time between the bundles of a client with a load of `weight_per_second`. Each bundle
 /// costs every validator a signature check. For a given number of bundles in the network, the mean
-/// wait is least if the interval is inversely proportional to the square root of the load.
-pub fn get_bundle_interval_ms(timing: pelham_types::Timing, weight_per_second: f64) -> u64 {
-    (timing.get_round_ms() as f64 * (20.0 / weight_per_second.sqrt()).clamp(0.25, 1.0)) as u64
+/// wait is least if the interval is inversely proportional to the square root of the load. It is
+/// at least a twentieth of the client's `latency_ms`, so a starved machine sends fewer packets.
+pub fn get_bundle_interval_ms(
+    timing: pelham_types::Timing,
+    weight_per_second: f64,
+    latency_ms: u64,
+) -> u64 {
+    let round_ms = timing.get_round_ms();
+    let interval_ms = round_ms as f64 * (20.0 / weight_per_second.sqrt()).max(0.25);
+    (interval_ms as u64).max(latency_ms / 20).min(round_ms)
 }
 
 // Reads.

@@ -2,8 +2,7 @@
 //!
 //! The queue serves the debtor with the least recent weight for its *share*, so a debtor can take
 //! spare capacity but nobody else's. Spare capacity costs latency too, so each bundle also takes
-//! *credit*, which only settlement returns. That bounds junk, copies and invalid bundles alike, and
-//! no other party can spend a debtor's credit.
+//! *credit*, which only settlement returns. That bounds junk, late copies and invalid bundles alike.
 
 use std::collections::BTreeMap;
 
@@ -111,10 +110,18 @@ impl DebtorShares {
         self.total_settled_weight += weight;
     }
 
-    /// Records that this gateway's copy of a bundle of `weight` was the first to be executed.
-    pub fn return_credit(&mut self, debtor: AccountId, weight: u32, settled_fraction: f64) {
+    /// Records that this gateway's copy of a bundle of `weight` has served its purpose. The debtor may
+    /// have sent all `copy_count` copies in its block, so they count as its usage.
+    pub fn return_credit(
+        &mut self,
+        debtor: AccountId,
+        weight: u32,
+        settled_fraction: f64,
+        copy_count: usize,
+    ) {
         let initial_credit = INITIAL_CREDIT_WEIGHT / self.gateway_count;
-        let Debtor { used_credit, .. } = self.debtors.entry(debtor).or_default();
+        let Debtor { used_credit, recent_weight, .. } = self.debtors.entry(debtor).or_default();
+        *recent_weight += f64::from(weight) * (copy_count - 1) as f64;
         let amount = CREDIT_FACTOR * f64::from(weight);
         *used_credit = if settled_fraction > 0.0 {
             (*used_credit - amount * settled_fraction).max((1.0 - CREDIT_FACTOR) * initial_credit)
@@ -177,7 +184,7 @@ mod tests {
                 let is_admitted = shares.is_admitted(now_us, BANK);
                 if is_admitted {
                     shares.charge_credit(BANK, 200.0);
-                    shares.return_credit(BANK, 200, settled_fraction);
+                    shares.return_credit(BANK, 200, settled_fraction, 1);
                 }
                 is_admitted
             };

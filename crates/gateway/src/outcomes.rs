@@ -7,7 +7,7 @@ use std::{
 
 use pelham_flow::config::RETRY_BUDGET;
 use pelham_types::{
-    Height, MemberSet,
+    Height,
     client_protocol::{BlockEntries, HEADER_INTERVAL_MS, Refusal, ServerMessage},
 };
 use tokio::{
@@ -60,8 +60,8 @@ impl Gateway {
             for latency_ms in report.latencies_ms {
                 self.metrics.lock().latency.record_sample(Duration::from_millis(latency_ms));
             }
-            for (waiter, carriers) in report.repeats {
-                tokio::spawn(Arc::clone(self).answer_from_index(waiter, None, carriers));
+            for waiter in report.repeats {
+                tokio::spawn(Arc::clone(self).answer_from_index(waiter, None));
             }
         }
     }
@@ -113,9 +113,8 @@ impl Gateway {
         self: Arc<Self>,
         waiter: Waiter<Requester>,
         found: Option<FoundEntries>,
-        carriers: MemberSet,
     ) {
-        if let Err(refusal) = self.send_indexed_entries(&waiter, found, carriers).await {
+        if let Err(refusal) = self.send_indexed_entries(&waiter, found).await {
             waiter.recipient.send_message(&ServerMessage::Refused(refusal));
         }
     }
@@ -124,7 +123,6 @@ impl Gateway {
         self: &Arc<Self>,
         waiter: &Waiter<Requester>,
         found: Option<FoundEntries>,
-        carriers: MemberSet,
     ) -> Result<(), Refusal> {
         let (requester, ids) = (&waiter.recipient, Arc::clone(&waiter.ids));
         let (member, quota) = (requester.get_member(), &requester.session.quota);
@@ -148,7 +146,7 @@ impl Gateway {
             };
             (blocks, found) = self.run_retry_job(requester, prove_blocks).await?;
             for (later_count, entries) in (0..blocks.len()).rev().zip(blocks) {
-                let message = ServerMessage::Outcomes { entries: entries.into(), carriers };
+                let message = ServerMessage::Outcomes(entries.into());
                 requester.send_with_permit(&message, slot.take_if(|_| later_count == 0));
             }
         }

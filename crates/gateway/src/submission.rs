@@ -8,8 +8,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use pelham_flow::config::SUBMISSION_BUDGET;
 use pelham_types::{
-    Bundle, Digest, EncodedBundle, MemberSet,
-    client_protocol::{AwaitRequest, Refusal, ServerMessage},
+    Bundle, Digest, EncodedBundle, TransferId,
+    client_protocol::{Refusal, ServerMessage},
 };
 use tokio::time::sleep;
 
@@ -87,10 +87,11 @@ impl Gateway {
     pub(crate) async fn handle_await(
         self: &Arc<Self>,
         requester: Requester,
-        request: AwaitRequest,
+        digest: Digest,
+        ids: Vec<TransferId>,
     ) {
         self.wait_for_budget(&requester).await;
-        let result = self.state.await_bundle(self.get_time_ms(), &requester, request);
+        let result = self.state.await_bundle(self.get_time_ms(), &requester, digest, ids);
         self.charge_budget(&requester, Duration::ZERO);
         self.finish_request(&requester, result.map(|()| Admission::Waiting));
         if !std::mem::replace(&mut *self.is_polling_overdue.lock(), true) {
@@ -151,11 +152,7 @@ impl Gateway {
         match result {
             Ok(Admission::Queued(_) | Admission::Waiting) => {}
             Ok(Admission::Executed(waiter, found)) => {
-                tokio::spawn(Arc::clone(self).answer_from_index(
-                    waiter,
-                    Some(found),
-                    MemberSet::default(),
-                ));
+                tokio::spawn(Arc::clone(self).answer_from_index(waiter, Some(found)));
             }
             Err(refusal) => requester.send_message(&ServerMessage::Refused(refusal)),
         }

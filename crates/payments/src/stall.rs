@@ -1,4 +1,4 @@
-//! Counts the submissions that have waited long for the client's congestion window.
+//! Counts the submissions that have waited long for the client to admit them.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 

@@ -11,8 +11,7 @@ use bytes::Bytes;
 
 use crate::{
     AccountActivity, AccountId, Bundle, CertifiedBalances, CertifiedConfiguration, Configuration,
-    Digest, EntryRange, HeaderProof, Height, Instruction, MemberSet, Receipt, StateProof,
-    TransferId,
+    Digest, EntryRange, HeaderProof, Height, Instruction, Receipt, StateProof, TransferId,
 };
 
 /// The largest request: a full bundle with its payloads.
@@ -64,8 +63,12 @@ pub enum ClientRequest {
     /// certified outcome. Answered by `Outcomes`, and then by `PartlyExecuted` if some id has none.
     Submit { bundle: Bundle, payloads: Bytes },
     /// Makes the validator a standby gateway of the member's bundle. Answered by `BundleRequest`
-    /// while the bundle is overdue.
-    Await(AwaitRequest),
+    /// while the bundle is overdue, and like a `Submit` once it is executed.
+    Await {
+        bundle_digest: Digest,
+        #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
+        ids: Vec<TransferId>,
+    },
     /// Returns a transfer's receipt.
     Lookup { debtor: AccountId, id: TransferId, min_height: Height },
     /// Returns all balances at `height`, or at the highest certified height.
@@ -79,8 +82,8 @@ pub enum ClientRequest {
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
         cursors: Vec<Cursor>,
     },
-    /// Asks for a `Heartbeat` now and then every [`HEARTBEAT_INTERVAL`]. A ready validator also
-    /// sends a certified `Header` now, and another whenever the ledger's time has reached the next
+    /// Asks for a `Heartbeat` now, after each `Submit`, and every [`HEARTBEAT_INTERVAL`]. A ready validator
+    /// also sends a certified `Header` now, and another whenever the ledger's time has reached the next
     /// multiple of [`HEADER_INTERVAL_MS`]. Before those, it sends each `Configuration` whose height is
     /// above `configuration_height`.
     SubscribeWithHeaders { configuration_height: Height },
@@ -107,27 +110,11 @@ pub enum ClientRequest {
     },
 }
 
-/// What a standby gateway needs to know about a bundle.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct AwaitRequest {
-    /// The bundle's digest.
-    pub bundle_digest: Digest,
-    /// The bundle's ids. The first suffices, unless `needs_outcomes`.
-    #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
-    pub ids: Vec<TransferId>,
-    /// Whether the request is answered like a `Submit` once the bundle is executed.
-    pub needs_outcomes: bool,
-}
-
-impl AwaitRequest {
-    /// Creates the request for a bundle with all of `ids`.
-    pub fn new(
-        bundle_digest: Digest,
-        ids: impl Iterator<Item = TransferId>,
-        needs_outcomes: bool,
-    ) -> Self {
-        let ids = ids.take(if needs_outcomes { usize::MAX } else { 1 }).collect();
-        Self { bundle_digest, ids, needs_outcomes }
+impl ClientRequest {
+    /// Returns the `Await` request for `bundle`.
+    pub fn build_await(network_id: &Digest, bundle: &Bundle) -> Self {
+        let ids = bundle.instructions.iter().map(|instruction| instruction.id).collect();
+        Self::Await { bundle_digest: bundle.compute_digest(network_id), ids }
     }
 }
 
@@ -188,8 +175,8 @@ pub enum ServerMessage {
     /// Tells a subscriber the height. `is_ready` is false while starting or catching up.
     Heartbeat { certified_height: Height, is_ready: bool },
     /// The first outcomes of some of a bundle's ids. An entry whose instruction differs from the
-    /// submitted one proves a conflict. `carriers` authored the block's batches with the bundle.
-    Outcomes { entries: Box<BlockEntries>, carriers: MemberSet },
+    /// submitted one proves a conflict.
+    Outcomes(Box<BlockEntries>),
     /// The receipt, or none if the id has no outcome up to `certified_height`.
     Lookup { receipt: Option<Box<Receipt>>, certified_height: Height },
     /// Answers `Balances`.

@@ -25,7 +25,7 @@ pub fn create_message_filter(
         {
             None
         }
-        ServerMessage::Outcomes { .. }
+        ServerMessage::Outcomes(_)
         | ServerMessage::PushedPayloads(_)
         | ServerMessage::Announcement { sequence: 1.., .. }
         | ServerMessage::AccountEntries(_)

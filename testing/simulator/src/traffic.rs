@@ -18,7 +18,7 @@ pub struct Traffic {
 }
 
 /// The largest banks multiply their rates for a while. Like callers of `try_submit`, they give up
-/// the transfers that their congestion windows refuse.
+/// the transfers that their overloaded clients refuse.
 #[derive(Clone, Copy, Debug)]
 pub struct Surge {
     /// The number of banks.
@@ -110,6 +110,9 @@ pub struct TrafficReport {
     pub flood_weight_per_second: u64,
     /// The bundles that an honest validator sealed although they were certified before its repeat window.
     pub old_bundle_count: u64,
+    /// The mean and the 99th percentile of two stages: from a transfer's scheduled time until an honest
+    /// author, or else any, seals it; and from the first certificate until its receipt.
+    pub stages_ms: [[u64; 2]; 2],
     /// The sums of the clients' counters.
     pub statistics: Statistics,
 }

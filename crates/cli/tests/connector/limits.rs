@@ -61,7 +61,7 @@ fn stalled_uploads_do_not_block_submissions() {
 }
 
 #[test]
-fn a_batch_that_waits_for_the_congestion_window_ends_at_the_timeout() {
+fn a_batch_that_waits_during_an_overload_ends_at_the_timeout() {
     let mut cluster = TestCluster::start();
     let connector = TestConnector::start(&cluster, 0, "--timeout 6");
     let build_transfer = |id| json!({"id": id, "creditor": 1, "amount": "1", "currency": "EUR"});
@@ -69,9 +69,9 @@ fn a_batch_that_waits_for_the_congestion_window_ends_at_the_timeout() {
     cluster.kill_validators(3..6);
     let batch = build_batch(10_000, 512).to_string();
     let (response, elapsed) = thread::scope(|scope| {
-        // An overdue transfer closes the window, so that the batch needs several of them.
-        let overdue = build_transfer("overdue");
-        scope.spawn(|| connector.post_body("/v1/transfers", overdue).expect_json(504));
+        // A backlog of overdue transfers makes the client admit no others.
+        let overdue = build_batch(3000, 512).to_string().replace("T-", "overdue-");
+        scope.spawn(|| connector.post_body("/v1/batches", overdue).expect_json(200));
         thread::sleep(Duration::from_secs(3));
         let started_at = Instant::now();
         (connector.post_body("/v1/batches", batch).expect_json(200), started_at.elapsed())

@@ -42,8 +42,8 @@ pub enum Action {
     Disconnect(ValidatorIndex),
     /// Make `gateway` a primary of `bundle`, for `reason`.
     Submit { bundle: BundleId, gateway: ValidatorIndex, reason: SubmitReason },
-    /// Make `gateway` a standby of `bundle`, which returns its receipts if `needs_outcomes`.
-    Await { bundle: BundleId, gateway: ValidatorIndex, needs_outcomes: bool },
+    /// Make `gateway` a standby of `bundle`.
+    Await { bundle: BundleId, gateway: ValidatorIndex },
 }
 
 /// Why a gateway becomes a primary.
@@ -51,7 +51,7 @@ pub enum Action {
 pub enum SubmitReason {
     /// The bundle is new.
     First,
-    /// The earlier primaries are closed or refusing.
+    /// The earlier primaries are closed, silent or refusing.
     Failover,
     /// The gateway has asked for the bundle.
     Hedge,
@@ -62,7 +62,7 @@ pub enum SubmitReason {
 pub struct Statistics {
     /// Bundles signed.
     pub bundle_count: u64,
-    /// Copies sent because the earlier gateways were closed or refusing.
+    /// Copies sent because the earlier gateways were closed, silent or refusing.
     pub failover_count: u64,
     /// Copies sent because standby gateways asked for them.
     pub hedge_count: u64,

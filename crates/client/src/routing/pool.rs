@@ -6,11 +6,13 @@
 
 use pelham_flow::{
     TokenBucket,
-    config::{AWAIT_CREDIT, AWAITS_PER_COPY, RECEIPT_STANDBY_COUNT, STANDBY_COUNT},
+    config::{
+        AWAIT_CREDIT, AWAITS_PER_COPY, STANDBY_COUNT, TIMEOUT_STANDBY_COUNT, get_reordering_ms,
+    },
 };
 use pelham_types::{Height, MemberSet, ValidatorIndex, client_protocol::HEARTBEAT_INTERVAL};
 
-use super::{Action, POLL_INTERVAL_MS, RouterConfig, route::Route};
+use super::{Action, POLL_INTERVAL_MS, RouterConfig, approach_median, route::Route};
 
 const HEARTBEAT_MS: u64 = HEARTBEAT_INTERVAL.as_millis() as u64;
 /// The longest gap between the heartbeats of a responsive gateway.
@@ -55,6 +57,8 @@ struct Gateway {
     failure_rate: f64,
     /// The time of the last heartbeat that was overdue.
     silent_until_ms: u64,
+    /// The time of the first `Submit` since its last heartbeat, which acknowledges all earlier ones.
+    unacknowledged_since_ms: Option<u64>,
     copy_credit: TokenBucket,
     /// The refusals since the last delivery, counting one for each pause.
     refusal_count: u32,
@@ -72,6 +76,7 @@ pub(super) struct GatewayPool {
     spread: usize,
     request_count: u64,
     now_ms: u64,
+    median_ack_delay_ms: u64,
     pub verified_height: Height,
     pub min_gateway_count: usize,
 }
@@ -82,6 +87,7 @@ impl GatewayPool {
             connection: Connection::Closed { retry_at_ms: 0 },
             failure_rate: INITIAL_FAILURE_RATE,
             silent_until_ms: 0,
+            unacknowledged_since_ms: None,
             copy_credit: TokenBucket::new(AWAIT_CREDIT),
             refusal_count: 0,
             paused_until_ms: 0,
@@ -90,6 +96,7 @@ impl GatewayPool {
         };
         Self {
             gateways: vec![gateway; config.gateway_order.len()],
+            median_ack_delay_ms: get_reordering_ms(config.timing),
             config,
             responsive: Vec::new(),
             spread: 1,
@@ -114,6 +121,9 @@ impl GatewayPool {
 
     /// Returns whether this is the connection's first heartbeat.
     pub fn handle_heartbeat(&mut self, now_ms: u64, index: ValidatorIndex, height: Height) -> bool {
+        if let Some(since_ms) = self.get_gateway_mut(index).unacknowledged_since_ms.take() {
+            approach_median(&mut self.median_ack_delay_ms, now_ms - since_ms);
+        }
         let connection = Connection::Open { heard_at_ms: now_ms, height };
         let previous = std::mem::replace(&mut self.get_gateway_mut(index).connection, connection);
         if matches!(previous, Connection::Open { heard_at_ms, .. } if now_ms > heard_at_ms + HEARTBEAT_MS + POLL_INTERVAL_MS)
@@ -135,6 +145,7 @@ impl GatewayPool {
 
     pub fn close_connection(&mut self, now_ms: u64, index: ValidatorIndex) {
         self.responsive.retain(|&other| other != index);
+        self.get_gateway_mut(index).unacknowledged_since_ms = None;
         self.get_gateway_mut(index).connection =
             Connection::Closed { retry_at_ms: now_ms + RECONNECT_MS };
     }
@@ -159,6 +170,19 @@ impl GatewayPool {
             || !matches!(connection, Connection::Open { heard_at_ms, .. } if self.now_ms <= heard_at_ms + HEARTBEAT_MS)
     }
 
+    /// The timeout grows with the usual delay, so that it does not expire on a loaded machine.
+    pub fn get_ack_timeout_ms(&self) -> u64 {
+        let timing = self.config.timing;
+        get_reordering_ms(timing).max(timing.get_round_ms())
+            + 4 * self.median_ack_delay_ms.saturating_sub(timing.round_trip_ms)
+    }
+
+    /// Returns whether the acknowledgement of a `Submit` from `sent_at_ms` or earlier is overdue.
+    pub fn is_ack_overdue(&self, index: ValidatorIndex, sent_at_ms: u64) -> bool {
+        let since_ms = self.get_gateway(index).unacknowledged_since_ms;
+        since_ms.is_some_and(|x| x <= sent_at_ms && x + self.get_ack_timeout_ms() < self.now_ms)
+    }
+
     pub fn is_proven(&self, index: ValidatorIndex) -> bool {
         self.get_gateway(index).failure_rate < INITIAL_FAILURE_RATE
     }
@@ -181,7 +205,9 @@ impl GatewayPool {
 
     pub fn record_submission(&mut self, index: ValidatorIndex) {
         self.request_count += 1;
-        self.get_gateway_mut(index).submit_sequence = self.request_count;
+        let gateway = &mut self.gateways[usize::from(index)];
+        gateway.submit_sequence = self.request_count;
+        gateway.unacknowledged_since_ms.get_or_insert(self.now_ms);
     }
 
     pub fn record_await(&mut self, index: ValidatorIndex) {
@@ -205,7 +231,8 @@ impl GatewayPool {
         let is_shared = |index| self.spread > 1 && index == gateway_order[0];
         let get_rate = |index| self.get_gateway(index).failure_rate.max(TOLERATED_FAILURE_RATE);
         responsive.sort_by_key(|&index| {
-            (is_shared(index), (100.0 * get_rate(index)) as u8, overtaken.contains(index))
+            let is_late = overtaken.contains(index) || self.is_ack_overdue(index, self.now_ms);
+            (is_shared(index), (100.0 * get_rate(index)) as u8, is_late)
         });
         self.responsive = responsive;
     }
@@ -236,7 +263,7 @@ impl GatewayPool {
             |x: &&ValidatorIndex| self.get_gateway(**x).failure_rate > TOLERATED_FAILURE_RATE;
         let failing_count =
             self.responsive.iter().filter(is_failing).count().min(spread + STANDBY_COUNT);
-        let standby_count = STANDBY_COUNT + 1 + RECEIPT_STANDBY_COUNT * timeout_count as usize;
+        let standby_count = STANDBY_COUNT + 1 + TIMEOUT_STANDBY_COUNT * timeout_count as usize;
         let target_count = self.min_gateway_count.max(spread + failing_count + standby_count);
         let connect_ms = MAX_GAP_MS / 2 + 4 * self.config.timing.round_trip_ms;
         let usable: MemberSet = self.iter_usable().collect();

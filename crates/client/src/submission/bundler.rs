@@ -17,10 +17,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout_at},
 };
 
-use super::{
-    Caller, SharedState, get_reserved_bytes,
-    pending_bundle::{BundleTimes, PendingBundle},
-};
+use super::{Caller, SharedState, get_reserved_bytes, pending_bundle::PendingBundle};
 use crate::{Transfer, endpoint::Endpoint, routing::BundleId};
 
 /// A transfer joins a bundle that expires earlier by at most this fraction of its remaining lifetime.
@@ -40,7 +37,6 @@ pub(super) async fn run_bundler(
     let clock = shared.ledger_clock.subscribe();
     let lifetime_ms = u64::try_from(endpoint.options.expiry.as_millis()).unwrap_or(u64::MAX);
     while let Some(first) = transfers.recv().await {
-        let arrived_at = Instant::now();
         shared.start_signal.notify_one();
         if timeout_at(first.1.deadline, shared.wait_until_ready()).await.is_err() {
             shared.free_bytes.add_permits(get_reserved_bytes(first.0.payload.len()));
@@ -49,9 +45,8 @@ pub(super) async fn run_bundler(
         if Instant::now() < next_bundle_at && transfers.len() < max_transfers {
             sleep_until(next_bundle_at).await;
         }
-        let times = BundleTimes { arrived_at, formed_at: Instant::now() };
         let interval = Duration::from_millis(shared.bundle_interval_ms.load(Ordering::Relaxed));
-        next_bundle_at = times.formed_at + interval;
+        next_bundle_at = Instant::now() + interval;
         let others = (0..transfers.len()).map_while(|_| transfers.try_recv().ok());
         let now_ms = clock.borrow().get_time_ms();
         for group in split_into_groups(iter::once(first).chain(others), max_transfers, now_ms) {
@@ -62,7 +57,7 @@ pub(super) async fn run_bundler(
             let expires_at_ms = (group[0].0.expires_at_ms)
                 .unwrap_or_else(|| clock.borrow().get_time_ms().saturating_add(lifetime_ms));
             tokio::task::spawn_blocking(move || {
-                match PendingBundle::sign(&endpoint, id, group, expires_at_ms, times) {
+                match PendingBundle::sign(&endpoint, id, group, expires_at_ms) {
                     Ok(bundle) => drop(slot.send(bundle)),
                     Err(reserved_bytes) => shared.free_bytes.add_permits(reserved_bytes),
                 }

@@ -2,11 +2,16 @@
 
 use std::{
     collections::BTreeMap,
+    fmt::Debug,
+    mem::replace,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
-use pelham_types::{Height, MemberSet, ValidatorIndex, client_protocol::ServerMessage};
+use pelham_types::{
+    Height, ProofError, ValidatorIndex,
+    client_protocol::{BlockEntries, ServerMessage},
+};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -15,7 +20,6 @@ use tokio::{
 
 use super::{
     SharedState,
-    admission::AdmissionLimit,
     comparison::{Comparator, Comparison},
     link::{EventContent, Link, LinkEvent},
     pending_bundle::PendingBundle,
@@ -34,7 +38,6 @@ struct Driver {
     endpoint: Arc<Endpoint>,
     shared: Arc<SharedState>,
     router: Router,
-    admission: AdmissionLimit,
     started_at: Instant,
     bundles: BTreeMap<BundleId, PendingBundle>,
     links: BTreeMap<ValidatorIndex, Link>,
@@ -50,7 +53,6 @@ struct Driver {
 pub(super) async fn run_driver(
     endpoint: Arc<Endpoint>,
     shared: Arc<SharedState>,
-    admission: AdmissionLimit,
     stale_key_handler: StaleKeyHandler,
     mut bundles: mpsc::Receiver<PendingBundle>,
 ) {
@@ -62,7 +64,7 @@ pub(super) async fn run_driver(
         _ = bundles.recv() => return,
     }
     let (event_sender, mut events) = mpsc::channel(EVENT_QUEUE_LENGTH);
-    let mut driver = Driver::new(endpoint, shared, admission, stale_key_handler, event_sender);
+    let mut driver = Driver::new(endpoint, shared, stale_key_handler, event_sender);
     let mut ticker = interval(Duration::from_millis(POLL_INTERVAL_MS));
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut is_open = true;
@@ -75,7 +77,7 @@ pub(super) async fn run_driver(
                 bundles.is_empty()
             }
             Some(Ok(reserved_bytes)) = driver.read_tasks.join_next() => {
-                driver.admission.release_bytes(reserved_bytes);
+                driver.shared.free_bytes.add_permits(reserved_bytes);
                 false
             }
             _ = ticker.tick() => true,
@@ -95,7 +97,6 @@ impl Driver {
     fn new(
         endpoint: Arc<Endpoint>,
         shared: Arc<SharedState>,
-        admission: AdmissionLimit,
         stale_key_handler: StaleKeyHandler,
         event_sender: mpsc::Sender<LinkEvent>,
     ) -> Self {
@@ -107,7 +108,6 @@ impl Driver {
             endpoint,
             shared,
             router,
-            admission,
             started_at: Instant::now(),
             bundles: BTreeMap::new(),
             links: BTreeMap::new(),
@@ -123,9 +123,14 @@ impl Driver {
         self.started_at.elapsed().as_millis() as u64
     }
 
+    /// Writes one line of the bundle log, which `docs/hedging.md` describes.
+    fn log_event(&self, bundle: BundleId, gateway: ValidatorIndex, event: impl Debug) {
+        let member = self.endpoint.member;
+        tracing::debug!(target: "pelham_client::bundle", %member, bundle, gateway, ?event);
+    }
+
     fn add_bundle(&mut self, bundle: PendingBundle) {
         self.router.handle_bundle(self.get_time_ms(), bundle.id, bundle.weight);
-        self.admission.record_bundle(bundle.weight, bundle.reserved_bytes);
         self.bundles.insert(bundle.id, bundle);
     }
 
@@ -135,29 +140,34 @@ impl Driver {
             return false;
         }
         match content {
-            EventContent::Message(id, message) => self.handle_message(gateway, id, &message),
-            EventContent::Outcomes(id, ranges, authors) => {
-                self.deliver_results(id, gateway, &ranges, authors);
-                false
-            }
-            EventContent::End(event) => {
-                self.links.remove(&gateway);
-                self.router.handle_event(self.get_time_ms(), gateway, event)
-            }
+            EventContent::Message(id, message) => self.handle_message(gateway, id, message),
+            EventContent::End(event) => self.close_link(gateway, event),
         }
+    }
+
+    fn close_link(&mut self, gateway: ValidatorIndex, event: GatewayEvent) -> bool {
+        self.links.remove(&gateway);
+        self.router.handle_event(self.get_time_ms(), gateway, event)
     }
 
     fn handle_message(
         &mut self,
         gateway: ValidatorIndex,
         id: BundleId,
-        message: &ServerMessage,
+        message: ServerMessage,
     ) -> bool {
-        let (now_ms, mut bundle) = (self.get_time_ms(), self.bundles.get_mut(&id));
-        if let Some(bundle) = &mut bundle {
-            bundle.record_message(message, gateway);
+        let (now_ms, event) = (self.get_time_ms(), GatewayEvent::from_message(id, &message));
+        if matches!(message, ServerMessage::BundleRequest | ServerMessage::Refused(_)) {
+            self.log_event(id, gateway, &message);
         }
-        match (message, bundle) {
+        match (message, self.bundles.get_mut(&id)) {
+            // Most `Outcomes` repeat those of another gateway, and need no hashing.
+            (ServerMessage::Outcomes(entries), Some(_)) => {
+                if let Err(error) = self.deliver_results(id, gateway, *entries) {
+                    tracing::warn!(gateway, %error, "a gateway violated the protocol");
+                    return self.close_link(gateway, GatewayEvent::Misbehaved);
+                }
+            }
             (ServerMessage::Header(proof), _) => {
                 self.router.handle_verified_height(proof.header.height);
                 self.record_ledger_time(gateway, proof.header.height, proof.header.time_ms);
@@ -183,8 +193,7 @@ impl Driver {
             }
             _ => {}
         }
-        GatewayEvent::from_message(id, message)
-            .is_some_and(|event| self.router.handle_event(now_ms, gateway, event))
+        event.is_some_and(|event| self.router.handle_event(now_ms, gateway, event))
     }
 
     /// Passes the transfers of bundle `id` that the ledger skips to the [`StaleKeyHandler`].
@@ -209,19 +218,20 @@ impl Driver {
         });
     }
 
+    /// Checks `ranges` against `proof`, which the link has verified, and answers their callers.
     fn deliver_results(
         &mut self,
         id: BundleId,
         gateway: ValidatorIndex,
-        ranges: &[Arc<ProvedRange>],
-        authors: MemberSet,
-    ) {
-        let Some(bundle) = self.bundles.get_mut(&id) else { return };
-        bundle.record_event(format_args!("Outcomes{authors:?}"), gateway);
+        BlockEntries { proof, ranges }: BlockEntries,
+    ) -> Result<(), ProofError> {
+        let ranges = ranges.into_iter().map(|range| ProvedRange::new(&proof, range));
+        let ranges = ranges.collect::<Result<Vec<_>, _>>()?;
+        let bundle = self.bundles.get_mut(&id).expect("the bundle is unfinished");
         let (member, mut comparisons) = (self.endpoint.member, Vec::new());
+        self.shared.result_height.fetch_max(proof.header.height, Ordering::Release);
+        self.router.handle_verified_height(proof.header.height);
         for range in ranges {
-            self.shared.result_height.fetch_max(range.get_height(), Ordering::Release);
-            self.router.handle_verified_height(range.get_height());
             for entry in range.select_entries(|entry| entry.debtor == member) {
                 bundle.answer_transfers(&entry, &mut comparisons);
             }
@@ -236,10 +246,11 @@ impl Driver {
             });
         }
         if bundle.is_answered() {
-            bundle.log_completion(member, gateway);
+            self.log_event(id, gateway, format_args!("Outcomes"));
             self.router.handle_completion(self.get_time_ms(), id);
             self.remove_bundle(id);
         }
+        Ok(())
     }
 
     fn expire_bundles(&mut self) {
@@ -255,7 +266,7 @@ impl Driver {
     /// Frees the bundle's memory.
     fn remove_bundle(&mut self, id: BundleId) {
         if let Some(bundle) = self.bundles.remove(&id) {
-            self.admission.release_bytes(bundle.reserved_bytes);
+            self.shared.free_bytes.add_permits(bundle.reserved_bytes);
         }
     }
 
@@ -270,18 +281,17 @@ impl Driver {
                 }
                 Action::Disconnect(gateway) => drop(self.links.remove(&gateway)),
                 Action::Submit { bundle, gateway, reason } => {
-                    let bundle = self.bundles.get_mut(&bundle).expect("the bundle is unfinished");
-                    bundle.record_event(format_args!("{reason:?}"), gateway);
-                    self.links[&gateway].send_message(bundle.submit_message.clone());
+                    self.log_event(bundle, gateway, reason);
+                    self.links[&gateway].send_message(self.bundles[&bundle].submit_message.clone());
                 }
-                Action::Await { bundle, gateway, needs_outcomes } => {
-                    let bundle = self.bundles.get_mut(&bundle).expect("the bundle is unfinished");
-                    bundle.record_event(format_args!("Await"), gateway);
-                    self.links[&gateway].send_message(bundle.encode_await(needs_outcomes));
+                Action::Await { bundle, gateway } => {
+                    self.log_event(bundle, gateway, format_args!("Await"));
+                    self.links[&gateway].send_message(self.bundles[&bundle].await_message.clone());
                 }
             }
         }
-        self.admission.set_window(self.router.get_window_weight());
+        let is_overloaded = self.router.is_overloaded();
+        self.shared.is_overloaded.send_if_modified(|x| replace(x, is_overloaded) != is_overloaded);
         self.shared
             .bundle_interval_ms
             .store(self.router.get_bundle_interval_ms(), Ordering::Relaxed);

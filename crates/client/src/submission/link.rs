@@ -1,4 +1,4 @@
-//! One connection to a gateway. Its task verifies what arrives, so the driver sees only proofs.
+//! One connection to a gateway. Its task verifies the certificates that arrive.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -9,15 +9,14 @@ use pelham_tls::{
     stream::{MessageReader, MessageWriter},
 };
 use pelham_types::{
-    MemberSet, ProofError, ValidatorIndex,
-    client_protocol::{BlockEntries, ClientRequest, Refusal, ServerMessage},
+    ProofError, ValidatorIndex,
+    client_protocol::{ClientRequest, Refusal, ServerMessage},
     wire::{self, WireError},
 };
 use tokio::{sync::mpsc, task::AbortHandle, time::timeout};
 
 use crate::{
     endpoint::Endpoint,
-    proof::ProvedRange,
     routing::{BundleId, GatewayEvent},
 };
 
@@ -30,7 +29,7 @@ const MAX_UNVERIFIED_MESSAGES: usize = 256;
 pub(super) struct Link {
     /// Distinguishes this connection's events from those of earlier ones to the same gateway.
     pub serial: u64,
-    /// Bounded by the router's window and by `WRITE_TIMEOUT`.
+    /// Bounded by `max_pending_bytes` and by `WRITE_TIMEOUT`.
     messages: mpsc::UnboundedSender<Bytes>,
     task: AbortHandle,
 }
@@ -42,10 +41,8 @@ pub(super) struct LinkEvent {
 }
 
 pub(super) enum EventContent {
-    /// A message about a bundle, or about the gateway. A `Header` has been verified.
+    /// A message about a bundle, or about the gateway. Its header has been verified, if it has one.
     Message(BundleId, ServerMessage),
-    /// Verified entries of a bundle, and the authors of its executed copies.
-    Outcomes(BundleId, Vec<Arc<ProvedRange>>, MemberSet),
     /// `Closed` or `Misbehaved`.
     End(GatewayEvent),
 }
@@ -147,31 +144,16 @@ impl LinkTask {
 
     async fn verify_message(&self, bytes: Bytes) -> Result<EventContent, LinkError> {
         let (bundle, message): (BundleId, ServerMessage) = wire::decode_message(&bytes)?;
-        Ok(match message {
-            ServerMessage::Outcomes { entries, carriers } => {
-                EventContent::Outcomes(bundle, self.verify_entries(*entries).await?, carriers)
+        match message {
+            ServerMessage::Outcomes(ref entries) => {
+                self.endpoint.verify_header(&entries.proof).await?
             }
-            ServerMessage::Configuration(ref certified) => {
-                self.endpoint.adopt_configuration(certified).await?;
-                EventContent::Message(bundle, message)
-            }
-            ServerMessage::Header(ref proof) => {
-                self.endpoint.verify_header(proof).await?;
-                EventContent::Message(bundle, message)
-            }
-            ServerMessage::Refused(refusal @ Refusal::Invalid(_)) => {
-                return Err(LinkError::Refused(refusal));
-            }
-            message => EventContent::Message(bundle, message),
-        })
-    }
-
-    async fn verify_entries(
-        &self,
-        BlockEntries { proof, ranges }: BlockEntries,
-    ) -> Result<Vec<Arc<ProvedRange>>, ProofError> {
-        self.endpoint.verify_header(&proof).await?;
-        ranges.into_iter().map(|range| ProvedRange::new(&proof, range)).collect()
+            ServerMessage::Configuration(ref x) => self.endpoint.adopt_configuration(x).await?,
+            ServerMessage::Header(ref proof) => self.endpoint.verify_header(proof).await?,
+            ServerMessage::Refused(x @ Refusal::Invalid(_)) => return Err(LinkError::Refused(x)),
+            _ => {}
+        }
+        Ok(EventContent::Message(bundle, message))
     }
 
     async fn send_event(&self, content: EventContent) {

@@ -4,15 +4,13 @@
 //! queued transfers, at the interval that the router sets, and encrypts and signs them on the
 //! blocking pool with an expiry from the `ledger_clock`. The `driver` task feeds the bundles to the
 //! [`Router`](crate::routing::Router), carries out its actions through one `link` task for each
-//! gateway, and delivers the results that the links have verified. The router's congestion window
-//! sets the `admission` limit, so excess load waits or is refused before any work is spent on it.
+//! gateway, and delivers the results that the links have verified. While the router reports an
+//! overload, new transfers wait or are refused before any work is spent on them.
 
-mod admission;
 mod bundler;
 mod comparison;
 mod driver;
 mod guards;
-mod history;
 mod key_refresh;
 mod ledger_clock;
 mod link;
@@ -34,10 +32,7 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use self::{
-    admission::AdmissionLimit, comparison::Comparator, ledger_clock::LedgerClock,
-    stale_keys::StaleKeyHandler,
-};
+use self::{comparison::Comparator, ledger_clock::LedgerClock, stale_keys::StaleKeyHandler};
 use crate::{
     Guard, ResultHandler, Statistics, SubmitError, Transfer, TransferResult, endpoint::Endpoint,
     read::Reader,
@@ -74,8 +69,10 @@ pub(crate) struct Submitter {
 }
 
 struct SharedState {
-    /// The unused part of the [`AdmissionLimit`].
-    free_bytes: Arc<Semaphore>,
+    /// The unused part of `max_pending_bytes`.
+    free_bytes: Semaphore,
+    /// Whether the router has too large a backlog to take new transfers.
+    is_overloaded: watch::Sender<bool>,
     /// The greatest height of a delivered result.
     result_height: AtomicU64,
     /// Starts the driver before the first bundle.
@@ -123,9 +120,11 @@ impl Drop for Caller {
 
 impl Submitter {
     pub fn start(endpoint: &Arc<Endpoint>, reader: &Arc<Reader>) -> Self {
-        let admission = AdmissionLimit::new(endpoint.options.max_pending_bytes);
+        let max_bytes = (endpoint.options.max_pending_bytes)
+            .clamp(get_reserved_bytes(MAX_PAYLOAD_BYTES), Semaphore::MAX_PERMITS);
         let shared = Arc::new(SharedState {
-            free_bytes: admission.get_semaphore(),
+            free_bytes: Semaphore::new(max_bytes),
+            is_overloaded: watch::Sender::default(),
             result_height: AtomicU64::new(0),
             start_signal: Notify::new(),
             statistics: watch::Sender::default(),
@@ -144,7 +143,6 @@ impl Submitter {
         let driver = driver::run_driver(
             endpoint.clone(),
             shared.clone(),
-            admission,
             StaleKeyHandler {
                 endpoint: endpoint.clone(),
                 reader: reader.clone(),
@@ -174,25 +172,19 @@ impl Submitter {
         responder: Responder,
     ) -> Result<(), SubmitError> {
         let deadline = Instant::now() + self.receipt_timeout;
-        let permit = self.shared.free_bytes.acquire_many(check_transfer(&transfer)?);
-        let permit = timeout_at(deadline, permit).await.map_err(|_| SubmitError::Overloaded)?;
-        self.queue_transfer(
-            permit.map_err(|_| SubmitError::Stopped)?,
-            transfer,
-            responder,
-            deadline,
-        )
+        let reserved_bytes = check_transfer(&transfer)?;
+        let reserve_bytes = async {
+            drop(self.shared.is_overloaded.subscribe().wait_for(|x| !x).await);
+            self.shared.free_bytes.acquire_many(reserved_bytes).await
+        };
+        let permit = timeout_at(deadline, reserve_bytes).await.ok().and_then(Result::ok);
+        self.queue_transfer(permit, transfer, responder, deadline)
     }
 
     pub fn try_submit(&self, transfer: Transfer, responder: Responder) -> Result<(), SubmitError> {
-        let permit = self.shared.free_bytes.try_acquire_many(check_transfer(&transfer)?);
-        let deadline = Instant::now() + self.receipt_timeout;
-        self.queue_transfer(
-            permit.map_err(|_| SubmitError::Overloaded)?,
-            transfer,
-            responder,
-            deadline,
-        )
+        let permit = self.shared.free_bytes.try_acquire_many(check_transfer(&transfer)?).ok();
+        let permit = permit.filter(|_| !*self.shared.is_overloaded.borrow());
+        self.queue_transfer(permit, transfer, responder, Instant::now() + self.receipt_timeout)
     }
 
     pub async fn wait_until_connected(&self) {
@@ -217,11 +209,12 @@ impl Submitter {
 
     fn queue_transfer(
         &self,
-        permit: SemaphorePermit<'_>,
+        permit: Option<SemaphorePermit<'_>>,
         transfer: Transfer,
         responder: Responder,
         deadline: Instant,
     ) -> Result<(), SubmitError> {
+        let permit = permit.ok_or(SubmitError::Overloaded)?;
         let caller = Caller { responder: Some(responder), deadline };
         if let Err(mut error) = self.transfers.send((transfer, caller)) {
             // The error is the caller's only result.

@@ -3,9 +3,7 @@
 use bytes::Bytes;
 use pelham_crypto::envelope::PayloadDigests;
 use pelham_types::{
-    Bundle, Configuration, Instruction, Recipients,
-    client_protocol::{AwaitRequest, ClientRequest},
-    wire,
+    Bundle, Configuration, Instruction, Recipients, client_protocol::ClientRequest, wire,
 };
 use tokio::time::Instant;
 
@@ -20,24 +18,13 @@ use crate::{
     routing::BundleId,
 };
 
-/// When a bundle's first transfer arrived, and when the bundler took its transfers.
-#[derive(Clone, Copy)]
-pub(super) struct BundleTimes {
-    pub arrived_at: Instant,
-    pub formed_at: Instant,
-}
-
 pub(super) struct PendingBundle {
     /// Also the request id of its messages.
     pub id: BundleId,
     pub weight: u32,
     pub reserved_bytes: usize,
-    pub signed_at: Instant,
-    pub times: BundleTimes,
-    /// The events so far, for the debug log.
-    pub history: String,
     pub submit_message: Bytes,
-    await_request: AwaitRequest,
+    pub await_message: Bytes,
     /// Whether a gateway has reported that some ids got no entry.
     pub is_partly_executed: bool,
     recipients: Recipients,
@@ -92,7 +79,6 @@ impl PendingBundle {
         id: BundleId,
         group: Vec<(Transfer, Caller)>,
         expires_at_ms: u64,
-        times: BundleTimes,
     ) -> Result<Self, usize> {
         let (transfers, callers): (Vec<_>, Vec<_>) = group.into_iter().unzip();
         let reserved_bytes = transfers.iter().map(|x| get_reserved_bytes(x.payload.len())).sum();
@@ -112,18 +98,15 @@ impl PendingBundle {
                 caller,
             })
             .collect();
-        let (weight, submit_message, await_request) =
+        let (weight, submit_message, await_message) =
             sign_requests(endpoint, id, expires_at_ms, recipients, content);
         transfers.sort_by_key(|transfer| transfer.instruction.id);
         Ok(Self {
             id,
             weight,
             reserved_bytes,
-            signed_at: Instant::now(),
-            times,
-            history: String::new(),
             submit_message,
-            await_request,
+            await_message,
             is_partly_executed: false,
             recipients,
             expires_at_ms,
@@ -186,7 +169,7 @@ impl PendingBundle {
         if content.instructions.len() == bundle.instructions.len() {
             return false;
         }
-        (self.weight, self.submit_message, self.await_request) =
+        (self.weight, self.submit_message, self.await_message) =
             sign_requests(endpoint, self.id, self.expires_at_ms, self.recipients, content);
         true
     }
@@ -224,16 +207,6 @@ impl PendingBundle {
         self.unanswered_count = waiting.len();
     }
 
-    pub fn encode_await(&self, needs_outcomes: bool) -> Bytes {
-        let AwaitRequest { bundle_digest, ids, .. } = &self.await_request;
-        let request = AwaitRequest::new(*bundle_digest, ids.iter().copied(), needs_outcomes);
-        wire::encode_message(&(self.id, ClientRequest::Await(request))).into()
-    }
-
-    pub fn get_age_ms(&self) -> u64 {
-        self.signed_at.elapsed().as_millis() as u64
-    }
-
     pub fn is_answered(&self) -> bool {
         self.unanswered_count == 0
     }
@@ -246,7 +219,7 @@ fn sign_requests(
     expires_at_ms: u64,
     recipients: Recipients,
     BundleContent { instructions, envelope_lengths, payloads }: BundleContent,
-) -> (u32, Bytes, AwaitRequest) {
+) -> (u32, Bytes, Bytes) {
     let bundle = Bundle::sign_encrypted(
         network,
         *member,
@@ -256,8 +229,12 @@ fn sign_requests(
         (envelope_lengths, Some(recipients)),
         &payloads,
     );
-    let (weight, digest) = (bundle.get_weight(), bundle.compute_digest(&network.id));
-    let await_request = AwaitRequest::new(digest, bundle.instructions.iter().map(|x| x.id), true);
-    let request = ClientRequest::Submit { bundle, payloads: payloads.into() };
-    (weight, wire::encode_message(&(id, request)).into(), await_request)
+    let (weight, standby_request) =
+        (bundle.get_weight(), ClientRequest::build_await(&network.id, &bundle));
+    let encode_request = |request| wire::encode_message(&(id, request)).into();
+    (
+        weight,
+        encode_request(ClientRequest::Submit { bundle, payloads: payloads.into() }),
+        encode_request(standby_request),
+    )
 }

@@ -1,5 +1,5 @@
 //! Bounds on the memory that requests hold. What exceeds a bound gets 429 and is never queued.
-//! So does a submission while the client's congestion window stalls an earlier one.
+//! So does a submission while an overload of the client stalls an earlier one.
 
 use std::{sync::Arc, time::Duration};
 

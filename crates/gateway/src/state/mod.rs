@@ -20,7 +20,7 @@ use pelham_flow::DebtorShares;
 use pelham_types::{
     AccountId, AuthorityError, BatchId, Bundle, BundleError, Configuration, Digest, EncodedBundle,
     HashedBatch, Network, OPERATOR, TransferId, ValidatorIndex,
-    client_protocol::{AwaitRequest, Refusal, ServerMessage},
+    client_protocol::{Refusal, ServerMessage},
 };
 use tokio::sync::Semaphore;
 
@@ -189,7 +189,8 @@ impl<R: Recipient> GatewayState<R> {
             }
             let relative_usage = self.debtors.lock().get_relative_usage(quota_id);
             self.sink.submit_bundle(Arc::clone(&encoded), checked_height, relative_usage)?;
-            let copy = QueuedCopy { queued_at_ms: now_ms, quota_id, weight };
+            let copy =
+                QueuedCopy { queued_at_ms: now_ms, quota_id, weight, is_sealed_first: false };
             self.waiters.lock().record_queuing(&digest, copy);
             Ok(Admission::Queued(encoded))
         };
@@ -201,16 +202,15 @@ impl<R: Recipient> GatewayState<R> {
         &self,
         now_ms: u64,
         recipient: &R,
-        AwaitRequest { bundle_digest, ids, needs_outcomes }: AwaitRequest,
+        digest: Digest,
+        ids: Vec<TransferId>,
     ) -> Result<(), Refusal> {
         self.check_ready()?;
         if !(1..=Bundle::MAX_INSTRUCTIONS).contains(&ids.len()) {
             return Err(refuse_bundle(BundleError::InstructionCount(ids.len())));
         }
         let waiter = self.create_waiter(now_ms, recipient, ids.into())?;
-        self.waiters
-            .lock()
-            .insert_waiter(bundle_digest, Waiter { is_standby: true, needs_outcomes, ..waiter });
+        self.waiters.lock().insert_waiter(digest, Waiter { is_standby: true, ..waiter });
         Ok(())
     }
 
@@ -254,6 +254,9 @@ impl<R: Recipient> GatewayState<R> {
                 let debtor = get_quota_id(&configuration, bundle.debtor, &key);
                 let transfer_count = bundle.instructions.len() as u64;
                 debtors.record_stored(1000 * now_ms, debtor, bundle.get_weight(), transfer_count);
+                if batch.id.name.author == self.own_index {
+                    waiters.record_first_seal(digest);
+                }
             }
         }
         let available = waiters.progress.record_stored(now_ms, batch.id, &batch.bundle_digests);
@@ -295,20 +298,12 @@ impl<R: Recipient> GatewayState<R> {
         .try_acquire_many_owned(ids.len().max(MIN_CHARGED_IDS) as u32)
         .map_err(|_| Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS })?;
         let (recipient, permit) = (recipient.clone(), Arc::new(permit));
-        Ok(Waiter {
-            recipient,
-            ids,
-            is_standby: false,
-            needs_outcomes: true,
-            registered_at_ms: now_ms,
-            permit,
-        })
+        Ok(Waiter { recipient, ids, is_standby: false, registered_at_ms: now_ms, permit })
     }
 
     /// A new block may have answered the waiter meanwhile.
     fn take_executed(&self, digest: Digest, recipient: &R, found: FoundEntries) -> Admission<R> {
         let waiter = self.waiters.lock().remove_waiter(digest, recipient);
-        let waiter = waiter.filter(|waiter| waiter.needs_outcomes);
         waiter.map_or(Admission::Waiting, |waiter| Admission::Executed(waiter, found))
     }
 }

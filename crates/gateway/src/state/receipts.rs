@@ -4,11 +4,11 @@
 //! memory answers it. A bundle with repeated ids is answered through the ID index, because the
 //! original entries may be in any earlier blocks.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use pelham_execution::{ExecutedBlock, ExecutedBundle, StoreError};
 use pelham_types::{
-    AccountId, Digest, HeaderProof, Height, MemberSet, Outcome, TransferId,
+    AccountId, HeaderProof, Height, Outcome, TransferId,
     client_protocol::{BlockEntries, Refusal, ServerMessage},
 };
 
@@ -17,8 +17,8 @@ use crate::report_store_error;
 
 /// What is left to do after a block's receipts have been sent.
 pub struct BlockReport<R> {
-    /// The waiters to answer from the ID index, with the authors of their bundles' copies.
-    pub repeats: Vec<(Waiter<R>, MemberSet)>,
+    /// The waiters to answer from the ID index.
+    pub repeats: Vec<Waiter<R>>,
     /// The time from queuing to certification of each bundle that this gateway queued.
     pub latencies_ms: Vec<u64>,
 }
@@ -63,41 +63,35 @@ impl<R: Recipient> GatewayState<R> {
     pub fn answer_block(&self, now_ms: u64, height: Height) -> Result<BlockReport<R>, Refusal> {
         let (block, proof) = self.read_block(height)?;
         let mut report = BlockReport { repeats: Vec::new(), latencies_ms: Vec::new() };
-        for (digest, copies) in self.group_awaited_bundles(&block) {
-            let Some(awaited) = self.waiters.lock().remove_bundle(&digest) else { continue };
-            let carriers = copies.iter().map(|copy| copy.address.batch.name.author).collect();
-            let ExecutedBundle { positions, instruction_count, address, .. } = copies[0];
-            if let Some(QueuedCopy { queued_at_ms, quota_id, weight }) = awaited.queued {
-                report.latencies_ms.push(now_ms.saturating_sub(queued_at_ms));
-                if address.batch.name.author == self.own_index && !positions.is_empty() {
-                    let fraction =
-                        f64::from(count_settled(&block, copies[0])) / f64::from(*instruction_count);
-                    self.debtors.lock().return_credit(quota_id, weight, fraction);
-                }
+        // The first copy of a bundle removes its waiters.
+        for bundle @ ExecutedBundle { positions, instruction_count, .. } in &block.bundles {
+            let Some(awaited) = self.waiters.lock().remove_bundle(&bundle.digest) else { continue };
+            if let Some(copy) = awaited.queued {
+                report.latencies_ms.push(now_ms.saturating_sub(copy.queued_at_ms));
+                self.return_credit(&block, bundle, copy);
             }
             if positions.len() < *instruction_count as usize {
-                report.repeats.extend(awaited.waiters.into_iter().map(|waiter| (waiter, carriers)));
+                report.repeats.extend(awaited.waiters);
                 continue;
             }
             let ranges = vec![block.prove_range(positions.clone())];
-            let entries = Box::new(BlockEntries { proof: proof.clone(), ranges });
-            let message = ServerMessage::Outcomes { entries, carriers };
+            let message =
+                ServerMessage::Outcomes(BlockEntries { proof: proof.clone(), ranges }.into());
             awaited.waiters.iter().for_each(|waiter| waiter.recipient.send_message(&message));
         }
         Ok(report)
     }
 
-    /// Returns the copies of each awaited bundle in `block`, in execution order.
-    fn group_awaited_bundles<'a>(
-        &self,
-        block: &'a ExecutedBlock,
-    ) -> BTreeMap<Digest, Vec<&'a ExecutedBundle>> {
-        let waiters = self.waiters.lock();
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for bundle in block.bundles.iter().filter(|bundle| waiters.is_awaited(&bundle.digest)) {
-            groups.entry(bundle.digest).or_default().push(bundle);
+    /// Returns the credit for this gateway's `copy`, unless another made it needless. Byzantine authors
+    /// can rebuild a sealed bundle and have theirs executed `first`, which must cost no credit.
+    fn return_credit(&self, block: &ExecutedBlock, first: &ExecutedBundle, copy: QueuedCopy) {
+        let is_own = first.address.batch.name.author == self.own_index;
+        if (is_own || copy.is_sealed_first) && !first.positions.is_empty() {
+            let fraction =
+                f64::from(count_settled(block, first)) / f64::from(first.instruction_count);
+            let copy_count = block.bundles.iter().filter(|x| x.digest == first.digest).count();
+            self.debtors.lock().return_credit(copy.quota_id, copy.weight, fraction, copy_count);
         }
-        groups
     }
 
     /// Looks up the certified entries of `member`'s `ids`.

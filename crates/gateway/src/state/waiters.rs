@@ -41,6 +41,8 @@ pub(crate) struct QueuedCopy {
     /// The id whose credit has paid for `weight`.
     pub quota_id: AccountId,
     pub weight: u32,
+    /// Whether the gateway sealed it before it stored any other copy.
+    pub is_sealed_first: bool,
 }
 
 /// A `Submit` or an `Await` that has yet to be answered.
@@ -51,7 +53,6 @@ pub struct Waiter<R> {
     /// The ids whose outcomes it awaits.
     pub ids: Arc<[TransferId]>,
     pub(super) is_standby: bool,
-    pub(super) needs_outcomes: bool,
     pub(super) registered_at_ms: u64,
     /// The waiter's part of its member's awaited ids.
     pub(super) permit: Arc<OwnedSemaphorePermit>,
@@ -121,8 +122,7 @@ impl<R: Recipient> Waiters<R> {
 
     /// Removes a bundle that has been executed, also from the queue. Returns it with the waiters to answer.
     pub fn remove_bundle(&mut self, digest: &Digest) -> Option<AwaitedBundle<R>> {
-        let mut bundle = self.bundles.remove(digest)?;
-        bundle.waiters.retain(|waiter| waiter.needs_outcomes);
+        let bundle = self.bundles.remove(digest)?;
         if bundle.queued.is_some() {
             self.sink.withdraw_bundle(digest);
         }
@@ -144,6 +144,11 @@ impl<R: Recipient> Waiters<R> {
         if let Some(bundle) = self.bundles.get_mut(digest) {
             bundle.queued = Some(copy);
         }
+    }
+
+    pub fn record_first_seal(&mut self, digest: &Digest) {
+        let copy = self.bundles.get_mut(digest).and_then(|bundle| bundle.queued.as_mut());
+        copy.into_iter().for_each(|copy| copy.is_sealed_first = true);
     }
 
     /// Withdraws this gateway's copies of the bundles `digests`, which are available. A copy that is

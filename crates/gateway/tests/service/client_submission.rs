@@ -78,32 +78,6 @@ async fn partly_executed_bundle_is_signed_again_without_its_repeats() {
 }
 
 #[tokio::test]
-async fn partly_executed_bundles_leave_no_weight_in_the_congestion_window() {
-    /// The minimum window of 2,560 divided by the weight of 33 that a large transfer has.
-    const MAX_ADMITTED_COUNT: usize = 77;
-    /// Longer than the 2 s after which an unanswered bundle closes the unused part of the window.
-    const OUTAGE_DURATION: Duration = Duration::from_millis(2500);
-    let fixture = Fixture::start().await;
-    fixture.start_certifying();
-    let client = fixture.create_client(AccountId(2));
-    let build_transfer =
-        || Transfer::new(AccountId(3), EUR, 1).with_payload(vec![0; MAX_PAYLOAD_BYTES]);
-    let repeated = [(); 7].map(|()| build_transfer());
-    // Each bundle after the first has the 7 repeated transfers and a new one.
-    for _ in 0..30 {
-        let transfers = repeated.iter().cloned().chain([build_transfer()]);
-        for pending in Vec::from_iter(transfers.map(|transfer| client.try_submit(transfer))) {
-            assert!(matches!(pending.unwrap().await, TransferResult::Certified(_)));
-        }
-    }
-    *fixture.sink.refusal.lock() = Some(Refusal::Overloaded { retry_after_ms: 500 });
-    client.try_submit(build_transfer()).map(drop).unwrap();
-    tokio::time::sleep(OUTAGE_DURATION).await;
-    let admitted_count = (0..).map_while(|_| client.try_submit(build_transfer()).ok()).count();
-    assert!(admitted_count <= MAX_ADMITTED_COUNT, "{admitted_count} transfers were admitted");
-}
-
-#[tokio::test]
 async fn handler_gets_each_result_once_under_backpressure_and_after_the_client_is_dropped() {
     const TRANSFER_COUNT: u64 = 1500;
     let fixture = Fixture::start().await;
@@ -144,7 +118,7 @@ async fn timeout_is_unknown_and_frees_the_reserved_memory() {
 }
 
 #[tokio::test]
-async fn receipt_timeout_includes_the_wait_for_the_congestion_window() {
+async fn receipt_timeout_includes_the_wait_for_memory() {
     const TRANSFER_COUNT: u32 = 200;
     let fixture = Fixture::start().await;
     let receipt_timeout = Duration::from_millis(300);
@@ -265,7 +239,7 @@ async fn try_submit_fails_while_all_gateways_are_overloaded_and_then_recovers() 
             Ok(pending) => pending_results.push(pending),
             Err(error) => break error,
         }
-        assert!(pending_results.len() < 1000, "the congestion window did not close");
+        assert!(pending_results.len() < 1000, "the client reported no overload");
         tokio::time::sleep(Duration::from_millis(10)).await;
     };
     assert_eq!(error, SubmitError::Overloaded);

@@ -19,7 +19,7 @@ use pelham_tls::{
     stream::{Connection, Listener, MessageReader, MessageWriter, connect},
 };
 use pelham_types::{
-    AccountId, BatchId, Digest, EncodedBundle, Height, MemberSet, Network, ValidatorIndex,
+    AccountId, BatchId, Digest, EncodedBundle, Height, Network, ValidatorIndex,
     client_protocol::{BlockEntries, ClientRequest, MAX_MESSAGE_BYTES, Refusal, ServerMessage},
     wire,
 };
@@ -238,10 +238,8 @@ impl Fixture {
         if !matches!(request, ClientRequest::Submit { .. } | ClientRequest::Await { .. }) {
             return Vec::new();
         }
-        let encode_outcomes = |entries| {
-            let (entries, carriers) = (Box::new(entries), MemberSet::default());
-            wire::encode_message(&(request_id, ServerMessage::Outcomes { entries, carriers }))
-        };
+        let encode_outcomes =
+            |x| wire::encode_message(&(request_id, ServerMessage::Outcomes(Box::new(x))));
         self.injected_outcomes.lock().drain(..).map(encode_outcomes).collect()
     }
 

@@ -4,10 +4,9 @@ use std::time::{Duration, Instant};
 
 use pelham_execution::testing::{TestBundle, TestChain};
 use pelham_types::{
-    AccountId, Instruction, MemberSet,
+    AccountId, Instruction,
     client_protocol::{
-        AwaitRequest, ClientRequest, Cursor, HEARTBEAT_INTERVAL, MAX_PAGE_ENTRIES, Refusal,
-        ServerMessage,
+        ClientRequest, Cursor, HEARTBEAT_INTERVAL, MAX_PAGE_ENTRIES, Refusal, ServerMessage,
     },
 };
 use tokio::time::timeout;
@@ -21,22 +20,14 @@ fn build_submit(bundle: &TestBundle) -> ClientRequest {
     }
 }
 
-fn build_await(fixture: &Fixture, TestBundle { bundle, .. }: &TestBundle) -> ClientRequest {
-    let ids = bundle.instructions.iter().map(|instruction| instruction.id);
-    ClientRequest::Await(AwaitRequest::new(bundle.compute_digest(&fixture.network.id), ids, true))
-}
-
-/// Reads and verifies one `Outcomes` message, and returns its height, instructions and carriers.
-async fn read_outcomes(
-    fixture: &Fixture,
-    client: &mut RawClient,
-) -> (u64, Vec<Instruction>, MemberSet) {
+/// Reads and verifies one `Outcomes` message, and returns its height and instructions.
+async fn read_outcomes(fixture: &Fixture, client: &mut RawClient) -> (u64, Vec<Instruction>) {
     let message = client.read_message().await;
-    let ServerMessage::Outcomes { entries, carriers } = message else { panic!("{message:?}") };
+    let ServerMessage::Outcomes(entries) = message else { panic!("{message:?}") };
     entries.proof.verify(&fixture.network).unwrap();
     entries.ranges.iter().for_each(|range| range.verify(&entries.proof.header).unwrap());
     let all_entries = entries.ranges.iter().flat_map(|range| &range.entries);
-    (entries.proof.header.height, all_entries.map(|entry| entry.instruction).collect(), carriers)
+    (entries.proof.header.height, all_entries.map(|entry| entry.instruction).collect())
 }
 
 #[tokio::test]
@@ -49,14 +40,15 @@ async fn repeated_submit_is_queued_once_and_answered_with_the_original_entries()
     wait_until(|| fixture.gateway.get_metrics().repeated_bundle_count == 1).await;
     assert_eq!(fixture.sink.bundles.lock().len(), 1);
     fixture.certify_queued_bundles();
-    let expected = (1, bundle.bundle.instructions.clone(), [0].into_iter().collect());
+    let expected = (1, bundle.bundle.instructions.clone());
     assert_eq!(read_outcomes(&fixture, &mut client).await, expected);
 
     fixture.certify_block(Vec::new());
-    for request in [build_submit(&bundle), build_await(&fixture, &bundle)] {
+    for request in
+        [build_submit(&bundle), ClientRequest::build_await(&fixture.network.id, &bundle.bundle)]
+    {
         client.send_request(request).await;
-        let (height, instructions, _) = read_outcomes(&fixture, &mut client).await;
-        assert_eq!((height, &instructions), (1, &expected.1));
+        assert_eq!(read_outcomes(&fixture, &mut client).await, expected);
     }
     assert!(fixture.sink.bundles.lock().is_empty());
     let metrics = fixture.gateway.get_metrics();
@@ -77,8 +69,7 @@ async fn bundle_whose_ids_repeat_after_queuing_gets_the_entries_of_both_blocks()
     fixture.certify_block(vec![first]);
     fixture.certify_queued_bundles();
     for expected in [(1, vec![old[0], old[2]]), (2, vec![new[0], new[1]])] {
-        let (height, instructions, _) = read_outcomes(&fixture, &mut client).await;
-        assert_eq!((height, instructions), expected);
+        assert_eq!(read_outcomes(&fixture, &mut client).await, expected);
     }
 }
 
@@ -103,7 +94,7 @@ async fn standby_asks_for_a_missing_bundle_and_sends_outcomes_only_with_a_certif
     let (filler, bundle) =
         (fixture.generate_bundle(AccountId(3), 1), fixture.generate_bundle(AccountId(2), 4));
     let mut client = fixture.connect_raw(AccountId(2)).await;
-    client.send_request(build_await(&fixture, &bundle)).await;
+    client.send_request(ClientRequest::build_await(&fixture.network.id, &bundle.bundle)).await;
     assert_eq!(client.read_message().await, ServerMessage::BundleRequest);
     fixture.chain.lock().add_block(vec![vec![filler], vec![bundle.clone()], vec![bundle.clone()]]);
     fixture.validator.lock().execute_heights(&fixture.chain.lock(), 1..=1, true).unwrap();
@@ -120,7 +111,7 @@ async fn standby_asks_for_a_missing_bundle_and_sends_outcomes_only_with_a_certif
 
     // Height 1 gets no certificate of its own.
     fixture.certify_block(Vec::new());
-    let expected = (1, bundle.bundle.instructions, [1, 2].into_iter().collect());
+    let expected = (1, bundle.bundle.instructions);
     assert_eq!(read_outcomes(&fixture, &mut client).await, expected);
 }
 
@@ -211,7 +202,7 @@ async fn validator_that_is_not_ready_answers_only_heartbeats() {
     let mut client = fixture.connect_raw(AccountId(2)).await;
     for request in [
         build_submit(&bundle),
-        build_await(&fixture, &bundle),
+        ClientRequest::build_await(&fixture.network.id, &bundle.bundle),
         ClientRequest::Lookup { debtor: AccountId(2), id, min_height: 0 },
         ClientRequest::Balances { height: None, min_height: 0 },
         ClientRequest::Header { height: None, min_height: 0 },
@@ -255,7 +246,7 @@ async fn extreme_read_parameters_are_refused() {
         ClientRequest::Balances { height: None, min_height: u64::MAX },
         ClientRequest::Payloads { cursors: vec![Cursor { height: 1, ..last }] },
         ClientRequest::Payloads { cursors: vec![Cursor { height: 1, position: 0 }; 513] },
-        ClientRequest::Await(AwaitRequest::new(fixture.network.id, std::iter::empty(), true)),
+        ClientRequest::Await { bundle_digest: fixture.network.id, ids: Vec::new() },
     ];
     let mut client = fixture.connect_raw(AccountId(2)).await;
     for request in &requests {

@@ -384,3 +384,54 @@ fn gateway_that_is_behind_a_verified_certificate_gets_no_request() {
         router.abandon_bundle(bundle);
     }
 }
+
+fn send_heartbeats(router: &mut Router, now_ms: u64, gateways: impl Iterator<Item = u16>) {
+    let heartbeat = GatewayEvent::Heartbeat { certified_height: 0, is_ready: true };
+    gateways.for_each(|gateway| _ = router.handle_event(now_ms, gateway, heartbeat));
+}
+
+/// Returns a router of gateways 0 to 6, after 40 bundles that were acknowledged in `ack_delay_ms`,
+/// and the time.
+fn create_warm_router(ack_delay_ms: u64) -> (Router, u64) {
+    let timing = Timing::from_round_trip(30);
+    let mut router = Router::new(RouterConfig { gateway_order: (0..7).collect(), timing });
+    router.poll_actions(0);
+    send_heartbeats(&mut router, 0, 0..7);
+    for bundle in 0..40 {
+        router.handle_bundle(bundle * ack_delay_ms, bundle, 18);
+        router.poll_actions(bundle * ack_delay_ms);
+        send_heartbeats(&mut router, (bundle + 1) * ack_delay_ms, 0..7);
+        router.abandon_bundle(bundle);
+    }
+    (router, 40 * ack_delay_ms)
+}
+
+#[test]
+fn silent_primary_is_replaced_and_standbys_are_served_only_if_acks_are_usually_prompt() {
+    for (ack_delay_ms, expected) in [(30, (1, 1)), (200, (0, 0))] {
+        let (mut router, start_ms) = create_warm_router(ack_delay_ms);
+        router.handle_bundle(start_ms, 40, 18);
+        router.poll_actions(start_ms);
+        router.poll_actions(start_ms + 80);
+        send_heartbeats(&mut router, start_ms + 200, 0..7);
+        (1..7).for_each(|x| {
+            _ = router.handle_event(start_ms + 200, x, GatewayEvent::BundleRequest(40))
+        });
+        router.poll_actions(start_ms + 200);
+        let Statistics { failover_count, hedge_count, .. } = router.get_statistics();
+        assert_eq!((failover_count, hedge_count.min(1)), expected, "{ack_delay_ms} ms");
+    }
+}
+
+#[test]
+fn client_is_overloaded_only_while_much_weight_is_late() {
+    let (mut router, start_ms) = create_warm_router(30);
+    (40..45).for_each(|bundle| router.handle_bundle(start_ms, bundle, 528));
+    for age_ms in (0..=1600).step_by(100) {
+        send_heartbeats(&mut router, start_ms + age_ms, 0..7);
+        router.poll_actions(start_ms + age_ms);
+        assert_eq!(router.is_overloaded(), age_ms > 1500, "{age_ms} ms");
+    }
+    router.handle_completion(start_ms + 1600, 40);
+    assert!(!router.is_overloaded());
+}

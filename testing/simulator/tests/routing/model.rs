@@ -119,7 +119,6 @@ struct Waiter {
     since_ms: u64,
     /// Whether the gateway has stored a batch with the bundle.
     is_stored: bool,
-    needs_outcomes: bool,
     /// The earliest time of the next `BundleRequest`.
     request_at_ms: u64,
 }
@@ -403,25 +402,18 @@ impl Model {
                 continue;
             };
             let is_submit = matches!(request, Action::Submit { .. });
+            link.heartbeat_at_ms.take_if(|_| is_submit);
             if behavior == Behavior::Refusing || (is_submit && !self.accept_bundle(gateway, bundle))
             {
                 events
                     .push(GatewayEvent::Refused { bundle, retry_after_ms: self.scenario.round_ms });
                 continue;
             }
-            let (needs_outcomes, request_at_ms) = match request {
-                Action::Await { needs_outcomes, .. } => (needs_outcomes, self.now_ms),
-                _ => (true, u64::MAX),
-            };
+            let request_at_ms = if is_submit { u64::MAX } else { self.now_ms };
             if behavior != Behavior::Unresponsive {
                 link.waiters.insert(
                     bundle,
-                    Waiter {
-                        since_ms: self.now_ms,
-                        is_stored: false,
-                        needs_outcomes,
-                        request_at_ms,
-                    },
+                    Waiter { since_ms: self.now_ms, is_stored: false, request_at_ms },
                 );
             }
         }
@@ -430,9 +422,7 @@ impl Model {
                 !self.bundles[id as usize].disseminators.subtract(&self.silenced).is_empty();
             let is_lying = behavior == Behavior::Lying;
             if self.bundles[id as usize].is_certified {
-                if waiter.needs_outcomes {
-                    self.complete_bundle(id);
-                }
+                self.complete_bundle(id);
                 return false;
             }
             if self.now_ms >= waiter.request_at_ms && (is_lying || self.is_overdue(id, waiter)) {

@@ -13,9 +13,8 @@ use pelham_client::routing::BundleId;
 use pelham_execution::Store;
 use pelham_gateway::{Admission, BundleSink, GatewayState, Recipient, Waiter};
 use pelham_types::{
-    AccountId, BatchId, Digest, EncodedBundle, HashedBatch, Height, MemberSet, Network,
-    ValidatorIndex,
-    client_protocol::{AwaitRequest, Refusal, ServerMessage},
+    AccountId, BatchId, Digest, EncodedBundle, HashedBatch, Height, Network, ValidatorIndex,
+    client_protocol::{Refusal, ServerMessage},
 };
 use pelham_validator::{BundleQueue, Phase};
 
@@ -133,8 +132,8 @@ impl Gateway {
             if block.is_none_or(|block| self.state.record_block(&block))
                 && let Ok(report) = self.state.answer_block(now_ms, self.answered_height)
             {
-                for (waiter, carriers) in report.repeats {
-                    self.answer_from_index(&waiter, carriers).ok();
+                for waiter in report.repeats {
+                    self.answer_from_index(&waiter).ok();
                 }
             }
         }
@@ -166,14 +165,15 @@ impl Gateway {
         is_queued
     }
 
-    pub fn await_bundle(&self, now_ms: u64, requester: &Requester, request: AwaitRequest) {
-        let result = self.state.await_bundle(now_ms, requester, request);
+    pub fn await_bundle(&self, now_ms: u64, requester: &Requester, encoded: &EncodedBundle) {
+        let ids = encoded.bundle.instructions.iter().map(|instruction| instruction.id).collect();
+        let result = self.state.await_bundle(now_ms, requester, encoded.digest, ids);
         self.finish_request(requester, result.map(|()| Admission::Waiting));
     }
 
     fn finish_request(&self, requester: &Requester, result: Result<Admission<Requester>, Refusal>) {
         let result = result.and_then(|admission| match admission {
-            Admission::Executed(waiter, _) => self.answer_from_index(&waiter, MemberSet::default()),
+            Admission::Executed(waiter, _) => self.answer_from_index(&waiter),
             Admission::Queued(_) | Admission::Waiting => Ok(()),
         });
         if let Err(refusal) = result {
@@ -182,14 +182,10 @@ impl Gateway {
     }
 
     /// No two bundles of a simulated bank share an id, so none is partly executed.
-    fn answer_from_index(
-        &self,
-        waiter: &Waiter<Requester>,
-        carriers: MemberSet,
-    ) -> Result<(), Refusal> {
+    fn answer_from_index(&self, waiter: &Waiter<Requester>) -> Result<(), Refusal> {
         let mut found = self.state.find_entries(waiter.recipient.member, &waiter.ids)?;
         while let Some(entries) = self.state.prove_next_block(&mut found)?.map(Box::new) {
-            waiter.recipient.send_message(&ServerMessage::Outcomes { entries, carriers });
+            waiter.recipient.send_message(&ServerMessage::Outcomes(entries));
         }
         Ok(())
     }

@@ -72,7 +72,7 @@ pub(super) fn summarize_results(
     report
 }
 
-fn get_percentile(values: &mut [u64], permille: usize) -> u64 {
+pub(super) fn get_percentile(values: &mut [u64], permille: usize) -> u64 {
     let index = values.len().checked_sub(1).map(|last| last * permille / 1000);
     index.map_or(0, |index| *values.select_nth_unstable(index).1)
 }
