@@ -9,14 +9,17 @@ use std::{cell::RefCell, collections::HashSet, fs, thread, time::Duration};
 use futures_util::future::join_all;
 use pelham_client::{Client, PayloadResult, ReadOptions, StreamOptions, Transfer, TransferResult};
 use pelham_crypto::{envelope::Envelope, hash_bytes};
-use pelham_tls::{Identity, stream};
+use pelham_tls::{
+    Identity,
+    stream::{self, MessageReader, MessageWriter},
+};
 use pelham_types::{
-    AccountId, CurrencyCode, OPERATOR, Outcome, Receipt,
+    AccountId, Bundle, CurrencyCode, Instruction, OPERATOR, Outcome, Receipt,
     client_protocol::{ClientRequest, Cursor, MAX_MESSAGE_BYTES, ServerMessage},
     wire,
 };
 use rand::Rng;
-use support::{TestCluster, wait_until};
+use support::{TIMEOUT, TestCluster, wait_until};
 use tokio::runtime::Runtime;
 
 const EUR: CurrencyCode = CurrencyCode(*b"EUR");
@@ -24,15 +27,39 @@ const DEBTOR: AccountId = AccountId(0);
 const CREDITOR: AccountId = AccountId(1);
 const THIRD_PARTY: AccountId = AccountId(2);
 
-/// Returns what validator 2 reconstructs from the chunks of the payload at `cursor`.
-async fn fetch_stored_payload(test: &TestCluster, cursor: Cursor) -> Vec<u8> {
+/// Connects to validator 2 with the key of `member`.
+async fn connect_to_validator(
+    test: &TestCluster,
+    member: AccountId,
+) -> (MessageReader, MessageWriter) {
     let (network, credentials) =
-        (test.cluster.get_network(), test.cluster.load_credentials(CREDITOR).unwrap());
+        (test.cluster.get_network(), test.cluster.load_credentials(member).unwrap());
     let identity = Identity::new(&credentials.key.get_current().to_bytes(), network.id.0);
     let validator = &network.genesis.members[2];
     let connection =
         stream::connect(&validator.service_address, &identity, &validator.validator_key.0);
-    let (mut reader, mut writer) = connection.await.unwrap().split(MAX_MESSAGE_BYTES);
+    connection.await.unwrap().split(MAX_MESSAGE_BYTES)
+}
+
+/// Settles `transfer` without encryption, as release 0.1.0 sent it.
+async fn settle_plaintext(test: &TestCluster, Transfer { id, payload, .. }: &Transfer) {
+    let (network, credentials) =
+        (test.cluster.get_network(), test.cluster.load_credentials(DEBTOR).unwrap());
+    let instructions = vec![Instruction::new(*id, CREDITOR, EUR, 1, payload)];
+    let key = credentials.key.get_current();
+    let bundle = Bundle::sign(network, DEBTOR, key, u64::MAX, instructions, payload);
+    let request = ClientRequest::Submit { bundle, payloads: payload.clone() };
+    let (mut reader, mut writer) = connect_to_validator(test, DEBTOR).await;
+    writer.write_message(&wire::encode_message(&(1u64, request))).await.unwrap();
+    let response = tokio::time::timeout(TIMEOUT, reader.read_message()).await;
+    let (_, response): (u64, _) =
+        wire::decode_message(&response.unwrap().unwrap().unwrap()).unwrap();
+    assert!(matches!(response, ServerMessage::Outcomes { .. }), "{response:?}");
+}
+
+/// Returns what validator 2 reconstructs from the chunks of the payload at `cursor`.
+async fn fetch_stored_payload(test: &TestCluster, cursor: Cursor) -> Vec<u8> {
+    let (mut reader, mut writer) = connect_to_validator(test, CREDITOR).await;
     let request = wire::encode_message(&(1u64, ClientRequest::Payloads { cursors: vec![cursor] }));
     for _ in 0..40 {
         writer.queue_message(&request).await.unwrap();
@@ -60,29 +87,35 @@ fn contains_bytes(bytes: &[u8], part: &[u8]) -> bool {
 }
 
 #[test]
-fn all_disks_and_chunks_hold_only_the_ciphertext() {
+fn all_disks_and_chunks_reveal_only_a_payload_that_was_sent_unencrypted() {
     let (mut test, runtime) = (TestCluster::start(), Runtime::new().unwrap());
-    let (payload, stored_payload) = runtime.block_on(async {
+    let send_payload = async |is_plaintext| {
         let mut payload = vec![0; 2048];
         rand::rng().fill(&mut payload[..]);
         let debtor = test.cluster.create_client(DEBTOR).unwrap();
         let transfer = Transfer::new(CREDITOR, EUR, 1).with_payload(payload.clone());
+        if is_plaintext {
+            settle_plaintext(&test, &transfer).await;
+        }
         let Ok(TransferResult::Certified(entry)) = debtor.transfer(transfer).await else {
             panic!()
         };
         let creditor = test.cluster.create_client(CREDITOR).unwrap();
         let received = creditor.get_payload(&entry, ReadOptions::default()).await;
         assert_eq!(received, Ok(PayloadResult::Available(payload.clone().into())));
-        (payload, fetch_stored_payload(&test, entry.get_cursor()).await)
-    });
+        (is_plaintext, payload, fetch_stored_payload(&test, entry.get_cursor()).await)
+    };
+    let cases = [false, true].map(|is_plaintext| runtime.block_on(send_payload(is_plaintext)));
     test.kill_validators(0..6);
     let files =
         (0..6).flat_map(|index| fs::read_dir(test.cluster.get_data_directory(index)).unwrap());
     let disks = Vec::from_iter(files.map(|file| fs::read(file.unwrap().path()).unwrap())).concat();
-    assert!(contains_part(&disks, &stored_payload[100..]));
-    assert!(!contains_part(&stored_payload, &payload));
-    assert!(!contains_part(&disks, &payload));
-    assert!(!contains_bytes(&disks, &hash_bytes(&payload).0));
+    for (is_revealed, payload, stored_payload) in cases {
+        assert_eq!(contains_part(&stored_payload, &payload), is_revealed);
+        assert!(contains_part(&disks, &stored_payload[100..]));
+        assert_eq!(contains_part(&disks, &payload), is_revealed);
+        assert_eq!(contains_bytes(&disks, &hash_bytes(&payload).0), is_revealed);
+    }
 }
 
 #[test]
@@ -204,7 +237,9 @@ fn no_payload_settles_between_a_revocation_and_the_new_key() {
     let test = TestCluster::start();
     fs::write(test.get_path("sent"), "pay Alice").unwrap();
     fs::write(test.get_path("rows.csv"), "id,creditor,amount,currency\nROW-1,1,2,EUR\n").unwrap();
-    fs::write(test.get_path("message.xml"), include_str!("../../../examples/messages/pacs008.xml"))
+    // The `TxId` gives the payment a guard, which a refusal must leave unused too.
+    let message = include_str!("../../../examples/messages/pacs008.xml");
+    fs::write(test.get_path("message.xml"), message.replace("<UETR>", "<TxId>TX-1</TxId><UETR>"))
         .unwrap();
     let send_payload = |id: &str| {
         let options = "--to 1 --amount 1 --currency EUR --payload sent --json";

@@ -9,7 +9,10 @@ use pelham_client::{
     CertifiedEntry, Client, Lookup, PayloadResult, ReadOptions, Transfer, TransferContent,
     TransferResult,
 };
-use pelham_crypto::{hash_bytes, signature::SigningKey};
+use pelham_crypto::{
+    hash_bytes,
+    signature::{PublicKey, SigningKey},
+};
 use pelham_execution::testing::{EUR, TestBundle};
 use pelham_types::{
     AccountId, Instruction, MAX_PAYLOAD_BYTES, Network, OPERATOR, Operation,
@@ -37,28 +40,41 @@ async fn read_content(client: &Client, entry: &CertifiedEntry) -> TransferConten
     client.get_contents(entries, ReadOptions::default()).await.unwrap().remove(0)
 }
 
-/// All traffic between validators is derived from what the gateway receives.
+/// Certifies `transfer` without encryption, as release 0.1.0 sent it.
+fn certify_plaintext(fixture: &Fixture, transfer: &Transfer) {
+    let instruction = Instruction::new(transfer.id, CREDITOR, EUR, 1, &transfer.payload);
+    let payloads = transfer.payload.to_vec();
+    let bundle = fixture.chain.lock().sign_bundle(DEBTOR, vec![instruction], payloads);
+    fixture.certify_block(vec![bundle]);
+}
+
+/// All traffic between validators is derived from what the gateway receives. The unencrypted
+/// transfer is the control.
 #[tokio::test]
 async fn a_gateway_receives_neither_the_plaintext_nor_its_hash() {
-    let fixture = Fixture::start().await;
-    fixture.start_certifying();
-    let transfer = Transfer::new(CREDITOR, EUR, 1).with_reference("INVOICE-7");
-    let client = fixture.create_client(DEBTOR);
-    let entry = certify_transfer(&client, transfer.with_payload(PAYLOAD)).await;
-    let chain = fixture.chain.lock();
-    let batches = &chain.get_block(entry.get_cursor().height).batches;
-    let bundle = batches.iter().flat_map(|(_, bundles)| bundles).next().unwrap();
-    let chunks = Vec::from_iter(
-        fixture.network.bounds.iter_members().map(|x| (x, bundle.chunks.get_chunk(x))),
-    );
-    let (root, length) = (bundle.bundle.chunk_root, bundle.bundle.get_payload_length());
-    let payloads = fixture.network.erasure_code.reconstruct(&root, length, &chunks).unwrap();
-    let received = wire::to_bytes(&(&bundle.bundle, payloads));
-    let contains_bytes = |part: &[u8]| received.windows(part.len()).any(|bytes| bytes == part);
-    assert!(contains_bytes(entry.get_entry().instruction.id.as_bytes()));
-    assert!(!contains_bytes(b"Alice"));
-    assert!(!contains_bytes(&hash_bytes(PAYLOAD.as_bytes()).0));
-    assert!(!contains_bytes(b"INVOICE"));
+    for is_plaintext in [false, true] {
+        let fixture = Fixture::start().await;
+        fixture.start_certifying();
+        let transfer =
+            Transfer::new(CREDITOR, EUR, 1).with_reference("INVOICE-7").with_payload(PAYLOAD);
+        if is_plaintext {
+            certify_plaintext(&fixture, &transfer);
+        }
+        let entry = certify_transfer(&fixture.create_client(DEBTOR), transfer).await;
+        let chain = fixture.chain.lock();
+        let batches = &chain.get_block(entry.get_cursor().height).batches;
+        let bundle = batches.iter().flat_map(|(_, bundles)| bundles).next().unwrap();
+        let chunks = Vec::from_iter(
+            fixture.network.bounds.iter_members().map(|x| (x, bundle.chunks.get_chunk(x))),
+        );
+        let (root, length) = (bundle.bundle.chunk_root, bundle.bundle.get_payload_length());
+        let payloads = fixture.network.erasure_code.reconstruct(&root, length, &chunks).unwrap();
+        let received = wire::to_bytes(&(&bundle.bundle, payloads));
+        let contains_bytes = |part: &[u8]| received.windows(part.len()).any(|bytes| bytes == part);
+        assert_eq!(contains_bytes(b"Alice"), is_plaintext);
+        assert_eq!(contains_bytes(&hash_bytes(PAYLOAD.as_bytes()).0), is_plaintext);
+        assert!(!contains_bytes(b"INVOICE"));
+    }
 }
 
 #[tokio::test]
@@ -105,11 +121,7 @@ async fn only_the_plaintext_tells_a_retry_from_a_conflict() {
         let unreferenced = Transfer { reference: None, ..referenced.clone() };
         let variants = [&referenced, &unreferenced];
         if first_index == 2 {
-            // As release 0.1.0 sent it.
-            let instruction = Instruction::new(referenced.id, CREDITOR, EUR, 1, PAYLOAD.as_bytes());
-            let bundle =
-                fixture.chain.lock().sign_bundle(DEBTOR, vec![instruction], PAYLOAD.into());
-            fixture.certify_block(vec![bundle]);
+            certify_plaintext(&fixture, &referenced);
         }
         let original =
             certify_transfer(client, variants[first_index % 2].clone()).await.to_receipt();
@@ -121,12 +133,12 @@ async fn only_the_plaintext_tells_a_retry_from_a_conflict() {
     }
 }
 
-#[tokio::test]
-async fn a_gateway_that_withholds_a_revocation_gets_no_payload_for_the_revoked_key() {
+/// Gives the creditor `key`, and submits a payload through a gateway that withholds that change once.
+async fn pay_through_withholding_gateway(key: Option<PublicKey>) -> (Arc<Fixture>, TransferResult) {
     let fixture = Fixture::start().await;
     advance_ledger_time(&fixture, 0);
-    let key = Some(SigningKey::from_bytes(&[7; 32]).get_public_key());
     apply_operation(&fixture, Operation::ReplaceKey { member: CREDITOR, key });
+    let revoked_height = fixture.chain.lock().get_height();
     fixture.start_certifying();
     let is_first = AtomicBool::new(true);
     fixture.set_mutation(move |message| {
@@ -143,14 +155,27 @@ async fn a_gateway_that_withholds_a_revocation_gets_no_payload_for_the_revoked_k
     let (network, key) =
         (Network::new(genesis).unwrap(), fixture.chain.lock().keys.client_keys[0].clone());
     let debtor = Client::new(Arc::new(network), AccountId(0), key, Default::default()).unwrap();
-    let entry =
-        certify_transfer(&debtor, Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD)).await;
+    let transfer = Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD);
+    let result = debtor.transfer(transfer).await.unwrap();
+    // The fixture certifies every bundle that the gateway receives.
+    let recipients = list_bundles(&fixture).into_iter().filter_map(|x| x.bundle.recipients);
+    let lowest_height = recipients.map(|recipients| recipients.configuration_height).min();
+    assert_eq!(lowest_height, Some(revoked_height));
+    (fixture, result)
+}
+
+#[tokio::test]
+async fn a_gateway_that_withholds_a_revocation_gets_no_payload_for_the_revoked_key() {
+    let (_, result) = pay_through_withholding_gateway(None).await;
+    // One gateway cannot prove that the id is unused.
+    assert!(matches!(result, TransferResult::Unknown), "{result:?}");
+
+    let key = SigningKey::from_bytes(&[7; 32]).get_public_key();
+    let (fixture, result) = pay_through_withholding_gateway(Some(key)).await;
+    let TransferResult::Certified(entry) = result else { panic!("{result:?}") };
     // The fixture still serves the revoked key, as a Byzantine validator would.
     let thief = fixture.create_client(CREDITOR);
     assert_eq!(read_content(&thief, &entry).await.payload, PayloadResult::MissingKey);
-    let recipients = list_bundles(&fixture).into_iter().filter_map(|x| x.bundle.recipients);
-    let lowest_height = recipients.map(|recipients| recipients.configuration_height).min();
-    assert_eq!(lowest_height, Some(debtor.get_configuration().height));
 }
 
 fn apply_operation(fixture: &Fixture, operation: Operation) {
