@@ -119,6 +119,20 @@ fn sent_batch_closes_its_round_even_if_power_loss_drops_its_record() {
 }
 
 #[test]
+fn batch_that_is_sealed_after_the_vote_is_sent_and_closes_its_round() {
+    let mut scenario = Scenario::create_stalled();
+    for is_batch_expected in [true, false] {
+        scenario.receive_proposals();
+        assert!(scenario.poll_for_ms(1000).iter().any(is_vote));
+        scenario.queue_bundle();
+        assert_eq!(scenario.poll_for_ms(1000).iter().any(is_batch), is_batch_expected);
+        scenario.disk.lose_power(1);
+        scenario.reopen_validator();
+        scenario.answer_restart_query();
+    }
+}
+
+#[test]
 fn lost_vote_log_causes_recovery_and_keeps_the_batches() {
     for name in ["votes.manifest", "votes.format", "votes.00000000.segment"] {
         let (mut scenario, id) = Scenario::create_with_ack();
