@@ -60,35 +60,6 @@ impl ClientArguments {
         let config = ClientConfig::load(&self.config)?;
         let (network, keys): (_, ClientKeys) =
             (load_network(&config.genesis_file)?, load_secret(&config.key_file)?);
-        self.connect_session(&config, network, keys).await
-    }
-
-    /// Opens a session in place of `previous`, whose key has been revoked.
-    pub async fn reopen_session(&self, previous: &Session) -> anyhow::Result<Session> {
-        let (config, configuration) =
-            (ClientConfig::load(&self.config)?, previous.client.get_configuration());
-        let mut keys: ClientKeys = load_secret(&config.key_file)?;
-        let current = keys
-            .iter()
-            .find(|key| configuration.is_current_key(previous.member, &key.get_public_key()))
-            .cloned();
-        current.into_iter().for_each(|key| keys.rotate(key));
-        let session =
-            self.connect_session(&config, load_network(&config.genesis_file)?, keys).await?;
-        ensure!(
-            session.member == previous.member,
-            "{} now belongs to another member",
-            config.key_file.display()
-        );
-        Ok(session)
-    }
-
-    async fn connect_session(
-        &self,
-        config: &ClientConfig,
-        network: Arc<Network>,
-        keys: ClientKeys,
-    ) -> anyhow::Result<Session> {
         let mut options = ClientOptions::default();
         if let Some(timeout) = self.timeout.map(Duration::from_secs) {
             (options.receipt_timeout, options.read_timeout) = (timeout, timeout);
@@ -96,6 +67,7 @@ impl ClientArguments {
         let client = (Client::connect(network, keys.clone(), options.clone()).await)
             .map_err(convert_read_error)
             .with_context(|| format!("cannot find the account of {}", config.key_file.display()))?;
+        client.follow_rotations(move || load_secret(&config.key_file).ok());
         let (network, member) = (client.get_network().clone(), client.get_member());
         let configuration = client.get_configuration();
         Ok(Session { client, keys, configuration, network, member, output: self.output, options })

@@ -18,7 +18,8 @@ const HEDGE_INTERVAL: Duration = Duration::from_millis(500);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) async fn submit_action(endpoint: &Endpoint, action: &ProposedAction) -> TransferResult {
-    let (bundle, payloads) = action.sign_bundle(&endpoint.network, endpoint.member, &endpoint.key);
+    let key = &endpoint.get_credentials().key;
+    let (bundle, payloads) = action.sign_bundle(&endpoint.network, endpoint.member, key);
     let instruction = bundle.instructions[0];
     let request = ClientRequest::Submit { bundle, payloads: payloads.into() };
     let message = wire::encode_message(&(0u64, request));

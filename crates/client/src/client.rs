@@ -103,7 +103,18 @@ impl Client {
         self.reader.fetch_configuration(self.apply_known_height(options)).await
     }
 
-    /// Waits until this client learns that its key is revoked, or f + k + 1 validators refuse it.
+    /// Makes this client survive rotations of its own key: it then calls `load_keys`, continues
+    /// with the one that the ledger lists as current, and signs its pending transfers again. Without
+    /// such a key their results are [`TransferResult::Unknown`]. Only the first call has an effect.
+    pub fn follow_rotations(
+        &self,
+        load_keys: impl Fn() -> Option<ClientKeys> + Send + Sync + 'static,
+    ) {
+        self.endpoint.key_loader.get_or_init(|| Box::new(load_keys));
+    }
+
+    /// Waits until this client learns that its key is revoked, or f + k + 1 validators refuse it,
+    /// and [`Self::follow_rotations`] gives it no other.
     pub async fn wait_until_refused(&self) {
         self.endpoint.wait_until_refused().await;
     }
@@ -121,7 +132,7 @@ impl Client {
 
     /// Returns the key with which this client signs.
     pub fn get_public_key(&self) -> PublicKey {
-        self.endpoint.key.get_public_key()
+        self.endpoint.get_credentials().key.get_public_key()
     }
 
     /// Returns the counters of bundles and of their extra copies.

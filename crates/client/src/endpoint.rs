@@ -4,15 +4,14 @@ use std::{
     collections::BTreeMap,
     io,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use pelham_crypto::signature::SigningKey;
 use pelham_tls::{
-    Identity, NetworkError, PublicKey,
+    NetworkError, PublicKey,
     stream::{self, Connection, MessageReader, MessageWriter, Protocol},
 };
 use pelham_types::{
@@ -22,9 +21,15 @@ use pelham_types::{
     wire,
 };
 use rand::seq::SliceRandom;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::{Mutex, watch},
+    time::timeout,
+};
 
-use crate::{ClientOptions, KeyError, encryption::PayloadCipher};
+use crate::{
+    ClientOptions, KeyError,
+    credentials::{Credentials, KeyLoader, find_successor},
+};
 
 /// A validator may refuse a new key for this long, until it has executed the block that adds it.
 const REFUSAL_PERIOD: Duration = Duration::from_millis(700);
@@ -35,12 +40,13 @@ type Failures = BTreeMap<ValidatorIndex, bool>;
 pub(crate) struct Endpoint {
     pub network: Arc<Network>,
     pub member: AccountId,
-    pub key: SigningKey,
-    pub cipher: PayloadCipher,
     pub options: ClientOptions,
     /// All validators in order of preference: the member's own, then the others at random.
     pub validator_order: Vec<ValidatorIndex>,
-    identity: Identity,
+    pub key_loader: OnceLock<KeyLoader>,
+    credentials: watch::Sender<Arc<Credentials>>,
+    /// Held during the search for a refused key's successor.
+    successor_lock: Mutex<()>,
     configuration: watch::Sender<Arc<Configuration>>,
     /// The highest height as of which `configuration` has been proved.
     proved_height: AtomicU64,
@@ -54,10 +60,9 @@ impl Endpoint {
         keys: ClientKeys,
         options: ClientOptions,
     ) -> Result<Self, KeyError> {
-        let key = keys.get_current().clone();
         if network
             .genesis_configuration
-            .find_key(&key.get_public_key())
+            .find_key(&keys.get_current().get_public_key())
             .is_some_and(|(owner, _)| owner != member)
         {
             return Err(KeyError(member));
@@ -65,21 +70,29 @@ impl Endpoint {
         let mut validator_order: Vec<_> = network.bounds.iter_members().collect();
         validator_order.shuffle(&mut rand::rng());
         validator_order.sort_by_key(|&validator| validator != member.0);
-        let identity = Identity::new(&key.to_bytes(), network.id.0);
         let (configuration, failures) =
             (watch::Sender::new(network.genesis_configuration.clone()), watch::Sender::default());
         Ok(Self {
-            cipher: PayloadCipher::new(network.id, member, keys),
+            credentials: watch::Sender::new(Credentials::new(&network, member, keys)),
             network,
             member,
-            key,
             options,
             validator_order,
-            identity,
+            key_loader: OnceLock::new(),
+            successor_lock: Mutex::default(),
             configuration,
             proved_height: AtomicU64::new(0),
             failures,
         })
+    }
+
+    pub fn get_credentials(&self) -> Arc<Credentials> {
+        self.credentials.borrow().clone()
+    }
+
+    /// Returns whether `credentials` are not the ones in use any more.
+    pub fn is_replaced(&self, credentials: &Arc<Credentials>) -> bool {
+        !Arc::ptr_eq(credentials, &self.credentials.borrow())
     }
 
     pub fn get_configuration(&self) -> Arc<Configuration> {
@@ -107,21 +120,39 @@ impl Endpoint {
         Ok(())
     }
 
-    /// Waits until a certified configuration or enough validators show that the key is not current.
+    /// Waits until a certified configuration or enough validators show that the key is not current,
+    /// and `key_loader` has no successor for it. Meanwhile, switches to each successor.
     pub async fn wait_until_refused(&self) {
-        tokio::select! {
-            () = self.wait_until_revoked() => {}
-            () = self.wait_for_refusals() => {}
+        loop {
+            let (credentials, mut configuration) =
+                (self.get_credentials(), self.configuration.subscribe());
+            let is_revoked = |known: &Arc<Configuration>| is_revoked_key(known, &credentials);
+            tokio::select! {
+                () = async { drop(configuration.wait_for(is_revoked).await) } => {}
+                () = self.wait_for_refusals() => {}
+            }
+            let _lock = self.successor_lock.lock().await;
+            if self.is_replaced(&credentials) {
+                continue;
+            }
+            let Some(keys) = self.key_loader.get().and_then(|load_keys| load_keys()) else {
+                return;
+            };
+            let refused_key = credentials.key.get_public_key();
+            let Some(successor) = find_successor(self, keys, refused_key).await else { return };
+            self.credentials.send_replace(successor);
+            self.failures.send_replace(Failures::new());
         }
     }
 
-    /// Waits until a certified configuration lists the key as revoked.
+    /// Waits until a certified configuration lists the key as revoked, and it has no successor.
     pub async fn wait_until_revoked(&self) {
-        let key = self.key.get_public_key();
-        let is_revoked = |configuration: &Arc<Configuration>| {
-            configuration.find_key(&key).is_some_and(|(_, record)| record.revoked_height.is_some())
-        };
-        drop(self.configuration.subscribe().wait_for(is_revoked).await);
+        loop {
+            self.wait_until_refused().await;
+            if is_revoked_key(&self.get_configuration(), &self.get_credentials()) {
+                return;
+            }
+        }
     }
 
     /// Waits until f + k + 1 validators keep refusing the key, one of which is honest and current.
@@ -155,6 +186,7 @@ impl Endpoint {
         &self,
         validator: ValidatorIndex,
     ) -> Result<(MessageReader, MessageWriter), NetworkError> {
+        let credentials = self.get_credentials();
         let mut result = self.connect_seat(validator).await;
         if result.as_ref().is_err_and(NetworkError::is_key_mismatch) {
             _ = timeout(self.options.read_timeout, self.discover_committee(validator)).await;
@@ -163,6 +195,7 @@ impl Endpoint {
         self.failures.send_modify(|failures| {
             _ = match &result {
                 Ok(_) => failures.remove(&validator),
+                Err(_) if self.is_replaced(&credentials) => None,
                 Err(error) => failures.insert(validator, error.is_key_refused()),
             }
         });
@@ -179,7 +212,8 @@ impl Endpoint {
 
     async fn connect_seat(&self, validator: ValidatorIndex) -> Result<Connection, NetworkError> {
         let (address, key) = self.resolve_seat(validator)?;
-        stream::connect_from(self.options.source_ip, &address, &self.identity, &key).await
+        let credentials = self.get_credentials();
+        stream::connect_from(self.options.source_ip, &address, &credentials.identity, &key).await
     }
 
     /// Adopts a certified configuration from the unauthenticated listener at the address of
@@ -187,11 +221,12 @@ impl Endpoint {
     async fn discover_committee(&self, validator: ValidatorIndex) -> Option<()> {
         let ((address, _), source_ip) =
             (self.resolve_seat(validator).ok()?, self.options.source_ip);
+        let credentials = self.get_credentials();
         let connection = stream::connect_with_protocol(
             Protocol::Stream,
             source_ip,
             &address,
-            &self.identity,
+            &credentials.identity,
             None,
         );
         let (mut reader, mut writer) = connection.await.ok()?.split(MAX_MESSAGE_BYTES);
@@ -208,6 +243,11 @@ impl Endpoint {
     pub async fn verify_header(&self, proof: &HeaderProof) -> Result<(), ProofError> {
         self.options.header_cache.verify_proof(&self.network, proof).await
     }
+}
+
+fn is_revoked_key(configuration: &Configuration, credentials: &Credentials) -> bool {
+    let found = configuration.find_key(&credentials.key.get_public_key());
+    found.is_some_and(|(_, record)| record.revoked_height.is_some())
 }
 
 pub(crate) fn get_unix_time_ms() -> u64 {

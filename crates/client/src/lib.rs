@@ -35,6 +35,7 @@
 mod action;
 mod client;
 mod connect;
+mod credentials;
 mod encryption;
 mod endpoint;
 mod error;

@@ -1,8 +1,9 @@
 //! `pelham connector`: the HTTP API that a bank runs for its own systems.
 
-use std::{fmt, net::SocketAddr, path::PathBuf, pin::pin};
+use std::{fmt, net::SocketAddr, path::PathBuf};
 
-use pelham_client::Client;
+use anyhow::ensure;
+use pelham_client::{Client, ReadError};
 use pelham_config::LogFormat;
 use pelham_connector::http::{DEFAULT_MAX_PENDING_TRANSFERS, Server, ServerOptions, TlsFiles};
 use pelham_runtime::{raise_descriptor_limit, start_logging_with_queue};
@@ -55,9 +56,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let log_format = if arguments.client.output.json { LogFormat::Json } else { LogFormat::Text };
     let _log_writer = start_logging_with_queue(log_format, MAX_QUEUED_LOG_LINES);
     raise_descriptor_limit();
-    let mut session = arguments.client.open_member_session().await?;
+    let session = arguments.client.open_member_session().await?;
     let default_token_file = arguments.client.config.with_file_name("connector.token");
-    let mut options = ServerOptions {
+    let options = ServerOptions {
         listen_address: arguments.listen,
         token_file: arguments.token_file.unwrap_or(default_token_file),
         read_token_files: arguments.read_token_file,
@@ -68,27 +69,19 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         read_timeout: session.options.read_timeout,
         logs_requests: true,
     };
-    let mut server = Server::bind(session.client.clone(), &options)?;
+    let server = Server::bind(session.client.clone(), &options)?;
     let (url, token_file) = (server.get_url(), &options.token_file);
     session.output.print_value(&Listening { member: session.member, url, token_file })?;
-    options.listen_address = server.get_address();
-    let mut termination = pin!(wait_for_termination());
-    loop {
-        let mut is_terminated = false;
-        let stop = async {
-            tokio::select! {
-                () = &mut termination => is_terminated = true,
-                () = wait_for_revocation(&session.client) => {}
-            }
-        };
-        let pending_requests = server.accept_until(stop).await;
-        if is_terminated {
-            return Ok(pending_requests.await.map(|()| Exit::Success)?);
+    let mut is_refused = false;
+    let stop = async {
+        tokio::select! {
+            () = wait_for_termination() => {}
+            () = wait_for_revocation(&session.client) => is_refused = true,
         }
-        tracing::warn!("the key is revoked; reading the key file again");
-        session = arguments.client.reopen_session(&session).await?;
-        server = Server::bind(session.client.clone(), &options)?;
-    }
+    };
+    server.serve_until(stop).await;
+    ensure!(!is_refused, "the key file has no current key: {}", ReadError::KeyRefused);
+    Ok(Exit::Success)
 }
 
 /// Connects for transfers meanwhile, so that gateways send each change to the configuration.

@@ -1,15 +1,24 @@
 //! Rotation, revocation and replacement of a member's key.
 
-use std::{fs, thread, time::Duration};
+use std::{
+    fs,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering},
+    thread,
+    time::Duration,
+};
 
+use pelham_client::{Transfer, TransferResult};
 use pelham_cluster::Signal;
+use pelham_types::{AccountId, CurrencyCode};
+use serde_json::json;
 
 use crate::{
     KEY_REFUSED, OPERATOR,
     connector::TestConnector,
-    support::{TIMEOUT, TestCluster, wait_until},
+    support::{TIMEOUT, TestCluster},
 };
 
+const PACS008: &str = include_str!("../../../../examples/messages/pacs008.xml");
 const KEY_FILE: &str = "cluster/members/0/client.key";
 const FIRST_TRANSFER: &str =
     "transfer --to 1 --amount 5 --currency EUR --id first --payload message";
@@ -81,30 +90,46 @@ fn operators_restore_an_account_whose_copied_key_was_rotated_or_whose_key_is_los
 }
 
 #[test]
-fn a_running_connector_follows_rotations_and_settles_each_retried_transfer_once() {
+fn rotations_of_its_own_key_fail_no_request_of_a_running_connector() {
     let test = TestCluster::start();
-    let TestConnector { agent, url, authorization, .. } =
-        &TestConnector::start(&test, 0, "--timeout 2");
-    let mut transfer_count = 0;
-    let mut settle_transfer = || {
-        transfer_count += 1;
-        let body = format!(
-            r#"{{"id": "T{transfer_count}", "creditor": 1, "amount": "1", "currency": "JPY"}}"#
-        );
-        wait_until("the transfer settles", || {
-            let request =
-                agent.post(format!("{url}/v1/transfers")).header("authorization", authorization);
-            request.send(&body).ok().filter(|response| response.status() == 200)
-        });
+    let connector = &TestConnector::start(&test, 0, "");
+    let (request_count, is_finished) = (&AtomicUsize::new(0), &AtomicBool::new(false));
+    let send_requests = || {
+        while !is_finished.load(Ordering::Relaxed) {
+            let index = request_count.fetch_add(1, Ordering::Relaxed);
+            if index % 2 == 0 {
+                let body = json!({"id": format!("T{index}"), "creditor": 1, "amount": "125.50", "currency": "EUR"});
+                let result = connector.post_body("/v1/transfers", body).expect_json(200);
+                assert_eq!(result["already_settled"], false);
+            } else {
+                let message = PACS008.replace("3f6c1b52", &format!("{index:08}"));
+                let message = message.replace("<UETR>", &format!("<TxId>T{index}</TxId><UETR>"));
+                let report = connector.post_body("/v1/iso20022", message).expect_text(200);
+                assert!(report.contains(">ACSC<") && !report.contains("already"), "{report}");
+            }
+            thread::sleep(Duration::from_millis(index as u64 % 50));
+        }
     };
     thread::scope(|scope| {
-        let rotations =
-            scope.spawn(|| [(); 3].map(|()| test.run_as(0, "key rotate").expect_exit(0)));
-        while !rotations.is_finished() {
-            settle_transfer();
-        }
+        (0..8).for_each(|_| drop(scope.spawn(send_requests)));
+        let rotations = [(); 3].map(|()| test.run_as(0, "key rotate"));
+        is_finished.store(true, Ordering::Relaxed);
+        rotations.into_iter().for_each(|result| drop(result.expect_exit(0)));
     });
-    settle_transfer();
-    let balances = test.run_json("cluster/members/1", "balance", 0);
-    assert_eq!(balances["balances"]["JPY"], (1_000_000 + transfer_count).to_string());
+    let balances = connector.get_path("/v1/balances?member=1").expect_json(200);
+    let cents = 100_000_000 + 12_550 * request_count.load(Ordering::Relaxed);
+    assert_eq!(balances["balances"]["EUR"], format!("{}.{:02}", cents / 100, cents % 100));
+}
+
+#[test]
+fn a_client_that_missed_its_rotation_finds_the_new_key() {
+    let (test, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
+    let _context = runtime.enter();
+    let (client, key_file) =
+        (test.cluster.create_client(AccountId(0)).unwrap(), test.get_path(KEY_FILE));
+    client.follow_rotations(move || pelham_config::load_secret(&key_file).ok());
+    test.run_as(0, "key rotate").expect_exit(0);
+    let transfer = Transfer::new(AccountId(1), CurrencyCode(*b"EUR"), 1).with_payload("invoice");
+    let result = runtime.block_on(client.transfer(transfer));
+    assert!(matches!(result, Ok(TransferResult::Certified(_))), "{result:?}");
 }

@@ -19,7 +19,7 @@ impl Reader {
     /// Like [`Self::refresh_configuration`], and returns whether that succeeded and lists the own
     /// key. A gateway's first header and pushed configuration may both precede a rotation.
     pub async fn refresh_keys(&self, min_height: Height) -> bool {
-        let own_key = self.endpoint.key.get_public_key();
+        let own_key = self.endpoint.get_credentials().key.get_public_key();
         let has_own_key = || self.endpoint.get_configuration().find_key(&own_key).is_some();
         match has_own_key() {
             true => self.refresh_configuration(min_height).await.is_ok(),

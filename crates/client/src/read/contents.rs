@@ -95,8 +95,12 @@ impl Reader {
             })
             .unzip();
         let endpoint = &self.endpoint;
-        let open_envelopes =
-            || endpoint.cipher.open_envelopes(&endpoint.get_configuration(), &envelopes);
+        let open_envelopes = || {
+            endpoint
+                .get_credentials()
+                .cipher
+                .open_envelopes(&endpoint.get_configuration(), &envelopes)
+        };
         let mut results = open_envelopes();
         if results.iter().any(Result::is_err) {
             // An envelope may name a key that is newer than the known configuration.

@@ -26,6 +26,7 @@ use super::{
     stale_keys::StaleKeyHandler,
 };
 use crate::{
+    credentials::Credentials,
     endpoint::Endpoint,
     proof::ProvedRange,
     routing::{Action, BundleId, GatewayEvent, POLL_INTERVAL_MS, Router, RouterConfig},
@@ -42,6 +43,8 @@ struct Driver {
     bundles: BTreeMap<BundleId, PendingBundle>,
     links: BTreeMap<ValidatorIndex, Link>,
     link_count: u64,
+    /// The ones with which `links` are authenticated.
+    credentials: Arc<Credentials>,
     comparator: Arc<Comparator>,
     stale_key_handler: StaleKeyHandler,
     /// Each task returns the reserved bytes of its transfers.
@@ -87,6 +90,7 @@ pub(super) async fn run_driver(
             for _ in 0..events.len() {
                 events.try_recv().into_iter().for_each(|event| _ = driver.handle_event(event));
             }
+            driver.follow_rotation();
             driver.expire_bundles();
             driver.apply_actions();
         }
@@ -105,6 +109,7 @@ impl Driver {
             timing: endpoint.network.genesis.timing,
         });
         Self {
+            credentials: endpoint.get_credentials(),
             endpoint,
             shared,
             router,
@@ -199,7 +204,7 @@ impl Driver {
     /// Passes the transfers of bundle `id` that the ledger skips to the [`StaleKeyHandler`].
     fn resubmit_stale_transfers(&mut self, id: BundleId) {
         let Some(bundle) = self.bundles.get_mut(&id) else { return };
-        let transfers = bundle.take_stale_transfers(&self.endpoint.get_configuration());
+        let transfers = bundle.take_stale_transfers(&self.endpoint);
         if transfers.is_empty() {
             return;
         }
@@ -207,6 +212,20 @@ impl Driver {
         if bundle.is_answered() {
             self.router.handle_completion(self.get_time_ms(), id);
             self.remove_bundle(id);
+        }
+    }
+
+    /// After a rotation of the member's own key, reconnects, and signs the pending transfers again.
+    fn follow_rotation(&mut self) {
+        let replaced = self.bundles.values().filter(|x| self.endpoint.is_replaced(&x.credentials));
+        for id in Vec::from_iter(replaced.map(|bundle| bundle.id)) {
+            self.resubmit_stale_transfers(id);
+        }
+        if self.endpoint.is_replaced(&self.credentials) {
+            self.credentials = self.endpoint.get_credentials();
+            for gateway in std::mem::take(&mut self.links).into_keys() {
+                self.router.handle_event(self.get_time_ms(), gateway, GatewayEvent::Closed);
+            }
         }
     }
 

@@ -1,10 +1,10 @@
 //! A signed bundle, and the callers that wait for its transfers.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use pelham_crypto::envelope::PayloadDigests;
-use pelham_types::{
-    Bundle, Configuration, Instruction, Recipients, client_protocol::ClientRequest, wire,
-};
+use pelham_types::{Bundle, Instruction, Recipients, client_protocol::ClientRequest, wire};
 use tokio::time::Instant;
 
 use super::{
@@ -14,8 +14,8 @@ use super::{
     guards::{SentGuards, expand_guards},
 };
 use crate::{
-    CertifiedEntry, Transfer, TransferResult, encryption::BundleContent, endpoint::Endpoint,
-    routing::BundleId,
+    CertifiedEntry, Transfer, TransferResult, credentials::Credentials, encryption::BundleContent,
+    endpoint::Endpoint, routing::BundleId,
 };
 
 pub(super) struct PendingBundle {
@@ -27,6 +27,7 @@ pub(super) struct PendingBundle {
     pub await_message: Bytes,
     /// Whether a gateway has reported that some ids got no entry.
     pub is_partly_executed: bool,
+    pub credentials: Arc<Credentials>,
     recipients: Recipients,
     expires_at_ms: u64,
     /// Sorted by transfer id, which need not be unique.
@@ -82,9 +83,11 @@ impl PendingBundle {
     ) -> Result<Self, usize> {
         let (transfers, callers): (Vec<_>, Vec<_>) = group.into_iter().unzip();
         let reserved_bytes = transfers.iter().map(|x| get_reserved_bytes(x.payload.len())).sum();
-        let configuration = endpoint.get_configuration();
+        // A successor is installed after the configuration that lists it.
+        let (credentials, configuration) =
+            (endpoint.get_credentials(), endpoint.get_configuration());
         let recipients = configuration.get_recipients();
-        let (content, digests) = endpoint
+        let (content, digests) = credentials
             .cipher
             .seal_transfers(&configuration, &expand_guards(&transfers))
             .ok_or(reserved_bytes)?;
@@ -99,7 +102,7 @@ impl PendingBundle {
             })
             .collect();
         let (weight, submit_message, await_message) =
-            sign_requests(endpoint, id, expires_at_ms, recipients, content);
+            sign_requests(endpoint, &credentials, id, expires_at_ms, recipients, content);
         transfers.sort_by_key(|transfer| transfer.instruction.id);
         Ok(Self {
             id,
@@ -108,6 +111,7 @@ impl PendingBundle {
             submit_message,
             await_message,
             is_partly_executed: false,
+            credentials,
             recipients,
             expires_at_ms,
             next_deadline: Instant::now(),
@@ -117,17 +121,20 @@ impl PendingBundle {
         })
     }
 
-    /// Takes the callers and the reserved bytes of the unanswered transfers that `configuration`
-    /// would skip. Until the bundle is partly executed there are none: it may precede the change.
-    pub fn take_stale_transfers(&mut self, configuration: &Configuration) -> Vec<SentTransfer> {
+    /// Takes the callers and the reserved bytes of the unanswered transfers that the ledger would
+    /// skip: all of them if the signing key is replaced. Another reader's key counts only once the
+    /// bundle is partly executed, because the bundle may precede the change.
+    pub fn take_stale_transfers(&mut self, endpoint: &Endpoint) -> Vec<SentTransfer> {
+        let (configuration, is_replaced) =
+            (endpoint.get_configuration(), endpoint.is_replaced(&self.credentials));
         let stale = self.transfers.iter_mut().filter(|sent| {
-            self.is_partly_executed
-                && sent.caller.is_waiting()
+            let has_stale_keys = self.is_partly_executed
                 && configuration.has_stale_keys(
                     self.recipients,
                     self.expires_at_ms,
                     &sent.instruction,
-                )
+                );
+            sent.caller.is_waiting() && (is_replaced || has_stale_keys)
         });
         let take_transfer = |sent: &mut SentTransfer| {
             self.unanswered_count -= 1;
@@ -169,8 +176,14 @@ impl PendingBundle {
         if content.instructions.len() == bundle.instructions.len() {
             return false;
         }
-        (self.weight, self.submit_message, self.await_message) =
-            sign_requests(endpoint, self.id, self.expires_at_ms, self.recipients, content);
+        (self.weight, self.submit_message, self.await_message) = sign_requests(
+            endpoint,
+            &self.credentials,
+            self.id,
+            self.expires_at_ms,
+            self.recipients,
+            content,
+        );
         true
     }
 
@@ -214,7 +227,8 @@ impl PendingBundle {
 
 /// Signs a bundle, and returns its weight, its encoded `Submit` and its `Await`.
 fn sign_requests(
-    Endpoint { network, member, key, .. }: &Endpoint,
+    Endpoint { network, member, .. }: &Endpoint,
+    Credentials { key, .. }: &Credentials,
     id: BundleId,
     expires_at_ms: u64,
     recipients: Recipients,

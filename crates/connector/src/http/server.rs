@@ -22,7 +22,6 @@ use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader},
     net::{TcpListener, TcpSocket, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore},
-    task::JoinHandle,
     time::{sleep, timeout},
 };
 use tokio_io_timeout::TimeoutStream;
@@ -162,12 +161,6 @@ impl Server {
 
     /// Serves until `stop` completes, and then lets pending requests finish for up to 10 seconds.
     pub async fn serve_until(self, stop: impl Future<Output = ()>) {
-        self.accept_until(stop).await.await.ok();
-    }
-
-    /// Like [`Self::serve_until`], but returns once the address is free. The returned task waits
-    /// for the pending requests.
-    pub async fn accept_until<Stop: Future<Output = ()>>(self, stop: Stop) -> JoinHandle<()> {
         let (slots, graceful) =
             (Arc::new(Semaphore::new(MAX_CONNECTION_COUNT)), GracefulShutdown::new());
         let mut stop = pin!(stop);
@@ -187,13 +180,9 @@ impl Server {
         }
         drop(self.listener);
         self.shutdown.cancel();
-        tokio::spawn(async move {
-            if timeout(SHUTDOWN_TIMEOUT, graceful.shutdown()).await.is_err() {
-                tracing::warn!(
-                    "stopping with pending requests; their callers must send them again"
-                );
-            }
-        })
+        if timeout(SHUTDOWN_TIMEOUT, graceful.shutdown()).await.is_err() {
+            tracing::warn!("stopping with pending requests; their callers must send them again");
+        }
     }
 
     async fn accept_connection(&self, slots: &Arc<Semaphore>) -> (TcpStream, OwnedSemaphorePermit) {

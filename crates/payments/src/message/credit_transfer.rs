@@ -75,7 +75,11 @@ impl PreparedTransaction {
                     continue;
                 }
                 let id = entry.get_entry().instruction.id;
+                // A guard that is encrypted to a rotated key conflicts with its own earlier copy.
+                let may_be_own = !ledger.is_earlier(entry.get_cursor().height)
+                    && self.matches_entry(ledger, &entry, false).await?;
                 return Ok(match (is_copy, entry.get_entry().is_closed_id()) {
+                    _ if may_be_own => self.report_result(id, &TransferResult::Certified(entry)),
                     (false, false) => self.report_result(id, &TransferResult::Conflict(entry)),
                     _ => self.report_repeat(entry),
                 });
