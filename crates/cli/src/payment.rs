@@ -38,7 +38,7 @@ pub struct PaymentArguments {
     payload: Option<PathBuf>,
     /// Save the receipt in this file.
     #[arg(long, value_name = "FILE")]
-    receipt: Option<PathBuf>,
+    pub receipt: Option<PathBuf>,
 }
 
 /// Where the result of a transfer id goes.

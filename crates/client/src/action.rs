@@ -36,7 +36,7 @@ pub(crate) async fn submit_action(endpoint: &Endpoint, action: &ProposedAction) 
         }
     };
     match timeout(endpoint.options.receipt_timeout, wait_for_entry).await {
-        Ok(entry) if entry.get_entry().instruction == instruction => {
+        Ok(entry) if action.matches_instruction(&entry.get_entry().instruction) => {
             TransferResult::Certified(entry)
         }
         Ok(entry) => TransferResult::Conflict(entry),

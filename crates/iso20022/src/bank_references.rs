@@ -1,7 +1,7 @@
 //! The banks' own references of a ledger entry, for streams and statements.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_types::{AccountId, Entry, TransferId, input::parse_transfer_id};
+use pelham_types::{AccountId, Entry, OPERATOR, TransferId, input::parse_transfer_id};
 use roxmltree::Node;
 use serde::{Serialize, Serializer};
 use utoipa::ToSchema;
@@ -48,8 +48,11 @@ impl BankReferences {
     /// Reads the references of `entry`. The debtor chose `reference` and `payload`, so a reference
     /// that does not map to the entry's id is dropped, and a payload that is no message adds nothing.
     pub fn parse(entry: &Entry, reference: Option<&str>, payload: &[u8]) -> Self {
-        let reference =
-            reference.filter(|text| parse_transfer_id(text) == Ok(entry.instruction.id));
+        // The payload of funding is its reference.
+        let funding_reference =
+            || str::from_utf8(payload).ok().filter(|_| entry.debtor == OPERATOR);
+        let reference = (reference.or_else(funding_reference))
+            .filter(|text| parse_transfer_id(text) == Ok(entry.instruction.id));
         let parsed = Self::parse_message(entry.instruction.id, payload).unwrap_or_default();
         let original_id = (reference.filter(|_| parsed.is_return()))
             .and_then(|text| parse_return_reference(text, entry.instruction.creditor));

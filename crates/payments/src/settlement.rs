@@ -80,6 +80,16 @@ pub fn build_transfer(payment: Payment, payload: Bytes, deadline_ms: Option<u64>
     Transfer { expires_at_ms: deadline_ms, ..transfer }
 }
 
+/// Turns a conflict with an id that a resolution used up into that rejection: it is no other payment.
+pub fn accept_closed_id(result: TransferResult) -> TransferResult {
+    match result {
+        TransferResult::Conflict(entry) if entry.get_entry().is_closed_id() => {
+            TransferResult::Certified(entry)
+        }
+        result => result,
+    }
+}
+
 /// Returns what a user needs to know about any result but a new settlement.
 pub fn explain_result(result: &TransferResult, is_already_settled: bool) -> Option<String> {
     match get_status(result) {

@@ -20,6 +20,7 @@ use crate::{
     HeightTracker,
     identity::{Registry, follow_records, replace_aliased_ids},
     ledger::Ledger,
+    settlement::accept_closed_id,
     stall::StallMonitor,
 };
 
@@ -241,12 +242,6 @@ impl Submission {
         if let Some(TransferResult::Certified(entry) | TransferResult::Conflict(entry)) = &result {
             self.settler.heights.record_header(entry.get_header());
         }
-        match result {
-            // `Client::expire_id` used up the id, which is a rejection and not another payment.
-            Some(TransferResult::Conflict(entry)) if entry.get_entry().is_closed_id() => {
-                TransferResult::Certified(entry)
-            }
-            result => result.unwrap_or(TransferResult::Unknown),
-        }
+        result.map_or(TransferResult::Unknown, accept_closed_id)
     }
 }

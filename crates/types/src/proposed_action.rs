@@ -33,6 +33,10 @@ pub enum Action {
         currency: CurrencyCode,
         #[serde(rename = "amount_minor_units", with = "integer_string")]
         amount: i64,
+        /// Whether the payload is the reference. It is not encrypted, because operators approve
+        /// the instruction before its submitter and the member's key are known.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        sends_reference: bool,
     },
     /// Changes the configuration.
     Change(Operation),
@@ -43,10 +47,31 @@ impl ProposedAction {
     pub fn to_instruction(&self) -> Instruction {
         let id = derive_transfer_id(&self.reference);
         match self.action {
-            Action::Fund { member, currency, amount } => {
-                Instruction::new(id, member, currency, amount, &[])
+            Action::Fund { member, currency, amount, .. } => {
+                Instruction::new(id, member, currency, amount, &self.build_payload())
             }
             Action::Change(ref operation) => operation.to_instruction(id),
+        }
+    }
+
+    /// Returns whether `instruction` is this action. Funding is the same with or without its reference.
+    pub fn matches_instruction(&self, instruction: &Instruction) -> bool {
+        let own = self.to_instruction();
+        let build_funding =
+            |payload| Instruction::new(own.id, own.creditor, own.currency, own.amount, payload);
+        match self.action {
+            Action::Fund { .. } => {
+                [&[], self.reference.as_bytes()].map(build_funding).contains(instruction)
+            }
+            Action::Change(_) => own == *instruction,
+        }
+    }
+
+    fn build_payload(&self) -> Vec<u8> {
+        match &self.action {
+            Action::Fund { sends_reference: true, .. } => self.reference.clone().into(),
+            Action::Fund { .. } => Vec::new(),
+            Action::Change(operation) => operation.compute_digest().0.into(),
         }
     }
 
@@ -91,7 +116,7 @@ impl ProposedAction {
             Action::Fund { .. } => None,
             Action::Change(operation) => Some(operation.clone()),
         };
-        let payloads: Vec<u8> = operation.iter().flat_map(|x| x.compute_digest().0).collect();
+        let payloads = self.build_payload();
         let instructions = vec![self.to_instruction()];
         let mut bundle =
             Bundle::sign(network, debtor, key, self.expires_at_ms, instructions, &payloads);

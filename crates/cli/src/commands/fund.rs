@@ -1,12 +1,12 @@
 //! `pelham fund` and `pelham defund`: the settlement operator changes a member's balance.
 
 use anyhow::ensure;
-use pelham_types::{Action, derive_transfer_id};
+use pelham_types::{Action, TransferId, derive_transfer_id};
 
 use crate::{
     exit::Exit,
     payment::PaymentArguments,
-    proposal::{ProposalArguments, check_reference},
+    proposal::{ProposalArguments, build_immediate_action, check_reference, submit_action},
 };
 
 #[derive(clap::Args)]
@@ -44,9 +44,14 @@ pub async fn run(arguments: Arguments, direction: Direction) -> anyhow::Result<E
         member: transfer.creditor,
         currency: transfer.currency,
         amount: transfer.amount,
+        sends_reference: reference.parse::<TransferId>().is_err(),
     };
     if proposal.save_if_requested(&session, &reference, &action).await? {
         return Ok(Exit::Success);
     }
-    payment.submit_transfer(&session, transfer).await
+    if !transfer.payload.is_empty() {
+        return payment.submit_transfer(&session, transfer.with_reference(&reference)).await;
+    }
+    let proposed = build_immediate_action(&session, reference, action).await?;
+    submit_action(&session, &proposed, payment.receipt.as_deref()).await
 }

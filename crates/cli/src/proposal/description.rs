@@ -19,7 +19,7 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
     };
     let operation = match action {
         Action::Change(operation) => operation,
-        Action::Fund { member, currency: code, amount } => {
+        Action::Fund { member, currency: code, amount, .. } => {
             let (_, currency) = (configuration.find_currency(*code))
                 .with_context(|| format!("the network does not settle {code}"))?;
             let magnitude = currency.format_amount(amount.unsigned_abs());

@@ -7,6 +7,7 @@ use std::{fmt, path::PathBuf};
 
 use anyhow::{anyhow, ensure};
 use pelham_client::{CertifiedEntry, Lookup, ReadOptions, TransferResult};
+use pelham_payments::settlement::accept_closed_id;
 use pelham_types::{
     Action, Height, OPERATOR, Operation, OperationContext, Outcome, ProposedAction, Receipt,
     TransferId, input::parse_transfer_id,
@@ -23,6 +24,7 @@ use crate::{
     output::start_spinner,
     payment::Reporter,
     session::{ClientArguments, Session, convert_read_error},
+    signals::wait_for_termination,
 };
 
 /// The options of every change to the configuration.
@@ -154,7 +156,8 @@ pub async fn find_entry(
     })
 }
 
-async fn build_immediate_action(
+/// Returns `action` without approvals, for a session whose own signature suffices.
+pub async fn build_immediate_action(
     session: &Session,
     reference: String,
     action: Action,
@@ -220,9 +223,13 @@ pub async fn submit_action(
     let description = describe_action(&proposed.action, session.get_configuration())?;
     let id = proposed.to_instruction().id;
     let spinner = start_spinner(format!("waiting for the outcome of {id}"));
-    let result = session.client.submit_action(proposed).await;
+    let result = tokio::select! {
+        result = session.client.submit_action(proposed) => result,
+        () = wait_for_termination() => TransferResult::Unknown,
+    };
     drop(spinner);
     let Action::Change(operation) = &proposed.action else {
+        let result = accept_closed_id(result);
         let is_settled = matches!(&result, TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Settled);
         return Reporter { session, id, receipt_file }
             .report_result(&result, is_repeat && is_settled);

@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use pelham_client::Transfer;
+use pelham_types::{AccountId, CurrencyCode, derive_transfer_id};
+
 use crate::{KEY_REFUSED, OPERATOR, support::TestCluster};
 
 const FUNDING: &str = "fund --member 2 --amount 250.75 --currency EUR --id deposit-1";
@@ -38,6 +41,41 @@ fn funding_needs_two_operators_who_see_what_they_sign_and_settles_once() {
     assert_eq!(test.run_json("cluster/operator", "approve funding.json", 0)["outcome"], "settled");
     assert_eq!(test.run_json("third", "approve funding.json", 0)["already_settled"], true);
     assert_eq!(get_balance(), "1000250.75");
+}
+
+#[test]
+fn a_statement_has_the_reference_of_each_deposit_and_withdrawal() {
+    let test = TestCluster::start();
+    fs::write(test.get_path("advice"), "credit advice").unwrap();
+    // As earlier releases sent it.
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let unreferenced = Transfer::new(AccountId(2), CurrencyCode(*b"EUR"), 100);
+    let operator =
+        runtime.block_on(async { test.cluster.create_client(AccountId(OPERATOR)) }).unwrap();
+    runtime.block_on(operator.transfer(unreferenced.with_id(derive_transfer_id("old")))).unwrap();
+    let run_funding = |arguments: &str, exit_code| {
+        test.run_json(
+            "cluster/operator",
+            &format!("{arguments} --member 2 --currency EUR"),
+            exit_code,
+        )
+    };
+    assert_eq!(run_funding("fund --amount 1 --id old", 0)["already_settled"], true);
+    run_funding("fund --amount 1 --id direct", 0);
+    assert_eq!(run_funding("fund --amount 1 --id direct", 0)["already_settled"], true);
+    assert_eq!(run_funding("fund --amount 2 --id direct", 1)["outcome"], "conflict");
+    run_funding("fund --amount 1 --id with-payload --payload advice", 0);
+    run_funding("defund --amount 1 --id withdrawal", 0);
+    test.run_as(OPERATOR, "resolve closed").expect_exit(1);
+    assert_eq!(run_funding("fund --amount 1 --id closed", 1)["outcome"], "expired");
+    test.require_two_operators();
+    test.run_as(OPERATOR, &format!("{FUNDING} --proposal funding.json")).expect_exit(0);
+    let height = &test.run_json("second", "approve funding.json", 0)["height"];
+    let statement =
+        test.run_json("cluster/members/2", &format!("statement --to-height {height}"), 0);
+    let rows = statement["rows"].as_array().unwrap().iter();
+    let references = Vec::from_iter(rows.filter_map(|row| row["reference"].as_str()));
+    assert_eq!(references, ["direct", "with-payload", "withdrawal", "deposit-1"]);
 }
 
 #[test]
