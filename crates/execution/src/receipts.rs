@@ -6,8 +6,9 @@
 
 use std::ops::Range;
 
+use pelham_ledger::IdChain;
 use pelham_types::{
-    AccountId, EntryRange, Receipt, TransferId,
+    AccountId, EntryRange, Height, Receipt, TransferId,
     client_protocol::{BlockEntries, Cursor},
 };
 
@@ -16,6 +17,9 @@ use crate::{
     error::Result,
     history::{BlockSummary, GROUP_ENTRIES},
 };
+
+/// Fewer ids are looked up in the index at the same time.
+const MIN_RUN_ID_COUNT: usize = 8;
 
 impl Store {
     /// Returns the sequence number of the certified entry of each of `debtor`'s `ids`. `None` holds
@@ -26,16 +30,58 @@ impl Store {
         ids: &[TransferId],
     ) -> Result<Vec<Option<u64>>> {
         let certified_height = self.get_certified_height();
-        let ids = Vec::from_iter(ids.iter().map(|id| (debtor.0, id.as_u128())));
         self.detect_damage(|| {
-            let lookups = self.index.look_up_ids(&ids)?;
-            let values = lookups.iter().map(|lookup| lookup.get_value());
-            let certified_count = match values.clone().any(|value| value.is_some()) {
+            let mut sequences = vec![None; ids.len()];
+            if ids.len() >= MIN_RUN_ID_COUNT {
+                self.find_runs(debtor, ids, certified_height, &mut sequences)?;
+            }
+            let missing =
+                Vec::from_iter((0..ids.len()).filter(|index| sequences[*index].is_none()));
+            let keys =
+                Vec::from_iter(missing.iter().map(|index| (debtor.0, ids[*index].as_u128())));
+            for (index, lookup) in missing.into_iter().zip(self.index.look_up_ids(&keys)?) {
+                sequences[index] = lookup.get_value();
+            }
+            let certified_count = match sequences.iter().any(Option::is_some) {
                 true => self.history.read_totals(certified_height)?.entry_count,
                 false => 0,
             };
-            Ok(values.map(|value| value.filter(|sequence| *sequence < certified_count)).collect())
+            Ok(sequences.into_iter().map(|value| value.filter(|x| *x < certified_count)).collect())
         })
+    }
+
+    /// Sets the `sequences` of those `ids` that executed next to each other, as those of a repeated
+    /// file did. The index takes a disk read for each old id, and the ID chain one for each run.
+    fn find_runs(
+        &self,
+        debtor: AccountId,
+        ids: &[TransferId],
+        certified_height: Height,
+        sequences: &mut [Option<u64>],
+    ) -> Result<()> {
+        while let Some(first) = sequences.iter().position(Option::is_none) {
+            let lookup = self.index.look_up_ids(&[(debtor.0, ids[first].as_u128())])?;
+            let Some(start) = lookup[0].get_value() else { break };
+            sequences[first] = Some(start);
+            let certified_count = self.history.read_totals(certified_height)?.entry_count;
+            let end = certified_count.min(start + (ids.len() - first) as u64).max(start);
+            let skipped_count = start % IdChain::LINK_ID_COUNT;
+            let offset = start / IdChain::LINK_ID_COUNT * IdChain::LINK_BYTES as u64;
+            // The index also has what the chain lacks.
+            let Ok(links) = self.history.read_id_chain(offset..IdChain::count_bytes(end)) else {
+                break;
+            };
+            let run = IdChain::iter_ids(&links).skip(skipped_count as usize).zip(&ids[first..]);
+            let run_length = run.take_while(|(stored, id)| *stored == (debtor, **id)).count();
+            (start..)
+                .zip(&mut sequences[first..][..run_length])
+                .for_each(|(x, slot)| *slot = Some(x));
+            // The first run may be the end of an earlier bundle. Serial look-ups are slow.
+            if first > 0 && run_length < MIN_RUN_ID_COUNT {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the location of the certified entry of (`debtor`, `id`), if there is one.

@@ -133,3 +133,26 @@ fn account_page_starts_only_after_a_version_2_header() {
         |height| store.read_account_page(RARE_ACCOUNT, height, || false).unwrap().is_some();
     assert_eq!([1, 2, 3, 4].map(has_page), [false, false, false, true]);
 }
+
+#[test]
+fn runs_of_ids_have_the_sequences_that_the_index_has() {
+    let mut chain = TestChain::new(6, 1);
+    [300, 3, 700, 21].into_iter().for_each(|entry_count| add_block(&mut chain, entry_count, &[]));
+    let store = &execute_chain(&chain, true).1.store;
+    let entries = (1..=4).flat_map(|height| &chain.get_block(height).entries);
+    let ids = Vec::from_iter(entries.map(|entry| entry.instruction.id));
+    let get_id = |sequence: u64| ids.get(sequence as usize).copied().unwrap_or_default();
+    let runs: [&[_]; _] = [
+        &[0..128, 128..256],
+        &[250..520, 2000..2001],
+        &[700..702, 10..40, 5..30, 1020..1030],
+        &[5000..5001, 0..20],
+    ];
+    for run in runs {
+        let sequences = Vec::from_iter(run.iter().cloned().flatten());
+        let run_ids = Vec::from_iter(sequences.iter().copied().map(get_id));
+        let expected = Vec::from_iter(sequences.into_iter().map(|x| (x < 1024).then_some(x)));
+        assert_eq!(store.find_sequences(AccountId(1), &run_ids).unwrap(), expected);
+        assert!(store.find_sequences(AccountId(2), &run_ids).unwrap().iter().all(Option::is_none));
+    }
+}
