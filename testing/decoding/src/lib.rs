@@ -7,6 +7,7 @@
 
 mod cost;
 mod samples;
+mod text;
 
 use std::{any::type_name, io, sync::LazyLock};
 
@@ -14,6 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use cost::{ExcessiveCost, check_cost};
 use pelham_types::{client_protocol, frame, peer_protocol, wire};
 use samples::{Sample, list_samples};
+pub use text::{TEXT_PARSERS, TextParser, fuzz_text_parsers};
 
 /// The outermost type of each message that a validator or a client decodes from a connection.
 pub static DECODERS: LazyLock<Vec<Decoder>> = LazyLock::new(|| {

@@ -86,13 +86,13 @@ pub(super) fn parse_path_id(text: &str) -> Result<TransferId, ApiError> {
 
 /// Parses `body`. The request types have a fixed depth and refuse unknown fields, so parsing stops
 /// at the first unexpected token.
-pub(super) fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
+pub(super) fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, String> {
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     serde_json::from_slice(body).map_err(|error| {
         // Tracking the path allocates for every field, so only a failed parse is repeated with it.
         let mut deserializer = serde_json::Deserializer::from_slice(body);
         let with_path = serde_path_to_error::deserialize::<_, T>(&mut deserializer).err();
         let cause = with_path.map_or_else(|| error.to_string(), |error| error.to_string());
-        ApiError::from_invalid_request(format!("invalid JSON request: {cause}"))
+        format!("invalid JSON request: {cause}")
     })
 }

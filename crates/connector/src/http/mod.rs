@@ -16,6 +16,7 @@ mod statement;
 mod stream;
 mod submit;
 mod token;
+mod transfer_request;
 mod views;
 
 use std::{sync::Arc, time::Duration};
@@ -34,6 +35,7 @@ use pelham_payments::Settler;
 use pelham_types::Configuration;
 pub use server::{Server, ServerError, ServerOptions, TlsFiles};
 use tokio_util::sync::CancellationToken;
+pub use transfer_request::{parse_batch, parse_transfer};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::{admission::Admission, error::ApiError, metrics::Metrics, token::Token};

@@ -1,6 +1,6 @@
 //! The routes that submit transfers and wait for their certified outcomes.
 
-use std::{borrow::Cow, collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use axum::{
     Extension, Json,
@@ -8,14 +8,10 @@ use axum::{
     http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
-use base64::{Engine, prelude::BASE64_STANDARD};
 use futures_util::FutureExt;
 use pelham_client::{Transfer, TransferResult};
-use pelham_iso20022::{Payment, pacs002::Status};
-use pelham_types::{
-    MAX_PAYLOAD_BYTES, Outcome,
-    input::{Notation, parse_deadline, parse_transfer_id},
-};
+use pelham_iso20022::pacs002::Status;
+use pelham_types::Outcome;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
@@ -23,49 +19,16 @@ use utoipa::{IntoParams, ToSchema};
 use super::{
     Service,
     error::ApiError,
-    extract::{MemberName, Path, Query, parse_json, parse_path_id},
+    extract::{Path, Query, parse_path_id},
     request_log::RequestRecord,
+    transfer_request::{BatchRequest, TransferRequest, parse_batch, parse_transfer},
     views::ResultView,
 };
 use pelham_payments::{
     Submission,
     message::{PreparedMessage, render_report},
-    settlement::{build_transfer, get_status},
+    settlement::get_status,
 };
-
-const MAX_BATCH_TRANSFERS: usize = 10_000;
-
-/// A payment by the connector's member.
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields, expecting = "an object with id, creditor, amount and currency")]
-struct TransferRequest<'a> {
-    /// A UUID or any other unique reference. Use the same one for every retry.
-    #[schema(example = "INV-2027-001", min_length = 1, max_length = 140)]
-    id: String,
-    /// A BIC, a clearing id or a member index.
-    #[schema(value_type = String, example = "BKABZZ00")]
-    creditor: MemberName,
-    /// Major units as a decimal string. A JSON number is refused.
-    #[schema(example = "125.50", pattern = r"^[0-9]+(\.[0-9]+)?$")]
-    amount: String,
-    #[schema(example = "EUR")]
-    currency: String,
-    /// Up to 65,536 bytes for the creditor, in standard Base64.
-    #[serde(default, borrow)]
-    #[schema(value_type = String, required = false)]
-    payload_base64: Cow<'a, str>,
-    /// The ledger time after which the transfer is `expired`. The default is in 10 minutes.
-    #[schema(format = DateTime)]
-    deadline: Option<String>,
-}
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields, expecting = "an object with a list of transfers")]
-struct BatchRequest<'a> {
-    /// Up to 10,000 transfers with distinct ids. Each settles or is rejected by itself.
-    #[serde(borrow)]
-    transfers: Vec<TransferRequest<'a>>,
-}
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct BatchResponse {
@@ -118,8 +81,7 @@ pub(super) async fn submit_transfer(
     request: Request,
 ) -> Result<(StatusCode, Json<ResultView>), ApiError> {
     let (body, permit) = service.admission.read_body(request).await?;
-    let transfer = parse_json::<TransferRequest>(&body)?
-        .to_transfer(&service)
+    let transfer = parse_transfer(&service.get_configuration(), service.client.get_member(), &body)
         .map_err(ApiError::from_invalid_request)?;
     let id = transfer.id;
     let (submission, results) = settle_admitted(&service, record, vec![transfer], permit).await?;
@@ -155,8 +117,7 @@ pub(super) async fn submit_batch(
     request: Request,
 ) -> Result<Json<BatchResponse>, ApiError> {
     let (body, permit) = service.admission.read_body(request).await?;
-    let transfers = parse_json::<BatchRequest>(&body)?
-        .to_transfers(&service)
+    let transfers = parse_batch(&service.get_configuration(), service.client.get_member(), &body)
         .map_err(ApiError::from_invalid_request)?;
     drop(body);
     let ids: Vec<_> = transfers.iter().map(|transfer| transfer.id).collect();
@@ -304,58 +265,5 @@ fn run_detached<T: Send + 'static>(
             // The runtime is shutting down, and drops this request next.
             Err(_) => std::future::pending().await,
         }
-    }
-}
-
-impl TransferRequest<'_> {
-    fn to_transfer(&self, service: &Service) -> Result<Transfer, String> {
-        let (configuration, debtor) = (&service.get_configuration(), service.client.get_member());
-        let id = parse_transfer_id(&self.id).map_err(|error| error.to_string())?;
-        let creditor = self.creditor.find_member(configuration, "creditor")?;
-        let payment = Payment::parse(
-            configuration,
-            id,
-            debtor,
-            creditor,
-            &self.currency,
-            &self.amount,
-            Notation::Plain,
-        )
-        .map_err(|rejection| rejection.detail)?;
-        let payload = (BASE64_STANDARD.decode(self.payload_base64.as_bytes()))
-            .map_err(|error| format!("payload_base64 is not standard Base64: {error}"))?;
-        if payload.len() > MAX_PAYLOAD_BYTES {
-            return Err(format!("the payload has {} bytes; the limit is 65536", payload.len()));
-        }
-        let deadline_ms = self
-            .deadline
-            .as_deref()
-            .map(parse_deadline)
-            .transpose()
-            .map_err(|error| error.to_string())?;
-        Ok(build_transfer(payment, payload.into(), deadline_ms).with_reference(&self.id))
-    }
-}
-
-impl BatchRequest<'_> {
-    fn to_transfers(&self, service: &Service) -> Result<Vec<Transfer>, String> {
-        let count = self.transfers.len();
-        if count > MAX_BATCH_TRANSFERS {
-            return Err(format!(
-                "the batch has {count} transfers; the limit is {MAX_BATCH_TRANSFERS}"
-            ));
-        }
-        let mut indexes = HashMap::with_capacity(count);
-        let convert = |(index, request): (usize, &TransferRequest)| {
-            let transfer = (request.to_transfer(service))
-                .map_err(|message| format!("transfers[{index}]: {message}"))?;
-            match indexes.insert(transfer.id, index) {
-                Some(first) => {
-                    Err(format!("transfers[{index}] repeats the id of transfers[{first}]"))
-                }
-                None => Ok(transfer),
-            }
-        };
-        self.transfers.iter().enumerate().map(convert).collect()
     }
 }

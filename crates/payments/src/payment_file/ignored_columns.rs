@@ -1,29 +1,26 @@
 //! Refuses a column that Pelham does not read, if it may say "not now" or "not at all".
 //!
-//! Its name shows that, or in any language its values: dates, states and flags.
+//! No list has the names of all such columns, so only those that are known to describe a payment pass.
 
 use std::collections::BTreeMap;
 
-use super::{FileError, id_damage::is_date, record::Field};
+use super::{FileError, MAX_LISTED_PROBLEMS, id_damage::is_date, record::Field};
 
-/// Parts of the names of such columns, in lower case and without separators.
-const NAME_PARTS: &str = "date datum fecha valuta time sched when until before after expir cutoff \
-    execut ausführ fällig faellig échéance echeance scadenza vencim status statut estado cancel \
-    annul anula storn revok revers reject delet approv authori freiga releas block suspen skip \
-    exclu ignor draft pending active enabled disabled dryrun settled";
-/// Words of such names that are also parts of harmless ones, as in `holder` or `statement`.
-const NAME_WORDS: &str = "due day dt at on data hold held onhold state stato état etat void voided \
-    paid pay test action flag stop valid start end ttl";
-/// Values that describe a state or a flag.
-const STATE_VALUES: &str = "cancelled canceled cancel void voided hold held onhold pending draft \
-    rejected declined deleted revoked reversed stopped stop blocked suspended skip paid scheduled \
-    deferred expired unapproved donotpay canc rjct pdng storniert annulé cancelado true false yes no \
-    ja nein oui non";
+/// The words of the names of columns that only describe a payment or its parties.
+const DESCRIPTIVE_WORDS: &str = "note notes memo comment comments remark remarks description details \
+    purpose narrative reference ref invoice number name account holder iban address mandate cost \
+    center centre creditor debtor beneficiary payee bank";
+/// Words that make the text of such a column a state or a flag.
+const STATE_WORDS: &str = "cancelled canceled cancel void voided hold held pending draft rejected \
+    declined deleted revoked reversed stopped stop blocked suspended skip scheduled deferred expired \
+    unapproved storniert annulé cancelado";
+/// Whole values that do, without their separators.
+const STATE_VALUES: &str = "paid donotpay onhold canc rjct pdng true false yes no ja nein oui non";
 
 /// The columns that have no effect, and that the caller has not named.
 pub(super) struct ColumnCheck {
-    /// Each column's index and name, and whether that name is a condition's.
-    columns: Vec<(usize, String, bool)>,
+    /// The index and the name of each column that is refused only for a value.
+    columns: Vec<(usize, String)>,
     /// The description of each refused column, by index.
     refusals: BTreeMap<usize, String>,
 }
@@ -35,22 +32,29 @@ impl ColumnCheck {
             Vec::from_iter(ignored_names.iter().map(|name| name.trim().to_lowercase()));
         let columns =
             columns.iter().filter(|(_, name)| !ignored_names.contains(&name.to_lowercase()));
-        let columns = columns.map(|(index, name)| (*index, name.clone(), is_condition_name(name)));
-        Self { columns: columns.collect(), refusals: BTreeMap::new() }
+        let (columns, unknown): (Vec<_>, Vec<_>) = columns
+            .cloned()
+            .partition(|(index, name)| is_unnamed(*index, name) || is_descriptive(name));
+        let refusals = unknown.into_iter().map(|(index, name)| (index, format!("\"{name:.40}\"")));
+        Self { columns, refusals: refusals.take(MAX_LISTED_PROBLEMS).collect() }
     }
 
     pub(super) fn check_fields(&mut self, line: u64, fields: &[Field]) {
-        self.columns.retain(|(index, name, has_condition_name)| {
-            let value =
-                String::from_utf8_lossy(fields.get(*index).map_or(&[], |field| &field.value));
+        let present = self
+            .columns
+            .iter()
+            .map_while(|(index, name)| Some((*index, name, fields.get(*index)?)));
+        for (index, name, field) in present.filter(|item| !item.2.is_blank()) {
+            let value = String::from_utf8_lossy(&field.value);
             let value = value.trim();
-            let is_refused =
-                !value.is_empty() && (*has_condition_name || is_condition_value(value));
-            if is_refused {
-                self.refusals.insert(*index, format!("{name:?} (\"{value:.40}\" on line {line})"));
+            if self.refusals.len() < MAX_LISTED_PROBLEMS
+                && (is_unnamed(index, name) || is_condition_value(value))
+            {
+                self.refusals
+                    .entry(index)
+                    .or_insert_with(|| format!("{name:?} (\"{value:.40}\" on line {line})"));
             }
-            !is_refused
-        });
+        }
     }
 
     pub(super) fn into_result(self) -> Result<(), FileError> {
@@ -63,15 +67,21 @@ impl ColumnCheck {
     }
 }
 
-fn is_condition_name(name: &str) -> bool {
-    let (joined, lower_case) = (join_letters(name), name.to_lowercase());
-    let mut words = lower_case.split(|character: char| !character.is_alphabetic());
-    // A mandate is a direct debit's reference.
-    NAME_PARTS.split_whitespace().any(|part| joined.replace("mandate", "").contains(part))
-        || words.any(|word| has_word(NAME_WORDS, word))
+fn is_unnamed(index: usize, name: &str) -> bool {
+    name.strip_prefix("column ").is_some_and(|number| number.parse() == Ok(index + 1))
+}
+
+fn is_descriptive(name: &str) -> bool {
+    let lower_case = name.to_lowercase();
+    lower_case.split([' ', '_', '-']).all(|word| has_word(DESCRIPTIVE_WORDS, word))
 }
 
 fn is_condition_value(value: &str) -> bool {
+    let lower_case = value.to_lowercase();
+    let mut words = lower_case.split(|character: char| !character.is_alphabetic());
+    if words.any(|word| word.len() > 3 && has_word(STATE_WORDS, word)) {
+        return true;
+    }
     if !value.contains(|character: char| character.is_ascii_digit()) {
         return has_word(STATE_VALUES, &join_letters(value));
     }

@@ -80,6 +80,8 @@ pub enum FileError {
     UnreadConditions(String),
     #[error("line {line}: the row has an unclosed double quote or exceeds 1 MiB")]
     UnterminatedRow { line: u64 },
+    #[error("line {line}: the row has more than 1024 fields")]
+    TooManyFields { line: u64 },
     #[error("{0}")]
     InvalidRows(Problems),
     #[error(transparent)]
@@ -96,13 +98,13 @@ pub struct Problems {
 impl PaymentFile {
     /// Reads and checks all of `input`.
     pub fn check(input: impl Read + 'static, options: &CheckOptions) -> Result<Self, FileError> {
-        let (mut table, mut problems) = (Table::open(input)?, Problems::default());
-        for line in
-            structure::find_preamble_payments(&table.preamble, &table.header, options.configuration)
-        {
-            let message = "the row looks like a payment, but is not below the header; move it there or delete it";
-            problems.add_problem(line, message.into());
-        }
+        let mut problems = Problems::default();
+        let mut table = Table::open(input, |record, header| {
+            for line in structure::find_preamble_payments(record, header, options.configuration) {
+                let message = "the row looks like a payment, but is not below the header; move it there or delete it";
+                problems.add_problem(line, message.into());
+            }
+        })?;
         let file = check_rows(&mut table, options, &mut problems)?;
         if !options.has_intact_ids {
             id_damage::find_damaged_ids(&file.rows, &mut problems)?;
@@ -167,7 +169,9 @@ fn check_rows(
     if options.decimal_mark.is_none() {
         marks.report_conflicts(table.header.delimiter, problems);
     }
-    column_check.into_result()?;
+    if problems.count == 0 {
+        column_check.into_result()?;
+    }
     let ignored_columns = columns.into_iter().map(|(_, name)| name).collect();
     Ok(PaymentFile { rows: writer.finish_writing()?, ignored_columns, spellings })
 }

@@ -9,6 +9,9 @@ use super::FileError;
 /// Bounds the memory that an unterminated quote can take.
 const MAX_RECORD_BYTES: usize = 1024 * 1024;
 
+/// Bounds the memory that a run of delimiters can take. Further fields must be blank, and are dropped.
+pub(super) const MAX_FIELD_COUNT: usize = 1024;
+
 /// One record, which spans several lines if a quoted field has line breaks.
 #[derive(Default)]
 pub(super) struct Record {
@@ -78,7 +81,12 @@ impl RecordReader {
             if let ReadFieldResult::Field { record_end } = result {
                 let source = &record.source[field_start..record.source.len() - 1];
                 let quoting = classify_quoting(source, &value);
-                record.fields.push(Field { value: std::mem::take(&mut value), quoting });
+                let field = Field { value: std::mem::take(&mut value), quoting };
+                if record.fields.len() < MAX_FIELD_COUNT {
+                    record.fields.push(field);
+                } else if !field.is_blank() {
+                    return Err(FileError::TooManyFields { line: record.line });
+                }
                 field_start = record.source.len();
                 if record_end {
                     record.source.pop();

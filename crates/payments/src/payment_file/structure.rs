@@ -10,7 +10,7 @@ use pelham_types::{
 
 use super::{
     CheckOptions,
-    record::{Field, Quoting, Record},
+    record::{Field, MAX_FIELD_COUNT, Quoting, Record},
     row::parse_payment,
     table::{DELIMITERS, Header, Row},
 };
@@ -21,14 +21,14 @@ const MAX_AMOUNT_FIELD_COUNT: usize = 10;
 /// What accounting exports write after an amount, apart from currency codes and symbols.
 const AMOUNT_LABELS: [&str; 5] = ["CR", "DR", "EURO", "EUROS", "YEN"];
 
-/// Returns the lines above or inside the header that look like payments.
+/// Returns the lines of `record`, which is the header or above it, that look like payments.
 pub(super) fn find_preamble_payments(
-    preamble: &[Record],
+    record: &Record,
     header: &Header,
     configuration: &Configuration,
 ) -> Vec<u64> {
-    let lines = preamble.iter().flat_map(Record::iter_lines);
-    lines
+    record
+        .iter_lines()
         .filter(|(_, text)| is_payment_line(text, header, configuration))
         .map(|(line, _)| line)
         .collect()
@@ -138,8 +138,13 @@ fn extract_digits(field: &str, configuration: &Configuration) -> Option<String> 
 /// Returns whether one line, read without regard to quotes, is probably a payment. It may have one
 /// invalid value, or else another delimiter and column order than `header`.
 fn is_payment_line(line: &[u8], header: &Header, configuration: &Configuration) -> bool {
+    if !line.iter().any(|byte| DELIMITERS.contains(byte)) {
+        return false;
+    }
     let text = String::from_utf8_lossy(line).replace('"', "");
-    let split_line = |delimiter| text.split(char::from(delimiter)).map(str::trim).collect();
+    let split_line = |delimiter| {
+        text.split(char::from(delimiter)).take(MAX_FIELD_COUNT).map(str::trim).collect()
+    };
     let is_member = |value: &str| parse_member(configuration, value).is_ok();
     let is_amount =
         |value: &str| configuration.currencies.iter().any(|currency| is_number(value, *currency));

@@ -22,8 +22,8 @@ const OPTIONAL_COLUMNS: [&str; 3] = ["debtor", "payload", "deadline"];
 pub(super) struct Table {
     reader: RecordReader,
     pub(super) header: Header,
-    /// The records up to and including the header.
-    pub(super) preamble: Vec<Record>,
+    /// The header as the file spells it.
+    header_fields: Vec<Field>,
 }
 
 /// A record's fields under the header's names.
@@ -42,17 +42,25 @@ pub(super) struct Header {
 }
 
 impl Table {
-    /// Reads UTF-8, or UTF-16 with a byte order mark.
-    pub(super) fn open(input: impl Read + 'static) -> Result<Self, FileError> {
+    /// Reads UTF-8, or UTF-16 with a byte order mark. Passes each record up to and including the
+    /// header to `check_preamble`.
+    pub(super) fn open(
+        input: impl Read + 'static,
+        mut check_preamble: impl FnMut(&Record, &Header),
+    ) -> Result<Self, FileError> {
         let mut decoder =
             DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
         let mut start = Vec::new();
         decoder.by_ref().take(HEADER_SEARCH_BYTES).read_to_end(&mut start)?;
         let header = Header::find(&start)?;
         let mut reader = RecordReader::new(header.delimiter, Cursor::new(start).chain(decoder));
-        let records = iter::from_fn(|| reader.read_record().transpose());
-        let preamble = records.take(header.record_count).collect::<Result<_, _>>()?;
-        Ok(Self { reader, header, preamble })
+        let mut header_fields = Vec::new();
+        for record in iter::from_fn(|| reader.read_record().transpose()).take(header.record_count) {
+            let record = record?;
+            check_preamble(&record, &header);
+            header_fields = record.fields;
+        }
+        Ok(Self { reader, header, header_fields })
     }
 
     /// Skips records that are empty or repeat the header.
@@ -70,8 +78,11 @@ impl Table {
         let is_known = |name: &str| {
             REQUIRED_COLUMNS.iter().chain(&OPTIONAL_COLUMNS).any(|known| *known == name)
         };
-        let fields = self.preamble.last().map_or(&[][..], |record| &record.fields);
-        let columns = fields.iter().zip(&self.header.names).take(self.header.count_named_columns());
+        let columns = self
+            .header_fields
+            .iter()
+            .zip(&self.header.names)
+            .take(self.header.count_named_columns());
         columns
             .enumerate()
             .filter(|(_, (_, name))| !is_known(name))

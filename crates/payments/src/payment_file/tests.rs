@@ -107,6 +107,7 @@ fn unusable_files_are_refused() {
         (String::new(), "no header row"),
         ("id;creditor;sum;currency\n".into(), "has the columns amount;"),
         ("id,creditor,amount,currency,Amount\n".into(), "more than one amount"),
+        (format!("{HEADER}A,1,5,EUR{}x\n", ",".repeat(1024)), "more than 1024 fields"),
         ("id,transfer_id,creditor,amount,currency\n".into(), "outcomes file"),
         ("id,debtor,creditor,amount,currency\nA,2,1,1,EUR".into(), "not the signing member"),
         (format!("{HEADER}{}", "x".repeat(2 << 20)), "line 2: the row has an unclosed"),
@@ -202,7 +203,7 @@ fn grouped_yen_are_accepted_unless_the_file_contradicts_the_grouping() {
 
 #[test]
 fn ignored_columns_are_listed() {
-    let file = check_bytes("id,Value Date,,creditor,amount,currency,payload,\nA,x,y,1,5,EUR\n");
+    let file = check_bytes("id,Value Date,,creditor,amount,currency,payload,\nA,x,,1,5,EUR\n");
     assert_eq!(file.unwrap().get_ignored_columns(), ["Value Date", "column 3"]);
 }
 
@@ -294,7 +295,7 @@ fn a_comma_before_three_zeros_is_ambiguous_in_a_file_with_semicolons() {
 #[test]
 fn an_unread_column_that_may_hold_a_condition_stops_the_file() {
     let build_file = |name, value| {
-        format!("id,creditor,amount,currency,{name},z\nA,1,5,EUR,\nB,1,5,EUR,{value}\n")
+        format!("id,creditor,amount,currency,{name},memo\nA,1,5,EUR,\nB,1,5,EUR,{value}\n")
     };
     for (name, value) in [
         ("value_date", "2027-06-30"),
@@ -303,18 +304,27 @@ fn an_unread_column_that_may_hold_a_condition_stops_the_file() {
         ("on hold", "x"),
         ("Fälligkeit", "morgen"),
         ("päivä", "30.06.2027"),
-        ("x", "20270630"),
-        ("x", "6/30/2027 10:00"),
-        ("x", "2027-06-30T10:00:00Z"),
-        ("remark", "Cancelled"),
+        ("x", "T+2"),
+        ("CdtDbtInd", "CRDT"),
+        ("状態", "取消"),
+        ("approved_by", ""),
+    ] {
+        let message = get_error(build_file(name, value));
+        assert!(message.contains(&format!("otherwise: {name:?};")), "{message}");
+    }
+    for (name, value) in [
+        ("remark", "20270630"),
+        ("remark", "6/30/2027 10:00"),
+        ("remark", "2027-06-30T10:00:00Z"),
+        ("remark", "Cancelled by customer 7"),
         ("remark", "do not pay"),
-        ("", "FALSE"),
+        ("", "x"),
     ] {
         let message = get_error(build_file(name, value));
         assert!(message.contains(&format!("({value:?} on line 3)")), "{message}");
     }
     for (name, value) in [
-        ("status", ""),
+        ("", ""),
         ("Value Date", "2027-06-30"),
         ("account holder", "No Limits Ltd"),
         ("mandate", "M-1"),

@@ -47,7 +47,7 @@ pub struct Arguments {
     /// Accept CSV ids that look rewritten by a spreadsheet, such as 202701070000012000.
     #[arg(long)]
     intact_ids: bool,
-    /// Pay every row, whatever this CSV column holds. Needed for one with dates, states or flags.
+    /// Pay every row, whatever this CSV column holds. Needed for any unread column but a name or a note.
     #[arg(long, value_name = "NAME")]
     ignore_column: Vec<String>,
     /// Check the files and print their totals, but send nothing.
