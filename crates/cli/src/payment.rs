@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::ensure;
 use pelham_client::{Transfer, TransferResult};
-use pelham_payments::settlement::get_result_name;
+use pelham_payments::settlement::{RECORD_CONFLICT, get_result_name};
 use pelham_types::{
     AccountId, CurrencyCode, Outcome, TransferId,
     input::{Notation, parse_amount},
@@ -61,9 +61,20 @@ struct Certified {
 #[derive(Serialize)]
 #[serde(tag = "outcome", rename_all = "snake_case")]
 enum Unsettled {
-    Conflict { id: TransferId, original: Box<TransferView> },
-    NoCreditorKey { id: TransferId },
-    Unknown { id: TransferId },
+    Conflict {
+        id: TransferId,
+        original: Box<TransferView>,
+    },
+    #[serde(rename = "conflict")]
+    RecordConflict {
+        id: TransferId,
+    },
+    NoCreditorKey {
+        id: TransferId,
+    },
+    Unknown {
+        id: TransferId,
+    },
 }
 
 impl PaymentArguments {
@@ -127,6 +138,9 @@ impl Reporter<'_> {
                 saved.transpose()?;
                 Ok(Exit::from_success(entry.get_outcome() == Outcome::Settled))
             }
+            TransferResult::Conflict(entry) if entry.get_entry().is_record() => {
+                output.print_value(&Unsettled::RecordConflict { id }).map(|()| Exit::Rejected)
+            }
             TransferResult::Conflict(entry) => {
                 let original = TransferView::from_entry(configuration, entry).into();
                 output.print_value(&Unsettled::Conflict { id, original }).map(|()| Exit::Rejected)
@@ -164,6 +178,9 @@ impl fmt::Display for Unsettled {
                 "conflict: id {id} belongs to another transfer, and nothing was changed; use a new \
                  id only if the original is not this payment\nthe original is {original}"
             ),
+            Self::RecordConflict { id } => {
+                write!(formatter, "conflict for id {id}: {RECORD_CONFLICT}")
+            }
             Self::NoCreditorKey { id } => write!(
                 formatter,
                 "no_creditor_key: the creditor's key is revoked, and nothing was paid; repeat the \

@@ -2,6 +2,7 @@
 
 use std::io::{Result, Write};
 
+use pelham_crypto::hash_value;
 use pelham_types::{
     Account, AccountId, Configuration, Currency, Digest, Entry, Height, OPERATOR, TransferId,
     client_protocol::Cursor,
@@ -51,6 +52,8 @@ pub struct Scope<'a> {
     pub closing: &'a Boundary,
     /// The first and the last Unix millisecond of the period that the statement is for.
     pub period_ms: (u64, u64),
+    /// Whether the bookings have the banks' references.
+    pub has_references: bool,
 }
 
 impl Booking {
@@ -73,12 +76,22 @@ pub fn write_statement<I: Iterator<Item = Result<Booking>>>(
     scope: Scope,
     read_bookings: impl Fn() -> I,
 ) -> Result<()> {
-    let Scope { configuration, member, opening, closing, period_ms: (start_ms, end_ms) } = scope;
+    let Scope {
+        configuration,
+        member,
+        opening,
+        closing,
+        period_ms: (start_ms, end_ms),
+        has_references,
+    } = scope;
     let id = format!("{member}-{}-{}", opening.height + 1, closing.height);
     let mut xml = XmlWriter::start_document(output, "camt.053.001.08")?;
     xml.open_path("BkToCstmrStmt")?;
     // The period's end, not the clock, makes a range's statement reproducible.
-    xml.write_group_header(&id, end_ms)?;
+    let is_default = has_references && (start_ms, end_ms) == (opening.time_ms, closing.time_ms);
+    let variant = hash_value("pelham/statement", &(start_ms, end_ms, has_references)).to_string();
+    let message_id = if is_default { id.clone() } else { format!("{id}-{}", &variant[..8]) };
+    xml.write_group_header(&message_id, end_ms)?;
     for (index, &currency) in configuration.currencies.iter().enumerate() {
         xml.open_path("Stmt")?;
         xml.write_limited("Id", &format!("{id}-{}", currency.code), 35)?;

@@ -1,17 +1,21 @@
 //! A camt.056 or camt.029, which goes to another member and moves no money.
 
 use pelham_crypto::Digest;
-use pelham_types::{AccountId, Configuration, input::is_placeholder};
+use pelham_types::{AccountId, Configuration, MAX_PAYLOAD_BYTES, input::is_placeholder};
 
 use crate::{
     MessageError, OriginalPayment, Reason, Rejection,
     agents::Agents,
-    document::{find_text, hash_content},
+    document::{find_element, find_text, get_name, hash_content},
     envelope::Envelope,
     message_type::MessageType,
     reason::reject_malformed,
     structure::check_structure,
 };
+
+/// The parts of a camt.029 that are about a payment which cannot be matched with the ledger.
+const UNMATCHED_PARTS: [&str; 5] =
+    ["ModDtls", "ClmNonRctDtls", "StmtDtls", "CrrctnTx", "OrgnlPmtInfAndSts"];
 
 /// A cancellation request or the resolution of an investigation.
 #[derive(Debug)]
@@ -24,7 +28,7 @@ pub struct Notice {
     pub id: String,
     /// Whether this is a camt.056, whose sender is the payments' debtor.
     pub is_request: bool,
-    /// The payments that the notice is about. A camt.056 has at least one.
+    /// The payments that the notice is about. There is at least one.
     pub payments: Vec<OriginalPayment>,
     /// Equal for two copies that differ only in envelope, formatting and `CreDtTm`.
     pub content_digest: Digest,
@@ -33,6 +37,12 @@ pub struct Notice {
 
 impl Notice {
     pub(crate) fn parse(envelope: Envelope) -> Result<Self, Rejection> {
+        let length = envelope.body.document().input_text().len();
+        if length > MAX_PAYLOAD_BYTES {
+            return Err(reject_malformed(format!(
+                "the notice has {length} bytes; the limit is 65536"
+            )));
+        }
         envelope.check_content().and_then(|()| check_structure(&envelope))?;
         let elements = envelope.list_transactions();
         let declared_count = find_text(envelope.body, "CtrlData/NbOfTxs");
@@ -45,9 +55,12 @@ impl Notice {
         }
         let id = envelope.find_message_id().filter(|text| !is_placeholder(text));
         let is_request = envelope.message_type == MessageType::CancellationRequest;
-        if is_request && elements.is_empty() {
-            return Err(MessageError::NoTransaction("Undrlyg/TxInf").into());
+        if elements.is_empty() {
+            return Err(
+                MessageError::NoTransaction(envelope.message_type.get_transaction_path()).into()
+            );
         }
+        check_subjects(&envelope)?;
         let payments = OriginalPayment::parse_all(&elements, envelope.message_type).into_iter();
         Ok(Self {
             type_name: envelope.message_type.get_name(),
@@ -71,4 +84,21 @@ impl Notice {
             Rejection::new(Reason::Forbidden, format!("Assgne is the signing member {signer}"))
         })
     }
+}
+
+/// Refuses a part that may be about another payment than the transactions, and so for another bank.
+fn check_subjects(envelope: &Envelope) -> Result<(), Rejection> {
+    let (group_name, transaction_name) =
+        envelope.message_type.get_transaction_path().split_once('/').unwrap_or_default();
+    let is_unmatched = |name: &&str, node: roxmltree::Node| {
+        UNMATCHED_PARTS.contains(name)
+            || (*name == group_name && find_element(node, transaction_name).is_none())
+    };
+    let parts =
+        envelope.body.children().flat_map(|child| std::iter::once(child).chain(child.children()));
+    let mut names =
+        parts.filter_map(|node| Some(get_name(node)).filter(|name| is_unmatched(name, node)));
+    names.next().map_or(Ok(()), |name| {
+        Err(reject_malformed(format!("{name} names no payment by a {transaction_name}; remove it")))
+    })
 }

@@ -183,14 +183,22 @@ impl<'a> Ledger<'a> {
             .header)
     }
 
-    /// Boxes the read's future, so that a transaction that makes no read stays small.
+    /// Repeats a read that times out until the deadline. Boxes its future, so that a transaction that makes no read stays small.
     async fn run_read<T, F: Future<Output = Result<T, ReadError>>>(
         &self,
         weight: u32,
-        start_read: impl FnOnce() -> F,
+        start_read: impl Fn() -> F,
     ) -> Result<T, Unavailable> {
         let _permit = self.read_permits.acquire_many(weight).await.map_err(|_| Unavailable)?;
-        let result = self.submission.run_until_deadline(Box::pin(start_read())).await;
+        let read = async {
+            loop {
+                match start_read().await {
+                    Err(ReadError::Timeout { .. }) => {}
+                    result => return result,
+                }
+            }
+        };
+        let result = self.submission.run_until_deadline(Box::pin(read)).await;
         result.and_then(Result::ok).ok_or_else(|| {
             self.read_permits.close();
             Unavailable

@@ -4,11 +4,11 @@
 //! may mean a payment of which the id is merely one reference, so it must say which it means.
 
 use pelham_client::{CertifiedEntry, TransferResult};
-use pelham_types::{OPERATOR, TransferId};
+use pelham_types::{OPERATOR, Outcome, TransferId};
 
 use crate::{
     Settler,
-    identity::{History, fetch_record},
+    identity::{History, fetch_record, is_reused},
     ledger::{Ledger, Unavailable},
 };
 
@@ -17,11 +17,13 @@ use crate::{
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum ResolveError {
     #[error(
-        "id {0} has no outcome, but this member sends ISO 20022 messages, and one with this \
-         reference may settle under another id"
+        "id {0} is not known to name one payment: this member sends ISO 20022 messages, and one \
+         with this reference may settle under another id"
     )]
     AmbiguousId(TransferId),
-    #[error("id {id} is no transfer id, but a reference of the payment with the id {payment_id}")]
+    #[error(
+        "id {id} is no transfer id, but a reference of messages, of which the first has the id {payment_id}"
+    )]
     OtherReference { id: TransferId, payment_id: TransferId },
 }
 
@@ -57,13 +59,25 @@ async fn find_or_close_id(
         None if is_ambiguous().await? => return Ok(Err(ResolveError::AmbiguousId(id))),
         None => ledger.close_id(id).await?,
     };
-    if entry.get_entry().instruction.is_alias() {
+    if entry.get_entry().is_record() {
         let payment_id = fetch_record(ledger, &entry).await?.id;
         return Ok(Err(ResolveError::OtherReference { id, payment_id }));
     }
-    // An earlier release closed any id, and the member's first message may be concurrent.
-    if entry.get_entry().is_closed_id() && is_ambiguous().await? {
+    // This follows the closing, because the member's first message may be concurrent.
+    if may_be_reference && !is_conclusive(ledger, &entry).await? && is_ambiguous().await? {
         return Ok(Err(ResolveError::AmbiguousId(id)));
     }
     Ok(Ok(entry))
+}
+
+/// Returns whether `entry` is the answer even if its id is meant as a message's reference. A closed
+/// id or a rejected transfer is not: a message with that reference can settle.
+async fn is_conclusive(ledger: &Ledger<'_>, entry: &CertifiedEntry) -> Result<bool, Unavailable> {
+    if entry.get_entry().is_closed_id()
+        || is_reused(ledger, entry.get_entry().instruction.id).await?
+    {
+        return Ok(false);
+    }
+    Ok(entry.get_outcome() == Outcome::Settled
+        || ledger.fetch_booking(entry).await?.is_some_and(|item| item.is_identified_by_message()))
 }

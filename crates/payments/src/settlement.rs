@@ -8,6 +8,9 @@ use pelham_iso20022::{Payment, Reason, Rejection, format_time, pacs002::Status};
 use pelham_types::TransferId;
 use serde::Serialize;
 
+/// Explains a conflict with a reference that leads to no single payment.
+pub const RECORD_CONFLICT: &str = "the id is a reference of earlier ISO 20022 transactions, which may have settled; send those again to get their outcomes";
+
 /// The number of transfers with each kind of result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct OutcomeCounts {
@@ -141,6 +144,9 @@ pub fn get_status(result: &TransferResult) -> Status {
                 Status::Rejected(Rejection::new(reason, detail))
             }
         },
+        TransferResult::Conflict(record) if record.get_entry().is_record() => {
+            Status::Rejected(Rejection::new(Reason::ConflictingId, RECORD_CONFLICT))
+        }
         TransferResult::Conflict(original) => {
             let original = describe_entry(original);
             let detail = format!("the id was used with other values or payload bytes: {original}");

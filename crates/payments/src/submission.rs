@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::future::join;
-use pelham_client::{Client, PendingTransfer, Transfer, TransferResult};
+use pelham_client::{CertifiedEntry, Client, PendingTransfer, Transfer, TransferResult};
 use pelham_iso20022::IdElement;
 use pelham_types::{Height, Outcome};
 use tokio::{
@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     HeightTracker,
-    identity::{Registry, follow_records, replace_aliased_ids},
+    identity::{Registry, follow_records, is_reused, replace_aliased_ids},
     ledger::Ledger,
     settlement::accept_closed_id,
     stall::StallMonitor,
@@ -221,17 +221,23 @@ impl Submission {
         self.start_height.get_or_init(|| Box::pin(self.settler.wait_for_height())).await;
     }
 
-    /// Like [`Self::wait_for_entry`], but a conflict with a record is one with its payment.
+    /// Like [`Self::wait_for_entry`], but a conflict with a record is one with its payment, unless
+    /// several payments have that reference.
     pub(crate) async fn wait_for_result(&self, pending: Option<PendingTransfer>) -> TransferResult {
         match self.wait_for_entry(pending).await {
-            TransferResult::Conflict(entry) if entry.get_entry().instruction.is_alias() => {
-                let payment = Box::pin(follow_records(&Ledger::new(self), entry)).await;
-                payment
-                    .ok()
-                    .and_then(Result::ok)
-                    .map_or(TransferResult::Unknown, TransferResult::Conflict)
+            TransferResult::Conflict(entry) if entry.get_entry().is_record() => {
+                let payment = Box::pin(self.find_recorded_payment(entry)).await;
+                payment.map_or(TransferResult::Unknown, TransferResult::Conflict)
             }
             result => result,
+        }
+    }
+
+    async fn find_recorded_payment(&self, record: CertifiedEntry) -> Option<CertifiedEntry> {
+        let ledger = Ledger::new(self);
+        match is_reused(&ledger, record.get_entry().instruction.id).await.ok()? {
+            true => Some(record),
+            false => follow_records(&ledger, record).await.ok()?.ok(),
         }
     }
 

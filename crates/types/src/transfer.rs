@@ -232,6 +232,13 @@ impl Entry {
             && creditor != self.debtor
     }
 
+    /// Returns whether this is a member's [alias](Instruction::is_alias). A change of the
+    /// configuration and an id that the operator closed have the same creditor and amount.
+    pub fn is_record(&self) -> bool {
+        let is_change = matches!(self.outcome, Outcome::Applied | Outcome::InvalidOperation);
+        self.instruction.is_alias() && self.debtor != crate::OPERATOR && !is_change
+    }
+
     /// Returns whether the debtor only used up the id, to learn its final outcome.
     pub fn is_closed_id(&self) -> bool {
         self.outcome == Outcome::Expired && self.instruction.amount == 0

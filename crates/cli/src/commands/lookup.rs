@@ -51,7 +51,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let options = arguments.read.to_options();
     let lookup = session.client.lookup_transfer(debtor, id, options).await;
     let entry = match lookup.map_err(convert_read_error)? {
-        Lookup::Found(entry) if entry.get_entry().instruction.is_alias() => {
+        Lookup::Found(entry) if entry.get_entry().is_record() => {
             return Err(Exit::Unknown.wrap_error(anyhow::Error::msg(describe_record(id))));
         }
         Lookup::Found(entry) => entry,

@@ -2,7 +2,9 @@
 
 use std::thread;
 
-use pelham_types::OPERATOR;
+use pelham_client::Transfer;
+use pelham_iso20022::format_return_reference;
+use pelham_types::{AccountId, CurrencyCode, OPERATOR, derive_transfer_id};
 use serde_json::json;
 
 use crate::{
@@ -126,6 +128,66 @@ fn resolving_a_reference_never_contradicts_its_message() {
 }
 
 #[test]
+fn a_transaction_id_of_several_payments_never_gives_the_outcome_of_another() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let build_copy = |index, names| {
+        let message = build_message(index, names).replace(&format!("TX-{index}"), "TX-1");
+        message.replace("125.50", "1500000").replace(&format!("ORDER-{index}"), "ORDER-1")
+    };
+    assert_statuses(&connector, [(build_copy(1, "TxId UETR"), "RJCT AM04")]);
+    cluster
+        .run_as(OPERATOR.0, "fund --member 0 --amount 900000 --currency EUR --id F")
+        .expect_exit(0);
+    assert_statuses(
+        &connector,
+        [
+            (build_copy(2, "TxId UETR"), "ACSC"),
+            (build_copy(2, "TxId"), "ACSC"),
+            (build_copy(1, "TxId"), "RJCT AM04"),
+            (build_copy(3, "TxId"), "RJCT CH21"),
+        ],
+    );
+    let body = json!({"id": "TX-1", "creditor": 1, "amount": "1500000", "currency": "EUR"});
+    let conflict = connector.post_body("/v1/transfers", body).expect_json(409);
+    assert!(conflict["transfer"].is_null(), "{conflict}");
+
+    cluster.run_as(0, "transfer --id TX-5 --to 1 --amount 9000000 --currency EUR").expect_exit(1);
+    cluster
+        .run_as(0, "transfer --id ORDER-6 --to 1 --amount 9000000 --currency EUR")
+        .expect_exit(1);
+    assert_statuses(&connector, [5, 6].map(|index| (build_message(index, "TxId UETR"), "ACSC")));
+    assert_statuses(&connector, [(build_message(5, "TxId"), "ACSC")]);
+    for id in ["TX-5", "ORDER-6"] {
+        cluster.run_as(0, &format!("resolve {id}")).expect_error(2, "--message");
+        cluster.run_as(0, &format!("resolve {id} --transfer-id")).expect_exit(1);
+    }
+}
+
+#[test]
+fn the_reference_of_a_refused_transaction_leads_to_no_other_payment() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register TxId").expect_exit(0);
+    let connector = &TestConnector::start(&cluster, 0, "");
+    let submit = |message: &str| summarize_report(&post_message(connector, message));
+    for index in 1..6 {
+        let messages = [index, 10 * index]
+            .map(|index| build_message(index, "TxId UETR").replace("125.50", &index.to_string()));
+        // Concurrent bundles both execute, and so does the guard of the one whose `TxId` is taken.
+        let colliding = messages[1].replace(&format!("TX-{index}0"), &format!("TX-{index}"));
+        let answers = thread::scope(|scope| {
+            [&messages[0], &colliding]
+                .map(|message| scope.spawn(|| submit(message)))
+                .map(|thread| thread.join().unwrap())
+        });
+        let refused =
+            answers.iter().position(|answer| answer == "RJCT AM05 ORIGINAL-ACSC").unwrap();
+        let answer = submit(&messages[refused].replace("TX-", "NEW-"));
+        assert!(["RJCT AM05", "ACSC"].contains(&&*answer), "{answer}");
+    }
+}
+
+#[test]
 fn every_stated_reference_must_be_that_of_the_original() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
@@ -162,6 +224,43 @@ fn every_stated_reference_must_be_that_of_the_original() {
             (build_return("TxId=1001"), "ACSC"),
             (build_return("TxId=1002 Amount=10"), "ACSC"),
         ],
+    );
+}
+
+#[test]
+fn a_return_that_an_earlier_release_matched_by_fewer_references_keeps_its_outcome() {
+    let (cluster, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
+    cluster.run_as(0, "transfer --id 1001 --to 1 --amount 500 --currency EUR").expect_exit(0);
+    let message = name_original(PACS004, "pacs.008=M-1 EndToEndId=1001");
+    let reference = format_return_reference(AccountId(0), derive_transfer_id("1001"), 1);
+    let transfer = Transfer::new(AccountId(0), CurrencyCode(*b"EUR"), 12_000);
+    let transfer = transfer.with_reference(&reference).with_payload(message.clone());
+    let client = runtime.block_on(async { cluster.cluster.create_client(AccountId(1)) }).unwrap();
+    runtime.block_on(client.transfer(transfer)).unwrap();
+    assert_statuses(
+        &TestConnector::start(&cluster, 1, ""),
+        [(message.replace("RETURN-1", "RETURN-2"), "RJCT AG09"), (message, "ACSC")],
+    );
+}
+
+#[test]
+fn a_uetr_that_an_earlier_release_closed_proves_no_rejection() {
+    let (cluster, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
+    let uetrs = [1, 2].map(|index| list_texts(&build_message(index, "UETR"), "UETR").remove(0));
+    let transfer = Transfer::new(AccountId(1), CurrencyCode(*b"EUR"), 12_550);
+    let transfer =
+        transfer.with_id(derive_transfer_id("TX-1")).with_payload(build_message(1, "TxId"));
+    runtime.block_on(async {
+        let client = cluster.cluster.create_client(AccountId(0)).unwrap();
+        client.transfer(transfer).await.unwrap();
+        client.expire_id(uetrs[0].parse().unwrap()).await.unwrap();
+    });
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    cluster.run_as(0, &format!("resolve {} --transfer-id", uetrs[1])).expect_exit(1);
+    let [first, second] = uetrs.map(|uetr| name_original(PACS028, &format!("UETR={uetr}")));
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [(first, "PDNG"), (second, "RJCT AB03")],
     );
 }
 
@@ -207,7 +306,16 @@ fn only_the_other_party_of_a_matched_payment_gets_a_notice() {
             (CAMT056.replace("125.50", "99"), "AM09"),
         ],
     );
-    assert_statuses(&creditor, [(CAMT029.replace("BKAAZZ00", "BKACZZ00"), "AG09")]);
+    let add_part = |part| CAMT029.replace("<CxlDtls>", &format!("{part}<CxlDtls>"));
+    assert_statuses(
+        &creditor,
+        [
+            (CAMT029.replace("BKAAZZ00", "BKACZZ00"), "AG09"),
+            (replace_element(CAMT029, "CxlDtls", "").replace("BKAAZZ00", "BKACZZ00"), "FF01"),
+            (add_part("<ModDtls><OrgnlTxId>OTHER</OrgnlTxId></ModDtls>"), "FF01"),
+            (add_part("<CxlDtls><OrgnlGrpInfAndSts/></CxlDtls>"), "FF01"),
+        ],
+    );
 }
 
 #[test]
@@ -225,6 +333,8 @@ fn a_closed_statement_keeps_its_bytes_when_the_configuration_changes() {
         cluster.run_as(OPERATOR.0, change).expect_exit(0);
     }
     assert_eq!(cluster.run_as(0, &arguments).expect_exit(0).stdout, expected);
+    let other = cluster.run_as(0, &format!("{arguments} --no-references")).expect_exit(0).stdout;
+    assert_ne!(list_texts(&other, "GrpHdr/MsgId"), list_texts(&expected, "GrpHdr/MsgId"));
     assert!(
         cluster.run_as(0, "statement --format camt053").expect_exit(0).stdout.contains("0-CHF")
     );

@@ -68,6 +68,11 @@ fn a_statement_has_the_reference_of_each_deposit_and_withdrawal() {
     run_funding("defund --amount 1 --id withdrawal", 0);
     test.run_as(OPERATOR, "resolve closed").expect_exit(1);
     assert_eq!(run_funding("fund --amount 1 --id closed", 1)["outcome"], "expired");
+    test.apply_change("currency add CHF --id change");
+    for (id, expected) in [("closed", "expired"), ("change", "applied")] {
+        let lookup = test.run_as(OPERATOR, &format!("lookup {id} --json"));
+        assert!(lookup.stdout.contains(expected), "{lookup:?}");
+    }
     test.require_two_operators();
     test.run_as(OPERATOR, &format!("{FUNDING} --proposal funding.json")).expect_exit(0);
     let height = &test.run_json("second", "approve funding.json", 0)["height"];

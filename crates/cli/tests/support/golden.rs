@@ -41,7 +41,9 @@ impl GoldenCluster {
             member.mesh_address.clone_from(&addresses.mesh_address);
             member.service_address.clone_from(&addresses.service_address);
         }
-        save_genesis(&directory.join("operator/genesis.json"), &genesis).unwrap();
+        for name in ["genesis.json", "operator/genesis.json"] {
+            save_genesis(&directory.join(name), &genesis).unwrap();
+        }
         for index in 0..6 {
             save_genesis(&directory.join(format!("members/{index}/genesis.json")), &genesis)
                 .unwrap();

@@ -320,7 +320,7 @@ async fn find_entry(
     service.settler.get_heights().check_height(query.min_height).await?;
     let options = ReadOptions { min_height: query.min_height, ..ReadOptions::default() };
     match service.client.lookup_transfer(debtor, id, options).await? {
-        Lookup::Found(entry) if entry.get_entry().instruction.is_alias() => {
+        Lookup::Found(entry) if entry.get_entry().is_record() => {
             Err(ApiError::from_absence(describe_record(id)))
         }
         Lookup::Found(entry) => Ok(entry),

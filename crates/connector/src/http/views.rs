@@ -96,7 +96,8 @@ impl ResultView {
         let entry = match result {
             TransferResult::Certified(entry) | TransferResult::Conflict(entry) => Some(entry),
             TransferResult::NoCreditorKey | TransferResult::Unknown => None,
-        };
+        }
+        .filter(|entry| !entry.get_entry().is_record());
         Self {
             id,
             outcome: get_result_name(result),

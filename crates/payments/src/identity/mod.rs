@@ -24,5 +24,5 @@ pub(crate) use self::{
     history::History,
     record::{Record, fetch_record, follow_records},
     registry::Registry,
-    search::{Identity, derive_reuse_id},
+    search::{Identity, derive_reuse_id, is_reused},
 };

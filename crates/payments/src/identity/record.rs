@@ -47,6 +47,10 @@ impl Record {
         Self { id, ..self }
     }
 
+    pub(super) fn with_uetr(self) -> Self {
+        Self { has_uetr: true, ..self }
+    }
+
     pub fn has_values(&self, instruction: &Instruction) -> bool {
         self.values == get_values(instruction)
     }
@@ -100,20 +104,26 @@ pub(crate) async fn fetch_record(
     ledger.fetch_value(entry, FORMAT_VERSION).await
 }
 
-/// Returns `entry`, or if it is a record, its payment's entry. The inner error is the id of a
+/// Returns `entry`, or if it is a record, its payment's entry. If another payment had that id, the
+/// record's own was never executed, and the result is the record. The inner error is the id of a
 /// payment that the ledger has skipped so far.
 pub(crate) async fn follow_records(
     ledger: &Ledger<'_>,
-    mut entry: CertifiedEntry,
+    first: CertifiedEntry,
 ) -> Result<Result<CertifiedEntry, TransferId>, Unavailable> {
+    let (mut entry, mut values) = (first.clone(), None);
     for _ in 0..MAX_CHAIN_LENGTH {
-        if !entry.get_entry().instruction.is_alias() {
-            return Ok(Ok(entry));
+        let instruction = entry.get_entry().instruction;
+        if !entry.get_entry().is_record() {
+            let is_own = entry.get_entry().is_closed_id()
+                || values.is_none_or(|values| values == get_values(&instruction));
+            return Ok(Ok(if is_own { entry } else { first }));
         }
-        let id = fetch_record(ledger, &entry).await?.id;
-        match ledger.find_entry(id, 0).await? {
+        let record = fetch_record(ledger, &entry).await?;
+        values = values.or(Some(record.values));
+        match ledger.find_entry(record.id, 0).await? {
             Some(next) => entry = next,
-            None => return Ok(Err(id)),
+            None => return Ok(Err(record.id)),
         }
     }
     Err(Unavailable)

@@ -94,6 +94,17 @@ impl Registry {
         }
     }
 
+    /// Returns whether `entry` is later than the first registration of its debtor.
+    pub async fn is_after_registration(
+        &self,
+        ledger: &Ledger<'_>,
+        entry: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        let history =
+            ledger.find_debtor_entry(entry.get_entry().debtor, derive_history_id(), 0).await?;
+        Ok(history.is_some_and(|history| history.get_cursor() < entry.get_cursor()))
+    }
+
     /// This follows the registration, so a concurrent resolution either sees that or is seen here.
     async fn record_history(&self, ledger: &Ledger<'_>) -> Result<History, Unavailable> {
         let id = derive_history_id();

@@ -28,7 +28,7 @@ pub(crate) struct SearchResult {
     pub reserved_id: Option<TransferId>,
     /// The ids that have no entry.
     pub unused_ids: Vec<TransferId>,
-    /// Another payment's transfer id, which is also this transaction's `TxId`.
+    /// The id of this transaction's `TxId`, if another payment has it as its transfer id or `TxId`.
     reused_id: Option<TransferId>,
 }
 
@@ -77,6 +77,32 @@ impl Identity {
         Ok(result)
     }
 
+    /// Returns the entries that a transaction which is not sent may repeat. Without a `UETR`, a
+    /// `TxId` that several payments have selects only those with the same `MsgId`.
+    pub async fn list_originals(
+        &self,
+        ledger: &Ledger<'_>,
+        min_height: Height,
+    ) -> Result<Vec<CertifiedEntry>, Unavailable> {
+        let mut entries = self.search_entries(ledger, min_height).await?.entries;
+        let transaction_id = self.transaction_id.unwrap_or(self.record.id);
+        if self.record.has_uetr || !is_reused(ledger, transaction_id).await? {
+            return Ok(entries);
+        }
+        for id in self.record.with_uetr().list_guard_ids(transaction_id) {
+            if let Some(holder) = ledger.find_entry(id, min_height).await? {
+                entries.extend(follow_records(ledger, holder).await?);
+            }
+        }
+        let mut originals = Vec::new();
+        for entry in entries {
+            if self.record.has_same_message(&describe_payment(ledger, &entry).await?) {
+                originals.push(entry);
+            }
+        }
+        Ok(originals)
+    }
+
     /// Returns the first guard id of `TxId` that is unused or belongs to this payment, and its entry.
     async fn find_transaction_holder(
         &self,
@@ -91,15 +117,14 @@ impl Identity {
             else {
                 return Ok(Some((id, holder)));
             };
-            let is_record = entry.get_entry().instruction.is_alias();
-            let other = match is_record {
+            let other = match entry.get_entry().is_record() {
                 true => fetch_record(ledger, entry).await?,
                 false => describe_payment(ledger, entry).await?,
             };
             if other.id == self.record.id || self.record.is_same_payment(&other) {
                 return Ok(Some((id, holder)));
             }
-            *reused_id = reused_id.or((!is_record).then_some(id));
+            *reused_id = Some(transaction_id);
         }
         Err(Unavailable)
     }
@@ -163,7 +188,12 @@ impl Record {
     }
 }
 
-/// Returns the id that has an entry if the transfer `id` is also another payment's `TxId`.
+/// Returns whether several of the member's payments have `id` as their transfer id or `TxId`.
+pub(crate) async fn is_reused(ledger: &Ledger<'_>, id: TransferId) -> Result<bool, Unavailable> {
+    Ok(ledger.find_entry(derive_reuse_id(id), 0).await?.is_some())
+}
+
+/// Returns the id that has an entry if the transfer or record `id` is also another payment's `TxId`.
 pub(crate) fn derive_reuse_id(id: TransferId) -> TransferId {
     derive_custom_id("pelham/record/reuse", &id)
 }

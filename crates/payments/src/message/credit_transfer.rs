@@ -76,7 +76,8 @@ impl PreparedTransaction {
                 }
                 let id = entry.get_entry().instruction.id;
                 // A guard that is encrypted to a rotated key conflicts with its own earlier copy.
-                let may_be_own = !ledger.is_earlier(entry.get_cursor().height)
+                let may_be_own = is_copy
+                    && !ledger.is_earlier(entry.get_cursor().height)
                     && self.matches_entry(ledger, &entry, false).await?;
                 return Ok(match (is_copy, entry.get_entry().is_closed_id()) {
                     _ if may_be_own => self.report_result(id, &TransferResult::Certified(entry)),
@@ -119,7 +120,7 @@ impl PreparedTransaction {
                 let is_usable = self.transaction.references.get_transfer_id().is_ok()
                     && !(self.order.is_ok() && entry.get_entry().is_closed_id());
                 Ok(TransactionStatus {
-                    original: is_usable.then(|| describe_original(&entry)),
+                    original: describe_original(&entry).filter(|_| is_usable),
                     ..refusal
                 })
             }
@@ -136,11 +137,7 @@ impl PreparedTransaction {
     ) -> Result<Vec<CertifiedEntry>, Unavailable> {
         if let Some(payment) = &self.payment {
             let id = self.find_unregistered_id(ledger, payment).await?.unwrap_or(own_id);
-            return Ok(self
-                .build_identity(id, payment)
-                .search_entries(ledger, min_height)
-                .await?
-                .entries);
+            return self.build_identity(id, payment).list_originals(ledger, min_height).await;
         }
         let Some(entry) = ledger.find_entry(own_id, min_height).await? else {
             return Ok(Vec::new());
@@ -174,7 +171,8 @@ impl PreparedTransaction {
     ) -> Result<Option<(CertifiedEntry, bool)>, Unavailable> {
         let mut entries = entries.to_vec();
         entries.sort_by_key(|entry| {
-            (entry.get_outcome() != Outcome::Settled, entry.get_entry().is_closed_id())
+            let entry = entry.get_entry();
+            (entry.outcome != Outcome::Settled, entry.is_closed_id(), entry.is_record())
         });
         for entry in &entries {
             if self.matches_entry(ledger, entry, accepts_copy).await? {

@@ -9,7 +9,7 @@ use pelham_iso20022::{
 };
 use pelham_types::{AccountId, Configuration};
 
-use super::{original::OriginalSearch, prepare::check_payload_length};
+use super::original::OriginalSearch;
 use crate::{
     ledger::{Ledger, Unavailable},
     settlement::get_status,
@@ -30,7 +30,6 @@ impl PreparedNotice {
         bytes: &Bytes,
     ) -> Result<Self, Rejection> {
         let receiver = notice.resolve_receiver(configuration, signer)?;
-        check_payload_length(bytes.len())?;
         // The derivation is a stored format.
         let id = derive_custom_id("pelham/notice", &(notice.type_name, receiver, &notice.id));
         let transfer = Transfer::new(receiver, configuration.currencies[0].code, 0);

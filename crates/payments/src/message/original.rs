@@ -60,7 +60,7 @@ impl OriginalSearch<'_> {
                     Err(rejection) => mismatch = mismatch.or(Some(rejection)),
                 }
             } else if entry.get_entry().is_closed_id()
-                && self.is_stopped_by(ledger, element, index == 0).await?
+                && self.is_stopped_by(ledger, &entry, element, index == 0).await?
             {
                 closed_entry = Some(entry);
             }
@@ -71,6 +71,21 @@ impl OriginalSearch<'_> {
             (None, Some(entry)) => Ok((entry.clone(), build_booking(&entry, None))),
             (None, None) => Err(self.reject_absent()),
         })
+    }
+
+    /// Returns the entries that the location or any stated reference selects, without a comparison.
+    pub async fn list_candidates(
+        &self,
+        ledger: &Ledger<'_>,
+    ) -> Result<Vec<CertifiedEntry>, Unavailable> {
+        let mut entries = Vec::new();
+        if let Some(location) = self.original.location {
+            entries.extend(ledger.find_entry_at(location).await?);
+        }
+        for (_, id) in Vec::from_iter(self.original.references.iter_ids()) {
+            entries.extend(ledger.find_debtor_entry(self.debtor, id, 0).await?);
+        }
+        Ok(entries)
     }
 
     async fn find_at_location(
@@ -130,20 +145,22 @@ impl OriginalSearch<'_> {
         })
     }
 
-    /// Returns whether the payment can never settle, given that the id of `element` is closed.
+    /// Returns whether the payment can never settle, given that `closed` has the id of `element`.
     async fn is_stopped_by(
         &self,
         ledger: &Ledger<'_>,
+        closed: &CertifiedEntry,
         element: IdElement,
         is_first_stated: bool,
     ) -> Result<bool, Unavailable> {
         let registered = self.list_elements(ledger).await?;
         let is_identity = registered == [element] || (registered.is_empty() && is_first_stated);
-        // An earlier release paid under the `UETR`, whatever else was closed.
+        // An earlier release closed any reference, also of a payment that had settled under another.
+        let registry = ledger.get_registry();
         Ok(is_identity
-            && (element == IdElement::Uetr
-                || ledger.get_registry().fetch_history(ledger, self.debtor).await?
-                    < History::Messages))
+            && (registry.fetch_history(ledger, self.debtor).await? < History::Messages
+                || (element == IdElement::Uetr
+                    && registry.is_after_registration(ledger, closed).await?)))
     }
 
     async fn find_missing_element(

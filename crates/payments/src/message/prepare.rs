@@ -69,7 +69,7 @@ fn build_payloads(
     (0..message.transactions.len()).map(build_payload).collect()
 }
 
-pub(super) fn check_payload_length(length: usize) -> Result<(), Rejection> {
+fn check_payload_length(length: usize) -> Result<(), Rejection> {
     if length > MAX_PAYLOAD_BYTES {
         let detail = format!("the payload has {length} bytes; the limit is 65536; shorten it");
         return Err(Rejection::new(Reason::Malformed, detail));

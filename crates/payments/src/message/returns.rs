@@ -49,8 +49,32 @@ impl PreparedTransaction {
         let found = search.find_payment_with_retry(ledger).await?;
         match found.and_then(|(entry, _)| check_returnable(&entry, &payment)) {
             Ok(original) => self.take_return_number(ledger, payment, original, final_height).await,
-            Err(rejection) => Ok(self.reject_return(rejection)),
+            Err(rejection) => {
+                let earlier = self.find_unmatched_copy(ledger, &search).await?;
+                Ok(earlier.map_or_else(|| self.reject_return(rejection), |x| self.report_repeat(x)))
+            }
         }
+    }
+
+    /// Returns the entry of this return if an earlier release, which compared fewer references,
+    /// booked it against a payment that `search` refuses.
+    async fn find_unmatched_copy(
+        &self,
+        ledger: &Ledger<'_>,
+        search: &OriginalSearch<'_>,
+    ) -> Result<Option<CertifiedEntry>, Unavailable> {
+        for candidate in search.list_candidates(ledger).await? {
+            for reference in iter_return_references(*candidate.get_entry()) {
+                let Some(entry) = ledger.find_entry(derive_transfer_id(&reference), 0).await?
+                else {
+                    break;
+                };
+                if self.matches_entry(ledger, &entry, true).await? {
+                    return Ok(Some(entry));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Submits the return under the first unused number, unless an earlier number is its copy.

@@ -171,7 +171,7 @@ impl PreparedTransaction {
 
     pub fn report_result(&self, id: TransferId, result: &TransferResult) -> TransactionStatus {
         let original = match result {
-            TransferResult::Conflict(entry) => Some(describe_original(entry)),
+            TransferResult::Conflict(entry) => describe_original(entry),
             _ => None,
         };
         TransactionStatus {
@@ -189,6 +189,8 @@ impl PreparedTransaction {
     }
 }
 
-pub(super) fn describe_original(entry: &CertifiedEntry) -> Original {
-    Original { location: entry.get_cursor(), reason: Reason::from_outcome(entry.get_outcome()) }
+/// Returns `None` for a record, which has no outcome.
+pub(super) fn describe_original(entry: &CertifiedEntry) -> Option<Original> {
+    let (location, reason) = (entry.get_cursor(), Reason::from_outcome(entry.get_outcome()));
+    (!entry.get_entry().is_record()).then_some(Original { location, reason })
 }

@@ -61,6 +61,7 @@ pub enum Format {
 
 /// A reconciled statement.
 pub struct Statement {
+    has_references: bool,
     configuration: Arc<Configuration>,
     /// What no later change affects: the members as the genesis names them, and the currencies as of
     /// the closing height. A camt.053 uses it, so that its `MsgId` always has the same content.
@@ -130,6 +131,7 @@ impl Statement {
         fixed_configuration.currencies =
             configuration.currencies.iter().copied().take(currency_count).collect();
         let statement = Self {
+            has_references: options.include_references,
             member,
             range: *range,
             opening,
@@ -158,7 +160,14 @@ impl Statement {
             _ => opening.time_ms,
         };
         let period_ms = (start_ms.min(end_ms), end_ms);
-        Scope { configuration, member: *member, opening, closing, period_ms }
+        Scope {
+            configuration,
+            member: *member,
+            opening,
+            closing,
+            period_ms,
+            has_references: self.has_references,
+        }
     }
 
     /// Returns the number of settled entries.
@@ -264,6 +273,7 @@ mod tests {
             let bookings = writer.finish_writing().unwrap();
             let configuration = Arc::new(configuration.clone());
             Statement {
+                has_references: true,
                 fixed_configuration: Configuration::clone(&configuration),
                 configuration,
                 member: AccountId(0),

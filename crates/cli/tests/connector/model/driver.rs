@@ -2,7 +2,10 @@
 
 use std::{fs, thread};
 
+use pelham_client::{Client, Transfer, TransferResult};
+use pelham_types::{AccountId, CurrencyCode, Outcome};
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
 use super::{
     checks::{Answer, format_location},
@@ -13,19 +16,27 @@ use crate::{
     files::{HEADER, read_file, select_columns},
     list_texts,
     messages::summarize_report,
-    process::TestConnector,
-    support::TestCluster,
+    process::{Response, TestConnector},
+    support::{TestCluster, wait_until},
 };
 
 pub struct Driver<'a> {
     cluster: &'a TestCluster,
     /// Two for member 0, and one for member 1.
     connectors: [TestConnector; 3],
+    /// Member 0's.
+    client: Client,
+    runtime: Runtime,
 }
 
 impl<'a> Driver<'a> {
     pub fn start(cluster: &'a TestCluster) -> Self {
+        let runtime = Runtime::new().unwrap();
         Self {
+            client: runtime
+                .block_on(async { cluster.cluster.create_client(AccountId(0)) })
+                .unwrap(),
+            runtime,
             cluster,
             connectors: [0, 0, 1].map(|member| TestConnector::start(cluster, member, "")),
         }
@@ -78,7 +89,7 @@ impl<'a> Driver<'a> {
                 match self.connectors[..2].get(interface % 3) {
                     Some(connector) => read_json(
                         &connector
-                            .post_body(
+                            .post_until_admitted(
                                 &format!(
                                     "/v1/transfers/{id}/resolve{}",
                                     flag.replace("--transfer-id", "?transfer_id=true")
@@ -105,28 +116,13 @@ impl<'a> Driver<'a> {
                     0,
                     format_status_request(
                         id,
-                        "pacs.008",
+                        payment.type_name,
                         &format_references(payment, elements, "Orgnl"),
                     ),
                 )
             }
             Operation::SubmitReturn(item, elements) => {
-                let parts = [
-                    format_return_id(item, "RtrId"),
-                    format_references(payment, elements, "Orgnl"),
-                    format_amount("RtrdIntrBkSttlmAmt", item.cents),
-                    to_debtor,
-                ];
-                let content = format!("<TxInf>{}</TxInf>", parts.concat());
-                submit(
-                    payment.creditor,
-                    format_document(
-                        "pacs.004.001.10",
-                        "PmtRtr",
-                        &item.format_message_id(),
-                        &content,
-                    ),
-                )
+                submit(payment.creditor, Self::format_return(self.cluster, payment, item, elements))
             }
             Operation::RequestReturnStatus(item, elements) => {
                 let parts = [
@@ -155,7 +151,24 @@ impl<'a> Driver<'a> {
             format_member(cluster, "DbtrAgt", 0),
             format_member(cluster, "CdtrAgt", payment.creditor),
         );
-        format_document("pacs.008.001.08", "FIToFICstmrCdtTrf", message_id, &content)
+        let body = if payment.type_name == "pacs.008" { "FIToFICstmrCdtTrf" } else { "FICdtTrf" };
+        format_document(&format!("{}.001.08", payment.type_name), body, message_id, &content)
+    }
+
+    pub fn format_return(
+        cluster: &TestCluster,
+        payment: &Payment,
+        item: Return,
+        elements: Elements,
+    ) -> String {
+        let parts = [
+            format_return_id(item, "RtrId"),
+            format_references(payment, elements, "Orgnl"),
+            format_amount("RtrdIntrBkSttlmAmt", item.cents),
+            format_member(cluster, "InstdAgt", 0),
+        ];
+        let content = format!("<TxInf>{}</TxInf>", parts.concat());
+        format_document("pacs.004.001.10", "PmtRtr", &item.format_message_id(), &content)
     }
 
     fn send_message(
@@ -170,8 +183,8 @@ impl<'a> Driver<'a> {
             false => ("submit", "/v1/iso20022"),
         };
         read_report(&match (member, interface % 3) {
-            (0, index @ 0..2) => self.connectors[index].post_body(path, message).text,
-            (1, 0..2) => self.connectors[2].post_body(path, message).text,
+            (0, index @ 0..2) => self.connectors[index].post_until_admitted(path, message).text,
+            (1, 0..2) => self.connectors[2].post_until_admitted(path, message).text,
             _ => self.run_on_file(member, command, &message, "pacs002.xml"),
         })
     }
@@ -180,11 +193,13 @@ impl<'a> Driver<'a> {
         let (id, creditor, amount) =
             (payment.format_reference(element), payment.creditor, format_cents(payment.cents));
         let body = json!({"id": id, "creditor": creditor, "amount": amount, "currency": "EUR"});
-        match interface % 4 {
-            0 => read_json(&self.connectors[0].post_body("/v1/transfers", body).text),
+        match interface % 5 {
+            // The library has never read the aliases of release 0.2.0.
+            4 if !payment.is_released => self.call_library(payment, &id),
+            0 => read_json(&self.connectors[0].post_until_admitted("/v1/transfers", body).text),
             1 => read_result(
                 &self.connectors[1]
-                    .post_body("/v1/batches", json!({"transfers": [body]}))
+                    .post_until_admitted("/v1/batches", json!({"transfers": [body]}))
                     .expect_json(200)["results"][0],
             ),
             2 => self.run_command(
@@ -207,6 +222,23 @@ impl<'a> Driver<'a> {
                     _ => Answer::Failed,
                 }
             }
+        }
+    }
+
+    fn call_library(&self, payment: &Payment, id: &str) -> Answer {
+        let transfer =
+            Transfer::new(AccountId(payment.creditor), CurrencyCode(*b"EUR"), payment.cents as i64);
+        match self.runtime.block_on(self.client.transfer(transfer.with_reference(id))).unwrap() {
+            TransferResult::Conflict(entry) if entry.get_entry().is_record() => Answer::Refused,
+            TransferResult::Certified(entry) | TransferResult::Conflict(entry) => {
+                match entry.get_outcome() {
+                    Outcome::Settled => Answer::Settled(pelham_iso20022::format_ledger_reference(
+                        entry.get_cursor(),
+                    )),
+                    _ => Answer::Failed,
+                }
+            }
+            _ => Answer::Pending,
         }
     }
 
@@ -234,6 +266,15 @@ impl<'a> Driver<'a> {
     }
 }
 
+impl TestConnector {
+    /// A 429 means that the request sent nothing, so a caller repeats it.
+    fn post_until_admitted(&self, path: &str, body: impl ToString) -> Response {
+        wait_until("the connector admits the request", || {
+            Some(self.post_body(path, body.to_string())).filter(|response| response.status != 429)
+        })
+    }
+}
+
 fn read_report(report: &str) -> Answer {
     let summary = summarize_report(report);
     let get_location = |path| Answer::Settled(list_texts(report, path).pop().unwrap());
@@ -256,6 +297,7 @@ fn read_result(result: &Value) -> Answer {
     match transfer["outcome"].as_str() {
         Some("settled") => Answer::Settled(format_location(transfer)),
         Some("unknown") => Answer::Pending,
+        Some("conflict") => Answer::Refused,
         Some(_) => Answer::Failed,
         None if result["error"] == "ambiguous_id" => Answer::Refused,
         None => panic!("unexpected result: {result}"),

@@ -1,7 +1,7 @@
 //! Random payments, copies, resolutions, status requests and returns, against a simple model.
 //!
 //! The operations of each payment run in a random order and partly at the same time, through the
-//! command line and two connectors. `checks` then compares all answers with the ledger. Each run has a
+//! command line, two connectors and the library. `checks` then compares all answers with the ledger. Each run has a
 //! new seed, which `MODEL_SEED` overrides.
 
 mod checks;
@@ -11,12 +11,12 @@ mod plan;
 use std::{process::Command, thread};
 
 use pelham_golden::{RELEASE_0_1, RELEASE_0_2, Release};
-use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use self::{
     checks::{Answer, Observation, check_observation},
     driver::Driver,
-    plan::{Element, Elements, Operation, Payment},
+    plan::{Element, Elements, Operation, Payment, RELEASED_RETURN_NUMBER, Return},
 };
 use crate::support::{TestCluster, golden::GoldenCluster};
 
@@ -82,6 +82,7 @@ fn run_released_network(release: Release, has_aliases: bool) {
             let fixed =
                 if has_aliases { generated.fixed.intersect_with(original) } else { original };
             Payment {
+                type_name: "pacs.008",
                 message_id: message_id.into(),
                 uetr: if has_uetr { uetr.into() } else { generated.uetr },
                 creditor,
@@ -155,36 +156,59 @@ fn answers_are_true_if_the_uetr_is_registered_and_each_planted_error_is_found() 
     }
 }
 
-#[test]
-#[ignore = "needs the program of release 0.2.0 in RELEASED_PROGRAM"]
-fn answers_are_true_for_random_payments_of_the_released_program() {
-    let (rng, mut golden) = (&mut create_rng(), GoldenCluster::from_release(RELEASE_0_2));
-    let (program, cluster) = (std::env::var("RELEASED_PROGRAM").unwrap(), &mut golden.test);
+/// Pays random payments with the real `program` of `release`, upgrades, and continues them.
+fn run_released_program(release: Release, program: &str, has_returns: bool) {
+    let (rng, mut golden) = (&mut create_rng(), GoldenCluster::from_release(release));
+    let cluster = &mut golden.test;
     for index in 0..6 {
-        let mut command = Command::new(&program);
+        let mut command = Command::new(program);
         command.args(["validator", "run"]);
         cluster.validators[usize::from(index)] =
             Some(cluster.cluster.start_child(index, command).unwrap());
     }
+    let submit_message = |member, message: String| {
+        std::fs::write(cluster.get_path("a.xml"), message).unwrap();
+        let submit = cluster.build_client_command(member, "submit a.xml");
+        let mut command = Command::new(program);
+        let output =
+            command.args(submit.get_args()).current_dir(cluster.get_path("")).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
     let pay_with_released_program = |index| {
         let payment = Payment { is_released: true, ..Payment::generate(index, rng) };
-        let message = Driver::format_payment(
-            cluster,
-            &payment,
-            payment.fixed.add_random(rng),
-            &payment.message_id,
-        );
-        std::fs::write(cluster.get_path("a.xml"), message).unwrap();
-        let submit = cluster.build_client_command(0, "submit a.xml");
-        let output = Command::new(&program)
-            .args(submit.get_args())
-            .current_dir(cluster.get_path(""))
-            .output();
-        assert!(output.unwrap().status.success());
+        let original = payment.fixed.add_random(rng);
+        submit_message(0, Driver::format_payment(cluster, &payment, original, &payment.message_id));
+        if !has_returns {
+            // Release 0.1.0 recorded no other reference than the transfer id.
+            return payment.fix_references(original, rng);
+        }
+        if rng.random() {
+            let item = Return {
+                number: RELEASED_RETURN_NUMBER,
+                has_id: rng.random(),
+                cents: payment.cents / 4,
+            };
+            submit_message(
+                payment.creditor,
+                Driver::format_return(cluster, &payment, item, original),
+            );
+        }
         payment
     };
     let payments = Vec::from_iter((10..26).map(pay_with_released_program));
     cluster.kill_validators(0..6);
     cluster.start_validators(0..6);
     run_payments(cluster, select_registration(rng), &payments, rng);
+}
+
+#[test]
+#[ignore = "needs the program of release 0.1.0 in RELEASED_PROGRAM_0_1"]
+fn answers_are_true_for_random_payments_of_the_program_0_1() {
+    run_released_program(RELEASE_0_1, &std::env::var("RELEASED_PROGRAM_0_1").unwrap(), false);
+}
+
+#[test]
+#[ignore = "needs the program of release 0.2.0 in RELEASED_PROGRAM_0_2"]
+fn answers_are_true_for_random_payments_of_the_program_0_2() {
+    run_released_program(RELEASE_0_2, &std::env::var("RELEASED_PROGRAM_0_2").unwrap(), true);
 }

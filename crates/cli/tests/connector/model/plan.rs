@@ -3,6 +3,9 @@
 pub use pelham_iso20022::IdElement as Element;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
+/// The number of a return that an earlier release has settled.
+pub const RELEASED_RETURN_NUMBER: usize = 9;
+
 /// The references that a message has beside `EndToEndId`.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Elements {
@@ -16,6 +19,8 @@ pub struct Payment {
     pub index: u32,
     pub creditor: u16,
     pub cents: u64,
+    /// `pacs.008` or `pacs.009`.
+    pub type_name: &'static str,
     pub message_id: String,
     pub uetr: String,
     /// The references that no copy omits. Only those can link a transfer or another `MsgId` to it.
@@ -39,7 +44,7 @@ pub enum Operation {
     Submit(Elements),
     SubmitWithNewMessageId(Elements),
     ResolveMessage(Elements),
-    /// A CSV row, a JSON transfer or a command, whose id is this reference.
+    /// A CSV row, a JSON transfer, a command or a call of the library, whose id is this reference.
     Transfer(Element),
     Resolve {
         element: Element,
@@ -86,7 +91,10 @@ impl Elements {
 
 impl Return {
     pub fn format_message_id(self) -> String {
-        format!("RETURN-MESSAGE-{}", self.number)
+        match self.number {
+            RELEASED_RETURN_NUMBER => "RELEASED-RETURN".into(),
+            number => format!("RETURN-MESSAGE-{number}"),
+        }
     }
 }
 
@@ -96,6 +104,7 @@ impl Payment {
             index,
             creditor: 1,
             cents: 4001 + u64::from(index),
+            type_name: ["pacs.008", "pacs.009"].choose(rng).unwrap(),
             message_id: format!("MESSAGE-{index}"),
             uetr: format!("{index:08}{}", &crate::UETR[8..]),
             fixed: Elements::default(),
@@ -127,7 +136,7 @@ impl Payment {
         let mut generate_step = |_| {
             let operation_count = rng.random_range(1..=3);
             (0..operation_count)
-                .map(|_| (self.generate_operation(&returns, rng), rng.random_range(0..12)))
+                .map(|_| (self.generate_operation(&returns, rng), rng.random_range(0..60)))
                 .collect()
         };
         let complete = vec![(Operation::Submit(Elements::ALL), 0)];
