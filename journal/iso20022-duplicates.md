@@ -1,5 +1,7 @@
 # One payment, three references
 
+Release 0.3.0 only reads these aliases: see [payment identity](payment-identity.md).
+
 ## Problem
 
 A transaction's transfer id is its `UETR`, or else comes from `TxId`. Sent once with a `UETR` and once without, it paid twice. Accepting

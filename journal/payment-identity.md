@@ -1,0 +1,56 @@
+# One identity for each payment
+
+## Problem
+
+Release 0.2.0 linked a transaction's references by [aliases](iso20022-duplicates.md), and matched returns and status requests by fallbacks. Both gave false final answers:
+`resolve` of a `TxId` certified `expired` for a settled payment, and a return of a pacs.008 was booked against a CSV payment whose id was its `EndToEndId`.
+The aliases also took a commit of their own before each payment.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| keep the aliases, and make each interface read them | two commits, and a transfer can still race a message |
+| only the registered element | a CSV row under the `TxId` of a `UETR` payment, which 0.2.0 stopped, would pay |
+| refuse other interfaces for members that send messages | breaks banks that use both |
+| **the registered element, and a guard for the other unique reference in the same bundle** | one commit. The ledger checks it, so the library cannot race it either |
+
+A guard costs one entry. `EndToEndId` gets none, because customers choose it and repeat it. Aliases are still read, but only by members that sent messages before they registered.
+
+## Where the answer is a refusal
+
+| case | the convenient answer | why it is unsafe |
+| --- | --- | --- |
+| `resolve` of a `TxId` or an unused id, by a member that sends messages | the payment's outcome, or `expired` | the message may be in flight under its `UETR`, and an `EndToEndId` has no entry at all |
+| `resolve` of a rejected transfer's id, by such a member | that rejection | a later message with that reference may have settled |
+| a second return of the same amount without `RtrId` | settle it | it may be the first one with a new `MsgId` |
+| a return without the registered element | search for the payment | the creditor cannot read the debtor's records, and a guess books it against another payment |
+| a `TxId` of several payments, without `UETR` or `MsgId` | the first one's outcome | the first may have failed and the second settled |
+| a look-up of a record's id | its payment | another member cannot read the record |
+| an unread CSV column | pay, and list the column | see below |
+
+The first version refused a column only if a word list had its name or value. A review paid rows with `Wertstellung`, `T+2`, `CdtDbtInd=CRDT` and an empty `approved_by`.
+The list now names the harmless columns instead. A state in another language inside a `note` still passes; refusing every column would stop every file with a payee's name.
+
+The same review found that a reused `TxId` led to its first holder only, that a refused transaction's guard led to the payment that had blocked it, that a camt.029 without
+transactions reached any bank, and that a settled return became RJCT once its original no longer matched. Each has a test in `crates/cli/tests/connector/identity.rs`.
+
+One case that 0.2.0 stopped now pays: a pacs.008 and a pacs.009 with the same `MsgId`, `EndToEndId` and values and no common `UETR` or `TxId`, if the two types have different
+registrations. Messages of two types are not copies, and 0.2.0 answered AM05, not the first one's outcome.
+
+## The model test
+
+`crates/cli/tests/connector/model` runs random copies, resolutions, status requests and returns at the same time through the command line, two connectors and the library, on new
+networks and on those of both releases. Its two ignored tests first pay with the released programs. The library is left out for payments of those releases: it has never read aliases.
+
+At a load average above 200 on 32 cores, one transfer ended as `unknown` although most of its 60 s remained. One failed read of 10 s ended a whole submission, so reads are now repeated
+until its deadline. The run did not record which step had failed, so that cause is inferred.
+
+## A member's own rotation
+
+The key is also the TLS identity, so a client stopped at its rotation, and the connector bound its port again with a new client. Resubmitting in the connector would have left `pelham submit` and the library
+unfixed, so the client itself loads the successor. A guard that is encrypted again conflicts with its own first copy; the payments crate then compares the payment's bytes.
+
+## Deposits
+
+A deposit's reference is its payload, in plaintext. Operators approve the instruction, with its payload hash, before the submitter's key is known, and a withdrawal must work while the member has no key.
