@@ -180,7 +180,8 @@ fn run_released_program(release: Release, program: &str, has_returns: bool) {
         submit_message(0, Driver::format_payment(cluster, &payment, original, &payment.message_id));
         if !has_returns {
             // Release 0.1.0 recorded no other reference than the transfer id.
-            return payment.fix_references(original, rng);
+            let payment = payment.fix_references(original, rng);
+            return Payment { transfer_element: original.list_elements().pop(), ..payment };
         }
         if rng.random() {
             let item = Return {
