@@ -21,8 +21,6 @@ use tokio::{
 };
 use uuid::Uuid;
 
-const MAX_CONNECTIONS: usize = 256;
-
 #[derive(Parser)]
 struct Arguments {
     /// The client.toml of member 0 of a local cluster, whose connector must be running.
@@ -39,6 +37,9 @@ struct Arguments {
     /// Look-ups per second.
     #[arg(long, default_value_t = 2000)]
     rate: u32,
+    /// The most HTTP connections, each with one request in flight.
+    #[arg(long, default_value_t = 256)]
+    connections: usize,
     /// Seconds of each run of look-ups.
     #[arg(long, default_value_t = 10)]
     duration: u32,
@@ -103,7 +104,7 @@ async fn request_receipts(
 ) -> Result<Vec<Duration>> {
     let http = legacy::Client::builder(TokioExecutor::new()).build_http::<Empty<Bytes>>();
     let mut tasks = JoinSet::new();
-    let connections = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let connections = Arc::new(Semaphore::new(arguments.connections));
     for time in iter_schedule(arguments.rate, arguments.duration) {
         sleep_until(time).await;
         let permit = connections.clone().acquire_owned().await?;

@@ -38,10 +38,12 @@ pub(crate) struct ChunkCaches {
 }
 
 impl ChunkCaches {
-    /// The written chunks get twice `capacity_bytes`, and those read from the log half of it.
-    pub fn new(capacity_bytes: usize) -> Self {
-        let [written, read] =
-            [2 * capacity_bytes, capacity_bytes / 2].map(|x| Mutex::new(BoundedCache::new(x)));
+    /// The chunks that are read from the log get half of `capacity_bytes`. The written ones get twice
+    /// that size, or up to 8 times while they are the newest `min_batch_count` batches'.
+    pub fn new(capacity_bytes: usize, min_batch_count: usize) -> Self {
+        let written = BoundedCache::new(2 * capacity_bytes);
+        let written = Mutex::new(written.with_min_count(min_batch_count, 8 * capacity_bytes));
+        let read = Mutex::new(BoundedCache::new(capacity_bytes / 2));
         let absent = Mutex::new(BoundedCache::new(ABSENCE_CACHE_BYTES));
         Self { written, read, absent, repair_count: AtomicU64::new(0) }
     }

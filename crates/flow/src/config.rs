@@ -138,7 +138,7 @@ pub const DISK_BUDGET: crate::Budget = create_budget([0.2, 0.03], 10, [10, 20]);
 pub const DOWNLOAD_BUDGET: crate::Budget = create_budget([0.25, 0.025], 3, [4, 100]);
 /// The reads of the bank that runs the validator, whose bytes cross no link between banks.
 pub const OWN_READ_BUDGET: crate::Budget = create_budget([0.5, 0.5], 3, [20, 1000]);
-/// A member's first read of its recent entries and payloads: 40 MB/s for all members together.
+/// Members' first reads of their recent entries: 40 MB/s together. Their payloads get as much.
 pub const LIVE_READ_BUDGET: crate::Budget = create_budget([0.4, 0.4], 10, [20, 150]);
 /// A member's other reads: 6 MB/s for one member, and 1.5 MB/s for four or more together.
 pub const OTHER_READ_BUDGET: crate::Budget = create_budget([0.2, 0.05], 32, [20, 150]);
@@ -164,19 +164,25 @@ pub const RECONSTRUCTION_RATE: crate::Rate =
 /// Connections that overtake a stalled one. Handshakes would slow a peer that is short of CPU time.
 pub const SPARE_CONNECTION_RATE: crate::Rate = crate::Rate { per_second: 4, burst: 8 };
 
-/// The number of validators at which a current stream awaits its next page. Under attack a quarter
-/// of the honest ones are cut off or catching up, so two would both be late too often.
+/// The number of validators at which a stream awaits its next page while its own validator lags.
+/// Under attack a quarter of the honest ones are cut off or catching up, so two are too few.
 pub const PAGE_SOURCE_COUNT: usize = 3;
-/// The members form this many groups, each with its own order of read replicas. A replica's
+/// The members form this many groups, each with its own first read replicas. A replica's
 /// concurrent reads share their packets, so fewer groups cost the holders less.
-pub const REPLICA_GROUP_COUNT: u16 = 6;
-/// The number of read replicas that announce to a client. One may be cut off or lack the batch.
-pub const ANNOUNCER_COUNT: usize = 2;
+pub const REPLICA_GROUP_COUNT: usize = 6;
+/// The number of read replicas that announce to a client. Under attack each is cut off or lacks the
+/// batch in about one read of five, and one late payload holds up the stream.
+pub const ANNOUNCER_COUNT: usize = 3;
 /// The time for which a subscription to announcements holds. A client renews it twice as often.
 pub const ANNOUNCEMENT_LEASE_US: u64 = 1_000_000;
-/// A client subscribes to announcements for this long after a payload was not pushed, so a healthy
-/// network does not pay for them.
-pub const MISSED_PUSH_MEMORY_US: u64 = 10_000_000;
+/// A client subscribes to announcements for this long after a payload was not pushed, and races more
+/// sources after its own validator has lagged. A healthy network thus pays for neither.
+pub const FAULT_MEMORY_US: u64 = 10_000_000;
+/// Up to this many bytes of payloads are requested again while a request for them is pending, which
+/// hides a cut-off of its replica. More would saturate the machine of a large creditor.
+pub const MAX_COPY_BYTES: usize = 32 << 10;
+/// From this many of the member's entries in a page, further sources are only asked for a header.
+pub const LARGE_PAGE_ENTRIES: u64 = 64;
 
 /// The times of reads, which follow the network's timing.
 #[derive(Clone, Copy, Debug)]

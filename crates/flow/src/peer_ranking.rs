@@ -73,14 +73,23 @@ impl PeerRanking {
         peers
     }
 
-    /// Returns the best of `candidates`. Each request in flight lowers a peer by one step, so an
+    /// Like [`Self::rank_peers`], but each request in flight lowers a peer by one step, so an
     /// unknown peer is tried only when the reliable ones are busy.
+    pub fn rank_by_load(&self, now_us: u64) -> Vec<ValidatorIndex> {
+        let mut peers = self.preference_order.clone();
+        peers.sort_by_cached_key(|&peer| self.get_load_rank(now_us, peer));
+        peers
+    }
+
+    /// Returns the first of `candidates` in [`Self::rank_by_load`].
     pub fn select_peer(&self, now_us: u64, candidates: MemberSet) -> Option<ValidatorIndex> {
         let peers = self.preference_order.iter().copied().filter(|&x| candidates.contains(x));
-        peers.min_by_key(|&peer| {
-            let (is_banned, is_stalled, step) = self.get_rank(now_us, peer);
-            (is_banned, is_stalled, step + self.count_requests(peer))
-        })
+        peers.min_by_key(|&peer| self.get_load_rank(now_us, peer))
+    }
+
+    fn get_load_rank(&self, now_us: u64, peer: ValidatorIndex) -> (bool, bool, u32) {
+        let (is_banned, is_stalled, step) = self.get_rank(now_us, peer);
+        (is_banned, is_stalled, step + self.count_requests(peer))
     }
 
     /// Returns the number of requests to `peer` that are in flight.
@@ -197,6 +206,18 @@ mod tests {
         assert_eq!(ranking.rank_peers(3000), [6, 4, 5, 2, 3, 1, 0]);
         ranking.cancel_request(1);
         assert_eq!(ranking.rank_peers(2 * RANKING_MEMORY_US), [1, 2, 3, 4, 5, 6, 0]);
+    }
+
+    #[test]
+    fn concurrent_requests_fill_the_reliable_peers_and_then_spread() {
+        let mut ranking = PeerRanking::new((0..4).collect(), 1000);
+        ranking.assume_reliable(2);
+        let peers = [(); 8].map(|()| {
+            let peer = ranking.rank_by_load(0)[0];
+            ranking.record_request(0, peer);
+            peer
+        });
+        assert_eq!(peers, [2, 2, 2, 0, 1, 2, 3, 0]);
     }
 
     #[test]

@@ -1,9 +1,9 @@
 //! The budgets of clients' reads.
 //!
-//! A stream reads each recent entry and payload once. Such *live* reads have a budget of their own,
-//! so that repeated reads and scans of the history cannot delay them. The validator's own member
-//! has a separate budget for all its reads. A member that exceeds its share is refused, and its
-//! client moves to another validator.
+//! A stream reads each recent entry and payload once. Such *live* reads have their own budgets, so
+//! that repeated reads and scans of the history cannot delay them. That of payloads is separate,
+//! because any member can exhaust its share of entries with whole blocks. The validator's own
+//! member has one budget for all its reads. A member that exceeds its share is refused.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -25,13 +25,15 @@ const SLICE_COST_FACTOR: u64 = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum ReadClass {
     Own,
-    Live,
+    LiveEntries,
+    LivePayloads,
     Other,
 }
 
 #[derive(Default)]
 struct LiveReads {
     page_end: Cursor,
+    header_height: Height,
     /// Hedges arrive out of order.
     payload_ranges: Vec<Range<Cursor>>,
 }
@@ -41,13 +43,13 @@ pub(crate) struct ReadBudgets {
     own_member: Option<AccountId>,
     holder_count: u64,
     /// By [`ReadClass`].
-    throttles: [Arc<Throttle>; 3],
+    throttles: [Arc<Throttle>; 4],
     live_reads: Mutex<BTreeMap<AccountId, LiveReads>>,
 }
 
 impl ReadBudgets {
     pub fn new(bounds: FaultBounds, own_index: ValidatorIndex) -> Self {
-        let budgets = [OWN_READ_BUDGET, LIVE_READ_BUDGET, OTHER_READ_BUDGET];
+        let budgets = [OWN_READ_BUDGET, LIVE_READ_BUDGET, LIVE_READ_BUDGET, OTHER_READ_BUDGET];
         Self {
             own_member: bounds.iter_members().contains(&own_index).then_some(AccountId(own_index)),
             holder_count: bounds.get_data_chunk_count() as u64,
@@ -56,14 +58,19 @@ impl ReadBudgets {
         }
     }
 
-    /// Waits until `member` is within its share of the budget of `request`.
+    /// Waits until `member` is within its share of the budget of `request`. `is_announced` if the
+    /// request names payloads of an open announcement.
     pub async fn admit_read(
         &self,
         member: AccountId,
         request: &ClientRequest,
+        is_announced: bool,
         certified_height: Height,
     ) -> Result<Permit, Refusal> {
-        let class = self.classify_read(member, request, certified_height);
+        let class = match self.classify_read(member, request, certified_height) {
+            ReadClass::Other if is_announced => ReadClass::LivePayloads,
+            class => class,
+        };
         let permit = self.throttles[class as usize].admit_request(member.0).await;
         let mut permit = permit.ok_or(Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS })?;
         permit.charge_bytes(borsh::object_length(request).unwrap_or(0));
@@ -81,14 +88,20 @@ impl ReadBudgets {
     ) -> ReadClass {
         let live_heights = certified_height.saturating_sub(LIVE_HEIGHT_COUNT)..=certified_height;
         let mut live_reads = self.live_reads.lock();
-        let LiveReads { page_end, payload_ranges } = live_reads.entry(member).or_default();
+        let LiveReads { page_end, header_height, payload_ranges } =
+            live_reads.entry(member).or_default();
         match request {
             _ if Some(member) == self.own_member => ReadClass::Own,
-            ClientRequest::AnnouncedPayloads { .. } => ReadClass::Live,
             ClientRequest::AccountEntries { from, .. }
                 if from >= page_end && live_heights.contains(&from.height) =>
             {
-                ReadClass::Live
+                ReadClass::LiveEntries
+            }
+            &ClientRequest::Header { height: Some(height), .. }
+                if height > *header_height && live_heights.contains(&height) =>
+            {
+                *header_height = height;
+                ReadClass::LiveEntries
             }
             ClientRequest::Payloads { cursors } => {
                 let Some((&start, last)) = cursors.iter().min().zip(cursors.iter().max()) else {
@@ -102,7 +115,7 @@ impl ReadBudgets {
                     return ReadClass::Other;
                 }
                 payload_ranges.push(start..last.get_next());
-                ReadClass::Live
+                ReadClass::LivePayloads
             }
             _ => ReadClass::Other,
         }
@@ -133,14 +146,26 @@ mod tests {
         let steps = [
             (0, request_entries(1), 1000, ReadClass::Own),
             (1, request_entries(1), 1000, ReadClass::Other),
-            (1, request_entries(999), 1000, ReadClass::Live),
+            (1, request_entries(999), 1000, ReadClass::LiveEntries),
             (1, request_entries(1000), 1000, ReadClass::Other),
-            (2, request_entries(1000), 1000, ReadClass::Live),
-            (1, request_entries(1001), 1001, ReadClass::Live),
-            (1, request_payload(5), 1001, ReadClass::Live),
+            (2, request_entries(1000), 1000, ReadClass::LiveEntries),
+            (1, request_entries(1001), 1001, ReadClass::LiveEntries),
+            (
+                3,
+                ClientRequest::Header { height: Some(1001), min_height: 0 },
+                1001,
+                ReadClass::LiveEntries,
+            ),
+            (
+                3,
+                ClientRequest::Header { height: Some(1001), min_height: 0 },
+                1001,
+                ReadClass::Other,
+            ),
+            (1, request_payload(5), 1001, ReadClass::LivePayloads),
             (1, request_payload(5), 1001, ReadClass::Other),
-            (1, request_payload(6), 1001, ReadClass::Live),
-            (1, request_payload(4), 1001, ReadClass::Live),
+            (1, request_payload(6), 1001, ReadClass::LivePayloads),
+            (1, request_payload(4), 1001, ReadClass::LivePayloads),
             (1, request_payload(4), 1001, ReadClass::Other),
         ];
         for (step, (member, request, height, expected)) in steps.into_iter().enumerate() {
@@ -149,9 +174,7 @@ mod tests {
                 expected,
                 "step {step}"
             );
-            if matches!(request, ClientRequest::AccountEntries { .. })
-                && expected == ReadClass::Live
-            {
+            if expected == ReadClass::LiveEntries {
                 budgets.record_page(AccountId(member), Cursor { height: height + 1, position: 0 });
             }
         }
@@ -164,7 +187,7 @@ mod tests {
         let classes = [990, 995, 990, 995].map(|height| {
             let class = budgets.classify_read(member, &request_entries(height), 1000);
             budgets.record_page(member, Cursor { height: height + 5, position: 0 });
-            class == ReadClass::Live
+            class == ReadClass::LiveEntries
         });
         assert_eq!(classes, [true, true, false, false]);
     }
@@ -182,8 +205,9 @@ mod tests {
             let (budgets, flood_bytes) = (budgets.clone(), flood_bytes.clone());
             tokio::spawn(async move {
                 loop {
-                    if let Ok(mut permit) =
-                        budgets.admit_read(AccountId(member), &request_entries(1), 1000).await
+                    if let Ok(mut permit) = budgets
+                        .admit_read(AccountId(member), &request_entries(1), false, 1000)
+                        .await
                     {
                         permit.charge_bytes(1_000_000);
                         flood_bytes.fetch_add(1_000_000, Relaxed);
@@ -193,18 +217,44 @@ mod tests {
         }
         for height in 1000..2200 {
             let started_at = Instant::now();
-            let permit = budgets.admit_read(AccountId(1), &request_entries(height), height).await;
+            let permit =
+                budgets.admit_read(AccountId(1), &request_entries(height), false, height).await;
             permit.unwrap().charge_bytes(102_000);
             let lookup = ClientRequest::Lookup {
                 debtor: AccountId(1),
                 id: Default::default(),
                 min_height: 0,
             };
-            budgets.admit_read(AccountId(1), &lookup, height).await.unwrap().charge_bytes(1000);
+            budgets
+                .admit_read(AccountId(1), &lookup, false, height)
+                .await
+                .unwrap()
+                .charge_bytes(1000);
             assert_eq!(started_at.elapsed(), Duration::ZERO, "height {height}");
             sleep(Duration::from_millis(50)).await;
         }
         let bytes_per_second = flood_bytes.load(Relaxed) / 60;
         assert!((1_250_000..2_750_000).contains(&bytes_per_second), "{bytes_per_second}");
+    }
+
+    /// The largest creditor reads 7 MB/s of announced payloads.
+    #[tokio::test(start_paused = true)]
+    async fn false_announcements_and_whole_blocks_do_not_delay_live_payloads() {
+        let budgets = ReadBudgets::new(FaultBounds::new(120, 33, 10).unwrap(), 0);
+        let announced = ClientRequest::AnnouncedPayloads { sequence: 1, indexes: vec![0] };
+        for member in (87..120).map(AccountId) {
+            for request in [&announced, &request_entries(1000)] {
+                budgets
+                    .admit_read(member, request, false, 1000)
+                    .await
+                    .unwrap()
+                    .charge_bytes(1 << 24);
+            }
+        }
+        for _ in 0..20 {
+            let permit = budgets.admit_read(AccountId(1), &announced, true, 1000).await;
+            permit.unwrap().charge_bytes(700_000);
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
     }
 }

@@ -54,8 +54,15 @@ impl Gateway {
         request: ClientRequest,
     ) -> Result<ServerMessage, Refusal> {
         let Session { member, quota_id, .. } = *requester.session;
-        let certified_height = self.store.get_certified_height();
-        let mut permit = self.read_budgets.admit_read(quota_id, &request, certified_height).await?;
+        let announced = match &request {
+            ClientRequest::AnnouncedPayloads { sequence, indexes } => {
+                self.pusher.take_announced(requester, *sequence, indexes)
+            }
+            _ => None,
+        };
+        let (is_announced, height) = (announced.is_some(), self.store.get_certified_height());
+        let mut permit =
+            self.read_budgets.admit_read(quota_id, &request, is_announced, height).await?;
         self.state.check_ready()?;
         let gateway = Arc::clone(self);
         let locations = match request {
@@ -63,13 +70,8 @@ impl Gateway {
                 self.pusher.renew_lease(requester).ok_or(Refusal::NotReady)?;
                 return Ok(ServerMessage::Announcement { sequence: 0, instructions: Vec::new() });
             }
-            ClientRequest::AnnouncedPayloads { sequence, indexes } => {
-                let locations = self.pusher.take_announced(requester, sequence, &indexes);
-                // Such a request is not live, so it must not be as cheap as one.
-                let locations = locations.ok_or_else(|| {
-                    permit.charge_bytes(MAX_PAGE_PAYLOAD_BYTES);
-                    Refusal::PayloadUnavailable
-                })?;
+            ClientRequest::AnnouncedPayloads { .. } => {
+                let locations = announced.ok_or(Refusal::PayloadUnavailable)?;
                 permit.charge_bytes(count_payload_bytes(&locations));
                 drop(permit);
                 locations

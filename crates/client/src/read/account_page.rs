@@ -124,6 +124,6 @@ impl AccountPageQuery {
         }
         let next = Cursor { height: end.proof.header.height + 1, position: 0 };
         let is_full = block_count == MAX_PAGE_BLOCKS || own_count >= FULL_PAGE_ENTRIES;
-        Ok(Page { entries, proof: end.proof, next, is_full })
+        Ok(Page { entries, proof: end.proof, next, is_full, entry_count: own_count })
     }
 }

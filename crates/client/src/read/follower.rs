@@ -3,16 +3,26 @@
 //! A request for the next page waits for its block, so no timeout can tell a slow validator from a
 //! slow round. Instead several *sources* race, each with one request in flight, and the first
 //! page that extends the stream counts. The sources are the member's own validator and the last
-//! few winners. At intervals one more validator joins one race, so sources that all delay lose.
+//! winner, or the last few while the own validator lags. At intervals one more validator joins one
+//! race, so sources that all delay lose.
+//!
+//! Copies of large pages would saturate a large bank's machine. So its further sources are only
+//! asked for the next header, and for the page if that has not followed within a tick.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use pelham_flow::{Verdict, config::PAGE_SOURCE_COUNT};
-use pelham_types::{MemberSet, ValidatorIndex, client_protocol::Cursor};
+use pelham_flow::{
+    Verdict,
+    config::{FAULT_MEMORY_US, LARGE_PAGE_ENTRIES, PAGE_SOURCE_COUNT},
+};
+use pelham_types::{
+    MemberSet, ValidatorIndex,
+    client_protocol::{ClientRequest, Cursor, ServerMessage},
+};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
-    time::{Instant, sleep_until, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 use super::{
@@ -37,9 +47,14 @@ struct Follower {
     query: AccountPageQuery,
     /// All validators. A winner moves to the front, and one that fails or has had its race to the back.
     sources: Vec<ValidatorIndex>,
-    /// 1 while the stream reads large pages of old blocks.
     source_count: usize,
-    requests: JoinSet<(ValidatorIndex, Cursor, Response)>,
+    /// The member's entries in a recent page. It rises at once and falls slowly.
+    page_entry_count: u64,
+    /// The start of the page that the own validator was last asked for.
+    own_cursor: Cursor,
+    /// The last time at which another source won while the own validator was a whole page behind.
+    own_lagged_at: Instant,
+    requests: JoinSet<(ValidatorIndex, Cursor, bool, Response)>,
     in_flight: MemberSet,
     next_allowed_at: BTreeMap<ValidatorIndex, Instant>,
     explored_at: Instant,
@@ -57,6 +72,9 @@ pub(super) async fn follow_ledger(
         query: AccountPageQuery { from, min_height: read.min_height, include_outgoing },
         sources: reader.endpoint.validator_order.clone(),
         source_count: 1,
+        page_entry_count: 0,
+        own_cursor: from,
+        own_lagged_at: Instant::now(),
         requests: JoinSet::new(),
         in_flight: MemberSet::default(),
         next_allowed_at: BTreeMap::new(),
@@ -82,36 +100,46 @@ impl Follower {
         let timeout = self.reader.endpoint.options.read_timeout;
         let result = timeout_at(self.reader.get_deadline(), self.race_sources(&mut cause)).await;
         let page = result.map_err(|_| ReadError::Timeout { timeout, cause })?;
-        (self.source_count, self.exploration_interval) = match page.is_full {
-            // On a slow link, copies of a large page would delay it further.
-            true => (1, self.reader.get_retry_delay().max(4 * started_at.elapsed())),
-            false => (PAGE_SOURCE_COUNT, self.reader.get_retry_delay()),
-        };
+        if self.own_cursor < self.query.from {
+            self.own_lagged_at = Instant::now();
+        }
+        self.page_entry_count = page.entry_count.max(self.page_entry_count * 3 / 4);
+        let is_own_lagging = self.own_lagged_at.elapsed() < Duration::from_micros(FAULT_MEMORY_US);
+        // On a slow link, copies of a large page of old blocks would delay it further.
+        self.source_count = if is_own_lagging && !page.is_full { PAGE_SOURCE_COUNT } else { 1 };
+        let min_interval = if page.is_full { 4 * started_at.elapsed() } else { Duration::ZERO };
+        self.exploration_interval = self.reader.get_retry_delay().max(min_interval);
         Ok(page)
     }
 
     async fn race_sources(&mut self, cause: &mut String) -> Page {
         let (reader, next) = (self.reader.clone(), self.query.from);
         loop {
-            self.start_request(reader.endpoint.validator_order[0], next);
+            self.start_request(reader.endpoint.validator_order[0], next, false);
             for index in 0..self.source_count.min(self.sources.len()) {
-                self.start_request(self.sources[index], next);
+                self.start_request(self.sources[index], next, index > 0);
             }
             if self.explored_at.elapsed() >= self.exploration_interval {
                 self.explore_validator();
             }
-            let (validator, from, response) = tokio::select! {
+            let (validator, from, is_probe, response) = tokio::select! {
                 Some(Ok(result)) = self.requests.join_next() => result,
                 () = sleep_until(self.explored_at + self.exploration_interval) => continue,
             };
             self.in_flight.remove(validator);
+            if is_probe && matches!(response, Ok(ServerMessage::Header(_))) {
+                if from == next {
+                    self.start_request(validator, next, false);
+                }
+                continue;
+            }
             match response.as_ref().ok().and_then(|message| message.get_page_end()) {
                 // The request followed an invalid page, so its response would leave a gap.
                 _ if from > next => continue,
                 // Another source has won, so the page is not worth verifying.
                 Some(end) if from < end && end <= next => continue,
                 // The next page is on its way while this one is verified and delivered.
-                Some(end) if end > next => self.start_request(validator, end),
+                Some(end) if end > next => self.start_request(validator, end, false),
                 _ => {}
             }
             let query = AccountPageQuery { from, ..self.query };
@@ -142,22 +170,34 @@ impl Follower {
         self.explored_at = Instant::now();
         if let Some(&validator) = self.sources.get(self.source_count) {
             self.sources[self.source_count..].rotate_left(1);
-            self.start_request(validator, self.query.from);
+            self.start_request(validator, self.query.from, true);
         }
     }
 
-    /// Does nothing if `validator` has a request in flight.
-    fn start_request(&mut self, validator: ValidatorIndex, from: Cursor) {
-        if self.in_flight.insert(validator) {
-            let request = AccountPageQuery { from, ..self.query }.get_request();
-            let (reader, allowed_at) =
-                (self.reader.clone(), self.next_allowed_at.remove(&validator));
-            self.requests.spawn(async move {
-                if let Some(time) = allowed_at {
-                    sleep_until(time).await;
-                }
-                (validator, from, reader.connections.send_request(validator, request).await)
-            });
+    /// Does nothing if `validator` has a request in flight. If it `is_spare` and pages are large, the
+    /// request is a *probe* for the header.
+    fn start_request(&mut self, validator: ValidatorIndex, from: Cursor, is_spare: bool) {
+        if !self.in_flight.insert(validator) {
+            return;
         }
+        if validator == self.reader.endpoint.validator_order[0] {
+            self.own_cursor = from;
+        }
+        let is_probe = is_spare && self.page_entry_count >= LARGE_PAGE_ENTRIES;
+        let request = match is_probe {
+            true => ClientRequest::Header { height: Some(from.height), min_height: 0 },
+            false => AccountPageQuery { from, ..self.query }.get_request(),
+        };
+        let (reader, allowed_at) = (self.reader.clone(), self.next_allowed_at.remove(&validator));
+        self.requests.spawn(async move {
+            if let Some(time) = allowed_at {
+                sleep_until(time).await;
+            }
+            let response = reader.connections.send_request(validator, request).await;
+            if is_probe {
+                sleep(Duration::from_millis(reader.endpoint.network.genesis.timing.tick_ms)).await;
+            }
+            (validator, from, is_probe, response)
+        });
     }
 }

@@ -37,7 +37,7 @@ use std::{
 use pelham_crypto::hash_value;
 use pelham_flow::{
     PeerRanking,
-    config::{REPLICA_GROUP_COUNT, ReadTiming},
+    config::{ANNOUNCER_COUNT, REPLICA_GROUP_COUNT, ReadTiming},
 };
 use pelham_types::{
     AccountId, CertifiedBalances, Entry, HeaderProof, Height, TransferId, ValidatorIndex,
@@ -114,8 +114,14 @@ impl Reader {
         let timing = ReadTiming::new(network.genesis.timing);
         let mut validators = PeerRanking::new(validator_order.clone(), timing.query_hedge_us);
         validators.assume_reliable(validator_order[0]);
-        let (mut replicas, group) = (validator_order.clone(), member.0 % REPLICA_GROUP_COUNT);
-        replicas.sort_by_cached_key(|&index| hash_value("pelham/replica-order", &(group, index)));
+        let mut replicas = validator_order.clone();
+        replicas.sort_by_cached_key(|index| hash_value("pelham/replica-order", index));
+        // A group falls back on the other groups' announcers, which have open connections to the
+        // holders and know the dishonest ones.
+        let offset = ANNOUNCER_COUNT * (usize::from(member.0) % REPLICA_GROUP_COUNT);
+        for tier in replicas.chunks_mut(ANNOUNCER_COUNT * REPLICA_GROUP_COUNT) {
+            tier.rotate_left(offset % tier.len());
+        }
         Self {
             connections: ConnectionPool::new(Arc::clone(&endpoint)),
             endpoint,

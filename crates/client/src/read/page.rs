@@ -32,6 +32,8 @@ pub(super) struct Page {
     pub next: Cursor,
     /// Whether the page ends because of a size limit.
     pub is_full: bool,
+    /// The number of the member's entries, or of all entries in a page of whole blocks.
+    pub entry_count: u64,
 }
 
 impl Query for BlockQuery {
@@ -75,7 +77,13 @@ impl Page {
         let entry_count: usize =
             blocks.iter().flat_map(|block| &block.ranges).map(|range| range.entries.len()).sum();
         let is_full = blocks.len() == MAX_PAGE_BLOCKS || entry_count >= MAX_PAGE_ENTRIES;
-        let mut page = Page { entries: Vec::new(), proof, next: from, is_full };
+        let mut page = Page {
+            entries: Vec::new(),
+            proof,
+            next: from,
+            is_full,
+            entry_count: entry_count as u64,
+        };
         for BlockEntries { proof, ranges } in blocks {
             if proof.header.height != page.next.height {
                 return Err(InvalidResponse::Mismatch);

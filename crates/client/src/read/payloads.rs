@@ -3,17 +3,17 @@
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
-use pelham_flow::{HedgedFetch, Redundancy, Verdict};
+use futures_util::{FutureExt, future::try_join_all};
+use pelham_flow::{HedgedFetch, Redundancy, Verdict, config::MAX_COPY_BYTES};
 use pelham_types::{
     ValidatorIndex,
     client_protocol::{PayloadResult, split_payload_requests},
 };
 
-use super::{Reader, failover::Answer, queries::PayloadsQuery};
+use super::{Reader, failover::Answer, prefetch::Prefetcher, queries::PayloadsQuery};
 use crate::{CertifiedEntry, ReadError};
 
-/// The most replicas that serve one call at a time. Enough for one delivery of a stream.
+/// The most requests of one call at a time. Enough for one delivery of a stream.
 const MAX_CONCURRENT_PARTS: usize = 8;
 
 impl Reader {
@@ -24,47 +24,23 @@ impl Reader {
         validator: Option<ValidatorIndex>,
     ) -> Result<Vec<PayloadResult>, ReadError> {
         self.check_access(entries)?;
-        let mut payloads = vec![None; entries.len()];
-        let (mut due_at_us, mut is_unannounced) = (0, false);
-        {
-            let mut cache = self.prefetcher.cache.lock();
-            for (entry, payload) in entries.iter().zip(&mut payloads) {
-                let instruction = &entry.get_entry().instruction;
-                *payload = match instruction.has_stored_payload() {
-                    true => cache.claim_payload(instruction),
-                    false => Some(Bytes::new()),
-                };
-                match payload.is_none().then(|| cache.get_due_time_us(instruction)) {
-                    Some(Some(time_us)) => due_at_us = due_at_us.max(time_us),
-                    Some(None) => is_unannounced |= self.is_live_credit(entry),
-                    None => {}
-                }
-            }
-        }
-        let mut replicas = self.replicas.rank_peers();
-        if is_unannounced {
-            self.record_missed_announcement(&mut replicas);
-        } else {
-            tokio::select! {
-                biased;
-                () = self.wait_for_prefetch(entries, &mut payloads) => {}
-                () = self.replicas.wait_until(Some(due_at_us)) => {}
-            }
+        let is_empty = |x: &CertifiedEntry| !x.get_entry().instruction.has_stored_payload();
+        let mut payloads = Vec::from_iter(entries.iter().map(|x| is_empty(x).then(Bytes::new)));
+        self.wait_for_prefetch(entries, &mut payloads).now_or_never();
+        let missing = entries.iter().zip(&payloads).filter(|(_, payload)| payload.is_none());
+        let read_at_us = self.plan_read(missing.map(|(entry, _)| entry));
+        tokio::select! {
+            biased;
+            () = self.wait_for_prefetch(entries, &mut payloads) => {}
+            () = self.replicas.wait_until(Some(read_at_us)) => {}
         }
         let is_missing = Vec::from_iter(payloads.iter().map(Option::is_none));
         let missing = entries.iter().zip(&is_missing).filter(|(_, is_missing)| **is_missing);
         let missing = Vec::from_iter(missing.map(|(entry, _)| entry.clone()));
-        if !missing.is_empty() {
-            tracing::debug!(
-                payload_count = missing.len(),
-                is_unannounced,
-                "reading certified payloads"
-            );
-        }
         let mut fetched = tokio::select! {
             biased;
             () = self.wait_for_prefetch(entries, &mut payloads) => Vec::new().into_iter(),
-            result = self.fetch_payloads(&missing, validator, replicas) => result?.into_iter(),
+            result = self.fetch_payloads(&missing, validator) => result?.into_iter(),
         };
         let select_result = |(payload, is_missing): (Option<Bytes>, bool)| {
             is_missing.then(|| fetched.next()).flatten().or(payload.map(PayloadResult::Available))
@@ -72,22 +48,29 @@ impl Reader {
         Ok(payloads.into_iter().zip(is_missing).filter_map(select_result).collect())
     }
 
-    /// Returns whether `entry` is a transfer to the member that has just been certified.
-    fn is_live_credit(&self, entry: &CertifiedEntry) -> bool {
+    /// Returns when to read the payloads of `missing`: at once, unless they are large and already
+    /// requested. Counts a failure of the announcers if they have omitted a recent one.
+    fn plan_read<'a>(&self, missing: impl Iterator<Item = &'a CertifiedEntry>) -> u64 {
         const LIVE_HEIGHT_COUNT: u64 = 8;
-        entry.get_entry().instruction.creditor == self.endpoint.member
-            && entry.get_header().height + LIVE_HEIGHT_COUNT
-                >= self.known_height.load(Ordering::Relaxed)
-    }
-
-    /// Counts a failure of the announcers, which may be cut off, and moves them to the end of `replicas`.
-    fn record_missed_announcement(&self, replicas: &mut [ValidatorIndex]) {
-        *self.prefetcher.missed_at_us.lock() = self.replicas.get_time_us();
-        let announcers = self.prefetcher.announcers.lock();
-        announcers
-            .iter()
-            .for_each(|&x| self.replicas.track_request(x).record_verdict(Verdict::Failed));
-        replicas.sort_by_key(|replica| announcers.contains(replica));
+        let Prefetcher { cache, announcers, missed_at_us, .. } = &self.prefetcher;
+        let known_height = self.known_height.load(Ordering::Relaxed);
+        let (mut due_at_us, mut requested_bytes, mut is_omitted) = (0, 0, false);
+        for entry in missing {
+            let instruction = &entry.get_entry().instruction;
+            if let Some(time_us) = cache.lock().get_due_time_us(instruction) {
+                due_at_us = due_at_us.max(time_us);
+                requested_bytes += instruction.payload_length as usize;
+            } else if instruction.creditor == self.endpoint.member {
+                is_omitted |= entry.get_header().height + LIVE_HEIGHT_COUNT >= known_height;
+            }
+        }
+        if is_omitted {
+            *missed_at_us.lock() = self.replicas.get_time_us();
+            for &announcer in announcers.lock().iter() {
+                self.replicas.track_request(announcer).record_verdict(Verdict::Failed);
+            }
+        }
+        if is_omitted || requested_bytes <= MAX_COPY_BYTES { 0 } else { due_at_us }
     }
 
     /// Fills in `payloads` as they arrive, until none is missing. Cancel-safe.
@@ -109,45 +92,37 @@ impl Reader {
         }
     }
 
-    /// Reads each request's worth of `entries` through another of the first `replicas`.
+    /// Reads `entries` in parts that each fit in one request.
     async fn fetch_payloads(
         &self,
         entries: &[CertifiedEntry],
         validator: Option<ValidatorIndex>,
-        replicas: Vec<ValidatorIndex>,
     ) -> Result<Vec<PayloadResult>, ReadError> {
         let parts = split_payload_requests(entries, |entry| &entry.get_entry().instruction);
         let is_urgent = parts.len() == 1 && !self.prefetcher.announcers.lock().is_empty();
-        let redundancy = if is_urgent { Redundancy::Spare } else { Redundancy::Exact };
+        let lengths = entries.iter().map(|x| x.get_entry().instruction.payload_length as usize);
+        let has_spares = is_urgent && lengths.sum::<usize>() <= 4 * MAX_COPY_BYTES;
+        let redundancy = if has_spares { Redundancy::Spare } else { Redundancy::Exact };
+        let fetch_part = async |entries| {
+            let query = PayloadsQuery(entries);
+            if validator.is_some()
+                && let Answer::Proof(payloads) = self.run_query(&query, validator).await?
+            {
+                return Ok(payloads);
+            }
+            // Concurrent parts thus spread over as many replicas as their rate needs.
+            let mut peers = self.replicas.ranking.lock().rank_by_load(self.replicas.get_time_us());
+            // They have failed to deliver a live payload, perhaps because they are cut off.
+            let announcers = self.prefetcher.announcers.lock().clone();
+            peers.sort_by_key(|peer| is_urgent && announcers.contains(peer));
+            let fetch = HedgedFetch::new(peers, redundancy);
+            self.run_fetch(&query, &self.replicas, fetch, self.get_deadline()).await
+        };
         let mut fetched = Vec::with_capacity(entries.len());
         for parts in parts.chunks(MAX_CONCURRENT_PARTS) {
-            let mut fetches = Vec::new();
-            for (index, &entries) in parts.iter().enumerate() {
-                let mut peers = replicas.clone();
-                peers[..=index % replicas.len()].rotate_right(1);
-                fetches.push(self.fetch_part(
-                    entries,
-                    validator,
-                    HedgedFetch::new(peers, redundancy),
-                ));
-            }
+            let fetches = Vec::from_iter(parts.iter().map(|part| fetch_part(part)));
             fetched.extend(try_join_all(fetches).await?.into_iter().flatten());
         }
         Ok(fetched)
-    }
-
-    async fn fetch_part(
-        &self,
-        entries: &[CertifiedEntry],
-        validator: Option<ValidatorIndex>,
-        fetch: HedgedFetch,
-    ) -> Result<Vec<PayloadResult>, ReadError> {
-        let query = PayloadsQuery(entries);
-        if validator.is_some()
-            && let Answer::Proof(payloads) = self.run_query(&query, validator).await?
-        {
-            return Ok(payloads);
-        }
-        self.run_fetch(&query, &self.replicas, fetch, self.get_deadline()).await
     }
 }

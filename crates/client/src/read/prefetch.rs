@@ -1,8 +1,8 @@
 //! Obtains incoming payloads before their transfers are certified.
 //!
 //! Every gateway pushes the payloads that it seals. While some pushes are missing, the best read
-//! replicas also announce the member's instructions in available batches, and the first to announce
-//! a payload that has not arrived is asked for it.
+//! replicas also announce the member's instructions in available batches, and are asked for the
+//! payloads that have not arrived.
 
 use std::{
     sync::{Arc, Weak},
@@ -14,7 +14,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use pelham_flow::{
     Verdict,
-    config::{ANNOUNCEMENT_LEASE_US, ANNOUNCER_COUNT, MISSED_PUSH_MEMORY_US},
+    config::{ANNOUNCEMENT_LEASE_US, ANNOUNCER_COUNT, FAULT_MEMORY_US},
 };
 use pelham_types::{
     Instruction, ValidatorIndex,
@@ -118,8 +118,8 @@ impl Reader {
         Ok(())
     }
 
-    /// Requests the payloads that have neither arrived nor been requested. An announcement may be
-    /// false, so no other validator is asked for them before they are certified.
+    /// Requests the payloads that have not arrived. An announcement may be false, so only
+    /// announcers are asked for them before they are certified.
     async fn read_announced(
         &self,
         validator: ValidatorIndex,
@@ -150,12 +150,14 @@ impl Reader {
             return Ok(());
         };
         let (payload_count, pairs) = (requested.len(), requested.into_iter().zip(results));
-        let payloads =
+        let mut payloads =
             Vec::from_iter(pairs.filter_map(|(x, result)| Some((x, result.into_result().ok()?))));
         let elapsed_ms = (self.replicas.get_time_us() - now_us) / 1000;
         tracing::debug!(validator, payload_count, elapsed_ms, "read announced payloads");
         let verdict =
             if payloads.len() == payload_count { Verdict::Complete } else { Verdict::Partial };
+        // The slower announcer must not lose credit for its copies.
+        cache.lock().retain_awaited(&mut payloads);
         let result = self.store_payloads(validator, payloads);
         tracker.record_verdict(if result.is_ok() { verdict } else { Verdict::Failed });
         result
@@ -180,7 +182,7 @@ impl Reader {
                 Some(()) = renewals.next() => continue,
                 _ = timer.tick() => {}
             }
-            let needed_until_us = *self.prefetcher.missed_at_us.lock() + MISSED_PUSH_MEMORY_US;
+            let needed_until_us = *self.prefetcher.missed_at_us.lock() + FAULT_MEMORY_US;
             let is_needed = self.replicas.get_time_us() < needed_until_us;
             let mut announcers = self.replicas.rank_peers();
             announcers.truncate(if is_needed { ANNOUNCER_COUNT } else { 0 });

@@ -4,9 +4,10 @@
 //! spends it, and a certified entry that claims the payload repays it twice. A gateway's credit
 //! therefore grows with its useful load, and the others get only a slow refill.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, hash_map::Entry};
 
 use bytes::Bytes;
+use pelham_flow::config::MAX_COPY_BYTES;
 use pelham_types::{Instruction, ValidatorIndex};
 
 /// The initial credit, and the limit of the refill.
@@ -94,7 +95,7 @@ impl PushCache {
     }
 
     /// Returns the indexes of the `instructions` that `validator` has announced and whose payloads
-    /// must be requested. They are not returned again before `due_at_us`.
+    /// must be requested. Those with a pending request are included only if they are small.
     pub fn mark_requested(
         &mut self,
         now_us: u64,
@@ -104,18 +105,32 @@ impl PushCache {
     ) -> Vec<u16> {
         self.sweep_cache(now_us);
         let credit = self.credits.entry(validator).or_insert(BASE_CREDIT_BYTES);
-        let mut indexes = Vec::new();
+        let (mut indexes, mut copies, mut copy_bytes) = (Vec::new(), Vec::new(), 0);
         for (index, instruction) in (0..).zip(instructions) {
-            let is_overdue = |slot: &Slot| slot.due_at_us.is_some_and(|time_us| time_us <= now_us);
-            if *credit > 0 && self.slots.get(instruction).is_none_or(is_overdue) {
-                *credit -= ENTRY_OVERHEAD_BYTES as i64;
-                let expires_at_us = now_us + PAYLOAD_LIFETIME_US;
-                let slot = Slot { payload: None, due_at_us: Some(due_at_us), expires_at_us };
-                self.slots.insert(*instruction, slot);
-                indexes.push(index);
+            match self.slots.entry(*instruction) {
+                Entry::Occupied(slot) if slot.get().due_at_us.is_some() => {
+                    copy_bytes += instruction.payload_length as usize;
+                    copies.push(index);
+                }
+                Entry::Vacant(slot) if *credit > 0 => {
+                    *credit -= ENTRY_OVERHEAD_BYTES as i64;
+                    let expires_at_us = now_us + PAYLOAD_LIFETIME_US;
+                    slot.insert(Slot { payload: None, due_at_us: Some(due_at_us), expires_at_us });
+                    indexes.push(index);
+                }
+                _ => {}
             }
         }
+        if copy_bytes <= MAX_COPY_BYTES {
+            indexes.extend(copies);
+            indexes.sort_unstable();
+        }
         indexes
+    }
+
+    /// Removes the requested `payloads` that have arrived from another validator.
+    pub fn retain_awaited(&self, payloads: &mut Vec<(Instruction, Bytes)>) {
+        payloads.retain(|(x, _)| self.slots.get(x).is_some_and(|slot| slot.due_at_us.is_some()));
     }
 
     /// Returns until when the payload of `instruction` is worth waiting for, or `None` if it has
@@ -193,13 +208,18 @@ mod tests {
     }
 
     #[test]
-    fn an_announced_payload_is_requested_unless_it_has_arrived_or_a_request_is_pending() {
+    fn announced_payloads_are_requested_until_they_arrive_but_large_ones_only_once() {
         let (mut cache, instructions) = (PushCache::default(), [0, 1, 2].map(build_instruction));
         [0, 1].into_iter().for_each(|id| cache.insert_push(0, 0, build_push(id)).unwrap());
         cache.claim_payload(&instructions[0]).unwrap();
-        assert_eq!(cache.mark_requested(0, 200, 1, &instructions), [2]);
-        assert!(cache.mark_requested(199, 399, 2, &instructions).is_empty());
-        assert_eq!(cache.mark_requested(200, 400, 2, &instructions), [2]);
+        let large = [u32::MAX - 1, u32::MAX].map(build_instruction);
+        for (validator, expected) in [(1, &[0, 1][..]), (2, &[])] {
+            assert_eq!(cache.mark_requested(0, 200, validator, &instructions), [2]);
+            assert_eq!(cache.mark_requested(0, 200, validator, &large), expected);
+        }
+        let mut payloads = Vec::from_iter((0..3).flat_map(|id| build_push(id).0));
+        cache.retain_awaited(&mut payloads);
+        assert_eq!(payloads, build_push(2).0);
         let junk = Vec::from_iter((3..60_000).map(build_instruction));
         let max_count = BASE_CREDIT_BYTES as usize / ENTRY_OVERHEAD_BYTES;
         assert_eq!(cache.mark_requested(200, 400, 3, &junk).len(), max_count);

@@ -1,6 +1,6 @@
 //! The stream of a member's transfers.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use pelham_types::client_protocol::{Cursor, PayloadResult};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
@@ -14,10 +14,14 @@ use crate::{CertifiedEntry, ReadError};
 
 /// The most payload bytes that one call of `next_page` returns.
 const MAX_DELIVERY_BYTES: usize = 4 << 20;
-/// The most payload bytes that are fetched ahead. The limit starts at one delivery and grows with
-/// the bytes returned, so a stream that is abandoned while it catches up wastes little.
-const MAX_WINDOW_BYTES: usize = 96 << 20;
-const MAX_DELIVERY_COUNT: usize = 32;
+/// The most payload bytes that are fetched ahead: a second of 200,000 payloads of 2 KiB. The window
+/// starts at one delivery, and grows only while it is full and the caller waits.
+const MAX_WINDOW_BYTES: usize = 400 << 20;
+/// The least window of a stream that has caught up.
+const LIVE_WINDOW_BYTES: usize = 96 << 20;
+const MAX_DELIVERY_COUNT: usize = 128;
+/// A shorter call of `next_page` has not waited for a validator.
+const MIN_WAIT: Duration = Duration::from_millis(2);
 
 /// What a [`TransferStream`] returns.
 #[derive(Clone, Copy, Debug, Default)]
@@ -109,7 +113,7 @@ impl TransferStream {
         let called_at = Instant::now();
         if self.has_caught_up && self.accepts_pushes && self.options.read.validator.is_none() {
             self.subscription.get_or_insert_with(|| self.reader.subscribe_to_payloads());
-            self.window_bytes = MAX_WINDOW_BYTES;
+            self.window_bytes = self.window_bytes.max(LIVE_WINDOW_BYTES);
         }
         loop {
             while self.options.include_payloads && self.start_delivery() {}
@@ -119,7 +123,7 @@ impl TransferStream {
             let result = tokio::select! {
                 biased;
                 payloads = wait_for_payloads(deliveries.front_mut(), reader, options.read) => {
-                    return Ok(self.finish_delivery(payloads?));
+                    return Ok(self.finish_delivery(payloads?, called_at.elapsed() >= MIN_WAIT));
                 }
                 Some(result) = pages.recv(), if entries.is_empty() => result,
             };
@@ -164,9 +168,15 @@ impl TransferStream {
         true
     }
 
-    fn finish_delivery(&mut self, payloads: Vec<TransferContent>) -> Vec<StreamedTransfer> {
+    fn finish_delivery(
+        &mut self,
+        payloads: Vec<TransferContent>,
+        has_waited: bool,
+    ) -> Vec<StreamedTransfer> {
         let delivery = self.deliveries.pop_front().expect("the payloads are the first delivery's");
-        self.window_bytes = MAX_WINDOW_BYTES.min(self.window_bytes + delivery.size_bytes);
+        if has_waited && !self.entries.is_empty() {
+            self.window_bytes = MAX_WINDOW_BYTES.min(2 * self.window_bytes);
+        }
         let pairs = delivery.entries.iter().cloned().zip(payloads);
         let build_transfer = |(entry, TransferContent { payload, reference })| StreamedTransfer {
             entry,

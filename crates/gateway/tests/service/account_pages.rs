@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use pelham_client::{Cursor, ReadError, ReadOptions, StreamOptions};
 use pelham_types::{
     AccountId, Entry,
-    client_protocol::{AccountPage, MAX_PAGE_BLOCKS, ServerMessage},
+    client_protocol::{AccountPage, MAX_PAGE_BLOCKS, Refusal, ServerMessage},
     wire,
 };
 
@@ -104,5 +104,18 @@ async fn stream_cannot_be_made_to_skip_repeat_or_alter_a_transfer() {
         let result = read_stream(&fixture, PINNED).await;
         assert!(matches!(result, Err(ReadError::InvalidResponse { .. })), "{index}: {result:?}");
         assert_eq!(read_stream(&fixture, ReadOptions::default()).await.unwrap(), expected);
+    }
+}
+
+/// After a large page, the other validators are asked for a header before they are asked for a page.
+#[tokio::test]
+async fn stream_of_large_pages_continues_when_its_own_validator_fails() {
+    let fixture = Fixture::start().await;
+    let options = StreamOptions { include_outgoing: true, ..Default::default() };
+    let mut stream = fixture.create_client(MEMBER).stream_transfers(options);
+    for _ in 0..4 {
+        fixture.certify_block(vec![fixture.generate_bundle(MEMBER, 256)]);
+        assert_eq!(stream.next_page().await.unwrap().len(), 256);
+        fixture.set_mutation(|message| *message = ServerMessage::Refused(Refusal::NotReady));
     }
 }
