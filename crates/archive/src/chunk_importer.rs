@@ -4,11 +4,11 @@
 //! validators. That repair works from the newest height down and this import from the oldest up,
 //! so the peers provide what the archive lacks, and an unavailable archive delays nothing.
 
-use std::sync::Arc;
+use std::{panic::resume_unwind, sync::Arc, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_execution::{Store, StoreError};
-use pelham_storage::{ArchiveFailure, File, LogReader, Series, StorageError, state_file};
+use pelham_storage::{File, LogReader, Series, StorageError, state_file};
 use pelham_types::Height;
 
 use crate::{
@@ -18,6 +18,8 @@ use crate::{
 
 const CURSOR_NAME: &str = "archive.import";
 const FORMAT_VERSION: u32 = 1;
+/// Overlaps the archive's latency, the decoding and the local writes.
+const CONCURRENT_SEGMENT_COUNT: u32 = 4;
 
 /// The next segment to import into the store that started at `snapshot_height`.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -27,7 +29,7 @@ struct Cursor {
     segment_offset: u32,
 }
 
-/// Imports one segment at a time, and continues there after a restart or an error.
+/// Imports a few segments at a time, and continues there after a restart or an error.
 pub struct ChunkImporter {
     file_system: Arc<ArchivedFileSystem>,
     store: Arc<Store>,
@@ -46,16 +48,17 @@ impl ChunkImporter {
     }
 
     /// Returns false if no segment remains, or no chunk of a backfilled height is missing.
-    pub fn import_next_segment(&mut self) -> Result<bool, StoreError> {
+    pub fn import_next_segments(&mut self) -> Result<bool, StoreError> {
         let Cursor { snapshot_height, generation_number, .. } = self.cursor;
         if self.store.count_unrepaired_batches(snapshot_height + 1, &Default::default())? == 0
             || !self.file_system.has_generation(generation_number).map_err(StorageError::from)?
         {
             return Ok(false);
         }
-        if let Some(log) = self.find_generation().map_err(StorageError::from)? {
-            self.import_segment(&log)?;
-            self.cursor.segment_offset += 1;
+        let log =
+            self.file_system.read_generation(generation_number).map_err(StorageError::from)?;
+        if let count @ 1.. = log.map_or(Ok(0), |log| self.import_segments(&log))? {
+            self.cursor.segment_offset += count;
         } else {
             (self.cursor.generation_number, self.cursor.segment_offset) =
                 (generation_number + 1, 0);
@@ -64,17 +67,18 @@ impl ChunkImporter {
         Ok(true)
     }
 
-    /// Returns `None` if the cursor is past the end of its generation.
-    fn find_generation(&self) -> Result<Option<LogGeneration>, ArchiveFailure> {
-        let Some(log) = self.file_system.read_generation(self.cursor.generation_number)? else {
-            return Ok(None);
-        };
-        let key = self.locate_segment(&log, self.get_segment_index(&log)).get_key(0);
-        Ok(self.file_system.reader.get_backend()?.has_object(&key)?.then_some(log))
-    }
-
-    fn get_segment_index(&self, log: &LogGeneration) -> u32 {
-        log.first_segment_index.saturating_add(self.cursor.segment_offset)
+    /// Imports the next segments of `log`. Returns their number, up to the last that exists.
+    fn import_segments(&self, log: &LogGeneration) -> Result<u32, StoreError> {
+        let first_index = log.first_segment_index.saturating_add(self.cursor.segment_offset);
+        let indexes = first_index..first_index.saturating_add(CONCURRENT_SEGMENT_COUNT);
+        thread::scope(|scope| {
+            let threads =
+                Vec::from_iter(indexes.map(|x| scope.spawn(move || self.import_segment(log, x))));
+            let results =
+                threads.into_iter().map(|x| x.join().unwrap_or_else(|x| resume_unwind(x)));
+            let are_present: Vec<bool> = results.collect::<Result<_, _>>()?;
+            Ok(are_present.iter().rposition(|x| *x).map_or(0, |position| position as u32 + 1))
+        })
     }
 
     fn locate_segment(&self, log: &LogGeneration, index: u32) -> SegmentObjects {
@@ -82,8 +86,14 @@ impl ChunkImporter {
         SegmentObjects::new(self.file_system.owner, &series, log.generation, index)
     }
 
-    fn import_segment(&self, log: &LogGeneration) -> Result<(), StoreError> {
-        let (index, file_system) = (self.get_segment_index(log), self.file_system.clone());
+    /// Returns whether the segment exists.
+    fn import_segment(&self, log: &LogGeneration, index: u32) -> Result<bool, StoreError> {
+        let (key, file_system) =
+            (self.locate_segment(log, index).get_key(0), self.file_system.clone());
+        let backend = file_system.reader.get_backend();
+        if !backend.and_then(|backend| backend.has_object(&key)).map_err(StorageError::from)? {
+            return Ok(false);
+        }
         let open_segment = |index| -> Arc<dyn File> {
             let reader = self.file_system.reader.clone();
             Arc::new(ArchivedFile { reader, objects: self.locate_segment(log, index) })
@@ -94,7 +104,6 @@ impl ChunkImporter {
                 .and_then(|(reader, start)| {
                     self.store.import_chunks(&log.log_name, &reader, start)
                 });
-        let key = self.locate_segment(log, index).get_key(0);
         match result {
             Ok(batch_count) => tracing::info!(key, batch_count, "restored chunks from the archive"),
             Err(StoreError::Storage(error)) if error.is_damage() => {
@@ -102,6 +111,6 @@ impl ChunkImporter {
             }
             Err(error) => return Err(error),
         }
-        Ok(())
+        Ok(true)
     }
 }

@@ -14,7 +14,7 @@
 //!
 //! [`Scanner`] reads every object again and again, and reports lost segments to the store.
 //!
-//! Opening reads nothing from the archive. Only [`RemoteBackend`] has threads and a clock.
+//! Opening reads nothing from the archive. Only [`RemoteBackend`] has a clock.
 
 #![forbid(unsafe_code)]
 

@@ -23,6 +23,7 @@ use crate::RuntimeError;
 /// A directory may grow by a quarter of its limit between two steps.
 const FAST_DISK_BYTES_PER_SECOND: u64 = 200 << 20;
 const IMPORT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MIN_STEP_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_STEP_INTERVAL: Duration = Duration::from_secs(10);
 /// The time between two checks of an archive to which nothing is moving.
@@ -234,7 +235,7 @@ impl ArchiveLoop {
 /// Returns once `store` has no backlog of segments for the archive.
 pub(crate) fn wait_for_archiver(store: &Store) {
     while store.has_archive_backlog() {
-        thread::sleep(MIN_STEP_INTERVAL);
+        thread::sleep(BACKLOG_POLL_INTERVAL);
     }
 }
 
@@ -242,7 +243,7 @@ pub(crate) fn wait_for_archiver(store: &Store) {
 pub(crate) fn import_archived_chunks(mut importer: ChunkImporter, store: &Store) {
     loop {
         wait_for_archiver(store);
-        match importer.import_next_segment() {
+        match importer.import_next_segments() {
             Ok(true) => {}
             Ok(false) => return,
             Err(error) => {

@@ -31,7 +31,7 @@ fn replace_disk() -> (Arc<MemoryFileSystem>, Arc<MemoryBackend>) {
 fn import_chunks(process: &Process) -> Result<(), StoreError> {
     let mut importer =
         ChunkImporter::new(process.file_system.clone(), process.validator.store.clone());
-    while importer.import_next_segment()? {}
+    while importer.import_next_segments()? {}
     Ok(())
 }
 
