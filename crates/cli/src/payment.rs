@@ -149,6 +149,7 @@ impl Reporter<'_> {
                 output.print_value(&Unsettled::NoCreditorKey { id }).map(|()| Exit::Rejected)
             }
             TransferResult::Unknown => {
+                crate::session::explain_unknown_outcomes(&self.session.client);
                 output.print_value(&Unsettled::Unknown { id }).map(|()| Exit::Unknown)
             }
         }

@@ -150,3 +150,10 @@ pub fn convert_read_error(error: ReadError) -> anyhow::Error {
         _ => Exit::Unknown.wrap_error(error),
     }
 }
+
+/// Prints the cause of recent unknown outcomes, if a validator named one.
+pub fn explain_unknown_outcomes(client: &Client) {
+    if let Some(cause) = client.explain_unknown_outcome() {
+        crate::output::print_note(format_args!("note: {cause}"));
+    }
+}

@@ -144,7 +144,7 @@ fn early_transfers_move_to_the_archive_and_an_outage_stops_no_payment() {
     cluster.check_transfers(0, &late);
     // The entry is still in the local history, but its bundle is in the archived log.
     let lookup = format!("lookup {} --payload payload --validator 0 --timeout 2", early[0].0.id);
-    cluster.test.run_as(0, &lookup).expect_exit(3);
+    cluster.test.run_as(0, &lookup).expect_error(3, "archive");
     wait_until("the metrics show the outage", || {
         cluster
             .test
@@ -221,6 +221,36 @@ fn expired_objects_lower_the_margin_and_are_restored_from_the_peers() {
     cluster.test.kill_validators([4]);
     (0..4).for_each(|index| cluster.check_transfers(index, &early));
     cluster.test.run_command("audit --config cluster/members/0/validator.toml").expect_exit(0);
+}
+
+#[test]
+fn outage_delays_neither_a_snapshot_nor_the_new_ids_beside_an_archived_one() {
+    let (mut cluster, early) = ArchivedCluster::start(1);
+    // This fills a segment of the ID chain.
+    cluster.settle_transfers(4000);
+    cluster.wait_for_moved_segments("store.history.records");
+    *cluster.server.fault.lock() = Some(ServerFault::Disconnect);
+    // A restart empties the caches.
+    cluster.test.kill_validators(0..6);
+    cluster.test.start_validators(0..6);
+
+    let ids = (0..49).map(|index| format!("new-{index}")).chain([early[0].0.id.to_string()]);
+    let rows = String::from_iter(ids.map(|id| format!("{id},1,0.01,EUR\n")));
+    fs::write(cluster.test.get_path("rows.csv"), format!("id,creditor,amount,currency\n{rows}"))
+        .unwrap();
+    let result = cluster.test.run_as(0, "submit rows.csv --timeout 10");
+    assert!(result.stdout.contains("49 settled, 0 rejected, 1 unknown"), "{result:?}");
+    result.expect_error(3, "unavailable archive");
+
+    cluster.test.kill_validators([0]);
+    fs::remove_dir_all(cluster.test.cluster.get_data_directory(0)).unwrap();
+    cluster.test.spawn_validator(0, &[]);
+    wait_until("the validator votes", || {
+        cluster
+            .test
+            .fetch_page(0, "/status")
+            .filter(|(_, body)| body.contains(r#""phase":"ready""#))
+    });
 }
 
 #[test]

@@ -135,6 +135,14 @@ impl Client {
         self.endpoint.get_credentials().key.get_public_key()
     }
 
+    /// Returns the probable cause of a recent [`TransferResult::Unknown`], if a validator named one.
+    pub fn explain_unknown_outcome(&self) -> Option<&'static str> {
+        self.endpoint.has_archive_refusal().then_some(
+            "a validator reports that an id has an earlier outcome, whose receipt is in an \
+             unavailable archive",
+        )
+    }
+
     /// Returns the counters of bundles and of their extra copies.
     pub fn get_statistics(&self) -> Statistics {
         let pushed_payload_count = self.reader.get_pushed_payload_count();

@@ -51,6 +51,7 @@ pub(crate) struct Endpoint {
     /// The highest height as of which `configuration` has been proved.
     proved_height: AtomicU64,
     failures: watch::Sender<Failures>,
+    archive_refused_at: watch::Sender<Option<tokio::time::Instant>>,
 }
 
 impl Endpoint {
@@ -83,6 +84,7 @@ impl Endpoint {
             configuration,
             proved_height: AtomicU64::new(0),
             failures,
+            archive_refused_at: watch::Sender::default(),
         })
     }
 
@@ -93,6 +95,17 @@ impl Endpoint {
     /// Returns whether `credentials` are not the ones in use any more.
     pub fn is_replaced(&self, credentials: &Arc<Credentials>) -> bool {
         !Arc::ptr_eq(credentials, &self.credentials.borrow())
+    }
+
+    pub fn record_archive_refusal(&self) {
+        self.archive_refused_at.send_replace(Some(tokio::time::Instant::now()));
+    }
+
+    /// Returns whether a transfer that may still be waiting was refused because of an archive.
+    pub fn has_archive_refusal(&self) -> bool {
+        self.archive_refused_at
+            .borrow()
+            .is_some_and(|x| x.elapsed() <= self.options.receipt_timeout)
     }
 
     pub fn get_configuration(&self) -> Arc<Configuration> {

@@ -37,6 +37,7 @@ use parking_lot::Mutex;
 use pelham_execution::{Store, StoreError};
 use pelham_flow::config::{RETRY_BUDGET, ReadTiming};
 use pelham_flow::{SharedBudget, config::SUBMISSION_BUDGET};
+use pelham_storage::StorageError;
 use pelham_sync::{SyncService, Throttle};
 use pelham_types::{
     AccountId, BatchId, CertifiedConfiguration, Configuration, Digest, EncodedBundle, HeaderProof,
@@ -211,5 +212,8 @@ fn report_store_error(error: StoreError) -> Refusal {
     if !error.is_expected() {
         tracing::error!(%error, "a client's request failed to read the store");
     }
-    Refusal::NotReady
+    match error {
+        StoreError::Storage(StorageError::Archive(_)) => Refusal::ArchiveUnavailable,
+        _ => Refusal::NotReady,
+    }
 }

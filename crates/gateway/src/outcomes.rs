@@ -150,6 +150,10 @@ impl Gateway {
                 requester.send_with_permit(&message, slot.take_if(|_| later_count == 0));
             }
         }
+        if !found.archived_ids.is_empty() {
+            requester.send_message(&ServerMessage::ArchivedIds(found.archived_ids));
+            return Err(Refusal::ArchiveUnavailable);
+        }
         if found.is_partial {
             requester.send_message(&ServerMessage::PartlyExecuted);
         }

@@ -209,6 +209,9 @@ pub enum ServerMessage {
     /// Transfers to the member, with payloads, in batches that have just become available. They are
     /// not certified, and any may be omitted.
     Announcement { sequence: u64, instructions: Vec<Instruction> },
+    /// These ids of the bundle have entries that the archive cannot provide. `ArchiveUnavailable`
+    /// follows. The client sends the other ids in another bundle.
+    ArchivedIds(Vec<TransferId>),
 }
 
 impl ServerMessage {
@@ -295,4 +298,6 @@ pub enum Refusal {
     PayloadUnavailable,
     #[error("the request is invalid: {0}")]
     Invalid(String),
+    #[error("the data is in the validator's archive, which is unavailable; retry later")]
+    ArchiveUnavailable,
 }

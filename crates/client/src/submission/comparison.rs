@@ -6,10 +6,14 @@
 use std::sync::Arc;
 
 use pelham_crypto::{Digest, hash_bytes};
+use pelham_types::client_protocol::Refusal;
 use tokio::{sync::Semaphore, time::timeout_at};
 
 use super::{Caller, get_reserved_bytes};
-use crate::{CertifiedEntry, PayloadResult, ReadError, ReadOptions, TransferResult, read::Reader};
+use crate::{
+    CertifiedEntry, PayloadResult, ReadError, ReadOptions, TransferResult, endpoint::Endpoint,
+    read::Reader,
+};
 
 /// The most reads in flight. Each covers the transfers of one bundle.
 const MAX_CONCURRENT_READS: usize = 4;
@@ -23,6 +27,7 @@ pub(super) struct Comparison {
 }
 
 pub(super) struct Comparator {
+    endpoint: Arc<Endpoint>,
     reader: Arc<Reader>,
     read_permits: Semaphore,
 }
@@ -34,8 +39,8 @@ impl Comparison {
 }
 
 impl Comparator {
-    pub fn new(reader: Arc<Reader>) -> Self {
-        Self { reader, read_permits: Semaphore::new(MAX_CONCURRENT_READS) }
+    pub fn new(endpoint: Arc<Endpoint>, reader: Arc<Reader>) -> Self {
+        Self { endpoint, reader, read_permits: Semaphore::new(MAX_CONCURRENT_READS) }
     }
 
     /// Answers each caller. One whose original payload cannot be read in time gets `Unknown`.
@@ -46,7 +51,11 @@ impl Comparator {
             let _permit = self.read_permits.acquire().await;
             loop {
                 match self.reader.get_opened_payloads(&originals, ReadOptions::default()).await {
-                    Err(ReadError::Timeout { .. }) => {}
+                    Err(ReadError::Timeout { cause, .. }) => {
+                        if cause.contains(&Refusal::ArchiveUnavailable.to_string()) {
+                            self.endpoint.record_archive_refusal();
+                        }
+                    }
                     result => return result,
                 }
             }

@@ -1,7 +1,7 @@
 //! Connects the router to the clock, the links and the callers.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt::Debug,
     mem::replace,
     sync::{Arc, atomic::Ordering},
@@ -9,7 +9,7 @@ use std::{
 };
 
 use pelham_types::{
-    Height, ProofError, ValidatorIndex,
+    Bundle, Height, ProofError, TransferId, ValidatorIndex,
     client_protocol::{BlockEntries, ServerMessage},
 };
 use tokio::{
@@ -34,6 +34,8 @@ use crate::{
 
 /// The most link events that wait for the driver. A full queue stops the links from reading.
 const EVENT_QUEUE_LENGTH: usize = 1024;
+/// The latency that every transfer is promised.
+const MIN_SPLIT_AGE: Duration = Duration::from_secs(2);
 
 struct Driver {
     endpoint: Arc<Endpoint>,
@@ -180,6 +182,7 @@ impl Driver {
             (ServerMessage::Heartbeat { certified_height: 0, is_ready: true }, _) => {
                 self.record_ledger_time(gateway, 0, 0);
             }
+            (ServerMessage::ArchivedIds(ids), Some(_)) => self.isolate_archived_ids(id, &ids),
             (ServerMessage::PartlyExecuted, Some(bundle)) => {
                 bundle.is_partly_executed = true;
                 self.resubmit_stale_transfers(id);
@@ -199,6 +202,28 @@ impl Driver {
             _ => {}
         }
         event.is_some_and(|event| self.router.handle_event(now_ms, gateway, event))
+    }
+
+    /// Moves the other transfers of bundle `id` to new bundles. The gateway's claim has no proof,
+    /// so `archived_ids` are still submitted, and a bundle that is not yet late stays as it is.
+    fn isolate_archived_ids(&mut self, id: BundleId, archived_ids: &[TransferId]) {
+        let now_ms = self.get_time_ms();
+        let Some(bundle) = self.bundles.get_mut(&id) else { return };
+        self.endpoint.record_archive_refusal();
+        if bundle.created_at.elapsed() < MIN_SPLIT_AGE
+            || archived_ids.len() > Bundle::MAX_INSTRUCTIONS
+        {
+            return;
+        }
+        let archived_ids = BTreeSet::from_iter(archived_ids);
+        let transfers =
+            bundle.take_transfers(|instruction| !archived_ids.contains(&instruction.id));
+        if !transfers.is_empty() {
+            self.read_tasks.spawn(self.stale_key_handler.clone().handle_transfers(transfers));
+            if !bundle.is_answered() && bundle.sign_unanswered(&self.endpoint) {
+                self.router.handle_bundle(now_ms, id, bundle.weight);
+            }
+        }
     }
 
     /// Passes the transfers of bundle `id` that the ledger skips to the [`StaleKeyHandler`].

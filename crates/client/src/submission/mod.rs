@@ -146,7 +146,7 @@ impl Submitter {
             StaleKeyHandler {
                 endpoint: endpoint.clone(),
                 reader: reader.clone(),
-                comparator: Arc::new(Comparator::new(reader.clone())),
+                comparator: Arc::new(Comparator::new(Arc::clone(endpoint), reader.clone())),
                 transfers: transfers.downgrade(),
             },
             bundle_receiver,

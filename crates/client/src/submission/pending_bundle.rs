@@ -28,6 +28,7 @@ pub(super) struct PendingBundle {
     /// Whether a gateway has reported that some ids got no entry.
     pub is_partly_executed: bool,
     pub credentials: Arc<Credentials>,
+    pub created_at: Instant,
     recipients: Recipients,
     expires_at_ms: u64,
     /// Sorted by transfer id, which need not be unique.
@@ -112,6 +113,7 @@ impl PendingBundle {
             await_message,
             is_partly_executed: false,
             credentials,
+            created_at: Instant::now(),
             recipients,
             expires_at_ms,
             next_deadline: Instant::now(),
@@ -127,15 +129,21 @@ impl PendingBundle {
     pub fn take_stale_transfers(&mut self, endpoint: &Endpoint) -> Vec<SentTransfer> {
         let (configuration, is_replaced) =
             (endpoint.get_configuration(), endpoint.is_replaced(&self.credentials));
-        let stale = self.transfers.iter_mut().filter(|sent| {
-            let has_stale_keys = self.is_partly_executed
-                && configuration.has_stale_keys(
-                    self.recipients,
-                    self.expires_at_ms,
-                    &sent.instruction,
-                );
-            sent.caller.is_waiting() && (is_replaced || has_stale_keys)
-        });
+        let Self { is_partly_executed, recipients, expires_at_ms, .. } = *self;
+        self.take_transfers(|instruction| {
+            is_replaced
+                || is_partly_executed
+                    && configuration.has_stale_keys(recipients, expires_at_ms, instruction)
+        })
+    }
+
+    /// Takes the callers and the reserved bytes of the unanswered transfers that are selected.
+    pub fn take_transfers(
+        &mut self,
+        is_selected: impl Fn(&Instruction) -> bool,
+    ) -> Vec<SentTransfer> {
+        let selected = (self.transfers.iter_mut())
+            .filter(|sent| sent.caller.is_waiting() && is_selected(&sent.instruction));
         let take_transfer = |sent: &mut SentTransfer| {
             self.unanswered_count -= 1;
             self.reserved_bytes -= get_reserved_bytes(sent.transfer.payload.len());
@@ -143,7 +151,7 @@ impl PendingBundle {
                 Transfer { expires_at_ms: Some(self.expires_at_ms), ..sent.transfer.clone() };
             SentTransfer { transfer, caller: sent.caller.take_caller(), ..*sent }
         };
-        stale.map(take_transfer).collect()
+        selected.map(take_transfer).collect()
     }
 
     /// Replaces the bundle with one of only its unanswered transfers, in the same order. Returns

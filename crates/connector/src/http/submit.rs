@@ -96,10 +96,7 @@ pub(super) async fn submit_transfer(
         TransferResult::Unknown => StatusCode::GATEWAY_TIMEOUT,
     };
     let is_repeat = submission.is_already_settled(result);
-    Ok((
-        status,
-        Json(ResultView::new(&service.get_configuration(), id, result, is_repeat, query.receipt)),
-    ))
+    Ok((status, Json(ResultView::new(&service.client, id, result, is_repeat, query.receipt))))
 }
 
 /// Submit many transfers and wait for all of their outcomes
@@ -124,7 +121,7 @@ pub(super) async fn submit_batch(
     let (submission, results) = settle_admitted(&service, record, transfers, permit).await?;
     let results = (ids.into_iter().zip(&results)).map(|(id, result)| {
         let is_repeat = submission.is_already_settled(result);
-        ResultView::new(&service.get_configuration(), id, result, is_repeat, query.receipt)
+        ResultView::new(&service.client, id, result, is_repeat, query.receipt)
     });
     Ok(Json(BatchResponse { results: results.collect() }))
 }
@@ -225,10 +222,7 @@ pub(super) async fn resolve_transfer(
     })?;
     let is_final = !matches!(result, TransferResult::Unknown);
     let status = if is_final { StatusCode::OK } else { StatusCode::GATEWAY_TIMEOUT };
-    Ok((
-        status,
-        Json(ResultView::new(&service.get_configuration(), id, &result, false, query.receipt)),
-    ))
+    Ok((status, Json(ResultView::new(&service.client, id, &result, false, query.receipt))))
 }
 
 async fn settle_admitted(

@@ -1,6 +1,6 @@
 //! The JSON forms of transfers and their results. Amounts are decimal strings.
 
-use pelham_client::{CertifiedEntry, TransferResult};
+use pelham_client::{CertifiedEntry, Client, TransferResult};
 use pelham_iso20022::format_time;
 use pelham_types::{Configuration, Digest, Entry, Receipt, TransferId};
 use serde::Serialize;
@@ -87,7 +87,7 @@ impl TransferView {
 
 impl ResultView {
     pub(super) fn new(
-        configuration: &Configuration,
+        client: &Client,
         id: TransferId,
         result: &TransferResult,
         already_settled: bool,
@@ -98,12 +98,18 @@ impl ResultView {
             TransferResult::NoCreditorKey | TransferResult::Unknown => None,
         }
         .filter(|entry| !entry.get_entry().is_record());
+        let cause =
+            client.explain_unknown_outcome().filter(|_| matches!(result, TransferResult::Unknown));
+        let add_cause = |message| match cause {
+            Some(cause) => format!("{message}; {cause}"),
+            None => message,
+        };
         Self {
             id,
             outcome: get_result_name(result),
             already_settled,
-            message: explain_result(result, already_settled),
-            transfer: entry.map(|entry| TransferView::new(configuration, entry)),
+            message: explain_result(result, already_settled).map(add_cause),
+            transfer: entry.map(|entry| TransferView::new(&client.get_configuration(), entry)),
             receipt: entry.filter(|_| include_receipt).map(CertifiedEntry::to_receipt),
         }
     }

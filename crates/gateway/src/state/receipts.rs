@@ -4,9 +4,10 @@
 //! memory answers it. A bundle with repeated ids is answered through the ID index, because the
 //! original entries may be in any earlier blocks.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use pelham_execution::{ExecutedBlock, ExecutedBundle, StoreError};
+use pelham_storage::StorageError;
 use pelham_types::{
     AccountId, HeaderProof, Height, Outcome, TransferId,
     client_protocol::{BlockEntries, Refusal, ServerMessage},
@@ -27,6 +28,10 @@ pub struct BlockReport<R> {
 pub struct FoundEntries {
     /// Distinct and ascending.
     sequences: Vec<u64>,
+    /// The id of each sequence number.
+    ids: BTreeMap<u64, TransferId>,
+    /// The ids whose entries the archive has failed to provide.
+    pub archived_ids: Vec<TransferId>,
     /// Whether some id has no entry, so that `PartlyExecuted` must follow the outcomes.
     pub is_partial: bool,
 }
@@ -102,24 +107,31 @@ impl<R: Recipient> GatewayState<R> {
     ) -> Result<FoundEntries, Refusal> {
         let sequences = self.store.find_sequences(member, ids).map_err(report_store_error)?;
         let is_partial = sequences.contains(&None);
-        let mut sequences: Vec<u64> = sequences.into_iter().flatten().collect();
-        sequences.sort_unstable();
-        sequences.dedup();
-        Ok(FoundEntries { sequences, is_partial })
+        let entries = sequences.into_iter().zip(ids).filter_map(|(x, id)| Some((x?, *id)));
+        let ids = BTreeMap::from_iter(entries);
+        let sequences = ids.keys().copied().collect();
+        Ok(FoundEntries { sequences, ids, archived_ids: Vec::new(), is_partial })
     }
 
-    /// Removes the entries of the oldest block from `found` and proves them, unless it is empty.
+    /// Removes the entries of the oldest readable block from `found` and proves them, if any.
     pub fn prove_next_block(
         &self,
         found: &mut FoundEntries,
     ) -> Result<Option<BlockEntries>, Refusal> {
-        if found.is_empty() {
-            return Ok(None);
+        while let Some(first_sequence) = found.sequences.first() {
+            match self.store.prove_leading_entries(&found.sequences) {
+                Ok((entries, entry_count)) => {
+                    found.sequences.drain(..entry_count);
+                    return Ok(Some(entries));
+                }
+                Err(StoreError::Storage(StorageError::Archive(_))) => {
+                    found.archived_ids.push(found.ids[first_sequence]);
+                    found.sequences.remove(0);
+                }
+                Err(error) => return Err(report_store_error(error)),
+            }
         }
-        let (entries, entry_count) =
-            self.store.prove_leading_entries(&found.sequences).map_err(report_store_error)?;
-        found.sequences.drain(..entry_count);
-        Ok(Some(entries))
+        Ok(None)
     }
 
     /// Returns a certified block and the proof of its header.

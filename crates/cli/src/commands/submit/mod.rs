@@ -111,6 +111,7 @@ async fn settle_and_report(
     output: Output,
 ) -> anyhow::Result<Exit> {
     let files = settle_inputs(settler, inputs).await;
+    crate::session::explain_unknown_outcomes(settler.begin_submission().get_client());
     files.and_then(|files| Report::new(files, false).print_report(output)).map_err(|error| {
         let context =
             "payments may have settled; run the same command again to learn their outcomes";

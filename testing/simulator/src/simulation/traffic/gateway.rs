@@ -187,6 +187,6 @@ impl Gateway {
         while let Some(entries) = self.state.prove_next_block(&mut found)?.map(Box::new) {
             waiter.recipient.send_message(&ServerMessage::Outcomes(entries));
         }
-        Ok(())
+        found.archived_ids.is_empty().then_some(()).ok_or(Refusal::ArchiveUnavailable)
     }
 }
