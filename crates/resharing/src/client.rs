@@ -16,7 +16,9 @@ use pelham_types::{
 
 use crate::{
     Coordinator, Purpose, Reply, Request, Response, Session, SessionError, Step, StepSender,
-    TlsTransport, Transport, envelope::EnvelopeContext, transport::run_until,
+    TlsTransport, Transport,
+    envelope::{CompactStep, EnvelopeContext},
+    transport::run_until,
 };
 
 /// The pause after an attempt that got no response.
@@ -108,9 +110,9 @@ impl CommitteeClient {
 }
 
 impl SessionSender<'_> {
-    /// Sends `request` over the mesh, through more and more relays. A TLS connection needs several
+    /// Sends `step` over the mesh, through more and more relays. A TLS connection needs several
     /// round trips in a row, which a validator that is reachable only for moments does not get.
-    async fn wait_for_relayed_reply(&self, recipient: ValidatorIndex, request: &Request) -> Reply {
+    async fn wait_for_relayed_reply(&self, recipient: ValidatorIndex, step: CompactStep) -> Reply {
         let CommitteeClient { network, transport, .. } = self.client;
         let interval =
             RELAY_INTERVAL + Duration::from_millis(4 * network.genesis.timing.round_trip_ms);
@@ -129,7 +131,7 @@ impl SessionSender<'_> {
                     relays.iter().position(|relay| !used_relays.contains(*relay))
             {
                 used_relays.insert(relays[position]);
-                attempts.push(self.relay_request(relays[position], recipient, request));
+                attempts.push(self.relay_request(relays[position], recipient, &step));
                 relays[position..].rotate_left(1);
             }
         }
@@ -139,15 +141,14 @@ impl SessionSender<'_> {
         &self,
         relay: ValidatorIndex,
         recipient: ValidatorIndex,
-        request: &Request,
+        step: &CompactStep,
     ) -> Option<Response> {
         let (CommitteeClient { network, key, nonce, .. }, roster) =
             (self.client, &self.epoch.roster);
-        let request_id: Digest =
-            hash_value("pelham/resharing/request", &(nonce, recipient, request));
+        let request_id: Digest = hash_value("pelham/resharing/request", &(nonce, recipient, step));
         let context =
             EnvelopeContext { network_id: network.id, request_id, recipient: Some(recipient) };
-        let envelope = context.seal_envelope(key, request);
+        let envelope = context.seal_envelope(key, step);
         let request =
             Request::Relay(Relayed { recipient, request_id, is_response: false, envelope });
         let response =
@@ -170,8 +171,8 @@ pub(crate) async fn wait_for_next<F: Future>(futures: &mut FuturesUnordered<F>) 
 impl StepSender for SessionSender<'_> {
     async fn send_step(&self, index: ValidatorIndex, seat: &Seat, step: Step) -> Option<Reply> {
         let request = match &self.plan_proof {
-            Some(proof) => Request::Reshare(proof.clone(), step),
-            None => Request::Recover(self.epoch.get_number(), step),
+            Some(proof) => Request::Reshare(proof.clone(), step.clone()),
+            None => Request::Recover(self.epoch.get_number(), step.clone()),
         };
         let roster = &self.epoch.roster;
         let is_on_mesh = roster.get_seat(index).is_some_and(|it| it.addresses == seat.addresses);
@@ -187,9 +188,10 @@ impl StepSender for SessionSender<'_> {
             }
             response
         });
-        let response = if is_on_mesh && self.plan_proof.is_some() {
+        let response = if is_on_mesh && let Some(proof) = self.plan_proof.as_deref() {
+            let step = CompactStep::new(proof.clone(), step);
             let relayed =
-                pin!(async { Response::Reply(self.wait_for_relayed_reply(index, &request).await) });
+                pin!(async { Response::Reply(self.wait_for_relayed_reply(index, step).await) });
             select(direct, relayed).await.factor_first().0
         } else {
             direct.await

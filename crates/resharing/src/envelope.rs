@@ -1,11 +1,52 @@
-//! The authentication of a request or response that an untrusted validator relays.
+//! The encoding and authentication of a step or response that an untrusted validator relays.
+
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::{
     hash_value,
     signature::{PublicKey, Signature, SigningKey, VerifyingKey},
 };
-use pelham_types::{Digest, ValidatorIndex, wire};
+use pelham_types::{CommitteeProof, Digest, Epoch, MemberSet, ValidatorIndex, wire};
+
+use crate::Step;
+
+/// A step of a resharing, whose proof omits the current epoch: 47 of 48 KB at n = 120.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct CompactStep {
+    proof: CommitteeProof,
+    /// The omitted validators of the plan.
+    unchanged: MemberSet,
+    step: Step,
+}
+
+impl CompactStep {
+    pub fn new(mut proof: CommitteeProof, step: Step) -> Self {
+        let (epoch, mut unchanged) =
+            (Arc::make_mut(&mut proof.committee.epoch), MemberSet::default());
+        let planned =
+            proof.committee.plan.iter_mut().flat_map(|it| &mut Arc::make_mut(it).roster.seats);
+        for (index, seat) in (0..).zip(planned) {
+            if seat.take_if(|seat| epoch.roster.get_seat(index) == Some(seat)).is_some() {
+                unchanged.insert(index);
+            }
+        }
+        (epoch.roster.seats, epoch.share_keys) = Default::default();
+        Self { proof, unchanged, step }
+    }
+
+    /// Returns the step and its unverified proof, completed with `epoch`.
+    pub fn expand_step(self, epoch: Arc<Epoch>) -> (Arc<CommitteeProof>, Step) {
+        let Self { mut proof, unchanged, step } = self;
+        let planned =
+            proof.committee.plan.iter_mut().flat_map(|it| &mut Arc::make_mut(it).roster.seats);
+        for (index, seat) in (0..).zip(planned).filter(|(index, _)| unchanged.contains(*index)) {
+            *seat = epoch.roster.get_seat(index).cloned();
+        }
+        proof.committee.epoch = epoch;
+        (proof.into(), step)
+    }
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Envelope {

@@ -12,7 +12,10 @@ use pelham_types::{
 use pelham_validator::Transmission;
 
 use super::{Membership, Responder};
-use crate::{Request, Response, envelope::EnvelopeContext};
+use crate::{
+    Response,
+    envelope::{CompactStep, EnvelopeContext},
+};
 
 #[derive(Default)]
 pub(super) struct RelayState {
@@ -82,11 +85,8 @@ impl Membership {
     ) -> Option<Relayed> {
         let (network_id, request_id) = (self.setup.genesis_network.id, request.request_id);
         let context = EnvelopeContext { network_id, request_id, recipient: Some(self.own_index) };
-        let Request::Reshare(proof, step) =
-            context.open_envelope(&request.envelope, is_operator)?
-        else {
-            return None;
-        };
+        let compact: CompactStep = context.open_envelope(&request.envelope, is_operator)?;
+        let (proof, step) = compact.expand_step(self.get_network().epoch.clone());
         let response = self.take_resharing_step(proof, step).ok()??;
         let envelope = EnvelopeContext { recipient: None, ..context }
             .seal_envelope(&self.get_identity(), &response);
