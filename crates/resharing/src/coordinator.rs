@@ -22,6 +22,9 @@ use crate::{Dealing, KeyOffer, Purpose, Reply, Session, Step, Subshare, transpor
 /// After a valid complaint, further ones are awaited for this fraction of the timeout.
 const COMPLAINT_TIMEOUT_DIVISOR: u32 = 10;
 
+/// Bounds the delay that Byzantine validators cause by replying one at a time.
+const MAX_TIMEOUTS_PER_STEP: u32 = 3;
+
 /// Carries the steps of one session.
 pub trait StepSender {
     /// Returns the reply of the validator `seat` at `index`, or `None` if it will give none. The
@@ -68,7 +71,7 @@ pub struct Coordinator<'a, T> {
 }
 
 impl<'a, T: StepSender> Coordinator<'a, T> {
-    /// Each step waits up to `step_timeout` for validators that do not reply.
+    /// A step goes on without the remaining validators once none has replied for `step_timeout`.
     pub fn new(session: &'a Session, sender: &'a T, step_timeout: Duration) -> Self {
         let (offers, mask_dealers, dealings, faulty_dealers) = Default::default();
         Self { session, sender, step_timeout, offers, mask_dealers, dealings, faulty_dealers }
@@ -124,7 +127,11 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
     }
 
     fn start_step_timer(&self) -> BoxFuture<'static, ()> {
-        self.sender.start_timer(self.step_timeout)
+        self.sender.start_timer(MAX_TIMEOUTS_PER_STEP * self.step_timeout)
+    }
+
+    async fn wait_for_reply<S: Stream + Unpin>(&self, replies: &mut S) -> Option<S::Item> {
+        run_until(self.sender.start_timer(self.step_timeout), replies.next()).await?
     }
 
     /// Sends each step to its validator in `roster`, and yields the replies as they arrive.
@@ -145,9 +152,11 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
         let is_lost = |index| matches!(self.session.purpose, Purpose::Recover(x) if x == index);
         let recipients = roster.iter_seats().filter(|(index, _)| !is_lost(*index));
         let steps = recipients.map(|(index, _)| (index, Step::OfferKeys)).collect();
-        let replies = self.send_steps(roster, steps);
-        let replies: Vec<_> = replies.take_until(self.start_step_timer()).collect().await;
-        for (recipient, reply) in replies {
+        let (mut replies, mut timer) =
+            (pin!(self.send_steps(roster, steps)), self.start_step_timer());
+        while let Some(Some((recipient, reply))) =
+            run_until(&mut timer, self.wait_for_reply(&mut replies)).await
+        {
             // No dealer can encrypt for a key of small order, and none must be excluded for that.
             let is_valid = |(dealer, offer): (_, &KeyOffer)| {
                 self.session.verify_offer(dealer, recipient, offer) && offer.key.has_large_order()
@@ -182,8 +191,7 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
     ) -> Result<(), SessionError> {
         let required_count = self.session.get_dealer_count();
         while self.dealings.len() < required_count
-            && let Some(Some((dealer, reply))) =
-                run_until(self.start_step_timer(), replies.next()).await
+            && let Some((dealer, reply)) = self.wait_for_reply(replies).await
         {
             match self.check_dealing(dealer, reply) {
                 Some(dealing) => _ = self.dealings.insert(dealer, dealing),
@@ -241,7 +249,9 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
         let steps = self.offers.keys().map(build_step).collect();
         let mut pending = pin!(self.send_steps(self.session.get_recipients(), steps));
         let (mut replies, mut timer) = (BTreeMap::new(), self.start_step_timer());
-        while let Some(Some((recipient, reply))) = run_until(&mut timer, pending.next()).await {
+        while let Some(Some((recipient, reply))) =
+            run_until(&mut timer, self.wait_for_reply(&mut pending)).await
+        {
             if let Reply::Complaints(complaints) = &reply {
                 for (dealer, key) in complaints.iter().take(self.session.get_dealer_count()) {
                     if self.verify_complaint(*dealer, recipient, key) {

@@ -64,7 +64,7 @@ pub struct ChangeArguments {
 
 #[derive(clap::Args)]
 pub struct ActivateArguments {
-    /// How long each step of the resharing waits for validators that do not reply.
+    /// A step of the resharing goes on without the remaining validators once none has replied for this long.
     #[arg(long, value_name = "SECONDS", default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=3600))]
     step_timeout: u64,
     #[command(flatten)]

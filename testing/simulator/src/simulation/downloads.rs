@@ -45,7 +45,11 @@ impl Simulation {
         }
         counts.finished_count += usize::from(status.is_finished);
         counts.has_detected_false_data |= !status.faulty_peers.is_empty();
-        let mut accused = status.faulty_peers.intersect(&self.honest).iter();
+        let mut accused = status
+            .faulty_peers
+            .intersect(&self.honest)
+            .subtract(&machine.download_byzantine)
+            .iter();
         if let Some(peer) = accused.find(|peer| !self.get_machine(*peer).has_corrupt_file) {
             return Err(Violation::FalseAccusation(index, peer));
         }
