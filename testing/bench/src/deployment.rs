@@ -21,6 +21,7 @@ use crate::{
     attack::Schedule,
     initial_ids::install_initial_ids,
     options::{PayloadLossOptions, Scenario},
+    scratch::ScratchDirectory,
     system::{Capture, Firewall, Scope, Topology, find_interface},
     workload::{OpeningBalance, Shard, build_default_balances, read_balances},
 };
@@ -70,6 +71,8 @@ pub struct Deployment {
     /// The network interface that the local validators use.
     pub interface: String,
     pub has_initial_ids: bool,
+    /// Holds the archives, unless they are beside the data directories.
+    archive_root: Option<ScratchDirectory>,
     mesh_port: u16,
     service_port: u16,
 }
@@ -120,6 +123,9 @@ impl Deployment {
             )?,
             link_delay_ms: variation.link_delay_ms,
             has_initial_ids: scenario.long_run.initial_ids.is_some(),
+            archive_root: (scenario.long_run.archive_directory.as_deref())
+                .map(|parent| ScratchDirectory::create(Some(parent)))
+                .transpose()?,
             directory: directory.into(),
             placement,
             opening_balances,
@@ -209,7 +215,10 @@ impl Deployment {
     }
 
     pub fn get_archive_directory(&self, index: ValidatorIndex) -> PathBuf {
-        self.cluster.get_data_directory(index).with_extension("archive")
+        match &self.archive_root {
+            Some(root) => root.get_path().join(index.to_string()),
+            None => self.cluster.get_data_directory(index).with_extension("archive"),
+        }
     }
 
     fn configure_archives(&self, max_hot_bytes: NonZeroU64) -> Result<()> {

@@ -239,7 +239,7 @@ fn sigkill_leaves_no_validator_and_no_file() {
 fn long_run_options_archive_segments_and_record_samples() {
     let directory = create_files(&[]);
     let arguments = "--validators 4 --rate 500 --duration 15 --max-hot-bytes 1000000 \
-        --samples samples.csv --plot plot.svg --no-namespace";
+        --archive-directory archives --samples samples.csv --plot plot.svg --no-namespace";
     run_bench(directory.path(), arguments).unwrap();
     let read_file = |name| fs::read_to_string(directory.path().join(name)).unwrap();
     let samples = read_file("samples.csv");
@@ -255,6 +255,7 @@ fn long_run_options_archive_segments_and_record_samples() {
         "{last:?}"
     );
     assert!(read_file("plot.svg").contains("<polyline"));
+    assert_eq!(fs::read_dir(directory.path().join("archives")).unwrap().count(), 0);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use pelham_execution::INDEX_NAME;
+use pelham_execution::{ID_CHAIN_NAME, INDEX_NAME};
 use pelham_types::ValidatorIndex;
 use serde::Serialize;
 
@@ -25,6 +25,9 @@ pub struct LongRunOptions {
     /// Give each validator a file archive, which keeps its data directory under this size
     #[arg(long, value_name = "BYTES")]
     pub max_hot_bytes: Option<NonZeroU64>,
+    /// Put the archives inside DIR, such as one on another file system
+    #[arg(long, value_name = "DIR", requires = "max_hot_bytes")]
+    pub archive_directory: Option<PathBuf>,
     /// Write each honest validator's memory, descriptors and disk space every 5 s, as CSV
     #[arg(long, value_name = "FILE")]
     pub samples: Option<PathBuf>,
@@ -40,8 +43,9 @@ struct Sample {
     validator: ValidatorIndex,
     rss_bytes: u64,
     descriptor_count: u64,
-    /// The data directory without the ID index.
+    /// The data directory without the ID index and the ID chain.
     hot_bytes: u64,
+    /// The ID index and the ID chain.
     id_index_bytes: u64,
     archive_bytes: u64,
 }
@@ -79,8 +83,8 @@ impl Sampler {
                 validator,
                 rss_bytes: pid.map_or(0, read_rss_bytes),
                 descriptor_count: descriptors.map_or(0, Iterator::count) as u64,
-                hot_bytes: measure_files(&data_directory, |name| !name.starts_with(INDEX_NAME)),
-                id_index_bytes: measure_files(&data_directory, |name| name.starts_with(INDEX_NAME)),
+                hot_bytes: measure_files(&data_directory, |name| !holds_ids(name)),
+                id_index_bytes: measure_files(&data_directory, holds_ids),
                 archive_bytes: measure_files(&deployment.get_archive_directory(validator), |_| {
                     true
                 }),
@@ -99,6 +103,10 @@ impl Sampler {
         plot::draw_trends(path, load, &self.samples)
             .with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+fn holds_ids(file_name: &str) -> bool {
+    file_name.starts_with(INDEX_NAME) || file_name.starts_with(ID_CHAIN_NAME)
 }
 
 /// Returns the disk space of the selected files below `directory`. Files may vanish meanwhile.

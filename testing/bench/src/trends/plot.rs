@@ -31,7 +31,7 @@ pub(super) fn draw_trends(path: &Path, load: &LoadSummary, samples: &[Sample]) -
         ("Latency in ms: p50 and p99 of each 5 s", latencies.into()),
         ("Memory in MB, by validator", build_lines(|sample| sample.rss_bytes, 1e6)),
         ("File descriptors, by validator", build_lines(|sample| sample.descriptor_count, 1.0)),
-        ("Local disk without the ID index, in MB", build_lines(|sample| sample.hot_bytes, 1e6)),
+        ("Local disk without the IDs, in MB", build_lines(|sample| sample.hot_bytes, 1e6)),
         ("Archive in MB, by validator", build_lines(|sample| sample.archive_bytes, 1e6)),
     ];
     let root = SVGBackend::new(path, SIZE_PIXELS).into_drawing_area();
