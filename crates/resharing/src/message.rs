@@ -85,7 +85,8 @@ pub enum Reply {
 /// A request to a validator.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Request {
-    /// Presents the proof of the requester's epoch, and asks for that of a later one.
+    /// Presents the proof of the requester's epoch, and asks for that of a later one, or else for
+    /// one with newer addresses.
     ExchangeProofs(Option<Arc<CommitteeProof>>),
     /// A step of the resharing to the plan in the proof.
     Reshare(Arc<CommitteeProof>, Step),

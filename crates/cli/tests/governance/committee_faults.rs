@@ -7,6 +7,7 @@ use std::{
 };
 
 use pelham_config::ValidatorConfig;
+use pelham_types::ValidatorIndex;
 use serde_json::Value;
 
 use crate::{
@@ -23,6 +24,21 @@ fn propose_activation(test: &TestCluster, options: &str) {
     test.run_json("second", "approve plan.json", 0);
     test.run_as(OPERATOR, "committee activate --step-timeout 3 --proposal activation.json")
         .expect_exit(0);
+}
+
+/// Restarts validator `index` at new addresses.
+fn move_validator(test: &mut TestCluster, index: ValidatorIndex) {
+    let [mesh, service, _] = find_free_addresses();
+    let report = test.apply_change(&format!(
+        "committee set-addresses --index {index} --mesh-address {mesh} --service-address {service}"
+    ));
+    wait_until("the validator has executed the change", || {
+        let status: Value = serde_json::from_str(&test.fetch_page(index, "/status")?.1).ok()?;
+        (status["executed_height"].as_u64()? >= report["height"].as_u64()?).then_some(())
+    });
+    pelham_cluster::stop_children([test.take_validator(index)]);
+    test.start_validators([index]);
+    TcpStream::connect(service).unwrap();
 }
 
 #[test]
@@ -111,17 +127,23 @@ fn successor_that_exits_at_the_handover_needs_only_a_restart_and_can_move() {
     test.start_validators([2]);
     assert_eq!(test.pay_one_euro(0, 1), "settled");
 
-    let [mesh, service, _] = find_free_addresses();
-    let report = test.apply_change(&format!(
-        "committee set-addresses --index 2 --mesh-address {mesh} --service-address {service}"
-    ));
-    wait_until("validator 2 has executed the change", || {
-        let status: Value = serde_json::from_str(&test.fetch_page(2, "/status")?.1).ok()?;
-        (status["executed_height"].as_u64()? >= report["height"].as_u64()?).then_some(())
-    });
-    pelham_cluster::stop_children([test.take_validator(2)]);
-    test.start_validators([2]);
-    TcpStream::connect(service).unwrap();
+    move_validator(&mut test, 2);
+}
+
+#[test]
+fn share_is_recovered_from_peers_that_have_moved_within_the_epoch() {
+    let mut test = TestCluster::start();
+    for index in [4, 5] {
+        move_validator(&mut test, index);
+    }
+    test.kill_validators([1]);
+    fs::remove_dir_all(test.cluster.get_data_directory(1)).unwrap();
+    let share = test.read_secret(1, "share");
+    let without_share = test.read_key_file(1).replace(&format!("\"{share}\""), "null");
+    fs::write(test.get_path("cluster/members/1/validator.key"), without_share).unwrap();
+    test.spawn_validator(1, &[]);
+    test.wait_for_epoch([1], 0);
+    assert_eq!(test.read_secret(1, "share"), share);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! The order of the writes is fixed: the proof of an epoch is durable before any key is erased for
 //! it, and before any request learns that the validator has it.
 
+mod addresses;
 mod relay;
 mod requests;
 mod search;
@@ -19,8 +20,7 @@ use pelham_crypto::{
 };
 use pelham_storage::{FileSystem, StorageError};
 use pelham_types::{
-    CertifiedHeader, CommitteeProof, Configuration, GenesisError, Network, ValidatorIndex,
-    ValidatorKeys,
+    CertifiedHeader, CommitteeProof, GenesisError, Network, ValidatorIndex, ValidatorKeys,
 };
 use pelham_validator::{MirrorMemory, read_committee_proof, save_committee_proof};
 use rand::CryptoRng;
@@ -126,6 +126,8 @@ pub struct Membership {
     /// The network in the newest stored epoch, and that epoch's proof.
     network: watch::Sender<Arc<Network>>,
     proof: Mutex<Option<Arc<CommitteeProof>>>,
+    /// A later proof of the same epoch, once a validator has moved. Lock `proof` first.
+    address_proof: Mutex<Option<Arc<CommitteeProof>>>,
     /// The newest verified proof that a peer has presented.
     presented_proof: watch::Sender<Option<Arc<CommitteeProof>>>,
     /// The key that authenticates requests and relayed responses.
@@ -155,6 +157,7 @@ impl Membership {
             own_index: keys.index,
             network: watch::Sender::new(network),
             proof: proof.into(),
+            address_proof: Mutex::default(),
             presented_proof: watch::Sender::default(),
             identity: listed.map_or(keys.identity, |keys| keys.identity).into(),
             running_key: OnceLock::new(),
@@ -208,6 +211,7 @@ impl Membership {
             "the committee has changed"
         );
         *current_proof = Some(proof);
+        *self.address_proof.lock() = None;
         let participant = Participant::generate(&mut *self.setup.rng.lock());
         *self.participant.lock() = participant;
         self.network.send_replace(network.into());
@@ -219,19 +223,6 @@ impl Membership {
     pub fn check_download_epoch(&self) -> Result<(), MembershipError> {
         let Some(proof) = self.get_presented_proof() else { return Ok(()) };
         self.adopt_proof(proof).and(Err(MembershipError::DownloadOutdated))
-    }
-
-    /// Adopts the validators' addresses in an executed `configuration`. Returns whether any changed.
-    pub fn follow_addresses(&self, configuration: &Configuration) -> Result<bool, MembershipError> {
-        let (network, epoch) = (self.get_network(), &configuration.committee.epoch);
-        let proof_height = self.proof.lock().as_ref().map_or(0, |proof| proof.proof.header.height);
-        let is_changed = configuration.height > proof_height
-            && epoch.get_number() == network.epoch.get_number()
-            && epoch.roster != network.epoch.roster;
-        if is_changed {
-            self.network.send_replace(network.with_epoch(epoch.clone())?.into());
-        }
-        Ok(is_changed)
     }
 
     /// Erases the obsolete keys. Returns those of the newest stored epoch, if they include its share.

@@ -49,7 +49,8 @@ impl Membership {
             return self.accept_proof(&presented).map(|()| None);
         }
         let proof = self.proof.lock().clone();
-        Ok(Some(Response::Epoch(proof.filter(|proof| proof.get_epoch_number() > number))))
+        let later_proof = proof.filter(|proof| proof.get_epoch_number() > number);
+        Ok(Some(Response::Epoch(later_proof.or_else(|| self.address_proof.lock().clone()))))
     }
 
     fn accept_proof(&self, proof: &Arc<CommitteeProof>) -> Result<(), String> {

@@ -1,4 +1,4 @@
-//! The requests that a validator sends: for a later epoch, and for its share.
+//! The requests that a validator sends: for a later epoch or newer addresses, and for its share.
 
 use std::{
     convert::Infallible,
@@ -106,7 +106,8 @@ impl Membership {
         let request = Request::ExchangeProofs(self.proof.lock().clone());
         let (_, response) = self.setup.transport.send_request(&key, &address, &request).await?;
         let Response::Epoch(Some(proof)) = response else { return None };
-        self.setup.verify_proof(&proof).then(|| self.present_proof(proof))
+        self.setup.verify_proof(&proof).then(|| self.present_proof(proof.clone()))?;
+        self.adopt_address_proof(proof).ok()
     }
 
     /// Keeps the verified `proof` for the driver, unless a later one is kept.
