@@ -7,8 +7,8 @@ use crate::TrafficReport;
 /// The result of a run that broke no promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
-    /// The validators that got their share in the resharing of each committee change.
-    pub confirmers: Vec<pelham_types::MemberSet>,
+    /// The end time of each resharing, and the validators that got their share in it.
+    pub activations: Vec<(u64, pelham_types::MemberSet)>,
     /// The highest certified height.
     pub certified_height: Height,
     /// The number of rounds in which q honest validators sent a finalize vote.

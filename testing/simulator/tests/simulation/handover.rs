@@ -7,8 +7,9 @@ use pelham_adversary::Strategy;
 use pelham_simulator::{
     ChangeKind::{self, Join, Refresh, Remove, RotateKeys},
     ChangeStep, CommitteeChange, Family, Fault, Interruption, Intervention, Scenario, StepFault,
+    search::Testbed,
 };
-use pelham_types::ValidatorIndex;
+use pelham_types::{FaultBounds, ValidatorIndex};
 
 use crate::{SECOND_US, run_scenario};
 
@@ -111,6 +112,54 @@ fn resharing_includes_the_validators_that_are_reachable_only_for_moments() {
             bundle_interval_us: 200_000,
             ..scenario
         });
-        assert_eq!(report.confirmers[0].intersect(&honest), honest);
+        assert_eq!(report.activations[0].1.intersect(&honest), honest);
     }
+}
+
+/// Replaces the last honest validator under the attack in `attack_json`, with the costs of real machines.
+fn check_replacement_under_attack(validator_count: usize, duration_s: u64, attack_json: &str) {
+    let bounds = FaultBounds::from_validator_count(validator_count).unwrap();
+    let testbed = Testbed {
+        bounds,
+        duration_us: duration_s * SECOND_US,
+        has_sites: true,
+        packet_bytes: 60_000,
+        traffic: None,
+        cpu_percent: Some(100),
+    };
+    let scenario = testbed.build_attack_scenario(&serde_json::from_str(attack_json).unwrap(), 0);
+    let honest = scenario.get_members().subtract(&scenario.get_byzantine());
+    let change = CommitteeChange::new(SECOND_US, honest.iter().last().unwrap(), Join);
+    let report = run_scenario(Scenario {
+        committee_changes: vec![change],
+        resharing_step_timeout: Duration::from_secs(10),
+        ..scenario
+    });
+    let times_us = Vec::from_iter(report.bundles.iter().map(|bundle| bundle.certified_at_us));
+    let gap_us = times_us.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+    let (activated_at_us, confirmers) = report.activations[0];
+    println!("activated at {activated_at_us} us, longest gap {gap_us} us");
+    assert_eq!(honest.subtract(&confirmers), Default::default());
+    assert!(activated_at_us + 3 * SECOND_US < testbed.duration_us, "the attack ended too early");
+    assert!(gap_us < 2 * SECOND_US);
+}
+
+const RANDOM_ATTACK: &str = include_str!("../../attacks/random.json");
+const ROTATING_ATTACK: &str = include_str!("../../attacks/rotation.json");
+
+#[test]
+fn replacement_under_attack_includes_all_honest_validators_and_has_no_long_gap() {
+    check_replacement_under_attack(24, 30, RANDOM_ATTACK);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn replacement_of_one_of_120_under_a_random_attack() {
+    check_replacement_under_attack(120, 35, RANDOM_ATTACK);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn replacement_of_one_of_120_under_a_rotating_attack() {
+    check_replacement_under_attack(120, 55, ROTATING_ATTACK);
 }

@@ -141,7 +141,7 @@ impl Simulation {
     }
 
     fn submit_activation(&mut self, activation: Activation) {
-        self.committee.confirmers.push(activation.get_confirmers());
+        self.committee.activations.push((self.now_us, activation.get_confirmers()));
         (self.committee.stage, self.committee.plan_proof) = (Stage::Activated, None);
         self.workload.add_operation(&mut self.rng, Operation::ActivateCommittee(activation));
         for (delay_us, fault) in self.committee.remaining[0].faults.clone() {
@@ -155,7 +155,7 @@ impl Simulation {
     /// Ends the change once its epoch is proved, and any new validator is on the mesh.
     fn finish_change(&mut self) {
         let is_finished = self.get_newest_epoch_number() as usize
-            == self.committee.confirmers.len()
+            == self.committee.activations.len()
             && self.committee.joining_host.is_none_or(|host| self.find_index(host).is_some());
         let Some(change) = self.committee.remaining.pop_front_if(|_| is_finished) else { return };
         (self.committee.stage, self.committee.joining_host) = (Stage::Idle, None);

@@ -24,8 +24,8 @@ pub(super) struct CommitteeChanges {
     /// The first is in progress.
     pub remaining: VecDeque<CommitteeChange>,
     pub newest_proof: Option<Arc<CommitteeProof>>,
-    /// The validators that have confirmed each activation.
-    pub confirmers: Vec<MemberSet>,
+    /// The time of each activation, and the validators that have confirmed it.
+    pub activations: Vec<(u64, MemberSet)>,
     stage: coordinator::Stage,
     plan_proof: Option<Arc<CommitteeProof>>,
     /// The machine that joins in the current change.
