@@ -63,12 +63,14 @@ impl ArchivedCluster {
         files.filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum()
     }
 
+    /// Heights seal a segment, so the limit is a height and not a time.
     fn wait_for_moved_segments(&self, name: &str) {
-        wait_until(&format!("{name} has moved"), || {
-            self.settle_transfers(1);
-            let is_local = |index| self.test.cluster.get_data_directory(index).join(name).exists();
-            (!(0..6).any(is_local)).then_some(())
-        });
+        const MAX_HEIGHT: u64 = 4096;
+        let is_local = |index| self.test.cluster.get_data_directory(index).join(name).exists();
+        while (0..6).any(is_local) {
+            let height = self.settle_transfers(1)[0].1.get_cursor().height;
+            assert!(height < MAX_HEIGHT, "{name} is still local at height {height}");
+        }
     }
 
     /// Removes the objects of validator `index`. A rename cannot conflict with a concurrent write.
