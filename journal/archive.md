@@ -76,4 +76,4 @@ It showed that a local file which the catalog lists was removed on the catalog's
   The alternative was to set the log aside and recover from peers, which discards a good vote log and all chunks because of an outage. Snapshots remove this case.
 - **A wiped validator does not adopt its old objects.** Their positions are those of the lost log. They stay, and can be reassembled from their headers, but no tool does that.
 - `store.repair.locations` is written at arbitrary old offsets, so it stays local. It is sparse.
-- Nothing reads old objects in the background. Only `pelham audit` finds damage before a client does.
+- Nothing read old objects in the background, until the [scan](archive-scan.md).

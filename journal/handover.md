@@ -36,3 +36,6 @@ replay that keeps the old epoch's votes, because the overrun is normally under o
 Two runs of the n = 40 case with `--committee-change 5` missed. The first had answered 318,661 of 600,000 transfers after 20 s, and was stopped after 70 s
 without a report or logs. The second certified all without a violation, but its longest gap was 2,091 ms and its p99 5.1 s; the handover took 431 ms.
 Both were already slow before the change began, and the second had up to 39% steal time and 285 ms fsyncs. That does not exclude a regression, or a stall in the first run.
+
+Release 0.2.0 published three other runs at n = 40 under `mixed` and `rotate`: gaps of 299 to 504 ms, resharings of 4.3 to 13.0 s, and one or two validators left out in two of them.
+One run at n = 120 and 3,000 transfers/s, which overloaded the machine, had a resharing of 22 s and a gap of 5.6 s.

@@ -28,3 +28,30 @@ A validator that rotated its keys never got its share, because it still listened
 
 At n = 120, with 33 hostile participants of five kinds and 10 absent ones in one process, a resharing ends with exactly the 77 honest
 confirmations, and names the 21 dealers that sent something invalid. That takes about 23 s of one core for all 120 together, in a test build.
+
+## Key handling in the simulator
+
+In 0.2.0 the simulator built activations itself and had no key files, so four faults that halt a validator or the network passed every seed:
+
+| fault | fix |
+| --- | --- |
+| a validator that was stopped during its own key rotation stayed in the old epoch, because its peers refused its old TLS key | any key may exchange committee proofs, and a validator whose round stalls for 2 s starts that itself |
+| with no spare validator, the rotating one alone certified the boundary, and then had no mesh link to anyone | the same exchange |
+| a successor that exited right after its handover needed an attestation | it records its unused share in the mirror when it confirms. The key file cannot be that evidence, because it may be a backup |
+| a validator that missed a handover deleted its active share in the next resharing | it takes no step of a later epoch until it has entered that |
+
+Those decisions moved into `Membership`, whose I/O is behind traits. The simulator now kills or cuts off a machine at each of seven steps of each kind of change, with exactly q validators running.
+
+Running the documented procedures in sequence found one more. After two of six validators had moved with `set-addresses`, a third could not recover its share: it opens its ledger only with the share,
+and so knew the addresses of the last resharing. Storing newer addresses would not help a lost machine, so peers now answer the exchange with a proof of them.
+
+## Validators that are reachable for moments
+
+At n = 25 and 40 under attack, a resharing of 0.2.0 took 18 to 23 s and left out two or three validators. A TLS connection needs several round trips in a row, which a victim of a rotating cut-off never gets.
+
+| change | reason |
+| --- | --- |
+| relay signed steps over the mesh, through one more validator every 500 ms | every mesh packet counts. The relays' order is random, because in the order of their responses Byzantine ones could be the first twelve |
+| omit the current epoch from a relayed step | at n = 120 it took 48 KB, and up to 10 s to reach a validator that is free for 2 ms at a time |
+| count a step's timeout from its latest reply, up to three timeouts | such victims reply one by one over several seconds |
+| serve the requester with the least recent usage | 33 validators that repeated a dealing request made an honest step take 8 s, against a timeout of 3 s |
