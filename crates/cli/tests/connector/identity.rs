@@ -228,6 +228,38 @@ fn every_stated_reference_must_be_that_of_the_original() {
 }
 
 #[test]
+fn each_mix_of_absent_right_and_wrong_parts_matches_only_by_the_location_or_the_registered_element()
+{
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let [own, other] = [1, 2].map(|index| {
+        let message = build_message(index, "TxId UETR").replace("125.50", &index.to_string());
+        let location = list_texts(&post_message(&connector, &message), "ClrSysRef").remove(0);
+        let uetr = list_texts(&message, "UETR").remove(0);
+        format!("pacs.008=M-{index} EndToEndId=ORDER-{index} TxId=TX-{index} UETR={uetr} ClrSysRef={location} Amount={index}")
+    });
+    let parts = Vec::from_iter(own.split(' ').zip(other.split(' ')));
+    // Digit `i` of `mix` selects no value for part `i`, the first payment's, or the second's.
+    for mix in 1..3usize.pow(parts.len() as u32) {
+        let digits =
+            Vec::from_iter((0..parts.len() as u32).map(|index| mix / 3usize.pow(index) % 3));
+        let items = parts
+            .iter()
+            .zip(&digits)
+            .filter_map(|(part, digit)| [None, Some(part.0), Some(part.1)][*digit]);
+        let items = Vec::from_iter(items).join(" ");
+        let expected = match digits[..] {
+            [_, 0, 0, 0, 0, _] => "FF01",
+            [_, _, _, 0, 0, _] => "PDNG",
+            _ if digits.contains(&1) && digits.contains(&2) => "PDNG",
+            _ => "ACSC",
+        };
+        let report = post_message(&connector, &name_original(PACS028, &items));
+        assert_eq!(summarize_report(&report), expected, "{items}");
+    }
+}
+
+#[test]
 fn a_return_that_an_earlier_release_matched_by_fewer_references_keeps_its_outcome() {
     let (cluster, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
     cluster.run_as(0, "transfer --id 1001 --to 1 --amount 500 --currency EUR").expect_exit(0);
