@@ -176,7 +176,9 @@ fn run_released_program(release: Release, program: &str, has_returns: bool) {
     };
     let pay_with_released_program = |index| {
         let payment = Payment { is_released: true, ..Payment::generate(index, rng) };
-        let original = payment.fixed.add_random(rng);
+        let mut original = payment.fixed.add_random(rng);
+        // Release 0.1.0 refused a transaction with neither.
+        original.has_transaction_id |= !has_returns && !original.has_uetr;
         submit_message(0, Driver::format_payment(cluster, &payment, original, &payment.message_id));
         if !has_returns {
             // Release 0.1.0 recorded no other reference than the transfer id.
