@@ -151,6 +151,9 @@ impl Attack {
         }
         self.log.dropped_packet_count =
             self.capture.as_mut().map_or(0, Capture::take_dropped_count);
+        if self.log.has_capture {
+            self.record_tag_ranks();
+        }
         Ok(self.log)
     }
 
@@ -234,6 +237,18 @@ impl Attack {
         }
         let suspects = self.records_suspects.then_some(guess.suspects);
         let observations = self.tracker.observe_round(round);
-        self.log.rounds.insert(round, RoundRecord { proposer, suspects, observations });
+        let record = RoundRecord { proposer, suspects, observations, ..RoundRecord::default() };
+        self.log.rounds.insert(round, record);
+    }
+
+    /// Runs after the attack, because a round's tags take milliseconds at n = 120.
+    fn record_tag_ranks(&mut self) {
+        for (round, record) in &mut self.log.rounds {
+            let compute_rank = |(index, key): &(_, RingSecretKey)| {
+                let rank = self.ring.compute_tag(key, *round).get_rank().0;
+                (*index, u32::from_be_bytes(std::array::from_fn(|index| rank[index])))
+            };
+            record.tag_ranks = self.ring_keys.iter().map(compute_rank).collect();
+        }
     }
 }

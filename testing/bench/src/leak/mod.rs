@@ -6,7 +6,12 @@
 //!
 //! A round's *candidates* are the honest validators that could have won it: they sent their
 //! proposal while they were not silenced, and before the median candidate's next burst. If nothing
-//! leaks, the proposer is uniform among them, so chance is the suspects' share of the candidates.
+//! leaks and every candidate's proposal arrives in time, the proposer is uniform among them, so
+//! chance is the suspects' share of the candidates.
+//!
+//! A late or partly delivered proposal wins less often, which a detector of lateness can exploit
+//! without any leak. The candidate with the lowest tag is uniform unless the traffic depends on
+//! tags, so the detectors are also scored against it.
 
 mod classifier;
 mod detectors;
@@ -57,6 +62,8 @@ pub struct RoundRecord {
     /// The validators that the attacker suspected during the round, if it saw all of them.
     pub suspects: Option<Vec<ValidatorIndex>>,
     pub observations: Vec<Observation>,
+    /// The leading bits of the rank of each honest validator's tag. No detector reads them.
+    pub tag_ranks: BTreeMap<ValidatorIndex, u32>,
 }
 
 /// What the observer recorded during a run.
@@ -76,10 +83,24 @@ impl RoundLog {
             merged.proposer = merged.proposer.or(record.proposer);
             merged.suspects = merged.suspects.take().or_else(|| record.suspects.clone());
             merged.observations.extend(&record.observations);
+            merged.tag_ranks.extend(&record.tag_ranks);
         }
         self.has_capture |= other.has_capture;
         self.captured_packet_count += other.captured_packet_count;
         self.dropped_packet_count += other.dropped_packet_count;
+    }
+
+    /// Returns a copy in which each round's proposer is its candidate with the lowest tag, or `None`
+    /// if no round has tag ranks.
+    fn label_lowest_tags(&self) -> Option<Self> {
+        let mut log = self.clone();
+        for record in log.rounds.values_mut() {
+            let candidates = collect_validators(&record.list_candidates());
+            let ranks = record.tag_ranks.iter().filter(|(index, _)| candidates.contains(**index));
+            record.proposer = ranks.min_by_key(|(_, rank)| **rank).map(|(index, _)| *index);
+            record.suspects = None;
+        }
+        log.rounds.values().any(|record| record.proposer.is_some()).then_some(log)
     }
 }
 

@@ -35,6 +35,10 @@ pub struct AttackerReport {
     pub is_better_than_chance: bool,
     pub captured_packet_count: u64,
     pub dropped_packet_count: u64,
+    /// The same scores against each round's candidate with the lowest tag, whether or not it won.
+    /// `None` without a capture.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lowest_tag: Option<Box<AttackerReport>>,
 }
 
 #[derive(Default)]
@@ -91,6 +95,11 @@ impl Score {
 
 /// Scores the suspects in `log`. In rounds without any, the `traffic` attacker is replayed.
 pub fn score_attacker(log: &RoundLog, suspect_count: usize) -> AttackerReport {
+    let lowest_tag = log.label_lowest_tags().map(|log| score_labels(&log, suspect_count).into());
+    AttackerReport { lowest_tag, ..score_labels(log, suspect_count) }
+}
+
+fn score_labels(log: &RoundLog, suspect_count: usize) -> AttackerReport {
     let mut ranker = Ranker::new(suspect_count);
     let mut attacker_trials = Trials::default();
     let mut detector_trials = DETECTORS.map(|_| Trials::default());
@@ -126,6 +135,7 @@ pub fn score_attacker(log: &RoundLog, suspect_count: usize) -> AttackerReport {
         detectors,
         captured_packet_count: log.captured_packet_count,
         dropped_packet_count: log.dropped_packet_count,
+        lowest_tag: None,
     }
 }
 
@@ -179,7 +189,9 @@ mod tests {
                 .collect();
             let proposer = rng.random_range(0..40);
             add_leak(&mut observations[usize::from(proposer)]);
-            (round, RoundRecord { proposer: Some(proposer), suspects: None, observations })
+            let tag_ranks = (0..40).map(|index| (index, u32::from(index != proposer))).collect();
+            let proposer = Some(proposer);
+            (round, RoundRecord { proposer, suspects: None, observations, tag_ranks })
         };
         let rounds = (1..=600).map(&mut build_round).collect();
         RoundLog { rounds, has_capture: true, ..RoundLog::default() }
@@ -198,8 +210,24 @@ mod tests {
             [|seen| seen.frame_bytes += 1800, |seen| seen.start_us -= 3000];
         for add_leak in leaks {
             let report = score_attacker(&build_log(1, add_leak), 4);
-            assert!(report.is_better_than_chance && report.score.hit_rate > 0.9, "{report:?}");
+            for report in [&report, report.lowest_tag.as_ref().unwrap()] {
+                assert!(report.is_better_than_chance && report.score.hit_rate > 0.9, "{report:?}");
+            }
         }
+    }
+
+    #[test]
+    fn late_proposals_that_lose_bias_the_proposer_but_not_the_lowest_tag() {
+        let (mut log, mut rng) = (build_log(1, |_| {}), ChaCha8Rng::seed_from_u64(2));
+        for record in log.rounds.values_mut() {
+            record.tag_ranks.values_mut().for_each(|rank| *rank = rng.random());
+            // Validators start in the order of their indexes, and the last half are too late.
+            let timely = record.tag_ranks.range(..20);
+            record.proposer = timely.min_by_key(|(_, rank)| **rank).map(|(index, _)| *index);
+        }
+        let report = score_attacker(&log, 4);
+        assert!(report.is_better_than_chance, "{report:?}");
+        assert!(!report.lowest_tag.unwrap().is_better_than_chance);
     }
 
     #[test]

@@ -169,11 +169,18 @@ impl Display for RecoveryReport {
     }
 }
 
+impl AttackerReport {
+    fn write_scores(&self, out: &mut Formatter<'_>, label: &str) -> fmt::Result {
+        let verdict = if self.is_better_than_chance { "better" } else { "no better" };
+        writeln!(out, "{label:<12}{}; {verdict} than chance", self.score)?;
+        self.detectors.iter().try_for_each(|(name, score)| writeln!(out, "  {name:<24} {score}"))
+    }
+}
+
 impl Display for AttackerReport {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let verdict = if self.is_better_than_chance { "better" } else { "no better" };
-        writeln!(out, "attacker    {}; {verdict} than chance", self.score)?;
-        self.detectors.iter().try_for_each(|(name, score)| writeln!(out, "  {name:<24} {score}"))
+        self.write_scores(out, "attacker")?;
+        self.lowest_tag.iter().try_for_each(|report| report.write_scores(out, "lowest tag"))
     }
 }
 
