@@ -76,11 +76,13 @@ impl ClusterOptions {
 }
 
 /// Scales the tick with the CPU time of one step on all validators. A validator's step has a fixed
-/// cost for cryptography, and an equal cost for frames at n = 120. Without the vector kernels a
-/// step takes a third longer. See `journal/baseline.md`.
+/// cost for cryptography, one for its n frames, and one for its n^2 ACKs and READYs. Without the
+/// vector kernels a step takes a third longer. With a shorter tick, rounds take the CPU time that
+/// transfers need. See `journal/validator-cpu.md`.
 fn compute_tick_ms(validator_count: usize, core_count: usize, has_vector_kernels: bool) -> u64 {
     let divisor = core_count * if has_vector_kernels { 60 } else { 45 };
-    (4 * validator_count * (validator_count + 120) / divisor).clamp(10, 1000) as u64
+    let step_cost = 120 + validator_count + validator_count.pow(2) / 160;
+    (4 * validator_count * step_cost / divisor).clamp(10, 1000) as u64
 }
 
 #[cfg(test)]
@@ -89,10 +91,10 @@ mod tests {
 
     #[test]
     fn tick_scales_with_validators_per_core() {
-        let cases = [(6, 32, 10), (6, 2, 25), (120, 32, 60), (240, 32, 180), (240, 1, 1000)];
+        let cases = [(6, 32, 10), (6, 2, 25), (120, 32, 82), (240, 32, 360), (240, 1, 1000)];
         for (validator_count, core_count, expected_ms) in cases {
             assert_eq!(compute_tick_ms(validator_count, core_count, true), expected_ms);
         }
-        assert_eq!(compute_tick_ms(120, 32, false), 80);
+        assert_eq!(compute_tick_ms(120, 32, false), 110);
     }
 }

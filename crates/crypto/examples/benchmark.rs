@@ -114,7 +114,7 @@ fn time_commitments() {
     time_operation("merkle: 2,000 leaves of 75 B, batched", |_| hash_leaves(&leaves, 75));
     let digests = hash_leaves(&leaves, 75);
     time_operation("merkle: nodes over 2,000 leaves", |_| MerkleTree::new(digests.clone()));
-    let code = ErasureCode::new(34, MEMBER_COUNT);
+    let code = ErasureCode::new(24, MEMBER_COUNT);
     for length in [2_048, 25_000, data.len()] {
         time_operation(&format!("erasure: encode {length} B"), |_| code.encode(&data[..length]));
     }
@@ -154,7 +154,7 @@ fn time_payloads() -> Result<(), CryptoError> {
     time_operation("100 payloads: hash and decrypt", |_| {
         (hash_envelopes(&envelopes), open_envelopes(&parsed))
     });
-    let code = ErasureCode::new(34, MEMBER_COUNT);
+    let code = ErasureCode::new(24, MEMBER_COUNT);
     time_operation("100 payloads: chunk root", |_| code.compute_root(&sealed));
     time_operation("100 payloads: erasure-code", |_| code.encode(&sealed));
     Ok(())
