@@ -61,3 +61,7 @@ That detector stayed above chance in five more runs, at a load average of up to 
 together are 4.4 standard deviations high, over 1,861 rounds. On that machine the latest third of the senders seldom won, so the candidates were not equally likely, and an early sender
 has more time for repeats before its next burst. Among the earliest 18 senders of each round the excess was 2.1 deviations, and among the earliest 12 it was 1.6.
 Lateness thus explains much of it, but a small leak is not excluded. The test needs a long run on idle machines.
+
+The null hypothesis was wrong, in a way that can be removed. The finalized proposer is uniform among the candidates only if every proposal arrives in time. The candidate with the
+lowest tag is uniform whenever the traffic does not depend on tags, however late it is. `attacker.lowest_tag` scores every detector against it. A synthetic log in which late proposals lose
+raises an alarm against the proposer and none against the lowest tag, and planted leaks raise both.

@@ -7,7 +7,7 @@ fsync, encrypted links and receipts that the client verifies. Latency runs from 
 time to its verified receipt. *Full attack* means 33 Byzantine validators and 10 silenced.
 
 This page covers separate machines. For one 32-core machine see [attacks](../docs/attacks.md), and
-[load, size and unfavorable inputs](../docs/performance-one-machine.md).
+[load, size and unfavorable inputs](one-machine-figures.md).
 
 ## Method
 

@@ -23,7 +23,7 @@ and repair after a lost disk is not limited.
 
 ## Left
 
-- The rate is still [far below that of release 0.1.0](../docs/performance-one-machine.md#the-current-version), and latency is worse without faults too. The profile is flat:
+- The rate is still [far below that of release 0.1.0](one-machine-figures.md#release-020), and latency is worse without faults too. The profile is flat:
   the frame threads' `sendmsg` took 6% of the machine, page faults 6%, and no function over 3%.
 - A tick of 80 ms gave a lower p99 without faults in one run. The default of 60 ms dates from the ordered mesh, and should be measured again on an idle machine.
 - In the run with a tick of 90 ms, 3 of 300,000 transfers had no answer 60 s after the load. The cause was not found.

@@ -37,7 +37,7 @@ The frame thread with 120 validators on one machine, `--random-ids --tick-ms 110
 | AES-GCM | 8 |
 | encoding, of which 2 is the growth of buffers | 5 |
 
-Signatures are 64% of the verifier, and writes to the page cache 30% of the executor. In the first ten seconds, TLS handshakes are about a fifth of the service threads.
+Signatures are 64% of the verifier, and writes to the page cache 30% of the executor. In the first ten seconds, TLS handshakes are about a quarter of the service threads.
 
 ## Changes
 
@@ -56,7 +56,7 @@ Signatures are 64% of the verifier, and writes to the page cache 30% of the exec
 | --- | --- |
 | Straus's multiscalar multiplication with shared inversions, on `blst`'s field | 1.72 to 1.74 ms for consecutive shares, 2.90 to 2.46 for random ones. That is at most 2% of a validator, for 160 lines of unaudited curve arithmetic |
 | `codegen-units = 1` | 26.0 and 26.6 cores against 26.9 and 26.8, in alternating runs. Within the noise, and the build takes twice as long |
-| a purge delay of 10 s in mimalloc | most faults are first touches: no purging at all left their number about the same, in one run on a loaded machine. See also [the allocator](runtime.md#allocator) |
+| a purge delay of 10 s in mimalloc | most faults are first touches: 12 validators had 2.4 million without any purging, and 3.1 million by default, in one overloaded run each. See also [the allocator](runtime.md#allocator) |
 | a function of fixed size to interleave parity bytes, like the one that separates them | slower: the chunk root of 100 payloads took 505 to 630 us against 304 to 381 (10th percentiles, three pairs, loaded machine with AVX-512) |
 
 A wrong guess: a profile with many calls to iterator adapters suggested poor inlining. It came from a build with `lto = "off"`, which is not the release profile.
@@ -75,7 +75,7 @@ every core, and transfers get what is left. A backlog then grows for as long as 
 | the same under `mixed` with `random` | 110 | 4,168 | 10,314 | 2.2 |
 
 The runs after the first had the Straus multiplication. The tick now has a term for the n² ACKs and READYs, which changes small clusters by about 1%.
-Under attack the machine is still too small: a flooding bank and 2,461 hedged copies of 4,120 bundles raise the verifier and service threads from 5.5 to 8.5 cores.
+Under attack the machine is still too small: the verifier and service threads rise from 5.5 to 8.5 cores. That run had a flooding bank, and 2,461 hedges for 4,120 bundles.
 
 The first run on a fresh virtual machine is not comparable. It had p99 10.8 s at a tick of 110, with 12.4 cores in the kernel instead of 7.3, and release 0.1.0 had 7.1 s
 in that position. Clearing new pages, which the host must back, was 13% of a second run's samples.
@@ -95,7 +95,7 @@ With 7 validators, 400,000 transfers/s, `--random-ids` and payloads of 64 bytes,
 | background, verifier | 0.07 each | 0.17 each |
 
 On 120 machines with 2 KB payloads, offered 400,000/s, the frame thread took 0.50 cores and the executor 0.28, of 1.43. Clients limited that run to less than the offered rate, so those
-two threads would saturate first, both below 1,000,000/s. Neither was changed. The next steps are to encode log records on the verifier thread, and to write the history from the background thread.
+two threads would saturate first, at about 1,000,000/s. Neither was changed. The next steps are to encode log records on the verifier thread, and to write the history from the background thread.
 
 ## MTU 1500
 
