@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use pelham_availability::Availability;
+use pelham_mesh::Priority;
 use pelham_storage::{Access, FileSystem};
 use pelham_types::{
     BatchId, Bundle, EncodedBundle, ValidatorIndex,
-    frame::{AvailabilityMessage, ConsensusMessage, Message},
+    frame::{AvailabilityMessage, ConsensusMessage, Message, Topic},
 };
-use pelham_validator::{Node, Phase};
+use pelham_validator::{Input, Links, Node, Phase};
 
 use crate::Scenario;
 
@@ -130,6 +131,20 @@ fn batch_that_is_sealed_after_the_vote_is_sent_and_closes_its_round() {
         scenario.reopen_validator();
         scenario.answer_restart_query();
     }
+}
+
+#[test]
+fn new_batch_is_repeated_blindly_only_by_a_validator_that_is_cut_off() {
+    let mut scenario = Scenario::create_stalled();
+    scenario.queue_bundle();
+    scenario.receive_proposals();
+    assert!(scenario.poll_for_ms(1000).iter().any(is_batch));
+    let priorities = [1..6, 1..2].map(|peers| {
+        let links = Links { responsive: peers.collect(), ..Links::default() };
+        scenario.validator.handle_input(scenario.now, Input::Links(links));
+        scenario.validator.get_priority(Topic::Batch(1))
+    });
+    assert_eq!(priorities, [Some(Priority::Optional), Some(Priority::Normal)]);
 }
 
 #[test]
