@@ -83,7 +83,7 @@ impl Scenario {
     pub fn new(seed: u64, validator_count: usize, duration_us: u64) -> Result<Self, GenesisError> {
         Ok(Self {
             seed,
-            election: Election { seed, exception: None },
+            election: Election { seed, exception: None, winner: None },
             bounds: FaultBounds::from_validator_count(validator_count)?,
             timing: Timing::from_round_trip(30),
             site_count: None,

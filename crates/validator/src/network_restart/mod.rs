@@ -14,6 +14,7 @@
 //! Byzantine, every quorum includes an honest report. No block above H is then finalized, none
 //! above H + 1 is notarized, and no lost validator has signed above H + 2. The result is an
 //! ordinary notarization, so a validator that takes no part follows it like any other.
+//! Every certified batch is recoverable if fewer than q - k are lost, absent or Byzantine.
 
 mod error;
 mod holdings;

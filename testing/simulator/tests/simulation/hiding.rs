@@ -2,8 +2,8 @@
 //! Unless the round is split, neither do those of any other frame before its notarization.
 
 use pelham_adversary::{Control, Strategy};
-use pelham_simulator::{Burst, BurstKind, Election, Family, Fault, Report, Scenario};
-use pelham_types::{MemberSet, Round};
+use pelham_simulator::{Burst, BurstKind, Election, Family, Fault, Report, Scenario, Silencing};
+use pelham_types::{MemberSet, Round, ValidatorIndex};
 
 use crate::{SECOND_US, run_scenario};
 
@@ -49,6 +49,55 @@ fn tags_of_a_round_change_none_of_its_bursts() {
     }
 }
 
+fn run_with_winner(scenario: &Scenario, round: Round, winner: ValidatorIndex) -> Report {
+    let election = Election { winner: Some((round, winner)), ..scenario.election };
+    run_scenario(Scenario { election, ..scenario.clone() })
+}
+
+fn find_burst(
+    report: &Report,
+    round: Round,
+    sender: ValidatorIndex,
+    kind: BurstKind,
+) -> Option<Burst> {
+    report.bursts.iter().copied().find(|it| (it.round, it.sender, it.kind) == (round, sender, kind))
+}
+
+#[test]
+fn lowest_tag_of_a_lost_proposal_changes_neither_it_nor_the_first_vote() {
+    let mut scenario = create_scenario(0);
+    let (inbound, outbound) = (MemberSet::default(), scenario.get_members());
+    let silencing = Silencing::CutPeers { inbound, outbound };
+    for (at_us, victims) in [(SECOND_US / 5, 0..1), (scenario.duration_us, 0..0)] {
+        scenario.faults.push((at_us, Fault::Silence(victims.collect(), silencing)));
+    }
+    let baseline = run_scenario(scenario.clone());
+    for round in &ROUNDS[1..] {
+        let changed = run_with_winner(&scenario, *round, 0);
+        assert_ne!(baseline.trace_digest, changed.trace_digest, "round {round}");
+        for kind in [BurstKind::Proposal, BurstKind::FirstVote] {
+            let [before, after] = [&baseline, &changed].map(|it| find_burst(it, *round, 0, kind));
+            assert!(before.is_some() && before == after, "{before:?} became {after:?}");
+        }
+    }
+}
+
+#[test]
+fn lowest_tag_of_a_held_proposal_changes_nothing() {
+    let attacked = Scenario::new(1, 13, 4 * SECOND_US).unwrap().with_faults(Family::Moving);
+    let scenario = Scenario { strategy: Some(Strategy::Silent), ..attacked };
+    let baseline = run_scenario(scenario.clone());
+    let is_held = |vote: &&Burst| {
+        vote.kind == BurstKind::FirstVote
+            && find_burst(&baseline, vote.round, vote.sender, BurstKind::Proposal).is_none()
+    };
+    let votes = Vec::from_iter(baseline.bursts.iter().filter(is_held).take(3));
+    assert_eq!(votes.len(), 3, "too few validators voted while they held their proposal");
+    for vote in votes {
+        assert!(run_with_winner(&scenario, vote.round, vote.sender) == baseline, "{vote:?}");
+    }
+}
+
 /// Tentative execution depends on the winning block, and decides which shares are late.
 #[test]
 fn slow_executors_reveal_no_tag_before_its_round_is_notarized() {
@@ -70,8 +119,10 @@ fn slow_executors_reveal_no_tag_before_its_round_is_notarized() {
 #[test]
 fn election_seed_changes_no_burst_of_an_idle_run() {
     let list_bursts = |seed| {
-        let (election, scenario) =
-            (Election { seed, exception: None }, Scenario::new(0, 13, 10 * SECOND_US).unwrap());
+        let (election, scenario) = (
+            Election { seed, exception: None, winner: None },
+            Scenario::new(0, 13, 10 * SECOND_US).unwrap(),
+        );
         run_scenario(Scenario { election, bundle_interval_us: scenario.duration_us, ..scenario })
             .bursts
     };
