@@ -53,6 +53,8 @@ The path without READYs gained nothing by itself (290 against 292 ms without fau
 
 ## Not built: ACKs as short tags
 
+They were [built later](shorter-rounds.md#control-bytes), and the path without READYs was deleted.
+
 ACKs are 34 bytes a batch. A 64-bit universal hash under a fresh key would do for a validator that has the batch. But a Byzantine author can leave 53 honest validators
 without it, and those learn the digest only from ACKs and READYs. Sending full digests to every peer whose ACK is missing saves under half of the bytes under attack, and makes the message
 differ for each recipient. Fetching by name puts a round trip before the vote, which lets any author split rounds.
