@@ -12,11 +12,10 @@ use pelham_flow::{
 };
 use pelham_types::{Height, MemberSet, ValidatorIndex, client_protocol::HEARTBEAT_INTERVAL};
 
-use super::{Action, POLL_INTERVAL_MS, RouterConfig, approach_median, route::Route};
+use super::{Action, RouterConfig, approach_median, route::Route};
 
-const HEARTBEAT_MS: u64 = HEARTBEAT_INTERVAL.as_millis() as u64;
 /// The longest gap between the heartbeats of a responsive gateway.
-const MAX_GAP_MS: u64 = HEARTBEAT_MS + 100;
+const MAX_GAP_MS: u64 = HEARTBEAT_INTERVAL.as_millis() as u64 + 100;
 /// The time before a closed connection is opened again.
 const RECONNECT_MS: u64 = 1000;
 /// The time after which a connection without a ready heartbeat is abandoned. It has long had a substitute.
@@ -55,8 +54,6 @@ struct Gateway {
     connection: Connection,
     /// A moving average over the bundles that it was sent.
     failure_rate: f64,
-    /// The time of the last heartbeat that was overdue.
-    silent_until_ms: u64,
     /// The time of the first `Submit` since its last heartbeat, which acknowledges all earlier ones.
     unacknowledged_since_ms: Option<u64>,
     copy_credit: TokenBucket,
@@ -86,7 +83,6 @@ impl GatewayPool {
         let gateway = Gateway {
             connection: Connection::Closed { retry_at_ms: 0 },
             failure_rate: INITIAL_FAILURE_RATE,
-            silent_until_ms: 0,
             unacknowledged_since_ms: None,
             copy_credit: TokenBucket::new(AWAIT_CREDIT),
             refusal_count: 0,
@@ -126,10 +122,6 @@ impl GatewayPool {
         }
         let connection = Connection::Open { heard_at_ms: now_ms, height };
         let previous = std::mem::replace(&mut self.get_gateway_mut(index).connection, connection);
-        if matches!(previous, Connection::Open { heard_at_ms, .. } if now_ms > heard_at_ms + HEARTBEAT_MS + POLL_INTERVAL_MS)
-        {
-            self.get_gateway_mut(index).silent_until_ms = now_ms;
-        }
         matches!(previous, Connection::Connecting { .. })
     }
 
@@ -156,18 +148,9 @@ impl GatewayPool {
         (gateway.failure_rate, gateway.refusal_count) = (0.75 * gateway.failure_rate, 0);
     }
 
-    /// Records that a bundle from `sent_at_ms` was late. That counts less after a cut-off.
-    pub fn record_failure(&mut self, index: ValidatorIndex, sent_at_ms: u64) {
-        let divisor = if self.was_silent(index, sent_at_ms) { 16.0 } else { 4.0 };
+    pub fn record_failure(&mut self, index: ValidatorIndex) {
         let Gateway { failure_rate, .. } = self.get_gateway_mut(index);
-        *failure_rate += (1.0 - *failure_rate) / divisor;
-    }
-
-    /// Returns whether a heartbeat has been overdue after `since_ms`.
-    pub fn was_silent(&self, index: ValidatorIndex, since_ms: u64) -> bool {
-        let Gateway { connection, silent_until_ms, .. } = *self.get_gateway(index);
-        silent_until_ms > since_ms
-            || !matches!(connection, Connection::Open { heard_at_ms, .. } if self.now_ms <= heard_at_ms + HEARTBEAT_MS)
+        *failure_rate += (1.0 - *failure_rate) / 4.0;
     }
 
     /// The timeout grows with the usual delay, so that it does not expire on a loaded machine.

@@ -20,8 +20,8 @@ use tokio::{
 
 use super::{
     SharedState,
-    comparison::{Comparator, Comparison},
-    link::{EventContent, Link, LinkEvent},
+    comparison::Comparison,
+    link::{Link, LinkEvent},
     pending_bundle::PendingBundle,
     stale_keys::StaleKeyHandler,
 };
@@ -47,7 +47,6 @@ struct Driver {
     link_count: u64,
     /// The ones with which `links` are authenticated.
     credentials: Arc<Credentials>,
-    comparator: Arc<Comparator>,
     stale_key_handler: StaleKeyHandler,
     /// Each task returns the reserved bytes of its transfers.
     read_tasks: JoinSet<usize>,
@@ -69,7 +68,21 @@ pub(super) async fn run_driver(
         _ = bundles.recv() => return,
     }
     let (event_sender, mut events) = mpsc::channel(EVENT_QUEUE_LENGTH);
-    let mut driver = Driver::new(endpoint, shared, stale_key_handler, event_sender);
+    let (gateway_order, timing) =
+        (endpoint.validator_order.clone(), endpoint.network.genesis.timing);
+    let mut driver = Driver {
+        credentials: endpoint.get_credentials(),
+        endpoint,
+        shared,
+        router: Router::new(RouterConfig { gateway_order, timing }),
+        started_at: Instant::now(),
+        bundles: BTreeMap::new(),
+        links: BTreeMap::new(),
+        link_count: 0,
+        stale_key_handler,
+        read_tasks: JoinSet::new(),
+        event_sender,
+    };
     let mut ticker = interval(Duration::from_millis(POLL_INTERVAL_MS));
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut is_open = true;
@@ -100,32 +113,6 @@ pub(super) async fn run_driver(
 }
 
 impl Driver {
-    fn new(
-        endpoint: Arc<Endpoint>,
-        shared: Arc<SharedState>,
-        stale_key_handler: StaleKeyHandler,
-        event_sender: mpsc::Sender<LinkEvent>,
-    ) -> Self {
-        let router = Router::new(RouterConfig {
-            gateway_order: endpoint.validator_order.clone(),
-            timing: endpoint.network.genesis.timing,
-        });
-        Self {
-            credentials: endpoint.get_credentials(),
-            endpoint,
-            shared,
-            router,
-            started_at: Instant::now(),
-            bundles: BTreeMap::new(),
-            links: BTreeMap::new(),
-            link_count: 0,
-            comparator: Arc::clone(&stale_key_handler.comparator),
-            stale_key_handler,
-            read_tasks: JoinSet::new(),
-            event_sender,
-        }
-    }
-
     fn get_time_ms(&self) -> u64 {
         self.started_at.elapsed().as_millis() as u64
     }
@@ -147,8 +134,8 @@ impl Driver {
             return false;
         }
         match content {
-            EventContent::Message(id, message) => self.handle_message(gateway, id, message),
-            EventContent::End(event) => self.close_link(gateway, event),
+            Ok((id, message)) => self.handle_message(gateway, id, message),
+            Err(event) => self.close_link(gateway, event),
         }
     }
 
@@ -234,10 +221,7 @@ impl Driver {
             return;
         }
         self.read_tasks.spawn(self.stale_key_handler.clone().handle_transfers(transfers));
-        if bundle.is_answered() {
-            self.router.handle_completion(self.get_time_ms(), id);
-            self.remove_bundle(id);
-        }
+        self.remove_if_answered(id);
     }
 
     /// After a rotation of the member's own key, reconnects, and signs the pending transfers again.
@@ -283,34 +267,31 @@ impl Driver {
         if !comparisons.is_empty() {
             let reserved_bytes = comparisons.iter().map(Comparison::get_reserved_bytes).sum();
             bundle.reserved_bytes -= reserved_bytes;
-            let comparator = Arc::clone(&self.comparator);
+            let comparator = Arc::clone(&self.stale_key_handler.comparator);
             self.read_tasks.spawn(async move {
                 comparator.answer_callers(comparisons).await;
                 reserved_bytes
             });
         }
-        if bundle.is_answered() {
-            self.log_event(id, gateway, format_args!("Outcomes"));
-            self.router.handle_completion(self.get_time_ms(), id);
-            self.remove_bundle(id);
-        }
+        self.log_event(id, gateway, format_args!("Outcomes"));
+        self.remove_if_answered(id);
         Ok(())
     }
 
     fn expire_bundles(&mut self) {
         let now = Instant::now();
         self.bundles.values_mut().for_each(|bundle| bundle.expire_callers(now));
-        let expired = self.bundles.values().filter(|bundle| bundle.is_answered());
-        for id in Vec::from_iter(expired.map(|bundle| bundle.id)) {
+        for (id, bundle) in self.bundles.extract_if(.., |_, bundle| bundle.is_answered()) {
             self.router.abandon_bundle(id);
-            self.remove_bundle(id);
+            self.shared.free_bytes.add_permits(bundle.reserved_bytes);
         }
     }
 
-    /// Frees the bundle's memory.
-    fn remove_bundle(&mut self, id: BundleId) {
-        if let Some(bundle) = self.bundles.remove(&id) {
+    /// Frees the memory of bundle `id`, and tells the router, if all its transfers have results.
+    fn remove_if_answered(&mut self, id: BundleId) {
+        if let Some((_, bundle)) = self.bundles.extract_if(id..=id, |_, x| x.is_answered()).next() {
             self.shared.free_bytes.add_permits(bundle.reserved_bytes);
+            self.router.handle_completion(self.started_at.elapsed().as_millis() as u64, id);
         }
     }
 

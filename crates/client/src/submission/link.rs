@@ -3,7 +3,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
 use pelham_tls::{
     NetworkError,
     stream::{MessageReader, MessageWriter},
@@ -37,21 +37,8 @@ pub(super) struct Link {
 pub(super) struct LinkEvent {
     pub gateway: ValidatorIndex,
     pub serial: u64,
-    pub content: EventContent,
-}
-
-pub(super) enum EventContent {
-    /// A message about a bundle, or about the gateway. Its header has been verified, if it has one.
-    Message(BundleId, ServerMessage),
-    /// `Closed` or `Misbehaved`.
-    End(GatewayEvent),
-}
-
-struct LinkTask {
-    endpoint: Arc<Endpoint>,
-    gateway: ValidatorIndex,
-    serial: u64,
-    events: mpsc::Sender<LinkEvent>,
+    /// A message whose header, if it has one, is verified; or how the connection ended.
+    pub content: Result<(BundleId, ServerMessage), GatewayEvent>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -77,15 +64,30 @@ impl Link {
     ) -> Self {
         let configuration_height = endpoint.get_configuration().height;
         let (messages, receiver) = mpsc::unbounded_channel();
-        let task = tokio::spawn(LinkTask { endpoint, gateway, serial, events }.run(receiver));
+        let task = tokio::spawn(async move {
+            // A driver that has ended aborts this task.
+            let send_event =
+                |content| events.send(LinkEvent { gateway, serial, content }).map(drop);
+            let exchange_messages = async {
+                let (reader, writer) = endpoint.connect(gateway).await?;
+                let mut messages = pin!(read_messages(&endpoint, reader));
+                let forward_messages = async {
+                    while let Some(message) = messages.next().await {
+                        send_event(Ok(message?)).await;
+                    }
+                    Ok(())
+                };
+                tokio::select! {
+                    result = forward_messages => result,
+                    result = write_messages(writer, receiver) => result,
+                }
+            };
+            let event = classify_end(gateway, exchange_messages.await);
+            send_event(Err(event)).await;
+        });
         let link = Self { serial, messages, task: task.abort_handle() };
-        link.send_message(
-            wire::encode_message(&(
-                0u64,
-                ClientRequest::SubscribeWithHeaders { configuration_height },
-            ))
-            .into(),
-        );
+        let request = ClientRequest::SubscribeWithHeaders { configuration_height };
+        link.send_message(wire::encode_message(&(0u64, request)).into());
         link
     }
 
@@ -101,66 +103,39 @@ impl Drop for Link {
     }
 }
 
-impl LinkTask {
-    async fn run(self, messages: mpsc::UnboundedReceiver<Bytes>) {
-        let gateway = self.gateway;
-        let event = match self.exchange_messages(messages).await {
-            Ok(()) => GatewayEvent::Closed,
-            Err(error @ (LinkError::Network(_) | LinkError::WriteTimeout)) => {
-                tracing::debug!(gateway, %error, "the connection to a gateway failed");
-                GatewayEvent::Closed
-            }
-            Err(error) => {
-                tracing::warn!(gateway, %error, "a gateway violated the protocol");
-                GatewayEvent::Misbehaved
-            }
-        };
-        self.send_event(EventContent::End(event)).await;
-    }
-
-    async fn exchange_messages(
-        &self,
-        messages: mpsc::UnboundedReceiver<Bytes>,
-    ) -> Result<(), LinkError> {
-        let (reader, writer) = self.endpoint.connect(self.gateway).await?;
-        tokio::select! {
-            result = self.read_messages(reader) => result,
-            result = write_messages(writer, messages) => result,
+fn classify_end(gateway: ValidatorIndex, result: Result<(), LinkError>) -> GatewayEvent {
+    match result {
+        Ok(()) | Err(LinkError::Network(_) | LinkError::WriteTimeout) => {
+            tracing::debug!(gateway, ?result, "the connection to a gateway ended");
+            GatewayEvent::Closed
+        }
+        Err(error) => {
+            tracing::warn!(gateway, %error, "a gateway violated the protocol");
+            GatewayEvent::Misbehaved
         }
     }
+}
 
-    /// Verifies messages concurrently, so that their certificates share batches, and keeps their order.
-    async fn read_messages(&self, reader: MessageReader) -> Result<(), LinkError> {
-        let messages = stream::unfold(reader, |mut reader| async move {
-            Some((reader.read_message().await.transpose()?, reader))
-        });
-        let checks = messages.map(|bytes| async move { self.verify_message(bytes?).await });
-        let mut contents = pin!(checks.buffered(MAX_UNVERIFIED_MESSAGES));
-        while let Some(content) = contents.next().await {
-            self.send_event(content?).await;
-        }
-        Ok(())
-    }
-
-    async fn verify_message(&self, bytes: Bytes) -> Result<EventContent, LinkError> {
-        let (bundle, message): (BundleId, ServerMessage) = wire::decode_message(&bytes)?;
+/// Verifies messages concurrently, so that their certificates share batches, and keeps their order.
+fn read_messages(
+    endpoint: &Endpoint,
+    reader: MessageReader,
+) -> impl Stream<Item = Result<(BundleId, ServerMessage), LinkError>> + Send {
+    let messages = stream::unfold(reader, |mut reader| async move {
+        Some((reader.read_message().await.transpose()?, reader))
+    });
+    let verify_message = move |bytes: Result<Bytes, NetworkError>| async move {
+        let (bundle, message) = wire::decode_message(&bytes?)?;
         match message {
-            ServerMessage::Outcomes(ref entries) => {
-                self.endpoint.verify_header(&entries.proof).await?
-            }
-            ServerMessage::Configuration(ref x) => self.endpoint.adopt_configuration(x).await?,
-            ServerMessage::Header(ref proof) => self.endpoint.verify_header(proof).await?,
+            ServerMessage::Outcomes(ref entries) => endpoint.verify_header(&entries.proof).await?,
+            ServerMessage::Configuration(ref x) => endpoint.adopt_configuration(x).await?,
+            ServerMessage::Header(ref proof) => endpoint.verify_header(proof).await?,
             ServerMessage::Refused(x @ Refusal::Invalid(_)) => return Err(LinkError::Refused(x)),
             _ => {}
         }
-        Ok(EventContent::Message(bundle, message))
-    }
-
-    async fn send_event(&self, content: EventContent) {
-        let event = LinkEvent { gateway: self.gateway, serial: self.serial, content };
-        // A driver that has ended aborts this task.
-        self.events.send(event).await.ok();
-    }
+        Ok((bundle, message))
+    };
+    messages.map(verify_message).buffered(MAX_UNVERIFIED_MESSAGES)
 }
 
 async fn write_messages(

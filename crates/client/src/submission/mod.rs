@@ -152,16 +152,9 @@ impl Submitter {
             bundle_receiver,
         );
         let watched = endpoint.clone();
-        let revocation = async move {
-            watched.wait_until_revoked().await;
-            sleep(REVOCATION_DELAY).await;
-        };
-        tokio::spawn(async move {
-            tokio::select! {
-                () = driver => {}
-                () = revocation => {}
-            }
-        });
+        let revocation =
+            async move { watched.wait_until_revoked().then(|()| sleep(REVOCATION_DELAY)).await };
+        tokio::spawn(select(Box::pin(driver), Box::pin(revocation)).map(drop));
         let receipt_timeout = endpoint.options.receipt_timeout.min(MAX_RECEIPT_TIMEOUT);
         Self { shared, transfers, receipt_timeout }
     }

@@ -8,28 +8,17 @@ use pelham_execution::{
     testing::{TestChain, TestValidator},
 };
 use pelham_faultfs::MemoryFileSystem;
-use pelham_gateway::{BundleSink, GatewayState, Recipient};
+use pelham_gateway::{GatewayState, Recipient};
 use pelham_types::{
-    AccountId, Batch, BatchName, Digest, EncodedBundle, HashedBatch, Height, OPERATOR, Operation,
+    AccountId, Batch, BatchName, HashedBatch, OPERATOR, Operation,
     client_protocol::{Refusal, ServerMessage},
 };
 
-/// A sink with unlimited capacity, and a recipient that no test answers.
+use crate::fixture::RecordingSink;
+
+/// A recipient that no test answers.
 #[derive(Clone)]
 struct Stub;
-
-impl BundleSink for Stub {
-    fn check_capacity(&self, _: AccountId, _: u64) -> Result<(), Refusal> {
-        Ok(())
-    }
-    fn submit_bundle(&self, _: Arc<EncodedBundle>, _: Height, _: u64) -> Result<(), Refusal> {
-        Ok(())
-    }
-    fn withdraw_bundle(&self, _: &Digest) {}
-    fn is_ready(&self) -> bool {
-        true
-    }
-}
 
 impl Recipient for Stub {
     fn get_member(&self) -> AccountId {
@@ -50,7 +39,8 @@ fn create_gateway_after(operation: Operation) -> (TestChain, GatewayState<Stub>)
     let (disk, config) = (MemoryFileSystem::new(1), StoreConfig::with_small_limits());
     let mut validator = TestValidator::open(disk, chain.network.clone(), 0, config).unwrap();
     validator.catch_up(&chain, true).unwrap();
-    let state = GatewayState::new(&chain.network, 0, validator.store, Arc::new(Stub));
+    let state =
+        GatewayState::new(&chain.network, 0, validator.store, Arc::new(RecordingSink::default()));
     (chain, state)
 }
 

@@ -21,6 +21,10 @@ use crate::fixture::{Fixture, TIMEOUT, wait_until};
 
 const YEAR_MS: u64 = 365 * 24 * 3_600_000;
 
+fn build_large_transfer() -> Transfer {
+    Transfer::new(AccountId(3), EUR, 1).with_payload(vec![0; MAX_PAYLOAD_BYTES])
+}
+
 async fn assert_entry_is_for(client: &Client, entry: &CertifiedEntry, transfer: &Transfer) {
     let item = entry.get_entry().instruction;
     assert_eq!(
@@ -33,8 +37,7 @@ async fn assert_entry_is_for(client: &Client, entry: &CertifiedEntry, transfer: 
 
 #[tokio::test]
 async fn concurrent_submissions_of_one_id_agree_on_the_first_entry() {
-    let fixture = Fixture::start().await;
-    fixture.start_certifying();
+    let fixture = Fixture::start_with_blocks().await;
     let client = fixture.create_client(AccountId(2));
     let original = Transfer::new(AccountId(3), EUR, 100).with_payload("original");
     let changed = original.clone().with_payload("changed");
@@ -54,8 +57,7 @@ async fn concurrent_submissions_of_one_id_agree_on_the_first_entry() {
 
 #[tokio::test]
 async fn partly_executed_bundle_is_signed_again_without_its_repeats() {
-    let fixture = Fixture::start().await;
-    fixture.start_certifying();
+    let fixture = Fixture::start_with_blocks().await;
     let client = fixture.create_client(AccountId(2));
     let transfers =
         ["a", "bb", "ccc", "dddd"].map(|x| Transfer::new(AccountId(3), EUR, 1).with_payload(x));
@@ -80,8 +82,7 @@ async fn partly_executed_bundle_is_signed_again_without_its_repeats() {
 #[tokio::test]
 async fn handler_gets_each_result_once_under_backpressure_and_after_the_client_is_dropped() {
     const TRANSFER_COUNT: u64 = 1500;
-    let fixture = Fixture::start().await;
-    fixture.start_certifying();
+    let fixture = Fixture::start_with_blocks().await;
     let options = ClientOptions { max_pending_bytes: 200_000, ..Default::default() };
     let client = fixture.create_client_with(AccountId(2), options);
     let (sender, mut results) = mpsc::unbounded_channel();
@@ -110,7 +111,7 @@ async fn timeout_is_unknown_and_frees_the_reserved_memory() {
     let receipt_timeout = Duration::from_millis(200);
     let options = ClientOptions { max_pending_bytes: 0, receipt_timeout, ..Default::default() };
     let client = fixture.create_client_with(AccountId(2), options);
-    let large = Transfer::new(AccountId(3), EUR, 1).with_payload(vec![0; MAX_PAYLOAD_BYTES]);
+    let large = build_large_transfer();
     let pending = client.try_submit(large.clone()).unwrap();
     assert_eq!(client.try_submit(large.clone()).unwrap_err(), SubmitError::Overloaded);
     assert!(matches!(pending.await, TransferResult::Unknown));
@@ -126,7 +127,7 @@ async fn receipt_timeout_includes_the_wait_for_memory() {
     let client = fixture.create_client_with(AccountId(2), options);
     let mut calls = tokio::task::JoinSet::new();
     for _ in 0..TRANSFER_COUNT {
-        let large = Transfer::new(AccountId(3), EUR, 1).with_payload(vec![0; MAX_PAYLOAD_BYTES]);
+        let large = build_large_transfer();
         let client = client.clone();
         calls.spawn(async move { client.transfer(large).await });
     }
@@ -140,8 +141,7 @@ async fn receipt_timeout_includes_the_wait_for_memory() {
 
 #[tokio::test]
 async fn expiring_an_id_returns_its_original_entry_or_prevents_settlement() {
-    let fixture = Fixture::start().await;
-    fixture.start_certifying();
+    let fixture = Fixture::start_with_blocks().await;
     let client = fixture.create_client(AccountId(2));
     let get_entry = |result| match result {
         Ok(TransferResult::Certified(entry)) => *entry.get_entry(),
@@ -215,8 +215,7 @@ async fn idle_client_follows_a_step_of_the_ledger_time() {
 
 #[tokio::test]
 async fn refused_bundle_is_resubmitted() {
-    let fixture = Fixture::start().await;
-    fixture.start_certifying();
+    let fixture = Fixture::start_with_blocks().await;
     *fixture.sink.refusal.lock() = Some(Refusal::Overloaded { retry_after_ms: 30 });
     let client = fixture.create_client(AccountId(2));
     let pending = client.try_submit(Transfer::new(AccountId(3), EUR, 1)).unwrap();
@@ -227,15 +226,12 @@ async fn refused_bundle_is_resubmitted() {
 
 #[tokio::test]
 async fn try_submit_fails_while_all_gateways_are_overloaded_and_then_recovers() {
-    let fixture = Fixture::start().await;
-    fixture.start_certifying();
+    let fixture = Fixture::start_with_blocks().await;
     *fixture.sink.refusal.lock() = Some(Refusal::Overloaded { retry_after_ms: 30 });
     let client = fixture.create_client(AccountId(2));
-    let build_transfer =
-        || Transfer::new(AccountId(3), EUR, 1).with_payload(vec![0; MAX_PAYLOAD_BYTES]);
     let mut pending_results = Vec::new();
     let error = loop {
-        match client.try_submit(build_transfer()) {
+        match client.try_submit(build_large_transfer()) {
             Ok(pending) => pending_results.push(pending),
             Err(error) => break error,
         }
@@ -247,7 +243,7 @@ async fn try_submit_fails_while_all_gateways_are_overloaded_and_then_recovers() 
     for pending in pending_results {
         assert!(matches!(pending.await, TransferResult::Certified(_)));
     }
-    wait_until(|| client.try_submit(build_transfer()).is_ok()).await;
+    wait_until(|| client.try_submit(build_large_transfer()).is_ok()).await;
 }
 
 #[tokio::test]

@@ -79,8 +79,7 @@ async fn a_gateway_receives_neither_the_plaintext_nor_its_hash() {
 
 #[tokio::test]
 async fn both_parties_read_the_payload_and_the_reference() {
-    let fixture = Fixture::start().await;
-    fixture.start_certifying();
+    let fixture = Fixture::start_with_blocks().await;
     let [debtor, creditor] = [DEBTOR, CREDITOR].map(|member| fixture.create_client(member));
     for (length, reference_length) in [(0, 1), (0, 141), (1, 142), (MAX_PAYLOAD_BYTES, 140)] {
         let reference = "R".repeat(reference_length);
@@ -99,8 +98,7 @@ async fn both_parties_read_the_payload_and_the_reference() {
 
 #[tokio::test]
 async fn a_payload_without_a_member_as_its_creditor_is_encrypted_to_the_debtor() {
-    let fixture = Fixture::start().await;
-    fixture.start_certifying();
+    let fixture = Fixture::start_with_blocks().await;
     let client = fixture.create_client(DEBTOR);
     for creditor in [OPERATOR, AccountId(999), DEBTOR] {
         let transfer = Transfer::new(creditor, EUR, 0).with_payload(PAYLOAD);
@@ -112,8 +110,7 @@ async fn a_payload_without_a_member_as_its_creditor_is_encrypted_to_the_debtor()
 
 #[tokio::test]
 async fn only_the_plaintext_tells_a_retry_from_a_conflict() {
-    let fixture = Fixture::start().await;
-    fixture.start_certifying();
+    let fixture = Fixture::start_with_blocks().await;
     let client = &fixture.create_client(DEBTOR);
     for first_index in 0..3 {
         let transfer = Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD);

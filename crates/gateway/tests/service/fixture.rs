@@ -132,6 +132,12 @@ impl Fixture {
         fixture
     }
 
+    pub async fn start_with_blocks() -> Arc<Self> {
+        let fixture = Self::start().await;
+        fixture.start_certifying();
+        fixture
+    }
+
     /// Certifies a block with the queued bundles every 20 ms from now on.
     pub fn start_certifying(self: &Arc<Self>) {
         let fixture = Arc::downgrade(self);
