@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use futures_util::{FutureExt, future::try_join_all};
+use futures_util::future::try_join_all;
 use pelham_flow::{HedgedFetch, Redundancy, Verdict, config::MAX_COPY_BYTES};
 use pelham_types::{
     ValidatorIndex,
@@ -26,13 +26,13 @@ impl Reader {
         self.check_access(entries)?;
         let is_empty = |x: &CertifiedEntry| !x.get_entry().instruction.has_stored_payload();
         let mut payloads = Vec::from_iter(entries.iter().map(|x| is_empty(x).then(Bytes::new)));
-        self.wait_for_prefetch(entries, &mut payloads).now_or_never();
+        self.claim_payloads(entries, &mut payloads);
         let missing = entries.iter().zip(&payloads).filter(|(_, payload)| payload.is_none());
         let read_at_us = self.plan_read(missing.map(|(entry, _)| entry));
         tokio::select! {
             biased;
             () = self.wait_for_prefetch(entries, &mut payloads) => {}
-            () = self.replicas.wait_until(Some(read_at_us)) => {}
+            () = self.replicas.wait_until(Some(read_at_us)) => self.claim_payloads(entries, &mut payloads),
         }
         let is_missing = Vec::from_iter(payloads.iter().map(Option::is_none));
         let missing = entries.iter().zip(&is_missing).filter(|(_, is_missing)| **is_missing);
@@ -73,22 +73,26 @@ impl Reader {
         if is_omitted || requested_bytes <= MAX_COPY_BYTES { 0 } else { due_at_us }
     }
 
-    /// Fills in `payloads` as they arrive, until none is missing. Cancel-safe.
+    /// Fills in the `payloads` that have arrived.
+    fn claim_payloads(&self, entries: &[CertifiedEntry], payloads: &mut [Option<Bytes>]) {
+        let mut cache = self.prefetcher.cache.lock();
+        for (entry, payload) in entries.iter().zip(payloads).filter(|x| x.1.is_none()) {
+            *payload = cache.claim_payload(&entry.get_entry().instruction);
+        }
+    }
+
+    /// Fills in `payloads` in order, so each push costs one look-up however many are missing.
+    /// Cancel-safe.
     async fn wait_for_prefetch(&self, entries: &[CertifiedEntry], payloads: &mut [Option<Bytes>]) {
-        let mut missing = Vec::from_iter(entries.iter().zip(payloads).filter(|x| x.1.is_none()));
-        loop {
-            let arrival = self.prefetcher.arrival_signal.notified();
-            {
-                let mut cache = self.prefetcher.cache.lock();
-                missing.retain_mut(|(entry, payload)| {
-                    **payload = cache.claim_payload(&entry.get_entry().instruction);
-                    payload.is_none()
-                });
+        for (entry, payload) in entries.iter().zip(payloads) {
+            while payload.is_none() {
+                let arrival = self.prefetcher.arrival_signal.notified();
+                *payload =
+                    self.prefetcher.cache.lock().claim_payload(&entry.get_entry().instruction);
+                if payload.is_none() {
+                    arrival.await;
+                }
             }
-            if missing.is_empty() {
-                return;
-            }
-            arrival.await;
         }
     }
 

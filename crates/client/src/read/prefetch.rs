@@ -23,7 +23,7 @@ use pelham_types::{
 use tokio::{
     sync::Notify,
     task::JoinSet,
-    time::{MissedTickBehavior, interval, sleep},
+    time::{Instant, MissedTickBehavior, interval, sleep, sleep_until},
 };
 
 use super::{
@@ -33,8 +33,9 @@ use super::{
 
 /// The time between the handshakes with two validators, so that 120 take a second.
 const SUBSCRIPTION_INTERVAL: Duration = Duration::from_millis(8);
-/// The least time between two subscriptions at the same validator.
+/// The least time between two subscriptions at the same validator, unless it has earned credit.
 const RESUBSCRIPTION_DELAY: Duration = Duration::from_secs(5);
+const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Prefetcher {
@@ -80,12 +81,18 @@ impl Reader {
 
     async fn keep_subscription(self: Arc<Self>, validator: ValidatorIndex, delay: Duration) {
         sleep(delay).await;
-        loop {
-            let timer = sleep(RESUBSCRIPTION_DELAY);
-            if let Err(error) = self.receive_payloads(validator).await {
-                tracing::debug!(validator, %error, "closed a subscription to payloads");
+        'subscriptions: loop {
+            let retry_at = Instant::now() + RESUBSCRIPTION_DELAY;
+            let result = self.receive_payloads(validator).await;
+            tracing::debug!(validator, ?result, "a subscription to payloads has ended");
+            // A gateway whose load exceeds its credit thus doubles that with each subscription.
+            while result == Err(PushError::CreditExhausted) && Instant::now() < retry_at {
+                sleep(CREDIT_POLL_INTERVAL).await;
+                if self.prefetcher.cache.lock().has_earned_credit(validator) {
+                    continue 'subscriptions;
+                }
             }
-            timer.await;
+            sleep_until(retry_at).await;
         }
     }
 

@@ -94,6 +94,11 @@ impl PushCache {
         Err(PushError::CreditExhausted)
     }
 
+    /// Returns whether claims have given `validator` more credit than a refill can.
+    pub fn has_earned_credit(&self, validator: ValidatorIndex) -> bool {
+        self.credits.get(&validator).is_some_and(|&credit| credit > BASE_CREDIT_BYTES)
+    }
+
     /// Returns the indexes of the `instructions` that `validator` has announced and whose payloads
     /// must be requested. Those with a pending request are included only if they are small.
     pub fn mark_requested(
@@ -252,6 +257,20 @@ mod tests {
                 subscribed_from = step + 300;
             }
             if step >= 2000 && cache.claim_payload(&build_instruction(step - 30)).is_none() {
+                last_miss = step;
+            }
+        }
+        assert!(last_miss < 3000, "a payload was missing at step {last_miss}");
+    }
+
+    /// The gateway pushes 33 MB/s from the start, and each payload settles half a second later.
+    #[test]
+    fn gateway_that_exceeds_its_initial_credit_earns_enough_within_seconds() {
+        let (mut cache, mut is_subscribed, mut last_miss) = (PushCache::default(), true, 0);
+        for step in 0..8000 {
+            is_subscribed = (is_subscribed || cache.has_earned_credit(0))
+                && cache.insert_push(u64::from(step) * 1000, 0, build_push(step)).is_ok();
+            if step >= 500 && cache.claim_payload(&build_instruction(step - 500)).is_none() {
                 last_miss = step;
             }
         }

@@ -3,7 +3,10 @@
 //! Each read is tried twice: with failover it must give the true answer, and pinned to the
 //! dishonest validator it must fail, which shows that the alteration took effect.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use pelham_client::{
     Client, Cursor, Lookup, PayloadResult, ReadError, ReadOptions, StreamOptions, Transfer,
@@ -14,6 +17,7 @@ use pelham_types::{
     AccountId, Entry, Instruction, Outcome, TransferId,
     client_protocol::{BlockEntries, MAX_PAGE_ENTRIES, ServerMessage},
 };
+use tokio::task::JoinSet;
 
 use crate::fixture::{DISHONEST_VALIDATOR, Fixture, wait_until};
 
@@ -139,6 +143,24 @@ async fn lookup_cannot_be_made_absent_or_substituted() {
             .unwrap();
         assert!(matches!(lookup, Lookup::Found(entry) if *entry.get_entry() == entries[0]));
     }
+}
+
+/// A batch would wait 10 ms and ask a quorum, which limits 16 connections to 1,300 look-ups a second.
+#[tokio::test]
+async fn sixteen_concurrent_lookups_of_present_ids_wait_for_no_batch() {
+    let (fixture, entries) = start_with_history().await;
+    let has_batch = Arc::new(AtomicBool::new(false));
+    let flag = has_batch.clone();
+    fixture.set_mutation(move |message| {
+        flag.fetch_or(matches!(message, ServerMessage::Presence { .. }), Ordering::SeqCst);
+    });
+    let (client, mut lookups) = (fixture.create_client(AccountId(0)), JoinSet::new());
+    for entry in &entries[..16] {
+        let (client, id) = (client.clone(), entry.instruction.id);
+        lookups.spawn(async move { client.lookup_transfer(AccountId(0), id, ANY).await });
+    }
+    assert!(lookups.join_all().await.iter().all(|x| matches!(x, Ok(Lookup::Found(_)))));
+    assert!(!has_batch.load(Ordering::SeqCst));
 }
 
 #[tokio::test]
