@@ -1,5 +1,7 @@
 # Pushing payloads
 
+[Reading at availability](reads-at-availability.md) has since replaced the lanes and the fallback described here.
+
 ## Problem
 
 With [slices only](payload-delivery.md), the worst creditor's p99 on 120 machines was 1.0 s without faults, against 0.45 s for receipts, and up to 14 s under attack.
