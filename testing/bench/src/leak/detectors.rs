@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use pelham_crypto::Digest;
 use pelham_types::{MemberSet, ValidatorIndex};
 
 use super::{Observation, collect_validators, find_median};
@@ -19,8 +18,8 @@ const MIN_LEAD_US: u64 = 1000;
 const PEER_COUNT: usize = 5;
 /// The bytes that a proposal adds to a frame at n = 120.
 const PROPOSAL_BYTES: f64 = 1550.0;
-/// The bytes that one ACK adds to a frame.
-const ACK_BYTES: usize = size_of::<ValidatorIndex>() + size_of::<Digest>();
+/// The bytes that one ACK adds to a frame: an author and a short hash.
+const ACK_BYTES: usize = size_of::<ValidatorIndex>() + size_of::<u64>();
 
 /// Returns one candidate's value, or `None` if it was not observed. The second argument has all of
 /// the round's candidates.

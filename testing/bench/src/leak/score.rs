@@ -236,7 +236,7 @@ mod tests {
         for record in log.rounds.values_mut() {
             for seen in &mut record.observations {
                 let is_proposer = Some(seen.validator) == record.proposer;
-                seen.frame_bytes = seen.frame_bytes * 34 + u32::from(is_proposer);
+                seen.frame_bytes = seen.frame_bytes * 10 + u32::from(is_proposer);
             }
         }
         let report = score_attacker(&log, 4);
