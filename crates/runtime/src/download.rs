@@ -6,14 +6,14 @@ use std::{
 };
 
 use pelham_snapshot::{Download, DownloadStatus, OutgoingRequest, POLL_INTERVAL_US};
-use pelham_sync::DownloadClient;
+use pelham_sync::ConnectionPool;
 use tokio::runtime::Handle;
 
 use crate::{RuntimeError, inbox::Inbox};
 
 /// Verifies and writes on the calling thread, while the service threads receive.
 pub(crate) struct DownloadDriver {
-    pub client: Arc<DownloadClient>,
+    pub client: Arc<ConnectionPool>,
     pub runtime: Handle,
     pub inbox: Arc<Inbox>,
 }
@@ -32,7 +32,7 @@ impl DownloadDriver {
             for OutgoingRequest { id, peer, request } in download.poll_requests(read_clock_us()) {
                 let (client, sender) = (self.client.clone(), sender.clone());
                 self.runtime.spawn(async move {
-                    let response = client.send_request(peer, request).await;
+                    let response = client.send_request(peer, &request).await;
                     sender.send((read_clock_us(), id, response)).ok();
                 });
             }

@@ -9,8 +9,7 @@
 //!
 //! | module | job |
 //! | --- | --- |
-//! | `pool` | spare connections for blocks, batches and certificates |
-//! | `download_client` | connections for a snapshot and its backfill |
+//! | `pool` | spare connections for blocks, batches and certificates, and those of a snapshot download |
 //! | `holders` | standing connections to each peer, and the peers' ranks |
 //! | `collector` | asks holders until each of some bundles has enough pieces |
 //! | `payloads`, `chunks` | decoding from slices, and from whole chunks with proofs |
@@ -26,7 +25,6 @@ mod chunks;
 mod clock;
 mod collector;
 mod dialer;
-mod download_client;
 mod durability;
 mod holders;
 mod payloads;
@@ -47,16 +45,15 @@ use pelham_types::{
 
 pub use self::{
     blocking::measure_cpu_time,
-    download_client::DownloadClient,
     durability::Durability,
     payloads::{LIVE_HEIGHT_COUNT, PayloadError, PayloadLocation},
+    pool::ConnectionPool,
     throttle::{Permit, Throttle},
 };
 use self::{
     dialer::Dialer,
     durability::RepairReports,
     holders::{Holders, Priority},
-    pool::ConnectionPool,
     server::Server,
 };
 
@@ -108,9 +105,10 @@ impl SyncService {
             store,
             response_filter,
         } = setup;
-        let dialer = Arc::new(Dialer::new(network.clone(), identity, source_ip));
+        let pool = ConnectionPool::new(network.clone(), identity, source_ip);
+        let dialer = pool.dialer.clone();
         Arc::new(Self {
-            pool: ConnectionPool::new(dialer.clone()),
+            pool,
             live_holders: Holders::new(dialer.clone(), own_index, store.clone(), Priority::Live),
             background_holders: Holders::new(
                 dialer.clone(),

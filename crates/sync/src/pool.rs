@@ -4,11 +4,12 @@
 //! So a pooled connection has no unacknowledged data, and a request that starts after a cut-off
 //! never waits for TCP's retransmission backoff or behind another response.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, net::IpAddr, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use pelham_tls::Identity;
 use pelham_types::{
-    MAX_STEP_US, MemberSet, ValidatorIndex,
+    MAX_STEP_US, MemberSet, Network, ValidatorIndex,
     peer_protocol::{PeerRequest, PeerResponse},
     wire,
 };
@@ -32,26 +33,29 @@ struct Peer {
     long_request: Option<oneshot::Sender<()>>,
 }
 
+/// Connections that carry one request at a time. It needs no store, so a snapshot download and a
+/// backfill have their own.
 pub struct ConnectionPool {
-    dialer: Arc<Dialer>,
+    pub(crate) dialer: Arc<Dialer>,
     peers: Vec<Mutex<Peer>>,
 }
 
 impl ConnectionPool {
-    pub fn close_connections(&self, peer: ValidatorIndex) {
+    /// Connections are opened on first use, from `source_ip` if that is set.
+    pub fn new(network: Arc<Network>, identity: Identity, source_ip: Option<IpAddr>) -> Self {
+        let peers = (0..MemberSet::CAPACITY).map(|_| Mutex::default()).collect();
+        Self { dialer: Arc::new(Dialer::new(network, identity, source_ip)), peers }
+    }
+
+    pub(crate) fn close_connections(&self, peer: ValidatorIndex) {
         *self.peers[usize::from(peer)].lock() = Default::default();
     }
 
-    pub fn new(dialer: Arc<Dialer>) -> Self {
-        let peers = (0..MemberSet::CAPACITY).map(|_| Mutex::default()).collect();
-        Self { dialer, peers }
-    }
-
-    pub fn has_idle_connection(&self, peer: ValidatorIndex) -> bool {
+    pub(crate) fn has_idle_connection(&self, peer: ValidatorIndex) -> bool {
         !self.peers[usize::from(peer)].lock().idle_streams.is_empty()
     }
 
-    /// Returns `Unavailable` after a failure or a timeout.
+    /// Returns the unverified response of `peer`, or `Unavailable` after a failure or a timeout.
     pub async fn send_request(&self, peer: ValidatorIndex, request: &PeerRequest) -> PeerResponse {
         let state = &self.peers[usize::from(peer)];
         let normal_timeout = get_request_timeout(&self.dialer.network);

@@ -39,10 +39,6 @@ impl Query for AccountPageQuery {
         ClientRequest::AccountEntries { from: self.from, min_height: self.min_height }
     }
 
-    fn get_height(page: &Page) -> Height {
-        page.proof.header.height
-    }
-
     async fn verify_response(
         &self,
         reader: &Reader,
@@ -85,8 +81,7 @@ impl AccountPageQuery {
             certified.state.verify(&certified.proof.header)?;
             proofs.push(&certified.proof);
         }
-        let checks =
-            Vec::from_iter(proofs.into_iter().map(|proof| reader.endpoint.verify_header(proof)));
+        let checks = Vec::from_iter(proofs.into_iter().map(|proof| reader.verify_header(proof)));
         try_join_all(checks).await?;
         Ok(())
     }

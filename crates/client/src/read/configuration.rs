@@ -80,13 +80,10 @@ impl Query for ConfigurationQuery {
                 if certified.proof.header.height >= self.min_height =>
             {
                 reader.endpoint.adopt_configuration(&certified).await?;
+                reader.record_height(certified.proof.header.height);
                 Ok(Answer::Proof(*certified))
             }
             _ => Err(InvalidResponse::Mismatch),
         }
-    }
-
-    fn get_height(certified: &CertifiedConfiguration) -> Height {
-        certified.proof.header.height
     }
 }

@@ -3,7 +3,7 @@
 //! A proof ends the read. A claim that no certificate can prove, such as the absence of an id, ends
 //! it only once f + k + 1 validators have made it, because one of them is then honest and current.
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::time::Duration;
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use pelham_flow::{HedgedFetch, Redundancy, Verdict};
@@ -35,8 +35,10 @@ pub(super) trait Query {
         claim_count >= Self::count_required_claims(bounds)
     }
 
-    /// Returns the height that a proved or confirmed `output` shows to be certified.
-    fn get_height(output: &Self::Output) -> Height;
+    /// Returns the height that a confirmed claim shows to be certified.
+    fn get_height(_claim: &Self::Output) -> Height {
+        0
+    }
 
     async fn verify_response(
         &self,
@@ -182,7 +184,7 @@ impl Reader {
                     let merged = claim.take().into_iter().fold(output, Q::merge_claims);
                     claimants.insert(validator);
                     if Q::is_decided(&merged, claimants.len(), bounds) {
-                        self.known_height.fetch_max(Q::get_height(&merged), Ordering::Relaxed);
+                        self.record_height(Q::get_height(&merged));
                         return merged;
                     }
                     claim = Some(merged);
@@ -212,9 +214,6 @@ impl Reader {
             Ok(response) => (query.verify_response(self, response).await)
                 .map_err(|error| (Verdict::Invalid, error.to_string())),
         };
-        if let Ok(Answer::Proof(output)) = &result {
-            self.known_height.fetch_max(Q::get_height(output), Ordering::Relaxed);
-        }
         result.map_err(|(verdict, reason)| {
             if verdict == Verdict::Invalid {
                 tracing::warn!(validator, %reason, "invalid read response");

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | an entry, a header, balances | a certificate and a Merkle proof |
 //! | a payload | the hash in its certified entry |
-//! | a block or a stream has no other entries | the same proofs, over every entry of every block, or the certified count of the member's entries |
+//! | a block or a stream has no other entries | the same proofs, and the certified number of entries |
 //! | a payload is badly encoded | the agreement of f + 1 validators |
 //! | an id is absent | the agreement of f + k + 1 validators |
 //! | a header or balances are the newest | the highest header of f + k + 1 validators, at most 1 s ago |
@@ -40,8 +40,8 @@ use pelham_flow::{
     config::{ANNOUNCER_COUNT, REPLICA_GROUP_COUNT, ReadTiming},
 };
 use pelham_types::{
-    AccountId, CertifiedBalances, Entry, HeaderProof, Height, TransferId, ValidatorIndex,
-    client_protocol::Cursor,
+    AccountId, CertifiedBalances, Entry, HeaderProof, Height, ProofError, TransferId,
+    ValidatorIndex, client_protocol::Cursor,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -191,6 +191,14 @@ impl Reader {
             }
             query.from = page.next;
         }
+    }
+
+    async fn verify_header(&self, proof: &HeaderProof) -> Result<(), ProofError> {
+        self.endpoint.verify_header(proof).await.map(|()| self.record_height(proof.header.height))
+    }
+
+    fn record_height(&self, certified_height: Height) {
+        self.known_height.fetch_max(certified_height, Ordering::Relaxed);
     }
 
     /// Returns the height below which a read would go back in time.

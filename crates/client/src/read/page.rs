@@ -43,10 +43,6 @@ impl Query for BlockQuery {
         ClientRequest::Entries { from: self.from, block_count: 1, min_height: self.min_height }
     }
 
-    fn get_height(page: &Page) -> Height {
-        page.proof.header.height
-    }
-
     async fn verify_response(
         &self,
         reader: &Reader,
@@ -73,7 +69,7 @@ impl Page {
         let last = blocks.last().filter(|_| blocks.len() <= MAX_PAGE_BLOCKS);
         let proof = last.ok_or(InvalidResponse::Mismatch)?.proof.clone();
         verify_chain(reader, &blocks)?;
-        reader.endpoint.verify_header(&proof).await?;
+        reader.verify_header(&proof).await?;
         let entry_count: usize =
             blocks.iter().flat_map(|block| &block.ranges).map(|range| range.entries.len()).sum();
         let is_full = blocks.len() == MAX_PAGE_BLOCKS || entry_count >= MAX_PAGE_ENTRIES;
@@ -99,7 +95,7 @@ impl Page {
             }
             // The chain proves the header, but the receipts will carry this block's own certificate.
             if page.entries.len() > earlier_count {
-                reader.endpoint.verify_header(&proof).await?;
+                reader.verify_header(&proof).await?;
             }
             if page.next.position >= proof.header.entry_count {
                 page.next = Cursor { height: page.next.height.saturating_add(1), position: 0 };

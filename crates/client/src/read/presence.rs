@@ -145,10 +145,6 @@ impl Query for ReceiptQuery {
         1
     }
 
-    fn get_height(entry: &Self::Output) -> Height {
-        entry.as_ref().map_or(0, |entry| entry.get_header().height)
-    }
-
     async fn verify_response(
         &self,
         reader: &Reader,

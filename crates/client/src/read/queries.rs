@@ -31,7 +31,8 @@ pub(super) struct HeaderQuery(pub HeightSelector);
 pub(super) struct BalancesQuery(pub HeightSelector);
 
 /// Polls for the newest header. No certificate can show that a header is the newest, and neither
-/// can its time, which a Byzantine proposer may postdate. So every answer is a claim.
+/// can its time, which a Byzantine proposer may postdate. So every answer is a claim, whose
+/// verification raises the reader's known height.
 pub(super) struct NewestHeaderQuery;
 
 pub(super) struct PayloadsQuery<'a>(pub &'a [CertifiedEntry]);
@@ -53,7 +54,7 @@ impl Query for LookupQuery {
         match response {
             ServerMessage::Lookup { receipt: Some(receipt), .. } => {
                 let Receipt { entry, position, merkle_path, proof, .. } = *receipt;
-                reader.endpoint.verify_header(&proof).await?;
+                reader.verify_header(&proof).await?;
                 let entries = vec![entry];
                 let range =
                     EntryRange { first_position: position, entries, merkle_proof: merkle_path };
@@ -104,18 +105,14 @@ impl Query for HeaderQuery {
         response: ServerMessage,
     ) -> Result<Answer<HeaderProof>, InvalidResponse> {
         let ServerMessage::Header(proof) = response else { return Err(InvalidResponse::Mismatch) };
-        reader.endpoint.verify_header(&proof).await?;
+        reader.verify_header(&proof).await?;
         let header = proof.header;
         self.0.check_answer(&header, *proof)
-    }
-
-    fn get_height(proof: &HeaderProof) -> Height {
-        proof.header.height
     }
 }
 
 impl Query for NewestHeaderQuery {
-    type Output = Height;
+    type Output = ();
 
     fn get_request(&self) -> ClientRequest {
         ANY_HEADER.get_request()
@@ -125,17 +122,8 @@ impl Query for NewestHeaderQuery {
         &self,
         reader: &Reader,
         response: ServerMessage,
-    ) -> Result<Answer<Height>, InvalidResponse> {
-        let proof = ANY_HEADER.verify_response(reader, response).await?.into_inner();
-        Ok(Answer::Claim(proof.header.height))
-    }
-
-    fn get_height(height: &Height) -> Height {
-        *height
-    }
-
-    fn merge_claims(first: Height, second: Height) -> Height {
-        first.max(second)
+    ) -> Result<Answer<()>, InvalidResponse> {
+        ANY_HEADER.verify_response(reader, response).await.map(|_| Answer::Claim(()))
     }
 }
 
@@ -156,12 +144,8 @@ impl Query for BalancesQuery {
         };
         let header = state.proof.header;
         state.verify_root()?;
-        reader.endpoint.verify_header(&state.proof).await?;
+        reader.verify_header(&state.proof).await?;
         self.0.check_answer(&header, *state)
-    }
-
-    fn get_height(state: &CertifiedBalances) -> Height {
-        state.proof.header.height
     }
 }
 
@@ -176,10 +160,6 @@ impl Query for PayloadsQuery<'_> {
     /// One honest validator's verdict holds, however far behind it is.
     fn count_required_claims(bounds: FaultBounds) -> usize {
         bounds.get_weak_quorum()
-    }
-
-    fn get_height(_: &Vec<PayloadResult>) -> Height {
-        0
     }
 
     async fn verify_response(
