@@ -73,5 +73,6 @@ All on a 32-core machine at a load average of 150 to 300.
 
 ## Left
 
+- The limit of 32 KiB, the probes and the fallback by load came after the table above, and have not been timed on an idle machine.
 - A Byzantine debtor's badly encoded payload needs f + 1 replicas' verdicts, and holds up its creditor's stream meanwhile. No strategy measures that.
 - The snapshot download keeps its own ranking, by latency, with a congestion window.
