@@ -1,4 +1,4 @@
-//! Admission charges a bundle to the key that has signed it.
+//! Admission charges a bundle to the key that has signed it, and to no other.
 
 use std::sync::Arc;
 
@@ -10,19 +10,21 @@ use pelham_execution::{
 use pelham_faultfs::MemoryFileSystem;
 use pelham_gateway::{GatewayState, Recipient};
 use pelham_types::{
-    AccountId, Batch, BatchName, HashedBatch, OPERATOR, Operation,
+    AccountId, Batch, BatchName, EncodedBundle, HashedBatch, OPERATOR, Operation,
     client_protocol::{Refusal, ServerMessage},
 };
 
 use crate::fixture::RecordingSink;
 
-/// A recipient that no test answers.
+const MEMBER: AccountId = AccountId(2);
+
+/// A recipient that ignores its answers.
 #[derive(Clone)]
 struct Stub;
 
 impl Recipient for Stub {
     fn get_member(&self) -> AccountId {
-        OPERATOR
+        MEMBER
     }
     fn send_message(&self, _: &ServerMessage) {}
     fn has_same_connection(&self, _: &Self) -> bool {
@@ -33,21 +35,25 @@ impl Recipient for Stub {
     }
 }
 
-fn create_gateway_after(operation: Operation) -> (TestChain, GatewayState<Stub>) {
+fn create_gateway_after(operation: Operation) -> (TestChain, TestValidator, GatewayState<Stub>) {
     let mut chain = TestChain::new(6, 1);
     chain.add_block(vec![vec![chain.sign_operation(operation)]]);
     let (disk, config) = (MemoryFileSystem::new(1), StoreConfig::with_small_limits());
     let mut validator = TestValidator::open(disk, chain.network.clone(), 0, config).unwrap();
     validator.catch_up(&chain, true).unwrap();
-    let state =
-        GatewayState::new(&chain.network, 0, validator.store, Arc::new(RecordingSink::default()));
-    (chain, state)
+    let state = GatewayState::new(
+        &chain.network,
+        1,
+        validator.store.clone(),
+        Arc::new(RecordingSink::default()),
+    );
+    (chain, validator, state)
 }
 
 #[test]
 fn an_operator_key_that_exhausts_its_rate_does_not_delay_another() {
     let key = SigningKey::from_bytes(&[7; 32]);
-    let (mut chain, state) = create_gateway_after(Operation::ChangeOperators {
+    let (mut chain, _, state) = create_gateway_after(Operation::ChangeOperators {
         added: vec![key.get_public_key()],
         revoked: vec![],
         threshold: None,
@@ -62,8 +68,8 @@ fn an_operator_key_that_exhausts_its_rate_does_not_delay_another() {
 
 #[test]
 fn only_bundles_under_its_own_key_count_toward_a_members_rate_limit() {
-    let member = AccountId(2);
-    let (mut chain, state) = create_gateway_after(Operation::SetRateLimit {
+    let member = MEMBER;
+    let (mut chain, _, state) = create_gateway_after(Operation::SetRateLimit {
         member,
         max_transfers_per_second: Some(100),
     });
@@ -80,4 +86,22 @@ fn only_bundles_under_its_own_key_count_toward_a_members_rate_limit() {
         [1400, 1600].map(|now_ms| state.check_submission(now_ms, member, &own).is_ok()),
         [false, true]
     );
+}
+
+#[test]
+fn credit_returns_if_another_authors_copy_executes_first_but_was_stored_later() {
+    for (first_stored_author, is_returned) in [(1, true), (0, false)] {
+        let operation = Operation::SetRateLimit { member: MEMBER, max_transfers_per_second: None };
+        let (mut chain, mut validator, state) = create_gateway_after(operation);
+        let [funding, sent] = [OPERATOR, MEMBER].map(|x| chain.generate_bundle(x, 256, 0));
+        let (bundle, digest) = (sent.bundle.clone(), sent.bundle.compute_digest(&chain.network.id));
+        while state.check_submission(0, MEMBER, &bundle).is_ok() {}
+        let encode = |x| Ok(EncodedBundle::new(&chain.network, x, &[]).unwrap().into());
+        state.admit_bundle(0, &Stub, (bundle.clone(), digest), encode).unwrap();
+        chain.add_block(vec![vec![funding, sent.clone()], vec![sent]]);
+        state.record_stored_batch(0, &chain.get_block(2).batches[first_stored_author].0);
+        validator.catch_up(&chain, true).unwrap();
+        state.answer_block(0, 2).unwrap();
+        assert_eq!(state.check_submission(0, MEMBER, &bundle).is_ok(), is_returned);
+    }
 }
