@@ -65,3 +65,14 @@ Lateness thus explains much of it, but a small leak is not excluded. The test ne
 The null hypothesis was wrong, in a way that can be removed. The finalized proposer is uniform among the candidates only if every proposal arrives in time. The candidate with the
 lowest tag is uniform whenever the traffic does not depend on tags, however late it is. `attacker.lowest_tag` scores every detector against it. A synthetic log in which late proposals lose
 raises an alarm against the proposer and none against the lowest tag, and planted leaks raise both.
+
+One run at a load average of 200 reproduced the excess and separated the two: n = 24, 24 watchers, 5 ms links, 1,000 transfers/s, 1,316 rounds, and a chance of 9.9%.
+
+| detector | against the proposer | against the lowest tag |
+| --- | --- | --- |
+| `earliest_sender` | 14.1%, p = 6e-7 | 11.1%, p = 0.08 |
+| `most_repeats` | 12.7%, p = 6e-4 | 11.4%, p = 0.04, the lowest of 18 tests |
+| verdict | better than chance | no better |
+
+So the excess is lateness: `earliest_sender` measures that directly, and has the larger one. A leak of one or two points remains below what 1,316 rounds can show.
+That run's checks and analysis took 55 s, of which 40 s were the 3,120 reads of first-minute payloads.
