@@ -17,6 +17,8 @@ Means within 2% and p99 within 10% are noise.
 | a flush after 100 ms, not 200 | 421 / 761 | 525 / 980 | 532 / 928 | 393 / 674 |
 | every vote with its proposal | 421 / 745 | 524 / 1,022 | 522 / 970 | 391 / 680 |
 
+Pauses need k = 10 to be realistic. At n = 30 on three other seeds, rotating pauses give 487 / 890, and 712 / 1,236 if a paused validator reads its whole backlog.
+
 The gap costs finalizations: 83% of rounds under `random`, against 86%. [Spare data validators](spare-data-validators.md) have their own entry.
 
 ## What did not help
@@ -65,6 +67,24 @@ The first short votes had a fault that no test showed. A summary's proposal coun
 Short ACKs had been [rejected](spare-data-validators.md#not-built-acks-as-short-tags) because validators without the batch learn its digest from ACKs. They now learn it from READYs, and send their own READY a step later.
 Under attack a third of the ACKs are missing, so little is saved: 2,287 against 2,294 kB/s at n = 30. The mean was 499 against 487 ms there, on two seeds. A key shared by all recipients would have kept one message
 for all, but an author could search for a collision under it. Sending the digests to a random sample would save more under attack, and make valid proposals a matter of chance.
+
+## Attacks on the result
+
+A search of 8 generations of 24 runs (n = 24, k = 4) found nothing worse than the known kind: `early-quorum` with victims that change every 3 ms. Its best find is `fast-sweep`, with 752 / 1,583 ms. On four fresh seeds at k = 2:
+
+| attack | mean / p99 | finalized | the same without the gap |
+| --- | --- | --- | --- |
+| `fast-random` | 691 / 1,670 | 53% | 659 / 1,564; 62% |
+| `equivocation-with-inbound-loss` | 532 / 1,008 | 71% | 570 / 1,123; 73% |
+| `small-pool` | 482 / 944 | 85% | 531 / 1,002; 89% |
+| `random` | 428 / 844 | 83% | |
+| that, with one needed machine at half its speed | 707 / 1,275 | 86% | |
+| that, with one needed machine 50 ms further away (round trip) | 525 / 1,026 | 83% | |
+
+So the gap costs about 5% under the worst attack, whose margin to 2 s is small, and gains 7-11% under the others.
+
+`named_attacks_keep_the_deadline` again allows only 1, 1, 4 and 0 late runs, and repeat intervals no longer depend on n. In its setting (24 seeds, no cost model), `fast-rotation` has a p99 of 1,078 ms, and of 3,108 ms
+without summaries, which fails it. It does not notice the removal of held proposals (1,085 ms; under `fast-random` the mean even falls from 495 to 434 ms), so the consensus scenarios test those directly.
 
 ## Roofline
 

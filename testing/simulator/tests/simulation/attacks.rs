@@ -74,9 +74,13 @@ fn named_attacks_keep_the_deadline() {
 #[test]
 fn committed_schedules_are_those_of_120_validators() {
     let bounds = FaultBounds::from_validator_count(120).unwrap();
-    for (name, period_ms) in
-        [("fast-rotation", 11), ("fast-partial-rotation", 11), ("fast-random", 1002)]
-    {
+    for (name, period_ms) in [
+        ("fast-rotation", 11),
+        ("fast-partial-rotation", 11),
+        ("fast-random", 1002),
+        ("fast-sweep", 261),
+        ("small-pool", 1200),
+    ] {
         let schedule = format_schedule(&read_attack(name).list_moves(bounds, period_ms * 1000, 0));
         assert!(schedule == Some(read_file(&format!("{name}.csv"))), "{name}.csv is outdated");
     }
