@@ -108,8 +108,8 @@ def check_outage(record: BenchRecord) -> Iterator[str]:
 
 
 def check_payload_recovery(record: BenchRecord) -> Iterator[str]:
-    """With f of the fewest holders deleted and k paused, each nonempty payload is read back."""
-    if record.scenario.faults == "holders":
+    """With f disks deleted and k validators paused, each nonempty payload is read back."""
+    if record.scenario.faults.endswith("holders"):
         recovered_count = record.report["checks"]["recovered_payload_count"]
         if recovered_count != (expected_count := count_payloads(record)):
             yield f"recovered_payload_count is {recovered_count}, expected {expected_count}"
@@ -149,7 +149,7 @@ def check_report(record: BenchRecord) -> Iterator[str]:
 
 def check_attack_latency(record: BenchRecord) -> Iterator[str]:
     """Promise 6: within the fault bounds, every transfer is certified in under 2 s."""
-    if record.scenario.faults not in ("quorum", "restart"):
+    if record.scenario.faults not in ("quorum", "restart", "fewest-holders"):
         for key, answers in group_answers(record).items():
             submit_at_us, certified_at_us = get_time_span_us(answers)
             if certified_at_us - submit_at_us >= LATENCY_LIMIT_US:

@@ -119,6 +119,7 @@ def list_fault_rows(scenario: BenchScenario) -> list[tuple[int, str, str]]:
     return {
         "none": [],
         "holders": [],
+        "fewest-holders": [],
         "kill": list_crash_rows("kill"),
         "power-loss": list_crash_rows("power-loss"),
         "loss": [(0, "loss", everyone), (1500, "cut", silenced), (2500, "heal", silenced)],
@@ -159,10 +160,11 @@ def record_bench_run(
         header = "at_ms,action,validators"
         options["--faults"] = write_csv(directory / "faults.csv", header, fault_rows)
     bounds = FaultBounds(scenario.validator_count)
-    if scenario.faults == "holders":
+    if scenario.faults.endswith("holders"):
         lost_count = bounds.byzantine_count + bounds.silenced_count
         options["--deleted-holders"] = f"0-{bounds.byzantine_count - 1}"
         options["--silenced-holders"] = f"{bounds.byzantine_count}-{lost_count - 1}"
+    if scenario.faults == "fewest-holders":
         options["--non-holders"] = f"{bounds.holder_count}-{bounds.validator_count - 1}"
     if scenario.strategy:
         options["--byzantine"] = bounds.byzantine_count

@@ -57,6 +57,7 @@ BENCH_SCENARIOS = [
     BenchScenario(13, "second-block", "none", attacker="rotate"),
     BenchScenario(13, "postdate", "none", attacker="partial"),
     BenchScenario(9, "gateway-flood", "kill"),
+    BenchScenario(13, None, "fewest-holders"),
     BenchScenario(13, "equivocated-batches", "none"),
     BenchScenario(13, "equivocated-batches", "restart"),
     BenchScenario(13, "selective-acks", "none", attacker="partial"),
