@@ -9,6 +9,8 @@ It found no fork and no lost payload. Two digests under one name broke two assum
 | --- | --- | --- |
 | **A losing digest held up its bundles.** Gateways took 2f + 1 READYs as proof that a block will include a batch, so they withdrew their copies and no standby asked for one, for 32 rounds. An equivocating gateway could renew that | `equivocated-batches` used to drop its clients' bundles. With them in one of its two batches, n = 13 and 20,000 transfers/s gave p99 2,211 ms and a maximum of 2,400 ms, without any silenced validator | a gateway that stores two batches of a name trusts neither. Only a bundle's first available batch counts, so an author can neither renew the wait nor draw copies of others' bundles |
 | **An available name exempted any batch from admission.** After making a tiny batch available, its author could send the other 53 honest validators a full one under that name. They ACKed it without tokens, suspension or the search for old IDs, and it became available too. That voided the authors' limit and the bound on repeated IDs | `available_digest_exempts_no_other_batch_of_its_name_from_the_checks` | an exempt batch is dropped after hashing, unless its digest is available |
+| **Copies could use up a bank's credit.** It returned only if the gateway's own copy executed first, and f chunks now rebuild any bundle | read, and the test of d57362f. I predicted a collapse of the throughput, but `front-running` wins too few races for that: at n = 13 and 60,000 transfers/s, p99 was 521 ms with 51 refusals before the fix, and 531 ms with 27 after it | 88e3cd1: the credit also returns if the gateway sealed its copy before it stored another |
+| **No test ran a short vote,** because 24 recipients got the whole vote and the seeded tests have fewer | read | 2be7686 derives the count from n |
 | **`--deleted-holders` was not strict.** It ran after the checks, when every validator had received or repaired a chunk, so it lost 43 of 120 holders and not of 67 | read | `--non-holders`. At n = 13, 8 holders survive 4 losses and fail at 5 |
 
 ## Attacks that failed
@@ -19,6 +21,8 @@ It found no fork and no lost payload. Two digests under one name broke two assum
 | framing a timely validator as a straggler | needs one timely author among f + k + 1, whose batch gets that validator's READY |
 | a third available digest, or a singular selector | each digest needs 34 of 87 honest ACKs. The tag is unknown until a step before the votes, and a new digest takes three |
 | an honest author that equivocates after a restart | the frame's record has the sealed round and is fsynced first. After a lost disk, the bound R + 2 covers it |
+| short ACKs and votes: a false tag, a forged relay, a collision, a one-bit READY to a holder of another digest | a false tag has at most f votes. The hash's key is known to two validators only. A READY has its digest unless the recipient has ACKed that digest. 24 seeds of six families at n = 30 pass |
+| a worker's result that arrives after a handover | the new epoch drops both job handles |
 | 67 ACKs for a 34-of-120 bundle | new batches refuse it, and a replayed one is not ACKed again |
 | a false `disk_loss_margin` | both codes leave f + k spare holders. A vacant index lowers the threshold and the margin alike |
 | moving the authors' limit | 33 advertisements move the median only among the honest values |
@@ -30,6 +34,8 @@ It found no fork and no lost payload. Two digests under one name broke two assum
 - A network restart rebuilds a block without reported digests from all reported batches. Byzantine authors can give each validator another one, and exceed the selector's 512 unknowns.
   That takes the loss of every voter that stored the digests, and the restart is then refused, not wrong.
 - A first frame has up to three votes if a Byzantine proposer equivocates under the lowest known tag, and one if a lost own proposal has a lower one. That can expose only a proposal that no peer received.
+- A gateway whose executor lags accepts bundles that it cannot seal. With 5 of 13 validators lagging, on an overloaded machine, false requests had used up the client's copy debt,
+  and in two of five runs such a bundle waited for `LOST_AGE_MS`: 6.4 and 7.5 s. That is more than k impaired validators.
 
 ## The test of I3
 
@@ -42,6 +48,19 @@ but `Optional`. My first version required that too and failed: an intermittent l
 | test | verdict |
 | --- | --- |
 | `exactly_24_honest_holders…`, the checker's ACK threshold, the holders of `withhold` | follow the new code and threshold. Each is still exact |
+| `partly_executed_bundles_leave_no_weight_in_the_congestion_window`, and the tests of probes, the surcharge and bundle timing | deleted with their mechanisms |
 | `routing`, `traffic`, `attacks` | no limit, workload or seed is weaker. The routing model takes any available copy as final, so it could not see the first finding |
 | `first_vote_follows_a_weak_quorum_only_for_the_lowest_known_tag` | deleted, although the rule holds at the end of the collection. Restored |
 | the authors' budget: honest authors never wait, and a backlog leaves a debt of one batch | deleted with the mechanism, although the new limit promises both. Restored in `crates/flow/tests` |
+
+## The black-box check
+
+The machine had a load average of 160 to 340 on 32 cores, with stalls of up to 4.3 s, so these runs say nothing about latency. All used seed 20261, and none was repeated to make it pass.
+
+| commit | run | safety | lateness |
+| --- | --- | --- | --- |
+| cad7327 | 22 benchmark runs | no violation or unanswered transfer in their reports. The independent checks did not run, because the next row ended the program | 13 had late transfers |
+| cad7327 | 6 validators | not checked | a command with a timeout of 3 s got no answer for 90 s. The cause is unknown, and the error now names the transfer |
+| cad7327 | the same, logging each unanswered command | all checks pass on 57,455 entries and 54 restarts. No command took more than 4 attempts | 105 answers took 2 s or more |
+| cad7327 | 13 validators | not checked | a wiped validator took 99 s to backfill and repair 10,134 heights, and the limit is 90 s |
+| 18dfd2e | the 8 new benchmark runs | all checks pass | two transfers with the fewest holders, as above |
