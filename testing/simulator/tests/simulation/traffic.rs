@@ -187,6 +187,13 @@ fn bundle_in_the_losing_batch_of_an_equivocating_gateway_is_sealed_again_in_time
     assert!(report.max_ms < 2000 && report.statistics.hedge_count > 0, "{report:?}");
 }
 
+/// A gateway's fair load in 0.2.0 fell with n, so fewer validators did not show its diversion.
+#[test]
+fn withdrawn_copies_do_not_divert_large_banks() {
+    let report = run_case(build_withdrawn_copies(30_000), 0, 30, 5);
+    assert!(report.p99_ms < 650 && report.flood_weight_per_second > 20_000, "{report:?}");
+}
+
 #[test]
 fn tenfold_burst_of_the_largest_bank_passes() {
     let surge = Some(Surge { bank_count: 1, factor: 10.0, period_ms: (3000.0, 5000.0) });
@@ -239,7 +246,7 @@ fn one_seed_replays_exactly() {
 
 /// `PELHAM_TRAFFIC="VALIDATORS RATE SECONDS SEED [CASE...]"` selects the runs.
 #[test]
-#[ignore = "prints the tables in journal/load-control.md"]
+#[ignore = "prints the tables in journal/five-rules.md"]
 fn print_traffic_table() {
     let text = std::env::var("PELHAM_TRAFFIC").unwrap_or_else(|_| "22 5000 12 0".into());
     let numbers: Vec<u64> = text.split_whitespace().map(|x| x.parse().unwrap()).collect();
