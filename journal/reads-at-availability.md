@@ -73,6 +73,8 @@ All on a 32-core machine at a load average of 150 to 300.
 
 ## Left
 
-- The limit of 32 KiB, the probes and the fallback by load came after the table above, and have not been timed on an idle machine.
+- The limit of 32 KiB, the probes and the fallback by load came after the table above. With them, at 12be9af on 120 machines of 2 cores, the p99 of receipts and payloads was
+  2,785 and 2,720 ms without faults, 1,663 and 1,778 under pauses, and 1,172 and **2,703** under `rotate`. That last tail is the largest creditor's, and its cause is not known.
+  That commit sent no spare request for a read of over 128 KiB after the certificate, unlike cad7327, so I took that limit out again. The effect has not been measured.
 - A Byzantine debtor's badly encoded payload needs f + 1 replicas' verdicts, and holds up its creditor's stream meanwhile. No strategy measures that.
 - The snapshot download keeps its own ranking, by latency, with a congestion window.

@@ -104,9 +104,7 @@ impl Reader {
     ) -> Result<Vec<PayloadResult>, ReadError> {
         let parts = split_payload_requests(entries, |entry| &entry.get_entry().instruction);
         let is_urgent = parts.len() == 1 && !self.prefetcher.announcers.lock().is_empty();
-        let lengths = entries.iter().map(|x| x.get_entry().instruction.payload_length as usize);
-        let has_spares = is_urgent && lengths.sum::<usize>() <= 4 * MAX_COPY_BYTES;
-        let redundancy = if has_spares { Redundancy::Spare } else { Redundancy::Exact };
+        let redundancy = if is_urgent { Redundancy::Spare } else { Redundancy::Exact };
         let fetch_part = async |entries| {
             let query = PayloadsQuery(entries);
             if validator.is_some()
