@@ -29,3 +29,14 @@ The ID chain therefore stays local now, which costs 18 bytes a transfer: at 30,0
 With an S3 service that answers in 60 ms, 0.2.0 read about 770 transfers/s at archived heights, with five or six requests a height, and a statement timed out.
 A fixed large read would make every look-up of an old receipt cost megabytes. So a read that starts where an earlier one ended quadruples that one's window, up to 8 MiB and across objects,
 and any other read fetches only its blocks.
+
+One run on an idle machine, in transfers/s. Six validators restart before each read of 400,000 CSV transfers in 982 heights, which they have archived to an in-memory S3 server.
+
+| read | no delay | 60 ms | requests at 60 ms |
+| --- | --- | --- | --- |
+| `statement --no-references` | 312,000 | 154,000 | 322 |
+| `statement` | 98,000 | 51,000 | 1,442 |
+| `watch` | 147,000 | 63,000 | 2,004 |
+
+At a load average above 170, with 600,000 transfers in 3,485 heights, the same reads at 60 ms gave 39,000, 12,000 and 20,000. Reads with references fetched 414 to 494 MiB from all validators'
+archives together, ten times as much as without. Payloads of 2 KB were not measured.

@@ -39,3 +39,9 @@ Both were already slow before the change began, and the second had up to 39% ste
 
 Release 0.2.0 published three other runs at n = 40 under `mixed` and `rotate`: gaps of 299 to 504 ms, resharings of 4.3 to 13.0 s, and one or two validators left out in two of them.
 One run at n = 120 and 3,000 transfers/s, which overloaded the machine, had a resharing of 22 s and a gap of 5.6 s.
+
+## Release 0.3.0
+
+The [manual](../docs/committee.md#measurements) has three runs at n = 40. The one under `random` missed, with a gap of 5.0 s. It was the machine's first run, its plan took 4 s to be certified, and its
+handover 1.4 s. The report does not locate the gap, and there was no control run. Two runs at n = 25 and load averages of 180 to 430 left nobody out, with gaps of 1.7 and 6.2 s.
+On 120 saturated machines, commit cad7327 reshared in 29 s, left nobody out, and had a gap of 1.45 s.

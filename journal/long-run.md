@@ -28,3 +28,15 @@ directory is above seven eighths of its limit, unless no segment is sealed. The 
 - `store.repair.locations` takes 20 bytes a batch wherever batches were repaired, and stays local. It is rewritten when an old chunk is repaired again, so it cannot be sealed.
 - The ID index's filters, up to their limit, and its descriptors.
 - Memory stepped up by 50 to 100 MB on the peers of each replaced disk. Read caches that fill for the first time are the likely cause; that is not confirmed.
+
+## Preparing an hour
+
+An hour has 108 million transfers. Their IDs take 5.1 GB on each validator's own disk, and with 16-byte payloads its archive grows by 20 GB. Deleting archived objects would now start a restoration
+that no peer could serve, so `--archive-directory` puts the archives in memory instead.
+
+Two trials had four validators, a random cut-off, four restarts and two lost disks, on 8 cores that other work shared at load averages of 160 to 430. Neither had a violation or an unanswered transfer.
+
+| run | latency | memory of the validator without faults |
+| --- | --- | --- |
+| 3 minutes, at a raised priority | p99 973 ms, none late | 556 MB at the end |
+| 15 minutes | p99 5.2 s, 13% late | 649 MB after 5 minutes, and 655 to 779 MB from then on. A wiped validator held 1 GB until its next restart |

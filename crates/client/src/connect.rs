@@ -1,7 +1,8 @@
 //! Creates a client whose account, key or timing the genesis may not list.
 
-use std::{iter, sync::Arc, time::Duration};
+use std::{future::ready, iter, sync::Arc, time::Duration};
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use pelham_types::{ClientKeys, Network, OPERATOR};
 use tokio::time::{sleep, timeout};
 
@@ -9,6 +10,8 @@ use crate::{Client, ClientOptions, ReadError, ReadOptions};
 
 /// The longest wait for the configuration by a client that can start without it.
 const OPTIONAL_FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time after which all other keys are tried beside the first.
+const OTHER_KEYS_DELAY: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Reads the newest configuration, and creates the client of the account that owns `keys`. It
@@ -21,14 +24,32 @@ impl Client {
         options: ClientOptions,
     ) -> Result<Self, ReadError> {
         let others = Vec::from_iter(keys.iter().skip(1).cloned());
-        for key in iter::once(keys.get_current().clone()).chain(others.into_iter().rev()) {
+        let order = iter::once(keys.get_current().clone()).chain(others.into_iter().rev());
+        let candidates = Vec::from_iter(order.map(|key| {
             keys.rotate(key);
-            match connect_with_current_key(&network, &keys, &options).await {
-                Err(ReadError::KeyRefused) => {}
-                result => return result,
+            keys.clone()
+        }));
+        let try_in_order = async {
+            for keys in &candidates {
+                match connect_with_current_key(&network, keys, &options, true).await {
+                    Err(ReadError::KeyRefused) => {}
+                    result => return result,
+                }
             }
+            Err(ReadError::KeyRefused)
+        };
+        // A refused key learns no new address, so too few validators may be known to confirm that.
+        let try_others = async {
+            sleep(OTHER_KEYS_DELAY).await;
+            let try_keys = |keys| connect_with_current_key(&network, keys, &options, false);
+            let attempts = FuturesUnordered::from_iter(candidates[1..].iter().map(try_keys));
+            attempts.filter_map(|result| ready(result.ok())).next().await
+        };
+        tokio::select! {
+            biased;
+            result = try_in_order => result,
+            Some(client) = try_others => Ok(client),
         }
-        Err(ReadError::KeyRefused)
     }
 }
 
@@ -36,6 +57,7 @@ async fn connect_with_current_key(
     network: &Arc<Network>,
     keys: &ClientKeys,
     options: &ClientOptions,
+    may_start_offline: bool,
 ) -> Result<Client, ReadError> {
     let create_client = |network, member| {
         Client::new(network, member, keys.clone(), options.clone()).or(Err(ReadError::KeyRefused))
@@ -54,7 +76,7 @@ async fn connect_with_current_key(
     };
     let certified = tokio::select! {
         biased;
-        () = fallback, if genesis_owner.is_some() => return Ok(probe),
+        () = fallback, if may_start_offline && genesis_owner.is_some() => return Ok(probe),
         result = probe.fetch_configuration(ReadOptions::default()) => result?,
     };
     let (member, _) = (certified.configuration.find_key(&keys.get_current().get_public_key()))

@@ -147,6 +147,18 @@ fn share_is_recovered_from_peers_that_have_moved_within_the_epoch() {
 }
 
 #[test]
+fn replaced_client_key_is_found_although_too_few_validators_can_refuse_the_old_one() {
+    let mut test = TestCluster::start();
+    let new_key = test.run_as(0, "key generate").stdout.trim().to_owned();
+    test.apply_change(&format!("member replace-key --member 0 --key {new_key}"));
+    for index in [4, 5] {
+        move_validator(&mut test, index);
+    }
+    test.kill_validators([0, 1]);
+    assert_eq!(test.pay_one_euro(0, 1), "settled");
+}
+
+#[test]
 fn key_rotation_by_root_keeps_the_owner_of_the_key_file() {
     let test = TestCluster::create();
     let key_file = test.get_path("cluster/members/1/validator.key");
