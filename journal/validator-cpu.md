@@ -101,3 +101,8 @@ two threads would saturate first, at about 1,000,000/s. Neither was changed. The
 
 With 13 validators on a loopback interface of that MTU, 1% loss to every validator, 15 ms links, `mixed` with `random` and 3,000 transfers/s, cad7327 had p99 1,028 ms,
 and 1,106 ms for payloads, on a loaded machine. No transfer was late. Loopback drops whole segmentation batches, so losses are burstier than on a wire.
+
+## 240 validators
+
+Only function was checked. On a loaded machine, 240 processes with `--tick-ms 1000 --rate 50 --duration 4 --single-debtor` certified all 200 transfers and passed every check.
+In the simulator, without costs, `random.json` with 20 silenced and packets of 1,400 bytes had p99 540 ms over 48 rounds of one seed.
