@@ -59,7 +59,7 @@ The machine had a load average of 160 to 340 on 32 cores, with stalls of up to 4
 
 | commit | run | safety | lateness |
 | --- | --- | --- | --- |
-| cad7327 | 22 benchmark runs | no violation or unanswered transfer in their reports. The independent checks did not run, because the next row ended the program | 13 had late transfers |
+| cad7327 | 22 benchmark runs | no violation or unanswered transfer in their reports. The independent checks did not run, because the next row ended the program | 14 had late transfers |
 | cad7327 | 6 validators | not checked | a command with a timeout of 3 s got no answer for 90 s. The cause is unknown, and the error now names the transfer |
 | cad7327 | the same, logging each unanswered command | all checks pass on 57,455 entries and 54 restarts. No command took more than 4 attempts | 105 answers took 2 s or more |
 | cad7327 | 13 validators | not checked | a wiped validator took 99 s to backfill and repair 10,134 heights, and the limit is 90 s |
