@@ -1,11 +1,13 @@
 //! `pelham fund` and `pelham defund`: the settlement operator changes a member's balance.
 
 use anyhow::ensure;
+use pelham_client::{ReadError, TransferResult};
 use pelham_types::{Action, TransferId, derive_transfer_id};
 
 use crate::{
-    exit::Exit,
-    payment::PaymentArguments,
+    exit::{Exit, Failure},
+    output::print_note,
+    payment::{PaymentArguments, Reporter},
     proposal::{ProposalArguments, build_immediate_action, check_reference, submit_action},
 };
 
@@ -52,6 +54,21 @@ pub async fn run(arguments: Arguments, direction: Direction) -> anyhow::Result<E
     if !transfer.payload.is_empty() {
         return payment.submit_transfer(&session, transfer.with_reference(&reference)).await;
     }
-    let proposed = build_immediate_action(&session, reference, action).await?;
-    submit_action(&session, &proposed, payment.receipt.as_deref()).await
+    let submission = async {
+        let proposed = build_immediate_action(&session, reference, action).await?;
+        submit_action(&session, &proposed, payment.receipt.as_deref()).await
+    };
+    match submission.await {
+        // An earlier attempt may have settled, so scripts get the same answer as for a timeout.
+        Err(error) if is_read_failure(&error) => {
+            print_note(format_args!("note: {error:#}"));
+            let reporter = Reporter { session: &session, id, receipt_file: None };
+            reporter.report_result(&TransferResult::Unknown, false)
+        }
+        result => result,
+    }
+}
+
+fn is_read_failure(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Failure>().is_some_and(|Failure(_, cause)| cause.is::<ReadError>())
 }
