@@ -62,6 +62,9 @@ of proposers, so that no proposal of the round is valid for a quorum. Only a sec
 The model's batches have no payloads, so it understates the last change. On the machines, a Byzantine validator received 32 MB/s and a victim 51, where another received 17. Ending the repeats once the author sees q - k ACKs saved 3% more,
 but Byzantine ACKs could then end them for a victim's batch that others still lack. A quarter of the link's credit, or shorter retention, saved at most 7%. Background repeats in one of 32 saved 13% under `rotate`, for 3% more latency.
 
+On 120 machines of 2 cores, one run each, short votes and short ACKs together took the median validator from 149 to 117 Mbit/s without faults, from 211 to 199 under `random`, and from 238 to 212 under `rotate`.
+So **90 Mbit/s is missed**. Other changes lay between those runs (cad7327 and 12be9af). The availability stage under `random` went from 242 to 268 ms, which may be the cost of short ACKs.
+
 The first short votes had a fault that no test showed. A summary's proposal counted only after its sender's vote, and a validator that is behind buffers that vote, so it dropped the proposal.
 
 Short ACKs had been [rejected](spare-data-validators.md#not-built-acks-as-short-tags) because validators without the batch learn its digest from ACKs. They now learn it from READYs, and send their own READY a step later.
@@ -69,6 +72,8 @@ Under attack a third of the ACKs are missing, so little is saved: 2,287 against 
 for all, but an author could search for a collision under it. Sending the digests to a random sample would save more under attack, and make valid proposals a matter of chance.
 
 ## Attacks on the result
+
+Under `random`, 21 strategies on three fresh seeds gave a p99 of 561 to 907 ms. The worst were `early-quorum` and `equivocate`; `equivocated-batches` gave 776, and `selective-acks` 745.
 
 A search of 8 generations of 24 runs (n = 24, k = 4) found nothing worse than the known kind: `early-quorum` with victims that change every 3 ms. Its best find is `fast-sweep`, with 752 / 1,583 ms. On four fresh seeds at k = 2:
 
