@@ -82,7 +82,19 @@ The third row is kept, with a timeout that follows the usual delay. Unlimited, i
 Most of what remains is the wait for the gateway's next seal, which only shorter rounds reduce. Receipts from all five standbys instead of two cut that stage from 13 / 38 to 9 / 30, and removed a protocol field.
 A third copy in the second hedge gained nothing (0.78% late against 0.75% with defecting gateways), and failed the test with lying ones.
 
-On 120 machines of 2 cores the largest bank's client was starved, and still copied 83 of 454 bundles in a healthy run: standbys got its digests before the primary got the bundles. It now ignores requests until the acknowledgement's timeout, and sends larger bundles at a high latency.
+On 120 machines of 2 cores the largest bank's client was starved, and still copied 83 of 454 bundles in a healthy run: standbys got its digests before the primary got the bundles. Ignoring requests until the acknowledgement's timeout
+did not suffice: under random cut-offs the clients sent 36,098 bundles and 6,851 hedges, where 0.2.0 sent 20,956 and 571, and that bank's p99 was 9.6 s. So the interval between bundles now follows the actual round.
+In case 15 that halves the bundles (about 2,030 at 20,000/s, from 4,245 at 30,000/s), and the mean time to the seal stays at about 140. Later hedges were then tried, with seeds 0 and 1:
+
+| requests | ignored until this share of the median latency | hedges | p99 | routing tests |
+| --- | --- | --- | --- | --- |
+| 2 | 0 | 334, 315 | 1,000, 943 | pass |
+| 2 | 50%, chosen | 337, 302 | 1,026, 1,067 | pass |
+| 2 | 65% | 250, 211 | 1,011, 1,026 | two limits of 2 s fail |
+| 2 | 80% | 215, 170 | 1,069, 1,036 | two fail |
+| 3 | 0 | 282, 254 | 1,025, 1,048 | one fails |
+
+The chosen delay gains nothing here. It is meant for starved machines, where the median latency is seconds, and is not measured there yet.
 
 ## Does the limit oscillate?
 

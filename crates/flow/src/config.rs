@@ -75,16 +75,15 @@ pub fn get_max_copy_debt(weight_per_second: f64) -> u64 {
 
 /// Returns the time between the bundles of a client with a load of `weight_per_second`. Each bundle
 /// costs every validator a signature check. For a given number of bundles in the network, the mean
-/// wait is least if the interval is inversely proportional to the square root of the load. It is
-/// at least a twentieth of the client's `latency_ms`, so a starved machine sends fewer packets.
+/// wait is least if the interval is inversely proportional to the square root of the load. It
+/// scales with the actual round, about a fifth of `latency_ms`, so a slow network gets fewer bundles.
 pub fn get_bundle_interval_ms(
     timing: pelham_types::Timing,
     weight_per_second: f64,
     latency_ms: u64,
 ) -> u64 {
-    let round_ms = timing.get_round_ms();
-    let interval_ms = round_ms as f64 * (20.0 / weight_per_second.sqrt()).max(0.25);
-    (interval_ms as u64).max(latency_ms / 20).min(round_ms)
+    let round_ms = (latency_ms / 5).clamp(timing.get_round_ms(), 3 * timing.get_round_ms());
+    (round_ms as f64 * (20.0 / weight_per_second.sqrt()).clamp(0.25, 1.0)) as u64
 }
 
 // Reads.

@@ -413,11 +413,11 @@ fn silent_primary_is_replaced_and_standbys_are_served_only_if_acks_are_usually_p
         router.handle_bundle(start_ms, 40, 18);
         router.poll_actions(start_ms);
         router.poll_actions(start_ms + 80);
-        send_heartbeats(&mut router, start_ms + 200, 0..7);
+        send_heartbeats(&mut router, start_ms + 250, 0..7);
         (1..7).for_each(|x| {
-            _ = router.handle_event(start_ms + 200, x, GatewayEvent::BundleRequest(40))
+            _ = router.handle_event(start_ms + 250, x, GatewayEvent::BundleRequest(40))
         });
-        router.poll_actions(start_ms + 200);
+        router.poll_actions(start_ms + 250);
         let Statistics { failover_count, hedge_count, .. } = router.get_statistics();
         assert_eq!((failover_count, hedge_count.min(1)), expected, "{ack_delay_ms} ms");
     }
