@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     HeightTracker,
-    identity::{Registry, follow_records, is_reused, replace_aliased_ids},
+    identity::{Registry, derive_reuse_id, follow_records, replace_aliased_ids},
     ledger::Ledger,
     settlement::accept_closed_id,
     stall::StallMonitor,
@@ -51,6 +51,8 @@ pub struct Submission {
     deadline: Instant,
     /// Set before anything is sent.
     start_height: OnceCell<Height>,
+    /// The member's registered elements, read at the first conflict.
+    elements: OnceCell<Vec<IdElement>>,
 }
 
 impl Settler {
@@ -96,7 +98,12 @@ impl Settler {
     /// Starts the timeout.
     pub fn begin_submission(&self) -> Submission {
         let deadline = Instant::now() + self.timeout;
-        Submission { settler: self.clone(), deadline, start_height: OnceCell::new() }
+        Submission {
+            settler: self.clone(),
+            deadline,
+            start_height: OnceCell::new(),
+            elements: OnceCell::new(),
+        }
     }
 
     /// Returns a recent certified height, and waits for as long as none is known.
@@ -221,24 +228,31 @@ impl Submission {
         self.start_height.get_or_init(|| Box::pin(self.settler.wait_for_height())).await;
     }
 
-    /// Like [`Self::wait_for_entry`], but a conflict with a record is one with its payment, unless
-    /// several payments have that reference.
+    /// Like [`Self::wait_for_entry`], but a conflict with a record is one with its payment, and a
+    /// conflict over a reference of several payments is one with a record.
     pub(crate) async fn wait_for_result(&self, pending: Option<PendingTransfer>) -> TransferResult {
         match self.wait_for_entry(pending).await {
-            TransferResult::Conflict(entry) if entry.get_entry().is_record() => {
-                let payment = Box::pin(self.find_recorded_payment(entry)).await;
-                payment.map_or(TransferResult::Unknown, TransferResult::Conflict)
+            TransferResult::Conflict(entry) => {
+                let original = Box::pin(self.find_original(entry)).await;
+                original.map_or(TransferResult::Unknown, TransferResult::Conflict)
             }
             result => result,
         }
     }
 
-    async fn find_recorded_payment(&self, record: CertifiedEntry) -> Option<CertifiedEntry> {
-        let ledger = Ledger::new(self);
-        match is_reused(&ledger, record.get_entry().instruction.id).await.ok()? {
-            true => Some(record),
-            false => follow_records(&ledger, record).await.ok()?.ok(),
+    async fn find_original(&self, holder: CertifiedEntry) -> Option<CertifiedEntry> {
+        let ledger = &Ledger::new(self);
+        let read_elements = || self.get_registry().list_elements(ledger, ledger.get_member(), None);
+        // A file with many conflicts would otherwise wait for one read after another.
+        if holder.get_entry().is_record()
+            || !self.elements.get_or_try_init(read_elements).await.ok()?.is_empty()
+        {
+            let reuse_id = derive_reuse_id(holder.get_entry().instruction.id);
+            if let Some(record) = ledger.find_entry(reuse_id, 0).await.ok()? {
+                return Some(record);
+            }
         }
+        follow_records(ledger, holder).await.ok()?.ok()
     }
 
     /// A transfer that was not sent is unknown too, because an earlier attempt may have sent it.

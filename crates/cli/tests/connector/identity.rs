@@ -114,6 +114,11 @@ fn resolving_a_reference_never_contradicts_its_message() {
         (build_message(4, "TxId UETR"), "ACSC"),
         (build_message(5, "TxId UETR"), "RJCT AB03"),
         (CAMT056.into(), "FF01"),
+        (
+            build_message(6, "UETR")
+                .replace("<ChrgBr>", "<IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt><ChrgBr>"),
+            "PDNG",
+        ),
     ] {
         write_files(&cluster, &[("a.xml", &message)]);
         cluster.run_as(0, "resolve --message a.xml");
@@ -158,6 +163,9 @@ fn a_transaction_id_of_several_payments_never_gives_the_outcome_of_another() {
         .expect_exit(1);
     assert_statuses(&connector, [5, 6].map(|index| (build_message(index, "TxId UETR"), "ACSC")));
     assert_statuses(&connector, [(build_message(5, "TxId"), "ACSC")]);
+    let body = json!({"id": "TX-5", "creditor": 1, "amount": "125.50", "currency": "EUR"});
+    let conflict = connector.post_body("/v1/transfers", body).expect_json(409);
+    assert!(conflict["transfer"].is_null(), "{conflict}");
     for id in ["TX-5", "ORDER-6"] {
         cluster.run_as(0, &format!("resolve {id}")).expect_error(2, "--message");
         cluster.run_as(0, &format!("resolve {id} --transfer-id")).expect_exit(1);

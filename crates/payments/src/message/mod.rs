@@ -42,6 +42,7 @@ pub struct PreparedMessage {
     name: Option<String>,
     /// Why the message is refused as a whole.
     rejection: Option<Rejection>,
+    is_resolution: bool,
     /// At most one of the remaining fields is non-empty.
     transactions: Vec<PreparedTransaction>,
     notice: Option<Box<PreparedNotice>>,
@@ -94,8 +95,9 @@ impl PreparedMessage {
     }
 
     /// Makes [`Self::settle_transactions`] pay nothing: each transaction gets its earlier outcome, or
-    /// else expires for ever. A message that has no such transactions is rejected.
+    /// else expires for ever, or is pending if it is only too early to be sent. A message that has no such transactions is rejected.
     pub fn expire_transactions(&mut self) {
+        self.is_resolution = true;
         for order in self.transactions.iter_mut().flat_map(|item| &mut item.order) {
             order.deadline_ms = Some(0);
         }
@@ -146,6 +148,18 @@ impl PreparedMessage {
         let mut statuses = join_all(pending).await;
         let mut settled_ids = HashSet::new();
         for item in &mut statuses {
+            // Nothing has stopped such a transaction, and the same message can settle later.
+            if self.is_resolution
+                && matches!(
+                    &item.status,
+                    Status::Rejected(Rejection {
+                        reason: Reason::InvalidDate | Reason::UnknownOriginal,
+                        ..
+                    })
+                )
+            {
+                item.status = Status::Pending;
+            }
             if matches!(item.status, Status::Settled { .. })
                 && !settled_ids.insert(item.transfer_id)
             {
