@@ -50,3 +50,16 @@ same, but only backward, and needs a proof of state for each block.
 
 A statement of 24 entries among 1.5 million took 0.37-0.49 s, against 4.4-5.1 s for the 0.1.0 client on the same validators (3 runs each).
 The payload of an old entry is still located by rebuilding its block, so with payloads the validator's work follows the bank's blocks, not its entries.
+
+## A repeated file
+
+A file of 4 million rows took 271 s the second time, against 53 s. A profile of the validators showed one direct read of the ID index for each row. A repeated bundle's IDs executed next
+to each other, so a gateway now looks up the first, and compares the rest with the ID chain. The entry table would serve too, but may be in the archive.
+
+On an idle machine the first submission then took 26 s, and the second answered 3,117,000 rows in the 65 s that it was given: 48,000 a second, where it had been 15,000 on another machine.
+That is still three times slower than the first time. The likely limit is one member's budget for the receipts of repeated IDs, 6 MB/s, which guards against floods of retries. I did not confirm that.
+
+## Figures of earlier releases
+
+In 0.2.0, 20,000 scattered retries a second beside 20,000 new transfers had a p99 of 21-23 ms, and the slowest new transfer took 154-160 ms (three runs).
+In 0.1.0, executing a transfer took 363-371 ns with time-ordered IDs and 481-644 ns with random ones, and a validator that was down for 60 s at 30,000 transfers/s was ready 4.7 s after its start.
