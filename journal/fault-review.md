@@ -35,7 +35,7 @@ All runs had 6 local validators, on a shared machine with a load average of 150 
 | decoding amplifies its input | `longest_lists_cost_a_small_multiple_of_their_encoding` | ported: 49 MB from 132 KB |
 | waiting requests hold unbounded memory | `a_keys_large_messages_wait_while_earlier_ones_hold_its_budget` | ported |
 | a malformed message's sender is not marked | `only_the_sender_is_muted_and_it_stays_reported` | reading |
-| copied bundles divert the large banks | `withdrawn_copies_take_little_capacity_and_cause_no_refusal` | reading: it needs the new simulator, and the diversion is deleted |
+| copied bundles divert the large banks | `withdrawn_copies_do_not_divert_large_banks` | not run here: it needs the new simulator. Its author compared it with the old design, on which an earlier test had passed |
 | a replayed packet throttles its link | `host_that_copies_a_packet_does_not_take_over_its_link` | ported: failed in 6 of 7 runs |
 | a replayed restart query delays a restart | `replayed_queries_of_earlier_starts_do_not_displace_the_current_one` | ported |
 | a flood of requests starves a share's recovery | `recovery_does_not_wait_for_a_lasting_flood` | mutation: a queue that ignores usage |
@@ -56,7 +56,7 @@ Three tests cover a component, but not its call: the muting of a peer, the queue
 
 ## Faults that the review found
 
-Each was reproduced on real processes, and run again after its fix.
+Each was reproduced on real processes, and all but the last were run again after the fix.
 
 | input | got | now |
 | --- | --- | --- |
@@ -64,26 +64,26 @@ Each was reproduced on real processes, and run again after its fix.
 | AM04, then a retry with a new `UETR` and the same `TxId` settles, and is repeated without its `UETR` | RJCT AM04, where 0.2.0 gave ACSC | ACSC |
 | a JSON transfer under a `TxId` that two messages have | `conflict` with the wrong one | `conflict` that names neither |
 | resolving the id of a rejected transfer that is also a settled message's `TxId` | `insufficient_funds` | `ambiguous_id` |
+| a JSON transfer repeats that message's `TxId` and values | `conflict` with the rejected transfer, as in 0.2.0 | `conflict` that names neither |
+| a message is resolved while its date is in the future, or a return before its original has settled | RJCT DT01 or AG09, and it paid later | PDNG |
 | a settled return is repeated after its original's id became a `TxId`, or after an upgrade that compares more references | RJCT CH21 or AG09 | ACSC |
 | a pacs.028 for a `UETR` that 0.2.0 closed after its payment had settled under `TxId` | RJCT AB03 | PDNG |
 | a camt.029 without `TxInfAndSts`, in four forms | a third bank read it | FF01 |
 | a refused transaction is corrected, and keeps its `UETR` | ORIGINAL-ACSC of another payment | it pays, or AM05 without an original |
 | 16 of 19 unread CSV columns, such as `Wertstellung=30.06.27` and `type=reversal` | the file was valid | refused |
 | a camt.053 with and without `--no-references` | one `MsgId` | two |
-| `set-addresses` for a validator whose `validator.toml` is from `keygen` of 0.2.0 | it listened at its old address | an upgrade step; not run again |
+| `set-addresses` for a validator whose `validator.toml` is from `keygen` of 0.2.0 | it listened at its old address | an upgrade step |
 
 **The lost batch** was in 0.2.0 too. A new test that submitted one bundle to one gateway, without hedging, got no entry in 90 s, and in about one of
 ten further runs none in 6 s. The first guesses were wrong: a suspension of the author, and the mesh's reassembly. A trace showed that peers got the author's
 ACKs, but no batch. `flush_frame` sent nothing if it had no shared message. With only a header share, it sent the batch without the log record that closes
-the batch's round; that is from reading. `batch_that_is_sealed_after_the_vote_is_sent_and_closes_its_round` fails without the fix.
+the batch's round; that is from reading. `batch_that_is_sealed_after_the_vote_is_sent_and_closes_its_round` fails without the fix. With it, 42 of 42 runs of the first test passed.
 
 ## What remains
 
 | input | result |
 | --- | --- |
 | `UETR` is registered for pacs.008 and `EndToEndId` for pacs.009, and one of each has the same `MsgId`, `EndToEndId` and values | both pay. 0.2.0 refused the second |
-| a JSON transfer repeats a settled message's `TxId` and values, and a rejected transfer has that id | `conflict` with the rejected transfer, as in 0.2.0 |
-| a message is resolved while its date is in the future, or a return before its original has settled | RJCT DT01 or AG09, which closes nothing. It can pay later |
 | a copy without `UETR` of a payment whose `TxId` 0.2.0 closed after it had settled | RJCT CH21, which warns that a copy may have settled |
 | a new `UETR` and `MsgId` with the `TxId` of an expired payment | AM05. After AM04 it pays |
 | after the debtor has lost its key, a new payment with an old `TxId` | PDNG for ever |
