@@ -153,7 +153,7 @@ pub struct TuningOptions {
     /// Override the genesis file's max_batch_weight
     #[arg(long, value_name = "WEIGHT")]
     pub max_batch_weight: Option<u32>,
-    /// Threads that run the clients [default: a quarter of the cores, at least 2]
+    /// Threads that run the clients [default: one for each core in `node`, else a quarter of that]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     pub client_threads: Option<u16>,
 }

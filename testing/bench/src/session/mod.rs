@@ -491,16 +491,26 @@ impl Session<'_> {
     }
 }
 
+/// What `docs/operations.md` sets for a client on its validator's machine. If that machine is
+/// saturated, a slower validator makes rounds longer and cheaper, but a slower client falls behind.
+const CLIENT_NICENESS: i32 = -10;
+
 fn build_runtime(scenario: &Scenario, deployment: &Deployment) -> Result<Runtime> {
     let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
     // `pelham connector` has a thread for each core.
-    let has_connectors = scenario.load.interface == Interface::Iso20022;
-    let default_count = if has_connectors { core_count } else { core_count.div_ceil(4) };
+    let has_own_machine = deployment.local.len() == 1;
+    let uses_all_cores = has_own_machine || scenario.load.interface == Interface::Iso20022;
+    let default_count = if uses_all_cores { core_count } else { core_count.div_ceil(4) };
     let thread_count = scenario.tuning.client_threads.map_or(default_count, usize::from);
     // A Byzantine validator that generates junk would starve its bank's client, which stays honest.
     let is_byzantine = deployment.local.intersect(&deployment.honest).is_empty();
+    let set_priority = move || match (is_byzantine, has_own_machine) {
+        (true, _) => crate::system::raise_thread_priority(),
+        (false, true) => crate::system::set_thread_niceness(CLIENT_NICENESS),
+        (false, false) => {}
+    };
     Ok(Builder::new_multi_thread()
-        .on_thread_start(move || _ = is_byzantine.then(crate::system::raise_thread_priority))
+        .on_thread_start(set_priority)
         .worker_threads(thread_count)
         .thread_name("clients")
         .enable_all()

@@ -32,12 +32,16 @@ pub fn get_time_until(unix_us: u64) -> Duration {
 #[allow(unsafe_code, reason = "std and nix have no interface to the scheduling policy")]
 pub fn raise_thread_priority() {
     let parameters = libc::sched_param { sched_priority: 2 };
-    // SAFETY: the calls change only this thread's scheduling, and `parameters` outlives its call.
-    unsafe {
-        if libc::sched_setscheduler(0, libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, &parameters)
-            != 0
-        {
-            libc::setpriority(libc::PRIO_PROCESS, 0, -20);
-        }
+    let policy = libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK;
+    // SAFETY: the call changes only this thread's scheduling, and `parameters` outlives it.
+    if unsafe { libc::sched_setscheduler(0, policy, &parameters) } != 0 {
+        set_thread_niceness(-20);
     }
+}
+
+/// Sets the calling thread's niceness, if its privileges allow that.
+#[allow(unsafe_code, reason = "std and nix have no interface to the niceness")]
+pub fn set_thread_niceness(niceness: i32) {
+    // SAFETY: the call takes only integers.
+    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) };
 }

@@ -12,6 +12,7 @@ mod resources;
 pub use capture::{Capture, Packet};
 pub use clock::{
     get_local_unix_us, get_time_until, get_unix_us, raise_thread_priority, set_clock_offset,
+    set_thread_niceness,
 };
 pub use firewall::{Filter, Firewall, Link, Scope, Topology};
 pub use namespace::enter_network_namespace;
