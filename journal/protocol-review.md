@@ -34,8 +34,8 @@ It found no fork and no lost payload. Two digests under one name broke two assum
 - A network restart rebuilds a block without reported digests from all reported batches. Byzantine authors can give each validator another one, and exceed the selector's 512 unknowns.
   That takes the loss of every voter that stored the digests, and the restart is then refused, not wrong.
 - A first frame has up to three votes if a Byzantine proposer equivocates under the lowest known tag, and one if a lost own proposal has a lower one. That can expose only a proposal that no peer received.
-- A gateway whose executor lags accepts bundles that it cannot seal. With 5 of 13 validators lagging, on an overloaded machine, false requests had used up the client's copy debt,
-  and in two of five runs such a bundle waited for `LOST_AGE_MS`: 6.4 and 7.5 s. That is more than k impaired validators.
+- **A lost bundle waits 6 s once false requests have used up its client's copy debt** (`LOST_AGE_MS`). On the overloaded machine, clients sent 1.4 to 2.4 copies a bundle. At n = 13 within the fault bounds,
+  2 transfers under `withhold` and 10 under `selective-acks` then took 6.5 to 6.8 s, while p99 was 1.8 s (12be9af). In a traced case with `--non-holders`, a lagging honest gateway had accepted the bundle and never sealed it.
 
 ## The test of I3
 
@@ -64,3 +64,9 @@ The machine had a load average of 160 to 340 on 32 cores, with stalls of up to 4
 | cad7327 | the same, logging each unanswered command | all checks pass on 57,455 entries and 54 restarts. No command took more than 4 attempts | 105 answers took 2 s or more |
 | cad7327 | 13 validators | not checked | a wiped validator took 99 s to backfill and repair 10,134 heights, and the limit is 90 s |
 | 18dfd2e | the 8 new benchmark runs | all checks pass | two transfers with the fewest holders, as above |
+| 12be9af | all 30 benchmark runs, checked from their files | all checks pass | 9 runs had late transfers |
+| 12be9af | 7 validators with an archive, upgraded from 0.2.0 | not checked | the sixth replaced disk took 110 s, of which 104 s were the backfill of 12,264 heights |
+| c301cc5 | `--short`, twice | **a regression:** since 6500134, `pelham fund --json` printed no result during an outage. Fixed in 1ee2d4a | |
+| 1ee2d4a, a debug build | `--short` with 6 and 13 validators, and with 7 upgraded from 0.2.0 | all 19 checks pass in each | not checked |
+
+No full run has finished on that machine. Both timeouts of a wiped validator were its backfill, at 120 to 150 heights/s, which I did not compare with 0.2.0.
