@@ -71,10 +71,21 @@ All on a 32-core machine at a load average of 150 to 300.
 - **Memory.** In 20 minutes at 1,500/s with payloads of 512 bytes and 100 look-ups a second, the two validators whose banks streamed held 150 and 153 MiB in minutes 2 to 4, and 167 and 165
   in the last two. One whose bank did not stream went from 157 to 171. So reading adds no growth.
 
+## Later steps
+
+All found by reading, and checked by unit tests only.
+
+- **Announcers pay at the request.** A response was charged to its announcer's credit on arrival, and dropped without credit. The largest creditor reads 7 MB/s through replicas,
+  so a new announcer's 4 MiB lasted 0.6 s, less than the time to a certificate under `rotate`. The rest was downloaded, hashed, dropped, awaited until overdue, and read again.
+  Now a payload is requested only from an announcer that has credit, so three share the load and no response is dropped. That this caused the 2,703 ms below is a guess.
+- **Bad encodings.** The number of replicas asked only doubled, so f + 1 = 34 claims took six round trips, and each response repeated all of up to 1 MiB of payloads. Now it takes three,
+  with only the disputed payloads. Asking all 34 after one claim would take two, but one Byzantine replica could then multiply every read by 34.
+- **Callers count claims.** A trait with six hooks described each kind of read, and a pinned read had its own loop. Now one `Fetch` returns verified answers, and each read is a plain function.
+
 ## Left
 
 - The limit of 32 KiB, the probes and the fallback by load came after the table above. With them, at 12be9af on 120 machines of 2 cores, the p99 of receipts and payloads was
   2,785 and 2,720 ms without faults, 1,663 and 1,778 under pauses, and 1,172 and **2,703** under `rotate`. That last tail is the largest creditor's, and its cause is not known.
   That commit sent no spare request for a read of over 128 KiB after the certificate, unlike cad7327, so I took that limit out again. The effect has not been measured.
-- A Byzantine debtor's badly encoded payload needs f + 1 replicas' verdicts, and holds up its creditor's stream meanwhile. No strategy measures that.
+- A Byzantine debtor's badly encoded payload needs f + 1 replicas' verdicts, and holds up its creditor's stream for three reads with a reconstruction each. No strategy measures that.
 - The snapshot download keeps its own ranking, by latency, with a congestion window.

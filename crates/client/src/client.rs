@@ -326,7 +326,7 @@ impl Client {
 mod tests {
     use super::*;
 
-    /// Callers spawn these futures, and `Query`'s async methods do not declare `Send`.
+    /// Callers spawn these futures, and their generic verification closures do not declare `Send`.
     #[test]
     fn read_futures_are_send() {
         fn require_send<F: Future + Send>(_: impl FnOnce(Client) -> F) {}

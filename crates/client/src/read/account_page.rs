@@ -11,11 +11,7 @@ use pelham_types::{
     },
 };
 
-use super::{
-    Reader,
-    failover::{Answer, InvalidResponse, Query},
-    page::Page,
-};
+use super::{Reader, fetch::InvalidResponse, page::Page};
 use crate::{endpoint::get_unix_time_ms, proof::ProvedRange};
 
 /// A page with this many of the member's entries may have reached the validator's size limit.
@@ -32,18 +28,16 @@ pub(super) struct AccountPageQuery {
     pub include_outgoing: bool,
 }
 
-impl Query for AccountPageQuery {
-    type Output = Page;
-
-    fn get_request(&self) -> ClientRequest {
+impl AccountPageQuery {
+    pub fn get_request(&self) -> ClientRequest {
         ClientRequest::AccountEntries { from: self.from, min_height: self.min_height }
     }
 
-    async fn verify_response(
+    pub async fn verify_response(
         &self,
         reader: &Reader,
         response: ServerMessage,
-    ) -> Result<Answer<Page>, InvalidResponse> {
+    ) -> Result<Page, InvalidResponse> {
         let is_selected = |entry: &Entry| self.is_selected(reader.endpoint.member, entry);
         let mut page = match response {
             ServerMessage::AccountEntries(page) => {
@@ -53,11 +47,9 @@ impl Query for AccountPageQuery {
             response => Page::from_whole_blocks(reader, self.from, response, is_selected).await?,
         };
         page.is_full &= page.proof.header.time_ms + MAX_CURRENT_AGE_MS < get_unix_time_ms();
-        Ok(Answer::Proof(page))
+        Ok(page)
     }
-}
 
-impl AccountPageQuery {
     fn is_selected(&self, member: AccountId, entry: &Entry) -> bool {
         let is_outgoing = entry.debtor == member && !entry.instruction.is_alias();
         entry.instruction.creditor == member || (self.include_outgoing && is_outgoing)

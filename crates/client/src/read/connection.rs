@@ -16,10 +16,7 @@ use pelham_types::{
     client_protocol::{ClientRequest, HEIGHT_WAIT, ServerMessage},
     wire,
 };
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::timeout,
-};
+use tokio::{sync::mpsc, time::timeout};
 
 use crate::endpoint::Endpoint;
 
@@ -32,24 +29,22 @@ const PUSH_QUEUE_LENGTH: usize = 2;
 
 /// A response, or the description of the connection's failure.
 pub(super) type Response = Result<ServerMessage, String>;
-type Request = (ClientRequest, oneshot::Sender<Response>);
-type Waiters = Mutex<HashMap<u64, oneshot::Sender<Response>>>;
+/// The reason for which a connection ended.
+type ConnectionEnd = Result<std::convert::Infallible, Box<dyn std::error::Error + Send + Sync>>;
+type Request = (ClientRequest, mpsc::Sender<Response>);
+/// By request id.
+type Waiters = Mutex<HashMap<u64, Waiter>>;
+
+#[derive(Clone)]
+struct Waiter {
+    sender: mpsc::Sender<Response>,
+    /// Whether the request has any number of responses.
+    is_subscription: bool,
+}
 
 pub(super) struct ConnectionPool {
     endpoint: Arc<Endpoint>,
-    connections: Mutex<BTreeMap<ValidatorIndex, ConnectionHandle>>,
-}
-
-#[derive(Clone)]
-struct ConnectionHandle {
-    requests: mpsc::Sender<Request>,
-    connection: Arc<Connection>,
-}
-
-struct Connection {
-    validator: ValidatorIndex,
-    waiters: Waiters,
-    subscriber: Mutex<Option<mpsc::Sender<ServerMessage>>>,
+    connections: Mutex<BTreeMap<ValidatorIndex, mpsc::Sender<Request>>>,
 }
 
 impl ConnectionPool {
@@ -62,114 +57,96 @@ impl ConnectionPool {
         validator: ValidatorIndex,
         request: ClientRequest,
     ) -> Response {
-        let (sender, receiver) = oneshot::channel();
-        // A failed send drops `sender`, which `receiver` reports.
-        self.get_connection(validator).requests.send((request, sender)).await.ok();
-        receiver.await.unwrap_or_else(|_| Err("the connection was closed".into()))
+        let response = self.open_request(validator, request).await.recv().await;
+        response.unwrap_or_else(|| Err("the connection was closed".into()))
     }
 
-    /// Returns the pushes and announcements of `validator`, which end with the connection. Once the
-    /// receiver is dropped, the next one closes the connection.
-    pub async fn subscribe_to_payloads(
+    /// Sends `request`, and returns its responses. Those of a subscription end with the connection,
+    /// and once the receiver is dropped, the next one closes the connection.
+    pub async fn open_request(
         &self,
         validator: ValidatorIndex,
-    ) -> mpsc::Receiver<ServerMessage> {
+        request: ClientRequest,
+    ) -> mpsc::Receiver<Response> {
         let (sender, receiver) = mpsc::channel(PUSH_QUEUE_LENGTH);
-        let ConnectionHandle { requests, connection } = self.get_connection(validator);
-        *connection.subscriber.lock() = Some(sender);
-        if requests.send((ClientRequest::SubscribePayloads, oneshot::channel().0)).await.is_err() {
-            *connection.subscriber.lock() = None;
-        }
+        // A failed send drops `sender`, which `receiver` reports.
+        self.get_connection(validator).send((request, sender)).await.ok();
         receiver
     }
 
-    fn get_connection(&self, validator: ValidatorIndex) -> ConnectionHandle {
+    fn get_connection(&self, validator: ValidatorIndex) -> mpsc::Sender<Request> {
         let mut connections = self.connections.lock();
-        if let Some(handle) = connections.get(&validator).filter(|x| !x.requests.is_closed()) {
-            return handle.clone();
+        if connections.get(&validator).is_none_or(mpsc::Sender::is_closed) {
+            let (sender, requests) = mpsc::channel(REQUEST_QUEUE_LENGTH);
+            tokio::spawn(run_connection(Arc::clone(&self.endpoint), validator, requests));
+            connections.insert(validator, sender);
         }
-        let (requests, receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);
-        let (waiters, subscriber) = Default::default();
-        let connection = Arc::new(Connection { validator, waiters, subscriber });
-        tokio::spawn(Arc::clone(&connection).run(Arc::clone(&self.endpoint), receiver));
-        let handle = ConnectionHandle { requests, connection };
-        connections.insert(validator, handle.clone());
-        handle
+        connections[&validator].clone()
     }
 }
 
-impl Connection {
-    async fn run(self: Arc<Self>, endpoint: Arc<Endpoint>, mut requests: mpsc::Receiver<Request>) {
-        let cause = match endpoint.connect(self.validator).await {
-            Ok((reader, writer)) => tokio::select! {
-                cause = self.read_responses(reader) => cause,
-                cause = write_requests(writer, &mut requests, &self.waiters) => cause,
-            },
-            Err(error) => error.to_string(),
-        };
-        requests.close();
-        *self.subscriber.lock() = None;
-        let unsent = std::iter::from_fn(|| requests.try_recv().ok().map(|(_, sender)| sender));
-        for sender in std::mem::take(&mut *self.waiters.lock()).into_values().chain(unsent) {
-            sender.send(Err(cause.clone())).ok();
-        }
+async fn run_connection(
+    endpoint: Arc<Endpoint>,
+    validator: ValidatorIndex,
+    mut requests: mpsc::Receiver<Request>,
+) {
+    let waiters = Waiters::default();
+    let Err(cause) = match endpoint.connect(validator).await {
+        Ok((reader, writer)) => tokio::select! {
+            result = read_responses(reader, &waiters) => result,
+            result = write_requests(writer, &mut requests, &waiters) => result,
+        },
+        Err(error) => Err(error.into()),
+    };
+    requests.close();
+    let unsent = std::iter::from_fn(|| requests.try_recv().ok().map(|(_, sender)| sender));
+    for sender in waiters.into_inner().into_values().map(|waiter| waiter.sender).chain(unsent) {
+        sender.try_send(Err(cause.to_string())).ok();
     }
+}
 
-    /// Returns the reason for which the connection ended.
-    async fn read_responses(&self, mut reader: MessageReader) -> String {
-        loop {
-            let bytes = match timeout(IDLE_TIMEOUT, reader.read_message()).await {
-                Ok(Ok(Some(bytes))) => bytes,
-                Ok(Ok(None)) => return "the validator closed the connection".into(),
-                Ok(Err(error)) => return error.to_string(),
-                Err(_) if self.is_awaiting_only_pushes() => continue,
-                Err(_) => return format!("the validator sent nothing for {IDLE_TIMEOUT:?}"),
-            };
-            let (request_id, message) = match wire::decode_message::<(u64, ServerMessage)>(&bytes) {
-                Ok(response) => response,
-                Err(error) => return error.to_string(),
-            };
-            // The requester may have got its answer elsewhere.
-            let waiter = self.waiters.lock().remove(&request_id);
-            if let Some(waiter) = waiter {
-                waiter.send(Ok(message)).ok();
-            } else if let ServerMessage::PushedPayloads(_) | ServerMessage::Announcement { .. } =
-                message
-            {
-                let subscriber = self.subscriber.lock().clone();
-                let Some(subscriber) = subscriber else { return "nothing was subscribed".into() };
-                if subscriber.send(message).await.is_err() {
-                    return "the subscription to payloads has ended".into();
-                }
+async fn read_responses(mut reader: MessageReader, waiters: &Waiters) -> ConnectionEnd {
+    loop {
+        let Ok(bytes) = timeout(IDLE_TIMEOUT, reader.read_message()).await else {
+            let waiters = waiters.lock();
+            let is_subscribed = |x: &Waiter| x.is_subscription && !x.sender.is_closed();
+            if !waiters.is_empty() && waiters.values().all(is_subscribed) {
+                continue;
             }
+            return Err(format!("the validator sent nothing for {IDLE_TIMEOUT:?}").into());
+        };
+        let bytes = bytes?.ok_or("the validator closed the connection")?;
+        let (request_id, message) = wire::decode_message::<(u64, ServerMessage)>(&bytes)?;
+        // The requester may have got its answer elsewhere.
+        let Some(waiter) = waiters.lock().get(&request_id).cloned() else { continue };
+        let is_delivered = waiter.sender.send(Ok(message)).await.is_ok();
+        if !waiter.is_subscription {
+            waiters.lock().remove(&request_id);
+        } else if !is_delivered {
+            return Err("the subscription to payloads has ended".into());
         }
-    }
-
-    fn is_awaiting_only_pushes(&self) -> bool {
-        let is_subscribed = self.subscriber.lock().as_ref().is_some_and(|x| !x.is_closed());
-        is_subscribed && self.waiters.lock().is_empty()
     }
 }
 
-/// Returns the reason for which the connection ended.
 async fn write_requests(
     mut writer: MessageWriter,
     requests: &mut mpsc::Receiver<Request>,
     waiters: &Waiters,
-) -> String {
+) -> ConnectionEnd {
     let mut request_id = 0u64;
     while let Some((request, sender)) = requests.recv().await {
         request_id += 1;
-        if request_id.is_multiple_of(REQUEST_QUEUE_LENGTH as u64) {
-            waiters.lock().retain(|_, sender| !sender.is_closed());
+        let is_subscription = matches!(request, ClientRequest::SubscribePayloads);
+        if is_subscription || request_id.is_multiple_of(REQUEST_QUEUE_LENGTH as u64) {
+            // A subscription replaces the previous one.
+            let is_current = |waiter: &Waiter| match waiter.is_subscription {
+                true => !is_subscription,
+                false => !waiter.sender.is_closed(),
+            };
+            waiters.lock().retain(|_, waiter| is_current(waiter));
         }
-        if !sender.is_closed() {
-            waiters.lock().insert(request_id, sender);
-        }
-        let message = wire::encode_message(&(request_id, request));
-        if let Err(error) = writer.write_message(&message).await {
-            return error.to_string();
-        }
+        waiters.lock().insert(request_id, Waiter { sender, is_subscription });
+        writer.write_message(&wire::encode_message(&(request_id, request))).await?;
     }
-    "the client was dropped".into()
+    Err("the client was dropped".into())
 }

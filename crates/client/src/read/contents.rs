@@ -3,7 +3,7 @@
 use std::{slice, sync::Arc};
 
 use pelham_crypto::envelope::{OpenedPayload, PayloadOpening};
-use pelham_types::{Height, Receipt, client_protocol::PayloadResult, derive_transfer_id};
+use pelham_types::{Entry, Height, Receipt, client_protocol::PayloadResult, derive_transfer_id};
 
 use super::{ReadOptions, Reader};
 use crate::{CertifiedEntry, ReadError};
@@ -74,6 +74,18 @@ impl Reader {
         Ok(self.decrypt_payloads(entries, options).await?.into_iter().map(add_opening).collect())
     }
 
+    fn check_access(&self, entries: &[CertifiedEntry]) -> Result<(), ReadError> {
+        let configuration = self.endpoint.get_configuration();
+        let is_denied =
+            |entry: &&Entry| !configuration.may_read_payload(self.endpoint.member, entry);
+        let Some(entry) = entries.iter().map(CertifiedEntry::get_entry).find(is_denied) else {
+            return Ok(());
+        };
+        let id = entry.instruction.id;
+        let reason = format!("only the parties and the supervisor may read the payload of {id}");
+        Err(ReadError::InvalidRequest { reason })
+    }
+
     async fn decrypt_payloads(
         self: &Arc<Self>,
         entries: &[CertifiedEntry],
@@ -82,6 +94,7 @@ impl Reader {
         if self.check_access(entries).is_err() {
             // The member may have become the supervisor.
             self.refresh_configuration(get_max_height(entries)).await?;
+            self.check_access(entries)?;
         }
         let stored_payloads = self.get_payloads(entries, options.validator).await?;
         let (indexes, envelopes): (Vec<_>, Vec<_>) = (stored_payloads.iter().enumerate())

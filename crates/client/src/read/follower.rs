@@ -26,11 +26,8 @@ use tokio::{
 };
 
 use super::{
-    Reader, StreamOptions,
-    account_page::AccountPageQuery,
-    connection::Response,
-    failover::{Answer, Query},
-    page::Page,
+    Reader, StreamOptions, account_page::AccountPageQuery, connection::Response,
+    fetch::judge_response, page::Page,
 };
 use crate::ReadError;
 
@@ -79,13 +76,17 @@ pub(super) async fn follow_ledger(
         in_flight: MemberSet::default(),
         next_allowed_at: BTreeMap::new(),
         explored_at: Instant::now(),
-        exploration_interval: reader.get_retry_delay(),
+        exploration_interval: reader.retry_delay,
         reader: reader.clone(),
     };
     while let Ok(permit) = pages.reserve().await {
+        let query = follower.query;
         let result = match read.validator {
             None => follower.read_page().await,
-            validator => reader.run_query(&follower.query, validator).await.map(Answer::into_inner),
+            validator => {
+                let verify = |response| query.verify_response(&reader, response);
+                reader.start_fetch(query.get_request(), validator).next_answer(1, verify).await
+            }
         };
         if let Ok(page) = &result {
             follower.query.from = page.next;
@@ -97,9 +98,8 @@ pub(super) async fn follow_ledger(
 impl Follower {
     async fn read_page(&mut self) -> Result<Page, ReadError> {
         let (started_at, mut cause) = (Instant::now(), "no validator answered".to_string());
-        let timeout = self.reader.endpoint.options.read_timeout;
         let result = timeout_at(self.reader.get_deadline(), self.race_sources(&mut cause)).await;
-        let page = result.map_err(|_| ReadError::Timeout { timeout, cause })?;
+        let page = result.map_err(|_| self.reader.build_timeout_error(&cause))?;
         if self.own_cursor < self.query.from {
             self.own_lagged_at = Instant::now();
         }
@@ -108,7 +108,7 @@ impl Follower {
         // On a slow link, copies of a large page of old blocks would delay it further.
         self.source_count = if is_own_lagging && !page.is_full { PAGE_SOURCE_COUNT } else { 1 };
         let min_interval = if page.is_full { 4 * started_at.elapsed() } else { Duration::ZERO };
-        self.exploration_interval = self.reader.get_retry_delay().max(min_interval);
+        self.exploration_interval = self.reader.retry_delay.max(min_interval);
         Ok(page)
     }
 
@@ -143,9 +143,10 @@ impl Follower {
                 _ => {}
             }
             let query = AccountPageQuery { from, ..self.query };
-            let result = reader.judge_response(&query, validator, response, cause).await;
+            let verify = |response| query.verify_response(&reader, response);
+            let result = judge_response(validator, response, verify).await;
             self.sources.retain(|&source| source != validator);
-            match result.map(Answer::into_inner) {
+            match result {
                 Ok(mut page) => {
                     self.sources.insert(0, validator);
                     page.entries.retain(|entry| entry.get_cursor() >= next);
@@ -153,9 +154,10 @@ impl Follower {
                         return page;
                     }
                 }
-                Err(verdict) => {
+                Err((verdict, reason)) => {
+                    *cause = format!("validator {validator}: {reason}");
                     let factor = if verdict == Verdict::Invalid { INVALID_DELAY_FACTOR } else { 1 };
-                    let allowed_at = Instant::now() + factor * reader.get_retry_delay();
+                    let allowed_at = Instant::now() + factor * reader.retry_delay;
                     self.next_allowed_at.insert(validator, allowed_at);
                     self.sources.push(validator);
                 }

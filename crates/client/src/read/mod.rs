@@ -12,18 +12,17 @@
 //! Unless it names a validator, no read returns a state below one that the client has seen.
 
 mod account_page;
-mod configuration;
 mod connection;
 mod contents;
-mod failover;
+mod fetch;
 mod follower;
+mod lookup;
 mod page;
 mod payloads;
 mod prefetch;
-mod presence;
 mod push_cache;
-mod queries;
 mod ranked_peers;
+mod state;
 mod stream;
 
 use std::{
@@ -39,28 +38,15 @@ use pelham_flow::{
     PeerRanking,
     config::{ANNOUNCER_COUNT, REPLICA_GROUP_COUNT, ReadTiming},
 };
-use pelham_types::{
-    AccountId, CertifiedBalances, Entry, HeaderProof, Height, ProofError, TransferId,
-    ValidatorIndex, client_protocol::Cursor,
-};
-use tokio::time::{Instant, timeout_at};
+use pelham_types::{HeaderProof, Height, ProofError, ValidatorIndex};
+use tokio::time::Instant;
 
-use self::{
-    connection::ConnectionPool,
-    failover::Answer,
-    page::BlockQuery,
-    prefetch::Prefetcher,
-    queries::{BalancesQuery, HeaderQuery, HeightSelector, LookupQuery, NewestHeaderQuery},
-    ranked_peers::RankedPeers,
-};
+use self::{connection::ConnectionPool, prefetch::Prefetcher, ranked_peers::RankedPeers};
 pub use self::{
     contents::TransferContent,
     stream::{StreamOptions, StreamedTransfer, TransferStream},
 };
 use crate::{CertifiedEntry, ReadError, endpoint::Endpoint};
-
-/// A poll for the newest header serves the reads that start within this time after it.
-const MAX_POLL_AGE: Duration = Duration::from_secs(1);
 
 /// Where a read is answered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -95,9 +81,12 @@ pub struct CertifiedBlock {
 pub(crate) struct Reader {
     endpoint: Arc<Endpoint>,
     connections: ConnectionPool,
-    timing: ReadTiming,
+    /// The pause before a validator that has failed is asked again for a page.
+    retry_delay: Duration,
     /// For all reads except pages of streams and payloads.
     validators: RankedPeers,
+    /// Absorbs the responses to reads that name their validator, which may wait for a height.
+    pinned_validators: RankedPeers,
     /// The validators that read payloads from slices, in an order that a group of members shares.
     replicas: RankedPeers,
     prefetcher: Prefetcher,
@@ -105,7 +94,7 @@ pub(crate) struct Reader {
     known_height: AtomicU64,
     /// When the last successful poll for the newest header started.
     polled_at: tokio::sync::Mutex<Option<Instant>>,
-    lookup_batcher: presence::LookupBatcher,
+    lookup_batcher: lookup::LookupBatcher,
 }
 
 impl Reader {
@@ -125,7 +114,8 @@ impl Reader {
         Self {
             connections: ConnectionPool::new(Arc::clone(&endpoint)),
             endpoint,
-            timing,
+            retry_delay: Duration::from_micros(timing.query_hedge_us),
+            pinned_validators: RankedPeers::new(validators.clone()),
             validators: RankedPeers::new(validators),
             replicas: RankedPeers::new(PeerRanking::new(replicas, timing.payload_hedge_us)),
             prefetcher: Prefetcher::default(),
@@ -137,60 +127,6 @@ impl Reader {
 
     pub fn get_pushed_payload_count(&self) -> u64 {
         self.prefetcher.cache.lock().claimed_count
-    }
-
-    pub async fn lookup_transfer(
-        &self,
-        debtor: AccountId,
-        id: TransferId,
-        options: ReadOptions,
-    ) -> Result<Lookup, ReadError> {
-        let query = LookupQuery { debtor, id, min_height: self.get_min_height(options) };
-        match (self.run_query(&query, options.validator).await?, options.validator) {
-            (Answer::Claim(Lookup::Absent { height }), Some(validator)) => {
-                self.confirm_absence(LookupQuery { min_height: height, ..query }, validator).await
-            }
-            (answer, _) => Ok(answer.into_inner()),
-        }
-    }
-
-    pub async fn get_header(
-        &self,
-        height: Option<Height>,
-        options: ReadOptions,
-    ) -> Result<HeaderProof, ReadError> {
-        let deadline = self.get_deadline();
-        let query = HeaderQuery(self.select_current_height(height, options, deadline).await?);
-        Ok(self.run_query_until(&query, options.validator, deadline).await?.into_inner())
-    }
-
-    pub async fn get_balances(
-        &self,
-        height: Option<Height>,
-        options: ReadOptions,
-    ) -> Result<CertifiedBalances, ReadError> {
-        let deadline = self.get_deadline();
-        let query = BalancesQuery(self.select_current_height(height, options, deadline).await?);
-        Ok(self.run_query_until(&query, options.validator, deadline).await?.into_inner())
-    }
-
-    pub async fn get_block(
-        &self,
-        height: Height,
-        options: ReadOptions,
-    ) -> Result<CertifiedBlock, ReadError> {
-        let HeightSelector { min_height, .. } = select_height(Some(height), options)?;
-        let from = Cursor { height, position: 0 };
-        let mut query = BlockQuery { from, min_height };
-        let mut entries = Vec::new();
-        loop {
-            let page = self.run_query(&query, options.validator).await?.into_inner();
-            entries.extend(page.entries);
-            if page.next.height > height {
-                return Ok(CertifiedBlock { proof: page.proof, entries });
-            }
-            query.from = page.next;
-        }
     }
 
     async fn verify_header(&self, proof: &HeaderProof) -> Result<(), ProofError> {
@@ -208,65 +144,9 @@ impl Reader {
             None => options.min_height.max(self.known_height.load(Ordering::Relaxed)),
         }
     }
-
-    /// Like [`select_height`], and finds the newest height if the read asks for it.
-    async fn select_current_height(
-        &self,
-        height: Option<Height>,
-        options: ReadOptions,
-        deadline: Instant,
-    ) -> Result<HeightSelector, ReadError> {
-        if height.is_some() || options.validator.is_some() {
-            return select_height(height, options);
-        }
-        let started_at = Instant::now();
-        let mut polled_at = timeout_at(deadline, self.polled_at.lock()).await.map_err(|_| {
-            let cause = "too few validators reported their newest header".into();
-            ReadError::Timeout { timeout: self.endpoint.options.read_timeout, cause }
-        })?;
-        if polled_at.is_none_or(|time| time + MAX_POLL_AGE < started_at) {
-            let now = Instant::now();
-            self.run_query_until(&NewestHeaderQuery, None, deadline).await?;
-            *polled_at = Some(now);
-        }
-        Ok(HeightSelector { height, min_height: self.get_min_height(options) })
-    }
-
-    /// Checks `validator`'s claim that an id is absent up to `query.min_height`.
-    async fn confirm_absence(
-        &self,
-        query: LookupQuery,
-        validator: ValidatorIndex,
-    ) -> Result<Lookup, ReadError> {
-        match self.run_query(&query, None).await?.into_inner() {
-            Lookup::Found(entry) if entry.get_header().height <= query.min_height => {
-                let height = entry.get_header().height;
-                let reason = format!("it denied a transfer that is certified at height {height}");
-                Err(ReadError::InvalidResponse { validator, reason })
-            }
-            _ => Ok(Lookup::Absent { height: query.min_height }),
-        }
-    }
-
-    fn check_access(&self, entries: &[CertifiedEntry]) -> Result<(), ReadError> {
-        let configuration = self.endpoint.get_configuration();
-        let is_denied =
-            |entry: &&Entry| !configuration.may_read_payload(self.endpoint.member, entry);
-        let Some(entry) = entries.iter().map(CertifiedEntry::get_entry).find(is_denied) else {
-            return Ok(());
-        };
-        let id = entry.instruction.id;
-        let reason = format!("only the parties and the supervisor may read the payload of {id}");
-        Err(ReadError::InvalidRequest { reason })
-    }
 }
 
-fn select_height(
-    height: Option<Height>,
-    options: ReadOptions,
-) -> Result<HeightSelector, ReadError> {
-    if height == Some(0) {
-        return Err(ReadError::InvalidRequest { reason: "the first block has height 1".into() });
-    }
-    Ok(HeightSelector { height, min_height: options.min_height })
+fn check_height(height: Height) -> Result<(), ReadError> {
+    let reason = "the first block has height 1";
+    (height > 0).then_some(()).ok_or_else(|| ReadError::InvalidRequest { reason: reason.into() })
 }

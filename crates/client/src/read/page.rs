@@ -11,17 +11,8 @@ use pelham_types::{
     },
 };
 
-use super::{
-    Reader,
-    failover::{Answer, InvalidResponse, Query},
-};
-use crate::{CertifiedEntry, proof::ProvedRange};
-
-/// Reads the entries of one block from a cursor on, as many as fit in a page.
-pub(super) struct BlockQuery {
-    pub from: Cursor,
-    pub min_height: Height,
-}
+use super::{CertifiedBlock, ReadOptions, Reader, check_height, fetch::InvalidResponse};
+use crate::{CertifiedEntry, ReadError, proof::ProvedRange};
 
 pub(super) struct Page {
     /// The selected entries.
@@ -36,22 +27,29 @@ pub(super) struct Page {
     pub entry_count: u64,
 }
 
-impl Query for BlockQuery {
-    type Output = Page;
-
-    fn get_request(&self) -> ClientRequest {
-        ClientRequest::Entries { from: self.from, block_count: 1, min_height: self.min_height }
-    }
-
-    async fn verify_response(
+impl Reader {
+    pub async fn get_block(
         &self,
-        reader: &Reader,
-        response: ServerMessage,
-    ) -> Result<Answer<Page>, InvalidResponse> {
-        let page = Page::from_whole_blocks(reader, self.from, response, |_| true).await?;
-        let is_complete = page.next.position == 0 || page.is_full;
-        let is_valid = is_complete && page.proof.header.height == self.from.height;
-        is_valid.then_some(Answer::Proof(page)).ok_or(InvalidResponse::Mismatch)
+        height: Height,
+        ReadOptions { validator, min_height }: ReadOptions,
+    ) -> Result<CertifiedBlock, ReadError> {
+        check_height(height)?;
+        let (mut from, mut entries) = (Cursor { height, position: 0 }, Vec::new());
+        loop {
+            let verify = move |response| async move {
+                let page = Page::from_whole_blocks(self, from, response, |_| true).await?;
+                let is_complete = page.next.position == 0 || page.is_full;
+                let is_valid = is_complete && page.proof.header.height == height;
+                is_valid.then_some(page).ok_or(InvalidResponse::Mismatch)
+            };
+            let request = ClientRequest::Entries { from, block_count: 1, min_height };
+            let page = self.start_fetch(request, validator).next_answer(1, verify).await?;
+            entries.extend(page.entries);
+            if page.next.height > height {
+                return Ok(CertifiedBlock { proof: page.proof, entries });
+            }
+            from = page.next;
+        }
     }
 }
 

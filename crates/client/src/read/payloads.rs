@@ -1,20 +1,28 @@
 //! The stored payloads of certified entries: prefetched ones, and reads through replicas.
 
-use std::sync::atomic::Ordering;
+use std::{future::ready, sync::atomic::Ordering};
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use pelham_flow::{HedgedFetch, Redundancy, Verdict, config::MAX_COPY_BYTES};
 use pelham_types::{
-    ValidatorIndex,
-    client_protocol::{PayloadResult, split_payload_requests},
+    Instruction, ValidatorIndex,
+    client_protocol::{ClientRequest, PayloadResult, ServerMessage, split_payload_requests},
 };
 
-use super::{Reader, failover::Answer, prefetch::Prefetcher, queries::PayloadsQuery};
+use super::{
+    Reader,
+    fetch::{Fetch, InvalidResponse},
+    prefetch::Prefetcher,
+};
 use crate::{CertifiedEntry, ReadError};
 
 /// The most requests of one call at a time. Enough for one delivery of a stream.
 const MAX_CONCURRENT_PARTS: usize = 8;
+/// After this many claims of a bad encoding, the claim is probably true.
+const CREDIBLE_CLAIM_COUNT: usize = 3;
+/// Bounds the download that false claims of that many replicas can cause at once.
+const MAX_CONFIRMATION_BYTES: usize = 4 << 20;
 
 impl Reader {
     /// Returns the stored payloads, which are not yet decrypted.
@@ -23,7 +31,6 @@ impl Reader {
         entries: &[CertifiedEntry],
         validator: Option<ValidatorIndex>,
     ) -> Result<Vec<PayloadResult>, ReadError> {
-        self.check_access(entries)?;
         let is_empty = |x: &CertifiedEntry| !x.get_entry().instruction.has_stored_payload();
         let mut payloads = Vec::from_iter(entries.iter().map(|x| is_empty(x).then(Bytes::new)));
         self.claim_payloads(entries, &mut payloads);
@@ -104,27 +111,114 @@ impl Reader {
     ) -> Result<Vec<PayloadResult>, ReadError> {
         let parts = split_payload_requests(entries, |entry| &entry.get_entry().instruction);
         let is_urgent = parts.len() == 1 && !self.prefetcher.announcers.lock().is_empty();
-        let redundancy = if is_urgent { Redundancy::Spare } else { Redundancy::Exact };
-        let fetch_part = async |entries| {
-            let query = PayloadsQuery(entries);
-            if validator.is_some()
-                && let Answer::Proof(payloads) = self.run_query(&query, validator).await?
-            {
-                return Ok(payloads);
-            }
-            // Concurrent parts thus spread over as many replicas as their rate needs.
-            let mut peers = self.replicas.ranking.lock().rank_by_load(self.replicas.get_time_us());
-            // They have failed to deliver a live payload, perhaps because they are cut off.
-            let announcers = self.prefetcher.announcers.lock().clone();
-            peers.sort_by_key(|peer| is_urgent && announcers.contains(peer));
-            let fetch = HedgedFetch::new(peers, redundancy);
-            self.run_fetch(&query, &self.replicas, fetch, self.get_deadline()).await
-        };
         let mut fetched = Vec::with_capacity(entries.len());
         for parts in parts.chunks(MAX_CONCURRENT_PARTS) {
-            let fetches = Vec::from_iter(parts.iter().map(|part| fetch_part(part)));
+            let fetches = Vec::from_iter(
+                parts.iter().map(|part| self.fetch_part(part, validator, is_urgent)),
+            );
             fetched.extend(try_join_all(fetches).await?.into_iter().flatten());
         }
         Ok(fetched)
+    }
+
+    /// A claim that a payload is badly encoded needs f + 1 replicas. One of them is honest, and its
+    /// verdict holds however far behind it is.
+    async fn fetch_part(
+        &self,
+        entries: &[CertifiedEntry],
+        validator: Option<ValidatorIndex>,
+        is_urgent: bool,
+    ) -> Result<Vec<PayloadResult>, ReadError> {
+        let mut first = match validator {
+            Some(_) => self.start_fetch(build_request(entries), validator),
+            None => self.start_replica_fetch(entries, is_urgent),
+        };
+        let deadline = self.get_deadline();
+        let mut payloads = first.next_answer(1, |x| ready(verify_payloads(entries, x))).await?;
+        let (entries, mut disputed): (Vec<_>, Vec<_>) = (entries.iter().zip(&mut payloads))
+            .filter(|(_, payload)| **payload == PayloadResult::BadEncoding)
+            .map(|(entry, payload)| (entry.clone(), payload))
+            .unzip();
+        if disputed.is_empty() {
+            return Ok(payloads);
+        }
+        let mut fetch = self.start_replica_fetch(&entries, true).with_deadline(deadline);
+        fetch.answered = first.answered;
+        drop(first);
+        let size_bytes = entries.iter().map(|x| x.get_entry().instruction.payload_length as usize);
+        let (size_bytes, bounds) = (size_bytes.sum(), self.endpoint.network.bounds);
+        while fetch.answered.len() < bounds.get_weak_quorum()
+            && disputed.iter().any(|payload| **payload == PayloadResult::BadEncoding)
+        {
+            let count = plan_claims(fetch.answered.len(), size_bytes).min(bounds.get_weak_quorum());
+            let answer = fetch.next_answer(count, |x| ready(verify_payloads(&entries, x))).await?;
+            for (payload, result) in disputed.iter_mut().zip(answer) {
+                if result != PayloadResult::BadEncoding {
+                    **payload = result;
+                }
+            }
+        }
+        Ok(payloads)
+    }
+
+    fn start_replica_fetch(&self, entries: &[CertifiedEntry], is_urgent: bool) -> Fetch<'_> {
+        // Concurrent parts thus spread over as many replicas as their rate needs.
+        let mut peers = self.replicas.ranking.lock().rank_by_load(self.replicas.get_time_us());
+        // They have failed to deliver a live payload, perhaps because they are cut off.
+        let announcers = self.prefetcher.announcers.lock().clone();
+        peers.sort_by_key(|peer| is_urgent && announcers.contains(peer));
+        let redundancy = if is_urgent { Redundancy::Spare } else { Redundancy::Exact };
+        Fetch::new(
+            self,
+            build_request(entries),
+            &self.replicas,
+            HedgedFetch::new(peers, redundancy),
+        )
+    }
+}
+
+/// Returns the number of answers to aim for, after `claim_count` replicas have claimed that payloads
+/// of `size_bytes` are badly encoded. A first claim is probably false, so the number only doubles.
+fn plan_claims(claim_count: usize, size_bytes: usize) -> usize {
+    let is_credible = claim_count >= CREDIBLE_CLAIM_COUNT;
+    let request_count = if is_credible { MAX_CONFIRMATION_BYTES / size_bytes.max(1) } else { 0 };
+    claim_count + request_count.max(claim_count + 1)
+}
+
+fn build_request(entries: &[CertifiedEntry]) -> ClientRequest {
+    ClientRequest::Payloads { cursors: entries.iter().map(CertifiedEntry::get_cursor).collect() }
+}
+
+/// Checks that each result in `response` matches its entry's hash, or claims a bad encoding.
+fn verify_payloads(
+    entries: &[CertifiedEntry],
+    response: ServerMessage,
+) -> Result<Vec<PayloadResult>, InvalidResponse> {
+    let ServerMessage::Payloads(payloads) = response else { return Err(InvalidResponse::Mismatch) };
+    let mut pairs = Vec::with_capacity(entries.len());
+    for (entry, payload) in entries.iter().zip(&payloads) {
+        match payload {
+            PayloadResult::Available(x) => pairs.push((&entry.get_entry().instruction, &x[..])),
+            PayloadResult::BadEncoding => {}
+            PayloadResult::MissingKey => return Err(InvalidResponse::Mismatch),
+        }
+    }
+    let is_valid =
+        payloads.len() == entries.len() && !Instruction::check_payloads(&pairs).contains(&false);
+    is_valid.then_some(payloads).ok_or(InvalidResponse::Mismatch)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bad_encoding_takes_three_rounds_of_requests_unless_it_is_large() {
+        let count_rounds = |size_bytes| {
+            let counts = std::iter::successors(Some(1), |&x| Some(plan_claims(x, size_bytes)));
+            1 + counts.take_while(|&claim_count| claim_count < 34).count()
+        };
+        assert_eq!([2048, 65_536, 1 << 20].map(count_rounds), [3, 3, 6]);
+        assert_eq!(plan_claims(1, 2048), 3);
     }
 }

@@ -98,14 +98,15 @@ impl Reader {
 
     /// Runs until the connection to `validator` fails.
     async fn receive_payloads(&self, validator: ValidatorIndex) -> Result<(), PushError> {
-        let mut messages = self.connections.subscribe_to_payloads(validator).await;
+        let mut messages =
+            self.connections.open_request(validator, ClientRequest::SubscribePayloads).await;
         let mut reads = FuturesUnordered::new();
         loop {
             tokio::select! {
                 Some(result) = reads.next() => result?,
                 message = messages.recv() => match message {
-                    Some(ServerMessage::PushedPayloads(payloads)) => self.store_payloads(validator, payloads)?,
-                    Some(ServerMessage::Announcement { sequence, instructions }) => {
+                    Some(Ok(ServerMessage::PushedPayloads(payloads))) => self.store_payloads(validator, payloads)?,
+                    Some(Ok(ServerMessage::Announcement { sequence, instructions })) => {
                         reads.push(self.read_announced(validator, sequence, instructions));
                     }
                     _ => return Ok(()),

@@ -2,7 +2,8 @@
 //!
 //! Any validator can push payloads that never settle, so each has a *credit* of bytes. A push
 //! spends it, and a certified entry that claims the payload repays it twice. A gateway's credit
-//! therefore grows with its useful load, and the others get only a slow refill.
+//! therefore grows with its useful load, and the others get only a slow refill. An announcer pays
+//! when a payload is requested, so no response is dropped for lack of credit.
 
 use std::collections::{HashMap, hash_map::Entry};
 
@@ -19,7 +20,7 @@ const MAX_CREDIT_BYTES: i64 = 64 << 20;
 const MAX_DEBT_BYTES: i64 = 8 << 20;
 const MAX_CACHE_BYTES: i64 = 512 << 20;
 /// The memory of a cached payload, beyond its length.
-const ENTRY_OVERHEAD_BYTES: usize = 256;
+const ENTRY_OVERHEAD_BYTES: i64 = 256;
 const SWEEP_INTERVAL_US: u64 = 1_000_000;
 const PAYLOAD_LIFETIME_US: u64 = 8_000_000;
 /// A claimed payload is remembered for up to this long, so that a late announcement is ignored.
@@ -40,8 +41,10 @@ pub(super) struct VerifiedPush(Vec<(Instruction, Bytes)>);
 /// A payload that has been requested, has arrived or has been claimed.
 #[derive(Default)]
 struct Slot {
-    /// The unclaimed payload and its sender.
-    payload: Option<(Bytes, ValidatorIndex)>,
+    /// `None` once it has been claimed.
+    payload: Option<Bytes>,
+    /// The validator whose credit the claim repays.
+    payer: Option<ValidatorIndex>,
     /// The time at which the request for the payload is overdue, or `None` once it has arrived.
     due_at_us: Option<u64>,
     expires_at_us: u64,
@@ -65,7 +68,7 @@ impl VerifiedPush {
 }
 
 impl PushCache {
-    /// Stores the payloads of `push` for which `validator` has credit.
+    /// Stores the payloads of `push` that were requested, or for which `validator` has credit.
     pub fn insert_push(
         &mut self,
         now_us: u64,
@@ -75,15 +78,18 @@ impl PushCache {
         self.sweep_cache(now_us);
         let credit = self.credits.entry(validator).or_insert(BASE_CREDIT_BYTES);
         for (instruction, payload) in push.0 {
-            let cost_bytes = get_cost_bytes(&payload);
-            *credit = (*credit - cost_bytes).max(-MAX_DEBT_BYTES);
-            if *credit >= 0 && self.size_bytes + cost_bytes <= MAX_CACHE_BYTES {
-                let slot = self.slots.entry(instruction).or_default();
+            let (cost_bytes, slot) = (get_cost_bytes(&instruction), self.slots.entry(instruction));
+            let is_paid = matches!(&slot, Entry::Occupied(slot) if slot.get().due_at_us.is_some());
+            if !is_paid {
+                *credit = (*credit - cost_bytes).max(-MAX_DEBT_BYTES);
+            }
+            if (is_paid || *credit >= 0) && self.size_bytes + cost_bytes <= MAX_CACHE_BYTES {
+                let slot = slot.or_default();
                 (slot.due_at_us, slot.expires_at_us) = (None, now_us + PAYLOAD_LIFETIME_US);
-                slot.payload.get_or_insert_with(|| {
+                slot.payer.get_or_insert(validator);
+                if slot.payload.replace(payload).is_none() {
                     self.size_bytes += cost_bytes;
-                    (payload, validator)
-                });
+                }
             }
         }
         if *credit > -MAX_DEBT_BYTES {
@@ -117,10 +123,11 @@ impl PushCache {
                     copy_bytes += instruction.payload_length as usize;
                     copies.push(index);
                 }
-                Entry::Vacant(slot) if *credit > 0 => {
-                    *credit -= ENTRY_OVERHEAD_BYTES as i64;
-                    let expires_at_us = now_us + PAYLOAD_LIFETIME_US;
-                    slot.insert(Slot { payload: None, due_at_us: Some(due_at_us), expires_at_us });
+                Entry::Vacant(slot) if *credit >= get_cost_bytes(instruction) => {
+                    *credit -= get_cost_bytes(instruction);
+                    let slot = slot.insert(Slot::default());
+                    (slot.payer, slot.due_at_us) = (Some(validator), Some(due_at_us));
+                    slot.expires_at_us = now_us + PAYLOAD_LIFETIME_US;
                     indexes.push(index);
                 }
                 _ => {}
@@ -147,11 +154,11 @@ impl PushCache {
     /// Removes and returns the payload of the certified `instruction`.
     pub fn claim_payload(&mut self, instruction: &Instruction) -> Option<Bytes> {
         let slot = self.slots.get_mut(instruction)?;
-        let (payload, validator) = slot.payload.take()?;
+        let (payload, validator) = (slot.payload.take()?, slot.payer.take()?);
         slot.expires_at_us = self.swept_at_us + CLAIM_LIFETIME_US;
         let credit = self.credits.entry(validator).or_default();
-        *credit = (0.max(*credit) + 2 * get_cost_bytes(&payload)).min(MAX_CREDIT_BYTES);
-        self.size_bytes -= get_cost_bytes(&payload);
+        *credit = (0.max(*credit) + 2 * get_cost_bytes(instruction)).min(MAX_CREDIT_BYTES);
+        self.size_bytes -= get_cost_bytes(instruction);
         self.claimed_count += 1;
         Some(payload)
     }
@@ -168,8 +175,8 @@ impl PushCache {
         }
         self.swept_at_us = now_us;
         self.slots.retain(|_, slot| now_us < slot.expires_at_us);
-        let payloads = self.slots.values().filter_map(|slot| slot.payload.as_ref());
-        self.size_bytes = payloads.map(|(payload, _)| get_cost_bytes(payload)).sum();
+        let payloads = self.slots.iter().filter(|(_, slot)| slot.payload.is_some());
+        self.size_bytes = payloads.map(|(instruction, _)| get_cost_bytes(instruction)).sum();
         for credit in self.credits.values_mut() {
             // Unused credit decays, so that it follows the validator's recent useful load.
             let refilled = BASE_CREDIT_BYTES.min(*credit + sweep_count * REFILL_BYTES_PER_SWEEP);
@@ -178,8 +185,8 @@ impl PushCache {
     }
 }
 
-fn get_cost_bytes(payload: &Bytes) -> i64 {
-    (payload.len() + ENTRY_OVERHEAD_BYTES) as i64
+fn get_cost_bytes(instruction: &Instruction) -> i64 {
+    i64::from(instruction.payload_length) + ENTRY_OVERHEAD_BYTES
 }
 
 #[cfg(test)]
@@ -226,8 +233,21 @@ mod tests {
         cache.retain_awaited(&mut payloads);
         assert_eq!(payloads, build_push(2).0);
         let junk = Vec::from_iter((3..60_000).map(build_instruction));
-        let max_count = BASE_CREDIT_BYTES as usize / ENTRY_OVERHEAD_BYTES;
+        let max_count = (BASE_CREDIT_BYTES / get_cost_bytes(&junk[0])) as usize;
         assert_eq!(cache.mark_requested(200, 400, 3, &junk).len(), max_count);
+    }
+
+    /// New announcers of a large creditor announce 9.8 MB before the first certificate.
+    #[test]
+    fn announcers_share_a_load_above_one_credit_and_no_requested_payload_is_dropped() {
+        let (mut cache, instructions) =
+            (PushCache::default(), Vec::from_iter((0..300).map(build_instruction)));
+        for validator in [1, 2, 3] {
+            for index in cache.mark_requested(0, 200, validator, &instructions) {
+                cache.insert_push(0, validator, build_push(index.into())).unwrap();
+            }
+        }
+        assert!(instructions.iter().all(|instruction| cache.claim_payload(instruction).is_some()));
     }
 
     /// Validators 0 and 1 each push 3.3 MB/s. Only the payloads of 0 settle, a second later.

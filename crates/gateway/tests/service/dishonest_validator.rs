@@ -199,6 +199,24 @@ async fn payload_cannot_be_altered_or_declared_badly_encoded() {
 }
 
 #[tokio::test]
+async fn badly_encoded_payload_is_confirmed_and_its_neighbors_are_delivered() {
+    let fixture = Fixture::start().await;
+    let mut valid = fixture.chain.lock().generate_bundle(AccountId(0), 3, 10);
+    let mut expected = Vec::from_iter(
+        valid.payloads.chunks(10).map(|x| PayloadResult::Available(x.to_vec().into())),
+    );
+    (valid.payloads[15], expected[1]) = (!valid.payloads[15], PayloadResult::BadEncoding);
+    let altered =
+        fixture.chain.lock().sign_bundle(AccountId(0), valid.bundle.instructions, valid.payloads);
+    fixture.certify_block(vec![altered]);
+    let client = fixture.create_client(AccountId(0));
+    let entries = client.get_block(1, ANY).await.unwrap().entries;
+    for options in [ANY, PINNED] {
+        assert_eq!(client.get_payloads(&entries, options).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
 async fn balances_cannot_be_altered_or_replaced_by_old_ones() {
     let (fixture, _) = start_with_history().await;
     let store = fixture.validator.lock().store.clone();

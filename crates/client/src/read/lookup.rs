@@ -1,0 +1,234 @@
+//! Look-ups of transfer ids.
+//!
+//! An absence needs answers from f + k + 1 validators, and most ids that a bank checks are absent.
+//! So one request asks about many of the member's own ids, and only those that have an entry cost a
+//! look-up of their own.
+
+use std::{future::ready, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use pelham_types::{
+    AccountId, EntryRange, FaultBounds, Height, Receipt, TransferId, ValidatorIndex,
+    client_protocol::{ClientRequest, MAX_PRESENCE_IDS, ServerMessage},
+};
+use tokio::{
+    sync::{Semaphore, oneshot},
+    time::{sleep, timeout_at},
+};
+
+use super::{Lookup, ReadOptions, Reader, fetch::InvalidResponse};
+use crate::{ReadError, proof::ProvedRange};
+
+/// The time for which a batch collects ids.
+const COLLECTION_TIME: Duration = Duration::from_millis(10);
+/// Up to this many concurrent look-ups first ask one validator for a receipt.
+const MAX_DIRECT_LOOKUPS: usize = 32;
+/// The most concurrent look-ups of ids that a batch has found.
+const MAX_RECEIPT_LOOKUPS: usize = 64;
+
+/// Receives the height up to which an id is absent, or `None` if it has an entry.
+type Waiter = oneshot::Sender<Result<Option<Height>, ReadError>>;
+
+pub(super) struct LookupBatcher {
+    /// A task is about to take the ids exactly if there are any.
+    queue: Mutex<Vec<(TransferId, Height, Waiter)>>,
+    direct_permits: Semaphore,
+    receipt_permits: Semaphore,
+}
+
+#[derive(Clone, Copy)]
+struct LookupQuery {
+    debtor: AccountId,
+    id: TransferId,
+    min_height: Height,
+}
+
+impl Default for LookupBatcher {
+    fn default() -> Self {
+        let [direct_permits, receipt_permits] =
+            [MAX_DIRECT_LOOKUPS, MAX_RECEIPT_LOOKUPS].map(Semaphore::new);
+        Self { queue: Mutex::default(), direct_permits, receipt_permits }
+    }
+}
+
+impl Reader {
+    pub async fn lookup_transfer(
+        &self,
+        debtor: AccountId,
+        id: TransferId,
+        options: ReadOptions,
+    ) -> Result<Lookup, ReadError> {
+        let query = LookupQuery { debtor, id, min_height: self.get_min_height(options) };
+        let Some(validator) = options.validator else { return self.confirm_lookup(query).await };
+        let height = match self.run_lookup(query, Some(validator), 1).await? {
+            Lookup::Absent { height } => height,
+            found => return Ok(found),
+        };
+        match self.confirm_lookup(LookupQuery { min_height: height, ..query }).await? {
+            Lookup::Found(entry) if entry.get_header().height <= height => {
+                let height = entry.get_header().height;
+                let reason = format!("it denied a transfer that is certified at height {height}");
+                Err(ReadError::InvalidResponse { validator, reason })
+            }
+            _ => Ok(Lookup::Absent { height }),
+        }
+    }
+
+    async fn confirm_lookup(&self, query: LookupQuery) -> Result<Lookup, ReadError> {
+        let claim_count = self.endpoint.network.bounds.get_unimpaired_quorum();
+        let lookup = self.run_lookup(query, None, claim_count).await?;
+        if let Lookup::Absent { height } = lookup {
+            self.record_height(height);
+        }
+        Ok(lookup)
+    }
+
+    /// Returns the first proved entry, or the lowest height of `claim_count` claims of an absence.
+    async fn run_lookup(
+        &self,
+        LookupQuery { debtor, id, min_height }: LookupQuery,
+        validator: Option<ValidatorIndex>,
+        claim_count: usize,
+    ) -> Result<Lookup, ReadError> {
+        let verify = |response| async move {
+            match response {
+                ServerMessage::Lookup { receipt: Some(receipt), .. } => {
+                    let Receipt { entry, position, merkle_path: merkle_proof, proof, .. } =
+                        *receipt;
+                    self.verify_header(&proof).await?;
+                    let range =
+                        EntryRange { first_position: position, entries: vec![entry], merkle_proof };
+                    let entry = ProvedRange::new(&proof, range)?
+                        .select_entries(|x| (x.debtor, x.instruction.id) == (debtor, id))
+                        .next();
+                    entry.map(Lookup::Found).ok_or(InvalidResponse::Mismatch)
+                }
+                ServerMessage::Lookup { certified_height: height, .. } if height >= min_height => {
+                    Ok(Lookup::Absent { height })
+                }
+                _ => Err(InvalidResponse::Mismatch),
+            }
+        };
+        let request = ClientRequest::Lookup { debtor, id, min_height };
+        let (mut fetch, mut lowest_height) = (self.start_fetch(request, validator), Height::MAX);
+        for _ in 0..claim_count {
+            match fetch.next_answer(claim_count, verify).await? {
+                Lookup::Absent { height } => lowest_height = lowest_height.min(height),
+                found => return Ok(found),
+            }
+        }
+        Ok(Lookup::Absent { height: lowest_height })
+    }
+
+    /// Like [`Self::lookup_transfer`] for one of the member's ids. `min_height` must be certified,
+    /// because the other ids of the batch wait for it too.
+    pub async fn lookup_own_transfer(
+        self: &Arc<Self>,
+        id: TransferId,
+        min_height: Height,
+    ) -> Result<Lookup, ReadError> {
+        let lookup = async {
+            let batcher = &self.lookup_batcher;
+            let options = ReadOptions { min_height, ..ReadOptions::default() };
+            if let Ok(_permit) = batcher.direct_permits.try_acquire() {
+                let min_height = self.get_min_height(options);
+                let query = LookupQuery { debtor: self.endpoint.member, id, min_height };
+                if let found @ Lookup::Found(_) = Box::pin(self.run_lookup(query, None, 1)).await? {
+                    return Ok(found);
+                }
+            }
+            if let Some(height) = self.wait_for_batch(id, min_height).await? {
+                return Ok(Lookup::Absent { height });
+            }
+            let _permit = batcher.receipt_permits.acquire().await;
+            Box::pin(self.lookup_transfer(self.endpoint.member, id, options)).await
+        };
+        let cause = "too few validators answered, or too many look-ups are pending";
+        let result = timeout_at(self.get_deadline() + COLLECTION_TIME * 2, lookup).await;
+        result.map_err(|_| self.build_timeout_error(cause))?
+    }
+
+    async fn wait_for_batch(
+        self: &Arc<Self>,
+        id: TransferId,
+        min_height: Height,
+    ) -> Result<Option<Height>, ReadError> {
+        let (waiter, verdict) = oneshot::channel();
+        {
+            let mut queue = self.lookup_batcher.queue.lock();
+            if queue.is_empty() {
+                tokio::spawn(Arc::clone(self).run_batches());
+            }
+            queue.push((id, min_height, waiter));
+        }
+        verdict.await.unwrap_or(Ok(None))
+    }
+
+    async fn run_batches(self: Arc<Self>) {
+        sleep(COLLECTION_TIME).await;
+        let mut queue = std::mem::take(&mut *self.lookup_batcher.queue.lock());
+        while !queue.is_empty() {
+            let batch = queue.split_off(queue.len().saturating_sub(MAX_PRESENCE_IDS));
+            let min_height = batch.iter().map(|item| item.1).max().unwrap_or(0);
+            let min_height = self.get_min_height(ReadOptions { min_height, validator: None });
+            let result = self.find_ids(batch.iter().map(|item| item.0).collect(), min_height).await;
+            for (index, (_, _, waiter)) in batch.into_iter().enumerate() {
+                waiter.send(result.as_ref().map(|x| x[index]).map_err(ReadError::clone)).ok();
+            }
+            queue.retain(|item| !item.2.is_closed());
+        }
+    }
+
+    /// Returns for each of `ids` the height up to which it is absent, or `None` if it has an entry.
+    async fn find_ids(
+        &self,
+        ids: Vec<TransferId>,
+        min_height: Height,
+    ) -> Result<Vec<Option<Height>>, ReadError> {
+        let (id_count, bounds) = (ids.len(), self.endpoint.network.bounds);
+        let verify = |response| match response {
+            ServerMessage::Presence { has_entry, certified_height }
+                if has_entry.len() == id_count && certified_height >= min_height =>
+            {
+                ready(Ok((has_entry, certified_height)))
+            }
+            _ => ready(Err(InvalidResponse::Mismatch)),
+        };
+        let mut fetch = self.start_fetch(ClientRequest::Presence { ids, min_height }, None);
+        let (mut present_counts, mut lowest_height) = (vec![0; id_count], Height::MAX);
+        while !is_decided(&present_counts, fetch.answered.len(), bounds) {
+            let (has_entry, height) =
+                fetch.next_answer(bounds.get_unimpaired_quorum(), verify).await?;
+            present_counts.iter_mut().zip(has_entry).for_each(|(sum, x)| *sum += usize::from(x));
+            lowest_height = lowest_height.min(height);
+        }
+        let is_absent = |&count: &usize| count < bounds.get_weak_quorum();
+        // At least f + 1 validators have answered, so one is honest.
+        self.record_height(lowest_height);
+        Ok(present_counts.iter().map(|count| is_absent(count).then_some(lowest_height)).collect())
+    }
+}
+
+/// An id is present once f + 1 validators say so, so that Byzantine ones cannot force a look-up of
+/// each. 2f + k + 1 <= q answers always decide.
+fn is_decided(present_counts: &[usize], claim_count: usize, bounds: FaultBounds) -> bool {
+    present_counts.iter().all(|&present_count| {
+        present_count >= bounds.get_weak_quorum()
+            || claim_count - present_count >= bounds.get_unimpaired_quorum()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quorum_decides_each_id_and_byzantine_answers_alone_do_not() {
+        let bounds = FaultBounds::from_validator_count(120).unwrap();
+        let is_decided =
+            |present_count, claim_count| is_decided(&[0, present_count], claim_count, bounds);
+        assert!((0..=77).all(|present_count| is_decided(present_count, 77)));
+        assert!(is_decided(0, 44) && is_decided(34, 44));
+        assert!(!is_decided(0, 43) && !is_decided(1, 44) && !is_decided(33, 76));
+    }
+}

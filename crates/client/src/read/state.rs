@@ -1,0 +1,164 @@
+//! Reads of the certified state: headers, balances and the configuration.
+
+use std::time::Duration;
+
+use pelham_types::{
+    CertifiedBalances, CertifiedConfiguration, HeaderProof, Height, ValidatorIndex,
+    client_protocol::{ClientRequest, ServerMessage},
+};
+use tokio::time::{Instant, timeout_at};
+
+use super::{ReadOptions, Reader, check_height, fetch::InvalidResponse};
+use crate::ReadError;
+
+/// A poll for the newest header serves the reads that start within this time after it.
+const MAX_POLL_AGE: Duration = Duration::from_secs(1);
+
+impl Reader {
+    pub async fn get_header(
+        &self,
+        height: Option<Height>,
+        options: ReadOptions,
+    ) -> Result<HeaderProof, ReadError> {
+        let deadline = self.get_deadline();
+        let min_height = self.select_min_height(height, options, deadline).await?;
+        let fetch =
+            self.start_fetch(ClientRequest::Header { height, min_height }, options.validator);
+        let verify = |response| self.verify_header_response(response, height, min_height);
+        fetch.with_deadline(deadline).next_answer(1, verify).await
+    }
+
+    pub async fn get_balances(
+        &self,
+        height: Option<Height>,
+        options: ReadOptions,
+    ) -> Result<CertifiedBalances, ReadError> {
+        let deadline = self.get_deadline();
+        let min_height = self.select_min_height(height, options, deadline).await?;
+        let verify = |response| async move {
+            let ServerMessage::Balances(state) = response else {
+                return Err(InvalidResponse::Mismatch);
+            };
+            state.verify_root()?;
+            self.verify_height(&state.proof, height, min_height).await.map(|()| *state)
+        };
+        let request = ClientRequest::Balances { height, min_height };
+        self.start_fetch(request, options.validator)
+            .with_deadline(deadline)
+            .next_answer(1, verify)
+            .await
+    }
+
+    pub async fn fetch_configuration(
+        &self,
+        options: ReadOptions,
+    ) -> Result<CertifiedConfiguration, ReadError> {
+        let (deadline, validator) = (self.get_deadline(), options.validator);
+        let read = async {
+            // Any certified configuration is adopted, even if too few validators answer the poll.
+            let first = self.read_configuration(options.min_height, validator, deadline).await?;
+            let min_height = self.select_min_height(None, options, deadline).await?;
+            if first.proof.header.height >= min_height {
+                return Ok(first);
+            }
+            self.read_configuration(min_height, validator, deadline).await
+        };
+        tokio::select! {
+            biased;
+            result = read => result,
+            () = self.endpoint.wait_until_refused() => Err(ReadError::KeyRefused),
+        }
+    }
+
+    /// Like [`Self::refresh_configuration`], and returns whether that succeeded and lists the own
+    /// key. A gateway's first header and pushed configuration may both precede a rotation.
+    pub async fn refresh_keys(&self, min_height: Height) -> bool {
+        let own_key = self.endpoint.get_credentials().key.get_public_key();
+        let has_own_key = || self.endpoint.get_configuration().find_key(&own_key).is_some();
+        if has_own_key() {
+            return self.refresh_configuration(min_height).await.is_ok();
+        }
+        self.read_configuration(min_height, None, self.get_deadline()).await.is_ok()
+            && has_own_key()
+    }
+
+    /// Adopts the configuration as of `min_height` or later. One validator's answer proves it.
+    pub async fn refresh_configuration(&self, min_height: Height) -> Result<(), ReadError> {
+        if !self.endpoint.is_configuration_proved(min_height) {
+            self.read_configuration(min_height, None, self.get_deadline()).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_configuration(
+        &self,
+        min_height: Height,
+        validator: Option<ValidatorIndex>,
+        deadline: Instant,
+    ) -> Result<CertifiedConfiguration, ReadError> {
+        let verify = |response| async move {
+            match response {
+                ServerMessage::Configuration(x) if x.proof.header.height >= min_height => {
+                    self.endpoint.adopt_configuration(&x).await?;
+                    self.record_height(x.proof.header.height);
+                    Ok(*x)
+                }
+                _ => Err(InvalidResponse::Mismatch),
+            }
+        };
+        let fetch = self.start_fetch(ClientRequest::Configuration { min_height }, validator);
+        fetch.with_deadline(deadline).next_answer(1, verify).await
+    }
+
+    /// Returns the `min_height` for a read of `height`, or of the newest height if that is `None`.
+    ///
+    /// No certificate can show that a header is the newest, and neither can its time, which a
+    /// Byzantine proposer may postdate. So a poll raises the known height to that of f + k + 1 claims.
+    async fn select_min_height(
+        &self,
+        height: Option<Height>,
+        options: ReadOptions,
+        deadline: Instant,
+    ) -> Result<Height, ReadError> {
+        if height.is_some() || options.validator.is_some() {
+            return check_height(height.unwrap_or(1)).map(|()| options.min_height);
+        }
+        let (started_at, cause) =
+            (Instant::now(), "too few validators reported their newest header");
+        let polled_at = timeout_at(deadline, self.polled_at.lock()).await;
+        let mut polled_at = polled_at.map_err(|_| self.build_timeout_error(cause))?;
+        if polled_at.is_none_or(|time| time + MAX_POLL_AGE < started_at) {
+            let (now, request) = (Instant::now(), ClientRequest::Header { height, min_height: 0 });
+            let mut fetch = self.start_fetch(request, None).with_deadline(deadline);
+            let claim_count = self.endpoint.network.bounds.get_unimpaired_quorum();
+            for _ in 0..claim_count {
+                fetch.next_answer(claim_count, |x| self.verify_header_response(x, None, 0)).await?;
+            }
+            *polled_at = Some(now);
+        }
+        Ok(self.get_min_height(options))
+    }
+
+    async fn verify_header_response(
+        &self,
+        response: ServerMessage,
+        height: Option<Height>,
+        min_height: Height,
+    ) -> Result<HeaderProof, InvalidResponse> {
+        let ServerMessage::Header(proof) = response else { return Err(InvalidResponse::Mismatch) };
+        self.verify_height(&proof, height, min_height).await.map(|()| *proof)
+    }
+
+    /// Verifies that `proof` is for exactly `height`, or else for `min_height` or a later one.
+    async fn verify_height(
+        &self,
+        proof: &HeaderProof,
+        height: Option<Height>,
+        min_height: Height,
+    ) -> Result<(), InvalidResponse> {
+        self.verify_header(proof).await?;
+        let actual_height = proof.header.height;
+        let is_matching = height.map_or(actual_height >= min_height, |x| actual_height == x);
+        is_matching.then_some(()).ok_or(InvalidResponse::Mismatch)
+    }
+}
