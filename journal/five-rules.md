@@ -103,3 +103,25 @@ except for a rise to 2,800 that lasts under a second, every 3 s. So it does osci
 
 By calculation, W doubles in about 11 rounds while every gateway is full. 1,000,000 transfers/s of 2 KB need about 1,200 a round at 120 validators, which is two or three doublings, and under a third of the default `max_batch_weight`.
 A member's credit allows 260,000 such transfers in flight, so 27% of that load fits while latency is under 0.9 s; it must raise `max_pending_bytes`. W falls while finalization takes over 600 ms, which may cap the rate under attack.
+
+## Real processes
+
+072263a on one 32-core machine, one run of each case: `pelham-bench run --validators 40 --rate 30000 --watchers 40 --duration 10 --link-delay-ms 15 --random-ids`, with `--byzantine 11 --attacker random` except in the first row.
+Times are those of `honest_members`. The floods of settling transfers use `--strategy split`.
+
+| case | p99 | max | payload p99 | worst 5 s | cores |
+| --- | --- | --- | --- | --- | --- |
+| validators 0 to 2 killed at second 5 | 389 | 524 | 395 | 28,346 | 22 |
+| `mixed` | 860 | 1,172 | 930 | 27,242 | 23 |
+| `withdrawn-copies` | 795 | 1,024 | 881 | 25,671 | 21 |
+| `fair-rate-flood` | 979 | 1,237 | 999 | 26,557 | 23 |
+| `--flood settling --rate-limits` | 1,401 | 1,917 | **11,338** | 21,469 | 26 |
+| `--flood settling --flood-from 4` | **5,997** | 6,455 | 6,029 | **11,328** | 27 |
+| `--flood settling` | **5,472** | 9,306 | 6,062 | **17,940** | 29 |
+
+The settling floods fail here even with history. The likely cause is that the minimum of the author limit, 360,000 a second, exceeds what 40 validators execute on one machine, so W cannot fall far enough. Neither that nor the late payloads under rate limits was traced.
+
+Four more cases failed while the machine's CPUs waited 390 to 610 s for their host, so they show nothing either way: junk (p99 12.3 s), retries (6.2 s), a tenfold burst (7.4 s), and an overload of 64 KB payloads (10.9 s, without recovery in 5 s).
+
+With `--validators 24 --single-debtor --rate 100000 --duration 5`, the client and the load generator took 2.52 cores for 94,838 transfers/s: 27 µs each, or 8 cores at 300,000/s. That rate was not run.
+The profile is flat: the kernel has 29%, BLAKE3 8%, copying 6%, and the erasure code and AES about 5% each.
