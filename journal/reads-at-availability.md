@@ -78,9 +78,14 @@ All found by reading, and checked by unit tests only.
 - **Announcers pay at the request.** A response was charged to its announcer's credit on arrival, and dropped without credit. The largest creditor reads 7 MB/s through replicas,
   so a new announcer's 4 MiB lasted 0.6 s, less than the time to a certificate under `rotate`. The rest was downloaded, hashed, dropped, awaited until overdue, and read again.
   Now a payload is requested only from an announcer that has credit, so three share the load and no response is dropped. That this caused the 2,703 ms below is a guess.
+- **Credit after a fetch.** When the fetch after the certificate won, the payloads that had arrived meanwhile behind a missing one were never claimed, so honest gateways and
+  announcers lost their credit just when the stream was late. They are now claimed, and pending requests are refunded.
 - **Bad encodings.** The number of replicas asked only doubled, so f + 1 = 34 claims took six round trips, and each response repeated all of up to 1 MiB of payloads. Now it takes three,
   with only the disputed payloads. Asking all 34 after one claim would take two, but one Byzantine replica could then multiply every read by 34.
 - **Callers count claims.** A trait with six hooks described each kind of read, and a pinned read had its own loop. Now one `Fetch` returns verified answers, and each read is a plain function.
+
+Not merged: the client's connection, a holder's connection and the spare pool. The first has unordered responses and pushes, the second ordered responses and paced writes, and the third
+one request at a time, so that [none waits behind TCP's backoff](bulk-requests.md). The gateway and the sync service already share `Throttle`, and all reads share `HedgedFetch`.
 
 ## Left
 

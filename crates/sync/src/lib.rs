@@ -51,7 +51,6 @@ pub use self::{
     throttle::{Permit, Throttle},
 };
 use self::{
-    dialer::Dialer,
     durability::RepairReports,
     holders::{Holders, Priority},
     server::Server,
@@ -85,7 +84,6 @@ pub struct SyncService {
     own_index: ValidatorIndex,
     min_repair_interval: std::time::Duration,
     store: Arc<Store>,
-    dialer: Arc<Dialer>,
     pool: ConnectionPool,
     live_holders: Holders,
     background_holders: Holders,
@@ -96,39 +94,26 @@ pub struct SyncService {
 impl SyncService {
     /// Creates the client and the server. Connections are opened on first use.
     pub fn new(setup: SyncSetup) -> Arc<Self> {
-        let SyncSetup {
-            network,
-            own_index,
-            identity,
-            source_ip,
-            min_repair_interval,
-            store,
-            response_filter,
-        } = setup;
-        let pool = ConnectionPool::new(network.clone(), identity, source_ip);
-        let dialer = pool.dialer.clone();
+        let SyncSetup { network, own_index, min_repair_interval, store, .. } = setup;
+        let pool = ConnectionPool::new(network.clone(), setup.identity, setup.source_ip);
+        let [live_holders, background_holders] = [Priority::Live, Priority::Background]
+            .map(|priority| Holders::new(pool.dialer.clone(), own_index, store.clone(), priority));
         Arc::new(Self {
-            pool,
-            live_holders: Holders::new(dialer.clone(), own_index, store.clone(), Priority::Live),
-            background_holders: Holders::new(
-                dialer.clone(),
-                own_index,
-                store.clone(),
-                Priority::Background,
-            ),
-            server: Server::new(network.bounds, response_filter),
-            dialer,
+            server: Server::new(network.bounds, setup.response_filter),
             network,
             own_index,
             min_repair_interval,
             store,
+            pool,
+            live_holders,
+            background_holders,
             repair_reports: Mutex::default(),
         })
     }
 
     /// Dials the validators of `epoch` from now on, and closes the connections to their predecessors.
     pub fn set_epoch(&self, epoch: Arc<Epoch>) {
-        let previous = std::mem::replace(&mut *self.dialer.epoch.lock(), epoch.clone());
+        let previous = std::mem::replace(&mut *self.pool.dialer.epoch.lock(), epoch.clone());
         for peer in epoch.roster.list_changed_seats(&previous.roster).iter() {
             self.pool.close_connections(peer);
             self.live_holders.close_connection(peer);
@@ -139,13 +124,13 @@ impl SyncService {
     /// Sends `request` to `peer`, and returns its unverified response, or `Unavailable` after a
     /// failure or a timeout. It waits behind another request only if no spare connection is allowed.
     pub async fn send_request(&self, peer: ValidatorIndex, request: PeerRequest) -> PeerResponse {
-        if self.dialer.epoch.lock().roster.get_seat(peer).is_none() {
+        if self.pool.dialer.epoch.lock().roster.get_seat(peer).is_none() {
             return PeerResponse::Unavailable;
         }
         // Only the holders of chunks have standing connections.
         let is_spare_used = usize::from(peer) >= self.network.genesis_bounds.validator_count
             || self.pool.has_idle_connection(peer)
-            || (!self.live_holders.is_idle(peer) && self.dialer.try_reserve_spare());
+            || (!self.live_holders.is_idle(peer) && self.pool.dialer.try_reserve_spare());
         match is_spare_used {
             true => self.pool.send_request(peer, &request).await,
             false => self.live_holders.send_request(peer, request).await,

@@ -1,6 +1,6 @@
 //! Reads that decrypt: payloads, references and the openings of receipts.
 
-use std::{slice, sync::Arc};
+use std::slice;
 
 use pelham_crypto::envelope::{OpenedPayload, PayloadOpening};
 use pelham_types::{Entry, Height, Receipt, client_protocol::PayloadResult, derive_transfer_id};
@@ -22,7 +22,7 @@ type Decryption = (PayloadResult, Option<Result<OpenedPayload, PayloadResult>>);
 
 impl Reader {
     pub async fn get_contents(
-        self: &Arc<Self>,
+        &self,
         entries: &[CertifiedEntry],
         options: ReadOptions,
     ) -> Result<Vec<TransferContent>, ReadError> {
@@ -43,7 +43,7 @@ impl Reader {
     }
 
     pub async fn get_receipt(
-        self: &Arc<Self>,
+        &self,
         entry: &CertifiedEntry,
         options: ReadOptions,
     ) -> Result<Receipt, ReadError> {
@@ -60,7 +60,7 @@ impl Reader {
 
     /// Returns each entry's plaintext, with its opening if it was encrypted.
     pub async fn get_opened_payloads(
-        self: &Arc<Self>,
+        &self,
         entries: &[CertifiedEntry],
         options: ReadOptions,
     ) -> Result<Vec<(PayloadResult, Option<PayloadOpening>)>, ReadError> {
@@ -87,7 +87,7 @@ impl Reader {
     }
 
     async fn decrypt_payloads(
-        self: &Arc<Self>,
+        &self,
         entries: &[CertifiedEntry],
         options: ReadOptions,
     ) -> Result<Vec<Decryption>, ReadError> {

@@ -33,36 +33,42 @@ impl Reader {
     ) -> Result<Vec<PayloadResult>, ReadError> {
         let is_empty = |x: &CertifiedEntry| !x.get_entry().instruction.has_stored_payload();
         let mut payloads = Vec::from_iter(entries.iter().map(|x| is_empty(x).then(Bytes::new)));
-        self.claim_payloads(entries, &mut payloads);
-        let missing = entries.iter().zip(&payloads).filter(|(_, payload)| payload.is_none());
-        let read_at_us = self.plan_read(missing.map(|(entry, _)| entry));
+        let read_at_us = self.plan_read(entries, &self.claim_payloads(entries, &mut payloads));
         tokio::select! {
             biased;
             () = self.wait_for_prefetch(entries, &mut payloads) => {}
-            () = self.replicas.wait_until(Some(read_at_us)) => self.claim_payloads(entries, &mut payloads),
+            () = self.replicas.wait_until(Some(read_at_us)) => {}
         }
-        let is_missing = Vec::from_iter(payloads.iter().map(Option::is_none));
-        let missing = entries.iter().zip(&is_missing).filter(|(_, is_missing)| **is_missing);
-        let missing = Vec::from_iter(missing.map(|(entry, _)| entry.clone()));
-        let mut fetched = tokio::select! {
+        let indexes = self.claim_payloads(entries, &mut payloads);
+        let missing = Vec::from_iter(indexes.iter().map(|&index| entries[index].clone()));
+        let fetched = tokio::select! {
             biased;
-            () = self.wait_for_prefetch(entries, &mut payloads) => Vec::new().into_iter(),
-            result = self.fetch_payloads(&missing, validator) => result?.into_iter(),
+            () = self.wait_for_prefetch(entries, &mut payloads) => Vec::new(),
+            result = self.fetch_payloads(&missing, validator) => result?,
         };
-        let select_result = |(payload, is_missing): (Option<Bytes>, bool)| {
-            is_missing.then(|| fetched.next()).flatten().or(payload.map(PayloadResult::Available))
-        };
-        Ok(payloads.into_iter().zip(is_missing).filter_map(select_result).collect())
+        // The payloads that have arrived meanwhile repay their senders' credit too.
+        for index in self.claim_payloads(entries, &mut payloads) {
+            self.prefetcher.cache.lock().cancel_request(&entries[index].get_entry().instruction);
+        }
+        let mut results = Vec::from_iter(
+            payloads
+                .into_iter()
+                .map(|x| x.map_or(PayloadResult::BadEncoding, PayloadResult::Available)),
+        );
+        for (index, result) in indexes.into_iter().zip(fetched) {
+            results[index] = result;
+        }
+        Ok(results)
     }
 
-    /// Returns when to read the payloads of `missing`: at once, unless they are large and already
+    /// Returns when to read the payloads at `indexes`: at once, unless they are large and already
     /// requested. Counts a failure of the announcers if they have omitted a recent one.
-    fn plan_read<'a>(&self, missing: impl Iterator<Item = &'a CertifiedEntry>) -> u64 {
+    fn plan_read(&self, entries: &[CertifiedEntry], indexes: &[usize]) -> u64 {
         const LIVE_HEIGHT_COUNT: u64 = 8;
         let Prefetcher { cache, announcers, missed_at_us, .. } = &self.prefetcher;
         let known_height = self.known_height.load(Ordering::Relaxed);
         let (mut due_at_us, mut requested_bytes, mut is_omitted) = (0, 0, false);
-        for entry in missing {
+        for entry in indexes.iter().map(|&index| &entries[index]) {
             let instruction = &entry.get_entry().instruction;
             if let Some(time_us) = cache.lock().get_due_time_us(instruction) {
                 due_at_us = due_at_us.max(time_us);
@@ -80,12 +86,17 @@ impl Reader {
         if is_omitted || requested_bytes <= MAX_COPY_BYTES { 0 } else { due_at_us }
     }
 
-    /// Fills in the `payloads` that have arrived.
-    fn claim_payloads(&self, entries: &[CertifiedEntry], payloads: &mut [Option<Bytes>]) {
+    /// Fills in the `payloads` that have arrived, and returns the indexes of the others.
+    fn claim_payloads(
+        &self,
+        entries: &[CertifiedEntry],
+        payloads: &mut [Option<Bytes>],
+    ) -> Vec<usize> {
         let mut cache = self.prefetcher.cache.lock();
-        for (entry, payload) in entries.iter().zip(payloads).filter(|x| x.1.is_none()) {
+        for (entry, payload) in entries.iter().zip(&mut *payloads).filter(|x| x.1.is_none()) {
             *payload = cache.claim_payload(&entry.get_entry().instruction);
         }
+        (0..payloads.len()).filter(|&index| payloads[index].is_none()).collect()
     }
 
     /// Fills in `payloads` in order, so each push costs one look-up however many are missing.

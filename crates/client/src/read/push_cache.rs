@@ -163,6 +163,17 @@ impl PushCache {
         Some(payload)
     }
 
+    /// Refunds a pending request for the payload of the certified `instruction`, which another read
+    /// has obtained. [`Self::retain_awaited`] then drops the response.
+    pub fn cancel_request(&mut self, instruction: &Instruction) {
+        if let Some(slot) = self.slots.get_mut(instruction)
+            && slot.due_at_us.take().is_some()
+            && let Some(validator) = slot.payer.take()
+        {
+            *self.credits.entry(validator).or_default() += get_cost_bytes(instruction);
+        }
+    }
+
     pub fn clear_payloads(&mut self) {
         *self = Self { claimed_count: self.claimed_count, ..Self::default() };
     }
@@ -248,6 +259,18 @@ mod tests {
             }
         }
         assert!(instructions.iter().all(|instruction| cache.claim_payload(instruction).is_some()));
+    }
+
+    #[test]
+    fn announcer_loses_no_credit_when_another_read_obtains_the_payloads() {
+        let mut cache = PushCache::default();
+        for id in 0..300 {
+            assert_eq!(cache.mark_requested(0, 200, 1, &[build_instruction(id)]), [0]);
+            cache.cancel_request(&build_instruction(id));
+            let mut payloads = build_push(id).0;
+            cache.retain_awaited(&mut payloads);
+            assert!(payloads.is_empty());
+        }
     }
 
     /// Validators 0 and 1 each push 3.3 MB/s. Only the payloads of 0 settle, a second later.
