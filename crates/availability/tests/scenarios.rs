@@ -13,7 +13,7 @@ use pelham_types::{
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
-const AUTHOR: ValidatorIndex = 5;
+const AUTHOR: ValidatorIndex = ValidatorIndex(5);
 
 struct Scenario {
     network: Arc<Network>,
@@ -31,7 +31,7 @@ impl Scenario {
         let mut dealt = DevelopmentNetwork::generate(bounds, &mut ChaCha12Rng::seed_from_u64(3));
         dealt.genesis.max_batch_weight = Bundle::MAX_WEIGHT;
         let network = Arc::new(Network::new(dealt.genesis).unwrap());
-        let mut availability = Availability::new(network.clone(), 0);
+        let mut availability = Availability::new(network.clone(), ValidatorIndex(0));
         availability.start_signing(1);
         Self { network, client_keys: dealt.client_keys, availability }
     }
@@ -84,10 +84,12 @@ impl Scenario {
 
     fn receive_message(
         &mut self,
-        peers: std::ops::Range<ValidatorIndex>,
+        peers: std::ops::Range<u16>,
         message: &AvailabilityMessage,
     ) -> Vec<AvailabilityMessage> {
-        peers.for_each(|peer| self.availability.handle_message(peer, message.clone()));
+        peers
+            .map(ValidatorIndex)
+            .for_each(|peer| self.availability.handle_message(peer, message.clone()));
         for accepted in self.accept_batches(0, false) {
             self.availability.release_ack(accepted.ack);
         }
@@ -111,7 +113,8 @@ fn build_explicit_ready(id: BatchId) -> AvailabilityMessage {
 #[test]
 fn batch_becomes_available_on_q_acks_and_proposable_on_q_readies() {
     let mut scenario = Scenario::new();
-    let (id, batch) = scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), 0);
+    let (id, batch) =
+        scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), ValidatorIndex(0));
     let ready = AvailabilityMessage::Readies {
         round: 1,
         acked_authors: [AUTHOR].into_iter().collect(),
@@ -135,7 +138,8 @@ fn batch_becomes_available_on_q_acks_and_proposable_on_q_readies() {
 #[test]
 fn compact_ready_counts_once_its_ack_has_arrived() {
     let mut scenario = Scenario::new();
-    let (id, _) = scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), 0);
+    let (id, _) =
+        scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), ValidatorIndex(0));
     let acked_authors = [AUTHOR].into_iter().collect();
     let ready = AvailabilityMessage::Readies { round: 1, acked_authors, digests: vec![] };
     assert_eq!(scenario.receive_message(1..4, &ready), []);
@@ -147,19 +151,33 @@ fn compact_ready_counts_once_its_ack_has_arrived() {
 #[test]
 fn unresponsive_validators_replace_readies_down_to_two_f_plus_one() {
     let mut scenario = Scenario::new();
-    let (id, _) = scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), 0);
-    (1..3).for_each(|peer| scenario.availability.handle_message(peer, build_explicit_ready(id)));
-    assert_eq!(scenario.availability.list_proposable(2, (3..6).collect()), []);
+    let (id, _) =
+        scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), ValidatorIndex(0));
+    (1..3).for_each(|peer| {
+        scenario.availability.handle_message(ValidatorIndex(peer), build_explicit_ready(id))
+    });
+    assert_eq!(
+        scenario.availability.list_proposable(2, ValidatorIndex::iter_range(3..6).collect()),
+        []
+    );
     scenario.availability.take_messages();
     assert_eq!(scenario.list_proposable(2), []);
-    assert_eq!(scenario.availability.list_proposable(2, (1..3).collect()), [], "counted twice");
-    assert_eq!(scenario.availability.list_proposable(2, (3..4).collect()), [id]);
+    assert_eq!(
+        scenario.availability.list_proposable(2, ValidatorIndex::iter_range(1..3).collect()),
+        [],
+        "counted twice"
+    );
+    assert_eq!(
+        scenario.availability.list_proposable(2, ValidatorIndex::iter_range(3..4).collect()),
+        [id]
+    );
 }
 
 #[test]
 fn weak_quorum_of_readies_is_amplified_and_starts_a_fetch() {
     let mut scenario = Scenario::new();
-    let (id, _) = scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), 0);
+    let (id, _) =
+        scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), ValidatorIndex(0));
     assert_eq!(scenario.receive_message(1..2, &build_explicit_ready(id)), []);
     assert_eq!(
         scenario.receive_message(1..3, &build_explicit_ready(id)),
@@ -171,8 +189,10 @@ fn weak_quorum_of_readies_is_amplified_and_starts_a_fetch() {
 #[test]
 fn second_batch_under_one_name_gets_no_ack_even_after_a_restart() {
     let mut scenario = Scenario::new();
-    let (first_id, first) = scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), 0);
-    let (_, second) = scenario.build_batch(1, scenario.build_bundle(AccountId(1), 2), 0);
+    let (first_id, first) =
+        scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), ValidatorIndex(0));
+    let (_, second) =
+        scenario.build_batch(1, scenario.build_bundle(AccountId(1), 2), ValidatorIndex(0));
     scenario.receive_message(5..6, &first);
     assert_eq!(scenario.receive_message(5..6, &second), []);
 
@@ -208,7 +228,8 @@ fn build_short_ack(id: BatchId) -> AvailabilityMessage {
 #[test]
 fn short_acks_count_only_for_the_stored_digest_even_if_they_precede_the_batch() {
     let mut scenario = Scenario::new();
-    let (id, batch) = scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), 0);
+    let (id, batch) =
+        scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), ValidatorIndex(0));
     let other_ack = build_short_ack(build_id(1, AUTHOR, 1));
     scenario.receive_message(1..3, &build_short_ack(id));
     scenario.receive_message(3..4, &other_ack);
@@ -217,8 +238,11 @@ fn short_acks_count_only_for_the_stored_digest_even_if_they_precede_the_batch() 
     let [ready] = &scenario.receive_message(5..6, &build_short_ack(id))[..] else {
         panic!("the fourth ACK caused no READY");
     };
-    let expected = [3, 4].map(|peer| (peer, build_explicit_ready(id)));
-    assert_eq!(scenario.availability.expand_readies(ready, (1..6).collect()), expected);
+    let expected = [3, 4].map(|peer| (ValidatorIndex(peer), build_explicit_ready(id)));
+    assert_eq!(
+        scenario.availability.expand_readies(ready, ValidatorIndex::iter_range(1..6).collect()),
+        expected
+    );
 }
 
 #[test]
@@ -246,7 +270,10 @@ fn overdue_readies_are_not_awaited_once_they_concern_more_than_f_plus_k_authors(
     for (author_count, expected_counts) in [(43, [0, 0]), (44, [0, 44])] {
         let mut scenario = Scenario::with_validator_count(120);
         for author in 0..author_count {
-            scenario.receive_message(1..67, &build_explicit_ready(build_id(1, author, 1)));
+            scenario.receive_message(
+                1..67,
+                &build_explicit_ready(build_id(1, ValidatorIndex(author), 1)),
+            );
         }
         let counts = [2, 3].map(|round| {
             scenario.availability.advance_round(round);
@@ -260,7 +287,7 @@ fn overdue_readies_are_not_awaited_once_they_concern_more_than_f_plus_k_authors(
 fn validators_added_after_the_genesis_do_not_count_as_holders() {
     let [genesis, grown] = [13, 15].map(|count| FaultBounds::new(count, 3, 1).unwrap());
     let thresholds = pelham_availability::Thresholds::from_bounds(grown, genesis, 0);
-    let list_ackers = |count: u16| (13 - count..15).collect();
+    let list_ackers = |count: u16| (13 - count..15).map(ValidatorIndex).collect();
     assert_eq!([7, 8].map(|count| thresholds.has_enough_acks(list_ackers(count))), [false, true]);
 }
 
@@ -270,25 +297,25 @@ fn invalid_batches_get_no_ack() {
     let mut forged = scenario.build_bundle(AccountId(1), 1);
     forged.bundle.instructions[0].amount = 2;
     let cases = [
-        ("forged bundle", AUTHOR, scenario.build_batch(1, forged, 0)),
+        ("forged bundle", AUTHOR, scenario.build_batch(1, forged, ValidatorIndex(0))),
         (
             "another validator's chunk",
             AUTHOR,
-            scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), 1),
+            scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), ValidatorIndex(1)),
         ),
         (
             "future round",
             AUTHOR,
-            scenario.build_batch(2, scenario.build_bundle(AccountId(1), 1), 0),
+            scenario.build_batch(2, scenario.build_bundle(AccountId(1), 1), ValidatorIndex(0)),
         ),
         (
             "another author's name",
-            4,
-            scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), 0),
+            ValidatorIndex(4),
+            scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), ValidatorIndex(0)),
         ),
     ];
     for (case, sender, (_, batch)) in cases {
-        assert_eq!(Scenario::new().receive_message(sender..sender + 1, &batch), [], "{case}");
+        assert_eq!(Scenario::new().receive_message(sender.0..sender.0 + 1, &batch), [], "{case}");
     }
 }
 
@@ -297,8 +324,10 @@ fn recovering_validator_neither_acks_nor_seals_up_to_its_bound() {
     let mut scenario = Scenario::new();
     scenario.availability.start_signing(3);
     scenario.availability.advance_round(3);
-    let (_, old) = scenario.build_batch(2, scenario.build_bundle(AccountId(1), 1), 0);
-    let (id, new) = scenario.build_batch(3, scenario.build_bundle(AccountId(1), 1), 0);
+    let (_, old) =
+        scenario.build_batch(2, scenario.build_bundle(AccountId(1), 1), ValidatorIndex(0));
+    let (id, new) =
+        scenario.build_batch(3, scenario.build_bundle(AccountId(1), 1), ValidatorIndex(0));
     assert_eq!(scenario.receive_message(5..6, &old), []);
     assert_eq!(scenario.receive_message(5..6, &new), [build_ack(id)]);
     assert_eq!([2, 3].map(|round| scenario.availability.can_seal(round)), [false, true]);
@@ -339,7 +368,8 @@ fn old_id_suspends_the_author_for_ten_seconds() {
     scenario.availability.advance_round(3);
     let arrivals = [(1, 0, true), (2, 9_999_999, false), (3, 10_000_000, false)];
     let accepted_counts = arrivals.map(|(round, now_us, has_old_id)| {
-        let (_, message) = scenario.build_batch(round, scenario.build_bundle(AccountId(1), 1), 0);
+        let (_, message) =
+            scenario.build_batch(round, scenario.build_bundle(AccountId(1), 1), ValidatorIndex(0));
         scenario.availability.handle_message(AUTHOR, message);
         scenario.accept_batches(now_us, has_old_id).len()
     });
@@ -351,8 +381,9 @@ fn old_id_suspends_the_author_for_ten_seconds() {
 fn available_digest_exempts_no_other_batch_of_its_name_from_the_checks() {
     for (is_same_digest, expected_count) in [(true, 1), (false, 0)] {
         let mut scenario = Scenario::new();
-        let [(id, first), (_, second)] = [1, 256]
-            .map(|count| scenario.build_batch(1, scenario.build_bundle(AccountId(1), count), 0));
+        let [(id, first), (_, second)] = [1, 256].map(|count| {
+            scenario.build_batch(1, scenario.build_bundle(AccountId(1), count), ValidatorIndex(0))
+        });
         scenario.receive_message(1..3, &build_explicit_ready(id));
         scenario.availability.handle_message(AUTHOR, if is_same_digest { first } else { second });
         assert_eq!(scenario.accept_batches(0, true).len(), expected_count);
@@ -365,7 +396,8 @@ fn batch_is_reported_to_clients_only_in_the_first_half_of_its_inclusion_window()
     for (current_round, is_reported) in [(1, true), (17, true), (18, false), (33, false)] {
         let mut scenario = Scenario::new();
         scenario.availability.advance_round(current_round);
-        let (id, batch) = scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), 0);
+        let (id, batch) =
+            scenario.build_batch(1, scenario.build_bundle(AccountId(1), 1), ValidatorIndex(0));
         scenario.receive_message(5..6, &batch);
         scenario.receive_message(1..4, &build_explicit_ready(id));
         assert_eq!(scenario.list_proposable(current_round.max(2)), [id]);
@@ -380,7 +412,11 @@ fn batch_beyond_the_limit_waits_until_it_is_available_or_tokens_are_refilled() {
     scenario.availability.advance_round(30);
     let mut waiting_ids = Vec::new();
     for round in 18..=30 {
-        let (id, batch) = scenario.build_batch(round, scenario.build_bundle(AccountId(1), 256), 0);
+        let (id, batch) = scenario.build_batch(
+            round,
+            scenario.build_bundle(AccountId(1), 256),
+            ValidatorIndex(0),
+        );
         if scenario.receive_message(5..6, &batch).is_empty() {
             waiting_ids.push(id);
         }

@@ -1,6 +1,5 @@
 //! Takes one member as far through one plan as the available messages allow.
 
-use std::iter::zip;
 use std::path::PathBuf;
 
 use pelham_config::{load_secret, save_secret};
@@ -57,7 +56,7 @@ impl<'a> Attempt<'a> {
     ) -> Result<Self, CeremonyError> {
         let plan = &exchange.plan;
         let keys: MemberKeys = load_secret(&directory.get_member_keys_path())?;
-        let (index, _) = zip(0.., &plan.content.members)
+        let (index, _) = ValidatorIndex::enumerate(&plan.content.members)
             .find(|(_, card)| card.identity.has_keys(&keys))
             .ok_or_else(|| CeremonyError::NotInPlan(directory.path.clone()))?;
         let path = directory.get_attempt_path(&plan.hash);

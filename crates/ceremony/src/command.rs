@@ -102,8 +102,7 @@ struct ExchangeArguments {
 impl ExchangeArguments {
     fn open_exchange(&self) -> Result<Exchange, CeremonyError> {
         let exchange = Exchange::open(&self.exchange, self.plan_hash)?;
-        match self.without.iter().find(|index| !exchange.plan.bounds.iter_members().contains(index))
-        {
+        match self.without.iter().find(|index| !exchange.plan.bounds.has_member(**index)) {
             Some(index) => Err(CeremonyError::InvalidValue(format!(
                 "--without names member {index}, which the plan lacks"
             ))),

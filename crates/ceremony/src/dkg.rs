@@ -112,7 +112,7 @@ pub fn combine_shares(
 }
 
 fn get_identifier(index: ValidatorIndex) -> Identifier {
-    Identifier::try_from(index + 1).expect("the identifier is not zero")
+    Identifier::try_from(index.0 + 1).expect("the identifier is not zero")
 }
 
 fn convert_to_array<const LENGTH: usize>(bytes: &[u8]) -> [u8; LENGTH] {

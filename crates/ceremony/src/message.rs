@@ -144,7 +144,8 @@ impl<B> Messages<B> {
     }
 
     pub fn iter_bodies(&self) -> impl Iterator<Item = (ValidatorIndex, &B)> {
-        (0..).zip(&self.0).filter_map(|(author, message)| Some((author, &message.as_ref()?.body)))
+        ValidatorIndex::enumerate(&self.0)
+            .filter_map(|(author, message)| Some((author, &message.as_ref()?.body)))
     }
 
     pub fn list_authors(&self) -> Vec<ValidatorIndex> {

@@ -48,7 +48,7 @@ pub fn check_dealings(
             faults.insert(dealer, Misbehavior::MalformedDealing);
             continue;
         }
-        for (author, (echo, seal)) in zip(0.., zip(echoes, &seals)) {
+        for (author, (echo, seal)) in ValidatorIndex::enumerate(zip(echoes, &seals)) {
             if seal.is_none_or(|seal| seal.body_digest == echo.body_digest) {
                 continue;
             }
@@ -73,9 +73,7 @@ pub fn check_accusations(plan: &CheckedPlan, verdicts: &Messages<Verdict>) -> Fa
         Verdict::Accusation { dealers } => {
             !(1..=plan.bounds.byzantine_count).contains(&dealers.len())
                 || !dealers.is_sorted_by(|left, right| left < right)
-                || dealers
-                    .iter()
-                    .any(|dealer| dealer == author || !plan.bounds.iter_members().contains(dealer))
+                || dealers.iter().any(|dealer| dealer == author || !plan.bounds.has_member(*dealer))
         }
     });
     invalid.map(|(author, _)| (author, Misbehavior::MalformedAccusation)).collect()
@@ -98,7 +96,7 @@ pub fn check_answers(
         recipients.first()?;
         let package = commitments.decode_package(dealer, plan);
         let recipient = recipients.into_iter().find(|&recipient| {
-            !plan.bounds.iter_members().contains(&recipient)
+            !plan.bounds.has_member(recipient)
                 || (package.as_ref().zip(answer.find_evaluation(recipient))).is_none_or(
                     |(package, evaluation)| !package.verify_evaluation(recipient, evaluation),
                 )

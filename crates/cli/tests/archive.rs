@@ -12,7 +12,7 @@ use pelham_client::{
     CertifiedEntry, Client, Lookup, PayloadResult, ReadOptions, Transfer, TransferResult,
 };
 use pelham_config::ValidatorConfig;
-use pelham_types::{AccountId, CurrencyCode};
+use pelham_types::{AccountId, CurrencyCode, ValidatorIndex};
 use rand::Rng;
 use serde_json::Value;
 use support::{TestCluster, wait_until};
@@ -57,7 +57,9 @@ impl ArchivedCluster {
 
     /// Returns the length of the files of validator `index`, without its ID index.
     fn measure_directory(&self, index: u16) -> u64 {
-        let files = fs::read_dir(self.test.cluster.get_data_directory(index)).unwrap().flatten();
+        let files = fs::read_dir(self.test.cluster.get_data_directory(ValidatorIndex(index)))
+            .unwrap()
+            .flatten();
         let files =
             files.filter(|file| !file.file_name().to_string_lossy().starts_with("store.ids"));
         files.filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum()
@@ -67,7 +69,7 @@ impl ArchivedCluster {
     fn wait_for_moved_segments(&self, name: &str) {
         const MAX_HEIGHT: u64 = 4096;
         let is_local = |index| self.test.cluster.get_data_directory(index).join(name).exists();
-        while (0..6).any(is_local) {
+        while ValidatorIndex::iter_first(6).any(is_local) {
             let height = self.settle_transfers(1)[0].1.get_cursor().height;
             assert!(height < MAX_HEIGHT, "{name} is still local at height {height}");
         }
@@ -90,7 +92,7 @@ impl ArchivedCluster {
     fn check_transfers(&self, validator: u16, settled: &Settled) {
         let entries: Vec<_> = settled.iter().map(|(_, entry)| entry.clone()).collect();
         let min_height = entries.iter().map(|entry| entry.get_cursor().height).max().unwrap();
-        let options = ReadOptions { validator: Some(validator), min_height };
+        let options = ReadOptions { validator: Some(ValidatorIndex(validator)), min_height };
         for (transfer, original) in settled.iter().step_by(10) {
             let lookup = self.runtime.block_on(self.client.lookup_transfer(
                 AccountId(0),
@@ -111,7 +113,7 @@ impl ArchivedCluster {
 }
 
 fn configure_archive(test: &TestCluster, index: u16, url: &str, max_hot_bytes: u64) {
-    let path = test.cluster.get_validator_config_file(index);
+    let path = test.cluster.get_validator_config_file(ValidatorIndex(index));
     let config = ValidatorConfig::load(&path).unwrap();
     let (archive_url, max_hot_bytes) = (Some(url.into()), NonZeroU64::new(max_hot_bytes));
     ValidatorConfig { archive_url, max_hot_bytes, ..config }.save(&path).unwrap();
@@ -128,7 +130,7 @@ fn early_transfers_move_to_the_archive_and_an_outage_stops_no_payment() {
     }
     for index in 0..6 {
         let first_segments = ["log.00000000.segment", "votes.00000000.segment"]
-            .map(|name| cluster.test.cluster.get_data_directory(index).join(name));
+            .map(|name| cluster.test.cluster.get_data_directory(ValidatorIndex(index)).join(name));
         wait_until("the directory is under its limit", || {
             cluster.settle_transfers(1);
             (cluster.measure_directory(index) < MAX_HOT_BYTES
@@ -164,7 +166,7 @@ fn early_transfers_move_to_the_archive_and_an_outage_stops_no_payment() {
     cluster.test.run_command(audit).expect_exit(0);
     cluster.test.kill_validators([0]);
     cluster.test.run_command(audit).expect_exit(0);
-    fs::remove_dir_all(cluster.test.cluster.get_data_directory(0)).unwrap();
+    fs::remove_dir_all(cluster.test.cluster.get_data_directory(ValidatorIndex(0))).unwrap();
 
     // The restore of the empty disk waits for the archive, instead of filling the disk.
     *cluster.server.fault.lock() = Some(ServerFault::FullBucket);
@@ -181,7 +183,7 @@ fn early_transfers_move_to_the_archive_and_an_outage_stops_no_payment() {
     });
     assert_eq!(cluster.test.fetch_page(0, "/readyz").unwrap().0, 503);
     *cluster.server.fault.lock() = None;
-    cluster.test.cluster.wait_until_ready([0], support::TIMEOUT).unwrap();
+    cluster.test.cluster.wait_until_ready([0].map(ValidatorIndex), support::TIMEOUT).unwrap();
     cluster.check_transfers(0, &early);
 }
 
@@ -245,7 +247,7 @@ fn outage_delays_neither_a_snapshot_nor_the_new_ids_beside_an_archived_one() {
     result.expect_error(3, "unavailable archive");
 
     cluster.test.kill_validators([0]);
-    fs::remove_dir_all(cluster.test.cluster.get_data_directory(0)).unwrap();
+    fs::remove_dir_all(cluster.test.cluster.get_data_directory(ValidatorIndex(0))).unwrap();
     cluster.test.spawn_validator(0, &[]);
     wait_until("the validator votes", || {
         cluster

@@ -5,7 +5,8 @@ mod support;
 use std::fs;
 
 use pelham_types::{
-    BlockId, CastVote, Digest, Evidence, OPERATOR, SignedVotes, Statement, ValidatorKeys,
+    BlockId, CastVote, Digest, Evidence, OPERATOR, SignedVotes, Statement, ValidatorIndex,
+    ValidatorKeys,
 };
 use serde_json::Value;
 use support::TestCluster;
@@ -169,8 +170,12 @@ fn evidence_is_valid_only_for_a_conflict_and_its_signer() {
     };
     for (signer, is_finalize, exit_code) in [(3, true, 0), (3, false, 1), (2, true, 1)] {
         let statements = [sign_vote(1, false), sign_vote(2, is_finalize)];
-        let content =
-            serde_json::to_vec(&Evidence { signer, statements, epoch_proof: Vec::new() }).unwrap();
+        let content = serde_json::to_vec(&Evidence {
+            signer: ValidatorIndex(signer),
+            statements,
+            epoch_proof: Vec::new(),
+        })
+        .unwrap();
         fs::write(test.get_path("proof"), content).unwrap();
         test.run_command("evidence proof --genesis cluster/genesis.json").expect_exit(exit_code);
     }

@@ -6,6 +6,7 @@ mod support;
 
 use std::fs;
 
+use pelham_types::ValidatorIndex;
 use support::{TestCluster, wait_until};
 
 const TRANSFER_COUNT: usize = 400;
@@ -26,7 +27,7 @@ fn every_payload_survives_replacing_each_disk_as_soon_as_the_last_is_ready() {
 
     for index in 0..6 {
         test.kill_validators([index]);
-        fs::remove_dir_all(test.cluster.get_data_directory(index)).unwrap();
+        fs::remove_dir_all(test.cluster.get_data_directory(ValidatorIndex(index))).unwrap();
         test.spawn_validator(index, &[]);
         wait_until(&format!("validator {index} is ready"), || {
             test.fetch_page(index, "/readyz").filter(|(code, _)| *code == 200)

@@ -6,6 +6,7 @@ use std::{fs, path::Path};
 
 use pelham_cluster::{ChildProcess, Cluster, Signal};
 use pelham_runtime::get_mirror_path;
+use pelham_types::ValidatorIndex;
 use support::{CommandResult, TIMEOUT, TestCluster, build_command_in, wait_until};
 
 /// Stops detached validators even if the test fails.
@@ -48,7 +49,8 @@ fn no_validator_outlives_the_demo() {
         let (pids, cluster) = wait_until("all validators run", || {
             let entry = fs::read_dir(directory.path()).ok()?.next()?.ok()?;
             let cluster = Cluster::open(&entry.path()).ok()?;
-            let pids: Option<Vec<_>> = (0..6).map(|index| cluster.find_pid(index)).collect();
+            let pids: Option<Vec<_>> =
+                (0..6).map(|index| cluster.find_pid(ValidatorIndex(index))).collect();
             (count_mirrors(&cluster) == 6).then_some((pids?, cluster))
         });
         demo.send_signal(signal);

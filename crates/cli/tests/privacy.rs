@@ -14,7 +14,7 @@ use pelham_tls::{
     stream::{self, MessageReader, MessageWriter},
 };
 use pelham_types::{
-    AccountId, Bundle, CurrencyCode, Instruction, OPERATOR, Outcome, Receipt,
+    AccountId, Bundle, CurrencyCode, Instruction, OPERATOR, Outcome, Receipt, ValidatorIndex,
     client_protocol::{ClientRequest, Cursor, MAX_MESSAGE_BYTES, ServerMessage},
     wire,
 };
@@ -107,8 +107,9 @@ fn all_disks_and_chunks_reveal_only_a_payload_that_was_sent_unencrypted() {
     };
     let cases = [false, true].map(|is_plaintext| runtime.block_on(send_payload(is_plaintext)));
     test.kill_validators(0..6);
-    let files =
-        (0..6).flat_map(|index| fs::read_dir(test.cluster.get_data_directory(index)).unwrap());
+    let files = (0..6).flat_map(|index| {
+        fs::read_dir(test.cluster.get_data_directory(ValidatorIndex(index))).unwrap()
+    });
     let disks = Vec::from_iter(files.map(|file| fs::read(file.unwrap().path()).unwrap())).concat();
     for (is_revealed, payload, stored_payload) in cases {
         assert_eq!(contains_part(&stored_payload, &payload), is_revealed);

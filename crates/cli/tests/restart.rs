@@ -8,6 +8,7 @@ use std::{fs, ops::Range, path::Path};
 
 use pelham_cluster::Signal;
 use pelham_runtime::get_mirror_path;
+use pelham_types::ValidatorIndex;
 use serde_json::Value;
 use support::{CommandResult, TIMEOUT, TestCluster, copy_directory, wait_until};
 
@@ -27,12 +28,14 @@ fn spawn_validators(test: &mut TestCluster, indexes: Range<u16>, arguments: &[&s
 }
 
 fn wipe_disks(test: &TestCluster, indexes: Range<u16>) {
-    indexes.for_each(|index| fs::remove_dir_all(test.cluster.get_data_directory(index)).unwrap());
+    indexes.for_each(|index| {
+        fs::remove_dir_all(test.cluster.get_data_directory(ValidatorIndex(index))).unwrap()
+    });
 }
 
 /// Does to a stopped validator what a reboot does.
 fn clear_mirror(test: &TestCluster, index: u16) {
-    fs::remove_file(get_mirror_path(test.cluster.get_network().id, index)).unwrap();
+    fs::remove_file(get_mirror_path(test.cluster.get_network().id, ValidatorIndex(index))).unwrap();
 }
 
 fn wait_for_reason(test: &TestCluster, index: u16, text: &str) {
@@ -46,7 +49,7 @@ fn expect_refusal(test: &mut TestCluster, index: u16) -> String {
     test.spawn_validator(index, &[]);
     let status = test.take_validator(index).wait_for_exit(TIMEOUT);
     assert_eq!(status.and_then(|status| status.code()), Some(1));
-    fs::read_to_string(test.cluster.get_log_file(index)).unwrap()
+    fs::read_to_string(test.cluster.get_log_file(ValidatorIndex(index))).unwrap()
 }
 
 fn run_restart_step(test: &TestCluster, index: u16, options: &str) -> CommandResult {
@@ -113,7 +116,8 @@ fn attestation_withdraws_recover() {
 #[test]
 fn mirror_exposes_a_restored_directory_without_peers_and_despite_an_attestation() {
     let mut test = TestCluster::start();
-    let (directory, backup) = (test.cluster.get_data_directory(0), test.get_path("backup"));
+    let (directory, backup) =
+        (test.cluster.get_data_directory(ValidatorIndex(0)), test.get_path("backup"));
     test.kill_validators([0]);
     copy_directory(&directory, &backup).unwrap();
     test.start_validators([0]);
@@ -124,13 +128,13 @@ fn mirror_exposes_a_restored_directory_without_peers_and_despite_an_attestation(
     test.spawn_validator(0, &["--attest-current"]);
     wait_for_reason(&test, 0, "the log is incomplete");
     test.start_validators(1..6);
-    test.cluster.wait_until_ready([0], TIMEOUT).unwrap();
+    test.cluster.wait_until_ready([0].map(ValidatorIndex), TIMEOUT).unwrap();
 }
 
 #[test]
 fn recovery_leaves_foreign_files_and_earlier_damaged_logs() {
     let mut test = TestCluster::start();
-    let directory = test.cluster.get_data_directory(5);
+    let directory = test.cluster.get_data_directory(ValidatorIndex(5));
     let mut foreign_names = vec!["log", "logs.txt", "log.1.segment", "log.format.bak"];
     foreign_names.extend([
         "store.notes",
@@ -157,8 +161,11 @@ fn data_directory_of_another_network_or_validator_is_refused() {
         fs::remove_dir_all(target).unwrap();
         copy_directory(source, target).unwrap();
     };
-    let source = other.cluster.get_data_directory(0);
-    let targets = [test.cluster.get_data_directory(0), other.cluster.get_data_directory(1)];
+    let source = other.cluster.get_data_directory(ValidatorIndex(0));
+    let targets = [
+        test.cluster.get_data_directory(ValidatorIndex(0)),
+        other.cluster.get_data_directory(ValidatorIndex(1)),
+    ];
     replace_directory(&targets[0], &source);
     assert!(expect_refusal(&mut test, 0).contains("belongs to network"));
 
@@ -172,7 +179,7 @@ fn data_directory_of_another_network_or_validator_is_refused() {
             if !has_owner_file {
                 fs::remove_file(target.join("owner")).unwrap();
             }
-            fs::remove_file(cluster.cluster.get_log_file(index)).unwrap();
+            fs::remove_file(cluster.cluster.get_log_file(ValidatorIndex(index))).unwrap();
             let output = expect_refusal(cluster, index);
             assert!(output.contains("belongs to") && output.contains(kind), "{output}");
             assert_eq!(target.join("owner").exists(), has_owner_file);
@@ -299,7 +306,7 @@ fn network_restart_counts_a_log_as_intact_only_with_its_mirror_or_an_attestation
     let get_backup_path = |test: &TestCluster, index| test.get_path(&format!("backup-{index}"));
     test.kill_validators(0..6);
     for index in 0..6 {
-        let directory = test.cluster.get_data_directory(index);
+        let directory = test.cluster.get_data_directory(ValidatorIndex(index));
         copy_directory(&directory, &get_backup_path(&test, index)).unwrap();
     }
     test.start_validators(0..6);
@@ -307,7 +314,11 @@ fn network_restart_counts_a_log_as_intact_only_with_its_mirror_or_an_attestation
     test.kill_validators(0..6);
     wipe_disks(&test, 0..6);
     for index in 0..6 {
-        fs::rename(get_backup_path(&test, index), test.cluster.get_data_directory(index)).unwrap();
+        fs::rename(
+            get_backup_path(&test, index),
+            test.cluster.get_data_directory(ValidatorIndex(index)),
+        )
+        .unwrap();
         clear_mirror(&test, index);
     }
 

@@ -19,7 +19,7 @@ use pelham_client::{
 use pelham_cluster::Signal;
 use pelham_tls::{Identity, stream};
 use pelham_types::{
-    AccountId, Bundle, CurrencyCode, Instruction, Network, Outcome, Receipt,
+    AccountId, Bundle, CurrencyCode, Instruction, Network, Outcome, Receipt, ValidatorIndex,
     client_protocol::{ClientRequest, MAX_MESSAGE_BYTES, Refusal, ServerMessage},
     wire,
 };
@@ -107,7 +107,7 @@ fn receipts_and_payloads_survive_killing_every_validator_under_load() {
         let min_height = entries.iter().map(|entry| entry.get_cursor().height).max().unwrap();
         let client = create_client(&test, &runtime, AccountId(creditor));
         for validator in 0..6 {
-            let options = ReadOptions { validator: Some(validator), min_height };
+            let options = ReadOptions { validator: Some(ValidatorIndex(validator)), min_height };
             runtime.block_on(check_validator(&client, options, &transfers, &entries));
         }
     }

@@ -14,6 +14,7 @@ use std::{
 };
 
 use pelham_config::{LogFormat, ValidatorConfig};
+use pelham_types::ValidatorIndex;
 use serde_json::Value;
 use support::{TIMEOUT, TestCluster, wait_until};
 
@@ -92,7 +93,7 @@ fn metrics_and_status_count_transfers_and_name_no_proposer() {
 
     let (_, status) = test.fetch_page(0, "/status").unwrap();
     assert_eq!(serde_json::from_str::<Value>(&status).unwrap()["peers"][5]["is_link_up"], false);
-    let log = fs::read_to_string(test.cluster.get_log_file(0)).unwrap();
+    let log = fs::read_to_string(test.cluster.get_log_file(ValidatorIndex(0))).unwrap();
     for text in [document, status, log] {
         let mut words = text.split(|letter: char| !letter.is_alphabetic());
         assert!(
@@ -105,12 +106,12 @@ fn metrics_and_status_count_transfers_and_name_no_proposer() {
 #[test]
 fn json_log_has_one_object_per_line() {
     let mut test = TestCluster::create();
-    let path = test.cluster.get_validator_config_file(0);
+    let path = test.cluster.get_validator_config_file(ValidatorIndex(0));
     let config = ValidatorConfig::load(&path).unwrap();
     ValidatorConfig { log_format: LogFormat::Json, ..config }.save(&path).unwrap();
     test.start_validators(0..6);
     pelham_cluster::stop_children([test.take_validator(0)]);
-    let log = fs::read_to_string(test.cluster.get_log_file(0)).unwrap();
+    let log = fs::read_to_string(test.cluster.get_log_file(ValidatorIndex(0))).unwrap();
     let events: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(events.iter().any(|event| event["level"] == "INFO" && event["phase"] == "ready"));
 }
@@ -124,7 +125,7 @@ fn idle_connections_do_not_delay_a_probe() {
     let mut test = TestCluster::create();
     test.spawn_validator(0, &[]);
     wait_until("the status port listens", || test.fetch_page(0, "/healthz"));
-    let url = test.cluster.get_status_url(0).unwrap();
+    let url = test.cluster.get_status_url(ValidatorIndex(0)).unwrap();
     let connect = || TcpStream::connect(url.trim_start_matches("http://")).unwrap();
     let idle_streams: Vec<_> = (0..200).map(|_| connect()).collect();
     assert_eq!(test.fetch_page(0, "/healthz"), Some((200, "ok\n".into())));
@@ -235,7 +236,7 @@ fn payloads_survive_replacing_every_disk_after_readyz() {
     test.run_as(0, transfer).expect_exit(0);
     for index in 0..6 {
         test.kill_validators([index]);
-        fs::remove_dir_all(test.cluster.get_data_directory(index)).unwrap();
+        fs::remove_dir_all(test.cluster.get_data_directory(ValidatorIndex(index))).unwrap();
         test.spawn_validator(index, &[]);
         wait_until("it is ready", || {
             test.fetch_page(index, "/readyz").filter(|(code, _)| *code == 200)

@@ -7,6 +7,7 @@ mod support;
 use std::{fs, process::Command};
 
 use pelham_cluster::{ChildProcess, Signal};
+use pelham_types::ValidatorIndex;
 use serde_json::{Value, json};
 use support::{TIMEOUT, TestCluster, wait_until};
 use tempfile::TempDir;
@@ -94,7 +95,10 @@ fn post_json(url: &str, body: &Value) -> Value {
 
 fn open_page(test: &TestCluster) -> Browser {
     let browser = Browser::start();
-    browser.send_command("url", &json!({"url": test.cluster.get_status_url(0).unwrap()}));
+    browser.send_command(
+        "url",
+        &json!({"url": test.cluster.get_status_url(ValidatorIndex(0)).unwrap()}),
+    );
     browser.wait_for_texts("#state", &["ready"]);
     browser
 }
@@ -167,7 +171,10 @@ fn page_shows_no_stale_replayed_or_rejected_transfers_as_throughput() {
         browser.wait_for_texts("#headline", &["This validator does not answer"]);
         assert_eq!(browser.evaluate_expression("rate.checkVisibility()"), false);
         // Without its ledger files, the validator executes every settled transfer again.
-        fs::remove_file(test.cluster.get_data_directory(0).join("store.ids.manifest")).ok();
+        fs::remove_file(
+            test.cluster.get_data_directory(ValidatorIndex(0)).join("store.ids.manifest"),
+        )
+        .ok();
         test.start_validators([0]);
         browser.wait_for_texts("#state", &["ready"]);
         browser.wait_for_texts("#rate", &["0"]);

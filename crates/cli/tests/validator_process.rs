@@ -5,6 +5,7 @@ mod support;
 use std::{fs, os::unix::fs::PermissionsExt};
 
 use pelham_cluster::Signal;
+use pelham_types::ValidatorIndex;
 use support::{TIMEOUT, TestCluster, copy_directory};
 
 const PAY: &str = "transfer --to 1 --amount 7.25 --currency EUR --json";
@@ -54,22 +55,27 @@ fn outcome_is_unknown_without_a_quorum_and_settles_once_afterwards() {
 #[test]
 fn wiped_and_restored_validators_recover() {
     let mut test = TestCluster::start();
-    let (data_directory, backup) = (test.cluster.get_data_directory(5), test.get_path("backup"));
+    let (data_directory, backup) =
+        (test.cluster.get_data_directory(ValidatorIndex(5)), test.get_path("backup"));
     stop_validator(&mut test, 5);
     copy_directory(&data_directory, &backup).unwrap();
     for is_restored in [false, true] {
         let transfer = test.run_as(0, PAY).expect_json(0);
         fs::remove_dir_all(&data_directory).unwrap();
-        fs::remove_file(test.cluster.get_log_file(5)).unwrap();
+        fs::remove_file(test.cluster.get_log_file(ValidatorIndex(5))).unwrap();
         if is_restored {
             copy_directory(&backup, &data_directory).unwrap();
         }
         test.spawn_validator(5, if is_restored { &["--recover"] } else { &[] });
-        test.cluster.wait_until_ready([5], TIMEOUT).unwrap();
+        test.cluster.wait_until_ready([5].map(ValidatorIndex), TIMEOUT).unwrap();
         let lookup = format!("lookup {} --validator 5 --json", transfer["id"].as_str().unwrap());
         assert_eq!(test.run_as(0, &lookup).expect_json(0), transfer);
         stop_validator(&mut test, 5);
-        assert!(fs::read_to_string(test.cluster.get_log_file(5)).unwrap().contains("recovering"));
+        assert!(
+            fs::read_to_string(test.cluster.get_log_file(ValidatorIndex(5)))
+                .unwrap()
+                .contains("recovering")
+        );
     }
     // With validators 0 and 1 down, every certificate needs the recovered validator.
     test.start_validators([5]);
@@ -105,7 +111,8 @@ fn audit_accepts_a_running_or_stopped_validator_resumes_and_detects_damage() {
     // Changes the transfer's amount in the log: 725 minor units in LEB128, before the transfer's ID.
     let id: pelham_types::TransferId = transfer["id"].as_str().unwrap().parse().unwrap();
     let (pattern, mut damaged_count) = ([b"\xd5\x05".as_slice(), id.as_bytes()].concat(), 0);
-    for file in fs::read_dir(test.cluster.get_data_directory(0)).unwrap().flatten() {
+    for file in fs::read_dir(test.cluster.get_data_directory(ValidatorIndex(0))).unwrap().flatten()
+    {
         let mut content = fs::read(file.path()).unwrap();
         if let Some(offset) = content.windows(pattern.len()).position(|bytes| bytes == pattern) {
             content[offset] += 1;
@@ -142,11 +149,15 @@ fn write_error_stops_the_validator_and_leaves_a_usable_disk() {
     let mut command = std::process::Command::new("sh");
     let script = r#"trap '' XFSZ; ulimit -f 32; exec "$0" validator run "$@""#;
     command.args(["-c", script, env!("CARGO_BIN_EXE_pelham")]);
-    let mut validator = test.cluster.start_child(5, command).unwrap();
+    let mut validator = test.cluster.start_child(ValidatorIndex(5), command).unwrap();
     assert_eq!(validator.wait_for_exit(TIMEOUT).and_then(|status| status.code()), Some(1));
-    let message = test.cluster.check_not_exited(5).unwrap_err().to_string();
+    let message = test.cluster.check_not_exited(ValidatorIndex(5)).unwrap_err().to_string();
     assert!(message.contains("File too large"), "{message}");
     test.start_validators([5]);
     stop_validator(&mut test, 5);
-    assert!(!fs::read_to_string(test.cluster.get_log_file(5)).unwrap().contains("recovering"));
+    assert!(
+        !fs::read_to_string(test.cluster.get_log_file(ValidatorIndex(5)))
+            .unwrap()
+            .contains("recovering")
+    );
 }

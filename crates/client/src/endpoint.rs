@@ -70,7 +70,8 @@ impl Endpoint {
         }
         let mut validator_order: Vec<_> = network.bounds.iter_members().collect();
         validator_order.shuffle(&mut rand::rng());
-        validator_order.sort_by_key(|&validator| validator != member.0);
+        validator_order
+            .sort_by_key(|&validator| AccountId::from_genesis_validator(validator) != member);
         let (configuration, failures) =
             (watch::Sender::new(network.genesis_configuration.clone()), watch::Sender::default());
         Ok(Self {

@@ -86,7 +86,7 @@ impl Cluster {
     }
 
     pub(crate) fn get_pid_file(&self, index: ValidatorIndex) -> PathBuf {
-        self.get_member_directory(AccountId(index)).join("validator.pid")
+        self.get_member_directory(AccountId::from_genesis_validator(index)).join("validator.pid")
     }
 
     fn open_pidfd(&self, index: ValidatorIndex) -> Result<Option<OwnedFd>, ClusterError> {

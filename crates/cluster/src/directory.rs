@@ -47,11 +47,13 @@ impl Cluster {
 
         for ((keys, client_key), endpoints) in validator_keys.iter().zip(client_keys).zip(endpoints)
         {
-            let member_directory = cluster.get_member_directory(AccountId(keys.index));
+            let member_directory =
+                cluster.get_member_directory(AccountId::from_genesis_validator(keys.index));
             save_secret(&member_directory.join("validator.key"), keys)?;
             save_secret(&member_directory.join("client.key"), &client_key)?;
-            ClientConfig::new("../../genesis.json", "client.key")
-                .save(&cluster.get_client_config_file(AccountId(keys.index)))?;
+            ClientConfig::new("../../genesis.json", "client.key").save(
+                &cluster.get_client_config_file(AccountId::from_genesis_validator(keys.index)),
+            )?;
             let config = ValidatorConfig {
                 status_address: endpoints.status_address,
                 worker_thread_count: options.worker_thread_count,
@@ -116,17 +118,17 @@ impl Cluster {
 
     /// Returns the path of a validator's `validator.toml`.
     pub fn get_validator_config_file(&self, index: ValidatorIndex) -> PathBuf {
-        self.get_member_directory(AccountId(index)).join("validator.toml")
+        self.get_member_directory(AccountId::from_genesis_validator(index)).join("validator.toml")
     }
 
     /// Returns a validator's data directory.
     pub fn get_data_directory(&self, index: ValidatorIndex) -> PathBuf {
-        self.get_member_directory(AccountId(index)).join("data")
+        self.get_member_directory(AccountId::from_genesis_validator(index)).join("data")
     }
 
     /// Returns the file that receives a validator's standard output and standard error.
     pub fn get_log_file(&self, index: ValidatorIndex) -> PathBuf {
-        self.get_member_directory(AccountId(index)).join("validator.log")
+        self.get_member_directory(AccountId::from_genesis_validator(index)).join("validator.log")
     }
 
     /// Loads the credentials of a member or of [`OPERATOR`].

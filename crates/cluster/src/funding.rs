@@ -31,7 +31,11 @@ impl Cluster {
         let fundings = network.bounds.iter_members().flat_map(|member| {
             network.genesis.currencies.iter().map(move |currency| {
                 let amount = major_units.saturating_mul(10_i64.pow(currency.exponent.into()));
-                Funding { member: AccountId(member), currency: currency.code, amount }
+                Funding {
+                    member: AccountId::from_genesis_validator(member),
+                    currency: currency.code,
+                    amount,
+                }
             })
         });
         self.fund_accounts(&fundings.collect::<Vec<_>>()).await

@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, fs, process::Command, thread, time::Duration};
 
 use pelham_cluster::{Addresses, Cluster, ClusterError, ClusterOptions};
-use pelham_types::AccountId;
+use pelham_types::{AccountId, ValidatorIndex};
 use tempfile::TempDir;
 
 fn create_cluster(options: &ClusterOptions) -> (TempDir, Cluster) {
@@ -66,18 +66,21 @@ fn stop_spares_a_process_that_reuses_the_pid() {
 #[test]
 fn child_outlives_its_spawning_thread_but_not_its_handle() {
     let (_directory, cluster) = create_cluster(&ClusterOptions::new(3).unwrap());
-    let spawn = || cluster.start_child(0, build_script("exec sleep 600")).unwrap();
+    let spawn = || cluster.start_child(ValidatorIndex(0), build_script("exec sleep 600")).unwrap();
     let mut child = thread::scope(|scope| scope.spawn(spawn).join().unwrap());
     assert_eq!(child.wait_for_exit(Duration::from_millis(200)), None);
-    assert_eq!(cluster.find_pid(0), Some(child.get_pid()));
+    assert_eq!(cluster.find_pid(ValidatorIndex(0)), Some(child.get_pid()));
     drop(child);
-    assert_eq!(cluster.find_pid(0), None);
+    assert_eq!(cluster.find_pid(ValidatorIndex(0)), None);
 }
 
 #[test]
 fn waiting_reports_the_last_line_of_an_exited_validator() {
     let (_directory, cluster) = create_cluster(&ClusterOptions::new(3).unwrap());
-    let _child = cluster.start_child(0, build_script("echo first; echo the cause >&2")).unwrap();
-    let error = cluster.wait_until_ready([0], Duration::from_secs(60)).unwrap_err();
+    let _child = cluster
+        .start_child(ValidatorIndex(0), build_script("echo first; echo the cause >&2"))
+        .unwrap();
+    let error =
+        cluster.wait_until_ready([0].map(ValidatorIndex), Duration::from_secs(60)).unwrap_err();
     assert!(error.to_string().contains("validator 0 has exited: the cause"), "{error}");
 }

@@ -109,7 +109,7 @@ mod tests {
     fn start_clock() -> GuardedClock {
         let mut clock = GuardedClock::new(FaultBounds::from_validator_count(6).unwrap());
         assert_eq!(clock.read_unix_ms(0, START_MS), START_MS);
-        (0..6).for_each(|sender| clock.record_proposal(0, sender, START_MS));
+        ValidatorIndex::iter_first(6).for_each(|sender| clock.record_proposal(0, sender, START_MS));
         clock
     }
 
@@ -122,9 +122,9 @@ mod tests {
     fn large_step_needs_the_proposals_of_a_weak_quorum() {
         for stepped_ms in STEPPED_MS {
             let mut clock = start_clock();
-            clock.record_proposal(0, 1, stepped_ms);
+            clock.record_proposal(0, ValidatorIndex(1), stepped_ms);
             assert_eq!(clock.read_unix_ms(1_000_000, stepped_ms + 1000), START_MS + 1000);
-            clock.record_proposal(0, 2, stepped_ms);
+            clock.record_proposal(0, ValidatorIndex(2), stepped_ms);
             assert_eq!(clock.read_unix_ms(1_000_000, stepped_ms + 1000), stepped_ms + 1000);
         }
     }
@@ -133,7 +133,8 @@ mod tests {
     fn proposals_alone_never_move_the_clock() {
         for stepped_ms in STEPPED_MS {
             let mut clock = start_clock();
-            (0..6).for_each(|sender| clock.record_proposal(0, sender, stepped_ms));
+            ValidatorIndex::iter_first(6)
+                .for_each(|sender| clock.record_proposal(0, sender, stepped_ms));
             assert_eq!(clock.read_unix_ms(0, START_MS), START_MS);
         }
     }

@@ -7,11 +7,13 @@ use std::sync::Arc;
 
 use pelham_types::{
     BatchId, BatchName, BlockId, Cryptography, Digest, FullBlock, MAX_STEP_US, Proposal,
+    ValidatorIndex,
     frame::{ConsensusMessage, Support},
 };
 use support::{Scenario, Sent, TIMEOUTS, UNIX_MS};
 
-const BATCH: BatchId = BatchId { name: BatchName { round: 1, author: 2 }, digest: Digest([9; 32]) };
+const BATCH: BatchId =
+    BatchId { name: BatchName { round: 1, author: ValidatorIndex(2) }, digest: Digest([9; 32]) };
 
 /// Returns a scenario in which the validator has voted for the lowest tag, and all proposals.
 fn vote_for_lowest_tag() -> (Scenario, Vec<Arc<Proposal>>) {
@@ -79,7 +81,7 @@ fn one_peer_proves_a_block_s_support_and_a_false_proof_makes_it_faulty() {
     voter.receive_votes(1..2, &proposals[0]);
     let message = voter.consensus.build_support().unwrap();
     let ConsensusMessage::VoteSupport(block, mut forged) = message else { panic!("{message:?}") };
-    let mut members = 0..6;
+    let mut members = ValidatorIndex::iter_first(6);
     let other = members.find(|member| !forged.signers.contains(*member)).unwrap();
     forged.signers = forged.signers.iter().skip(1).chain([other]).collect();
 
@@ -304,7 +306,7 @@ fn recovering_validator_signs_nothing_up_to_its_bound() {
 #[test]
 fn proposal_omits_the_batches_of_its_ancestors() {
     let mut scenario = Scenario::new();
-    let other = BatchId { name: BatchName { round: 1, author: 3 }, ..BATCH };
+    let other = BatchId { name: BatchName { round: 1, author: ValidatorIndex(3) }, ..BATCH };
     scenario.batches.0.extend([BATCH, other].map(|batch| (batch.name, batch.digest)));
     let parent = scenario.build_notarization(scenario.build_first_proposal(0).block.compute_id());
     scenario.receive_votes(0..4, &scenario.build_proposal(0, parent, UNIX_MS, &[BATCH]));

@@ -5,15 +5,19 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use pelham_crypto::envelope::{
-    Envelope, PairwiseKey, ReaderKey, SealRequest, hash_envelopes, open_envelopes, seal_payloads,
-};
 use pelham_crypto::erasure::ErasureCode;
 use pelham_crypto::merkle::{MerkleTree, hash_leaf, hash_leaves};
 use pelham_crypto::ring::{Ring, RingSecretKey};
 use pelham_crypto::signature::{PublicKey, SigningKey, VerifyingKey, verify_batch};
 use pelham_crypto::threshold::{Committee, deal_for_development};
 use pelham_crypto::{CryptoError, Digest, hash_bytes, hash_each, hash_value};
+use pelham_crypto::{
+    ValidatorIndex,
+    envelope::{
+        Envelope, PairwiseKey, ReaderKey, SealRequest, hash_envelopes, open_envelopes,
+        seal_payloads,
+    },
+};
 use rand::seq::SliceRandom;
 
 const MEMBER_COUNT: usize = 120;
@@ -65,14 +69,15 @@ fn time_certificates() -> Result<(), CryptoError> {
     let (key, share_keys, secrets) = deal_for_development(&mut rand::rng(), MEMBER_COUNT, QUORUM);
     let committee = Committee::new(&key, &share_keys, QUORUM)?;
     let digest = Digest::ZERO;
-    let mut shares: Vec<_> = (0..).zip(secrets.iter().map(|secret| secret.sign(&digest))).collect();
+    let mut shares: Vec<_> =
+        ValidatorIndex::enumerate(secrets.iter().map(|secret| secret.sign(&digest))).collect();
     let certificate = committee.combine_shares(&digest, &shares).expect("valid shares");
     time_operation("threshold: sign", |index| secrets[0].sign(&get_digest(index)));
     time_operation("threshold: verify certificate", |_| {
         assert!(committee.verify_certificate_with_prepared_key(&digest, &certificate));
     });
     time_operation("threshold: verify share", |_| {
-        assert!(committee.verify_share(0, &digest, &shares[0].1));
+        assert!(committee.verify_share(ValidatorIndex(0), &digest, &shares[0].1));
     });
     time_operation("threshold: combine first 77 and verify", |_| {
         assert!(committee.combine_shares(&digest, &shares).is_some());

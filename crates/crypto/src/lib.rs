@@ -27,9 +27,11 @@ pub mod ring;
 mod short_hash;
 pub mod signature;
 pub mod threshold;
+mod validator_index;
 
 pub use error::CryptoError;
 pub use hash::{Digest, hash_bytes, hash_value};
 pub use hash_lanes::hash_each;
 pub use multiscalar::has_vector_kernels;
 pub use short_hash::ShortHashKey;
+pub use validator_index::{ValidatorIndex, ValidatorIndexes};

@@ -1,11 +1,14 @@
 //! Shares, certificates and committee keys through the public API.
 
 use blst::{BLST_ERROR, min_sig};
-use pelham_crypto::threshold::{
-    CIPHERSUITE, Certificate, Committee, CommitteeKey, SecretShare, ShareKey, SignatureShare,
-    deal_for_development,
-};
 use pelham_crypto::{CryptoError, Digest};
+use pelham_crypto::{
+    ValidatorIndex,
+    threshold::{
+        CIPHERSUITE, Certificate, Committee, CommitteeKey, SecretShare, ShareKey, SignatureShare,
+        deal_for_development,
+    },
+};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha20Rng;
@@ -18,14 +21,15 @@ struct Fixture {
     share_keys: Vec<ShareKey>,
     secrets: Vec<SecretShare>,
     committee: Committee,
-    shares: Vec<(u16, SignatureShare)>,
+    shares: Vec<(ValidatorIndex, SignatureShare)>,
 }
 
 fn create_fixture(count: usize, quorum: usize) -> Fixture {
     let (key, share_keys, secrets) =
         deal_for_development(&mut ChaCha20Rng::seed_from_u64(1), count, quorum);
     let committee = Committee::new(&key, &share_keys, quorum).expect("dealt keys are valid");
-    let shares = (0..).zip(secrets.iter().map(|secret| secret.sign(&DIGEST))).collect();
+    let shares =
+        ValidatorIndex::enumerate(secrets.iter().map(|secret| secret.sign(&DIGEST))).collect();
     Fixture { key, share_keys, secrets, committee, shares }
 }
 
@@ -79,7 +83,7 @@ fn seventy_six_shares_yield_no_certificate() {
     assert_eq!(lower_quorum.combine_shares(&DIGEST, &shares[..76]), None);
     shares[76] = shares[0];
     assert_eq!(committee.combine_shares(&DIGEST, &shares[..77]), None);
-    shares[76].0 = 120;
+    shares[76].0 = ValidatorIndex(120);
     assert_eq!(committee.combine_shares(&DIGEST, &shares[..77]), None);
 }
 
@@ -101,10 +105,10 @@ fn invalid_share_fails_combination_and_is_identified() {
         shares[2].1 = invalid_share;
         assert_eq!(committee.combine_shares(&DIGEST, &shares), None);
         for (index, share) in &shares {
-            assert_eq!(committee.verify_share(*index, &DIGEST, share), *index != 2);
+            assert_eq!(committee.verify_share(*index, &DIGEST, share), *index != ValidatorIndex(2));
         }
     }
-    assert!(!committee.verify_share(6, &DIGEST, &shares[0].1));
+    assert!(!committee.verify_share(ValidatorIndex(6), &DIGEST, &shares[0].1));
 }
 
 #[test]
@@ -168,10 +172,11 @@ fn secret_share_round_trips_and_is_redacted() {
 fn share_sum_proves_exactly_its_signers_and_digest() {
     let Fixture { committee, mut shares, secrets, .. } = create_fixture(10, 7);
     let sum = committee.sum_shares(&DIGEST, &shares[2..6]).expect("the shares are valid");
-    assert!(committee.verify_share_sum(&[2, 3, 4, 5], &DIGEST, &sum));
-    assert!(!committee.verify_share_sum(&[2, 3, 4, 5], &OTHER_DIGEST, &sum));
+    assert!(committee.verify_share_sum(&[2, 3, 4, 5].map(ValidatorIndex), &DIGEST, &sum));
+    assert!(!committee.verify_share_sum(&[2, 3, 4, 5].map(ValidatorIndex), &OTHER_DIGEST, &sum));
     for indexes in [&[2, 3, 4][..], &[2, 3, 4, 6], &[2, 3, 4, 5, 6], &[2, 3, 4, 10], &[]] {
-        assert!(!committee.verify_share_sum(indexes, &DIGEST, &sum), "{indexes:?}");
+        let indexes: Vec<_> = indexes.iter().copied().map(ValidatorIndex).collect();
+        assert!(!committee.verify_share_sum(&indexes, &DIGEST, &sum), "{indexes:?}");
     }
     shares[3].1 = secrets[3].sign(&OTHER_DIGEST);
     assert_eq!(committee.sum_shares(&DIGEST, &shares[2..6]), None);
@@ -183,7 +188,12 @@ fn batch_verification_rejects_exactly_the_invalid_certificates() {
     let Fixture { committee, secrets, .. } = create_fixture(1, 1);
     let certify = |byte| {
         let digest = Digest([byte; 32]);
-        (digest, committee.combine_shares(&digest, &[(0, secrets[0].sign(&digest))]).unwrap())
+        (
+            digest,
+            committee
+                .combine_shares(&digest, &[(ValidatorIndex(0), secrets[0].sign(&digest))])
+                .unwrap(),
+        )
     };
     for pair_count in [2, 40] {
         let valid = Vec::from_iter((0..pair_count).map(certify));

@@ -16,7 +16,9 @@ use pelham_execution::{
     testing::{TestChain, TestValidator},
 };
 use pelham_storage::DiskFileSystem;
-use pelham_types::{AccountId, OPERATOR, TransferId, peer_protocol::PeerRequest, wire};
+use pelham_types::{
+    AccountId, OPERATOR, TransferId, ValidatorIndex, peer_protocol::PeerRequest, wire,
+};
 use rustix::time::{ClockId, clock_gettime};
 
 const BLOCK_COUNT: u64 = 900;
@@ -72,7 +74,13 @@ fn run_workload(chain: &TestChain) {
     let directory = tempfile::tempdir().unwrap();
     let disk = Arc::new(DiskFileSystem::open(directory.path()).unwrap());
     let open_validator = || {
-        TestValidator::open(disk.clone(), chain.network.clone(), 0, StoreConfig::default()).unwrap()
+        TestValidator::open(
+            disk.clone(),
+            chain.network.clone(),
+            ValidatorIndex(0),
+            StoreConfig::default(),
+        )
+        .unwrap()
     };
     let mut validator = open_validator();
     let [mut sampling, mut execution, mut jobs, mut serving, mut rebuilding]: [Timer; 5] =

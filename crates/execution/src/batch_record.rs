@@ -300,6 +300,7 @@ impl StoredBatch {
 mod tests {
     use pelham_crypto::erasure::ErasureCode;
     use pelham_faultfs::MemoryFileSystem;
+    use pelham_types::ValidatorIndex;
     use pelham_types::{BatchName, CurrencyCode, TransferId};
 
     use super::*;
@@ -340,7 +341,8 @@ mod tests {
                 |bundle: &&Bundle| ErasureCode::new(2, 6).encode(&bundle.chunk_root.0).get_chunk(3);
             let chunks: Vec<_> = bundles.iter().filter(|_| has_chunks).map(build_chunk).collect();
             let bundles = bundles.iter().copied().cloned().collect();
-            let batch = Arc::new(Batch { name: BatchName { round, author: 0 }, bundles });
+            let batch =
+                Arc::new(Batch { name: BatchName { round, author: ValidatorIndex(0) }, bundles });
             let hashed = Arc::new(HashedBatch::new(&Digest::ZERO, batch));
             let written = writer.append_batch(&mut log, hashed.clone(), &chunks);
             log.sync().unwrap();

@@ -213,7 +213,7 @@ impl Executor {
     /// phase, so that their disks are never all busy at the same height.
     fn compute_checkpoint_interval(&self) -> u64 {
         let (state, config) = (&self.state, &self.config);
-        let phase = f64::from(state.own_index) / self.store.network.bounds.validator_count as f64;
+        let phase = f64::from(state.own_index.0) / self.store.network.bounds.validator_count as f64;
         let blocks = state.get_executed_height() as f64 / config.checkpoint_block_count as f64;
         let entry_count = state.ledger.get_entry_count();
         let extra_count =

@@ -57,7 +57,7 @@ pub fn generate_store(
     };
     let certified = CertifiedHeader { header, certificate: Certificate([0; 48]) };
     let ledger = Ledger::from_accumulator(network, accumulator);
-    installer.finish(network, 0, SnapshotHead { certified, ledger })
+    installer.finish(network, ValidatorIndex(0), SnapshotHead { certified, ledger })
 }
 
 /// Makes a copy of a generated store that of validator `own_index`.
@@ -68,7 +68,7 @@ pub fn assign_generated_store(
 ) -> Result<()> {
     let (mut index, saved) = IdIndex::open(file_system, INDEX_NAME)?;
     let saved = saved.ok_or(StorageError::Missing { file: INDEX_NAME.into() })?;
-    let state = SavedState { own_index, ..SavedState::decode(network, 0, &saved)? };
+    let state = SavedState { own_index, ..SavedState::decode(network, ValidatorIndex(0), &saved)? };
     index.checkpoint(state.encode(), || Ok(()))?;
     Ok(index.take_job().map_or(Ok(()), |job| job.run())?)
 }

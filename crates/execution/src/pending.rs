@@ -141,6 +141,7 @@ fn count_cached_bytes(batch: &StoredBatch) -> usize {
 mod tests {
     use pelham_crypto::ring::Tag;
     use pelham_faultfs::MemoryFileSystem;
+    use pelham_types::ValidatorIndex;
     use pelham_types::{BatchName, Digest};
 
     use super::*;
@@ -153,7 +154,10 @@ mod tests {
         let build_items = |round| {
             let parent = BlockId { round: round - 1, digest: Digest::ZERO };
             let block = Arc::new(FullBlock::new(3, parent, Tag([0; 32]), 0, Vec::new()));
-            let id = BatchId { name: BatchName { round, author: 1 }, digest: Digest::ZERO };
+            let id = BatchId {
+                name: BatchName { round, author: ValidatorIndex(1) },
+                digest: Digest::ZERO,
+            };
             (block, StoredBatch { id, location, has_chunks: false, cached: None })
         };
         for (block, batch) in (1..=20_000).map(build_items) {

@@ -157,7 +157,7 @@ impl TestChain {
         self.rng.fill(&mut payloads[..]);
         let generate_instruction = |index| {
             let id = TransferId::from_u128(self.rng.random());
-            let creditor = self.rng.random_range(self.network.bounds.iter_members());
+            let creditor = self.rng.random_range(0..self.network.bounds.validator_count as u16);
             let payload = &payloads[index * payload_bytes..][..payload_bytes];
             Instruction::new(id, AccountId(creditor), EUR, self.rng.random_range(1..1000), payload)
         };
@@ -183,7 +183,8 @@ impl TestChain {
             (Arc::new(HashedBatch::new(&network.id, Arc::new(batch))), bundles)
         };
         let repeats = repeated_heights.iter().flat_map(|x| self.get_block(*x).batches.clone());
-        let batches: Vec<_> = repeats.chain((0..).zip(batches).map(hash_batch)).collect();
+        let batches: Vec<_> =
+            repeats.chain(ValidatorIndex::enumerate(batches).map(hash_batch)).collect();
         let ids = batches.iter().map(|(batch, _)| batch.id).collect();
         let (member_count, time_ms) = (
             network.bounds.validator_count,
@@ -207,7 +208,9 @@ impl TestChain {
             for _ in 0..self.rng.random_range(0..3) {
                 let debtor = match self.rng.random_bool(0.2) {
                     true => OPERATOR,
-                    false => AccountId(self.rng.random_range(self.network.bounds.iter_members())),
+                    false => AccountId(
+                        self.rng.random_range(0..self.network.bounds.validator_count as u16),
+                    ),
                 };
                 let transfer_count = self.rng.random_range(1..20);
                 let bundle = self.generate_bundle(debtor, transfer_count, 30);
@@ -282,7 +285,8 @@ impl TestValidator {
         let mut log_batch = |(batch, bundles): &(Arc<HashedBatch>, Vec<TestBundle>)| {
             self.logged_batches.remove(&batch.id).unwrap_or_else(|| {
                 let chunks = bundles.iter().filter(|_| has_chunks);
-                let chunks: Vec<_> = chunks.map(|x| x.chunks.get_chunk(self.own_index)).collect();
+                let chunks: Vec<_> =
+                    chunks.map(|x| x.chunks.get_validator_chunk(self.own_index)).collect();
                 self.batch_writer.append_batch(&mut self.log, batch.clone(), &chunks)
             })
         };

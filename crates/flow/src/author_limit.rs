@@ -162,15 +162,25 @@ mod tests {
         let mut limit = AuthorLimit::new(120, Timing::from_round_trip(30), 4096);
         for round in 1..=200 {
             limit.advance_round(round);
-            for name in (0..busy_count).map(|author| BatchName { round, author }) {
+            for name in
+                (0..busy_count).map(ValidatorIndex).map(|author| BatchName { round, author })
+            {
                 assert!(limit.has_tokens(name.author));
                 limit.charge_batch(0, name, limit.get_allowance(name.author, false));
                 limit.record_finalized(name);
             }
-            let weight =
-                limit.poll_advertisement(if round > 100 { delay_us } else { 0 }, 0, false).unwrap();
+            let weight = limit
+                .poll_advertisement(
+                    if round > 100 { delay_us } else { 0 },
+                    ValidatorIndex(0),
+                    false,
+                )
+                .unwrap();
             (0..120).for_each(|x| {
-                limit.handle_advertisement(x, if x < 87 { weight } else { false_weight })
+                limit.handle_advertisement(
+                    ValidatorIndex(x),
+                    if x < 87 { weight } else { false_weight },
+                )
             });
         }
         limit.weight_per_round

@@ -167,9 +167,10 @@ mod tests {
 
     #[test]
     fn spares_hide_silent_peers_and_disappear_once_the_ranking_knows_them() {
-        let mut ranking = PeerRanking::new((0..120).collect(), HEDGE_DELAY_US);
+        let mut ranking =
+            PeerRanking::new(ValidatorIndex::iter_first(120).collect(), HEDGE_DELAY_US);
         let results = Vec::from_iter((0..30).map(|step| {
-            simulate_fetch(&mut ranking, step * 100_000, (24, Redundancy::Spare), |x| x % 3 == 0)
+            simulate_fetch(&mut ranking, step * 100_000, (24, Redundancy::Spare), |x| x.0 % 3 == 0)
         }));
         assert!(results.iter().all(|result| result.0 == LATENCY_US), "{results:?}");
         assert!(results[0].1 > 36 && results[29].1 <= 26, "{results:?}");
@@ -178,23 +179,27 @@ mod tests {
     #[test]
     fn hedges_pass_any_number_of_silent_peers_at_a_growing_rate() {
         for (silent_count, expected) in [(0, (30, 1)), (1, (130, 2)), (43, (3242, 63))] {
-            let mut ranking = PeerRanking::new((0..120).collect(), HEDGE_DELAY_US);
+            let mut ranking =
+                PeerRanking::new(ValidatorIndex::iter_first(120).collect(), HEDGE_DELAY_US);
             let (duration_us, request_count) =
-                simulate_fetch(&mut ranking, 0, (1, Redundancy::Exact), |x| x < silent_count);
+                simulate_fetch(&mut ranking, 0, (1, Redundancy::Exact), |x| x.0 < silent_count);
             assert_eq!((duration_us / 1000, request_count), expected);
         }
     }
 
     #[test]
     fn a_failed_peer_is_asked_again_after_the_hedge_delay_and_a_dishonest_one_never() {
-        let ranking = PeerRanking::new(vec![0, 1], HEDGE_DELAY_US);
-        let mut fetch = HedgedFetch::new(vec![0, 1], Redundancy::Exact);
-        for (peer, verdict) in [(0, Verdict::Invalid), (1, Verdict::Failed)] {
+        let ranking = PeerRanking::new(vec![ValidatorIndex(0), ValidatorIndex(1)], HEDGE_DELAY_US);
+        let mut fetch =
+            HedgedFetch::new(vec![ValidatorIndex(0), ValidatorIndex(1)], Redundancy::Exact);
+        for (peer, verdict) in
+            [(ValidatorIndex(0), Verdict::Invalid), (ValidatorIndex(1), Verdict::Failed)]
+        {
             assert_eq!(fetch.poll_requests(0, &ranking, 1, |_| true), [peer]);
             fetch.handle_response(0, &ranking, peer, verdict);
         }
         assert!(fetch.poll_requests(0, &ranking, 2, |_| true).is_empty());
         assert_eq!(fetch.get_deadline_us(0), Some(HEDGE_DELAY_US));
-        assert_eq!(fetch.poll_requests(HEDGE_DELAY_US, &ranking, 2, |_| true), [1]);
+        assert_eq!(fetch.poll_requests(HEDGE_DELAY_US, &ranking, 2, |_| true), [ValidatorIndex(1)]);
     }
 }

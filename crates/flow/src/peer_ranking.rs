@@ -190,41 +190,53 @@ impl PeerRanking {
 mod tests {
     use super::*;
 
-    fn exchange_request(ranking: &mut PeerRanking, peer: u16, latency_us: u64, verdict: Verdict) {
+    fn exchange_request(
+        ranking: &mut PeerRanking,
+        peer: ValidatorIndex,
+        latency_us: u64,
+        verdict: Verdict,
+    ) {
         ranking.record_request(0, peer);
         ranking.record_response(latency_us, peer, 0, verdict);
     }
 
     #[test]
     fn late_failing_stalled_and_dishonest_peers_rank_last_until_they_are_forgotten() {
-        let mut ranking = PeerRanking::new((0..7).collect(), 1000);
-        exchange_request(&mut ranking, 0, 10, Verdict::Invalid);
-        ranking.record_request(0, 1);
-        exchange_request(&mut ranking, 2, 10, Verdict::Failed);
-        (0..2).for_each(|_| exchange_request(&mut ranking, 3, 2000, Verdict::Complete));
-        exchange_request(&mut ranking, 6, 10, Verdict::Complete);
-        assert_eq!(ranking.rank_peers(3000), [6, 4, 5, 2, 3, 1, 0]);
-        ranking.cancel_request(1);
-        assert_eq!(ranking.rank_peers(2 * RANKING_MEMORY_US), [1, 2, 3, 4, 5, 6, 0]);
+        let mut ranking = PeerRanking::new(ValidatorIndex::iter_first(7).collect(), 1000);
+        exchange_request(&mut ranking, ValidatorIndex(0), 10, Verdict::Invalid);
+        ranking.record_request(0, ValidatorIndex(1));
+        exchange_request(&mut ranking, ValidatorIndex(2), 10, Verdict::Failed);
+        (0..2).for_each(|_| {
+            exchange_request(&mut ranking, ValidatorIndex(3), 2000, Verdict::Complete)
+        });
+        exchange_request(&mut ranking, ValidatorIndex(6), 10, Verdict::Complete);
+        assert_eq!(ranking.rank_peers(3000), [6, 4, 5, 2, 3, 1, 0].map(ValidatorIndex));
+        ranking.cancel_request(ValidatorIndex(1));
+        assert_eq!(
+            ranking.rank_peers(2 * RANKING_MEMORY_US),
+            [1, 2, 3, 4, 5, 6, 0].map(ValidatorIndex)
+        );
     }
 
     #[test]
     fn concurrent_requests_fill_the_reliable_peers_and_then_spread() {
-        let mut ranking = PeerRanking::new((0..4).collect(), 1000);
-        ranking.assume_reliable(2);
+        let mut ranking = PeerRanking::new(ValidatorIndex::iter_first(4).collect(), 1000);
+        ranking.assume_reliable(ValidatorIndex(2));
         let peers = [(); 8].map(|()| {
             let peer = ranking.rank_by_load(0)[0];
             ranking.record_request(0, peer);
             peer
         });
-        assert_eq!(peers, [2, 2, 2, 0, 1, 2, 3, 0]);
+        assert_eq!(peers, [2, 2, 2, 0, 1, 2, 3, 0].map(ValidatorIndex));
     }
 
     #[test]
     fn slow_peers_raise_the_hedge_delay_only_to_its_limit() {
-        let mut ranking = PeerRanking::new(vec![0], 1000);
+        let mut ranking = PeerRanking::new(vec![ValidatorIndex(0)], 1000);
         for (latency_us, expected_us) in [(1_000_000, 4000), (10, 1000)] {
-            (0..200).for_each(|_| exchange_request(&mut ranking, 0, latency_us, Verdict::Complete));
+            (0..200).for_each(|_| {
+                exchange_request(&mut ranking, ValidatorIndex(0), latency_us, Verdict::Complete)
+            });
             assert_eq!(ranking.get_hedge_delay_us(), expected_us);
         }
     }

@@ -51,7 +51,9 @@ impl ReadBudgets {
     pub fn new(bounds: FaultBounds, own_index: ValidatorIndex) -> Self {
         let budgets = [OWN_READ_BUDGET, LIVE_READ_BUDGET, LIVE_READ_BUDGET, OTHER_READ_BUDGET];
         Self {
-            own_member: bounds.iter_members().contains(&own_index).then_some(AccountId(own_index)),
+            own_member: bounds
+                .has_member(own_index)
+                .then_some(AccountId::from_genesis_validator(own_index)),
             holder_count: bounds.get_data_chunk_count() as u64,
             throttles: budgets.map(|budget| Throttle::new(bounds, budget)),
             live_reads: Mutex::default(),
@@ -140,7 +142,7 @@ mod tests {
 
     #[test]
     fn only_a_members_first_read_of_recent_data_is_live() {
-        let budgets = ReadBudgets::new(FaultBounds::new(6, 1, 1).unwrap(), 0);
+        let budgets = ReadBudgets::new(FaultBounds::new(6, 1, 1).unwrap(), ValidatorIndex(0));
         let request_payload =
             |position| ClientRequest::Payloads { cursors: vec![Cursor { height: 999, position }] };
         let steps = [
@@ -183,7 +185,7 @@ mod tests {
     #[test]
     fn continuation_of_a_full_page_is_live_once() {
         let (budgets, member) =
-            (ReadBudgets::new(FaultBounds::new(6, 1, 1).unwrap(), 0), AccountId(1));
+            (ReadBudgets::new(FaultBounds::new(6, 1, 1).unwrap(), ValidatorIndex(0)), AccountId(1));
         let classes = [990, 995, 990, 995].map(|height| {
             let class = budgets.classify_read(member, &request_entries(height), 1000);
             budgets.record_page(member, Cursor { height: height + 5, position: 0 });
@@ -199,7 +201,8 @@ mod tests {
         use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
         use tokio::time::{Duration, Instant, sleep};
 
-        let budgets = Arc::new(ReadBudgets::new(FaultBounds::new(120, 33, 10).unwrap(), 0));
+        let budgets =
+            Arc::new(ReadBudgets::new(FaultBounds::new(120, 33, 10).unwrap(), ValidatorIndex(0)));
         let flood_bytes = Arc::new(AtomicUsize::new(0));
         for member in 87..120 {
             let (budgets, flood_bytes) = (budgets.clone(), flood_bytes.clone());
@@ -240,7 +243,7 @@ mod tests {
     /// The largest creditor reads 7 MB/s of announced payloads.
     #[tokio::test(start_paused = true)]
     async fn false_announcements_and_whole_blocks_do_not_delay_live_payloads() {
-        let budgets = ReadBudgets::new(FaultBounds::new(120, 33, 10).unwrap(), 0);
+        let budgets = ReadBudgets::new(FaultBounds::new(120, 33, 10).unwrap(), ValidatorIndex(0));
         let announced = ClientRequest::AnnouncedPayloads { sequence: 1, indexes: vec![0] };
         for member in (87..120).map(AccountId) {
             for request in [&announced, &request_entries(1000)] {

@@ -199,7 +199,7 @@ impl StepSender for SessionSender<'_> {
         match response {
             Response::Reply(reply) => return Some(reply),
             Response::Refused(reason) => {
-                tracing::warn!(index, ?reason, "a validator refused a step")
+                tracing::warn!(index = index.0, ?reason, "a validator refused a step")
             }
             Response::Epoch(_) | Response::Relayed(_) => {}
         }

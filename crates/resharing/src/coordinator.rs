@@ -1,6 +1,6 @@
 //! The coordinator's side of a session.
 
-use std::{collections::BTreeMap, iter::zip, pin::pin, time::Duration};
+use std::{collections::BTreeMap, pin::pin, time::Duration};
 
 use futures_util::{
     FutureExt, Stream, StreamExt,
@@ -163,7 +163,7 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
             };
             if let Reply::Offers(offers) = reply
                 && offers.len() == self.session.epoch.roster.seats.len()
-                && zip(0.., &offers).all(is_valid)
+                && ValidatorIndex::enumerate(&offers).all(is_valid)
             {
                 self.offers.insert(recipient, offers);
             }

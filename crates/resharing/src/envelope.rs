@@ -26,7 +26,7 @@ impl CompactStep {
             (Arc::make_mut(&mut proof.committee.epoch), MemberSet::default());
         let planned =
             proof.committee.plan.iter_mut().flat_map(|it| &mut Arc::make_mut(it).roster.seats);
-        for (index, seat) in (0..).zip(planned) {
+        for (index, seat) in ValidatorIndex::enumerate(planned) {
             if seat.take_if(|seat| epoch.roster.get_seat(index) == Some(seat)).is_some() {
                 unchanged.insert(index);
             }
@@ -40,7 +40,9 @@ impl CompactStep {
         let Self { mut proof, unchanged, step } = self;
         let planned =
             proof.committee.plan.iter_mut().flat_map(|it| &mut Arc::make_mut(it).roster.seats);
-        for (index, seat) in (0..).zip(planned).filter(|(index, _)| unchanged.contains(*index)) {
+        for (index, seat) in
+            ValidatorIndex::enumerate(planned).filter(|(index, _)| unchanged.contains(*index))
+        {
             *seat = epoch.roster.get_seat(index).cloned();
         }
         proof.committee.epoch = epoch;
@@ -98,7 +100,7 @@ mod tests {
         let context = EnvelopeContext {
             network_id: Digest::ZERO,
             request_id: Digest::ZERO,
-            recipient: Some(1),
+            recipient: Some(ValidatorIndex(1)),
         };
         let open_bytes = |context: &EnvelopeContext, bytes: &[u8]| {
             context.open_envelope::<u8>(bytes, |signer| signer == key.get_public_key())
@@ -106,7 +108,10 @@ mod tests {
         let mut bytes = context.seal_envelope(&key, &7u8);
         assert_eq!(open_bytes(&context, &bytes), Some(7));
         assert_eq!(open_bytes(&context, &context.seal_envelope(&other_key, &7u8)), None);
-        assert_eq!(open_bytes(&EnvelopeContext { recipient: Some(2), ..context }, &bytes), None);
+        assert_eq!(
+            open_bytes(&EnvelopeContext { recipient: Some(ValidatorIndex(2)), ..context }, &bytes),
+            None
+        );
         assert_eq!(
             open_bytes(&EnvelopeContext { request_id: Digest([1; 32]), ..context }, &bytes),
             None

@@ -12,7 +12,7 @@ use pelham_crypto::{
     threshold::{SecretShare, resharing::deal_subshares},
 };
 use pelham_resharing::*;
-use pelham_types::{development::DevelopmentNetwork, *};
+use pelham_types::{ValidatorIndex, development::DevelopmentNetwork, *};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const BOUNDARY: BlockId = BlockId { round: 20, digest: Digest::ZERO };
@@ -72,7 +72,11 @@ impl Party {
             (behavior, Step::Deal { mask_dealers, offers }, Reply::Dealing(mut dealing)) => {
                 let victim = offers.iter().rposition(Option::is_some).unwrap();
                 let key = &offers[victim].as_ref().unwrap().key;
-                let context = session.get_subshare_context(mask_dealers, victim as u16, key);
+                let context = session.get_subshare_context(
+                    mask_dealers,
+                    ValidatorIndex::from_position(victim),
+                    key,
+                );
                 let value = (&wrong, dealing.share_keys[victim]);
                 match behavior {
                     Behavior::WrongSubshare => {
@@ -85,8 +89,11 @@ impl Party {
                         dealing.share_keys = values.iter().map(|x| x.get_share_key()).collect();
                         for (index, offer) in offers.iter().enumerate() {
                             let Some(KeyOffer { key, .. }) = offer else { continue };
-                            let context =
-                                session.get_subshare_context(mask_dealers, index as u16, key);
+                            let context = session.get_subshare_context(
+                                mask_dealers,
+                                ValidatorIndex::from_position(index),
+                                key,
+                            );
                             let value = (&values[index], dealing.share_keys[index]);
                             dealing.subshares[index] =
                                 Subshare::encrypt_value(&context, key, value, &keys.identity);
@@ -190,12 +197,15 @@ async fn resharing_of_120_finishes_with_33_hostile_and_10_absent_validators() {
         33..43 => Behavior::Absent,
         _ => Behavior::Honest,
     });
-    let state = fixture.plan_seats(&[50]);
+    let state = fixture.plan_seats(&[ValidatorIndex(50)]);
     let transport = fixture.open_resharing(&state);
     let mut coordinator = transport.create_coordinator();
     let activation = coordinator.reshare_key().await.unwrap();
-    assert_eq!(activation.get_confirmers(), (43..120).collect());
-    assert_eq!(coordinator.get_faulty_dealers(), (0..33).filter(|index| index % 5 < 3).collect());
+    assert_eq!(activation.get_confirmers(), ValidatorIndex::iter_range(43..120).collect());
+    assert_eq!(
+        coordinator.get_faulty_dealers(),
+        (0..33).filter(|index| index % 5 < 3).map(ValidatorIndex).collect()
+    );
 
     let epoch = state.activate_plan(&fixture.network.id, &activation, BOUNDARY).unwrap().epoch;
     let network = fixture.network.with_epoch(epoch.clone()).unwrap();
@@ -208,7 +218,7 @@ async fn resharing_of_120_finishes_with_33_hostile_and_10_absent_validators() {
         assert!(keys.find_keys(&state.epoch).is_none());
         (index, keys.share.as_ref().unwrap().sign(&message))
     };
-    let shares: Vec<_> = (43..120).map(sign_message).collect();
+    let shares: Vec<_> = ValidatorIndex::iter_range(43..120).map(sign_message).collect();
     let certificate = network.committee.combine_shares(&message, &shares).unwrap();
     assert!(fixture.network.committee.verify_certificate(&message, &certificate));
 }
@@ -223,7 +233,7 @@ async fn share_is_recovered_despite_f_hostile_validators_but_not_from_fewer_than
             _ => Behavior::Honest,
         });
         let epoch = &fixture.network.epoch;
-        let transport = fixture.open_session(epoch, Purpose::Recover(10));
+        let transport = fixture.open_session(epoch, Purpose::Recover(ValidatorIndex(10)));
         match (transport.create_coordinator().recover_share().await, expected_count) {
             (Ok(share), None) => assert_eq!(share.get_share_key(), epoch.share_keys[10]),
             (result, _) => assert_eq!(result.err().map(|error| error.count), expected_count),
@@ -234,7 +244,8 @@ async fn share_is_recovered_despite_f_hostile_validators_but_not_from_fewer_than
 #[tokio::test(start_paused = true)]
 async fn ledger_refuses_an_activation_that_q_planned_validators_have_not_confirmed() {
     let mut fixture = Fixture::new(6, |_| Behavior::Honest);
-    let (state, other_state) = (fixture.plan_seats(&[6]), fixture.plan_seats(&[6]));
+    let (state, other_state) =
+        (fixture.plan_seats(&[ValidatorIndex(6)]), fixture.plan_seats(&[ValidatorIndex(6)]));
     let valid = fixture.open_resharing(&state).create_coordinator().reshare_key().await.unwrap();
     let activate = |state: &CommitteeState, activation: &_| {
         state.activate_plan(&fixture.network.id, activation, BOUNDARY)
@@ -258,13 +269,15 @@ async fn ledger_refuses_an_activation_that_q_planned_validators_have_not_confirm
 #[tokio::test(start_paused = true)]
 async fn later_resharing_of_a_plan_keeps_the_shares_of_an_earlier_one() {
     let mut fixture = Fixture::new(6, |_| Behavior::Honest);
-    let state = fixture.plan_seats(&[2]);
+    let state = fixture.plan_seats(&[ValidatorIndex(2)]);
     let transport = fixture.open_resharing(&state);
     let first = transport.create_coordinator().reshare_key().await.unwrap();
     let second = transport.create_coordinator().reshare_key().await.unwrap();
     assert!(first.share_keys != second.share_keys && first.election_seed == second.election_seed);
     let epoch = state.activate_plan(&fixture.network.id, &first, BOUNDARY).unwrap().epoch;
-    assert!((0..6).all(|x| fixture.get_party(&epoch, x).keys.borrow().find_keys(&epoch).is_some()));
+    assert!((0..6).all(|x| {
+        fixture.get_party(&epoch, ValidatorIndex(x)).keys.borrow().find_keys(&epoch).is_some()
+    }));
 }
 
 #[tokio::test(start_paused = true)]
@@ -287,24 +300,26 @@ async fn validator_that_missed_a_handover_keeps_its_active_share_in_the_next_res
 async fn hostile_coordinator_gets_no_complaint_and_no_share_with_other_masks() {
     let fixture = Fixture::new(6, |_| Behavior::Honest);
     let epoch = &fixture.network.epoch;
-    let transport = fixture.open_session(epoch, Purpose::Recover(5));
+    let transport = fixture.open_session(epoch, Purpose::Recover(ValidatorIndex(5)));
     transport.create_coordinator().recover_share().await.unwrap();
-    let (session, party) = (&transport.session, fixture.get_party(epoch, 4));
-    let key = epoch.roster.get_seat(4).unwrap().validator_key;
+    let (session, party) = (&transport.session, fixture.get_party(epoch, ValidatorIndex(4)));
+    let key = epoch.roster.get_seat(ValidatorIndex(4)).unwrap().validator_key;
     let Step::Combine { subshares, .. } = transport.combinations.borrow()[&key].clone() else {
         unreachable!()
     };
     let Ok(Reply::Offers(offers)) = party.handle_step(session, Step::OfferKeys) else { panic!() };
-    let (mask_dealers, offers) = ([0, 2].into_iter().collect(), vec![Some(offers[2].clone()); 6]);
-    let reply =
-        fixture.get_party(epoch, 2).handle_step(session, Step::Deal { mask_dealers, offers });
+    let (mask_dealers, offers) =
+        ([0, 2].map(ValidatorIndex).into_iter().collect(), vec![Some(offers[2].clone()); 6]);
+    let reply = fixture
+        .get_party(epoch, ValidatorIndex(2))
+        .handle_step(session, Step::Deal { mask_dealers, offers });
     let Ok(Reply::Dealing(dealing)) = reply else { panic!() };
     // Only validator 4 signed the offer, so the dealer encrypts no other value under it.
     assert_eq!(dealing.subshares.iter().flatten().count(), 1);
     let mut corrupted = subshares.clone();
     corrupted[0].1.ciphertext.0[40] ^= 1;
     let first = subshares[0].clone();
-    let other_set = vec![first.clone(), (2, dealing.subshares[4].clone().unwrap())];
+    let other_set = vec![first.clone(), (ValidatorIndex(2), dealing.subshares[4].clone().unwrap())];
     for subshares in [corrupted, other_set, vec![first.clone()], vec![first; 2], Vec::new()] {
         let reply = party.handle_step(session, Step::Combine { subshares, share_keys: Vec::new() });
         assert_eq!(reply.err(), Some(Refusal::InvalidRequest));

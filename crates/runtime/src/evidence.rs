@@ -39,9 +39,9 @@ impl EvidenceStore {
         let store = self.clone();
         Some(spawn_blocking(move || {
             let path = store.get_path(signer);
-            tracing::warn!(signer, file = %path.display(), "a validator signed conflicting votes");
+            tracing::warn!(signer = signer.0, file = %path.display(), "a validator signed conflicting votes");
             if let Err(error) = save_evidence(&path, &evidence) {
-                tracing::error!(signer, %error, "cannot save the evidence");
+                tracing::error!(signer = signer.0, %error, "cannot save the evidence");
                 store.signers.lock().remove(signer);
             }
         }))
@@ -72,15 +72,20 @@ mod tests {
         let bounds = FaultBounds::from_validator_count(6).unwrap();
         for sequence in [1, 2] {
             let store = Arc::new(EvidenceStore::open(directory.path(), bounds));
-            assert_eq!(store.get_signers().contains(4), sequence == 2);
+            assert_eq!(store.get_signers().contains(ValidatorIndex(4)), sequence == 2);
             let runtime = tokio::runtime::Runtime::new().unwrap();
             runtime.block_on(async {
-                if let Some(write) = store.record_evidence(build_evidence(4, sequence)) {
+                if let Some(write) =
+                    store.record_evidence(build_evidence(ValidatorIndex(4), sequence))
+                {
                     write.await.unwrap();
                 }
             });
             let content = std::fs::read(directory.path().join("evidence-4.json")).unwrap();
-            assert_eq!(serde_json::from_slice::<Evidence>(&content).unwrap(), build_evidence(4, 1));
+            assert_eq!(
+                serde_json::from_slice::<Evidence>(&content).unwrap(),
+                build_evidence(ValidatorIndex(4), 1)
+            );
         }
     }
 }

@@ -20,7 +20,8 @@ pub(crate) fn build_mesh_config(
         let address = network.get_addresses(index, seat).mesh_address;
         Some(MeshPeer { address, public_key: seat.validator_key.0 })
     };
-    let peers: Vec<_> = (0..).zip(&network.epoch.roster.seats).map(build_peer).collect();
+    let peers: Vec<_> =
+        ValidatorIndex::enumerate(&network.epoch.roster.seats).map(build_peer).collect();
     let own_address = peers[usize::from(own_index)].as_ref().map_or("", |peer| &peer.address);
     let timing = network.genesis.timing;
     MeshConfig {

@@ -35,9 +35,7 @@ pub fn run_network_restart(
     let file_system = member.attach_archive()?;
     let setup = Setup::new(member, keys)?.build_validator_setup(file_system, StartMode::Normal);
     let network = &setup.network;
-    if let Some(index) =
-        options.absent.iter().find(|index| !network.bounds.iter_members().contains(index))
-    {
+    if let Some(index) = options.absent.iter().find(|index| !network.bounds.has_member(*index)) {
         return Err(RuntimeError::UnknownAbsentValidator(index));
     }
     fs::create_dir_all(directory)

@@ -152,7 +152,7 @@ impl<Subject: PartialEq> Requests<Subject> {
 
     pub fn record_false_data(&mut self, now_us: u64, peer: ValidatorIndex) {
         if self.faulty_peers.insert(peer) {
-            tracing::warn!(peer, "a peer sent a false snapshot or false history");
+            tracing::warn!(peer = peer.0, "a peer sent a false snapshot or false history");
         }
         let peer = self.get_peer(peer);
         (peer.latency_us, peer.retry_at_us) = (MAX_LATENCY_US, now_us + FAULTY_RETRY_DELAY_US);

@@ -18,9 +18,9 @@ use pelham_types::{
     client_protocol::Cursor, peer_protocol::PeerResponse,
 };
 
-const OWN_INDEX: ValidatorIndex = 0;
+const OWN_INDEX: ValidatorIndex = ValidatorIndex(0);
 /// Peers other than this one answer only from this time on, so that every download asks it.
-const FIRST_PEER: ValidatorIndex = 1;
+const FIRST_PEER: ValidatorIndex = ValidatorIndex(1);
 const OTHER_PEERS_START_US: u64 = 500_000;
 
 /// Changes a response of [`FIRST_PEER`].
@@ -138,7 +138,8 @@ impl Fixture {
         for batch in store.plan_repair(u32::MAX).unwrap() {
             let mut batches = self.chain.get_block(batch.height).batches.iter();
             let (_, bundles) = batches.find(|x| x.0.id == batch.bundles[0].address.batch).unwrap();
-            let chunks = bundles.iter().map(|x| Some(x.chunks.get_chunk(OWN_INDEX))).collect();
+            let chunks =
+                bundles.iter().map(|x| Some(x.chunks.get_validator_chunk(OWN_INDEX))).collect();
             let repaired = RepairedBatch { sequence: batch.sequence, chunks };
             store.write_repaired_chunks(&[repaired]).unwrap();
         }

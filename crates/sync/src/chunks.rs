@@ -53,7 +53,7 @@ impl PieceQuery for ChunkQuery<'_> {
             match chunk {
                 None => Piece::Absent,
                 Some(chunk) if chunk.data.is_empty() => Piece::BadEncodingClaim,
-                Some(chunk) if code.verify_chunk(chunk_root, holder, *payload_length, &chunk) => {
+                Some(chunk) if code.verify_chunk(chunk_root, holder.0, *payload_length, &chunk) => {
                     Piece::Present(chunk.data)
                 }
                 Some(_) => Piece::Invalid,
@@ -100,7 +100,8 @@ pub fn reconstruct_bundle(
 ) -> Reconstruction {
     let PayloadCommitment { chunk_root, payload_length, .. } = bundle;
     let code = network.get_erasure_code(bundle.data_chunk_count);
-    match code.reconstruct_verified(chunk_root, *payload_length, &chunks.pieces) {
+    let pieces = chunks.pieces.iter().map(|(holder, data)| (holder.0, data.clone()));
+    match code.reconstruct_verified(chunk_root, *payload_length, &Vec::from_iter(pieces)) {
         Ok((data, encoded)) => Reconstruction::Valid(data, encoded),
         Err(CryptoError::InvalidEncoding) => Reconstruction::BadEncoding,
         // Replaced disks keep only the verdict, and one of f + 1 holders is honest.

@@ -117,7 +117,7 @@ impl BundleRead {
     /// Returns the holders whose `slices` differ from the true chunks.
     fn find_invalid_slices(&self, slices: &Slices, encoded: &EncodedData) -> Vec<ValidatorIndex> {
         let is_invalid = |(holder, slice): &&(ValidatorIndex, Bytes)| {
-            let chunk = encoded.get_chunk(*holder).data;
+            let chunk = encoded.get_validator_chunk(*holder).data;
             !self.iter_chunk_ranges().flat_map(|range| &chunk[range]).eq(slice)
         };
         slices.iter().filter(is_invalid).map(|(holder, _)| *holder).collect()
@@ -275,8 +275,11 @@ impl Holders {
         let decode_groups = move || {
             let mut decoded = Vec::new();
             for (holders, (indexes, shards)) in groups {
-                let slices: Vec<_> =
-                    holders.into_iter().zip(shards.iter().map(|x| &x[..])).collect();
+                let slices: Vec<_> = holders
+                    .iter()
+                    .zip(&shards)
+                    .map(|(holder, shard)| (holder.0, &shard[..]))
+                    .collect();
                 let code = ErasureCode::new(slices.len(), chunk_count);
                 let mut rows = Bytes::from(code.decode_slices(&slices));
                 let take_bundle =

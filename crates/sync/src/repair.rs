@@ -119,7 +119,7 @@ impl RoutineSchedule {
         now: Instant,
     ) -> Self {
         Self {
-            next_step_at: now + min_interval * u32::from(own_index) / validator_count as u32,
+            next_step_at: now + min_interval * u32::from(own_index.0) / validator_count as u32,
             min_interval,
         }
     }
@@ -309,7 +309,9 @@ impl SyncService {
         let (network, own_index) = (Arc::clone(&self.network), self.own_index);
         let compute_chunk =
             move |(bundle, chunks)| match reconstruct_bundle(&network, &bundle, &chunks) {
-                Reconstruction::Valid(_, encoded) => Some(Some(encoded.get_chunk(own_index))),
+                Reconstruction::Valid(_, encoded) => {
+                    Some(Some(encoded.get_validator_chunk(own_index)))
+                }
                 Reconstruction::BadEncoding => Some(None),
                 Reconstruction::Unavailable => None,
             };
@@ -365,9 +367,9 @@ mod tests {
                 |time_s: &u64| schedule.try_start_step(start + Duration::from_secs(*time_s));
             (0..60).filter(try_start_step).collect::<Vec<_>>()
         };
-        assert_eq!(list_step_times_s(0, 119).len(), 60);
-        assert_eq!(list_step_times_s(30, 0), [0, 30]);
-        assert_eq!(list_step_times_s(30, 100), [25, 55]);
+        assert_eq!(list_step_times_s(0, ValidatorIndex(119)).len(), 60);
+        assert_eq!(list_step_times_s(30, ValidatorIndex(0)), [0, 30]);
+        assert_eq!(list_step_times_s(30, ValidatorIndex(100)), [25, 55]);
     }
 
     #[test]

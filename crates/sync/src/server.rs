@@ -70,7 +70,7 @@ impl Server {
 
     fn report_error(&self, peer: ValidatorIndex, error: &WireError) {
         if self.reported_peers.lock().insert(peer) {
-            tracing::warn!(peer, %error, "cannot decode a peer's request; compare the releases");
+            tracing::warn!(peer = peer.0, %error, "cannot decode a peer's request; compare the releases");
         }
     }
 }
@@ -114,7 +114,7 @@ impl SyncService {
         let request_timeout = get_request_timeout(&self.network);
         let slot = class.response_permits.get(usize::from(peer))?.acquire();
         let _response_permit = timeout(request_timeout, slot).await.ok()?.ok()?;
-        let response = match class.throttle.admit_request(peer).await {
+        let response = match class.throttle.admit_request(peer.0).await {
             Some(mut permit) => {
                 if is_pipelined {
                     permit.cost_ns = PIPELINED_REQUEST_COST_NS;

@@ -5,6 +5,8 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::ValidatorIndex;
+
 /// A member's account. Ids are consecutive from 0, in the order of admission, and never reused.
 ///
 /// An account is not a validator: a member may have none. The encoding is that of a `u16`.
@@ -29,6 +31,16 @@ pub struct AccountId(pub u16);
 pub const OPERATOR: AccountId = AccountId(u16::MAX);
 
 impl AccountId {
+    /// Returns the account of the member that runs `validator` in the genesis.
+    pub const fn from_genesis_validator(validator: ValidatorIndex) -> Self {
+        Self(validator.0)
+    }
+
+    /// Returns the validator that this member runs in the genesis, if the member is in it.
+    pub const fn to_genesis_validator(self) -> ValidatorIndex {
+        ValidatorIndex(self.0)
+    }
+
     /// Iterates over the first `account_count` ids.
     pub fn iter_first(account_count: usize) -> impl DoubleEndedIterator<Item = Self> + Clone {
         (0..account_count as u16).map(Self)

@@ -77,7 +77,7 @@ fn build_member(keys: &ValidatorKeys, client_key: &SigningKey, rng: &mut impl Cr
     Member {
         name: format!("Bank {}", keys.index),
         bic: Some(build_test_bic(keys.index)),
-        clearing_id: Some(format!("{}", 900_000_000 + u32::from(keys.index))),
+        clearing_id: Some(format!("{}", 900_000_000 + u32::from(keys.index.0))),
         mesh_address: String::new(),
         service_address: String::new(),
         validator_key,
@@ -90,6 +90,6 @@ fn build_member(keys: &ValidatorKeys, client_key: &SigningKey, rng: &mut impl Cr
 
 /// Returns `BKAAZZ00` for member 0, `BKABZZ00` for member 1, and so on.
 fn build_test_bic(index: ValidatorIndex) -> String {
-    let [high, low] = [index / 26, index % 26].map(|digit| char::from(b'A' + digit as u8));
+    let [high, low] = [index.0 / 26, index.0 % 26].map(|digit| char::from(b'A' + digit as u8));
     format!("BK{high}{low}ZZ00")
 }

@@ -118,7 +118,7 @@ mod tests {
         ) {
             let name_count = choices.len() / (digest_count - 1);
             let build_id = |(index, choice): (usize, &usize)| {
-                let name = BatchName { round: 1 + index as u64 / 33, author: index as u16 % 33 };
+                let name = BatchName { round: 1 + index as u64 / 33, author: crate::ValidatorIndex::from_position(index % 33) };
                 let digest = list_digests(name, digest_count).nth(choice % digest_count);
                 BatchId { name, digest: digest.expect("the choice is below digest_count") }
             };

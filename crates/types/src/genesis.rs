@@ -9,7 +9,10 @@ use pelham_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Bundle, Currency, CurrencyCode, MAX_OPERATOR_KEYS, MemberSet, Timing, ValidatorIndex};
+use crate::{
+    Bundle, Currency, CurrencyCode, MAX_OPERATOR_KEYS, MemberSet, Timing, ValidatorIndex,
+    ValidatorIndexes,
+};
 
 /// Everything that the members agree on before the first round.
 ///
@@ -186,8 +189,13 @@ impl FaultBounds {
     }
 
     /// Iterates over all member indexes.
-    pub fn iter_members(&self) -> std::ops::Range<ValidatorIndex> {
-        0..self.validator_count as ValidatorIndex
+    pub fn iter_members(&self) -> ValidatorIndexes {
+        ValidatorIndex::iter_first(self.validator_count)
+    }
+
+    /// Returns whether `index` is below the validator count.
+    pub fn has_member(&self, index: ValidatorIndex) -> bool {
+        usize::from(index) < self.validator_count
     }
 }
 

@@ -60,7 +60,7 @@ pub use keys::{Cryptography, ValidatorCryptography, ValidatorKeys};
 pub use member_set::MemberSet;
 pub use network::Network;
 pub use operation::{MemberIdentity, Operation};
-pub use pelham_crypto::Digest;
+pub use pelham_crypto::{Digest, ValidatorIndex, ValidatorIndexes};
 pub use proposed_action::{Action, ProposedAction};
 pub use receipt::{EntryRange, ProofError, Receipt};
 pub use recipients::Recipients;
@@ -72,9 +72,6 @@ pub use transfer::{
     Entry, Instruction, MAX_PAYLOAD_BYTES, Outcome, TransferId, derive_transfer_id,
     normalize_reference,
 };
-
-/// A validator's position in the committee, which is also the index of its chunks.
-pub type ValidatorIndex = u16;
 
 /// A consensus round. The first round is 1; round 0 is the genesis.
 pub type Round = u64;

@@ -15,18 +15,18 @@ impl MemberSet {
     /// Adds `member`, and returns whether it was absent.
     pub fn insert(&mut self, member: ValidatorIndex) -> bool {
         let was_absent = !self.contains(member);
-        self.0[usize::from(member / 64)] |= 1 << (member % 64);
+        self.0[usize::from(member.0 / 64)] |= 1 << (member.0 % 64);
         was_absent
     }
 
     /// Removes `member`.
     pub fn remove(&mut self, member: ValidatorIndex) {
-        self.0[usize::from(member / 64)] &= !(1 << (member % 64));
+        self.0[usize::from(member.0 / 64)] &= !(1 << (member.0 % 64));
     }
 
     /// Returns whether `member` is in the set.
     pub fn contains(&self, member: ValidatorIndex) -> bool {
-        self.0.get(usize::from(member / 64)).is_some_and(|word| word >> (member % 64) & 1 == 1)
+        self.0.get(usize::from(member.0 / 64)).is_some_and(|word| word >> (member.0 % 64) & 1 == 1)
     }
 
     /// Returns the number of members.
@@ -60,7 +60,7 @@ impl MemberSet {
             std::iter::from_fn(move || {
                 let bit = (word != 0).then(|| word.trailing_zeros() as u16)?;
                 word &= word - 1;
-                Some(base + bit)
+                Some(ValidatorIndex(base + bit))
             })
         })
     }

@@ -105,7 +105,7 @@ impl Network {
     /// Returns the index of the chunks that `validator` stores. A seat that was added after the
     /// genesis has a copy of an earlier seat's.
     pub fn get_chunk_index(&self, validator: ValidatorIndex) -> u16 {
-        validator % self.genesis_bounds.validator_count as u16
+        validator.0 % self.genesis_bounds.validator_count as u16
     }
 
     /// Returns the [`Bundle::data_chunk_count`] that every new bundle must have.

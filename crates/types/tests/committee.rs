@@ -44,7 +44,10 @@ fn plan_keeps_the_quorum_reachable_and_the_payloads_readable() {
     for (case_index, (seats, byzantine_count, silenced_count, expected)) in
         cases.into_iter().enumerate()
     {
-        let seats = seats.into_iter().map(|(index, seat)| (index, seat.map(Box::new))).collect();
+        let seats = seats
+            .into_iter()
+            .map(|(index, seat)| (ValidatorIndex(index), seat.map(Box::new)))
+            .collect();
         let change = RosterChange { epoch_number: 1, seats, byzantine_count, silenced_count };
         let result = state.plan_change(&change, 9).map(|next| next.plan.unwrap().roster.quorum);
         match (&result, expected) {

@@ -58,7 +58,7 @@ impl EarlyMessages {
         if std::mem::replace(&mut self.round, round) == round {
             return due;
         }
-        for (peer, queue) in (0..).zip(&mut self.queues) {
+        for (peer, queue) in ValidatorIndex::enumerate(&mut self.queues) {
             for (message, byte_count) in std::mem::take(queue) {
                 if get_first_round(&message) <= round {
                     due.push((peer, message));
@@ -84,10 +84,13 @@ mod tests {
     #[test]
     fn releases_the_newest_messages_of_each_peer_once_their_round_has_begun() {
         let mut early = EarlyMessages::new(2);
-        early.push_message(1, build_acks(5));
-        (5..40).for_each(|round| early.push_message(0, build_acks(round)));
+        early.push_message(ValidatorIndex(1), build_acks(5));
+        (5..40).for_each(|round| early.push_message(ValidatorIndex(0), build_acks(round)));
         assert_eq!(early.take_due(4), []);
-        assert_eq!(early.take_due(8), [(0, build_acks(8)), (1, build_acks(5))]);
+        assert_eq!(
+            early.take_due(8),
+            [(ValidatorIndex(0), build_acks(8)), (ValidatorIndex(1), build_acks(5))]
+        );
         assert_eq!(early.take_due(100).len(), 31);
     }
 }

@@ -393,10 +393,13 @@ mod tests {
     fn attestation_withdraws_a_logged_bound_only_once_the_check_has_passed() {
         let logged_state = build_state(Some(Requested), 12);
         let mut restart = start_check(logged_state, AttestCurrent, NoEvidence);
-        [1, 2, 2, 1].into_iter().for_each(|peer| restart.add_answer(peer, false, false));
+        [1, 2, 2, 1]
+            .map(ValidatorIndex)
+            .into_iter()
+            .for_each(|peer| restart.add_answer(peer, false, false));
         assert_eq!(restart.advance_stage(&PROGRESS), None);
         assert!(!restart.take_state_change());
-        restart.add_answer(3, false, false);
+        restart.add_answer(ValidatorIndex(3), false, false);
         assert_eq!(restart.advance_stage(&PROGRESS), Some(10));
         assert!(restart.take_state_change());
         assert_eq!(restart.get_state(), build_state(None, 10));
@@ -407,11 +410,13 @@ mod tests {
         for (mode, mirror_check) in [(AttestCurrent, NoEvidence), (Normal, LogIsCurrent)] {
             let mut restart = start_check(RestartState::FIRST, mode, mirror_check);
             assert!(restart.is_log_confirmed());
-            (1..=4).for_each(|peer| restart.add_answer(peer, peer != 1, peer == 3));
+            (1..=4).for_each(|peer| restart.add_answer(ValidatorIndex(peer), peer != 1, peer == 3));
             assert_eq!(restart.advance_stage(&PROGRESS), None);
-            assert!(!restart.is_log_confirmed() && restart.is_answer_expected(1, 7));
+            assert!(
+                !restart.is_log_confirmed() && restart.is_answer_expected(ValidatorIndex(1), 7)
+            );
             assert_eq!(restart.get_answered_round(), None);
-            restart.add_answer(1, true, false);
+            restart.add_answer(ValidatorIndex(1), true, false);
             assert_eq!(restart.advance_stage(&PROGRESS), None);
             assert_eq!(restart.get_state(), build_state(Some(IncompleteLog), 12));
         }

@@ -164,7 +164,7 @@ impl Deployment {
     /// Returns whether this process funds the members and replays the ledger. On separate
     /// machines that is the highest honest index, which `static` and `alternate` spare.
     pub fn is_auditor(&self) -> bool {
-        self.local.contains(self.honest.len() as ValidatorIndex - 1)
+        self.local.contains(ValidatorIndex::from_position(self.honest.len() - 1))
     }
 
     /// Returns this process's part of the load.
@@ -189,11 +189,11 @@ impl Deployment {
             "a cut-off or a link delay on separate machines needs root"
         );
         let get_client_address =
-            |(validator, index)| self.get_client_address(index).unwrap_or(validator);
+            |(index, &validator)| self.get_client_address(index).unwrap_or(validator);
         let convert_delay = |delay_ms: u32| Duration::from_millis(delay_ms.into());
         Firewall::install(Topology {
             validators: self.addresses.clone(),
-            clients: self.addresses.iter().copied().zip(0..).map(get_client_address).collect(),
+            clients: ValidatorIndex::enumerate(&self.addresses).map(get_client_address).collect(),
             local: self.local,
             scope,
             site_delay: self.link_delay_ms.map(convert_delay),

@@ -210,9 +210,11 @@ impl AttackOptions {
 }
 
 fn parse_index_range(text: &str) -> Result<MemberSet, &'static str> {
-    let parse_index = |text: &str| text.parse::<u8>().ok().map(ValidatorIndex::from);
+    let parse_index = |text: &str| text.parse::<u8>().ok().map(usize::from);
     match text.split_once('-').map(|(first, last)| (parse_index(first), parse_index(last))) {
-        Some((Some(first), Some(last))) if first <= last => Ok((first..=last).collect()),
+        Some((Some(first), Some(last))) if first <= last => {
+            Ok(ValidatorIndex::iter_range(first..last + 1).collect())
+        }
         _ => Err("expected two ascending validator indexes, such as 87-119"),
     }
 }

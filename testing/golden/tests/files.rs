@@ -7,7 +7,8 @@ use std::fs;
 use pelham_config::{ClientConfig, ValidatorConfig, load_network, load_secret};
 use pelham_golden::RELEASE_0_1;
 use pelham_types::{
-    AccountId, OPERATOR, Outcome, Receipt, ValidatorCryptography, ValidatorKeys, derive_transfer_id,
+    AccountId, OPERATOR, Outcome, Receipt, ValidatorCryptography, ValidatorIndex, ValidatorKeys,
+    derive_transfer_id,
 };
 
 #[test]
@@ -30,7 +31,7 @@ fn genesis_keys_and_configuration_have_their_released_meaning() {
         assert_eq!(config.data_directory, member_directory.join("data"));
         assert_eq!(config.status_address.port(), 9402 + 3 * index);
         let keys: ValidatorKeys = load_secret(&config.key_file).unwrap();
-        assert_eq!(keys.index, index);
+        assert_eq!(keys.index, ValidatorIndex(index));
         assert!(ValidatorCryptography::new(network.clone(), keys).unwrap().is_some());
     }
 }

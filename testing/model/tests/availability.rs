@@ -7,7 +7,9 @@ use pelham_types::FaultBounds;
 
 fn build_rules(bounds: FaultBounds) -> AvailabilityRules {
     let thresholds = Thresholds::from_bounds(bounds, bounds, 0);
-    let is_enough = |count: &u16| thresholds.has_enough_acks((0..*count).collect());
+    let is_enough = |count: &u16| {
+        thresholds.has_enough_acks((0..*count).map(pelham_types::ValidatorIndex).collect())
+    };
     AvailabilityRules {
         validator_count: bounds.validator_count,
         byzantine_count: bounds.byzantine_count,

@@ -58,7 +58,7 @@ impl Workload {
 
     /// Creates a bundle. Some are fundings, and some repeat or contradict an earlier transfer ID.
     pub fn create_bundle(&mut self, rng: &mut impl Rng, now_us: u64) {
-        let members = self.network.bounds.iter_members();
+        let members = 0..self.network.bounds.validator_count as u16;
         let debtor = if rng.random_ratio(1, 4) {
             OPERATOR
         } else {

@@ -43,7 +43,8 @@ fn list_chunkless_heights(process: &Process) -> Vec<Height> {
             let response =
                 process.validator.store.handle_peer_request(&PeerRequest::Chunks(vec![address]));
             let is_absent = response == PeerResponse::Chunks(vec![None]);
-            let expected = PeerResponse::Chunks(vec![Some(bundles[1].chunks.get_chunk(OWN_INDEX))]);
+            let expected =
+                PeerResponse::Chunks(vec![Some(bundles[1].chunks.get_validator_chunk(OWN_INDEX))]);
             assert!(is_absent || response == expected, "{response:?}");
             is_absent
         })

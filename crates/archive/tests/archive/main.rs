@@ -23,11 +23,11 @@ use pelham_execution::{
 use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::{ArchiveFailure, FileSystem, StorageError};
 use pelham_types::{
-    Height,
+    Height, ValidatorIndex,
     peer_protocol::{BundleAddress, PeerRequest, PeerResponse},
 };
 
-const OWN_INDEX: u16 = 2;
+const OWN_INDEX: ValidatorIndex = ValidatorIndex(2);
 const SEGMENT_BYTES: u32 = 32 << 10;
 /// Long enough that history segments are sealed too.
 static CHAIN: LazyLock<TestChain> = LazyLock::new(|| {
@@ -90,7 +90,8 @@ impl Process {
                 bundle_index: 0,
             }]);
             let response = self.validator.store.handle_peer_request(&request);
-            let expected = PeerResponse::Chunks(vec![Some(bundles[0].chunks.get_chunk(OWN_INDEX))]);
+            let expected =
+                PeerResponse::Chunks(vec![Some(bundles[0].chunks.get_validator_chunk(OWN_INDEX))]);
             assert!(response == expected || response == PeerResponse::Unavailable, "{response:?}");
             response == expected
         })
@@ -103,7 +104,8 @@ impl Process {
             for missing in store.plan_repair(1).unwrap() {
                 let author = usize::from(missing.bundles[0].address.batch.name.author);
                 let bundles = CHAIN.get_block(missing.height).batches[author].1.iter();
-                let chunks = bundles.map(|x| Some(x.chunks.get_chunk(OWN_INDEX))).collect();
+                let chunks =
+                    bundles.map(|x| Some(x.chunks.get_validator_chunk(OWN_INDEX))).collect();
                 let batch = RepairedBatch { sequence: missing.sequence, chunks };
                 store.write_repaired_chunks(&[batch]).unwrap();
                 heights.insert(missing.height);

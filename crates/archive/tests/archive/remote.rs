@@ -18,7 +18,7 @@ use pelham_execution::{
 };
 use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::measure_archive_wait;
-use pelham_types::AccountId;
+use pelham_types::{AccountId, ValidatorIndex};
 
 use crate::{Process, assert_damaged, assert_unavailable};
 
@@ -184,7 +184,7 @@ fn validators_share_a_bucket_with_segments_of_several_parts() {
         while archiver.move_segment(&validator.store).unwrap() {}
         (index, file_system)
     };
-    for (index, file_system) in [0, 1].map(archive_ledger) {
+    for (index, file_system) in [0, 1].map(ValidatorIndex).map(archive_ledger) {
         let report =
             pelham_execution::testing::audit_directory(file_system, chain.network.clone(), index);
         assert_eq!(report.unwrap().chunk_count, 200);

@@ -4,7 +4,9 @@ use std::fs;
 
 use pelham_config::{ClientConfig, ValidatorConfig, load_network, load_secret};
 use pelham_crypto::Digest;
-use pelham_types::{AccountId, Cryptography, OPERATOR, ValidatorCryptography, ValidatorKeys};
+use pelham_types::{
+    AccountId, Cryptography, OPERATOR, ValidatorCryptography, ValidatorIndex, ValidatorKeys,
+};
 
 use super::{Fixture, MEMBER_COUNT, assert_error};
 use crate::Report;
@@ -31,7 +33,7 @@ fn six_members_install_keys_that_certify() {
         assert!(!directory.join("pending").exists());
         let keys = load_secret(&config.key_file).unwrap();
         let validator = ValidatorCryptography::new(credentials.network, keys).unwrap().unwrap();
-        shares.push((index, validator.sign_share(&Digest::ZERO)));
+        shares.push((ValidatorIndex(index), validator.sign_share(&Digest::ZERO)));
     }
     let network = load_network(&fixture.get_path("0/genesis.json")).unwrap();
     assert!(!network.genesis.is_development);
@@ -75,7 +77,16 @@ fn waiting_members_finish_in_one_run_each() {
 #[test]
 fn ceremony_resumes_after_loss_of_all_exchanged_messages() {
     let fixture = Fixture::new();
-    let expected = Report::Waiting { step: "commitment", missing_members: vec![1, 2, 3, 4, 5] };
+    let expected = Report::Waiting {
+        step: "commitment",
+        missing_members: vec![
+            ValidatorIndex(1),
+            ValidatorIndex(2),
+            ValidatorIndex(3),
+            ValidatorIndex(4),
+            ValidatorIndex(5),
+        ],
+    };
     assert_eq!(fixture.run_member(0).unwrap(), expected);
     for index in (0..MEMBER_COUNT).cycle().take(15) {
         fixture.run_member(index).unwrap();

@@ -1,5 +1,6 @@
 //! One attempt finishes without absent and hostile members, and only with consent.
 
+use pelham_types::ValidatorIndex;
 use std::fs;
 
 use super::faults::replace_message;
@@ -19,15 +20,19 @@ fn four_members_that_fail_in_different_steps_cost_no_attempt() {
     // f = 2 and k = 1 allow three exclusions. The fourth member answers its accuser correctly.
     let fixture = Fixture::with_member_count(9);
     run_members(&fixture, 0..8, "");
-    replace_message(&fixture, 7, |commitment: &mut Commitment, _, _| commitment.package.clear());
+    replace_message(&fixture, ValidatorIndex(7), |commitment: &mut Commitment, _, _| {
+        commitment.package.clear()
+    });
     let skipped = fixture.run_with_plan("skip --step commitment --without 0,8").unwrap();
-    assert_eq!(skipped, Report::Skipped { marked_members: vec![8] });
+    assert_eq!(skipped, Report::Skipped { marked_members: vec![ValidatorIndex(8)] });
     let expected = r#"member 7 ("Bank7") signed an invalid commitment or encryption key; member 8 ("Bank8") is marked absent"#;
     assert_error(fixture.run_member(0), expected);
     assert_error(fixture.run_with_plan("run --directory ROOT/0 --without 8"), "--without 7,8");
 
     run_members(&fixture, 0..6, "--without 7,8");
-    replace_message(&fixture, 5, |dealing: &mut Dealing, _, _| dealing.shares[1] = None);
+    replace_message(&fixture, ValidatorIndex(5), |dealing: &mut Dealing, _, _| {
+        dealing.shares[1] = None
+    });
     fs::write(fixture.get_path("exchange/dealing/6.json"), "junk").unwrap();
     fixture.run_with_plan("skip --step dealing --without 6").unwrap();
     fixture.complete_without(&[0, 1, 2, 3, 4, 5], "6,7,8");
@@ -37,7 +42,7 @@ fn four_members_that_fail_in_different_steps_cost_no_attempt() {
     assert!(matches!(fixture.run_with_plan(verify), Ok(Report::Waiting { .. })));
     let report = fixture.run_with_plan(&format!("{verify} --without 6,7,8")).unwrap();
     assert!(
-        matches!(report, Report::Confirmed { excluded_members, .. } if excluded_members == [6, 7, 8])
+        matches!(report, Report::Confirmed { excluded_members, .. } if excluded_members == [6, 7, 8].map(ValidatorIndex))
     );
     assert_error(
         fixture.run_with_plan("run --directory ROOT/8 --without 6,7,8"),
@@ -75,14 +80,14 @@ fn dealer_that_read_another_accusation_is_not_reported_as_proven_faulty() {
         fixture.run_member(index).unwrap();
     }
     let accuse_dealer = |dealer| {
-        replace_message(&fixture, 5, |verdict, _, _| {
+        replace_message(&fixture, ValidatorIndex(5), |verdict, _, _| {
             *verdict = Verdict::Accusation { dealers: vec![dealer] }
         });
     };
-    accuse_dealer(1);
+    accuse_dealer(ValidatorIndex(1));
     run_members(&fixture, 0..4, "");
     // Member 0 has answered the first version, and member 4 reads the second.
-    accuse_dealer(0);
+    accuse_dealer(ValidatorIndex(0));
     run_members(&fixture, 4..6, "");
     assert_error(
         fixture.run_member(4),

@@ -4,7 +4,7 @@ use std::fs;
 
 use pelham_crypto::Digest;
 use pelham_crypto::threshold::SecretShare;
-use pelham_types::FaultBounds;
+use pelham_types::{FaultBounds, ValidatorIndex};
 
 use super::Fixture;
 use crate::attempt::Attempt;
@@ -19,7 +19,7 @@ use crate::protocol::hash_share_context;
 use crate::{CeremonyError, Misbehavior, Report};
 use pelham_crypto::encryption::{Ciphertext, EncryptionKey};
 
-const FAULTY: u16 = 5;
+const FAULTY: ValidatorIndex = ValidatorIndex(5);
 
 type Change<B> = fn(&mut B, &Exchange, &Attempt);
 
@@ -28,10 +28,10 @@ pub fn open_exchange(fixture: &Fixture) -> Exchange {
 }
 
 fn run_honest_members(fixture: &Fixture) -> Vec<Result<Report, CeremonyError>> {
-    (0..FAULTY).map(|index| fixture.run_member(index)).collect()
+    (0..FAULTY.0).map(|index| fixture.run_member(index)).collect()
 }
 
-fn load_message<B: Body>(exchange: &Exchange, author: u16) -> Signed<B> {
+fn load_message<B: Body>(exchange: &Exchange, author: ValidatorIndex) -> Signed<B> {
     let Ok(Slot::Message(message)) = exchange.load_slot(author) else { panic!("no message") };
     message
 }
@@ -46,7 +46,7 @@ fn change_message<B: Body>(
     for _ in 0..4 {
         if !exchange.get_message_path::<B>(FAULTY).exists() {
             run_honest_members(fixture);
-            fixture.run_member(FAULTY).unwrap();
+            fixture.run_member(FAULTY.0).unwrap();
         }
     }
     replace_message(fixture, FAULTY, change_body);
@@ -55,7 +55,7 @@ fn change_message<B: Body>(
 /// Changes a published message, and the copy from which its author would publish it again.
 pub fn replace_message<B: Body>(
     fixture: &Fixture,
-    author: u16,
+    author: ValidatorIndex,
     change_body: impl FnOnce(&mut B, &Exchange, &Attempt),
 ) {
     let exchange = open_exchange(fixture);
@@ -71,7 +71,7 @@ pub fn replace_message<B: Body>(
 fn assert_fault(fixture: &Fixture, expected: Misbehavior) {
     for _ in 0..3 {
         run_honest_members(fixture);
-        fixture.run_member(FAULTY).ok();
+        fixture.run_member(FAULTY.0).ok();
     }
     for (member, result) in run_honest_members(fixture).into_iter().enumerate() {
         let Err(CeremonyError::Fault { faults, descriptions, without }) = result else {
@@ -94,8 +94,9 @@ fn check_fault<B: Body>(
 }
 
 fn deal_wrong_share(dealing: &mut Dealing, exchange: &Exchange, _: &Attempt) {
-    let key = load_message::<Commitment>(exchange, 2).body.encryption_key;
-    dealing.shares[2] = key.encrypt(&hash_share_context(&exchange.plan, FAULTY, 2), &[1; 32]);
+    let key = load_message::<Commitment>(exchange, ValidatorIndex(2)).body.encryption_key;
+    dealing.shares[2] =
+        key.encrypt(&hash_share_context(&exchange.plan, FAULTY, ValidatorIndex(2)), &[1; 32]);
 }
 
 #[test]
@@ -103,7 +104,7 @@ fn invalid_commitments_name_their_author() {
     let changes: [Change<Commitment>; 4] = [
         |commitment, _, _| commitment.package.truncate(100),
         // The proof of knowledge in a copied package is bound to another index.
-        |commitment, exchange, _| *commitment = load_message(exchange, 0).body,
+        |commitment, exchange, _| *commitment = load_message(exchange, ValidatorIndex(0)).body,
         |commitment, exchange, _| {
             let bounds = FaultBounds { quorum: 5, ..exchange.plan.bounds };
             commitment.package = Dealer::new(FAULTY, bounds, &[1; 32]).encode_package();
@@ -119,7 +120,7 @@ fn invalid_commitments_name_their_author() {
 fn two_commitments_name_their_author() {
     let fixture = Fixture::new();
     run_honest_members(&fixture);
-    fixture.run_member(FAULTY).unwrap();
+    fixture.run_member(FAULTY.0).unwrap();
     fixture.run_member(0).unwrap();
     change_message(&fixture, |commitment: &mut Commitment, exchange, _| {
         commitment.package = Dealer::new(FAULTY, exchange.plan.bounds, &[1; 32]).encode_package();
@@ -134,9 +135,10 @@ fn forged_or_missing_echo_names_the_dealer() {
         dealing.echoes[1].body_digest = Digest::ZERO
     });
     check_fault(expected, |dealing: &mut Dealing, _, _| dealing.echoes.clear());
-    check_fault(Misbehavior::OmittedCommitment { author: 1 }, |dealing: &mut Dealing, _, _| {
-        dealing.echoes[1] = Seal::ABSENT
-    });
+    check_fault(
+        Misbehavior::OmittedCommitment { author: ValidatorIndex(1) },
+        |dealing: &mut Dealing, _, _| dealing.echoes[1] = Seal::ABSENT,
+    );
 }
 
 #[test]
@@ -155,12 +157,16 @@ fn invalid_share_with_a_wrong_answer_names_the_dealer() {
         |dealing, _, _| dealing.shares[2] = dealing.shares[3].clone(),
     ];
     let answers: [(Misbehavior, Change<Answer>); 3] = [
-        (Misbehavior::MissingAnswer { accuser: 2 }, |answer, _, _| answer.disclosures.clear()),
-        (Misbehavior::InvalidShare { recipient: 2 }, |answer, _, _| {
+        (Misbehavior::MissingAnswer { accuser: ValidatorIndex(2) }, |answer, _, _| {
+            answer.disclosures.clear()
+        }),
+        (Misbehavior::InvalidShare { recipient: ValidatorIndex(2) }, |answer, _, _| {
             answer.disclosures[0].evaluation = vec![1; 32]
         }),
-        (Misbehavior::InvalidShare { recipient: 3 }, |answer, _, _| {
-            answer.disclosures.push(Disclosure { recipient: 3, evaluation: vec![1; 32] })
+        (Misbehavior::InvalidShare { recipient: ValidatorIndex(3) }, |answer, _, _| {
+            answer
+                .disclosures
+                .push(Disclosure { recipient: ValidatorIndex(3), evaluation: vec![1; 32] })
         }),
     ];
     for (change_dealing, (expected, change_answer)) in dealings.into_iter().zip(answers) {
@@ -173,11 +179,11 @@ fn invalid_share_with_a_wrong_answer_names_the_dealer() {
 
 #[test]
 fn correct_answer_resolves_an_accusation_and_discloses_one_evaluation() {
-    let check_completion = |fixture: Fixture, expected: (u16, u16)| {
+    let check_completion = |fixture: Fixture, expected: (ValidatorIndex, ValidatorIndex)| {
         change_message(&fixture, |_: &mut Answer, _, _| ());
         fixture.complete_ceremony();
         let exchange = open_exchange(&fixture);
-        let disclosures = (0..6).flat_map(|dealer| {
+        let disclosures = ValidatorIndex::iter_first(6).flat_map(|dealer| {
             let disclosures = load_message::<Answer>(&exchange, dealer).body.disclosures;
             disclosures.into_iter().map(move |disclosure| (dealer, disclosure.recipient))
         });
@@ -185,16 +191,20 @@ fn correct_answer_resolves_an_accusation_and_discloses_one_evaluation() {
     };
     let fixture = Fixture::new();
     change_message(&fixture, deal_wrong_share);
-    check_completion(fixture, (FAULTY, 2));
+    check_completion(fixture, (FAULTY, ValidatorIndex(2)));
 
     let fixture = Fixture::new();
-    change_message(&fixture, |verdict, _, _| *verdict = Verdict::Accusation { dealers: vec![1] });
-    check_completion(fixture, (1, FAULTY));
+    change_message(&fixture, |verdict, _, _| {
+        *verdict = Verdict::Accusation { dealers: vec![ValidatorIndex(1)] }
+    });
+    check_completion(fixture, (ValidatorIndex(1), FAULTY));
 }
 
 #[test]
 fn malformed_accusations_name_their_author() {
-    for dealers in [vec![], vec![FAULTY], vec![99], vec![1, 2]] {
+    for dealers in
+        [vec![], vec![FAULTY], vec![ValidatorIndex(99)], vec![ValidatorIndex(1), ValidatorIndex(2)]]
+    {
         check_fault(Misbehavior::MalformedAccusation, |verdict, _, _| {
             *verdict = Verdict::Accusation { dealers }
         });

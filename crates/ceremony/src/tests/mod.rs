@@ -11,7 +11,7 @@ use std::sync::Arc;
 use clap::Parser;
 use pelham_config::{load_network, load_secret};
 use pelham_crypto::Digest;
-use pelham_types::{Cryptography, Network, ValidatorCryptography};
+use pelham_types::{Cryptography, Network, ValidatorCryptography, ValidatorIndex};
 use tempfile::TempDir;
 
 use crate::{Arguments, CeremonyError, Report, run};
@@ -119,7 +119,7 @@ impl Fixture {
             );
             let keys = load_secret(&self.get_path(format!("{index}/validator.key"))).unwrap();
             let validator = ValidatorCryptography::new(network.clone(), keys).unwrap().unwrap();
-            (*index, validator.sign_share(&Digest::ZERO))
+            (ValidatorIndex(*index), validator.sign_share(&Digest::ZERO))
         };
         let shares: Vec<_> = members.iter().map(sign_share).collect();
         assert!(network.committee.combine_shares(&Digest::ZERO, &shares).is_some());

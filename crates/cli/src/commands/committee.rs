@@ -229,7 +229,7 @@ async fn show_committee(session: &Session) -> anyhow::Result<Exit> {
 
 fn resolve_addresses(network: &Network, roster: &Roster) -> Roster {
     let mut roster = roster.clone();
-    for (index, seat) in (0..).zip(&mut roster.seats) {
+    for (index, seat) in ValidatorIndex::enumerate(&mut roster.seats) {
         seat.iter_mut().for_each(|seat| seat.addresses = Some(network.get_addresses(index, seat)));
     }
     roster

@@ -10,7 +10,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pelham_client::{CertifiedEntry, Client, Transfer, TransferResult};
 use pelham_cluster::{ChildProcess, Cluster, ClusterOptions};
-use pelham_types::{AccountId, FaultBounds, Network, Outcome};
+use pelham_types::{AccountId, FaultBounds, Network, Outcome, ValidatorIndex};
 use rand::{Rng, RngCore};
 use serde::Serialize;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -117,7 +117,7 @@ async fn start_validators(cluster: &Arc<Cluster>) -> anyhow::Result<Vec<ChildPro
     eprintln!(
         "[1/5] Started {validator_count} validator processes: {byzantine_count} may be Byzantine, \
          {silenced_count} silenced, and {quorum} certify. Status page: {}",
-        cluster.get_status_url(0)?
+        cluster.get_status_url(ValidatorIndex(0))?
     );
     Ok(validators)
 }
@@ -128,8 +128,8 @@ async fn settle_transfers(
     arguments: &Arguments,
 ) -> anyhow::Result<Vec<Settlement>> {
     let mut payers = Vec::new();
-    for member in
-        cluster.get_network().bounds.iter_members().map(AccountId).take(MAX_PAYER_COUNT.into())
+    for member in AccountId::iter_first(cluster.get_network().bounds.validator_count)
+        .take(MAX_PAYER_COUNT.into())
     {
         payers.push(cluster.create_client(member)?);
     }

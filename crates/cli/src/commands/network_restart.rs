@@ -58,7 +58,7 @@ struct PlanView {
 pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let options = NetworkRestartOptions {
         incident: arguments.incident,
-        absent: arguments.absent.into_iter().map(ValidatorIndex::from).collect(),
+        absent: arguments.absent.into_iter().map(|index| ValidatorIndex(index.into())).collect(),
         are_receipts_complete: arguments.receipts_complete,
         is_attested: arguments.attest_current,
     };

@@ -3,6 +3,7 @@
 use std::fs;
 
 use pelham_golden::RELEASE_0_1;
+use pelham_types::ValidatorIndex;
 use serde_json::Value;
 
 use crate::{
@@ -38,7 +39,7 @@ fn released_network_resumes_with_its_payloads_and_ids() {
 
     // The snapshot has a version 2 header, and the backfill starts with those of the release.
     golden.test.kill_validators([3]);
-    let data_directory = golden.test.cluster.get_data_directory(3);
+    let data_directory = golden.test.cluster.get_data_directory(ValidatorIndex(3));
     fs::remove_dir_all(&data_directory).unwrap();
     golden.test.start_validators([3]);
     wait_until("validator 3 is ready", || {
@@ -67,7 +68,7 @@ fn released_repaired_chunk_reconstructs_its_payload() {
 fn released_first_logs_start_a_network() {
     let mut golden = GoldenCluster::create();
     for index in 0..6 {
-        let data_directory = golden.test.cluster.get_data_directory(index);
+        let data_directory = golden.test.cluster.get_data_directory(ValidatorIndex(index));
         fs::remove_dir_all(&data_directory).unwrap();
         fs::create_dir(&data_directory).unwrap();
         for entry in fs::read_dir(golden.test.get_path("cluster/first-log")).unwrap() {

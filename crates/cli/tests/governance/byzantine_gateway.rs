@@ -7,7 +7,7 @@ use pelham_crypto::signature::SigningKey;
 use pelham_runtime::{Hooks, RunOptions, run_validator};
 use pelham_types::{
     AccountId, Action, Bundle, CurrencyCode, EncodedBundle, OPERATOR, Operation, ProposedAction,
-    wire,
+    ValidatorIndex, wire,
 };
 
 use crate::support::{TestCluster, wait_until};
@@ -94,7 +94,7 @@ fn bundles_without_authority_reach_a_block_but_change_nothing_and_use_no_id() {
         command.env(BUNDLE_VARIABLE, test.get_path("bundle"));
         test.kill_validators([index]);
         test.validators[usize::from(index)] =
-            Some(test.cluster.start_child(index, command).unwrap());
+            Some(test.cluster.start_child(ValidatorIndex(index), command).unwrap());
         wait_until("validator 0 has executed the bundle", || {
             (count_unauthorized_bundles(&test) > previous_count).then_some(())
         });

@@ -22,7 +22,7 @@ impl TestCluster {
     /// Starts a new validator for seat `index`, and returns its card and the process that it displaces.
     pub fn start_candidate(
         &mut self,
-        index: ValidatorIndex,
+        index: u16,
     ) -> (String, Option<pelham_cluster::ChildProcess>) {
         let ([mesh, service, status], directory) = (find_free_addresses(), format!("new-{index}"));
         let operator =
@@ -36,14 +36,17 @@ impl TestCluster {
         .expect_exit(0);
         let config =
             pelham_config::ValidatorConfig::load(&self.get_path(&directory).join("validator.toml"));
-        config.unwrap().save(&self.cluster.get_validator_config_file(index)).unwrap();
+        config
+            .unwrap()
+            .save(&self.cluster.get_validator_config_file(ValidatorIndex(index)))
+            .unwrap();
         self.validators.resize_with(self.validators.len().max(usize::from(index) + 1), || None);
         let previous = self.validators[usize::from(index)].take();
         self.spawn_validator(index, &[]);
         (format!("{directory}/validator.json"), previous)
     }
 
-    pub fn wait_for_epoch(&self, indexes: impl IntoIterator<Item = ValidatorIndex>, epoch: u32) {
+    pub fn wait_for_epoch(&self, indexes: impl IntoIterator<Item = u16>, epoch: u32) {
         for index in indexes {
             wait_until(&format!("validator {index} is ready in epoch {epoch}"), || {
                 let status: Value =
@@ -54,12 +57,12 @@ impl TestCluster {
         }
     }
 
-    pub fn read_key_file(&self, index: ValidatorIndex) -> String {
+    pub fn read_key_file(&self, index: u16) -> String {
         let directory = self.cluster.get_member_directory(AccountId(index));
         fs::read_to_string(directory.join("validator.key")).unwrap()
     }
 
-    pub fn read_secret(&self, index: ValidatorIndex, name: &str) -> String {
+    pub fn read_secret(&self, index: u16, name: &str) -> String {
         let file: Value = serde_json::from_str(&self.read_key_file(index)).unwrap();
         file["secret"][name].as_str().unwrap().into()
     }
@@ -161,7 +164,7 @@ fn validator_rotates_its_keys_with_two_operators_moves_and_loses_its_disk() {
     assert!(!test.read_key_file(1).contains(&old_identity));
 
     test.kill_validators([1]);
-    fs::remove_dir_all(test.cluster.get_data_directory(1)).unwrap();
+    fs::remove_dir_all(test.cluster.get_data_directory(ValidatorIndex(1))).unwrap();
     let share = test.read_secret(1, "share");
     let without_share = test.read_key_file(1).replace(&format!("\"{share}\""), "null");
     fs::write(test.get_path("cluster/members/1/validator.key"), without_share).unwrap();

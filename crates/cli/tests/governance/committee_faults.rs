@@ -27,7 +27,7 @@ fn propose_activation(test: &TestCluster, options: &str) {
 }
 
 /// Restarts validator `index` at new addresses.
-fn move_validator(test: &mut TestCluster, index: ValidatorIndex) {
+fn move_validator(test: &mut TestCluster, index: u16) {
     let [mesh, service, _] = find_free_addresses();
     let report = test.apply_change(&format!(
         "committee set-addresses --index {index} --mesh-address {mesh} --service-address {service}"
@@ -44,7 +44,7 @@ fn move_validator(test: &mut TestCluster, index: ValidatorIndex) {
 #[test]
 fn validator_that_was_replaced_while_stopped_erases_its_share_and_exits() {
     let mut test = TestCluster::start();
-    let config_file = test.cluster.get_validator_config_file(2);
+    let config_file = test.cluster.get_validator_config_file(ValidatorIndex(2));
     let (config, keys) = (fs::read(&config_file).unwrap(), test.read_key_file(2));
     let share = test.read_secret(2, "share");
     test.kill_validators([2]);
@@ -60,7 +60,7 @@ fn validator_that_was_replaced_while_stopped_erases_its_share_and_exits() {
         test.spawn_validator(2, &[]);
         assert_eq!(test.take_validator(2).wait_for_exit(TIMEOUT).unwrap().code(), Some(1));
         assert!(!test.read_key_file(2).contains(&share));
-        fs::remove_dir_all(test.cluster.get_data_directory(2)).unwrap();
+        fs::remove_dir_all(test.cluster.get_data_directory(ValidatorIndex(2))).unwrap();
     }
 }
 
@@ -79,7 +79,11 @@ fn backup_from_before_the_first_epoch_is_no_attestation() {
     fs::rename(test.get_path("new-2/data/epoch"), test.get_path("backup/epoch")).unwrap();
     fs::remove_dir_all(test.get_path("new-2/data")).unwrap();
     fs::rename(test.get_path("backup"), test.get_path("new-2/data")).unwrap();
-    fs::remove_file(pelham_runtime::get_mirror_path(test.cluster.get_network().id, 2)).unwrap();
+    fs::remove_file(pelham_runtime::get_mirror_path(
+        test.cluster.get_network().id,
+        ValidatorIndex(2),
+    ))
+    .unwrap();
     test.spawn_validator(2, &[]);
     let reason = wait_until("validator 2 asks its peers", || {
         Some(test.fetch_page(2, "/readyz")?.1).filter(|text| text.contains("restart query"))
@@ -107,7 +111,8 @@ fn successor_that_exits_at_the_handover_needs_only_a_restart_and_can_move() {
     let mut test = TestCluster::start();
     let (card, _predecessor) = test.start_candidate(2);
     test.kill_validators([2, 4, 5]);
-    let config = ValidatorConfig::load(&test.cluster.get_validator_config_file(2)).unwrap();
+    let config =
+        ValidatorConfig::load(&test.cluster.get_validator_config_file(ValidatorIndex(2))).unwrap();
     let status_socket = TcpListener::bind(config.status_address).unwrap();
     test.spawn_validator(2, &[]);
     assert_eq!(test.take_validator(2).wait_for_exit(TIMEOUT).unwrap().code(), Some(1));
@@ -137,7 +142,7 @@ fn share_is_recovered_from_peers_that_have_moved_within_the_epoch() {
         move_validator(&mut test, index);
     }
     test.kill_validators([1]);
-    fs::remove_dir_all(test.cluster.get_data_directory(1)).unwrap();
+    fs::remove_dir_all(test.cluster.get_data_directory(ValidatorIndex(1))).unwrap();
     let share = test.read_secret(1, "share");
     let without_share = test.read_key_file(1).replace(&format!("\"{share}\""), "null");
     fs::write(test.get_path("cluster/members/1/validator.key"), without_share).unwrap();

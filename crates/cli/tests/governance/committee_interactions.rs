@@ -2,6 +2,7 @@
 
 use std::{fs, os::unix::fs::symlink};
 
+use pelham_types::ValidatorIndex;
 use serde_json::Value;
 
 use crate::{
@@ -15,7 +16,8 @@ fn read_json_file(test: &TestCluster, name: &str) -> Value {
 
 /// Deletes all files of a stopped validator's data directory, except `epoch`.
 fn delete_ledger_files(test: &TestCluster, index: u16) {
-    let files = fs::read_dir(test.cluster.get_data_directory(index)).unwrap().flatten();
+    let files =
+        fs::read_dir(test.cluster.get_data_directory(ValidatorIndex(index))).unwrap().flatten();
     for file in files.filter(|file| file.file_name() != "epoch") {
         fs::remove_file(file.path()).unwrap();
     }
@@ -45,7 +47,7 @@ fn clients_and_empty_disks_start_after_all_validator_keys_are_rotated() {
     assert_eq!(test.pay_one_euro(0, 1), "settled");
 
     test.kill_validators([0]);
-    fs::remove_dir_all(test.cluster.get_data_directory(0)).unwrap();
+    fs::remove_dir_all(test.cluster.get_data_directory(ValidatorIndex(0))).unwrap();
     test.spawn_validator(0, &[]);
     test.wait_for_epoch([0], 3);
     assert_eq!(test.run_json("cluster/operator", "committee show", 0)["epoch"], 3);

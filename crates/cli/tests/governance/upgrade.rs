@@ -1,6 +1,7 @@
 //! A network of release 0.1.0 goes through each kind of change.
 
 use crate::support::{golden::GoldenCluster, wait_until};
+use pelham_types::ValidatorIndex;
 
 #[test]
 fn released_network_goes_through_each_change_and_keeps_its_history() {
@@ -41,14 +42,14 @@ fn released_network_goes_through_each_change_and_keeps_its_history() {
     let receipt = std::fs::read_to_string(test.get_path("receipt-1.json")).unwrap();
     std::fs::write(test.get_path("altered.json"), receipt.replace("CHF", "SEK")).unwrap();
     test.run_command("verify altered.json --genesis cluster/genesis.json").expect_exit(1);
-    let timing_file = test.cluster.get_data_directory(0).join("timing.json");
+    let timing_file = test.cluster.get_data_directory(ValidatorIndex(0)).join("timing.json");
     wait_until("validator 0 has saved the timing", || timing_file.exists().then_some(()));
 
     golden.test.kill_validators(0..6);
-    std::fs::remove_dir_all(golden.test.cluster.get_data_directory(4)).unwrap();
+    std::fs::remove_dir_all(golden.test.cluster.get_data_directory(ValidatorIndex(4))).unwrap();
     golden.test.start_validators(0..6);
     let test = &golden.test;
-    let log = std::fs::read_to_string(test.cluster.get_log_file(0)).unwrap();
+    let log = std::fs::read_to_string(test.cluster.get_log_file(ValidatorIndex(0))).unwrap();
     assert!(log.lines().any(|line| line.contains("starting") && line.contains("tick_ms: 27")));
     golden.assert_released_transfers();
     test.run_command("verify cluster/receipts/first.json --genesis cluster/genesis.json")

@@ -65,26 +65,26 @@ impl TestCluster {
     }
 
     /// Starts `pelham validator run` with further `arguments`, without waiting.
-    pub fn spawn_validator(&mut self, index: ValidatorIndex, arguments: &[&str]) {
+    pub fn spawn_validator(&mut self, index: u16, arguments: &[&str]) {
         let mut command = build_command(&["validator", "run"]);
         command.args(arguments).envs(self.environment.clone());
         self.validators[usize::from(index)] =
-            Some(self.cluster.start_child(index, command).unwrap());
+            Some(self.cluster.start_child(ValidatorIndex(index), command).unwrap());
     }
 
     /// Starts validators and waits until they are ready.
-    pub fn start_validators(&mut self, indexes: impl IntoIterator<Item = ValidatorIndex> + Clone) {
+    pub fn start_validators(&mut self, indexes: impl IntoIterator<Item = u16> + Clone) {
         indexes.clone().into_iter().for_each(|index| self.spawn_validator(index, &[]));
-        self.cluster.wait_until_ready(indexes, TIMEOUT).unwrap();
+        self.cluster.wait_until_ready(indexes.into_iter().map(ValidatorIndex), TIMEOUT).unwrap();
     }
 
     /// Removes a running validator's process from the cluster. Dropping it sends SIGKILL.
-    pub fn take_validator(&mut self, index: ValidatorIndex) -> ChildProcess {
+    pub fn take_validator(&mut self, index: u16) -> ChildProcess {
         self.validators[usize::from(index)].take().unwrap()
     }
 
     /// Sends SIGKILL to validators and waits for their exit.
-    pub fn kill_validators(&mut self, indexes: impl IntoIterator<Item = ValidatorIndex>) {
+    pub fn kill_validators(&mut self, indexes: impl IntoIterator<Item = u16>) {
         let mut killed: Vec<_> =
             indexes.into_iter().map(|index| self.take_validator(index)).collect();
         killed.iter_mut().for_each(|child| child.send_signal(pelham_cluster::Signal::KILL));
@@ -113,8 +113,9 @@ impl TestCluster {
     }
 
     /// Returns the status code and body of a validator's status endpoint, if it answers.
-    pub fn fetch_page(&self, index: ValidatorIndex, path: &str) -> Option<(u16, String)> {
-        let request = ureq::get(self.cluster.get_status_url(index).unwrap() + path).config();
+    pub fn fetch_page(&self, index: u16, path: &str) -> Option<(u16, String)> {
+        let request =
+            ureq::get(self.cluster.get_status_url(ValidatorIndex(index)).unwrap() + path).config();
         let request = request.proxy(None).http_status_as_error(false).timeout_global(Some(TIMEOUT));
         let mut response = request.build().call().ok()?;
         Some((response.status().as_u16(), response.body_mut().read_to_string().ok()?))
@@ -130,7 +131,8 @@ impl TestCluster {
 impl Drop for TestCluster {
     fn drop(&mut self) {
         for index in (0..6).filter(|_| thread::panicking()) {
-            let log = fs::read_to_string(self.cluster.get_log_file(index)).unwrap_or_default();
+            let log = fs::read_to_string(self.cluster.get_log_file(ValidatorIndex(index)))
+                .unwrap_or_default();
             eprintln!("--- log of validator {index}\n{log}");
         }
         self.validators.clear();

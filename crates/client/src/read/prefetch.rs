@@ -84,7 +84,11 @@ impl Reader {
         'subscriptions: loop {
             let retry_at = Instant::now() + RESUBSCRIPTION_DELAY;
             let result = self.receive_payloads(validator).await;
-            tracing::debug!(validator, ?result, "a subscription to payloads has ended");
+            tracing::debug!(
+                validator = validator.0,
+                ?result,
+                "a subscription to payloads has ended"
+            );
             // A gateway whose load exceeds its credit thus doubles that with each subscription.
             while result == Err(PushError::CreditExhausted) && Instant::now() < retry_at {
                 sleep(CREDIT_POLL_INTERVAL).await;
@@ -161,7 +165,12 @@ impl Reader {
         let mut payloads =
             Vec::from_iter(pairs.filter_map(|(x, result)| Some((x, result.into_result().ok()?))));
         let elapsed_ms = (self.replicas.get_time_us() - now_us) / 1000;
-        tracing::debug!(validator, payload_count, elapsed_ms, "read announced payloads");
+        tracing::debug!(
+            validator = validator.0,
+            payload_count,
+            elapsed_ms,
+            "read announced payloads"
+        );
         let verdict =
             if payloads.len() == payload_count { Verdict::Complete } else { Verdict::Partial };
         // The slower announcer must not lose credit for its copies.

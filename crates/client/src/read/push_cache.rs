@@ -233,10 +233,12 @@ mod tests {
     #[test]
     fn announced_payloads_are_requested_until_they_arrive_but_large_ones_only_once() {
         let (mut cache, instructions) = (PushCache::default(), [0, 1, 2].map(build_instruction));
-        [0, 1].into_iter().for_each(|id| cache.insert_push(0, 0, build_push(id)).unwrap());
+        [0, 1]
+            .into_iter()
+            .for_each(|id| cache.insert_push(0, ValidatorIndex(0), build_push(id)).unwrap());
         cache.claim_payload(&instructions[0]).unwrap();
         let large = [u32::MAX - 1, u32::MAX].map(build_instruction);
-        for (validator, expected) in [(1, &[0, 1][..]), (2, &[])] {
+        for (validator, expected) in [(ValidatorIndex(1), &[0, 1][..]), (ValidatorIndex(2), &[])] {
             assert_eq!(cache.mark_requested(0, 200, validator, &instructions), [2]);
             assert_eq!(cache.mark_requested(0, 200, validator, &large), expected);
         }
@@ -245,7 +247,7 @@ mod tests {
         assert_eq!(payloads, build_push(2).0);
         let junk = Vec::from_iter((3..60_000).map(build_instruction));
         let max_count = (BASE_CREDIT_BYTES / get_cost_bytes(&junk[0])) as usize;
-        assert_eq!(cache.mark_requested(200, 400, 3, &junk).len(), max_count);
+        assert_eq!(cache.mark_requested(200, 400, ValidatorIndex(3), &junk).len(), max_count);
     }
 
     /// New announcers of a large creditor announce 9.8 MB before the first certificate.
@@ -253,7 +255,7 @@ mod tests {
     fn announcers_share_a_load_above_one_credit_and_no_requested_payload_is_dropped() {
         let (mut cache, instructions) =
             (PushCache::default(), Vec::from_iter((0..300).map(build_instruction)));
-        for validator in [1, 2, 3] {
+        for validator in [1, 2, 3].map(ValidatorIndex) {
             for index in cache.mark_requested(0, 200, validator, &instructions) {
                 cache.insert_push(0, validator, build_push(index.into())).unwrap();
             }
@@ -279,9 +281,9 @@ mod tests {
         let (mut cache, mut disconnection_count) = (PushCache::default(), 0);
         for step in 0..3000u32 {
             let now_us = u64::from(step) * 10_000;
-            cache.insert_push(now_us, 0, build_push(step)).unwrap();
+            cache.insert_push(now_us, ValidatorIndex(0), build_push(step)).unwrap();
             disconnection_count +=
-                u32::from(cache.insert_push(now_us, 1, build_push(!step)).is_err());
+                u32::from(cache.insert_push(now_us, ValidatorIndex(1), build_push(!step)).is_err());
             if let Some(id) = step.checked_sub(100) {
                 assert!(cache.claim_payload(&build_instruction(id)).is_some(), "payload {id}");
             }
@@ -296,7 +298,9 @@ mod tests {
         let (mut cache, mut subscribed_from, mut last_miss) = (PushCache::default(), 0, 0);
         for step in 0..6000 {
             let now_us = u64::from(step) * 10_000;
-            if step >= subscribed_from && cache.insert_push(now_us, 0, build_push(step)).is_err() {
+            if step >= subscribed_from
+                && cache.insert_push(now_us, ValidatorIndex(0), build_push(step)).is_err()
+            {
                 subscribed_from = step + 300;
             }
             if step >= 2000 && cache.claim_payload(&build_instruction(step - 30)).is_none() {
@@ -311,8 +315,10 @@ mod tests {
     fn gateway_that_exceeds_its_initial_credit_earns_enough_within_seconds() {
         let (mut cache, mut is_subscribed, mut last_miss) = (PushCache::default(), true, 0);
         for step in 0..8000 {
-            is_subscribed = (is_subscribed || cache.has_earned_credit(0))
-                && cache.insert_push(u64::from(step) * 1000, 0, build_push(step)).is_ok();
+            is_subscribed = (is_subscribed || cache.has_earned_credit(ValidatorIndex(0)))
+                && cache
+                    .insert_push(u64::from(step) * 1000, ValidatorIndex(0), build_push(step))
+                    .is_ok();
             if step >= 500 && cache.claim_payload(&build_instruction(step - 500)).is_none() {
                 last_miss = step;
             }

@@ -120,7 +120,7 @@ impl Driver {
     /// Writes one line of the bundle log, which `docs/hedging.md` describes.
     fn log_event(&self, bundle: BundleId, gateway: ValidatorIndex, event: impl Debug) {
         let member = self.endpoint.member;
-        tracing::debug!(target: "pelham_client::bundle", %member, bundle, gateway, ?event);
+        tracing::debug!(target: "pelham_client::bundle", %member, bundle, gateway = gateway.0, ?event);
     }
 
     fn add_bundle(&mut self, bundle: PendingBundle) {
@@ -158,7 +158,7 @@ impl Driver {
             // Most `Outcomes` repeat those of another gateway, and need no hashing.
             (ServerMessage::Outcomes(entries), Some(_)) => {
                 if let Err(error) = self.deliver_results(id, gateway, *entries) {
-                    tracing::warn!(gateway, %error, "a gateway violated the protocol");
+                    tracing::warn!(gateway = gateway.0, %error, "a gateway violated the protocol");
                     return self.close_link(gateway, GatewayEvent::Misbehaved);
                 }
             }

@@ -74,16 +74,16 @@ mod tests {
     #[test]
     fn time_is_established_by_the_local_clock_or_by_a_weak_quorum() {
         let (now_ms, mut clock) = (get_unix_time_ms(), LedgerClock::new(3));
-        clock.record_time(0, now_ms - HOUR_MS);
-        clock.record_time(0, now_ms);
+        clock.record_time(ValidatorIndex(0), now_ms - HOUR_MS);
+        clock.record_time(ValidatorIndex(0), now_ms);
         assert!(!clock.is_established(), "a gateway's second header counted");
-        clock.record_time(1, now_ms + HOUR_MS);
+        clock.record_time(ValidatorIndex(1), now_ms + HOUR_MS);
         assert_eq!((clock.is_established(), clock.get_required_gateway_count()), (false, 6));
-        clock.record_time(2, 0);
+        clock.record_time(ValidatorIndex(2), 0);
         assert!(clock.is_established() && clock.get_time_ms() >= now_ms + HOUR_MS);
 
         let mut clock = LedgerClock::new(3);
-        clock.record_time(0, get_unix_time_ms());
+        clock.record_time(ValidatorIndex(0), get_unix_time_ms());
         assert_eq!((clock.is_established(), clock.get_required_gateway_count()), (true, 0));
     }
 }

@@ -106,11 +106,11 @@ impl Drop for Link {
 fn classify_end(gateway: ValidatorIndex, result: Result<(), LinkError>) -> GatewayEvent {
     match result {
         Ok(()) | Err(LinkError::Network(_) | LinkError::WriteTimeout) => {
-            tracing::debug!(gateway, ?result, "the connection to a gateway ended");
+            tracing::debug!(gateway = gateway.0, ?result, "the connection to a gateway ended");
             GatewayEvent::Closed
         }
         Err(error) => {
-            tracing::warn!(gateway, %error, "a gateway violated the protocol");
+            tracing::warn!(gateway = gateway.0, %error, "a gateway violated the protocol");
             GatewayEvent::Misbehaved
         }
     }

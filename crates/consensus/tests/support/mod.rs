@@ -122,8 +122,10 @@ impl Scenario {
 
     pub fn build_notarization(&self, block: BlockId) -> Notarization {
         let message = block.get_vote_message(&self.network.id);
-        let shares: Vec<_> =
-            (0..).zip(self.signers.iter().map(|signer| signer.sign_share(&message))).collect();
+        let shares: Vec<_> = ValidatorIndex::enumerate(
+            self.signers.iter().map(|signer| signer.sign_share(&message)),
+        )
+        .collect();
         Notarization {
             block,
             certificate: self.signers[0].combine_shares(&message, &shares).unwrap(),

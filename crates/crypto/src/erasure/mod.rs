@@ -24,8 +24,11 @@ use reed_solomon_simd::ReedSolomonEncoder;
 use self::coding::{Block, SYMBOL_BYTES};
 pub use self::coding::{Coding, SliceLocation};
 use self::interpolation::Interpolator;
-use crate::merkle::{MerkleTree, RangeProof, get_padded_length, hash_leaf, hash_spaced_leaves};
 use crate::{CryptoError, Digest};
+use crate::{
+    ValidatorIndex,
+    merkle::{MerkleTree, RangeProof, get_padded_length, hash_leaf, hash_spaced_leaves},
+};
 
 const MAX_CHUNK_COUNT: usize = 1024;
 /// The bytes of each shard that are encoded together, so that the encoder's buffer stays in the cache.
@@ -60,6 +63,11 @@ impl EncodedData {
     /// Returns the Merkle root of the chunks.
     pub fn get_root(&self) -> Digest {
         self.tree.get_root()
+    }
+
+    /// Returns the chunk that `validator` stores. Validators beyond the chunk count store copies.
+    pub fn get_validator_chunk(&self, validator: ValidatorIndex) -> Chunk {
+        self.get_chunk(validator.0)
     }
 
     /// Returns the chunk at `index` modulo the chunk count. It shares the buffer of all chunks.

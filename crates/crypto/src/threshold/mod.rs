@@ -17,7 +17,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 pub use self::curve::CIPHERSUITE;
 use self::curve::{KeyPoint, PreparedKey, Scalar, SignaturePoint};
 use self::interpolation::{compute_barycentric_weights, evaluate_polynomial};
-use crate::{CryptoError, Digest};
+use crate::{CryptoError, Digest, ValidatorIndex};
 
 const MAX_MEMBER_COUNT: usize = 1024;
 
@@ -140,7 +140,12 @@ impl Committee {
     }
 
     /// Returns whether `share` is the signature on `digest` of the validator at `index`.
-    pub fn verify_share(&self, index: u16, digest: &Digest, share: &SignatureShare) -> bool {
+    pub fn verify_share(
+        &self,
+        index: ValidatorIndex,
+        digest: &Digest,
+        share: &SignatureShare,
+    ) -> bool {
         self.verify_share_sum(&[index], digest, share)
     }
 
@@ -151,7 +156,12 @@ impl Committee {
     /// Any `quorum` shares are linearly independent. So either all of `indexes` have signed, or
     /// more than `quorum - indexes.len()` other validators have. The second case also needs a
     /// linear relation among the evaluation points, which some small committees have.
-    pub fn verify_share_sum(&self, indexes: &[u16], digest: &Digest, sum: &SignatureShare) -> bool {
+    pub fn verify_share_sum(
+        &self,
+        indexes: &[ValidatorIndex],
+        digest: &Digest,
+        sum: &SignatureShare,
+    ) -> bool {
         let keys: Option<Vec<_>> =
             indexes.iter().map(|index| self.get_share_key(usize::from(*index))).collect();
         let keys = keys.filter(|keys| !keys.is_empty());
@@ -164,7 +174,7 @@ impl Committee {
     pub fn sum_shares(
         &self,
         digest: &Digest,
-        shares: &[(u16, SignatureShare)],
+        shares: &[(ValidatorIndex, SignatureShare)],
     ) -> Option<SignatureShare> {
         let points: Option<Vec<_>> =
             shares.iter().map(|(_, share)| SignaturePoint::deserialize(&share.0)).collect();
@@ -182,12 +192,12 @@ impl Committee {
     pub fn combine_shares(
         &self,
         digest: &Digest,
-        shares: &[(u16, SignatureShare)],
+        shares: &[(ValidatorIndex, SignatureShare)],
     ) -> Option<Certificate> {
         let mut shares: Vec<_> = shares.iter().collect();
         shares.sort_unstable_by_key(|(index, _)| index);
         let windows = shares.windows(self.quorum);
-        let shares = windows.min_by_key(|window| window[self.quorum - 1].0 - window[0].0)?;
+        let shares = windows.min_by_key(|window| window[self.quorum - 1].0.0 - window[0].0.0)?;
         let share_points = shares.iter().map(|(index, _)| usize::from(*index) + 1);
         let points: Vec<_> = once(0).chain(share_points).collect();
         if !points.is_sorted_by(|left, right| left < right && *right <= self.share_keys.len()) {

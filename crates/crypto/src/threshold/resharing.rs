@@ -11,6 +11,8 @@ use std::iter::{once, zip};
 
 use rand::CryptoRng;
 
+use crate::ValidatorIndex;
+
 use super::curve::{KeyPoint, Scalar};
 use super::interpolation::{compute_barycentric_weights, evaluate_polynomial};
 use super::{SecretShare, ShareKey, evaluate_shares, generate_polynomial, has_degree_below};
@@ -30,7 +32,11 @@ impl Commitment {
     }
 
     /// Returns `None` unless `keys` are those of masks for the share at `lost_index`.
-    pub fn check_masks(keys: &[ShareKey], lost_index: u16, quorum: usize) -> Option<Self> {
+    pub fn check_masks(
+        keys: &[ShareKey],
+        lost_index: ValidatorIndex,
+        quorum: usize,
+    ) -> Option<Self> {
         let points = decode_keys(keys.iter())?;
         let is_one = *keys.get(usize::from(lost_index))? == SecretShare(1.into()).get_share_key();
         (is_one && has_degree_below(&points, quorum)).then_some(Self(points))
@@ -50,12 +56,12 @@ pub fn deal_subshares(
 }
 
 /// Returns a recipient's new share. `subshares` are from distinct dealers, with their indexes.
-pub fn combine_subshares(subshares: &[(u16, SecretShare)]) -> SecretShare {
+pub fn combine_subshares(subshares: &[(ValidatorIndex, SecretShare)]) -> SecretShare {
     interpolate_shares(subshares, 0)
 }
 
 /// Returns the keys of the shares that [`combine_subshares`] yields for at least one dealer.
-pub fn combine_commitments(commitments: &[(u16, &Commitment)]) -> Vec<ShareKey> {
+pub fn combine_commitments(commitments: &[(ValidatorIndex, &Commitment)]) -> Vec<ShareKey> {
     let coefficients = compute_coefficients(commitments.iter().map(|(dealer, _)| *dealer), 0);
     let combine_keys = |index: usize| {
         let keys = commitments.iter().map(|(_, commitment)| commitment.0[index]);
@@ -68,7 +74,7 @@ pub fn combine_commitments(commitments: &[(u16, &Commitment)]) -> Vec<ShareKey> 
 /// Deals `count` masks for the recovery of the share at `lost_index`.
 pub fn deal_masks(
     rng: &mut impl CryptoRng,
-    lost_index: u16,
+    lost_index: ValidatorIndex,
     count: usize,
     quorum: usize,
 ) -> Vec<SecretShare> {
@@ -90,9 +96,9 @@ pub fn mask_share<'a>(
 /// `commitments`.
 pub fn verify_masked_share(
     masked: &SecretShare,
-    index: u16,
+    index: ValidatorIndex,
     share_key: &ShareKey,
-    commitments: &[(u16, &Commitment)],
+    commitments: &[(ValidatorIndex, &Commitment)],
 ) -> bool {
     KeyPoint::decompress(&share_key.0).is_some_and(|key| {
         let masks = commitments.iter().map(|(_, commitment)| commitment.0[usize::from(index)]);
@@ -104,8 +110,8 @@ pub fn verify_masked_share(
 /// Returns the share at `lost_index`. `masked_shares` have distinct other indexes, and each
 /// includes the masks of the same `mask_count` dealers.
 pub fn recover_share(
-    masked_shares: &[(u16, SecretShare)],
-    lost_index: u16,
+    masked_shares: &[(ValidatorIndex, SecretShare)],
+    lost_index: ValidatorIndex,
     mask_count: usize,
 ) -> SecretShare {
     let masked = interpolate_shares(masked_shares, usize::from(lost_index) + 1);
@@ -116,14 +122,17 @@ fn decode_keys<'a>(keys: impl Iterator<Item = &'a ShareKey>) -> Option<Vec<KeyPo
     keys.map(|key| KeyPoint::decompress(&key.0)).collect()
 }
 
-fn interpolate_shares(shares: &[(u16, SecretShare)], point: usize) -> SecretShare {
+fn interpolate_shares(shares: &[(ValidatorIndex, SecretShare)], point: usize) -> SecretShare {
     let coefficients = compute_coefficients(shares.iter().map(|(index, _)| *index), point);
     let terms = zip(coefficients, shares).map(|(coefficient, (_, share))| coefficient * share.0);
     SecretShare(terms.fold(Scalar::default(), |sum, term| sum + term))
 }
 
 /// Returns the Lagrange coefficients at `point` of the shares at `indexes`.
-fn compute_coefficients(indexes: impl Iterator<Item = u16>, point: usize) -> Vec<Scalar> {
+fn compute_coefficients(
+    indexes: impl Iterator<Item = ValidatorIndex>,
+    point: usize,
+) -> Vec<Scalar> {
     let points: Vec<_> = once(point).chain(indexes.map(|index| usize::from(index) + 1)).collect();
     let weights = compute_barycentric_weights(&points);
     let factor = Scalar::default() - weights[0].to_scalar().invert();

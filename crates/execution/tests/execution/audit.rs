@@ -8,7 +8,7 @@ use pelham_execution::{
 };
 use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::{Access, FileSystem, IdIndex};
-use pelham_types::{AccountId, CertifiedHeader, HashedBatch};
+use pelham_types::{AccountId, CertifiedHeader, HashedBatch, ValidatorIndex};
 
 use crate::{OWN_INDEX, build_chain, execute_chain, open_validator};
 
@@ -175,12 +175,13 @@ fn repaired_chunks_are_verified_and_missing_ones_are_counted() {
 
     let sequence = validator.store.plan_repair(1).unwrap()[0].sequence;
     let write_chunk = |index| {
-        let chunks = vec![Some(chain.get_block(4).batches[0].1[0].chunks.get_chunk(index))];
+        let chunks =
+            vec![Some(chain.get_block(4).batches[0].1[0].chunks.get_validator_chunk(index))];
         validator.store.write_repaired_chunks(&[RepairedBatch { sequence, chunks }]).unwrap();
     };
     write_chunk(OWN_INDEX);
     assert_eq!(run_audit(disk.clone(), &chain).unwrap().chunk_count, 1);
-    write_chunk(OWN_INDEX + 1);
+    write_chunk(ValidatorIndex(OWN_INDEX.0 + 1));
     assert_failure(disk, &chain, "height 4: a chunk");
 }
 
@@ -198,7 +199,8 @@ fn a_resumed_audit_reports_the_same_as_a_full_one() {
         validator.run_task(chain.certify_height(height)).unwrap();
     }
     let bundles = &chain.get_block(1).batches[0].1;
-    let chunks = bundles.iter().map(|bundle| Some(bundle.chunks.get_chunk(OWN_INDEX))).collect();
+    let chunks =
+        bundles.iter().map(|bundle| Some(bundle.chunks.get_validator_chunk(OWN_INDEX))).collect();
     validator.store.write_repaired_chunks(&[RepairedBatch { sequence: 0, chunks }]).unwrap();
     validator.catch_up(&chain, true).unwrap();
     assert_eq!(resume_audit(&disk, &chain, state), 30);

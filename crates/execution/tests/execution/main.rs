@@ -20,9 +20,9 @@ use pelham_execution::{
     testing::{TestChain, TestValidator},
 };
 use pelham_faultfs::MemoryFileSystem;
-use pelham_types::{Height, client_protocol::Cursor};
+use pelham_types::{Height, ValidatorIndex, client_protocol::Cursor};
 
-const OWN_INDEX: u16 = 2;
+const OWN_INDEX: ValidatorIndex = ValidatorIndex(2);
 
 fn build_chain(block_count: usize) -> TestChain {
     let mut chain = TestChain::new(6, 1);

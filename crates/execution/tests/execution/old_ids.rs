@@ -2,7 +2,9 @@
 
 use pelham_execution::{StoreError, testing::TestChain};
 use pelham_storage::{FileSystem, PAGE_BYTES, StorageError};
-use pelham_types::{AccountId, BATCH_WINDOW_ROUNDS, Batch, BatchName, REPEAT_WINDOW_ROUNDS};
+use pelham_types::{
+    AccountId, BATCH_WINDOW_ROUNDS, Batch, BatchName, REPEAT_WINDOW_ROUNDS, ValidatorIndex,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -48,7 +50,7 @@ fn sample_finds_old_ids_at_any_position_and_never_reports_others() {
     let (_, validator) = execute_chain(&chain, true);
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let mut count_detections = |bundles| {
-        let name = BatchName { round: 1 + REPEAT_WINDOW_ROUNDS, author: 0 };
+        let name = BatchName { round: 1 + REPEAT_WINDOW_ROUNDS, author: ValidatorIndex(0) };
         let batch = Batch { name, bundles };
         (0..800).filter(|_| validator.store.sample_old_ids(&batch, &mut rng).unwrap()).count()
     };

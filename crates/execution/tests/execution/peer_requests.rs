@@ -25,7 +25,7 @@ fn batches_and_chunks_are_served_at_every_height() {
         assert_eq!(response == PeerResponse::Unavailable, height <= 36, "pruning at {height}");
 
         let addresses = [1, 2].map(|x| BundleAddress { height, batch: batch.id, bundle_index: x });
-        let chunks = vec![Some(bundles[1].chunks.get_chunk(OWN_INDEX)), None];
+        let chunks = vec![Some(bundles[1].chunks.get_validator_chunk(OWN_INDEX)), None];
         let request = PeerRequest::Chunks(addresses.into());
         assert_eq!(store.handle_peer_request(&request), PeerResponse::Chunks(chunks));
     }

@@ -8,7 +8,8 @@ use pelham_execution::{
 };
 use pelham_faultfs::MemoryFileSystem;
 use pelham_types::{
-    AccountId, BlockVersion, CertifiedBalances, Header, HeaderProof, OPERATOR, TransferId, wire,
+    AccountId, BlockVersion, CertifiedBalances, Header, HeaderProof, OPERATOR, TransferId,
+    ValidatorIndex, wire,
 };
 
 use crate::{build_chain, check_certified_heights, execute_chain, open_validator};
@@ -17,7 +18,8 @@ use crate::{build_chain, check_certified_heights, execute_chain, open_validator}
 fn every_height_reads_the_same_from_the_cache_and_from_the_files() {
     let chain = build_chain(200);
     let (disk, config) = (MemoryFileSystem::new(1), StoreConfig::default());
-    let mut validator = TestValidator::open(disk, chain.network.clone(), 0, config).unwrap();
+    let mut validator =
+        TestValidator::open(disk, chain.network.clone(), ValidatorIndex(0), config).unwrap();
     validator.catch_up(&chain, true).unwrap();
     assert!(validator.store.get_cached_block(1).is_some());
     check_certified_heights(&validator.store, &chain);
@@ -146,7 +148,8 @@ fn executed_batches_never_displace_new_ones_from_the_cache() {
     let mut chain = TestChain::new(6, 1);
     let config = StoreConfig { pending_cache_bytes: 64 << 10, ..StoreConfig::default() };
     let disk = MemoryFileSystem::new(1);
-    let mut validator = TestValidator::open(disk, chain.network.clone(), 0, config).unwrap();
+    let mut validator =
+        TestValidator::open(disk, chain.network.clone(), ValidatorIndex(0), config).unwrap();
     let store = validator.store.clone();
     let is_cached = |chain: &TestChain, height| {
         let batch = store.get_batches(&chain.get_block(height).block.batches).remove(0);

@@ -7,7 +7,7 @@ use pelham_execution::{
 use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::{Access, FileSystem};
 use pelham_types::{
-    AccountId, OPERATOR,
+    AccountId, OPERATOR, ValidatorIndex,
     peer_protocol::{PeerRequest, PeerResponse},
 };
 use rand::{Rng, SeedableRng};
@@ -137,8 +137,11 @@ fn another_validators_or_networks_directory_is_refused_and_kept() {
     let (disk, _) = execute_chain(&chain, true);
     let result = open_store(disk.clone(), TestChain::new(6, 2).network, OWN_INDEX);
     assert!(matches!(result, Err(StoreError::WrongNetwork { .. })));
-    let result = open_store(disk.clone(), chain.network.clone(), 0);
-    assert!(matches!(result, Err(StoreError::WrongValidator { found: OWN_INDEX, expected: 0 })));
+    let result = open_store(disk.clone(), chain.network.clone(), ValidatorIndex(0));
+    assert!(matches!(
+        result,
+        Err(StoreError::WrongValidator { found: OWN_INDEX, expected: ValidatorIndex(0) })
+    ));
     assert_eq!(open_validator(&disk, &chain).unwrap().store.get_certified_height(), 3);
 
     discard_store(disk.clone()).unwrap();

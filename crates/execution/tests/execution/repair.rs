@@ -17,7 +17,7 @@ fn repair_next_batch(store: &Store, chain: &TestChain) -> Option<Height> {
     let MissingBatch { height, sequence, bundles } = store.plan_repair(1).unwrap().pop()?;
     let author = usize::from(bundles[0].address.batch.name.author);
     let bundles = chain.get_block(height).batches[author].1.iter();
-    let chunks = bundles.map(|bundle| Some(bundle.chunks.get_chunk(OWN_INDEX))).collect();
+    let chunks = bundles.map(|bundle| Some(bundle.chunks.get_validator_chunk(OWN_INDEX))).collect();
     store.write_repaired_chunks(&[RepairedBatch { sequence, chunks }]).unwrap();
     Some(height)
 }
@@ -32,7 +32,8 @@ fn list_chunkless_batches(store: &Store, chain: &TestChain) -> Vec<Height> {
     for height in (1..=store.get_executed_height()).rev() {
         for (batch, bundles) in &chain.get_block(height).batches {
             let address = BundleAddress { height, batch: batch.id, bundle_index: 0 };
-            let expected = PeerResponse::Chunks(vec![Some(bundles[0].chunks.get_chunk(OWN_INDEX))]);
+            let expected =
+                PeerResponse::Chunks(vec![Some(bundles[0].chunks.get_validator_chunk(OWN_INDEX))]);
             if store.handle_peer_request(&PeerRequest::Chunks(vec![address])) != expected {
                 heights.push(height);
             }

@@ -9,7 +9,7 @@ use pelham_execution::{
 };
 use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::{Access, FileSystem};
-use pelham_types::{FullBlock, Network};
+use pelham_types::{FullBlock, Network, ValidatorIndex};
 
 fn copy_directory(path: &Path) -> Arc<MemoryFileSystem> {
     let disk = MemoryFileSystem::new(0);
@@ -28,7 +28,8 @@ fn prepare_first_block(
     network: &Arc<Network>,
 ) -> Result<Option<ExecutionResult>, StoreError> {
     let config = StoreConfig::with_small_limits();
-    let mut validator = TestValidator::open(disk.clone(), network.clone(), 0, config)?;
+    let mut validator =
+        TestValidator::open(disk.clone(), network.clone(), ValidatorIndex(0), config)?;
     let parent = validator.executor.get_checkpoint().block;
     let block = Arc::new(FullBlock::new(6, parent, Tag([0; 32]), 0, Vec::new()));
     validator.run_task(ExecutionTask::Prepare { block, batches: Vec::new() })
@@ -49,7 +50,10 @@ fn the_first_version_2_header_covers_the_released_ids_after_a_power_loss_at_any_
         disk.lose_power(operation_count);
         assert_eq!(prepare_first_block(&disk, &network).unwrap(), expected);
         // The audit compares the checkpoint and the ID chain with a replay from the genesis.
-        assert!(audit_directory(disk.clone(), network.clone(), 0).unwrap().entry_count > 0);
+        assert!(
+            audit_directory(disk.clone(), network.clone(), ValidatorIndex(0)).unwrap().entry_count
+                > 0
+        );
         if result.is_ok() {
             break;
         }

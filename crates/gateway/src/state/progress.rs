@@ -205,14 +205,15 @@ mod tests {
 
     const BUNDLE: Digest = Digest([1; 32]);
 
-    fn build_id(round: Round, author: u16) -> BatchId {
+    fn build_id(round: Round, author: ValidatorIndex) -> BatchId {
         BatchId { name: BatchName { round, author }, digest: Digest::ZERO }
     }
 
     /// Returns a tracker that has stored four batches of round 10 at time 0.
     fn create_tracker() -> ProgressTracker {
         let mut tracker = ProgressTracker::new(Timing::from_round_trip(30));
-        (0..4).for_each(|author| _ = tracker.record_stored(0, build_id(10, author), &[]));
+        ValidatorIndex::iter_first(4)
+            .for_each(|author| _ = tracker.record_stored(0, build_id(10, author), &[]));
         tracker
     }
 
@@ -223,11 +224,11 @@ mod tests {
             [274, 275].map(|now_ms| tracker.is_overdue(&BUNDLE, 0, now_ms, 12)),
             [false, true]
         );
-        tracker.record_stored(90, build_id(11, 0), &[]);
+        tracker.record_stored(90, build_id(11, ValidatorIndex(0)), &[]);
         assert!(!tracker.is_overdue(&BUNDLE, 0, 20_000, 8));
-        tracker.record_stored(100, build_id(11, 1), &[]);
+        tracker.record_stored(100, build_id(11, ValidatorIndex(1)), &[]);
         assert!(!tracker.is_overdue(&BUNDLE, 0, 20_000, 8));
-        tracker.record_stored(200, build_id(12, 0), &[]);
+        tracker.record_stored(200, build_id(12, ValidatorIndex(0)), &[]);
         assert_eq!(
             [226, 227].map(|now_ms| tracker.is_overdue(&BUNDLE, 0, now_ms, 8)),
             [false, true]
@@ -240,12 +241,15 @@ mod tests {
         let mut tracker = create_tracker();
         for round in [9, 10] {
             assert_eq!(tracker.record_bundle(&BUNDLE, round), round == 9);
-            tracker.record_stored(0, build_id(round, 5), &[BUNDLE]);
+            tracker.record_stored(0, build_id(round, ValidatorIndex(5)), &[BUNDLE]);
         }
         // The author's conflicting batch with the same name need not have the bundle.
-        assert_eq!(tracker.record_proposable(BatchId { digest: BUNDLE, ..build_id(9, 5) }), []);
+        assert_eq!(
+            tracker.record_proposable(BatchId { digest: BUNDLE, ..build_id(9, ValidatorIndex(5)) }),
+            []
+        );
         for (author, expected) in [(0, false), (1, false), (2, true), (5, false)] {
-            tracker.record_proposable(build_id(10, author));
+            tracker.record_proposable(build_id(10, ValidatorIndex(author)));
             assert_eq!(tracker.is_overdue(&BUNDLE, 0, 0, 8), expected, "author {author}");
         }
         assert!(tracker.is_overdue(&BUNDLE, 0, 0, 10 + BATCH_WINDOW_ROUNDS));
@@ -256,11 +260,16 @@ mod tests {
         for equivocated_round in [10, 11] {
             let mut tracker = create_tracker();
             for round in 10..=12 {
-                tracker.record_stored(0, build_id(round, 5), &[BUNDLE]);
-                let withdrawn_count = tracker.record_proposable(build_id(round, 5)).len();
+                tracker.record_stored(0, build_id(round, ValidatorIndex(5)), &[BUNDLE]);
+                let withdrawn_count =
+                    tracker.record_proposable(build_id(round, ValidatorIndex(5))).len();
                 assert_eq!(withdrawn_count, usize::from(round == 10));
                 let digest = if round == equivocated_round { BUNDLE } else { Digest::ZERO };
-                tracker.record_stored(0, BatchId { digest, ..build_id(round, 5) }, &[]);
+                tracker.record_stored(
+                    0,
+                    BatchId { digest, ..build_id(round, ValidatorIndex(5)) },
+                    &[],
+                );
                 assert_eq!(tracker.is_overdue(&BUNDLE, 0, 0, 8), equivocated_round == 10);
             }
         }
@@ -272,7 +281,7 @@ mod tests {
         tracker.record_bundle(&BUNDLE, 10);
         for round in 11..=2 * GENERATION_ROUNDS {
             assert!(!tracker.record_bundle(&BUNDLE, round), "round {round}");
-            tracker.record_stored(0, build_id(round, 0), &[]);
+            tracker.record_stored(0, build_id(round, ValidatorIndex(0)), &[]);
             tracker.record_bundle(&pelham_crypto::hash_value("", &round), round);
         }
         assert!(tracker.get_stage(&BUNDLE).is_none());

@@ -10,7 +10,7 @@ use pelham_execution::{
 use pelham_faultfs::MemoryFileSystem;
 use pelham_gateway::{GatewayState, Recipient};
 use pelham_types::{
-    AccountId, Batch, BatchName, EncodedBundle, HashedBatch, OPERATOR, Operation,
+    AccountId, Batch, BatchName, EncodedBundle, HashedBatch, OPERATOR, Operation, ValidatorIndex,
     client_protocol::{Refusal, ServerMessage},
 };
 
@@ -39,11 +39,12 @@ fn create_gateway_after(operation: Operation) -> (TestChain, TestValidator, Gate
     let mut chain = TestChain::new(6, 1);
     chain.add_block(vec![vec![chain.sign_operation(operation)]]);
     let (disk, config) = (MemoryFileSystem::new(1), StoreConfig::with_small_limits());
-    let mut validator = TestValidator::open(disk, chain.network.clone(), 0, config).unwrap();
+    let mut validator =
+        TestValidator::open(disk, chain.network.clone(), ValidatorIndex(0), config).unwrap();
     validator.catch_up(&chain, true).unwrap();
     let state = GatewayState::new(
         &chain.network,
-        1,
+        ValidatorIndex(1),
         validator.store.clone(),
         Arc::new(RecordingSink::default()),
     );
@@ -78,7 +79,10 @@ fn only_bundles_under_its_own_key_count_toward_a_members_rate_limit() {
     let foreign = chain.generate_bundle(member, 250, 0).bundle;
     assert_eq!(state.check_submission(0, member, &foreign), Err(Refusal::NotReady));
     for (bundle, is_admitted) in [(foreign, true), (own.clone(), false)] {
-        let batch = Batch { name: BatchName { round: 1, author: 3 }, bundles: vec![bundle] };
+        let batch = Batch {
+            name: BatchName { round: 1, author: ValidatorIndex(3) },
+            bundles: vec![bundle],
+        };
         state.record_stored_batch(0, &HashedBatch::new(&chain.network.id, batch.into()));
         assert_eq!(state.check_submission(0, member, &own).is_ok(), is_admitted);
     }

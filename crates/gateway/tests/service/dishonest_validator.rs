@@ -14,7 +14,7 @@ use pelham_client::{
 };
 use pelham_execution::testing::EUR;
 use pelham_types::{
-    AccountId, Entry, Instruction, Outcome, TransferId,
+    AccountId, Entry, Instruction, Outcome, TransferId, ValidatorIndex,
     client_protocol::{BlockEntries, MAX_PAGE_ENTRIES, ServerMessage},
 };
 use tokio::task::JoinSet;
@@ -58,7 +58,10 @@ async fn read_stream(
 
 #[track_caller]
 fn assert_invalid<T: std::fmt::Debug>(result: Result<T, ReadError>) {
-    assert!(matches!(result, Err(ReadError::InvalidResponse { validator: 0, .. })), "{result:?}");
+    assert!(
+        matches!(result, Err(ReadError::InvalidResponse { validator: ValidatorIndex(0), .. })),
+        "{result:?}"
+    );
 }
 
 #[tokio::test]

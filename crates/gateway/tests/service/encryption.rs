@@ -65,7 +65,11 @@ async fn a_gateway_receives_neither_the_plaintext_nor_its_hash() {
         let batches = &chain.get_block(entry.get_cursor().height).batches;
         let bundle = batches.iter().flat_map(|(_, bundles)| bundles).next().unwrap();
         let chunks = Vec::from_iter(
-            fixture.network.bounds.iter_members().map(|x| (x, bundle.chunks.get_chunk(x))),
+            fixture
+                .network
+                .bounds
+                .iter_members()
+                .map(|x| (x.0, bundle.chunks.get_validator_chunk(x))),
         );
         let (root, length) = (bundle.bundle.chunk_root, bundle.bundle.get_payload_length());
         let payloads = fixture.network.erasure_code.reconstruct(&root, length, &chunks).unwrap();

@@ -28,8 +28,8 @@ use tokio::time::{sleep, timeout};
 /// Generous, because tests share a small machine.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 /// The validator whose responses a test may alter. It is also member 0's own.
-pub const DISHONEST_VALIDATOR: ValidatorIndex = 0;
-const HONEST_VALIDATOR: ValidatorIndex = 1;
+pub const DISHONEST_VALIDATOR: ValidatorIndex = ValidatorIndex(0);
+const HONEST_VALIDATOR: ValidatorIndex = ValidatorIndex(1);
 
 type Mutation = Box<dyn Fn(&mut ServerMessage) + Send + Sync>;
 
@@ -99,23 +99,25 @@ impl Fixture {
             listeners.push(listener);
         }
         let network = Arc::new(Network::new(genesis).unwrap());
-        let [(validator, sync), (holder, holder_sync)] = [0, HONEST_VALIDATOR].map(|own_index| {
-            let (disk, config) = (MemoryFileSystem::new(1), StoreConfig::default());
-            let validator = TestValidator::open(disk, network.clone(), own_index, config).unwrap();
-            let sync = SyncService::new(SyncSetup {
-                network: network.clone(),
-                own_index,
-                identity: get_identity(own_index.into()),
-                source_ip: None,
-                min_repair_interval: Duration::ZERO,
-                store: validator.store.clone(),
-                response_filter: None,
+        let [(validator, sync), (holder, holder_sync)] =
+            [ValidatorIndex(0), HONEST_VALIDATOR].map(|own_index| {
+                let (disk, config) = (MemoryFileSystem::new(1), StoreConfig::default());
+                let validator =
+                    TestValidator::open(disk, network.clone(), own_index, config).unwrap();
+                let sync = SyncService::new(SyncSetup {
+                    network: network.clone(),
+                    own_index,
+                    identity: get_identity(own_index.into()),
+                    source_ip: None,
+                    min_repair_interval: Duration::ZERO,
+                    store: validator.store.clone(),
+                    response_filter: None,
+                });
+                (validator, sync)
             });
-            (validator, sync)
-        });
         let (store, sink) = (validator.store.clone(), Arc::new(RecordingSink::default()));
         let fixture = Arc::new(Self {
-            gateway: Gateway::new(network.clone(), 0, store, sync, sink.clone()),
+            gateway: Gateway::new(network.clone(), ValidatorIndex(0), store, sync, sink.clone()),
             network,
             sink,
             chain: Mutex::new(chain),
@@ -127,7 +129,7 @@ impl Fixture {
             mutation: Mutex::new(Box::new(|_| {})),
         });
         for (index, listener) in (0..).zip(listeners) {
-            tokio::spawn(Arc::clone(&fixture).accept_connections(index, listener));
+            tokio::spawn(Arc::clone(&fixture).accept_connections(ValidatorIndex(index), listener));
         }
         fixture
     }
@@ -163,8 +165,11 @@ impl Fixture {
         chain.add_block(vec![bundles.clone()]);
         let height = chain.get_height();
         let ids = chain.get_block(height).block.batches.clone();
-        for (index, validator) in [(HONEST_VALIDATOR, &self.holder), (0, &self.validator)] {
-            let chunks = Vec::from_iter(bundles.iter().map(|x| x.chunks.get_chunk(index)));
+        for (index, validator) in
+            [(HONEST_VALIDATOR, &self.holder), (ValidatorIndex(0), &self.validator)]
+        {
+            let chunks =
+                Vec::from_iter(bundles.iter().map(|x| x.chunks.get_validator_chunk(index)));
             validator.lock().store.cache_chunks(ids[0], &chunks);
             validator.lock().execute_heights(&chain, height..=height, true).unwrap();
         }
@@ -222,18 +227,28 @@ impl Fixture {
     async fn accept_connections(self: Arc<Self>, index: ValidatorIndex, mut listener: Listener) {
         loop {
             let (member, connection) = listener.accept().await;
-            let (fixture, member) = (Arc::clone(&self), member as ValidatorIndex);
+            let (fixture, member) = (Arc::clone(&self), ValidatorIndex::from_position(member));
             tokio::spawn(async move {
                 let is_peer = usize::from(member) == fixture.network.bounds.validator_count;
                 match index {
                     HONEST_VALIDATOR if is_peer => {
-                        fixture.holder_sync.serve_connection(0, connection).await;
+                        fixture.holder_sync.serve_connection(ValidatorIndex(0), connection).await;
                     }
                     _ if is_peer => {}
                     DISHONEST_VALIDATOR => {
-                        fixture.relay_with_mutation(AccountId(member), connection).await
+                        fixture
+                            .relay_with_mutation(
+                                AccountId::from_genesis_validator(member),
+                                connection,
+                            )
+                            .await
                     }
-                    _ => fixture.gateway.serve_connection(AccountId(member), connection).await,
+                    _ => {
+                        fixture
+                            .gateway
+                            .serve_connection(AccountId::from_genesis_validator(member), connection)
+                            .await
+                    }
                 }
             });
         }

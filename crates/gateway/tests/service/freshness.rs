@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pelham_client::{Client, Lookup, ReadOptions, StreamOptions};
 use pelham_types::{
-    AccountId, Height, TransferId,
+    AccountId, Height, TransferId, ValidatorIndex,
     client_protocol::{Refusal, ServerMessage},
 };
 use tokio::time::timeout;
@@ -66,7 +66,7 @@ async fn no_read_goes_below_a_height_that_any_read_has_shown() {
         certify_recent_blocks(&fixture, 2);
         let id = fixture.chain.lock().get_block(3).entries[0].instruction.id;
         for client in &clients {
-            let pinned = ReadOptions { validator: Some(2), min_height: 0 };
+            let pinned = ReadOptions { validator: Some(ValidatorIndex(2)), min_height: 0 };
             match first_read {
                 "stream" => stream_until(client, 3).await,
                 "block" => drop(client.get_block(3, ANY).await.unwrap()),

@@ -60,6 +60,7 @@ impl KeyStore for KeyFile {
 #[cfg(test)]
 mod tests {
     use pelham_resharing::IdentityKeys;
+    use pelham_types::ValidatorIndex;
 
     use super::*;
 
@@ -67,7 +68,11 @@ mod tests {
     fn concurrent_writers_lose_no_update() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("validator.key");
-        save_secret(&path, &StoredKeys::new(0, IdentityKeys::generate(&mut rand::rng()))).unwrap();
+        save_secret(
+            &path,
+            &StoredKeys::new(ValidatorIndex(0), IdentityKeys::generate(&mut rand::rng())),
+        )
+        .unwrap();
         let increment_epoch = |keys: &mut StoredKeys| {
             keys.epoch_number += 1;
             ((), true)

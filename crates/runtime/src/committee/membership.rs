@@ -94,7 +94,7 @@ impl LocalMember {
         let keys = self.membership.wait_for_keys();
         let (Ok(None), Some(address)) = (found, address) else { return Ok(keys.await?) };
         let index = self.membership.get_index();
-        tracing::info!(index, "waiting for a seat in the committee and its share");
+        tracing::info!(index = index.0, "waiting for a seat in the committee and its share");
         let (key, network) = (self.membership.get_identity(), self.membership.get_network());
         let identity = Identity::new(&key.to_bytes(), network.id.0);
         let mut listener = match Listener::bind(&address, &identity, Vec::new()).await {

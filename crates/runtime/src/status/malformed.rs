@@ -45,9 +45,9 @@ mod tests {
     #[test]
     fn only_the_sender_is_muted_and_it_stays_reported() {
         let messages = MalformedMessages::new();
-        messages.record_message(5, 2);
-        assert_eq!([1, 2].map(|peer| messages.is_muted(6, peer)), [false, true]);
-        assert!(!messages.is_muted(5 + MUTE_DURATION_US, 2));
-        assert_eq!([1, 2].map(|peer| messages.has_sender(peer)), [false, true]);
+        messages.record_message(5, ValidatorIndex(2));
+        assert_eq!([1, 2].map(|peer| messages.is_muted(6, ValidatorIndex(peer))), [false, true]);
+        assert!(!messages.is_muted(5 + MUTE_DURATION_US, ValidatorIndex(2)));
+        assert_eq!([1, 2].map(|peer| messages.has_sender(ValidatorIndex(peer))), [false, true]);
     }
 }

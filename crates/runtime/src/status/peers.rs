@@ -81,7 +81,7 @@ impl PeerStates {
         if now - self.round_sample.1 >= MAX_LAG {
             (self.required_round, self.round_sample) = (self.round_sample.0, (status.round, now));
         }
-        for (peer, entry) in (0..).zip(&mut self.states) {
+        for (peer, entry) in ValidatorIndex::enumerate(&mut self.states) {
             let round = status.peer_rounds.get(usize::from(peer)).copied().unwrap_or(0);
             let state = match status.phase {
                 Phase::Asking | Phase::Recovering if peer == own_index => PeerState::NotVoting,

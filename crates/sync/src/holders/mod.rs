@@ -110,7 +110,7 @@ impl Holders {
     pub fn ban_holder(&self, holder: ValidatorIndex) {
         let (mut ranking, now_us) = (self.ranking.lock(), get_time_us());
         if !ranking.is_banned(now_us, holder) {
-            tracing::warn!(peer = holder, "a peer sent an invalid chunk or slice");
+            tracing::warn!(peer = holder.0, "a peer sent an invalid chunk or slice");
         }
         ranking.ban_peer(now_us, holder);
     }

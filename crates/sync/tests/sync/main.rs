@@ -68,7 +68,7 @@ impl Cluster {
         let allowed_keys: Vec<_> = genesis.members.iter().map(|x| x.validator_key.0).collect();
         let mut listeners = Vec::new();
         for (index, member) in (0..).zip(&mut genesis.members) {
-            let identity = create_identity(chain, index);
+            let identity = create_identity(chain, ValidatorIndex(index));
             let listener = Listener::bind("127.0.0.1:0", &identity, allowed_keys.clone());
             let listener = listener.await.unwrap();
             member.service_address = listener.get_local_address().to_string();
@@ -84,7 +84,7 @@ impl Cluster {
             validator.run_task(certificate.clone()).unwrap();
             Node::start(create_setup(chain, &network, index, &validator.store), listener)
         };
-        Self { nodes: (0..).zip(listeners).map(start_node).collect(), network }
+        Self { nodes: ValidatorIndex::enumerate(listeners).map(start_node).collect(), network }
     }
 
     fn set_behavior(&self, indexes: impl IntoIterator<Item = usize>, behavior: Behavior) {
@@ -115,7 +115,9 @@ impl Node {
         tokio::spawn(async move {
             loop {
                 let (server, (peer, connection)) = (server.clone(), listener.accept().await);
-                let task = async move { server.serve_connection(peer as u16, connection).await };
+                let task = async move {
+                    server.serve_connection(ValidatorIndex::from_position(peer), connection).await
+                };
                 tasks.lock().spawn(task);
             }
         });

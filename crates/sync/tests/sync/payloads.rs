@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use pelham_execution::testing::{TestBundle, TestChain};
 use pelham_sync::{LIVE_HEIGHT_COUNT, PayloadError};
 use pelham_types::{
-    AccountId,
+    AccountId, ValidatorIndex,
     client_protocol::PayloadResult,
     peer_protocol::{PeerRequest, PeerResponse, SliceQuery},
 };
@@ -18,7 +18,7 @@ use crate::{Behavior, Cluster, Node, add_contiguous_block, build_chain, wait_unt
 #[tokio::test]
 async fn exactly_24_honest_holders_of_120_suffice() {
     let chain = build_chain(120, 2);
-    let cluster = Cluster::start(&chain, &Vec::from_iter(2..45)).await;
+    let cluster = Cluster::start(&chain, &Vec::from_iter(ValidatorIndex::iter_range(2..45))).await;
     cluster.set_behavior(45..55, Behavior::Silent);
     cluster.set_behavior(55..72, Behavior::Corrupt);
     cluster.set_behavior(72..98, Behavior::Deleted);
@@ -47,7 +47,7 @@ async fn the_cost_of_a_read_follows_the_payload_and_not_its_bundle() {
 #[tokio::test]
 async fn concurrent_reads_use_one_connection_to_each_holder() {
     let chain = build_chain(6, 20);
-    let cluster = Cluster::start(&chain, &[5]).await;
+    let cluster = Cluster::start(&chain, &[ValidatorIndex(5)]).await;
     let reader = &cluster.nodes[5];
     join_all((1..=20).map(|height| reader.check_block_payloads(&chain, height))).await;
     // A connection attempt is repeated if the handshake is slow.
@@ -63,7 +63,8 @@ async fn dishonest_holders_are_identified_and_then_cost_no_whole_chunks() {
     }
     // The reader cannot decode until it has tried a dishonest holder or found every honest one.
     let honest_count = chain.network.bounds.get_data_chunk_count() as u16;
-    let cluster = Cluster::start(&chain, &Vec::from_iter(7 + honest_count..24)).await;
+    let cluster =
+        Cluster::start(&chain, &Vec::from_iter((7 + honest_count..24).map(ValidatorIndex))).await;
     for bundle_index in 0..7 {
         cluster.set_behavior([bundle_index.into()], Behavior::CorruptSlice { bundle_index });
     }
@@ -82,7 +83,7 @@ async fn dishonest_holders_are_identified_and_then_cost_no_whole_chunks() {
 async fn contiguous_chunks_are_read_and_their_holders_stay_usable() {
     let mut chain = build_chain(6, 1);
     add_contiguous_block(&mut chain);
-    let cluster = Cluster::start(&chain, &[0, 1, 2, 3]).await;
+    let cluster = Cluster::start(&chain, &[0, 1, 2, 3].map(ValidatorIndex)).await;
     for height in [2, 1] {
         cluster.nodes[0].check_block_payloads(&chain, height).await;
     }
@@ -93,7 +94,9 @@ async fn bundles_with_different_data_chunk_counts_are_read_from_the_fewest_holde
     let mut chain = build_chain(13, 1);
     add_contiguous_block(&mut chain);
     for (height, holder_count) in [(1, 4), (2, 5)] {
-        let cluster = Cluster::start(&chain, &Vec::from_iter(holder_count..13)).await;
+        let cluster =
+            Cluster::start(&chain, &Vec::from_iter(ValidatorIndex::iter_range(holder_count..13)))
+                .await;
         cluster.nodes[12].check_block_payloads(&chain, height).await;
     }
 }
@@ -104,7 +107,7 @@ async fn reads_of_old_heights_use_their_own_connections() {
     (0..2 * LIVE_HEIGHT_COUNT).for_each(|_| chain.add_block(Vec::new()));
     let bundle = chain.generate_bundle(AccountId(0), 5, 2048);
     chain.add_block(vec![vec![bundle]]);
-    let cluster = Cluster::start(&chain, &[0, 1, 2, 3]).await;
+    let cluster = Cluster::start(&chain, &[0, 1, 2, 3].map(ValidatorIndex)).await;
     cluster.nodes[0].check_block_payloads(&chain, chain.get_height()).await;
     let connection_count = cluster.nodes[5].connections.lock().len();
     cluster.nodes[0].check_block_payloads(&chain, 1).await;
@@ -114,7 +117,7 @@ async fn reads_of_old_heights_use_their_own_connections() {
 #[tokio::test]
 async fn a_holder_that_fails_once_is_asked_again() {
     let chain = build_chain(6, 1);
-    let cluster = Cluster::start(&chain, &[0, 1, 2, 3]).await;
+    let cluster = Cluster::start(&chain, &[0, 1, 2, 3].map(ValidatorIndex)).await;
     cluster.set_behavior([5], Behavior::Deleted);
     let restore_holder = async {
         wait_until(|| cluster.nodes[5].request_count.load(SeqCst) > 0).await;
@@ -159,7 +162,7 @@ async fn every_validator_gives_the_same_verdict_on_a_bad_encoding() {
 #[tokio::test]
 async fn a_waiting_read_rarely_repeats_a_request_that_a_holder_has_denied() {
     let chain = build_chain(6, 1);
-    let cluster = Cluster::start(&chain, &[0, 1, 2, 3]).await;
+    let cluster = Cluster::start(&chain, &[0, 1, 2, 3].map(ValidatorIndex)).await;
     cluster.set_behavior([5], Behavior::Silent);
     let read = cluster.nodes[0].read_block_payloads(&chain, 1);
     let started_at = std::time::Instant::now();
@@ -171,7 +174,7 @@ async fn a_waiting_read_rarely_repeats_a_request_that_a_holder_has_denied() {
 #[tokio::test]
 async fn the_absence_of_a_chunk_is_cached_until_its_repair() {
     let chain = build_chain(6, 1);
-    let cluster = Cluster::start(&chain, &[0]).await;
+    let cluster = Cluster::start(&chain, &[ValidatorIndex(0)]).await;
     let Node { store, sync, .. } = &cluster.nodes[0];
     let (bundle, _) = store.get_block(1).unwrap().unwrap().locate_payload(0).unwrap();
     let queries = [SliceQuery { address: bundle.address, ranges: Vec::from_iter(Some(0..2)) }];

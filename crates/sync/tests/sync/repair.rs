@@ -1,6 +1,6 @@
 //! Background chunk repair.
 
-use pelham_types::{AccountId, client_protocol::PayloadResult};
+use pelham_types::{AccountId, ValidatorIndex, client_protocol::PayloadResult};
 
 use crate::{Behavior, Cluster, Node, add_contiguous_block, build_chain, wait_until};
 
@@ -17,7 +17,7 @@ fn count_unrepaired(node: &Node) -> u64 {
 async fn wiped_validators_regain_chunks_that_alone_reconstruct_every_payload() {
     let mut chain = build_chain(6, 29);
     add_contiguous_block(&mut chain);
-    let cluster = Cluster::start(&chain, &[4, 5]).await;
+    let cluster = Cluster::start(&chain, &[ValidatorIndex(4), ValidatorIndex(5)]).await;
     cluster.set_behavior([0], Behavior::Corrupt);
     assert_eq!(count_unrepaired(&cluster.nodes[4]), 59);
     cluster.nodes[4..].iter().for_each(start_repair);
@@ -34,7 +34,7 @@ async fn repair_continues_after_an_outage_and_past_a_bad_encoding() {
     let mut chain = build_chain(6, 2);
     let instructions = chain.generate_bundle(AccountId(0), 1, 9).bundle.instructions;
     chain.add_block(vec![vec![chain.sign_bundle(AccountId(0), instructions, vec![1; 10])]]);
-    let cluster = Cluster::start(&chain, &[5]).await;
+    let cluster = Cluster::start(&chain, &[ValidatorIndex(5)]).await;
     cluster.set_behavior(0..5, Behavior::Deleted);
     start_repair(&cluster.nodes[5]);
     wait_until(|| cluster.sum_counters(|node| &node.chunk_request_count) > 20).await;
@@ -47,14 +47,17 @@ async fn repair_continues_after_an_outage_and_past_a_bad_encoding() {
 #[tokio::test]
 async fn a_replaced_disk_lowers_the_margin_until_it_is_repaired() {
     let chain = build_chain(6, 2);
-    let cluster = Cluster::start(&chain, &[2, 3, 4, 5]).await;
+    let cluster = Cluster::start(&chain, &[2, 3, 4, 5].map(ValidatorIndex)).await;
     cluster.set_behavior([0], Behavior::CorruptSlice { bundle_index: 0 });
     cluster.nodes.iter().for_each(start_repair);
     let get_durability = |index: usize| cluster.nodes[index].sync.get_durability();
     wait_until(|| get_durability(1).is_repaired && get_durability(5).lost_batch_count == 4).await;
-    wait_until(|| !get_durability(5).incomplete_validators.contains(1)).await;
+    wait_until(|| !get_durability(5).incomplete_validators.contains(ValidatorIndex(1))).await;
     assert!(!get_durability(5).is_repaired);
-    assert_eq!(Vec::from_iter(get_durability(1).incomplete_validators.iter()), [0, 2, 3, 4, 5]);
+    assert_eq!(
+        Vec::from_iter(get_durability(1).incomplete_validators.iter()),
+        [0, 2, 3, 4, 5].map(ValidatorIndex)
+    );
     assert_eq!(get_durability(1).disk_loss_margin, 0);
 
     cluster.set_behavior([0], Behavior::Honest);
@@ -66,7 +69,7 @@ async fn a_replaced_disk_lowers_the_margin_until_it_is_repaired() {
 
 #[tokio::test]
 async fn unrecoverable_batches_stop_counting_as_lost_once_every_possible_holder_has_answered() {
-    let cluster = Cluster::start(&build_chain(6, 2), &[1, 2, 3, 4, 5]).await;
+    let cluster = Cluster::start(&build_chain(6, 2), &[1, 2, 3, 4, 5].map(ValidatorIndex)).await;
     cluster.set_behavior([1], Behavior::Deleted);
     start_repair(&cluster.nodes[5]);
     // More requests than one repair step and its check send.
@@ -84,7 +87,7 @@ async fn unrecoverable_batches_stop_counting_as_lost_once_every_possible_holder_
 
 #[tokio::test]
 async fn missed_batches_count_as_lost_only_after_a_lost_disk() {
-    let cluster = Cluster::start(&build_chain(6, 2), &[0, 1, 2, 3, 4, 5]).await;
+    let cluster = Cluster::start(&build_chain(6, 2), &[0, 1, 2, 3, 4, 5].map(ValidatorIndex)).await;
     let (intact, starting) = (&cluster.nodes[0].sync, &cluster.nodes[1].sync);
     tokio::select! {
         error = intact.run_repair(|| Some(1)) => panic!("{error}"),
@@ -101,7 +104,7 @@ async fn a_bad_encoding_does_not_block_repair_after_all_its_chunks_are_gone() {
     let mut chain = build_chain(6, 0);
     let instructions = chain.generate_bundle(AccountId(0), 1, 9).bundle.instructions;
     chain.add_block(vec![vec![chain.sign_bundle(AccountId(0), instructions, vec![1; 10])]]);
-    let cluster = Cluster::start(&chain, &[3, 4, 5]).await;
+    let cluster = Cluster::start(&chain, &[3, 4, 5].map(ValidatorIndex)).await;
     cluster.nodes[3..5].iter().for_each(start_repair);
     wait_until(|| cluster.nodes[3..5].iter().all(|node| count_unrepaired(node) == 0)).await;
     cluster.set_behavior(0..3, Behavior::Deleted);

@@ -8,7 +8,7 @@ use std::{
 use pelham_sync::{PayloadLocation, SyncService};
 use pelham_tls::stream::connect;
 use pelham_types::{
-    AccountId, Network,
+    AccountId, Network, ValidatorIndex,
     client_protocol::PayloadResult,
     peer_protocol::{BundleAddress, PeerRequest, PeerResponse, SliceQuery},
     wire,
@@ -25,7 +25,7 @@ use tokio::{
 use crate::{Behavior, Cluster, build_chain, create_identity, create_setup, wait_until};
 
 async fn can_fetch_certificate(sync: &SyncService, peer: u16) -> bool {
-    let response = sync.send_request(peer, PeerRequest::Certificate(1)).await;
+    let response = sync.send_request(ValidatorIndex(peer), PeerRequest::Certificate(1)).await;
     matches!(response, PeerResponse::Certificate(_))
 }
 
@@ -73,7 +73,12 @@ async fn a_stalled_connection_attempt_is_overtaken_by_another() {
         tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await
     });
     let network = Arc::new(Network::new(genesis).unwrap());
-    let sync = SyncService::new(create_setup(&chain, &network, 0, &cluster.nodes[0].store));
+    let sync = SyncService::new(create_setup(
+        &chain,
+        &network,
+        ValidatorIndex(0),
+        &cluster.nodes[0].store,
+    ));
     assert!(can_fetch_certificate(&sync, 1).await);
 }
 
@@ -81,7 +86,8 @@ async fn a_stalled_connection_attempt_is_overtaken_by_another() {
 async fn a_malformed_or_oversized_request_closes_only_its_connection() {
     let chain = build_chain(6, 1);
     let cluster = Cluster::start(&chain, &[]).await;
-    let (member, identity) = (&cluster.network.genesis.members[1], create_identity(&chain, 0));
+    let (member, identity) =
+        (&cluster.network.genesis.members[1], create_identity(&chain, ValidatorIndex(0)));
     let old_version = wire::encode_message(&PeerRequest::Certificate(1));
     let truncated = wire::encode_peer_message(0, &(3u8, u32::MAX));
     for message in [vec![], old_version, truncated, vec![2; 50_000]] {
@@ -103,7 +109,7 @@ async fn only_the_requested_ranges_of_a_chunk_are_served() {
         let address = BundleAddress { height: 1, batch: batch.id, bundle_index };
         let ranges = ranges.iter().map(|&(start, end)| start..end).collect();
         let request = PeerRequest::Slices(vec![SliceQuery { address, ranges }]);
-        cluster.nodes[1].sync.send_request(0, request).await
+        cluster.nodes[1].sync.send_request(ValidatorIndex(0), request).await
     };
     let expected = Some([&chunk[2..6], &chunk[10..12]].concat().into());
     assert_eq!(request_slice(1, &[(2, 6), (10, 12)]).await, PeerResponse::Slices(vec![expected]));
@@ -126,7 +132,9 @@ async fn flooding_peers_are_refused_while_another_peer_is_served() {
         let (sync, request) = (node.sync.clone(), request.clone());
         flooders.spawn(async move {
             for response_count in 0..20 {
-                if sync.send_request(0, request.clone()).await == PeerResponse::Unavailable {
+                if sync.send_request(ValidatorIndex(0), request.clone()).await
+                    == PeerResponse::Unavailable
+                {
                     return response_count;
                 }
             }
@@ -143,7 +151,7 @@ async fn flooding_peers_are_refused_while_another_peer_is_served() {
 #[tokio::test]
 async fn payloads_are_read_over_links_far_slower_than_the_genesis_states() {
     let chain = build_chain(6, 1);
-    let cluster = Cluster::start(&chain, &[1, 2, 3, 4]).await;
+    let cluster = Cluster::start(&chain, &[1, 2, 3, 4].map(ValidatorIndex)).await;
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut genesis = cluster.network.genesis.clone();
     let proxy_address = proxy.local_addr().unwrap().to_string();
@@ -157,7 +165,7 @@ async fn payloads_are_read_over_links_far_slower_than_the_genesis_states() {
         }
     });
     let (network, store) = (Arc::new(Network::new(genesis).unwrap()), &cluster.nodes[0].store);
-    let sync = SyncService::new(create_setup(&chain, &network, 0, store));
+    let sync = SyncService::new(create_setup(&chain, &network, ValidatorIndex(0), store));
     let location = PayloadLocation::new(&store.get_block(1).unwrap().unwrap(), 0).unwrap();
     let expected = chain.get_block(1).batches[0].1[0].payloads[..2048].to_vec();
     let results = sync.read_payloads(&[location]).await.unwrap();

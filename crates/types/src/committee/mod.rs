@@ -185,7 +185,7 @@ impl CommitteeState {
         addresses: &SeatAddresses,
     ) -> Result<Self, CommitteeError> {
         let mut epoch = Epoch::clone(&self.epoch);
-        let mut seats = (0..).zip(&mut epoch.roster.seats);
+        let mut seats = ValidatorIndex::enumerate(&mut epoch.roster.seats);
         let (index, seat) = seats
             .find_map(|(index, seat)| {
                 Some((index, seat.as_mut().filter(|x| x.validator_key == key)?))

@@ -132,7 +132,8 @@ impl Roster {
 
     /// Iterates over the seats that are not vacant.
     pub fn iter_seats(&self) -> impl Iterator<Item = (ValidatorIndex, &Seat)> {
-        (0..).zip(&self.seats).filter_map(|(index, seat)| Some((index, seat.as_ref()?)))
+        ValidatorIndex::enumerate(&self.seats)
+            .filter_map(|(index, seat)| Some((index, seat.as_ref()?)))
     }
 
     /// Returns the bounds. Their `validator_count` includes vacant seats, which never respond.
@@ -148,7 +149,7 @@ impl Roster {
     /// Returns the indexes whose `validator_key` is not the same in `other`.
     pub fn list_changed_seats(&self, other: &Self) -> MemberSet {
         let get_key = |roster: &Self, index| roster.get_seat(index).map(|seat| seat.validator_key);
-        let indexes = 0..self.seats.len().max(other.seats.len()) as ValidatorIndex;
+        let indexes = ValidatorIndex::iter_first(self.seats.len().max(other.seats.len()));
         indexes.filter(|index| get_key(self, *index) != get_key(other, *index)).collect()
     }
 

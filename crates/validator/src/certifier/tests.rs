@@ -1,13 +1,15 @@
 //! Header supports and certificates at validator 0 of six (f = 1), with real signatures.
 
-use pelham_types::{Digest, FaultBounds, ValidatorCryptography, development::DevelopmentNetwork};
+use pelham_types::{
+    Digest, FaultBounds, ValidatorCryptography, ValidatorIndex, development::DevelopmentNetwork,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
 use super::*;
 
 const ROUND: Round = 1000;
-const SENDER: ValidatorIndex = 5;
+const SENDER: ValidatorIndex = ValidatorIndex(5);
 const HEADER: Header = Header {
     height: ROUND - 1,
     previous_header: Digest::ZERO,
@@ -36,7 +38,7 @@ impl Fixture {
     }
 
     fn create_certifier(&self) -> Certifier {
-        Certifier::new(self.network.clone(), 0, self.signers[0].clone())
+        Certifier::new(self.network.clone(), ValidatorIndex(0), self.signers[0].clone())
     }
 
     fn sign_header(&self, signer: ValidatorIndex, header: Header) -> SignatureShare {
@@ -56,10 +58,15 @@ impl Fixture {
 fn valid_support_is_co_signed_only_after_a_finalize_vote() {
     let fixture = Fixture::new();
     let mut certifier = fixture.create_certifier();
-    certifier.add_support(ROUND, SENDER, HEADER, &fixture.build_support(&[1, 2], HEADER));
+    certifier.add_support(
+        ROUND,
+        SENDER,
+        HEADER,
+        &fixture.build_support(&[ValidatorIndex(1), ValidatorIndex(2)], HEADER),
+    );
     assert_eq!(certifier.take_messages(), []);
     certifier.signing.add_finalize_vote(HEADER.get_block_id());
-    let share = fixture.sign_header(0, HEADER);
+    let share = fixture.sign_header(ValidatorIndex(0), HEADER);
     let expected = Message::HeaderShare(Box::new(HEADER), share, ShareKind::Early);
     assert_eq!(certifier.take_messages(), [expected]);
     assert!(certifier.get_faulty().is_empty());
@@ -77,13 +84,13 @@ fn forged_support_marks_only_its_sender_faulty_and_causes_no_share_or_divergence
     };
     for forged in [
         own_support,
-        fixture.build_support(&[1, 2], HEADER),
-        forge_support(&[1, SENDER], own_support.share_sum),
-        forge_support(&[SENDER, 6], own_support.share_sum),
-        forge_support(&[SENDER, 255], own_support.share_sum),
+        fixture.build_support(&[ValidatorIndex(1), ValidatorIndex(2)], HEADER),
+        forge_support(&[ValidatorIndex(1), SENDER], own_support.share_sum),
+        forge_support(&[SENDER, ValidatorIndex(6)], own_support.share_sum),
+        forge_support(&[SENDER, ValidatorIndex(255)], own_support.share_sum),
         forge_support(&[], SignatureShare(identity)),
-        forge_support(&[1, 2], SignatureShare(identity)),
-        forge_support(&[1, 2], SignatureShare([0xff; 96])),
+        forge_support(&[ValidatorIndex(1), ValidatorIndex(2)], SignatureShare(identity)),
+        forge_support(&[ValidatorIndex(1), ValidatorIndex(2)], SignatureShare([0xff; 96])),
     ] {
         let mut certifier = fixture.create_certifier();
         certifier.signing.add_finalized(HEADER.get_block_id());
@@ -99,13 +106,19 @@ fn forged_support_marks_only_its_sender_faulty_and_causes_no_share_or_divergence
 fn own_support_omits_an_invalid_share() {
     let fixture = Fixture::new();
     let mut certifier = fixture.create_certifier();
-    for (signer, signed) in [(SENDER, OTHER_HEADER), (1, HEADER)] {
+    for (signer, signed) in [(SENDER, OTHER_HEADER), (ValidatorIndex(1), HEADER)] {
         certifier.add_share(signer, HEADER, fixture.sign_header(signer, signed), ShareKind::Early);
     }
     assert_eq!(certifier.build_support(HEADER), None);
     assert_eq!(certifier.get_faulty(), MemberSet::from_iter([SENDER]));
-    certifier.add_share(2, HEADER, fixture.sign_header(2, HEADER), ShareKind::Early);
-    let expected = Box::new((HEADER, fixture.build_support(&[1, 2], HEADER)));
+    certifier.add_share(
+        ValidatorIndex(2),
+        HEADER,
+        fixture.sign_header(ValidatorIndex(2), HEADER),
+        ShareKind::Early,
+    );
+    let expected =
+        Box::new((HEADER, fixture.build_support(&[ValidatorIndex(1), ValidatorIndex(2)], HEADER)));
     assert_eq!(certifier.build_support(HEADER), Some(Message::HeaderSupport(expected)));
 }
 
@@ -116,7 +129,12 @@ fn replayed_supports_of_a_long_stall_do_not_evict_the_current_block() {
     certifier.signing.add_finalize_vote(HEADER.get_block_id());
     for height in 1..300 {
         let header = Header { height, ..HEADER };
-        certifier.add_support(ROUND, SENDER, header, &fixture.build_support(&[1, SENDER], header));
+        certifier.add_support(
+            ROUND,
+            SENDER,
+            header,
+            &fixture.build_support(&[ValidatorIndex(1), SENDER], header),
+        );
     }
     certifier.signing.add_header(HEADER);
     assert_eq!(certifier.take_messages().len(), 1, "the finalize vote was evicted");
@@ -135,12 +153,18 @@ fn job_identifies_a_forged_certificate_and_share_and_then_combines_the_valid_sha
     let certificate = pelham_crypto::threshold::Certificate([1; 48]);
     certifier.add_claim(SENDER, CertifiedHeader { header: OTHER_HEADER, certificate });
     for (signer, signed) in [(4, OTHER_HEADER), (0, HEADER), (1, HEADER), (2, HEADER)] {
+        let signer = ValidatorIndex(signer);
         certifier.add_share(signer, HEADER, fixture.sign_header(signer, signed), ShareKind::Early);
     }
     assert_eq!(run_job(&mut certifier), None);
-    assert_eq!(certifier.get_faulty(), MemberSet::from_iter([4, SENDER]));
+    assert_eq!(certifier.get_faulty(), MemberSet::from_iter([ValidatorIndex(4), SENDER]));
     assert!(certifier.start_job().is_none());
-    certifier.add_share(3, HEADER, fixture.sign_header(3, HEADER), ShareKind::Early);
+    certifier.add_share(
+        ValidatorIndex(3),
+        HEADER,
+        fixture.sign_header(ValidatorIndex(3), HEADER),
+        ShareKind::Early,
+    );
     let certified = run_job(&mut certifier).unwrap();
     assert!(certified.header == HEADER && certifier.verify_certificate(&certified));
     assert!(certifier.start_job().is_none());

@@ -13,7 +13,7 @@ use pelham_validator::{Input, Links, Node, Phase};
 
 use crate::Scenario;
 
-const AUTHOR: ValidatorIndex = 5;
+const AUTHOR: ValidatorIndex = ValidatorIndex(5);
 
 impl Scenario {
     fn build_bundle(&self) -> Arc<EncodedBundle> {
@@ -30,17 +30,17 @@ impl Scenario {
         let mut author = Availability::new(self.network.clone(), AUTHOR);
         author.start_signing(1);
         let id = author.seal_batch(1, vec![self.build_bundle()]).batch.id;
-        let message = author.build_batch_message(1, 0).unwrap();
+        let message = author.build_batch_message(1, ValidatorIndex(0)).unwrap();
         self.receive_message(AUTHOR, Message::Availability(message));
         id
     }
 
     fn receive_proposals(&mut self) {
         for peer in 1..6 {
-            let mut other = Self::create_signing(peer);
+            let mut other = Self::create_signing(ValidatorIndex(peer));
             let messages = other.poll_for_ms(100).into_iter();
             for message in messages.filter(|message| matches!(message, Message::Consensus(_))) {
-                self.receive_message(peer, message);
+                self.receive_message(ValidatorIndex(peer), message);
             }
         }
     }
@@ -140,7 +140,7 @@ fn new_batch_is_repeated_blindly_only_by_a_validator_that_is_cut_off() {
     scenario.receive_proposals();
     assert!(scenario.poll_for_ms(1000).iter().any(is_batch));
     let priorities = [1..6, 1..2].map(|peers| {
-        let links = Links { responsive: peers.collect(), ..Links::default() };
+        let links = Links { responsive: peers.map(ValidatorIndex).collect(), ..Links::default() };
         scenario.validator.handle_input(scenario.now, Input::Links(links));
         scenario.validator.get_priority(Topic::Batch(1))
     });

@@ -79,7 +79,7 @@ impl Scenario {
 
     /// Returns validator 0, which has proposed in round 1, and has no peer's proposal or vote.
     fn create_stalled() -> Self {
-        let mut scenario = Self::create_signing(0);
+        let mut scenario = Self::create_signing(ValidatorIndex(0));
         let messages = scenario.poll_for_ms(3000);
         assert!(messages.iter().any(|message| matches!(message, Message::Consensus(_))));
         scenario
@@ -94,8 +94,11 @@ impl Scenario {
     }
 
     fn answer_restart_query(&mut self) {
-        let links =
-            Links { heard: (1..6).collect(), responsive: (1..6).collect(), ..Links::default() };
+        let links = Links {
+            heard: ValidatorIndex::iter_range(1..6).collect(),
+            responsive: ValidatorIndex::iter_range(1..6).collect(),
+            ..Links::default()
+        };
         self.validator.handle_input(self.now, Input::Links(links));
         let nonce = self.poll_messages().into_iter().find_map(|message| match message {
             Message::RestartQuery(nonce) => Some(nonce),
@@ -109,7 +112,10 @@ impl Scenario {
             is_log_confirmed: true,
         };
         for peer in 1..6 {
-            self.receive_message(peer, Message::RestartAnswer(Box::new(answer.clone())));
+            self.receive_message(
+                ValidatorIndex(peer),
+                Message::RestartAnswer(Box::new(answer.clone())),
+            );
         }
     }
 

@@ -4,8 +4,8 @@ use pelham_types::{Statement, TimingPolicy, ValidatorIndex, frame::Message};
 
 use crate::{POLL_INTERVAL_US, Scenario};
 
-const ASKER: ValidatorIndex = 1;
-const STATEMENT_SENDER: ValidatorIndex = 5;
+const ASKER: ValidatorIndex = ValidatorIndex(1);
+const STATEMENT_SENDER: ValidatorIndex = ValidatorIndex(5);
 
 #[test]
 fn queries_get_one_answer_per_flush_interval_whether_or_not_statements_arrive() {

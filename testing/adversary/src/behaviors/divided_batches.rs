@@ -47,12 +47,18 @@ fn send_batch(
 ) -> Digest {
     let Coalition { network, client_key, .. } = context.coalition;
     let ids = [TransferId::from_u64_pair(u64::MAX - variant, name.round)].into_iter();
-    let junk = sign_junk_bundle(network, (AccountId(name.author), client_key), ids, u64::MAX);
+    let junk = sign_junk_bundle(
+        network,
+        (AccountId::from_genesis_validator(name.author), client_key),
+        ids,
+        u64::MAX,
+    );
     let encoded = Vec::from_iter([Arc::new(junk)].into_iter().chain(bundles));
     let bundles = encoded.iter().map(|encoded| encoded.bundle.clone()).collect();
     let batch = Arc::new(Batch { name, bundles });
     for peer in holders.iter() {
-        let chunks = encoded.iter().map(|encoded| encoded.chunks.get_chunk(peer)).collect();
+        let chunks =
+            encoded.iter().map(|encoded| encoded.chunks.get_validator_chunk(peer)).collect();
         let message = AvailabilityMessage::Batch(batch.clone(), chunks);
         send_message(context, MemberSet::from_iter([peer]), message);
     }
@@ -99,7 +105,9 @@ impl DividedBatches {
                 }
             }
             let (round, acked_authors) = (batches[0].0.round, MemberSet::default());
-            for (peer, digests) in (0..).zip(lists).filter(|(_, digests)| !digests.is_empty()) {
+            for (peer, digests) in
+                ValidatorIndex::enumerate(lists).filter(|(_, digests)| !digests.is_empty())
+            {
                 let acks = AvailabilityMessage::Acks { round, digests: digests.clone() };
                 for message in
                     [acks, AvailabilityMessage::Readies { round, acked_authors, digests }]

@@ -12,8 +12,9 @@ impl Behavior for FairRateFlood {
     /// The junk precedes clients' bundles. Small bundles cost most to verify, and large ones to execute.
     fn prepare_poll(&mut self, context: &mut Context) {
         let Coalition { network, own_index, client_key, .. } = context.coalition;
-        let id_count = if own_index % 2 == 0 { 1 } else { Bundle::MAX_INSTRUCTIONS };
-        let (debtor, mut queue) = (AccountId(*own_index), context.bundle_queue.lock());
+        let id_count = if own_index.0 % 2 == 0 { 1 } else { Bundle::MAX_INSTRUCTIONS };
+        let (debtor, mut queue) =
+            (AccountId::from_genesis_validator(*own_index), context.bundle_queue.lock());
         while queue.has_capacity(debtor, 0) {
             let ids = (0..id_count).map(|_| TransferId::from_u128(context.rng.random()));
             queue.push(

@@ -37,12 +37,12 @@ pub(crate) struct Flood {
 
 /// Paced junk costs more to store and execute, and unpaced junk more to receive.
 fn is_paced(author: ValidatorIndex) -> bool {
-    author % 4 != 1
+    author.0 % 4 != 1
 }
 
 /// Returns the age in rounds, and the count, of the IDs that `author` reuses in odd rounds.
 fn get_reuse_tactic(author: ValidatorIndex) -> (Round, usize) {
-    match author % 5 {
+    match author.0 % 5 {
         0 => (RECENT_AGE_ROUNDS, usize::MAX),
         1 => (OLD_AGE_ROUNDS, usize::MAX),
         2 => (OLD_AGE_ROUNDS, SPARSE_ID_COUNT),
@@ -68,7 +68,13 @@ fn build_junk_batch(coalition: &Coalition, round: Round) -> (Batch, EncodedData)
     let mut ids = reused_ids.take(reused_count).chain(fresh_ids);
     let mut build_bundle = || {
         let ids = ids.by_ref().take(instruction_count);
-        sign_junk_bundle(network, (AccountId(*own_index), client_key), ids, u64::MAX - round).bundle
+        sign_junk_bundle(
+            network,
+            (AccountId::from_genesis_validator(*own_index), client_key),
+            ids,
+            u64::MAX - round,
+        )
+        .bundle
     };
     let mut bundles = vec![build_bundle()];
     bundles.extend(
@@ -88,7 +94,7 @@ fn build_junk_messages(
     let (batch, chunks) = build_junk_batch(coalition, round);
     let batch = Arc::new(batch);
     let build_message = |peer| {
-        let chunks = vec![chunks.get_chunk(peer); batch.bundles.len()];
+        let chunks = vec![chunks.get_validator_chunk(peer); batch.bundles.len()];
         let message = AvailabilityMessage::Batch(batch.clone(), chunks);
         AddressedMessage::for_peer(peer, Message::Availability(message))
     };
@@ -113,7 +119,7 @@ fn build_future_messages(context: &mut Context, round: Round) -> Vec<Message> {
             Message::Consensus(ConsensusMessage::Finalize(BlockId { round, digest })),
             Message::Availability(AvailabilityMessage::Acks {
                 round,
-                digests: vec![(0, digest); 8],
+                digests: vec![(ValidatorIndex(0), digest); 8],
             }),
             Message::HeaderShare(Box::new(header), share, ShareKind::Final),
         ]
@@ -132,7 +138,7 @@ impl Behavior for Flood {
             return;
         }
         let mut queue = context.bundle_queue.lock();
-        if queue.has_capacity(AccountId(coalition.own_index), 0) {
+        if queue.has_capacity(AccountId::from_genesis_validator(coalition.own_index), 0) {
             self.queued_round = round;
             let (batch, chunks) = build_junk_batch(coalition, round);
             for bundle in batch.bundles {

@@ -57,7 +57,7 @@ impl Behavior for FrontRunning {
         let name = BatchName { round: self.authored_round, author: *own_index };
         let (batch, chunks) = (Arc::new(Batch { name, bundles }), network.erasure_code.encode(&[]));
         for peer in network.bounds.iter_members().filter(|peer| peer != own_index) {
-            let chunks = vec![chunks.get_chunk(peer); batch.bundles.len()];
+            let chunks = vec![chunks.get_validator_chunk(peer); batch.bundles.len()];
             let message = Message::Availability(AvailabilityMessage::Batch(batch.clone(), chunks));
             context.send_after(0, AddressedMessage::for_peer(peer, message));
         }

@@ -36,7 +36,7 @@ impl WithdrawnCopies {
 impl Behavior for WithdrawnCopies {
     fn prepare_poll(&mut self, context: &mut Context) {
         let Coalition { network, own_index, client_key, .. } = context.coalition;
-        let signer = (AccountId(*own_index), client_key);
+        let signer = (AccountId::from_genesis_validator(*own_index), client_key);
         if let Some(encoded) = self.poll_bundle(network, signer, context.now.unix_ms) {
             context.bundle_queue.lock().push(encoded.into(), Height::MAX);
         }

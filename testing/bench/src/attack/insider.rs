@@ -71,11 +71,16 @@ mod tests {
         for (unix_us, round, tag_rank, sender) in
             [(0, 7, 30, 1), (0, 7, 10, 2), (0, 7, 20, 3), (9, 8, 99, 4), (9, 7, 1, 5)]
         {
-            insider.add_sighting(Sighting { unix_us, round, tag_rank, sender });
+            insider.add_sighting(Sighting {
+                unix_us,
+                round,
+                tag_rank,
+                sender: ValidatorIndex(sender),
+            });
         }
         assert_eq!(insider.poll_victims(49_999), None);
-        assert_eq!(insider.poll_victims(50_000), Some(vec![2, 3]));
-        assert_eq!(insider.poll_victims(50_009), Some(vec![4, 2]));
+        assert_eq!(insider.poll_victims(50_000), Some(vec![ValidatorIndex(2), ValidatorIndex(3)]));
+        assert_eq!(insider.poll_victims(50_009), Some(vec![ValidatorIndex(4), ValidatorIndex(2)]));
         assert_eq!(insider.poll_victims(60_000), None);
     }
 }

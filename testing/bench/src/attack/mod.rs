@@ -107,7 +107,9 @@ impl Attack {
             attacker,
             events,
             capture: has_capture.then(|| deployment.open_capture()).transpose()?,
-            validators_by_address: deployment.addresses.iter().copied().zip(0..).collect(),
+            validators_by_address: ValidatorIndex::enumerate(&deployment.addresses)
+                .map(|(index, address)| (*address, index))
+                .collect(),
             tracker: RoundTracker::new(observed.iter(), has_capture),
             ring: deployment.get_network().build_ring()?,
             ring_keys: load_ring_keys(&deployment.cluster, observed)?,

@@ -82,7 +82,7 @@ impl Schedule {
             options.schedule.is_none() || is_attacker(AttackerKind::Replay),
             "--schedule needs --attacker replay"
         );
-        let victims: Vec<_> = (0..group_size.min(honest_count) as ValidatorIndex).collect();
+        let victims: Vec<_> = ValidatorIndex::iter_first(group_size.min(honest_count)).collect();
         let hold_victims = |cut_links| Pattern::Fixed {
             moves: vec![Move { at_us: 0, victims, cut_links }],
             period_us: None,
@@ -188,7 +188,7 @@ impl Schedule {
     fn iter_moves(&self) -> impl Iterator<Item = Move> {
         let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
         // All honest validators. The current victims come first.
-        let mut order: Vec<_> = (0..self.honest_count as ValidatorIndex).collect();
+        let mut order: Vec<_> = ValidatorIndex::iter_first(self.honest_count).collect();
         let (mut next_at_us, mut retargeted_at_us) = (0, 0);
         (0..).map_while(move |sequence: usize| {
             let hold_us = match &self.pattern {
@@ -232,7 +232,9 @@ impl Schedule {
 fn cut_thirds(honest_count: usize, victim_count: usize) -> BTreeSet<Link> {
     let list_links = |victim| {
         let peers = (victim_count..honest_count).filter(move |peer| peer % 3 == victim % 3);
-        peers.map(move |peer| (victim as ValidatorIndex, peer as ValidatorIndex))
+        peers.map(move |peer| {
+            (ValidatorIndex::from_position(victim), ValidatorIndex::from_position(peer))
+        })
     };
     (0..victim_count).flat_map(list_links).collect()
 }
@@ -259,7 +261,8 @@ mod tests {
 
     #[test]
     fn static_never_moves() {
-        let expected = Move { victims: (0..10).collect(), ..Move::default() };
+        let expected =
+            Move { victims: ValidatorIndex::iter_first(10).collect(), ..Move::default() };
         assert_eq!(list_moves("static").unwrap(), [expected]);
     }
 
@@ -269,7 +272,7 @@ mod tests {
             assert!((MIN_HOLD_US..=MAX_HOLD_US).contains(&(pair[1].at_us - pair[0].at_us)));
             let mut victims = [&pair[0].victims[..], &pair[1].victims].concat();
             victims.sort_unstable();
-            assert_eq!(victims, Vec::from_iter(0..20));
+            assert_eq!(victims, Vec::from_iter(ValidatorIndex::iter_first(20)));
         }
     }
 
@@ -287,7 +290,7 @@ mod tests {
         ] {
             let mut moves = list_moves(arguments).unwrap();
             assert!(moves.iter().all(|next| next.victims.len() == 10));
-            moves.dedup_by_key(|next| next.victims.contains(&5));
+            moves.dedup_by_key(|next| next.victims.contains(&ValidatorIndex(5)));
             let durations_us = [1, 2].map(|index| moves[index + 1].at_us - moves[index].at_us);
             assert_eq!(durations_us, expected_us, "{arguments}");
         }
@@ -304,12 +307,21 @@ mod tests {
         assert!(pools.windows(2).all(|pair| pair[0].intersect(&pair[1]).is_empty()));
     }
 
+    fn build_link(victim: u16, peer: u16) -> (ValidatorIndex, ValidatorIndex) {
+        (ValidatorIndex(victim), ValidatorIndex(peer))
+    }
+
     #[test]
     fn partial_cuts_each_victim_from_a_third_of_the_others() {
         let links = &list_moves("partial").unwrap()[0].cut_links;
-        let count_links = |victim| links.iter().filter(|link| link.0 == victim).count();
+        let count_links =
+            |victim| links.iter().filter(|link| link.0 == ValidatorIndex(victim)).count();
         assert!((0..10).all(|victim| (25..=26).contains(&count_links(victim))));
-        assert!(links.contains(&(0, 12)) && links.contains(&(1, 13)) && !links.contains(&(1, 12)));
+        assert!(
+            links.contains(&build_link(0, 12))
+                && links.contains(&build_link(1, 13))
+                && !links.contains(&build_link(1, 12))
+        );
     }
 
     #[test]
@@ -323,8 +335,11 @@ mod tests {
             ))
         };
         let moves = replay_rows("0,1 2,3-7 3-8\n500,,").unwrap();
-        let expected =
-            Move { at_us: 2000, victims: vec![1, 2, 3], cut_links: [(3, 7), (3, 8)].into() };
+        let expected = Move {
+            at_us: 2000,
+            victims: vec![ValidatorIndex(1), ValidatorIndex(2), ValidatorIndex(3)],
+            cut_links: [build_link(3, 7), build_link(3, 8)].into(),
+        };
         assert_eq!((&moves[2], moves[3].at_us, moves[3].victims.len()), (&expected, 2500, 0));
         for (rows, expected) in [
             ("", "has no rows"),

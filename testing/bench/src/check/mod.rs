@@ -112,7 +112,7 @@ mod tests {
         let mut merged = Findings::default();
         for (validator, height, digest) in [(0, 16, 7), (1, 16, 7), (2, 32, 8), (3, 16, 9)] {
             let mut findings = Findings::default();
-            findings.compare_header(validator, height, digest);
+            findings.compare_header(ValidatorIndex(validator), height, digest);
             merged.merge_from(&findings);
         }
         let expected = "validators 0 and 3 have different headers at height 16";

@@ -50,7 +50,11 @@ impl Misbehavior {
             Self::Byzantine { strategy, honest_count, seed, partially_cut } => {
                 let (own_index, client_key) = (
                     keys.index,
-                    cluster.load_credentials(AccountId(keys.index))?.key.get_current().clone(),
+                    cluster
+                        .load_credentials(AccountId::from_genesis_validator(keys.index))?
+                        .key
+                        .get_current()
+                        .clone(),
                 );
                 hooks.wrap_node =
                     Some(Box::new(move |validator, HookContext { network, cryptography, .. }| {
@@ -93,7 +97,7 @@ fn start_tag_oracle(
     honest_count: usize,
 ) -> Result<TagOracle> {
     let ring = cluster.get_network().build_ring()?;
-    let honest_keys = load_ring_keys(cluster, (0..honest_count as ValidatorIndex).collect())?;
+    let honest_keys = load_ring_keys(cluster, ValidatorIndex::iter_first(honest_count).collect())?;
     let low_tag_count = (cluster.get_network().bounds.silenced_count / 3).max(1);
     let has_low_tag = move |round: Round| {
         let compute_rank = |key| ring.compute_tag(key, round).get_rank();

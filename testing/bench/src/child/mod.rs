@@ -90,7 +90,8 @@ pub fn run_child(config_file: &Path, behavior: &Behavior) -> Result<()> {
         let is_skewed = Arc::new(AtomicBool::new(false));
         signal_hook::flag::register(SIGUSR2, is_skewed.clone())?;
         add_wrapper(&mut hooks, move |node, context| {
-            let skew_ms = if context.keys.index % 2 == 0 { CLOCK_SKEW_MS } else { -CLOCK_SKEW_MS };
+            let skew_ms =
+                if context.keys.index.0 % 2 == 0 { CLOCK_SKEW_MS } else { -CLOCK_SKEW_MS };
             Box::new(SkewedNode { node, is_skewed, skew_ms })
         });
     }
@@ -107,7 +108,7 @@ pub fn run_child(config_file: &Path, behavior: &Behavior) -> Result<()> {
             Box::new(StageRecorder::new(
                 node,
                 events,
-                AccountId(context.keys.index),
+                AccountId::from_genesis_validator(context.keys.index),
                 sample_interval,
             ))
         });

@@ -43,7 +43,7 @@ pub fn merge_records(paths: &[PathBuf]) -> Result<Record> {
         (record.merge_from(Record::load(path)?))
             .with_context(|| format!("cannot merge {}", path.display()))?;
     }
-    let all: MemberSet = (0..record.setup.validator_count as ValidatorIndex).collect();
+    let all: MemberSet = ValidatorIndex::iter_first(record.setup.validator_count).collect();
     let missing = all.subtract(&record.validators);
     if !missing.is_empty() {
         let message =

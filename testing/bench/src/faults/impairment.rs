@@ -61,7 +61,9 @@ impl ImpairmentOptions {
         match (self.is_enabled(), self.impair_all) {
             (false, _) => MemberSet::default(),
             (true, true) => deployment.get_network().bounds.iter_members().collect(),
-            (true, false) => MemberSet::from_iter([deployment.honest.len() as ValidatorIndex - 2]),
+            (true, false) => {
+                MemberSet::from_iter([ValidatorIndex::from_position(deployment.honest.len() - 2)])
+            }
         }
     }
 

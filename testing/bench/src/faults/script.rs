@@ -92,7 +92,8 @@ impl Script {
         let parse_index = |text: &str| {
             let index: ValidatorIndex =
                 text.parse().with_context(|| format!("{text:?} is not an index"))?;
-            check_member("validator", AccountId(index), validator_count).map(|()| index)
+            check_member("validator", AccountId::from_genesis_validator(index), validator_count)
+                .map(|()| index)
         };
         let validators: MemberSet =
             row.validators.split_whitespace().map(parse_index).collect::<Result<_>>()?;

@@ -97,14 +97,19 @@ mod tests {
 
     #[test]
     fn faults_on_honest_validators_reduce_the_attackers_allowance() {
-        let mut state = FleetState::new((0..9).collect(), 3, SilenceMethod::Cut);
-        state.targets = vec![4, 5, 6, 7];
-        state.killed.insert(11);
-        assert_eq!(state.build_filter().outbound_cut, MemberSet::from_iter([4, 5, 6]));
-        state.restarting.insert(0);
-        state.paused.insert(4);
-        assert_eq!(state.build_filter().inbound_cut, MemberSet::from_iter([5]));
-        assert_eq!(state.collect_stopped(), MemberSet::from_iter([4]));
-        assert_eq!(state.collect_silenced(), MemberSet::from_iter([0, 4, 5]));
+        let mut state =
+            FleetState::new(ValidatorIndex::iter_first(9).collect(), 3, SilenceMethod::Cut);
+        state.targets =
+            vec![ValidatorIndex(4), ValidatorIndex(5), ValidatorIndex(6), ValidatorIndex(7)];
+        state.killed.insert(ValidatorIndex(11));
+        assert_eq!(
+            state.build_filter().outbound_cut,
+            MemberSet::from_iter([4, 5, 6].map(ValidatorIndex))
+        );
+        state.restarting.insert(ValidatorIndex(0));
+        state.paused.insert(ValidatorIndex(4));
+        assert_eq!(state.build_filter().inbound_cut, MemberSet::from_iter([5].map(ValidatorIndex)));
+        assert_eq!(state.collect_stopped(), MemberSet::from_iter([4].map(ValidatorIndex)));
+        assert_eq!(state.collect_silenced(), MemberSet::from_iter([0, 4, 5].map(ValidatorIndex)));
     }
 }

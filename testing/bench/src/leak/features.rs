@@ -54,7 +54,11 @@ pub fn write_features(path: &Path, log: &RoundLog) -> Result<()> {
 pub fn read_features(path: &Path) -> Result<RoundLog> {
     let mut log = RoundLog { has_capture: true, ..RoundLog::default() };
     for row in read_csv::<FeatureRow>(path)? {
-        check_member("validator", AccountId(row.validator), MemberSet::CAPACITY)?;
+        check_member(
+            "validator",
+            AccountId::from_genesis_validator(row.validator),
+            MemberSet::CAPACITY,
+        )?;
         let record = log.rounds.entry(row.round).or_default();
         record.proposer = record.proposer.or(row.is_proposer.then_some(row.validator));
         record.observations.push(Observation {

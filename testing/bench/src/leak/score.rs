@@ -178,7 +178,7 @@ mod tests {
         let mut build_round = |round: u64| {
             let mut observations: Vec<_> = (0..40)
                 .map(|validator| Observation {
-                    validator,
+                    validator: ValidatorIndex(validator),
                     start_us: round * 100_000
                         + u64::from(validator) * 500
                         + rng.random_range(0..1000),
@@ -189,8 +189,10 @@ mod tests {
                 .collect();
             let proposer = rng.random_range(0..40);
             add_leak(&mut observations[usize::from(proposer)]);
-            let tag_ranks = (0..40).map(|index| (index, u32::from(index != proposer))).collect();
-            let proposer = Some(proposer);
+            let tag_ranks = (0..40)
+                .map(|index| (ValidatorIndex(index), u32::from(index != proposer)))
+                .collect();
+            let proposer = Some(ValidatorIndex(proposer));
             (round, RoundRecord { proposer, suspects: None, observations, tag_ranks })
         };
         let rounds = (1..=600).map(&mut build_round).collect();
@@ -222,7 +224,7 @@ mod tests {
         for record in log.rounds.values_mut() {
             record.tag_ranks.values_mut().for_each(|rank| *rank = rng.random());
             // Validators start in the order of their indexes, and the last half are too late.
-            let timely = record.tag_ranks.range(..20);
+            let timely = record.tag_ranks.range(..ValidatorIndex(20));
             record.proposer = timely.min_by_key(|(_, rank)| **rank).map(|(index, _)| *index);
         }
         let report = score_attacker(&log, 4);

@@ -149,13 +149,13 @@ mod tests {
 
     #[test]
     fn first_burst_of_a_round_is_measured_apart_from_repeats_and_streams() {
-        let mut tracker = RoundTracker::new([0, 1].into_iter(), true);
+        let mut tracker = RoundTracker::new(ValidatorIndex::iter_first(2), true);
         for validator in [0, 1] {
             for (step_round, unix_us) in
                 [(Some(4), 100), (Some(5), 200), (None, 5250), (Some(5), 5300)]
             {
                 tracker.add_flush(
-                    validator,
+                    ValidatorIndex(validator),
                     Flush { unix_us, step_round, is_silenced: validator == 1 },
                 );
             }
@@ -171,13 +171,13 @@ mod tests {
             ] {
                 let (source, destination) = (Ipv4Addr::LOCALHOST, Ipv4Addr::new(127, 0, 1, host));
                 tracker.add_packet(
-                    validator,
+                    ValidatorIndex(validator),
                     Packet { unix_us, source, destination, length, is_stream: host == 9 },
                 );
             }
         }
         let expected = Observation {
-            validator: 0,
+            validator: ValidatorIndex(0),
             start_us: 202,
             first_large_us: Some(3),
             duration_us: 7,

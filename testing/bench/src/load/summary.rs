@@ -67,7 +67,8 @@ impl LoadSummary {
         let mut outcome_counts = BTreeMap::new();
         // The earliest receipt for each transfer ID, at the index of its first submission.
         let mut certified_times = vec![u64::MAX; answers.len()];
-        let is_included = |index| debtors.contains(workload.get_submission(index).debtor.0);
+        let is_included =
+            |index| debtors.contains(workload.get_submission(index).debtor.to_genesis_validator());
         for (index, answer) in answers.iter().enumerate().filter(|(index, _)| is_included(*index)) {
             *outcome_counts.entry(answer.verdict.get_name()).or_default() += 1;
             if answer.verdict != Verdict::Unknown {
@@ -189,6 +190,7 @@ impl LoadSummary {
 
 #[cfg(test)]
 mod tests {
+    use pelham_types::ValidatorIndex;
     use pelham_types::{CurrencyCode, Outcome};
 
     use super::*;
@@ -229,7 +231,12 @@ mod tests {
         };
         let answers: Vec<_> = (0..2000).map(build_answer).collect();
         let mut summary = LoadSummary::default();
-        summary.merge_from(&LoadSummary::new(&workload, &answers, (0..6).collect(), 21_000_000));
+        summary.merge_from(&LoadSummary::new(
+            &workload,
+            &answers,
+            ValidatorIndex::iter_first(6).collect(),
+            21_000_000,
+        ));
         assert!(summary.unanswered_count > 300);
         assert_eq!(summary.debtors[&AccountId(0)].unanswered_count, summary.unanswered_count);
         assert_eq!(summary.admitted_latencies.get_count(), 2000 - summary.unanswered_count);
@@ -255,9 +262,13 @@ mod tests {
         };
         let mut answers: Vec<_> = (0..2000).map(build_answer).collect();
         answers[1999] = Answer::UNKNOWN;
-        let stored =
-            borsh::to_vec(&LoadSummary::new(&workload, &answers, (0..6).collect(), 20_000_000))
-                .unwrap();
+        let stored = borsh::to_vec(&LoadSummary::new(
+            &workload,
+            &answers,
+            ValidatorIndex::iter_first(6).collect(),
+            20_000_000,
+        ))
+        .unwrap();
         let mut summary = LoadSummary::default();
         summary.merge_from(&borsh::from_slice(&stored).unwrap());
         assert_eq!((summary.unanswered_count, summary.late_count), (1, 101));

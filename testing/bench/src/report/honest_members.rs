@@ -24,7 +24,8 @@ pub struct HonestMemberReport {
 
 impl HonestMemberReport {
     pub fn new(Record { setup, load, deliveries, .. }: &Record) -> Self {
-        let is_honest = |member: &AccountId| !setup.flood_sources.contains(member.0);
+        let is_honest =
+            |member: &AccountId| !setup.flood_sources.contains(member.to_genesis_validator());
         let debtors = load.debtors.iter().filter(|(debtor, _)| is_honest(debtor));
         let mut all = DebtorSummary::default();
         debtors.clone().for_each(|(_, summary)| all.merge_from(summary));

@@ -118,7 +118,7 @@ impl WorstHealth {
 /// Returns why the run says nothing about speed, whether it passed or failed.
 pub fn list_void_reasons(Record { setup, machines, validators, .. }: &Record) -> Vec<String> {
     let honest =
-        (0..setup.validator_count as ValidatorIndex).filter(|index| setup.is_honest(*index));
+        ValidatorIndex::iter_first(setup.validator_count).filter(|index| setup.is_honest(*index));
     let check_machine = |index| {
         let reason = match machines.get(&index) {
             None => (!validators.contains(index)).then(|| "has no result".into()),

@@ -35,7 +35,8 @@ pub struct DeliveryReport {
 impl ReadReport {
     pub fn new(Record { reads, deliveries, setup, .. }: &Record) -> Self {
         let mut creditors = deliveries.clone();
-        creditors.retain(|creditor, _| !setup.flooding_banks.contains(creditor.0));
+        creditors
+            .retain(|creditor, _| !setup.flooding_banks.contains(creditor.to_genesis_validator()));
         Self {
             counters: reads.counters.clone(),
             lookup_p50_ms: reads.lookup_latencies.get_quantile_ms(0.5),

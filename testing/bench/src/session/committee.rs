@@ -72,8 +72,9 @@ pub async fn change_committee(
     let replaced = deployment.honest.iter().last().context("no validator is honest")?;
     let seats = match kind {
         ChangeKind::Replace => {
-            let added =
-                deployment.is_whole_cluster().then_some(network.bounds.validator_count as _);
+            let added = deployment
+                .is_whole_cluster()
+                .then_some(ValidatorIndex::from_position(network.bounds.validator_count));
             let indexes = Vec::from_iter([replaced].into_iter().chain(added));
             let create_seat =
                 |&index| Ok((index, Some(create_validator(deployment, index, replaced)?.into())));

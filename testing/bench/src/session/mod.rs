@@ -21,7 +21,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use pelham_cluster::Funding;
-use pelham_types::{AccountId, Height, MemberSet};
+use pelham_types::{AccountId, Height, MemberSet, ValidatorIndex};
 use tokio::runtime::{Builder, Runtime};
 
 pub use self::committee::{ChangeKind, CommitteeChange};
@@ -104,7 +104,7 @@ pub fn run_session(
 ) -> Result<Record> {
     pelham_runtime::raise_descriptor_limit();
     let deployment = Arc::new(deployment);
-    let first_local = deployment.local.iter().next().unwrap_or(0);
+    let first_local = deployment.local.iter().next().unwrap_or(ValidatorIndex(0));
     let start_clock_sync = |start_us| ClockSync::start(&deployment, first_local, start_us);
     let clock_sync = timeline.start_us.map(start_clock_sync).transpose()?;
     let fsync_table_file = directory.join("fsyncs");
@@ -175,9 +175,9 @@ impl Session<'_> {
         let checker = Checker {
             deployment: &self.deployment,
             clients: &self.clients,
-            reader: self
-                .clients
-                .get_client(AccountId(self.deployment.local.iter().next().unwrap_or(0))),
+            reader: self.clients.get_client(AccountId::from_genesis_validator(
+                self.deployment.local.iter().next().unwrap_or(ValidatorIndex(0)),
+            )),
             workload: &self.workload,
             answers: &answers,
             earliest_submission_ms: launched_at_ms,
@@ -414,7 +414,7 @@ impl Session<'_> {
         if self.runtime.block_on(checks).is_err() {
             // A validator that has not served its headers is lagging, which is no violation.
             if self.deployment.is_auditor() || findings.has_compared_headers() {
-                let index = self.deployment.local.iter().next().unwrap_or(0);
+                let index = self.deployment.local.iter().next().unwrap_or(ValidatorIndex(0));
                 let message = format!("machine {index} did not finish its checks within --linger");
                 findings.violations.add_message(message);
             } else {
@@ -456,7 +456,7 @@ impl Session<'_> {
         let (schedule, impairment) = (self.deployment.schedule.as_ref(), &self.scenario.impairment);
         let impaired = impairment.collect_subjects(&self.deployment).iter();
         let singled_out = impaired.filter(|_| !impairment.impair_all);
-        let sends_flood = |&index: &u16| {
+        let sends_flood = |&index: &ValidatorIndex| {
             let is_byzantine = !self.deployment.honest.contains(index);
             self.flood.banks.contains(index)
                 || (is_byzantine && self.scenario.attack.strategy.sends_flood(index))

@@ -139,7 +139,7 @@ impl StageSummary {
             if submission.submit_at_us < MEASURED_DURATION_US
                 && matches!(answer.verdict, Verdict::Certified(_))
                 && workload.get_first_index(index) == index
-                && let Some(times) = events.get(&submission.debtor.0)
+                && let Some(times) = events.get(&submission.debtor.to_genesis_validator())
                 && let Some(end_times_us) = times.list_end_times_us(submission.id, answer.height)
             {
                 summary.record_transfer(submission.submit_at_us, end_times_us, answer);
@@ -179,7 +179,7 @@ mod tests {
 
     #[test]
     fn stages_add_up_despite_a_copy_a_missed_step_and_a_late_certificate() {
-        let [first, copy] = [0, 1].map(|author| BatchName { round: 5, author });
+        let [first, copy] = [0, 1].map(ValidatorIndex).map(|author| BatchName { round: 5, author });
         let events = [
             (1030u64, Event::Sealed(first, vec![7])),
             (1040, Event::Sealed(copy, vec![7])),

@@ -1,10 +1,9 @@
 //! Disk faults and faults of the archive, while segments move to it.
 
 use pelham_archive::testing::ArchiveFault;
-use pelham_types::ValidatorIndex;
 use rand::{Rng, seq::IndexedRandom};
 
-use super::storage::add_disk_faults;
+use super::{draw_validator, storage::add_disk_faults};
 use crate::{Fault, Scenario};
 
 /// History segments are sealed only after 1,024 heights, which one run of eight reaches.
@@ -24,8 +23,8 @@ pub(super) fn add_faults(scenario: &mut Scenario, rng: &mut impl Rng) {
     }
     let mut at_us = migration_us;
     while at_us < end_us {
-        let target = rng.random_range(scenario.bounds.iter_members());
-        let disk_target = rng.random_range(0..scenario.bounds.silenced_count as ValidatorIndex);
+        let target = draw_validator(rng, scenario.bounds.validator_count);
+        let disk_target = draw_validator(rng, scenario.bounds.silenced_count);
         let archive_faults =
             [ArchiveFault::Outage, ArchiveFault::PartialWrite, ArchiveFault::LostResponse];
         let fault = match rng.random_range(0..20) {

@@ -24,8 +24,8 @@ fn draw_schedule(rng: &mut impl Rng, bounds: FaultBounds, end_us: u64) -> Vec<(u
     let mut at_us = rng.random_range(0..500_000);
     while at_us < end_us {
         let targets = draw_targets(rng, bounds);
-        let target = rng.random_range(bounds.iter_members());
-        let disk_target = rng.random_range(0..bounds.silenced_count as ValidatorIndex);
+        let target = draw_validator(rng, bounds.validator_count);
+        let disk_target = draw_validator(rng, bounds.silenced_count);
         let max_duration_us = if rng.random() { 300_000 } else { 3_000_000 };
         let undo_at_us = end_us.min(at_us + rng.random_range(1000..max_duration_us));
         let start_all = Fault::Start(everyone);
@@ -57,6 +57,11 @@ fn draw_schedule(rng: &mut impl Rng, bounds: FaultBounds, end_us: u64) -> Vec<(u
             .map(|fault| (end_us, fault)),
     );
     schedule
+}
+
+/// Returns one of the first `validator_count` validators.
+pub(crate) fn draw_validator(rng: &mut impl Rng, validator_count: usize) -> ValidatorIndex {
+    ValidatorIndex(rng.random_range(0..validator_count as u16))
 }
 
 pub(super) fn draw_targets(rng: &mut impl Rng, bounds: FaultBounds) -> MemberSet {

@@ -4,6 +4,7 @@ use clap::ValueEnum;
 use pelham_types::{MemberSet, Timing, ValidatorIndex};
 use rand::{Rng, seq::IteratorRandom};
 
+use super::draw_validator;
 use crate::{
     ChangeKind::{Join, Refresh, Remove, RotateKeys},
     CommitteeChange, Fault, Scenario, Silencing, StepFault,
@@ -12,8 +13,8 @@ use crate::{
 /// Replaces a validator, adds one and removes that again, at random times.
 pub(super) fn add_changes(scenario: &mut Scenario, rng: &mut impl Rng) {
     scenario.timing = Timing::from_round_trip(rng.random_range(1..60));
-    let added = scenario.bounds.validator_count as ValidatorIndex;
-    let replaced = rng.random_range(0..added);
+    let added = ValidatorIndex::from_position(scenario.bounds.validator_count);
+    let replaced = draw_validator(rng, scenario.bounds.validator_count);
     let mut staying = scenario.get_members().subtract(&scenario.get_corruptible());
     staying.remove(replaced);
     let lost_count = if rng.random() { scenario.bounds.silenced_count } else { 0 };
@@ -61,10 +62,12 @@ fn draw_fault(rng: &mut impl Rng, staying: MemberSet, unreliable: &[ValidatorInd
 /// One change of any kind while only q validators run, with up to three interruptions at its steps.
 pub(super) fn add_interrupted_change(scenario: &mut Scenario, rng: &mut impl Rng) {
     scenario.timing = Timing::from_round_trip(rng.random_range(1..60));
-    let quorum = scenario.bounds.quorum as ValidatorIndex;
-    let (added, current) =
-        (scenario.bounds.validator_count as ValidatorIndex, rng.random_range(0..quorum));
-    scenario.absent = (quorum..added).collect();
+    let quorum = scenario.bounds.quorum;
+    let (added, current) = (
+        ValidatorIndex::from_position(scenario.bounds.validator_count),
+        draw_validator(rng, quorum),
+    );
+    scenario.absent = ValidatorIndex::iter_range(quorum..added.into()).collect();
     let changes = [
         (current, Join),
         (current, RotateKeys),
@@ -79,7 +82,7 @@ pub(super) fn add_interrupted_change(scenario: &mut Scenario, rng: &mut impl Rng
     }
     for _ in 0..rng.random_range(1..=3) {
         let subject = (kind != Join).then_some(index);
-        let targets = [subject, subject, Some(current), Some(rng.random_range(0..quorum))];
+        let targets = [subject, subject, Some(current), Some(draw_validator(rng, quorum))];
         let max_duration_us = if rng.random() { 100_000 } else { 2_000_000 };
         change.step_faults.push(StepFault {
             target: targets[rng.random_range(0..targets.len())],

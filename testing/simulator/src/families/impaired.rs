@@ -9,15 +9,15 @@ use crate::{Fault, Scenario, Silencing};
 pub(super) fn add_slow_clock(scenario: &mut Scenario) {
     add_impaired(scenario, 1);
     scenario.faults.extend([
-        (0, Fault::SkewClock(0, -10_000)),
-        (scenario.duration_us, Fault::SkewClock(0, 0)),
+        (0, Fault::SkewClock(ValidatorIndex(0), -10_000)),
+        (scenario.duration_us, Fault::SkewClock(ValidatorIndex(0), 0)),
     ]);
 }
 
 /// k validators are cut off, and the clock of a needed one is 0.5 s behind.
 pub(super) fn add_clock_lag(scenario: &mut Scenario) {
     add_impaired(scenario, 0);
-    let index = scenario.bounds.silenced_count as ValidatorIndex;
+    let index = ValidatorIndex::from_position(scenario.bounds.silenced_count);
     scenario.faults.push((0, Fault::SkewClock(index, -500)));
 }
 

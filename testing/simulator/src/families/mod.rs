@@ -10,6 +10,7 @@ mod snapshots;
 mod storage;
 mod timing;
 
+pub(crate) use self::chaos::draw_validator;
 use clap::ValueEnum;
 use pelham_adversary::Strategy;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};

@@ -13,7 +13,7 @@ pub(super) fn add_faults(scenario: &mut Scenario, rng: &mut impl Rng) {
     scenario.bundle_interval_us = 10_000;
     scenario.archive_from_us = rng.random::<bool>().then_some(0);
     let (end_us, members) = (scenario.duration_us, scenario.get_members());
-    let targets = 0..scenario.bounds.silenced_count as ValidatorIndex;
+    let targets = ValidatorIndex::iter_first(scenario.bounds.silenced_count);
     for target in targets.clone().chain(targets) {
         let mut faults = vec![Fault::Wipe(target), Fault::Start(members)];
         for _ in 0..rng.random_range(0..4) {

@@ -1,11 +1,11 @@
 //! Faults of disks and executors, and outages that need catch-up.
 
 use pelham_execution::LOG_NAME;
-use pelham_types::{MemberSet, Timing, ValidatorIndex};
+use pelham_types::{MemberSet, Timing};
 use pelham_validator::VOTE_LOG_NAME;
 use rand::Rng;
 
-use super::chaos::draw_targets;
+use super::chaos::{draw_targets, draw_validator};
 use crate::{Fault, Scenario};
 
 const STORE_PREFIX: &str = "store.";
@@ -22,8 +22,8 @@ pub(super) fn add_disk_faults(scenario: &mut Scenario, rng: &mut impl Rng) {
     let mut at_us = rng.random_range(0..500_000);
     while at_us < end_us {
         let (targets, target) =
-            (draw_targets(rng, bounds), rng.random_range(bounds.iter_members()));
-        let disk_target = rng.random_range(0..bounds.silenced_count as ValidatorIndex);
+            (draw_targets(rng, bounds), draw_validator(rng, bounds.validator_count));
+        let disk_target = draw_validator(rng, bounds.silenced_count);
         // The next start-up then loses power while it truncates, replaces or rebuilds files.
         let fail_repair = Fault::FailDisk(disk_target, rng.random_range(0..30));
         let log_name = if rng.random() { LOG_NAME } else { VOTE_LOG_NAME };

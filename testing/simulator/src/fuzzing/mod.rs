@@ -13,7 +13,7 @@ use std::sync::{Arc, LazyLock};
 pub use disk::fuzz_disk;
 pub use inputs::fuzz_inputs;
 use pelham_faultfs::{MemoryFileSystem, Snapshot};
-use pelham_types::frame::Message;
+use pelham_types::{ValidatorIndex, frame::Message};
 use pelham_validator::Input;
 pub use records::fuzz_records;
 pub use wire::fuzz_wire;
@@ -22,7 +22,7 @@ use crate::{Scenario, simulation::recording::Recording};
 
 const MAX_EDIT_COUNT: usize = 64;
 /// The last of the six validators, so that the other peers alone are a quorum.
-const HOSTILE_PEER: u16 = 5;
+const HOSTILE_PEER: ValidatorIndex = ValidatorIndex(5);
 
 static RECORDING: LazyLock<Recording> =
     LazyLock::new(|| Recording::new(Scenario::new(0, 6, 500_000).expect("6 validators are valid")));

@@ -44,7 +44,12 @@ impl Simulation {
             match process.store.find_transfer(debtor, id) {
                 Ok(found) if found == Some(*cursor) => {}
                 Err(_) if self.machines[usize::from(index)].has_corrupt_file => {}
-                _ => return Err(Violation::WrongLookup(AccountId(index), id)),
+                _ => {
+                    return Err(Violation::WrongLookup(
+                        AccountId::from_genesis_validator(index),
+                        id,
+                    ));
+                }
             }
         }
         Ok(())
@@ -84,7 +89,7 @@ impl Simulation {
         }
         let holders = remaining.subtract(&damaged).iter();
         let chunks: Vec<_> = holders
-            .filter_map(|index| Some((index, self.read_chunk(index, payload)?)))
+            .filter_map(|index| Some((index.0, self.read_chunk(index, payload)?)))
             .skip(self.scenario.bounds.silenced_count - damaged.len())
             .collect();
         let code = &self.network.erasure_code;

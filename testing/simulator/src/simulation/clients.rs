@@ -27,7 +27,10 @@ impl Simulation {
         if self.rng.random()
             && let Some(encoded) = self.workload.choose_certified_bundle(&mut self.rng)
         {
-            let index = self.rng.random_range(self.scenario.bounds.iter_members());
+            let index = crate::families::draw_validator(
+                &mut self.rng,
+                self.scenario.bounds.validator_count,
+            );
             // An honest gateway answers a certified bundle from its index.
             if self.byzantine.contains(index) {
                 offer_bundle(self.get_machine(index), encoded);

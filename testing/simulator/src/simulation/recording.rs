@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use pelham_faultfs::{MemoryFileSystem, Snapshot};
+use pelham_types::ValidatorIndex;
 use pelham_validator::{InProcessMirror, Input, Now, ValidatorSetup};
 
 use super::Simulation;
@@ -23,7 +24,7 @@ impl Recording {
         let first_disk = simulation.machines[0].file_system.take_snapshot();
         // Validator 0 starts first, so a copy of the generator gives the seed of its restart nonce.
         let rng = simulation.rng.clone();
-        let setup = simulation.create_setup(0);
+        let setup = simulation.create_setup(ValidatorIndex(0));
         (simulation.rng, simulation.recorded_inputs) = (rng, Some(Vec::new()));
         simulation.run_events().expect("a run without faults breaks no promise");
         let mut inputs = simulation.recorded_inputs.unwrap_or_default();

@@ -7,7 +7,7 @@ mod model;
 use std::thread;
 
 use pelham_client::routing::{Action, GatewayEvent, Router, RouterConfig, Statistics};
-use pelham_types::Timing;
+use pelham_types::{Timing, ValidatorIndex};
 
 use self::model::{Behavior, GATEWAY_COUNT, Report, Scenario};
 
@@ -122,7 +122,7 @@ fn build_short_attack(seed: u64, transfers_per_second: u64, round_ms: u64) -> Sc
     Scenario {
         round_ms,
         duration_ms: 7000,
-        own_gateway: 119,
+        own_gateway: ValidatorIndex(119),
         byzantine: Behavior::Silent,
         silence_period_ms: None,
         split_round_share: 0.0,
@@ -225,11 +225,17 @@ fn batch_without_a_quorum_is_copied_before_its_receipt_is_late() {
 #[test]
 fn fast_moving_attacker_does_not_drive_clients_to_byzantine_gateways() {
     // The Byzantine gateways 0 to 32 behave well here, and only the others are ever silenced.
-    let build =
-        |seed| Scenario { silence_period_ms: Some(150), own_gateway: 119, ..Scenario::new(seed) };
+    let build = |seed| Scenario {
+        silence_period_ms: Some(150),
+        own_gateway: ValidatorIndex(119),
+        ..Scenario::new(seed)
+    };
     let reports = run_seeds(SEED_COUNT, build);
-    let byzantine_weight: u64 =
-        reports.iter().flat_map(|x| x.weight_by_gateway.range(..33)).map(|x| x.1).sum();
+    let byzantine_weight: u64 = reports
+        .iter()
+        .flat_map(|x| x.weight_by_gateway.range(..ValidatorIndex(33)))
+        .map(|x| x.1)
+        .sum();
     let total_weight: u64 = reports.iter().map(|x| x.queued_weight).sum();
     assert!(byzantine_weight * 120 < total_weight * 33, "{byzantine_weight} of {total_weight}");
 }
@@ -254,7 +260,10 @@ fn healthy_network_uses_the_own_gateway_without_hedges() {
     assert_eq!(report.statistics.hedge_count + report.statistics.failover_count, 0);
     assert!(report.get_percentile_ms(100) <= 5 * 120 + 20, "{report:?}");
     assert!(report.get_amplification() < 1.06, "{report:?}");
-    assert!(report.weight_by_gateway[&0] >= report.offered_weight * 99 / 100, "{report:?}");
+    assert!(
+        report.weight_by_gateway[&ValidatorIndex(0)] >= report.offered_weight * 99 / 100,
+        "{report:?}"
+    );
     assert_eq!(report.max_connection_count, 7);
 }
 
@@ -287,7 +296,7 @@ fn heavy_load_is_spread_at_about_a_thousand_transfers_per_gateway() {
         let report = Scenario { transfers_per_second, duration_ms, ..Scenario::new(2) }.run();
         let busiest_weight = report.weight_by_gateway.values().max().unwrap();
         let busiest_rate = busiest_weight / 2 * 1000 / duration_ms;
-        let even_rate = transfers_per_second / u64::from(GATEWAY_COUNT);
+        let even_rate = transfers_per_second / GATEWAY_COUNT as u64;
         assert!(busiest_rate < even_rate.max(1000) * 3 / 2, "one gateway got {busiest_rate}/s");
         assert_eq!(report.unanswered_count, 0);
     }
@@ -364,12 +373,15 @@ fn exhausted_budget_on_a_slow_network_does_not_delay_bundles_until_their_batches
 #[test]
 fn gateway_that_is_behind_a_verified_certificate_gets_no_request() {
     let timing = Timing::from_round_trip(30);
-    let mut router = Router::new(RouterConfig { gateway_order: vec![0, 1, 2], timing });
+    let mut router = Router::new(RouterConfig {
+        gateway_order: vec![ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2)],
+        timing,
+    });
     router.poll_actions(0);
     for (gateway, certified_height) in [(0, 100), (1, 110), (2, 110)] {
         router.handle_event(
             10,
-            gateway,
+            ValidatorIndex(gateway),
             GatewayEvent::Heartbeat { certified_height, is_ready: true },
         );
     }
@@ -377,7 +389,7 @@ fn gateway_that_is_behind_a_verified_certificate_gets_no_request() {
         router.handle_verified_height(verified_height);
         router.handle_bundle(10, bundle, 18);
         let get_gateway = |action| match action {
-            Action::Submit { gateway, .. } | Action::Await { gateway, .. } => gateway,
+            Action::Submit { gateway, .. } | Action::Await { gateway, .. } => gateway.0,
             _ => panic!("{action:?}"),
         };
         assert_eq!(Vec::from_iter(router.poll_actions(10).into_iter().map(get_gateway)), expected);
@@ -387,14 +399,18 @@ fn gateway_that_is_behind_a_verified_certificate_gets_no_request() {
 
 fn send_heartbeats(router: &mut Router, now_ms: u64, gateways: impl Iterator<Item = u16>) {
     let heartbeat = GatewayEvent::Heartbeat { certified_height: 0, is_ready: true };
-    gateways.for_each(|gateway| _ = router.handle_event(now_ms, gateway, heartbeat));
+    gateways
+        .for_each(|gateway| _ = router.handle_event(now_ms, ValidatorIndex(gateway), heartbeat));
 }
 
 /// Returns a router of gateways 0 to 6, after 40 bundles that were acknowledged in `ack_delay_ms`,
 /// and the time.
 fn create_warm_router(ack_delay_ms: u64) -> (Router, u64) {
     let timing = Timing::from_round_trip(30);
-    let mut router = Router::new(RouterConfig { gateway_order: (0..7).collect(), timing });
+    let mut router = Router::new(RouterConfig {
+        gateway_order: ValidatorIndex::iter_first(7).collect(),
+        timing,
+    });
     router.poll_actions(0);
     send_heartbeats(&mut router, 0, 0..7);
     for bundle in 0..40 {
@@ -415,7 +431,11 @@ fn silent_primary_is_replaced_and_standbys_are_served_only_if_acks_are_usually_p
         router.poll_actions(start_ms + 80);
         send_heartbeats(&mut router, start_ms + 250, 0..7);
         (1..7).for_each(|x| {
-            _ = router.handle_event(start_ms + 250, x, GatewayEvent::BundleRequest(40))
+            _ = router.handle_event(
+                start_ms + 250,
+                ValidatorIndex(x),
+                GatewayEvent::BundleRequest(40),
+            )
         });
         router.poll_actions(start_ms + 250);
         let Statistics { failover_count, hedge_count, .. } = router.get_statistics();

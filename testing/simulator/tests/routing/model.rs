@@ -15,7 +15,7 @@ use pelham_client::routing::{
     Action, BundleId, GatewayEvent, POLL_INTERVAL_MS, Router, RouterConfig, Statistics,
 };
 
-pub const GATEWAY_COUNT: ValidatorIndex = 120;
+pub const GATEWAY_COUNT: usize = 120;
 const SILENCED_COUNT: usize = 10;
 const STEP_MS: u64 = 10;
 const CERTIFICATION_ROUNDS: u64 = 4;
@@ -177,7 +177,7 @@ impl Scenario {
             round_trip_ms: 1,
             duration_ms: 30_000,
             transfers_per_second: 50,
-            own_gateway: 0,
+            own_gateway: ValidatorIndex(0),
             byzantine: Behavior::Honest,
             silence_period_ms: None,
             is_alternating: false,
@@ -214,8 +214,10 @@ impl Scenario {
 
     fn get_behavior(&self, gateway: ValidatorIndex) -> Behavior {
         match self.byzantine {
-            _ if gateway >= 33 => Behavior::Honest,
-            Behavior::Mixed if gateway == 0 && !self.seed.is_multiple_of(4) => Behavior::Honest,
+            _ if gateway >= ValidatorIndex(33) => Behavior::Honest,
+            Behavior::Mixed if gateway == ValidatorIndex(0) && !self.seed.is_multiple_of(4) => {
+                Behavior::Honest
+            }
             Behavior::Mixed => {
                 MIXED_BEHAVIORS
                     [(usize::from(gateway) + self.seed as usize / 4) % MIXED_BEHAVIORS.len()]
@@ -245,11 +247,11 @@ impl Report {
 impl Model {
     fn new(scenario: Scenario) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
-        let mut gateway_order: Vec<_> = (0..GATEWAY_COUNT).collect();
+        let mut gateway_order: Vec<_> = ValidatorIndex::iter_first(GATEWAY_COUNT).collect();
         gateway_order.swap(0, scenario.own_gateway.into());
         gateway_order[1..].shuffle(&mut rng);
         let timing = Timing { round_trip_ms: scenario.round_trip_ms, tick_ms: scenario.tick_ms };
-        let standby = gateway_order.iter().copied().find(|&gateway| gateway >= 33);
+        let standby = gateway_order.iter().copied().find(|&gateway| gateway >= ValidatorIndex(33));
         Self {
             victims: [standby.into_iter().collect(), [scenario.own_gateway].into_iter().collect()],
             catching_up: BTreeMap::new(),
@@ -298,7 +300,7 @@ impl Model {
         if self.now_ms % period_ms == STEP_MS && self.scenario.is_alternating {
             self.swap_victims(period_ms);
         } else if self.now_ms % period_ms == STEP_MS {
-            let mut honest: Vec<_> = (33..GATEWAY_COUNT).collect();
+            let mut honest: Vec<_> = ValidatorIndex::iter_range(33..GATEWAY_COUNT).collect();
             honest.shuffle(&mut self.rng);
             self.silenced = honest[..SILENCED_COUNT].iter().copied().collect();
         }

@@ -25,9 +25,10 @@ fn handover_passes_with_byzantine_validators_at_the_boundary() {
 
 #[test]
 fn network_restart_works_in_a_later_epoch() {
-    let change = CommitteeChange::new(SECOND_US / 2, 0, Join);
-    let mut faults = Vec::from([1, 2, 3].map(|index| (4 * SECOND_US, Fault::Wipe(index))));
-    faults.push((5 * SECOND_US, Fault::Start((1..4).collect())));
+    let change = CommitteeChange::new(SECOND_US / 2, ValidatorIndex(0), Join);
+    let mut faults =
+        Vec::from([1, 2, 3].map(|index| (4 * SECOND_US, Fault::Wipe(ValidatorIndex(index)))));
+    faults.push((5 * SECOND_US, Fault::Start(ValidatorIndex::iter_range(1..4).collect())));
     let scenario = Scenario::new(0, 6, 6 * SECOND_US).unwrap();
     let report = run_scenario(Scenario { committee_changes: vec![change], faults, ..scenario });
     assert_eq!(report.interventions, [Intervention::NetworkRestart]);
@@ -45,7 +46,10 @@ fn restart_after_a_long_overrun_forgets_the_void_rounds() {
             (delay_us, Fault::Kill(everyone)),
             (delay_us + 1000, Fault::Start(everyone)),
         ];
-        let change = CommitteeChange { faults, ..CommitteeChange::new(SECOND_US / 2, 6, Join) };
+        let change = CommitteeChange {
+            faults,
+            ..CommitteeChange::new(SECOND_US / 2, ValidatorIndex(6), Join)
+        };
         run_scenario(Scenario { committee_changes: vec![change], ..scenario.clone() });
     }
 }
@@ -62,7 +66,11 @@ fn check_change_without_spare(
     committee_changes
         .push(CommitteeChange { step_faults: vec![fault], ..CommitteeChange::new(0, index, kind) });
     let scenario = Scenario::new(seed, 6, SECOND_US).unwrap();
-    let report = run_scenario(Scenario { committee_changes, absent: (4..6).collect(), ..scenario });
+    let report = run_scenario(Scenario {
+        committee_changes,
+        absent: ValidatorIndex::iter_range(4..6).collect(),
+        ..scenario
+    });
     assert_eq!(report.interventions, []);
 }
 
@@ -77,11 +85,12 @@ fn every_change_survives_a_crash_or_a_cut_off_at_every_step_without_a_spare_vali
         (0, Refresh, Some(1)),
     ];
     for (seed, (index, kind, target)) in (0..).zip(cases) {
+        let target = target.map(ValidatorIndex);
         for &step in ChangeStep::value_variants() {
             for interruption in [Interruption::Kill, Interruption::CutOff] {
                 let fault =
                     StepFault { target, step, delay_us: 0, interruption, duration_us: SECOND_US };
-                check_change_without_spare(seed, (index, kind), fault);
+                check_change_without_spare(seed, (ValidatorIndex(index), kind), fault);
             }
         }
     }
@@ -93,9 +102,14 @@ fn only_holder_of_the_proof_passes_it_on_after_its_key_is_replaced() {
     for kind in [RotateKeys, Join] {
         for delay_us in (100_000..400_000).step_by(20_000) {
             let (step, interruption) = (ChangeStep::Activated, Interruption::CutOutbound);
-            let fault =
-                StepFault { target: Some(0), step, delay_us, interruption, duration_us: SECOND_US };
-            check_change_without_spare(0, (0, kind), fault);
+            let fault = StepFault {
+                target: Some(ValidatorIndex(0)),
+                step,
+                delay_us,
+                interruption,
+                duration_us: SECOND_US,
+            };
+            check_change_without_spare(0, (ValidatorIndex(0), kind), fault);
         }
     }
 }
@@ -106,7 +120,11 @@ fn resharing_includes_the_validators_that_are_reachable_only_for_moments() {
         let scenario = Scenario::new(seed, 13, 20 * SECOND_US).unwrap().with_faults(Family::Rotate);
         let honest = scenario.get_members().subtract(&scenario.get_corruptible());
         let report = run_scenario(Scenario {
-            committee_changes: vec![CommitteeChange::new(2 * SECOND_US, 0, Refresh)],
+            committee_changes: vec![CommitteeChange::new(
+                2 * SECOND_US,
+                ValidatorIndex(0),
+                Refresh,
+            )],
             resharing_step_timeout: Duration::from_secs(10),
             strategy: Some(Strategy::Equivocate),
             bundle_interval_us: 200_000,

@@ -69,14 +69,17 @@ fn lowest_tag_of_a_lost_proposal_changes_neither_it_nor_the_first_vote() {
     let (inbound, outbound) = (MemberSet::default(), scenario.get_members());
     let silencing = Silencing::CutPeers { inbound, outbound };
     for (at_us, victims) in [(SECOND_US / 5, 0..1), (scenario.duration_us, 0..0)] {
-        scenario.faults.push((at_us, Fault::Silence(victims.collect(), silencing)));
+        scenario
+            .faults
+            .push((at_us, Fault::Silence(victims.map(ValidatorIndex).collect(), silencing)));
     }
     let baseline = run_scenario(scenario.clone());
     for round in &ROUNDS[1..] {
-        let changed = run_with_winner(&scenario, *round, 0);
+        let changed = run_with_winner(&scenario, *round, ValidatorIndex(0));
         assert_ne!(baseline.trace_digest, changed.trace_digest, "round {round}");
         for kind in [BurstKind::Proposal, BurstKind::FirstVote] {
-            let [before, after] = [&baseline, &changed].map(|it| find_burst(it, *round, 0, kind));
+            let [before, after] =
+                [&baseline, &changed].map(|it| find_burst(it, *round, ValidatorIndex(0), kind));
             assert!(before.is_some() && before == after, "{before:?} became {after:?}");
         }
     }
@@ -105,7 +108,7 @@ fn slow_executors_reveal_no_tag_before_its_round_is_notarized() {
     for mut scenario in
         [create_scenario(6), Scenario { strategy: Some(Strategy::Silent), ..attacked }]
     {
-        let slow = MemberSet::from_iter(0..3);
+        let slow = MemberSet::from_iter(ValidatorIndex::iter_first(3));
         scenario.faults.push((0, Fault::SlowExecutor(slow, 60_000)));
         scenario.faults.push((scenario.duration_us, Fault::SlowExecutor(slow, 0)));
         let is_late =

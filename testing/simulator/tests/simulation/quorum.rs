@@ -2,6 +2,7 @@
 
 use pelham_adversary::Strategy;
 use pelham_simulator::{Fault, Scenario, Silencing};
+use pelham_types::ValidatorIndex;
 
 use crate::{SECOND_US, run_scenario};
 
@@ -9,12 +10,11 @@ use crate::{SECOND_US, run_scenario};
 fn check_outage(validator_count: usize, silencing: Silencing, outage_us: u64) {
     let (start_us, end_us) = (SECOND_US, SECOND_US + outage_us);
     let scenario = Scenario::new(0, validator_count, end_us + 2 * SECOND_US).unwrap();
-    let k = scenario.bounds.silenced_count as u16;
-    assert_eq!(
-        validator_count - scenario.bounds.byzantine_count - usize::from(k),
-        scenario.bounds.quorum
-    );
-    let silence = |(at_us, count)| (at_us, Fault::Silence((0..count).collect(), silencing));
+    let k = scenario.bounds.silenced_count;
+    assert_eq!(validator_count - scenario.bounds.byzantine_count - k, scenario.bounds.quorum);
+    let silence = |(at_us, count)| {
+        (at_us, Fault::Silence(ValidatorIndex::iter_first(count).collect(), silencing))
+    };
     let schedule = [(SECOND_US / 2, k), (start_us, k + 1), (end_us, k), (scenario.duration_us, 0)];
     let faults = schedule.map(silence).into();
     let report = run_scenario(Scenario { strategy: Some(Strategy::Silent), faults, ..scenario });

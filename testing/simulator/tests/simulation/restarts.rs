@@ -2,13 +2,13 @@
 
 use pelham_adversary::Strategy;
 use pelham_simulator::{Family, Fault, Impairment, Intervention, Scenario, Simulation, Violation};
-use pelham_types::MemberSet;
+use pelham_types::{MemberSet, ValidatorIndex};
 
 use crate::{SECOND_US, run_scenario};
 
 /// Applies `faults` after one second, and starts every validator again.
 fn build_scenario(strategy: Option<Strategy>, faults: Vec<Fault>) -> Scenario {
-    let faults = faults.into_iter().chain([Fault::Start((0..6).collect())]);
+    let faults = faults.into_iter().chain([Fault::Start(ValidatorIndex::iter_first(6).collect())]);
     let faults = faults.map(|fault| (SECOND_US, fault)).collect();
     Scenario { strategy, faults, ..Scenario::new(0, 6, 2 * SECOND_US).unwrap() }
 }
@@ -17,17 +17,25 @@ fn build_scenario(strategy: Option<Strategy>, faults: Vec<Fault>) -> Scenario {
 fn each_schedule_needs_exactly_the_documented_intervention() {
     use Fault::{Kill, LosePower, RequestRecovery, Wipe};
     use Intervention::{Attestation, NetworkRestart};
-    let (silent, third) = (Some(Strategy::Silent), MemberSet::from_iter([2]));
+    let (silent, third) = (Some(Strategy::Silent), MemberSet::from_iter([2].map(ValidatorIndex)));
     let cases = [
-        (None, vec![Wipe(0), Wipe(1), Kill(third)], None),
-        (None, vec![Wipe(0), Wipe(1), Kill((0..6).collect())], None),
-        (silent, vec![Wipe(0), Kill(third)], None),
-        (silent, vec![LosePower((0..6).collect())], None),
-        (silent, vec![Wipe(0), LosePower(third)], Some(Attestation)),
-        (None, (0..3).map(RequestRecovery).collect(), Some(Attestation)),
-        (silent, (0..5).map(RequestRecovery).collect(), Some(Attestation)),
-        (None, (0..3).map(Wipe).collect(), Some(NetworkRestart)),
-        (silent, (0..2).map(Wipe).collect(), Some(NetworkRestart)),
+        (None, vec![Wipe(ValidatorIndex(0)), Wipe(ValidatorIndex(1)), Kill(third)], None),
+        (
+            None,
+            vec![
+                Wipe(ValidatorIndex(0)),
+                Wipe(ValidatorIndex(1)),
+                Kill(ValidatorIndex::iter_first(6).collect()),
+            ],
+            None,
+        ),
+        (silent, vec![Wipe(ValidatorIndex(0)), Kill(third)], None),
+        (silent, vec![LosePower(ValidatorIndex::iter_first(6).collect())], None),
+        (silent, vec![Wipe(ValidatorIndex(0)), LosePower(third)], Some(Attestation)),
+        (None, ValidatorIndex::iter_first(3).map(RequestRecovery).collect(), Some(Attestation)),
+        (silent, ValidatorIndex::iter_first(5).map(RequestRecovery).collect(), Some(Attestation)),
+        (None, ValidatorIndex::iter_first(3).map(Wipe).collect(), Some(NetworkRestart)),
+        (silent, ValidatorIndex::iter_first(2).map(Wipe).collect(), Some(NetworkRestart)),
     ];
     for (strategy, faults, expected) in cases {
         let report = run_scenario(build_scenario(strategy, faults.clone()));
@@ -39,11 +47,12 @@ fn each_schedule_needs_exactly_the_documented_intervention() {
 /// their disks, and all others their memory.
 #[test]
 fn blocks_with_votes_without_digests_are_executed_after_lost_disks() {
-    let (impaired, members): (MemberSet, MemberSet) = ((3..6).collect(), (0..6).collect());
+    let (impaired, members): (MemberSet, MemberSet) =
+        (ValidatorIndex::iter_range(3..6).collect(), ValidatorIndex::iter_first(6).collect());
     let drop_digests = |is_active| Fault::Impair(impaired, Impairment::DropDigests(is_active));
     for (wiped_count, expected) in [(1, None), (2, None), (3, Some(Intervention::NetworkRestart))] {
         for seed in 0..8 {
-            let faults = (0..wiped_count).map(Fault::Wipe);
+            let faults = ValidatorIndex::iter_first(wiped_count).map(Fault::Wipe);
             let faults = faults.chain([Fault::Kill(members), drop_digests(false)]);
             let mut scenario = Scenario { seed, ..build_scenario(None, faults.collect()) };
             scenario.faults.push((SECOND_US / 2, drop_digests(true)));
@@ -60,7 +69,8 @@ fn blocks_with_votes_without_digests_are_executed_after_lost_disks() {
 
 #[test]
 fn network_restart_is_refused_if_a_receipt_is_on_no_surviving_disk() {
-    let (survivors, lost): (MemberSet, MemberSet) = ((4..6).collect(), (0..4).collect());
+    let (survivors, lost): (MemberSet, MemberSet) =
+        (ValidatorIndex::iter_range(4..6).collect(), ValidatorIndex::iter_first(4).collect());
     let mut scenario = build_scenario(None, lost.iter().map(Fault::Wipe).collect());
     scenario.faults.push((SECOND_US / 2, Fault::Kill(survivors)));
     let violation = Simulation::new(scenario).run().unwrap_err();

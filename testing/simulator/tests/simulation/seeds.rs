@@ -3,7 +3,7 @@
 use clap::ValueEnum;
 use pelham_adversary::Strategy;
 use pelham_simulator::{Family, Fault, Scenario};
-use pelham_types::{MemberSet, Timing};
+use pelham_types::{MemberSet, Timing, ValidatorIndex};
 
 use crate::{SECOND_US, run_scenario};
 
@@ -54,7 +54,7 @@ fn same_seed_gives_the_same_trace() {
 
 #[test]
 fn validator_catches_up_from_beyond_its_retained_rounds() {
-    let (target, outage_us) = (MemberSet::from_iter([0]), 125 * SECOND_US);
+    let (target, outage_us) = (MemberSet::from_iter([0].map(ValidatorIndex)), 125 * SECOND_US);
     let report = run_scenario(Scenario {
         timing: Timing::from_round_trip(1),
         bundle_interval_us: 200_000,

@@ -2,6 +2,7 @@
 
 use pelham_adversary::Strategy;
 use pelham_simulator::{Fault, Scenario, Silencing};
+use pelham_types::ValidatorIndex;
 
 use crate::{SECOND_US, run_scenario};
 
@@ -12,7 +13,7 @@ fn nothing_is_notarized_or_certified_with_one_honest_validator_short_of_a_quorum
         // The outage starts before `bad-shares` sends its first invalid share, in round 20 or later.
         let (start_us, end_us) = (SECOND_US / 5, 3 * SECOND_US);
         let scenario = Scenario::new(0, 6, end_us).unwrap();
-        let victims = (0..=scenario.bounds.silenced_count as u16).collect();
+        let victims = ValidatorIndex::iter_first(scenario.bounds.silenced_count + 1).collect();
         let silence = |(at_us, targets)| (at_us, Fault::Silence(targets, Silencing::CutOff));
         let faults = [(start_us, victims), (end_us, Default::default())].map(silence).into();
         let report = run_scenario(Scenario { strategy: Some(strategy), faults, ..scenario });

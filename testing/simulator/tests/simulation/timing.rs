@@ -4,7 +4,7 @@ use pelham_adversary::Strategy;
 use pelham_simulator::{
     BundleTiming, Family, Fault, Impairment, Report, Scenario, Silencing, Simulation, Violation,
 };
-use pelham_types::{MAX_STEP_US, MemberSet};
+use pelham_types::{MAX_STEP_US, MemberSet, ValidatorIndex};
 
 use crate::{SECOND_US, run_scenario};
 
@@ -56,7 +56,12 @@ fn transfers_settle_under_slow_fsyncs_or_links_and_latency_then_returns_to_norma
                 strategy,
                 duration_us: end_us + 10 * SECOND_US,
                 bundle_interval_us: 200_000,
-                ..create_slow_scenario((0..6).collect(), build_impairment, delay_us, end_us)
+                ..create_slow_scenario(
+                    ValidatorIndex::iter_first(6).collect(),
+                    build_impairment,
+                    delay_us,
+                    end_us,
+                )
             });
             let slow_us = find_highest_latency_us(&report, 0..25 * SECOND_US);
             let normal_us = find_highest_latency_us(&report, end_us + 5 * SECOND_US..u64::MAX);
@@ -73,7 +78,10 @@ fn transfers_settle_under_slow_fsyncs_or_links_and_latency_then_returns_to_norma
 #[test]
 fn timeouts_grow_until_blocks_finalize_with_the_longest_step() {
     for (delay_us, end_us) in [(400_000, 30 * SECOND_US), (MAX_STEP_US - 50_000, 600 * SECOND_US)] {
-        let (paused, slow) = (MemberSet::from_iter([0]), MemberSet::from_iter([1]));
+        let (paused, slow) = (
+            MemberSet::from_iter([0].map(ValidatorIndex)),
+            MemberSet::from_iter([1].map(ValidatorIndex)),
+        );
         let mut scenario = create_slow_scenario(slow, Impairment::LinkDelay, delay_us, end_us);
         scenario
             .faults
@@ -92,15 +100,19 @@ fn timeouts_grow_until_blocks_finalize_with_the_longest_step() {
 
 #[test]
 fn validators_with_slow_fsyncs_keep_their_certified_height_current() {
-    let scenario =
-        create_slow_scenario((0..2).collect(), Impairment::SyncDelay, 50_000, 10 * SECOND_US);
+    let scenario = create_slow_scenario(
+        ValidatorIndex::iter_first(2).collect(),
+        Impairment::SyncDelay,
+        50_000,
+        10 * SECOND_US,
+    );
     let statistics = run_scenario(scenario).certificates;
     assert!(statistics.highest_lag <= 8, "{statistics:?}");
 }
 
 #[test]
 fn rounds_wait_for_executors_that_are_too_slow_for_empty_blocks() {
-    let faults = vec![(0, Fault::SlowExecutor((0..6).collect(), 150_000))];
+    let faults = vec![(0, Fault::SlowExecutor(ValidatorIndex::iter_first(6).collect(), 150_000))];
     let scenario = Scenario::new(0, 6, 60 * SECOND_US).unwrap();
     let report = run_scenario(Scenario { faults, bundle_interval_us: 200_000, ..scenario });
     // Without the wait, the backlog passes the limit for readiness in 2 s and never shrinks.
@@ -110,7 +122,9 @@ fn rounds_wait_for_executors_that_are_too_slow_for_empty_blocks() {
 /// Returns a scenario in which the first `count` clocks are wrong from `start_us` on.
 fn create_clock_scenario(count: u16, offset_ms: i64, start_us: u64) -> Scenario {
     Scenario {
-        faults: (0..count).map(|index| (start_us, Fault::SkewClock(index, offset_ms))).collect(),
+        faults: (0..count)
+            .map(|index| (start_us, Fault::SkewClock(ValidatorIndex(index), offset_ms)))
+            .collect(),
         is_ledger_time_checked: true,
         ..Scenario::new(0, 6, 10 * SECOND_US).unwrap()
     }
@@ -133,9 +147,11 @@ fn ledger_time_ignores_a_forward_step_of_any_number_of_clocks() {
 #[test]
 fn settlement_continues_after_a_wrong_time_has_entered_the_ledger() {
     let mut scenario = create_clock_scenario(6, THREE_HOURS_MS, 0);
-    let (everyone, half) = (scenario.get_members(), (0..3).collect());
+    let (everyone, half) = (scenario.get_members(), ValidatorIndex::iter_first(3).collect());
     scenario.faults.extend([(1, Fault::Kill(everyone)), (1, Fault::Start(everyone))]);
-    scenario.faults.extend((0..6).map(|index| (2 * SECOND_US, Fault::SkewClock(index, 0))));
+    scenario
+        .faults
+        .extend((0..6).map(|index| (2 * SECOND_US, Fault::SkewClock(ValidatorIndex(index), 0))));
     for (at_us, targets) in [(4 * SECOND_US, half), (7 * SECOND_US, everyone)] {
         scenario.faults.extend([(at_us, Fault::Kill(targets)), (at_us, Fault::Start(targets))]);
     }
@@ -183,8 +199,12 @@ fn transfers_are_certified_while_all_honest_links_are_intermittent() {
 fn batches_do_not_expire_while_only_their_fsyncs_are_slow() {
     let (delay_us, end_us) = (3 * SECOND_US, 40 * SECOND_US);
     for strategy in [None, Some(Strategy::Silent)] {
-        let scenario =
-            create_slow_scenario((0..6).collect(), Impairment::BatchSyncDelay, delay_us, end_us);
+        let scenario = create_slow_scenario(
+            ValidatorIndex::iter_first(6).collect(),
+            Impairment::BatchSyncDelay,
+            delay_us,
+            end_us,
+        );
         let report = run_scenario(Scenario { strategy, bundle_interval_us: 200_000, ..scenario });
         let latency_us = find_highest_latency_us(&report, 0..end_us);
         // A transfer waits for several fsyncs. An expired batch waits for `end_us` instead.

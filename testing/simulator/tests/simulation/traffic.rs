@@ -5,7 +5,7 @@ use pelham_simulator::{
     CostModel, Family, Fault, Flood, FloodKind, GatewayTactic, Scenario, Silencing, Surge, Traffic,
     TrafficReport,
 };
-use pelham_types::{MemberSet, Timing};
+use pelham_types::{MemberSet, Timing, ValidatorIndex};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -158,7 +158,7 @@ fn banks_keep_the_deadline_against_byzantine_and_silenced_gateways() {
 fn largest_bank_leaves_its_gateway_when_that_stops_executing() {
     let case = Case { strategy: Some(Strategy::Silent), ..Case::new(Traffic::new(1000)) };
     let mut scenario = build_scenario(case, 0, 13, 10);
-    let victim = [0].into_iter().collect();
+    let victim = [ValidatorIndex(0)].into_iter().collect();
     scenario.faults.push((4 * SECOND_US, Fault::SlowExecutor(victim, 100 * SECOND_US)));
     scenario.faults.push((10 * SECOND_US, Fault::SlowExecutor(victim, 0)));
     let report = run_scenario(scenario).traffic.unwrap();
@@ -218,7 +218,7 @@ fn no_transfer_is_late_when_the_busiest_gateways_die() {
         [(2000, Fault::Pause as fn(_) -> _), (20_000, Fault::Pause), (20_000, Fault::Kill)]
     {
         let mut scenario = build_scenario(Case::new(Traffic::new(rate)), 0, 13, 6);
-        let victims = (0..4).collect();
+        let victims = ValidatorIndex::iter_first(4).collect();
         scenario.faults.push((3 * SECOND_US, build_fault(victims)));
         scenario
             .faults

@@ -11,6 +11,7 @@ mod plan;
 use std::{process::Command, thread};
 
 use pelham_golden::{RELEASE_0_1, RELEASE_0_2, Release};
+use pelham_types::ValidatorIndex;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use self::{
@@ -164,7 +165,7 @@ fn run_released_program(release: Release, program: &str, has_returns: bool) {
         let mut command = Command::new(program);
         command.args(["validator", "run"]);
         cluster.validators[usize::from(index)] =
-            Some(cluster.cluster.start_child(index, command).unwrap());
+            Some(cluster.cluster.start_child(ValidatorIndex(index), command).unwrap());
     }
     let submit_message = |member, message: String| {
         std::fs::write(cluster.get_path("a.xml"), message).unwrap();

@@ -130,7 +130,9 @@ impl Flood {
             .build()?;
         let honest_count = deployment.honest.len();
         for bank in banks.iter() {
-            let credentials = Arc::new(deployment.cluster.load_credentials(AccountId(bank))?);
+            let credentials = Arc::new(
+                deployment.cluster.load_credentials(AccountId::from_genesis_validator(bank))?,
+            );
             for gateway in deployment.honest.iter() {
                 let source = RequestSource::new(
                     self.kind,
@@ -151,7 +153,7 @@ impl Flood {
             }
             for _ in (0..REPLAY_STREAM_COUNT).filter(|_| self.kind == FloodKind::Reads) {
                 runtime.spawn(replay_history(
-                    clients.get_client(AccountId(bank)).clone(),
+                    clients.get_client(AccountId::from_genesis_validator(bank)).clone(),
                     honest_count,
                 ));
             }
@@ -221,7 +223,7 @@ async fn send_requests(
 /// Streams the bank's transfers and payloads from height 1, from one random validator after another.
 async fn replay_history(client: Client, honest_count: usize) {
     loop {
-        let validator = Some(rand::random_range(0..honest_count) as ValidatorIndex);
+        let validator = Some(ValidatorIndex::from_position(rand::random_range(0..honest_count)));
         let mut stream = client.stream_transfers(StreamOptions {
             include_outgoing: true,
             include_payloads: true,

@@ -1,3 +1,4 @@
+use pelham_types::ValidatorIndex;
 use std::{net::UdpSocket, time::Instant};
 
 use super::*;
@@ -22,7 +23,7 @@ fn create_banks(scope: Scope, site_delay: Option<Duration>) -> Option<Banks> {
     let topology = Topology {
         validators: validators.into(),
         clients: clients.into(),
-        local: (0..2).collect(),
+        local: ValidatorIndex::iter_first(2).collect(),
         scope,
         site_delay,
         extra_delay: Some(DELAY),
@@ -74,15 +75,30 @@ fn drops_are_silent_and_selective() {
                 .map(|(from, to)| is_delivered(from, to))
         };
         let none = MemberSet::default();
-        assert_eq!(probe_filter(cut_off(0)), [false, false, false]);
-        assert_eq!(probe_filter(Filter { inbound_cut: none, ..cut_off(0) }), [false, true, true]);
-        assert_eq!(probe_filter(Filter { outbound_cut: none, ..cut_off(0) }), [true, false, false]);
-        let partial = Filter { cut_links: [(0, 1)].into(), ..Filter::default() };
+        assert_eq!(probe_filter(cut_off(ValidatorIndex(0))), [false, false, false]);
+        assert_eq!(
+            probe_filter(Filter { inbound_cut: none, ..cut_off(ValidatorIndex(0)) }),
+            [false, true, true]
+        );
+        assert_eq!(
+            probe_filter(Filter { outbound_cut: none, ..cut_off(ValidatorIndex(0)) }),
+            [true, false, false]
+        );
+        let partial = Filter {
+            cut_links: [(ValidatorIndex(0), ValidatorIndex(1))].into(),
+            ..Filter::default()
+        };
         assert_eq!(probe_filter(partial), [false, false, true]);
         assert_eq!(probe_filter(Filter::default()), [true, true, true]);
-        assert_eq!(firewall.read_traffic_bytes().unwrap(), [(0, [500, 200]), (1, [700, 500])]);
+        assert_eq!(
+            firewall.read_traffic_bytes().unwrap(),
+            [(ValidatorIndex(0), [500, 200]), (ValidatorIndex(1), [700, 500])]
+        );
         firewall
-            .set_filter(Filter { lossy: MemberSet::from_iter([0]), ..Filter::default() })
+            .set_filter(Filter {
+                lossy: MemberSet::from_iter([0].map(ValidatorIndex)),
+                ..Filter::default()
+            })
             .unwrap();
         let delivered_count = (0..20_000).filter(|_| is_delivered(&peer, &victim)).count();
         assert!((19_700..19_900).contains(&delivered_count));
@@ -100,12 +116,17 @@ fn cut_off_spares_packets_in_flight_from_the_victim_but_not_those_to_it() {
     let sent_at = Instant::now();
     send_datagram(&victim, &peer);
     send_datagram(&peer, &victim);
-    firewall.set_filter(cut_off(0)).unwrap();
+    firewall.set_filter(cut_off(ValidatorIndex(0))).unwrap();
     let was_in_flight = sent_at.elapsed() < MIN_DELAY;
     assert!(wait_for_datagram(&peer, 100 * DELAY) && sent_at.elapsed() >= MIN_DELAY);
     assert!(!was_in_flight || !wait_for_datagram(&victim, DELAY));
 
-    firewall.set_filter(Filter { delayed: MemberSet::from_iter([1]), ..cut_off(0) }).unwrap();
+    firewall
+        .set_filter(Filter {
+            delayed: MemberSet::from_iter([1].map(ValidatorIndex)),
+            ..cut_off(ValidatorIndex(0))
+        })
+        .unwrap();
     let sent_at = Instant::now();
     send_datagram(&clients[0], &peer);
     assert!(wait_for_datagram(&peer, 100 * DELAY) && sent_at.elapsed() >= 2 * MIN_DELAY);

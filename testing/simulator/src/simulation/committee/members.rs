@@ -227,7 +227,7 @@ impl Simulation {
             return;
         };
         let changed = network.epoch.roster.list_changed_seats(&process.network.epoch.roster);
-        let is_changed = |peer| changed.contains(peer as ValidatorIndex);
+        let is_changed = |peer| changed.contains(ValidatorIndex::from_position(peer));
         process.socket.endpoint.replace_peers(config, is_changed);
         (process.network, process.socket.links) = (network.clone(), Links::default());
         process.socket.unread.retain(|(_, packet)| !changed.contains(packet.from));

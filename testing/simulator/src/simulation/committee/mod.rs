@@ -53,7 +53,8 @@ impl Simulation {
 
     /// Returns the index at which the mesh reaches `host`, unless that is a standby machine.
     fn find_index(&self, host: HostId) -> Option<ValidatorIndex> {
-        (0..).zip(&self.machines).find_map(|(index, it)| (it.host == host).then_some(index))
+        ValidatorIndex::enumerate(&self.machines)
+            .find_map(|(index, it)| (it.host == host).then_some(index))
     }
 
     fn get_newest_epoch_number(&self) -> u32 {
