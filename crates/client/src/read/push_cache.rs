@@ -267,7 +267,10 @@ mod tests {
     fn announcer_loses_no_credit_when_another_read_obtains_the_payloads() {
         let mut cache = PushCache::default();
         for id in 0..300 {
-            assert_eq!(cache.mark_requested(0, 200, 1, &[build_instruction(id)]), [0]);
+            assert_eq!(
+                cache.mark_requested(0, 200, ValidatorIndex(1), &[build_instruction(id)]),
+                [0]
+            );
             cache.cancel_request(&build_instruction(id));
             let mut payloads = build_push(id).0;
             cache.retain_awaited(&mut payloads);
