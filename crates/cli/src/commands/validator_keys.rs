@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use clap::builder::TypedValueParser;
 use pelham_config::{ValidatorConfig, check_json_version, load_network, write_atomically};
 use pelham_runtime::{NewValidator, prepare_key_rotation};
 use pelham_types::{Digest, Network, Seat, SeatAddresses, ValidatorIndex};
@@ -29,7 +30,7 @@ pub struct KeygenArguments {
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
     /// The seat to take: that of the replaced validator, a vacant one, or the next new one.
-    #[arg(long, value_parser = clap::value_parser!(u16).range(0..256))]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(0..256).map(ValidatorIndex))]
     index: ValidatorIndex,
     /// The validator's display name.
     #[arg(long)]
