@@ -8,7 +8,7 @@ use std::sync::Arc;
 use pelham_types::{
     BatchId, BatchName, BlockId, Cryptography, Digest, FullBlock, MAX_STEP_US, Proposal,
     ValidatorIndex,
-    frame::{ConsensusMessage, Support},
+    frame::{ConsensusMessage, PartialCertificate},
 };
 use support::{Scenario, Sent, TIMEOUTS, UNIX_MS};
 
@@ -74,20 +74,22 @@ fn votes_count_toward_the_collection_of_a_validator_that_missed_the_proposals() 
 }
 
 #[test]
-fn one_peer_proves_a_block_s_support_and_a_false_proof_makes_it_faulty() {
+fn one_peer_s_partial_certificate_proves_votes_and_a_false_one_makes_it_faulty() {
     let (mut voter, proposals) = vote_for_lowest_tag();
     voter.receive_votes(0..1, &proposals[0]);
-    assert_eq!(voter.consensus.build_support(), None, "f + 1 votes are too few");
+    assert_eq!(voter.consensus.build_partial_certificate(), None, "f + 1 votes are too few");
     voter.receive_votes(1..2, &proposals[0]);
-    let message = voter.consensus.build_support().unwrap();
-    let ConsensusMessage::VoteSupport(block, mut forged) = message else { panic!("{message:?}") };
+    let message = voter.consensus.build_partial_certificate().unwrap();
+    let ConsensusMessage::VotePartialCertificate(block, mut forged) = message else {
+        panic!("{message:?}")
+    };
     let mut members = ValidatorIndex::iter_first(6);
     let other = members.find(|member| !forged.signers.contains(*member)).unwrap();
     forged.signers = forged.signers.iter().skip(1).chain([other]).collect();
 
     let mut scenario = Scenario::new();
     scenario.receive_votes(0..1, &proposals[0]);
-    scenario.receive_message(3, ConsensusMessage::VoteSupport(block, forged));
+    scenario.receive_message(3, ConsensusMessage::VotePartialCertificate(block, forged));
     assert_eq!(scenario.take_step(0).votes, []);
     assert_eq!(scenario.consensus.get_faulty().len(), 1);
     scenario.receive_message(0, message);
@@ -95,7 +97,7 @@ fn one_peer_proves_a_block_s_support_and_a_false_proof_makes_it_faulty() {
 }
 
 #[test]
-fn valid_sum_of_only_f_plus_k_votes_is_no_support() {
+fn valid_sum_of_only_f_plus_k_votes_is_no_partial_certificate() {
     let mut scenario = Scenario::new();
     let proposal = scenario.build_first_proposal(0);
     let block = proposal.block.compute_id();
@@ -104,9 +106,11 @@ fn valid_sum_of_only_f_plus_k_votes_is_no_support() {
     let sign_vote = |&voter| (voter, scenario.signers[usize::from(voter)].sign_share(&message));
     let shares: Vec<_> = voters.iter().map(sign_vote).collect();
     let share_sum = scenario.signers[0].sum_shares(&message, &shares).unwrap();
-    let support = Support { signers: voters.into_iter().collect(), share_sum };
+    let partial_certificate =
+        PartialCertificate { signers: voters.into_iter().collect(), share_sum };
     scenario.receive_votes(0..1, &proposal);
-    scenario.receive_message(3, ConsensusMessage::VoteSupport(block, support));
+    scenario
+        .receive_message(3, ConsensusMessage::VotePartialCertificate(block, partial_certificate));
     assert_eq!(scenario.take_step(0).votes, []);
     assert!(scenario.consensus.get_faulty().contains(scenario.peers[3]));
 }

@@ -10,8 +10,8 @@ use futures_util::{
 use parking_lot::Mutex;
 use pelham_crypto::{hash_value, signature::SigningKey, threshold::SecretShare};
 use pelham_types::{
-    Activation, CommitteeProof, Digest, Epoch, MemberSet, Network, Roster, Seat, ValidatorIndex,
-    frame::Relayed,
+    Activation, CommitteeProof, Digest, Epoch, MemberSet, Network, ValidatorIndex, ValidatorInfo,
+    ValidatorSet, frame::Relayed,
 };
 
 use crate::{
@@ -90,16 +90,18 @@ impl CommitteeClient {
         SessionSender { client: self, epoch: &session.epoch, plan_proof, relays: Mutex::default() }
     }
 
-    /// Repeats `request` at the address of `seat` until it gets a response under the key of `seat`,
-    /// or under the one at `index` in `roster`, which a validator uses until its key rotation ends.
+    /// Repeats `request` at the address of `validator_info` until it gets a response under its key,
+    /// or under the one at `index` in `validator_set`, which a validator uses until its key
+    /// rotation ends.
     pub(crate) async fn wait_for_response(
         &self,
-        roster: &Roster,
-        (index, seat): (ValidatorIndex, &Seat),
+        validator_set: &ValidatorSet,
+        (index, validator_info): (ValidatorIndex, &ValidatorInfo),
         request: &Request,
     ) -> Response {
-        let address = self.network.get_addresses(index, seat).service_address;
-        let keys = [seat, roster.get_seat(index).unwrap_or(seat)].map(|seat| seat.validator_key);
+        let address = self.network.get_addresses(index, validator_info).service_address;
+        let keys = [validator_info, validator_set.get_seat(index).unwrap_or(validator_info)]
+            .map(|validator_info| validator_info.validator_key);
         loop {
             match self.transport.send_request(&self.key, &address, request).await {
                 Some((key, response)) if keys.contains(&key) => return response,
@@ -143,7 +145,7 @@ impl SessionSender<'_> {
         recipient: ValidatorIndex,
         step: &CompactStep,
     ) -> Option<Response> {
-        let (CommitteeClient { network, key, nonce, .. }, roster) =
+        let (CommitteeClient { network, key, nonce, .. }, validator_set) =
             (self.client, &self.epoch.roster);
         let request_id: Digest = hash_value("pelham/resharing/request", &(nonce, recipient, step));
         let context =
@@ -151,10 +153,13 @@ impl SessionSender<'_> {
         let envelope = context.seal_envelope(key, step);
         let request =
             Request::Relay(Relayed { recipient, request_id, is_response: false, envelope });
-        let response =
-            self.client.wait_for_response(roster, (relay, roster.get_seat(relay)?), &request);
+        let response = self.client.wait_for_response(
+            validator_set,
+            (relay, validator_set.get_seat(relay)?),
+            &request,
+        );
         let Response::Relayed(envelope) = response.await else { return None };
-        let expected_key = roster.get_seat(recipient)?.validator_key;
+        let expected_key = validator_set.get_seat(recipient)?.validator_key;
         EnvelopeContext { recipient: None, ..context }
             .open_envelope(&envelope, |key| key == expected_key)
     }
@@ -169,15 +174,25 @@ pub(crate) async fn wait_for_next<F: Future>(futures: &mut FuturesUnordered<F>) 
 }
 
 impl StepSender for SessionSender<'_> {
-    async fn send_step(&self, index: ValidatorIndex, seat: &Seat, step: Step) -> Option<Reply> {
+    async fn send_step(
+        &self,
+        index: ValidatorIndex,
+        validator_info: &ValidatorInfo,
+        step: Step,
+    ) -> Option<Reply> {
         let request = match &self.plan_proof {
             Some(proof) => Request::Reshare(proof.clone(), step.clone()),
             None => Request::Recover(self.epoch.get_number(), step.clone()),
         };
-        let roster = &self.epoch.roster;
-        let is_on_mesh = roster.get_seat(index).is_some_and(|it| it.addresses == seat.addresses);
+        let validator_set = &self.epoch.roster;
+        let is_on_mesh = validator_set
+            .get_seat(index)
+            .is_some_and(|it| it.addresses == validator_info.addresses);
         let direct = pin!(async {
-            let response = self.client.wait_for_response(roster, (index, seat), &request).await;
+            let response = self
+                .client
+                .wait_for_response(validator_set, (index, validator_info), &request)
+                .await;
             let mut relays = self.relays.lock();
             if is_on_mesh && !relays.contains(&index) {
                 // In the order of the responses, Byzantine validators could be all the first relays.

@@ -15,7 +15,9 @@ use pelham_crypto::{
         resharing::{self, Commitment},
     },
 };
-use pelham_types::{Activation, Epoch, MemberSet, Plan, Roster, Seat, ValidatorIndex};
+use pelham_types::{
+    Activation, Epoch, MemberSet, Plan, ValidatorIndex, ValidatorInfo, ValidatorSet,
+};
 
 use crate::{Dealing, KeyOffer, Purpose, Reply, Session, Step, Subshare, transport::run_until};
 
@@ -27,12 +29,12 @@ const MAX_TIMEOUTS_PER_STEP: u32 = 3;
 
 /// Carries the steps of one session.
 pub trait StepSender {
-    /// Returns the reply of the validator `seat` at `index`, or `None` if it will give none. The
+    /// Returns the reply of the validator at `index`, or `None` if it will give none. The
     /// coordinator applies the timeout.
     fn send_step(
         &self,
         index: ValidatorIndex,
-        seat: &Seat,
+        validator_info: &ValidatorInfo,
         step: Step,
     ) -> impl Future<Output = Option<Reply>>;
 
@@ -89,7 +91,7 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
     pub async fn reshare_key(&mut self) -> Result<Activation, SessionError> {
         let Purpose::Reshare(plan) = &self.session.purpose else { panic!("not a resharing") };
         self.collect_offers().await?;
-        let dealers = self.session.epoch.roster.iter_seats().map(|(index, _)| index).collect();
+        let dealers = self.session.epoch.roster.iter_validators().map(|(index, _)| index).collect();
         let mut dealings = pin!(self.request_dealings(dealers));
         // Each repetition follows the exclusion of a faulty dealer.
         loop {
@@ -134,26 +136,26 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
         run_until(self.sender.start_timer(self.step_timeout), replies.next()).await?
     }
 
-    /// Sends each step to its validator in `roster`, and yields the replies as they arrive.
+    /// Sends each step to its validator in `validator_set`, and yields the replies as they arrive.
     fn send_steps(
         &self,
-        roster: &'a Roster,
+        validator_set: &'a ValidatorSet,
         steps: Vec<(ValidatorIndex, Step)>,
     ) -> impl Stream<Item = (ValidatorIndex, Reply)> + use<'a, T> {
         let sender = self.sender;
         let send_step = |(index, step)| async move {
-            Some((index, sender.send_step(index, roster.get_seat(index)?, step).await?))
+            Some((index, sender.send_step(index, validator_set.get_seat(index)?, step).await?))
         };
         FuturesUnordered::from_iter(steps.into_iter().map(send_step)).filter_map(std::future::ready)
     }
 
     async fn collect_offers(&mut self) -> Result<(), SessionError> {
-        let roster = self.session.get_recipients();
+        let validator_set = self.session.get_recipients();
         let is_lost = |index| matches!(self.session.purpose, Purpose::Recover(x) if x == index);
-        let recipients = roster.iter_seats().filter(|(index, _)| !is_lost(*index));
+        let recipients = validator_set.iter_validators().filter(|(index, _)| !is_lost(*index));
         let steps = recipients.map(|(index, _)| (index, Step::OfferKeys)).collect();
         let (mut replies, mut timer) =
-            (pin!(self.send_steps(roster, steps)), self.start_step_timer());
+            (pin!(self.send_steps(validator_set, steps)), self.start_step_timer());
         while let Some(Some((recipient, reply))) =
             run_until(&mut timer, self.wait_for_reply(&mut replies)).await
         {
@@ -162,13 +164,13 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
                 self.session.verify_offer(dealer, recipient, offer) && offer.key.has_large_order()
             };
             if let Reply::Offers(offers) = reply
-                && offers.len() == self.session.epoch.roster.seats.len()
+                && offers.len() == self.session.epoch.roster.validators.len()
                 && ValidatorIndex::enumerate(&offers).all(is_valid)
             {
                 self.offers.insert(recipient, offers);
             }
         }
-        require_replies("key offer", self.offers.len(), roster.quorum.into())
+        require_replies("key offer", self.offers.len(), validator_set.quorum.into())
     }
 
     fn request_dealings(

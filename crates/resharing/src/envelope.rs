@@ -25,13 +25,16 @@ impl CompactStep {
         let (epoch, mut unchanged) =
             (Arc::make_mut(&mut proof.committee.epoch), MemberSet::default());
         let planned =
-            proof.committee.plan.iter_mut().flat_map(|it| &mut Arc::make_mut(it).roster.seats);
-        for (index, seat) in ValidatorIndex::enumerate(planned) {
-            if seat.take_if(|seat| epoch.roster.get_seat(index) == Some(seat)).is_some() {
+            proof.committee.plan.iter_mut().flat_map(|it| &mut Arc::make_mut(it).roster.validators);
+        for (index, validator_info) in ValidatorIndex::enumerate(planned) {
+            if validator_info
+                .take_if(|validator_info| epoch.roster.get_seat(index) == Some(validator_info))
+                .is_some()
+            {
                 unchanged.insert(index);
             }
         }
-        (epoch.roster.seats, epoch.share_keys) = Default::default();
+        (epoch.roster.validators, epoch.share_keys) = Default::default();
         Self { proof, unchanged, step }
     }
 
@@ -39,11 +42,11 @@ impl CompactStep {
     pub fn expand_step(self, epoch: Arc<Epoch>) -> (Arc<CommitteeProof>, Step) {
         let Self { mut proof, unchanged, step } = self;
         let planned =
-            proof.committee.plan.iter_mut().flat_map(|it| &mut Arc::make_mut(it).roster.seats);
-        for (index, seat) in
+            proof.committee.plan.iter_mut().flat_map(|it| &mut Arc::make_mut(it).roster.validators);
+        for (index, validator_info) in
             ValidatorIndex::enumerate(planned).filter(|(index, _)| unchanged.contains(*index))
         {
-            *seat = epoch.roster.get_seat(index).cloned();
+            *validator_info = epoch.roster.get_seat(index).cloned();
         }
         proof.committee.epoch = epoch;
         (proof.into(), step)

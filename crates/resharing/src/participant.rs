@@ -18,7 +18,7 @@ use crate::{Dealing, KeyOffer, Purpose, Reply, Session, Step, StoredKeys, Subsha
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum Refusal {
-    #[error("its keys are not those of its seat in the session")]
+    #[error("its keys are not those of its index in the session")]
     NotRecipient,
     #[error("it has no share of the session's epoch")]
     NoShare,
@@ -164,10 +164,10 @@ fn check_share_keys(
     own_index: ValidatorIndex,
     share: &SecretShare,
 ) -> Result<(), Refusal> {
-    let (key, roster) = (&session.network.genesis.committee_key, session.get_recipients());
-    let is_valid = share_keys.len() == roster.seats.len()
+    let (key, validator_set) = (&session.network.genesis.committee_key, session.get_recipients());
+    let is_valid = share_keys.len() == validator_set.validators.len()
         && share_keys[usize::from(own_index)] == share.get_share_key()
-        && Committee::new(key, share_keys, roster.quorum.into())
+        && Committee::new(key, share_keys, validator_set.quorum.into())
             .is_ok_and(|committee| committee.check_share_keys().is_ok());
     is_valid.then_some(()).ok_or(Refusal::InvalidRequest)
 }

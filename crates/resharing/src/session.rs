@@ -10,7 +10,7 @@ use pelham_crypto::{
     signature::SigningKey,
     threshold::{SecretShare, ShareKey},
 };
-use pelham_types::{Epoch, MemberSet, Network, Plan, Roster, ValidatorIndex};
+use pelham_types::{Epoch, MemberSet, Network, Plan, ValidatorIndex, ValidatorSet};
 use zeroize::Zeroizing;
 
 use crate::{KeyOffer, Subshare};
@@ -39,7 +39,7 @@ impl Session {
         Self { network, epoch, purpose, id }
     }
 
-    pub(crate) fn get_recipients(&self) -> &Roster {
+    pub(crate) fn get_recipients(&self) -> &ValidatorSet {
         match &self.purpose {
             Purpose::Reshare(plan) => &plan.roster,
             Purpose::Recover(_) => &self.epoch.roster,

@@ -5,7 +5,7 @@ use pelham_crypto::{
     signature::SigningKey,
     threshold::{SecretShare, ShareKey},
 };
-use pelham_types::{Epoch, Height, Roster, ValidatorIndex, ValidatorKeys};
+use pelham_types::{Epoch, Height, ValidatorIndex, ValidatorKeys, ValidatorSet};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
@@ -90,17 +90,17 @@ impl StoredKeys {
         }
     }
 
-    /// Returns the current or next keys, whichever `roster` lists at this validator's index.
-    pub fn find_identity(&self, roster: &Roster) -> Option<IdentityKeys> {
-        let seat = roster.get_seat(self.index)?;
+    /// Returns the current or next keys, whichever `validator_set` lists at this validator's index.
+    pub fn find_identity(&self, validator_set: &ValidatorSet) -> Option<IdentityKeys> {
+        let validator_info = validator_set.get_seat(self.index)?;
         let current = IdentityKeys { identity: self.identity.clone(), ring: self.ring.clone() };
         [current].into_iter().chain(self.next_keys.clone()).find(|keys| {
-            keys.identity.get_public_key() == seat.validator_key
-                && keys.ring.get_public_key() == seat.ring_key
+            keys.identity.get_public_key() == validator_info.validator_key
+                && keys.ring.get_public_key() == validator_info.ring_key
         })
     }
 
-    /// Returns the keys of `epoch`, if this validator has a seat and a share in it.
+    /// Returns the keys of `epoch`, if this validator is in its validator set and has a share.
     pub fn find_keys(&self, epoch: &Epoch) -> Option<ValidatorKeys> {
         let IdentityKeys { identity, ring } = self.find_identity(&epoch.roster)?;
         let share_key = epoch.share_keys.get(usize::from(self.index))?;
@@ -135,9 +135,11 @@ impl StoredKeys {
         (self.is_joining, self.epoch_number) = (false, epoch.get_number());
         self.share = self.find_keys(epoch).map(|keys| keys.share);
         self.pending.take_if(is_obsolete);
-        let seat_key = epoch.roster.get_seat(self.index).map(|seat| seat.validator_key);
-        let is_seated = |keys: &mut IdentityKeys| Some(keys.identity.get_public_key()) == seat_key;
-        if let Some(IdentityKeys { identity, ring }) = self.next_keys.take_if(is_seated) {
+        let listed_key =
+            epoch.roster.get_seat(self.index).map(|validator_info| validator_info.validator_key);
+        let is_listed =
+            |keys: &mut IdentityKeys| Some(keys.identity.get_public_key()) == listed_key;
+        if let Some(IdentityKeys { identity, ring }) = self.next_keys.take_if(is_listed) {
             (self.identity, self.ring) = (identity, ring);
         }
         true

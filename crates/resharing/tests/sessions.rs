@@ -119,8 +119,13 @@ impl StepSender for LocalTransport<'_> {
         Box::pin(tokio::time::sleep(duration))
     }
 
-    async fn send_step(&self, _: ValidatorIndex, seat: &Seat, step: Step) -> Option<Reply> {
-        let party = &self.fixture.parties[&seat.validator_key];
+    async fn send_step(
+        &self,
+        _: ValidatorIndex,
+        validator_info: &ValidatorInfo,
+        step: Step,
+    ) -> Option<Reply> {
+        let party = &self.fixture.parties[&validator_info.validator_key];
         match party.behavior {
             Behavior::Absent => std::future::pending().await,
             // Hostile replies arrive first, so that every hostile dealing is used.
@@ -128,7 +133,7 @@ impl StepSender for LocalTransport<'_> {
             _ => {}
         }
         if let Step::Combine { .. } = step {
-            self.combinations.borrow_mut().insert(seat.validator_key, step.clone());
+            self.combinations.borrow_mut().insert(validator_info.validator_key, step.clone());
         }
         let reply = party.handle_step(&self.session, step.clone()).ok()?;
         party.corrupt_reply(&self.session, step, reply)
@@ -154,18 +159,25 @@ impl Fixture {
     }
 
     /// Plans new honest validators at `indexes`.
-    fn plan_seats(&mut self, indexes: &[ValidatorIndex]) -> CommitteeState {
-        let mut create_seat = |index| {
+    fn plan_validators(&mut self, indexes: &[ValidatorIndex]) -> CommitteeState {
+        let mut create_validator_info = |index| {
             let (rng, address) = (&mut rand::rng(), || "localhost:1".to_owned());
             let keys = IdentityKeys::generate(rng);
-            let addresses = SeatAddresses { mesh_address: address(), service_address: address() };
-            let seat = Seat::new("New".into(), Some(addresses), (&keys.identity, &keys.ring), rng);
+            let addresses =
+                ValidatorAddresses { mesh_address: address(), service_address: address() };
+            let validator_info = ValidatorInfo::new(
+                "New".into(),
+                Some(addresses),
+                (&keys.identity, &keys.ring),
+                rng,
+            );
             self.add_party(StoredKeys::new(index, keys), Behavior::Honest);
-            (index, Some(seat.into()))
+            (index, Some(validator_info.into()))
         };
-        let seats = indexes.iter().map(|index| create_seat(*index)).collect();
+        let validators = indexes.iter().map(|index| create_validator_info(*index)).collect();
         let Genesis { byzantine_count, silenced_count, .. } = self.network.genesis;
-        let change = RosterChange { epoch_number: 1, seats, byzantine_count, silenced_count };
+        let change =
+            ValidatorSetChange { epoch_number: 1, validators, byzantine_count, silenced_count };
         let state = CommitteeState::from_genesis(&self.network.genesis);
         state.plan_change(&change, 10).unwrap()
     }
@@ -197,7 +209,7 @@ async fn resharing_of_120_finishes_with_33_hostile_and_10_absent_validators() {
         33..43 => Behavior::Absent,
         _ => Behavior::Honest,
     });
-    let state = fixture.plan_seats(&[ValidatorIndex(50)]);
+    let state = fixture.plan_validators(&[ValidatorIndex(50)]);
     let transport = fixture.open_resharing(&state);
     let mut coordinator = transport.create_coordinator();
     let activation = coordinator.reshare_key().await.unwrap();
@@ -244,8 +256,10 @@ async fn share_is_recovered_despite_f_hostile_validators_but_not_from_fewer_than
 #[tokio::test(start_paused = true)]
 async fn ledger_refuses_an_activation_that_q_planned_validators_have_not_confirmed() {
     let mut fixture = Fixture::new(6, |_| Behavior::Honest);
-    let (state, other_state) =
-        (fixture.plan_seats(&[ValidatorIndex(6)]), fixture.plan_seats(&[ValidatorIndex(6)]));
+    let (state, other_state) = (
+        fixture.plan_validators(&[ValidatorIndex(6)]),
+        fixture.plan_validators(&[ValidatorIndex(6)]),
+    );
     let valid = fixture.open_resharing(&state).create_coordinator().reshare_key().await.unwrap();
     let activate = |state: &CommitteeState, activation: &_| {
         state.activate_plan(&fixture.network.id, activation, BOUNDARY)
@@ -269,7 +283,7 @@ async fn ledger_refuses_an_activation_that_q_planned_validators_have_not_confirm
 #[tokio::test(start_paused = true)]
 async fn later_resharing_of_a_plan_keeps_the_shares_of_an_earlier_one() {
     let mut fixture = Fixture::new(6, |_| Behavior::Honest);
-    let state = fixture.plan_seats(&[ValidatorIndex(2)]);
+    let state = fixture.plan_validators(&[ValidatorIndex(2)]);
     let transport = fixture.open_resharing(&state);
     let first = transport.create_coordinator().reshare_key().await.unwrap();
     let second = transport.create_coordinator().reshare_key().await.unwrap();
@@ -283,12 +297,16 @@ async fn later_resharing_of_a_plan_keeps_the_shares_of_an_earlier_one() {
 #[tokio::test(start_paused = true)]
 async fn validator_that_missed_a_handover_keeps_its_active_share_in_the_next_resharing() {
     let mut fixture = Fixture::new(6, |_| Behavior::Honest);
-    let state = fixture.plan_seats(&[]);
+    let state = fixture.plan_validators(&[]);
     let activation =
         fixture.open_resharing(&state).create_coordinator().reshare_key().await.unwrap();
     let state = state.activate_plan(&fixture.network.id, &activation, BOUNDARY).unwrap();
-    let change =
-        RosterChange { epoch_number: 2, seats: Vec::new(), byzantine_count: 1, silenced_count: 1 };
+    let change = ValidatorSetChange {
+        epoch_number: 2,
+        validators: Vec::new(),
+        byzantine_count: 1,
+        silenced_count: 1,
+    };
     let state = state.plan_change(&change, BOUNDARY.round + 1).unwrap();
     fixture.open_resharing(&state).create_coordinator().reshare_key().await.unwrap();
     assert!(

@@ -45,5 +45,5 @@ pub enum RuntimeError {
     #[error("{} exists; choose a new directory", .0.display())]
     FileExists(std::path::PathBuf),
     #[error(transparent)]
-    InvalidSeat(#[from] pelham_types::CommitteeError),
+    InvalidValidator(#[from] pelham_types::CommitteeError),
 }

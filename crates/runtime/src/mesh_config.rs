@@ -3,25 +3,25 @@
 use pelham_config::ValidatorConfig;
 use pelham_crypto::signature::SigningKey;
 use pelham_mesh::{MeshConfig, MeshPeer};
-use pelham_types::{Network, Seat, TimingPolicy, ValidatorIndex, frame::MESH_VERSION};
+use pelham_types::{Network, TimingPolicy, ValidatorIndex, ValidatorInfo, frame::MESH_VERSION};
 use pelham_validator::transport;
 
 use crate::listen_address::choose_listen_address;
 
-/// Returns the parameters of validator `own_index`, which has a seat in `network`'s epoch.
+/// Returns the parameters of validator `own_index`, which is in `network`'s validator set.
 pub(crate) fn build_mesh_config(
     config: &ValidatorConfig,
     network: &Network,
     own_index: ValidatorIndex,
     identity_key: &SigningKey,
 ) -> MeshConfig {
-    let build_peer = |(index, seat): (_, &Option<Seat>)| {
-        let seat = seat.as_ref()?;
-        let address = network.get_addresses(index, seat).mesh_address;
-        Some(MeshPeer { address, public_key: seat.validator_key.0 })
+    let build_peer = |(index, validator_info): (_, &Option<ValidatorInfo>)| {
+        let validator_info = validator_info.as_ref()?;
+        let address = network.get_addresses(index, validator_info).mesh_address;
+        Some(MeshPeer { address, public_key: validator_info.validator_key.0 })
     };
     let peers: Vec<_> =
-        ValidatorIndex::enumerate(&network.epoch.roster.seats).map(build_peer).collect();
+        ValidatorIndex::enumerate(&network.epoch.roster.validators).map(build_peer).collect();
     let own_address = peers[usize::from(own_index)].as_ref().map_or("", |peer| &peer.address);
     let timing = network.genesis.timing;
     MeshConfig {

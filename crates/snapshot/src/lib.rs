@@ -87,7 +87,7 @@ impl DownloadSetup {
         self.network
             .epoch
             .roster
-            .iter_seats()
+            .iter_validators()
             .map(|(index, _)| index)
             .filter(|peer| *peer != self.own_index)
     }

@@ -46,8 +46,8 @@ pub use block::{Block, BlockId, BlockVersion, FullBlock, Notarization, Proposal}
 pub use bundle::{Bundle, BundleError, BundleLayout, EncodedBundle, compute_weight};
 pub use client_keys::ClientKeys;
 pub use committee::{
-    Activation, CommitteeError, CommitteeProof, CommitteeState, Epoch, Plan, Roster, RosterChange,
-    Seat, SeatAddresses,
+    Activation, CommitteeError, CommitteeProof, CommitteeState, Epoch, Plan, ValidatorAddresses,
+    ValidatorInfo, ValidatorSet, ValidatorSetChange,
 };
 pub use configuration::{
     Account, AccountStatus, CertifiedConfiguration, Configuration, KeyHistory, KeyRecord,

@@ -12,8 +12,8 @@ use pelham_crypto::{
 };
 
 use crate::{
-    Bundle, Configuration, Epoch, FaultBounds, Genesis, GenesisError, Notarization, OPERATOR, Seat,
-    SeatAddresses, Timing, ValidatorIndex,
+    Bundle, Configuration, Epoch, FaultBounds, Genesis, GenesisError, Notarization, OPERATOR,
+    Timing, ValidatorAddresses, ValidatorIndex, ValidatorInfo,
 };
 
 /// A checked genesis, everything that is derived from it, and one epoch's committee.
@@ -91,19 +91,24 @@ impl Network {
         Notarization { block, ..genesis }
     }
 
-    /// Returns the addresses of `seat`, which is at `index` in any roster of this network.
-    pub fn get_addresses(&self, index: ValidatorIndex, seat: &Seat) -> SeatAddresses {
-        seat.addresses.clone().unwrap_or_else(|| {
+    /// Returns the addresses of `validator_info`, which is at `index` in any validator set of this
+    /// network.
+    pub fn get_addresses(
+        &self,
+        index: ValidatorIndex,
+        validator_info: &ValidatorInfo,
+    ) -> ValidatorAddresses {
+        validator_info.addresses.clone().unwrap_or_else(|| {
             let member = &self.genesis.members[usize::from(index)];
-            SeatAddresses {
+            ValidatorAddresses {
                 mesh_address: member.mesh_address.clone(),
                 service_address: member.service_address.clone(),
             }
         })
     }
 
-    /// Returns the index of the chunks that `validator` stores. A seat that was added after the
-    /// genesis has a copy of an earlier seat's.
+    /// Returns the index of the chunks that `validator` stores. An index that was added after the
+    /// genesis has a copy of an earlier index's.
     pub fn get_chunk_index(&self, validator: ValidatorIndex) -> u16 {
         validator.0 % self.genesis_bounds.validator_count as u16
     }
@@ -124,18 +129,24 @@ impl Network {
 
     /// Checks the proofs of possession and the seed, and returns the election ring.
     pub fn build_ring(&self) -> Result<Ring, GenesisError> {
-        let Epoch { roster, election_seed, .. } = &*self.epoch;
-        if let Some((index, _)) = roster.iter_seats().find(|(_, seat)| !seat.verify_possession()) {
+        let Epoch { roster: validator_set, election_seed, .. } = &*self.epoch;
+        if let Some((index, _)) = validator_set
+            .iter_validators()
+            .find(|(_, validator_info)| !validator_info.verify_possession())
+        {
             return Err(GenesisError::InvalidPossession(index.into()));
         }
         let seed_message = match self.epoch.get_number() {
             0 => Genesis::hash_members(&self.genesis.members),
-            number => Epoch::get_seed_message(&self.id, number, roster),
+            number => Epoch::get_seed_message(&self.id, number, validator_set),
         };
         if !self.committee.verify_certificate(&seed_message, election_seed) {
             return Err(GenesisError::InvalidSeed);
         }
-        let ring_keys: Vec<_> = roster.iter_seats().map(|(_, seat)| seat.ring_key).collect();
+        let ring_keys: Vec<_> = validator_set
+            .iter_validators()
+            .map(|(_, validator_info)| validator_info.ring_key)
+            .collect();
         Ok(Ring::new(&ring_keys, &hash_value("pelham/election-seed", election_seed))?)
     }
 

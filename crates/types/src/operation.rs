@@ -8,8 +8,8 @@ use pelham_crypto::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, AccountStatus, Activation, Currency, CurrencyCode, Instruction, OPERATOR,
-    RosterChange, SeatAddresses, Timing, TransferId,
+    AccountId, AccountStatus, Activation, Currency, CurrencyCode, Instruction, OPERATOR, Timing,
+    TransferId, ValidatorAddresses, ValidatorSetChange,
 };
 
 /// One change. A member signs `RotateKey` itself, and the operators approve all others.
@@ -38,11 +38,11 @@ pub enum Operation {
     /// Makes `member`, or nobody, the one to which clients also encrypt every payload.
     SetSupervisor { member: Option<AccountId> },
     /// Permits a resharing to a changed committee, in place of any earlier plan.
-    PlanCommittee(RosterChange),
+    PlanCommittee(ValidatorSetChange),
     /// Hands the ledger over to the planned committee, after this operation's block.
     ActivateCommittee(Activation),
     /// Moves the validator with `validator_key`, and cancels any planned committee.
-    SetValidatorAddresses { validator_key: PublicKey, addresses: SeatAddresses },
+    SetValidatorAddresses { validator_key: PublicKey, addresses: ValidatorAddresses },
 }
 
 /// The names of a bank.

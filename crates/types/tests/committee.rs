@@ -3,11 +3,11 @@
 use pelham_crypto::{ring::RingSecretKey, signature::SigningKey};
 use pelham_types::{development::DevelopmentNetwork, *};
 
-fn generate_seat() -> Seat {
+fn generate_validator() -> ValidatorInfo {
     let (rng, address) = (&mut rand::rng(), || "host:1".to_owned());
     let (identity, ring) = (SigningKey::generate(rng), RingSecretKey::generate(rng));
-    let addresses = SeatAddresses { mesh_address: address(), service_address: address() };
-    Seat::new("New".into(), Some(addresses), (&identity, &ring), rng)
+    let addresses = ValidatorAddresses { mesh_address: address(), service_address: address() };
+    ValidatorInfo::new("New".into(), Some(addresses), (&identity, &ring), rng)
 }
 
 #[test]
@@ -17,9 +17,11 @@ fn plan_keeps_the_quorum_reachable_and_the_payloads_readable() {
     let genesis = DevelopmentNetwork::generate(bounds, &mut rand::rng()).genesis;
     let state = CommitteeState::from_genesis(&genesis);
     let fill =
-        |indexes: std::ops::Range<u16>| indexes.map(|x| (x, Some(generate_seat()))).collect();
-    let (seat, current) = (generate_seat(), state.epoch.roster.seats[3].clone());
-    let stolen_ring = Seat { validator_key: seat.validator_key, ..generate_seat() };
+        |indexes: std::ops::Range<u16>| indexes.map(|x| (x, Some(generate_validator()))).collect();
+    let (validator_info, current) =
+        (generate_validator(), state.epoch.roster.validators[3].clone());
+    let stolen_ring =
+        ValidatorInfo { validator_key: validator_info.validator_key, ..generate_validator() };
     let cases: [(Vec<_>, u16, u16, Result<u16, &str>); _] = [
         (Vec::new(), 11, 3, Ok(26)),
         (fill(0..3), 11, 3, Ok(26)),
@@ -33,22 +35,33 @@ fn plan_keeps_the_quorum_reachable_and_the_payloads_readable() {
         ([vec![(5, None)], fill(40..50)].concat(), 11, 3, Err("too few holders")),
         (fill(40..50), 12, 2, Err("f cannot exceed 11")),
         (fill(0..4), 11, 3, Err("at most k = 3")),
-        (fill(41..42), 11, 3, Err("next new seat is 40")),
+        (fill(41..42), 11, 3, Err("next new index is 40")),
         (vec![(40, None)], 11, 3, Err("no validator")),
         (vec![(5, None), (5, None)], 9, 3, Err("ascending")),
         (vec![(4, current)], 11, 3, Err("already in use")),
-        (vec![(40, Some(seat.clone())), (41, Some(seat.clone()))], 11, 3, Err("already in use")),
+        (
+            vec![(40, Some(validator_info.clone())), (41, Some(validator_info.clone()))],
+            11,
+            3,
+            Err("already in use"),
+        ),
         (vec![(4, Some(stolen_ring))], 11, 3, Err("invalid")),
-        (vec![(40, Some(Seat { addresses: None, ..seat }))], 11, 3, Err("invalid")),
+        (
+            vec![(40, Some(ValidatorInfo { addresses: None, ..validator_info }))],
+            11,
+            3,
+            Err("invalid"),
+        ),
     ];
-    for (case_index, (seats, byzantine_count, silenced_count, expected)) in
+    for (case_index, (validators, byzantine_count, silenced_count, expected)) in
         cases.into_iter().enumerate()
     {
-        let seats = seats
+        let validators = validators
             .into_iter()
-            .map(|(index, seat)| (ValidatorIndex(index), seat.map(Box::new)))
+            .map(|(index, validator_info)| (ValidatorIndex(index), validator_info.map(Box::new)))
             .collect();
-        let change = RosterChange { epoch_number: 1, seats, byzantine_count, silenced_count };
+        let change =
+            ValidatorSetChange { epoch_number: 1, validators, byzantine_count, silenced_count };
         let result = state.plan_change(&change, 9).map(|next| next.plan.unwrap().roster.quorum);
         match (&result, expected) {
             (Ok(quorum), Ok(expected)) if *quorum == expected => {}

@@ -97,7 +97,8 @@ impl Replay {
             self.reset_consensus(setup);
             self.restart.leave_epoch(boundary.round);
             if self.statements.get_sequence() == 0 {
-                // A new validator repairs its seat's earlier chunks like those of a lost disk.
+                // A new validator repairs the earlier chunks of its index like those of a lost
+                // disk.
                 self.restart.first_signing_round = self.consensus.get_round();
             }
         }

@@ -7,8 +7,8 @@ use pelham_client::{CertifiedEntry, ReadOptions};
 use pelham_crypto::hash_value;
 use pelham_resharing::CommitteeClient;
 use pelham_types::{
-    CommitteeProof, Network, OPERATOR, Operation, Outcome, Roster, RosterChange, Seat, TransferId,
-    ValidatorIndex, input::parse_transfer_id,
+    CommitteeProof, Network, OPERATOR, Operation, Outcome, TransferId, ValidatorIndex,
+    ValidatorInfo, ValidatorSet, ValidatorSetChange, input::parse_transfer_id,
 };
 use serde::Serialize;
 
@@ -31,7 +31,7 @@ pub enum Action {
     Activate(ActivateArguments),
     /// Move a validator to other addresses, without a resharing.
     SetAddresses {
-        /// The validator's seat.
+        /// The validator's index.
         #[arg(long)]
         index: ValidatorIndex,
         #[command(flatten)]
@@ -43,13 +43,13 @@ pub enum Action {
 
 #[derive(clap::Args)]
 pub struct ChangeArguments {
-    /// Give a new or vacant seat to the validator with this card.
+    /// Give a new or vacant index to the validator with this card.
     #[arg(long, value_name = "CARD")]
     add: Vec<PathBuf>,
-    /// Give an occupied seat to the validator, or the rotated keys, with this card.
+    /// Give an occupied index to the validator, or the rotated keys, with this card.
     #[arg(long, value_name = "CARD")]
     replace: Vec<PathBuf>,
-    /// Vacate this seat.
+    /// Remove the validator at this index.
     #[arg(long, value_name = "INDEX")]
     remove: Vec<ValidatorIndex>,
     /// The new f [default: unchanged].
@@ -75,8 +75,9 @@ pub struct ActivateArguments {
 struct CommitteeReport {
     epoch: u32,
     first_height: u64,
-    roster: Roster,
-    planned_roster: Option<Roster>,
+    roster: ValidatorSet,
+    #[serde(rename = "planned_roster")]
+    planned_validator_set: Option<ValidatorSet>,
 }
 
 pub async fn run(action: Action) -> anyhow::Result<Exit> {
@@ -136,9 +137,9 @@ async fn report_earlier_activation(
     operator.report_earlier_entry(session, entry, description, has_same_plan && is_activation)
 }
 
-fn get_seat(session: &Session, index: ValidatorIndex) -> anyhow::Result<&Seat> {
-    let roster = &session.get_configuration().committee.epoch.roster;
-    roster.get_seat(index).with_context(|| format!("seat {index} has no validator"))
+fn get_seat(session: &Session, index: ValidatorIndex) -> anyhow::Result<&ValidatorInfo> {
+    let validator_set = &session.get_configuration().committee.epoch.roster;
+    validator_set.get_seat(index).with_context(|| format!("index {index} has no validator"))
 }
 
 impl ChangeArguments {
@@ -148,7 +149,7 @@ impl ChangeArguments {
         let mut keys = BTreeMap::from_iter(self.remove.iter().map(|index| (*index, None)));
         for path in self.add.iter().chain(&self.replace) {
             let card = ValidatorCard::load(path, &session.network)?;
-            keys.insert(card.index, Some(card.seat.validator_key));
+            keys.insert(card.index, Some(card.validator_info.validator_key));
         }
         let change = (
             parse_transfer_id(reference)?.as_u128(),
@@ -159,28 +160,33 @@ impl ChangeArguments {
         Ok(parse_transfer_id(&format!("plan-{}", hash_value("pelham/committee-change", &change)))?)
     }
 
-    fn build_change(&self, session: &Session) -> anyhow::Result<RosterChange> {
-        let mut seats = Vec::from_iter(self.remove.iter().map(|index| (*index, None)));
+    fn build_change(&self, session: &Session) -> anyhow::Result<ValidatorSetChange> {
+        let mut validators = Vec::from_iter(self.remove.iter().map(|index| (*index, None)));
         for path in &self.add {
-            let ValidatorCard { index, seat, .. } = ValidatorCard::load(path, &session.network)?;
-            ensure!(get_seat(session, index).is_err(), "seat {index} is occupied; use --replace");
-            ensure!(seat.addresses.is_some(), "{} rotates keys; use --replace", path.display());
-            seats.push((index, Some(seat.into())));
+            let ValidatorCard { index, validator_info, .. } =
+                ValidatorCard::load(path, &session.network)?;
+            ensure!(get_seat(session, index).is_err(), "index {index} is occupied; use --replace");
+            ensure!(
+                validator_info.addresses.is_some(),
+                "{} rotates keys; use --replace",
+                path.display()
+            );
+            validators.push((index, Some(validator_info.into())));
         }
         for path in &self.replace {
-            let ValidatorCard { index, mut seat, .. } =
+            let ValidatorCard { index, mut validator_info, .. } =
                 ValidatorCard::load(path, &session.network)?;
             let current = get_seat(session, index)?.clone();
-            if seat.addresses.is_none() {
-                (seat.name, seat.addresses) = (current.name, current.addresses);
+            if validator_info.addresses.is_none() {
+                (validator_info.name, validator_info.addresses) = (current.name, current.addresses);
             }
-            seats.push((index, Some(seat.into())));
+            validators.push((index, Some(validator_info.into())));
         }
-        seats.sort_by_key(|(index, _)| *index);
+        validators.sort_by_key(|(index, _)| *index);
         let epoch = &session.get_configuration().committee.epoch;
-        Ok(RosterChange {
+        Ok(ValidatorSetChange {
             epoch_number: epoch.get_number() + 1,
-            seats,
+            validators,
             byzantine_count: self.byzantine_count.unwrap_or(epoch.roster.byzantine_count),
             silenced_count: self.silenced_count.unwrap_or(epoch.roster.silenced_count),
         })
@@ -219,7 +225,7 @@ async fn show_committee(session: &Session) -> anyhow::Result<Exit> {
         epoch: committee.epoch.get_number(),
         first_height: committee.epoch.boundaries.last().map_or(1, |block| block.round + 1),
         roster: resolve_addresses(network, &committee.epoch.roster),
-        planned_roster: committee
+        planned_validator_set: committee
             .plan
             .as_ref()
             .map(|plan| resolve_addresses(network, &plan.roster)),
@@ -227,30 +233,37 @@ async fn show_committee(session: &Session) -> anyhow::Result<Exit> {
     Ok(Exit::Success)
 }
 
-fn resolve_addresses(network: &Network, roster: &Roster) -> Roster {
-    let mut roster = roster.clone();
-    for (index, seat) in ValidatorIndex::enumerate(&mut roster.seats) {
-        seat.iter_mut().for_each(|seat| seat.addresses = Some(network.get_addresses(index, seat)));
+fn resolve_addresses(network: &Network, validator_set: &ValidatorSet) -> ValidatorSet {
+    let mut validator_set = validator_set.clone();
+    for (index, validator_info) in ValidatorIndex::enumerate(&mut validator_set.validators) {
+        validator_info.iter_mut().for_each(|validator_info| {
+            validator_info.addresses = Some(network.get_addresses(index, validator_info))
+        });
     }
-    roster
+    validator_set
 }
 
-fn write_roster(formatter: &mut fmt::Formatter<'_>, roster: &Roster) -> fmt::Result {
-    let Roster { byzantine_count, silenced_count, quorum, .. } = roster;
-    let count = roster.iter_seats().count();
+fn write_validator_set(
+    formatter: &mut fmt::Formatter<'_>,
+    validator_set: &ValidatorSet,
+) -> fmt::Result {
+    let ValidatorSet { byzantine_count, silenced_count, quorum, .. } = validator_set;
+    let count = validator_set.iter_validators().count();
     write!(formatter, "n = {count}, f = {byzantine_count}, k = {silenced_count}, q = {quorum}")?;
-    roster.iter_seats().try_for_each(|(index, Seat { name, addresses, validator_key, .. })| {
-        let address = addresses.as_ref().map_or("", |addresses| &addresses.service_address);
-        write!(formatter, "\n{index:>4}  {validator_key}  {address}  {name}")
-    })
+    validator_set.iter_validators().try_for_each(
+        |(index, ValidatorInfo { name, addresses, validator_key, .. })| {
+            let address = addresses.as_ref().map_or("", |addresses| &addresses.service_address);
+            write!(formatter, "\n{index:>4}  {validator_key}  {address}  {name}")
+        },
+    )
 }
 
 impl fmt::Display for CommitteeReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "epoch {}, from height {}: ", self.epoch, self.first_height)?;
-        write_roster(formatter, &self.roster)?;
-        let Some(roster) = &self.planned_roster else { return Ok(()) };
+        write_validator_set(formatter, &self.roster)?;
+        let Some(validator_set) = &self.planned_validator_set else { return Ok(()) };
         write!(formatter, "\nplanned: ")?;
-        write_roster(formatter, roster)
+        write_validator_set(formatter, validator_set)
     }
 }

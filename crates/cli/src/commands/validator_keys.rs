@@ -1,4 +1,4 @@
-//! `pelham validator keygen` and `rotate-keys`: the cards with which validators apply for a seat.
+//! `pelham validator keygen` and `rotate-keys`: the cards with which validators apply to join.
 
 use std::{
     net::SocketAddr,
@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use clap::builder::TypedValueParser;
 use pelham_config::{ValidatorConfig, check_json_version, load_network, write_atomically};
 use pelham_runtime::{NewValidator, prepare_key_rotation};
-use pelham_types::{Digest, Network, Seat, SeatAddresses, ValidatorIndex};
+use pelham_types::{Digest, Network, ValidatorAddresses, ValidatorIndex, ValidatorInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::{exit::Exit, files, output::Output};
@@ -29,7 +29,7 @@ pub struct KeygenArguments {
     /// The network's original genesis file.
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
-    /// The seat to take: that of the replaced validator, a vacant one, or the next new one.
+    /// The index to take: that of the replaced validator, a vacant one, or the next new one.
     #[arg(long, value_parser = clap::value_parser!(u16).range(0..256).map(ValidatorIndex))]
     index: ValidatorIndex,
     /// The validator's display name.
@@ -59,7 +59,7 @@ pub struct RotateArguments {
     output: Output,
 }
 
-/// A validator's public keys, and the seat that it is to take.
+/// A validator's public keys, and the index that it is to take.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ValidatorCard {
@@ -67,10 +67,11 @@ pub struct ValidatorCard {
     network_id: Digest,
     pub index: ValidatorIndex,
     /// The card of a key rotation has no name and no addresses.
-    pub seat: Seat,
+    #[serde(rename = "seat")]
+    pub validator_info: ValidatorInfo,
 }
 
-impl From<AddressArguments> for SeatAddresses {
+impl From<AddressArguments> for ValidatorAddresses {
     fn from(AddressArguments { mesh_address, service_address }: AddressArguments) -> Self {
         Self { mesh_address, service_address }
     }
@@ -89,10 +90,11 @@ impl ValidatorCard {
 
 impl std::fmt::Display for ValidatorCard {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let (index, key) = (self.index, self.seat.validator_key);
+        let (index, key) = (self.index, self.validator_info.validator_key);
         write!(
             formatter,
-            "seat {index}, key {key}\ngive the card to the operators for `pelham committee change`"
+            "validator {index}, key {key}\n\
+             give the card to the operators for `pelham committee change`"
         )
     }
 }
@@ -100,10 +102,10 @@ impl std::fmt::Display for ValidatorCard {
 fn save_card(
     path: &Path,
     network: &Network,
-    (index, seat): (ValidatorIndex, Seat),
+    (index, validator_info): (ValidatorIndex, ValidatorInfo),
     output: Output,
 ) -> anyhow::Result<Exit> {
-    let card = ValidatorCard { format_version: 1, network_id: network.id, index, seat };
+    let card = ValidatorCard { format_version: 1, network_id: network.id, index, validator_info };
     write_atomically(path, &serde_json::to_vec_pretty(&card)?, 0o644)?;
     output.print_value(&card)?;
     Ok(Exit::Success)
@@ -114,8 +116,8 @@ pub fn generate_keys(arguments: KeygenArguments) -> anyhow::Result<Exit> {
         arguments;
     let network = load_network(&genesis)?;
     let validator = NewValidator { index, name, addresses: addresses.into(), status_address };
-    let seat = validator.create_files(&directory, &network)?;
-    save_card(&directory.join("validator.json"), &network, (index, seat), output)
+    let validator_info = validator.create_files(&directory, &network)?;
+    save_card(&directory.join("validator.json"), &network, (index, validator_info), output)
 }
 
 pub fn rotate_keys(arguments: RotateArguments) -> anyhow::Result<Exit> {

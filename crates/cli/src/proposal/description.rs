@@ -3,8 +3,8 @@
 use anyhow::{Context, ensure};
 use pelham_crypto::signature::PublicKey;
 use pelham_types::{
-    AccountStatus, Action, Configuration, Currency, MemberIdentity, Operation, RosterChange, Seat,
-    SeatAddresses,
+    AccountStatus, Action, Configuration, Currency, MemberIdentity, Operation, ValidatorAddresses,
+    ValidatorInfo, ValidatorSetChange,
 };
 
 use crate::views::format_member;
@@ -81,14 +81,14 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
             }
             parts.join("; ")
         }
-        Operation::PlanCommittee(change) => describe_roster_change(change),
+        Operation::PlanCommittee(change) => describe_validator_set_change(change),
         Operation::ActivateCommittee(activation) => {
             let Some(plan) = &configuration.committee.plan else {
                 return Ok(format!("start epoch {}", activation.epoch_number));
             };
             let confirmers = activation.get_confirmers();
-            let seats = plan.roster.iter_seats().map(|(index, _)| index);
-            let absent = Vec::from_iter(seats.filter(|index| !confirmers.contains(*index)));
+            let validators = plan.roster.iter_validators().map(|(index, _)| index);
+            let absent = Vec::from_iter(validators.filter(|index| !confirmers.contains(*index)));
             format!(
                 "start epoch {} with the planned committee; {} validators hold their new shares, and these do not: {absent:?}",
                 activation.epoch_number,
@@ -125,21 +125,25 @@ fn describe_identity(identity: &MemberIdentity) -> anyhow::Result<String> {
     Ok(format!("{:?}, BIC {bic}, clearing id {clearing_id}", identity.name))
 }
 
-fn describe_addresses(SeatAddresses { mesh_address, service_address }: &SeatAddresses) -> String {
+fn describe_addresses(
+    ValidatorAddresses { mesh_address, service_address }: &ValidatorAddresses,
+) -> String {
     format!("{mesh_address:?} (mesh) and {service_address:?} (service)")
 }
 
-fn describe_roster_change(change: &RosterChange) -> String {
-    let RosterChange { epoch_number, seats, byzantine_count, silenced_count } = change;
+fn describe_validator_set_change(change: &ValidatorSetChange) -> String {
+    let ValidatorSetChange { epoch_number, validators, byzantine_count, silenced_count } = change;
     let mut parts = vec![format!(
         "plan epoch {epoch_number} with f = {byzantine_count} and k = {silenced_count}"
     )];
-    parts.extend(seats.iter().map(|(index, seat)| match seat.as_deref() {
-        None => format!("remove validator {index}"),
-        Some(Seat { name, addresses, validator_key, ring_key, .. }) => format!(
-            "give seat {index} to {name:?}, key {validator_key}, ring key {ring_key}, at {}",
+    parts.extend(validators.iter().map(
+        |(index, validator_info)| match validator_info.as_deref() {
+            None => format!("remove validator {index}"),
+            Some(ValidatorInfo { name, addresses, validator_key, ring_key, .. }) => format!(
+            "give index {index} to {name:?}, key {validator_key}, ring key {ring_key}, at {}",
             addresses.as_ref().map_or("the addresses in the genesis".into(), describe_addresses)
         ),
-    }));
+        },
+    ));
     parts.join("; ")
 }

@@ -19,7 +19,7 @@ pub fn find_free_addresses() -> [String; 3] {
 }
 
 impl TestCluster {
-    /// Starts a new validator for seat `index`, and returns its card and the process that it displaces.
+    /// Starts a new validator at `index`, and returns its card and the process that it displaces.
     pub fn start_candidate(
         &mut self,
         index: u16,
@@ -117,7 +117,7 @@ fn validators_are_replaced_added_and_removed_under_the_original_genesis() {
     test.kill_validators([0, 1]);
     assert_eq!(test.pay_one_euro(2, 0), "settled");
 
-    // The replacement has repaired its seat's chunks.
+    // The replacement has repaired the chunks of its index.
     pelham_cluster::stop_children([2, 6].map(|index| test.take_validator(index)));
     for index in [2, 6] {
         let command = format!("audit --config new-{index}/validator.toml --json");

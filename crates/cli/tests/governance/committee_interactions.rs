@@ -108,7 +108,7 @@ fn network_restart_is_refused_below_the_boundary() {
 }
 
 #[test]
-fn network_restart_does_not_count_a_vacant_seat() {
+fn network_restart_does_not_count_a_vacant_index() {
     let mut test = TestCluster::start();
     test.apply_change("committee change --remove 5 --byzantine-count 0");
     test.wait_for_epoch(0..5, 1);

@@ -170,7 +170,7 @@ impl Scenario {
         let mut sent = Sent::default();
         for message in step.messages {
             match message {
-                ConsensusMessage::VoteSupport(..)
+                ConsensusMessage::VotePartialCertificate(..)
                 | ConsensusMessage::ShortVote(..)
                 | ConsensusMessage::Relay(_) => unreachable!("a step sent {message:?}"),
                 ConsensusMessage::Proposal(proposal) => sent.proposals.push(proposal),

@@ -67,9 +67,7 @@ impl KeyStore for Mutex<StoredKeys> {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum MembershipError {
-    #[error(
-        "this validator has no seat in epoch {0}: it was removed or replaced; disable its service"
-    )]
+    #[error("this validator is not in epoch {0}: it was removed or replaced; disable its service")]
     Removed(u32),
     #[error("the committee lists this validator's next keys, so the process restarts with them")]
     KeysRotated,

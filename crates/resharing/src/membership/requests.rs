@@ -89,8 +89,11 @@ impl Membership {
         } else if number < epoch.get_number() {
             return Err(format!("it is in epoch {}", epoch.get_number()));
         }
-        let seat = epoch.roster.iter_seats().find(|(_, seat)| seat.validator_key == requester);
-        let (index, _) = seat.ok_or("the requester is not a validator")?;
+        let validator_info = epoch
+            .roster
+            .iter_validators()
+            .find(|(_, validator_info)| validator_info.validator_key == requester);
+        let (index, _) = validator_info.ok_or("the requester is not a validator")?;
         self.take_step(&Session::new(network, epoch, Purpose::Recover(index)), step)
     }
 

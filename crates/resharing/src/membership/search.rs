@@ -52,7 +52,7 @@ impl Membership {
                 let start_timer = || self.setup.transport.start_timer(WARNING_INTERVAL);
                 while run_until(start_timer(), self.wait_for_later_proof()).await.is_none() {
                     tracing::warn!(
-                        "no seat or share yet; if the committee has changed, check the peers' addresses in genesis_file"
+                        "not in the validator set, or no share yet; if the committee has changed, check the peers' addresses in genesis_file"
                     );
                 }
             }
@@ -97,11 +97,12 @@ impl Membership {
     async fn exchange_proof(&self, peer_position: usize) -> Option<()> {
         let (network, key) = (self.get_network(), self.get_identity());
         let address = {
-            let seats = network.epoch.roster.iter_seats();
-            let peers =
-                Vec::from_iter(seats.filter(|(_, it)| it.validator_key != key.get_public_key()));
-            let (index, seat) = peers[peer_position.checked_rem(peers.len())?];
-            network.get_addresses(index, seat).service_address
+            let validators = network.epoch.roster.iter_validators();
+            let peers = Vec::from_iter(
+                validators.filter(|(_, it)| it.validator_key != key.get_public_key()),
+            );
+            let (index, validator_info) = peers[peer_position.checked_rem(peers.len())?];
+            network.get_addresses(index, validator_info).service_address
         };
         let request = Request::ExchangeProofs(self.proof.lock().clone());
         let (_, response) = self.setup.transport.send_request(&key, &address, &request).await?;
@@ -139,8 +140,9 @@ impl Membership {
             }
         };
         let responses = FuturesUnordered::new();
-        for (index, seat) in network.epoch.roster.iter_seats() {
-            responses.push(present_proof(network.get_addresses(index, seat).service_address));
+        for (index, validator_info) in network.epoch.roster.iter_validators() {
+            responses
+                .push(present_proof(network.get_addresses(index, validator_info).service_address));
         }
         responses.take(network.bounds.get_weak_quorum()).count().await;
     }

@@ -76,8 +76,13 @@ impl LocalMember {
     pub fn select_service_address(&self) -> Option<String> {
         let (network, index) = (self.membership.get_network(), self.membership.get_index());
         let key = self.membership.get_identity().get_public_key();
-        let seat = network.epoch.roster.get_seat(index).filter(|seat| seat.validator_key == key);
-        let listed = seat.map(|seat| network.get_addresses(index, seat).service_address);
+        let validator_info = network
+            .epoch
+            .roster
+            .get_seat(index)
+            .filter(|validator_info| validator_info.validator_key == key);
+        let listed = validator_info
+            .map(|validator_info| network.get_addresses(index, validator_info).service_address);
         let advertised = listed.or_else(|| self.config.joining_service_address.clone());
         let default = advertised.map(|advertised| choose_listen_address(None, &advertised));
         let address = self.config.service_listen_address.clone().or(default)?;
@@ -94,7 +99,7 @@ impl LocalMember {
         let keys = self.membership.wait_for_keys();
         let (Ok(None), Some(address)) = (found, address) else { return Ok(keys.await?) };
         let index = self.membership.get_index();
-        tracing::info!(index = index.0, "waiting for a seat in the committee and its share");
+        tracing::info!(index = index.0, "waiting to join the validator set and for its share");
         let (key, network) = (self.membership.get_identity(), self.membership.get_network());
         let identity = Identity::new(&key.to_bytes(), network.id.0);
         let mut listener = match Listener::bind(&address, &identity, Vec::new()).await {

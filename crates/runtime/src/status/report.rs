@@ -185,10 +185,10 @@ impl SharedStatus {
         let network = self.get_network();
         let configuration = self.services.get().map(|(store, _)| store.get_configuration());
         let configuration = configuration.as_ref().unwrap_or(&network.genesis_configuration);
-        let peers = network.epoch.roster.iter_seats().map(|(index, seat)| {
-            // A seat that has its genesis name belongs to the account with the same index.
+        let peers = network.epoch.roster.iter_validators().map(|(index, validator_info)| {
+            // A validator that has its genesis name belongs to the account with the same index.
             let founder = network.genesis.members.get(usize::from(index));
-            let account = (founder.filter(|founder| founder.name == seat.name))
+            let account = (founder.filter(|founder| founder.name == validator_info.name))
                 .and(configuration.members.get(usize::from(index)));
             let link =
                 snapshot.and_then(|snapshot| snapshot.links.get(usize::from(index)).copied());
@@ -198,9 +198,9 @@ impl SharedStatus {
             let (state, since) = state.unwrap_or((PeerState::Unreachable, self.started_at));
             PeerReport {
                 index,
-                name: account.map_or(&seat.name, |account| &account.name).clone(),
+                name: account.map_or(&validator_info.name, |account| &account.name).clone(),
                 bic: account.and_then(|account| account.bic.clone()),
-                mesh_address: network.get_addresses(index, seat).mesh_address,
+                mesh_address: network.get_addresses(index, validator_info).mesh_address,
                 version: self.versions.lock().get_peer_version(index),
                 state,
                 state_duration_ms: since.elapsed().as_millis() as u64,

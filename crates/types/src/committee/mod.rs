@@ -1,11 +1,11 @@
 //! The committee of validators, which changes from epoch to epoch under one threshold key.
 //!
-//! A change takes two operations on the ledger. The first *plans* a [`Roster`], which permits the
-//! current validators to reshare the key to it. The second presents the resulting [`Activation`].
-//! The block that executes it is the *boundary*: the last block of the old epoch.
+//! A change takes two operations on the ledger. The first *plans* a [`ValidatorSet`], which permits
+//! the current validators to reshare the key to it. The second presents the resulting
+//! [`Activation`]. The block that executes it is the *boundary*: the last block of the old epoch.
 
 mod proof;
-mod roster;
+mod validator_set;
 
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     proof::CommitteeProof,
-    roster::{Roster, RosterChange, Seat, SeatAddresses},
+    validator_set::{ValidatorAddresses, ValidatorInfo, ValidatorSet, ValidatorSetChange},
 };
 use crate::{BlockId, FaultBounds, Genesis, Height, MemberSet, ValidatorIndex};
 
@@ -28,23 +28,23 @@ use crate::{BlockId, FaultBounds, Genesis, Height, MemberSet, ValidatorIndex};
 #[serde(deny_unknown_fields)]
 pub struct Epoch {
     /// The validators.
-    pub roster: Roster,
-    /// The key of each seat's share. Nobody holds the share of a vacant seat.
+    pub roster: ValidatorSet,
+    /// The key of each index's share. Nobody holds the share of a vacant index.
     pub share_keys: Vec<ShareKey>,
-    /// The committee's signature on the roster. It seeds the election.
+    /// The committee's signature on the validator set. It seeds the election.
     pub election_seed: Certificate,
     /// The last block of each earlier epoch.
     pub boundaries: Vec<BlockId>,
 }
 
-/// A roster to which the operators have permitted a resharing.
+/// A validator set to which the operators have permitted a resharing.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
     /// The height of the operation.
     pub height: Height,
     /// The validators of the next epoch.
-    pub roster: Roster,
+    pub roster: ValidatorSet,
 }
 
 /// The public result of a resharing.
@@ -82,17 +82,19 @@ pub struct CommitteeState {
 pub enum CommitteeError {
     #[error("the change is for epoch {found}, but the next epoch is {expected}")]
     WrongEpoch { found: u32, expected: u32 },
-    #[error("the changed seats must have distinct, ascending indexes")]
-    UnsortedSeats,
-    #[error("seat {index} is out of range; the next new seat is {seat_count}, and the last is 255")]
-    IndexOutOfRange { index: ValidatorIndex, seat_count: usize },
+    #[error("the changed validators must have distinct, ascending indexes")]
+    UnsortedIndexes,
+    #[error(
+        "index {index} is out of range; the next new index is {index_count}, and the last is 255"
+    )]
+    IndexOutOfRange { index: ValidatorIndex, index_count: usize },
     #[error("no validator has the key {0}")]
     UnknownValidator(PublicKey),
-    #[error("seat {0} has no validator")]
-    VacantSeat(ValidatorIndex),
-    #[error("the validator for seat {0} has an invalid name, address, key or proof of possession")]
-    InvalidSeat(ValidatorIndex),
-    #[error("a key of the validator for seat {0} is already in use; generate new keys")]
+    #[error("index {0} has no validator")]
+    VacantIndex(ValidatorIndex),
+    #[error("the validator for index {0} has an invalid name, address, key or proof of possession")]
+    InvalidValidator(ValidatorIndex),
+    #[error("a key of the validator for index {0} is already in use; generate new keys")]
     ReusedKey(ValidatorIndex),
     #[error(
         "n = {}, f = {}, k = {} and q = {} violate q <= n - f - k or k >= 1; lower f or k",
@@ -101,13 +103,13 @@ pub enum CommitteeError {
     QuorumUnreachable(FaultBounds),
     #[error(
         "payloads would have too few holders: f + k = {fault_count}, plus {vacant_count} vacant \
-         seats of the genesis, exceeds the f + k = {max_count} of the genesis; lower f or k, or \
+         indexes of the genesis, exceeds the f + k = {max_count} of the genesis; lower f or k, or \
          replace the validator instead"
     )]
     TooFewHolders { vacant_count: usize, fault_count: usize, max_count: usize },
     #[error(
-        "{count} seats of the genesis would get new validators, which lack their chunks at first; \
-         change at most k = {silenced_count} at a time"
+        "{count} indexes of the genesis would get new validators, which lack their chunks at \
+         first; change at most k = {silenced_count} at a time"
     )]
     TooManyReplacements { count: usize, silenced_count: u16 },
     #[error("f cannot exceed {0}, its value in the genesis")]
@@ -122,7 +124,7 @@ impl Epoch {
     /// Returns epoch 0.
     pub fn from_genesis(genesis: &Genesis) -> Self {
         Self {
-            roster: Roster::from_genesis(genesis),
+            roster: ValidatorSet::from_genesis(genesis),
             share_keys: genesis.members.iter().map(|member| member.share_key).collect(),
             election_seed: genesis.election_seed,
             boundaries: Vec::new(),
@@ -136,8 +138,14 @@ impl Epoch {
 
     /// Returns the message that `election_seed` signs in an epoch after the first. The signature is
     /// unique, so no dealer can influence it, and it covers the ring keys, so none can be ground.
-    pub fn get_seed_message(network_id: &Digest, number: u32, roster: &Roster) -> Digest {
-        let ring_keys = Vec::from_iter(roster.iter_seats().map(|(_, seat)| seat.ring_key));
+    pub fn get_seed_message(
+        network_id: &Digest,
+        number: u32,
+        validator_set: &ValidatorSet,
+    ) -> Digest {
+        let ring_keys = Vec::from_iter(
+            validator_set.iter_validators().map(|(_, validator_info)| validator_info.ring_key),
+        );
         hash_value("pelham/epoch-seed", &(network_id, number, ring_keys))
     }
 }
@@ -157,7 +165,7 @@ impl Activation {
     }
 }
 
-impl Roster {
+impl ValidatorSet {
     /// Returns whether the validator at `index` made `signature` on `message`.
     pub fn verify_signature(
         &self,
@@ -165,7 +173,9 @@ impl Roster {
         message: &Digest,
         signature: &Signature,
     ) -> bool {
-        let key = self.get_seat(index).and_then(|seat| VerifyingKey::new(&seat.validator_key).ok());
+        let key = self
+            .get_seat(index)
+            .and_then(|validator_info| VerifyingKey::new(&validator_info.validator_key).ok());
         key.is_some_and(|key| key.verify(message, signature))
     }
 }
@@ -182,31 +192,31 @@ impl CommitteeState {
     pub fn set_addresses(
         &self,
         key: PublicKey,
-        addresses: &SeatAddresses,
+        addresses: &ValidatorAddresses,
     ) -> Result<Self, CommitteeError> {
         let mut epoch = Epoch::clone(&self.epoch);
-        let mut seats = ValidatorIndex::enumerate(&mut epoch.roster.seats);
-        let (index, seat) = seats
-            .find_map(|(index, seat)| {
-                Some((index, seat.as_mut().filter(|x| x.validator_key == key)?))
+        let mut validators = ValidatorIndex::enumerate(&mut epoch.roster.validators);
+        let (index, validator_info) = validators
+            .find_map(|(index, validator_info)| {
+                Some((index, validator_info.as_mut().filter(|x| x.validator_key == key)?))
             })
             .ok_or(CommitteeError::UnknownValidator(key))?;
-        seat.addresses = Some(addresses.clone());
-        seat.check_fields(index)?;
+        validator_info.addresses = Some(addresses.clone());
+        validator_info.check_fields(index)?;
         Ok(Self { epoch: Arc::new(epoch), plan: None, ..*self })
     }
 
     /// Returns the state in which `change` replaces any earlier plan, from `height` on.
     pub fn plan_change(
         &self,
-        change: &RosterChange,
+        change: &ValidatorSetChange,
         height: Height,
     ) -> Result<Self, CommitteeError> {
         self.check_next_number(change.epoch_number)?;
-        let roster = self.epoch.roster.apply_change(change, self.genesis_bounds)?;
+        let validator_set = self.epoch.roster.apply_change(change, self.genesis_bounds)?;
         Ok(Self {
             epoch: self.epoch.clone(),
-            plan: Some(Arc::new(Plan { height, roster })),
+            plan: Some(Arc::new(Plan { height, roster: validator_set })),
             ..*self
         })
     }
@@ -222,21 +232,22 @@ impl CommitteeState {
         self.check_next_number(*epoch_number)?;
         let plan = self.plan.as_ref().filter(|plan| plan.height < boundary.round);
         let plan = plan.ok_or(CommitteeError::NoPlan)?;
-        let roster = &plan.roster;
+        let validator_set = &plan.roster;
         let message = plan.get_confirmation_message(network_id, share_keys);
-        let seed_message = Epoch::get_seed_message(network_id, *epoch_number, roster);
-        let is_valid = share_keys.len() == roster.seats.len()
-            && confirmations.len() >= roster.quorum.into()
+        let seed_message = Epoch::get_seed_message(network_id, *epoch_number, validator_set);
+        let is_valid = share_keys.len() == validator_set.validators.len()
+            && confirmations.len() >= validator_set.quorum.into()
             && confirmations.is_sorted_by(|left, right| left.0 < right.0)
-            && (confirmations.iter())
-                .all(|(index, signature)| roster.verify_signature(*index, &message, signature))
-            && Committee::new(&self.key, share_keys, roster.quorum.into())
+            && (confirmations.iter()).all(|(index, signature)| {
+                validator_set.verify_signature(*index, &message, signature)
+            })
+            && Committee::new(&self.key, share_keys, validator_set.quorum.into())
                 .is_ok_and(|committee| committee.verify_certificate(&seed_message, election_seed));
         if !is_valid {
             return Err(CommitteeError::InvalidActivation);
         }
         let epoch = Epoch {
-            roster: roster.clone(),
+            roster: validator_set.clone(),
             share_keys: share_keys.clone(),
             election_seed: *election_seed,
             boundaries: [&self.epoch.boundaries[..], &[boundary]].concat(),

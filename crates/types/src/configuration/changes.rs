@@ -116,8 +116,10 @@ impl Configuration {
                 next.supervisor = member;
             }
             Operation::PlanCommittee(change) => {
-                for seat in change.seats.iter().flat_map(|(_, seat)| seat) {
-                    next.create_key_record(seat.validator_key)?;
+                for validator_info in
+                    change.validators.iter().flat_map(|(_, validator_info)| validator_info)
+                {
+                    next.create_key_record(validator_info.validator_key)?;
                 }
                 next.committee = self.committee.plan_change(change, context.height)?;
             }

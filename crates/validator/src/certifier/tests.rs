@@ -1,4 +1,4 @@
-//! Header supports and certificates at validator 0 of six (f = 1), with real signatures.
+//! Partial and full header certificates at validator 0 of six (f = 1), with real signatures.
 
 use pelham_types::{
     Digest, FaultBounds, ValidatorCryptography, ValidatorIndex, development::DevelopmentNetwork,
@@ -45,24 +45,28 @@ impl Fixture {
         self.signers[usize::from(signer)].sign_share(&header.compute_digest(&self.network.id))
     }
 
-    fn build_support(&self, signers: &[ValidatorIndex], header: Header) -> Support {
+    fn build_partial_certificate(
+        &self,
+        signers: &[ValidatorIndex],
+        header: Header,
+    ) -> PartialCertificate {
         let shares: Vec<_> =
             signers.iter().map(|&signer| (signer, self.sign_header(signer, header))).collect();
         let digest = header.compute_digest(&self.network.id);
         let share_sum = self.signers[0].sum_shares(&digest, &shares).unwrap();
-        Support { signers: signers.iter().copied().collect(), share_sum }
+        PartialCertificate { signers: signers.iter().copied().collect(), share_sum }
     }
 }
 
 #[test]
-fn valid_support_is_co_signed_only_after_a_finalize_vote() {
+fn valid_partial_certificate_is_co_signed_only_after_a_finalize_vote() {
     let fixture = Fixture::new();
     let mut certifier = fixture.create_certifier();
-    certifier.add_support(
+    certifier.add_partial_certificate(
         ROUND,
         SENDER,
         HEADER,
-        &fixture.build_support(&[ValidatorIndex(1), ValidatorIndex(2)], HEADER),
+        &fixture.build_partial_certificate(&[ValidatorIndex(1), ValidatorIndex(2)], HEADER),
     );
     assert_eq!(certifier.take_messages(), []);
     certifier.signing.add_finalize_vote(HEADER.get_block_id());
@@ -73,28 +77,37 @@ fn valid_support_is_co_signed_only_after_a_finalize_vote() {
 }
 
 #[test]
-fn forged_support_marks_only_its_sender_faulty_and_causes_no_share_or_divergence() {
+fn forged_partial_certificate_marks_only_its_sender_faulty_and_causes_no_share_or_divergence() {
     let fixture = Fixture::new();
-    let own_support = fixture.build_support(&[SENDER], OTHER_HEADER);
+    let own_partial_certificate = fixture.build_partial_certificate(&[SENDER], OTHER_HEADER);
     let mut identity = [0; 96];
     identity[0] = 0x40;
-    let forge_support = |signers: &[ValidatorIndex], share_sum| Support {
+    let forge_partial_certificate = |signers: &[ValidatorIndex], share_sum| PartialCertificate {
         signers: signers.iter().copied().collect(),
         share_sum,
     };
     for forged in [
-        own_support,
-        fixture.build_support(&[ValidatorIndex(1), ValidatorIndex(2)], HEADER),
-        forge_support(&[ValidatorIndex(1), SENDER], own_support.share_sum),
-        forge_support(&[SENDER, ValidatorIndex(6)], own_support.share_sum),
-        forge_support(&[SENDER, ValidatorIndex(255)], own_support.share_sum),
-        forge_support(&[], SignatureShare(identity)),
-        forge_support(&[ValidatorIndex(1), ValidatorIndex(2)], SignatureShare(identity)),
-        forge_support(&[ValidatorIndex(1), ValidatorIndex(2)], SignatureShare([0xff; 96])),
+        own_partial_certificate,
+        fixture.build_partial_certificate(&[ValidatorIndex(1), ValidatorIndex(2)], HEADER),
+        forge_partial_certificate(&[ValidatorIndex(1), SENDER], own_partial_certificate.share_sum),
+        forge_partial_certificate(&[SENDER, ValidatorIndex(6)], own_partial_certificate.share_sum),
+        forge_partial_certificate(
+            &[SENDER, ValidatorIndex(255)],
+            own_partial_certificate.share_sum,
+        ),
+        forge_partial_certificate(&[], SignatureShare(identity)),
+        forge_partial_certificate(
+            &[ValidatorIndex(1), ValidatorIndex(2)],
+            SignatureShare(identity),
+        ),
+        forge_partial_certificate(
+            &[ValidatorIndex(1), ValidatorIndex(2)],
+            SignatureShare([0xff; 96]),
+        ),
     ] {
         let mut certifier = fixture.create_certifier();
         certifier.signing.add_finalized(HEADER.get_block_id());
-        certifier.add_support(ROUND, SENDER, OTHER_HEADER, &forged);
+        certifier.add_partial_certificate(ROUND, SENDER, OTHER_HEADER, &forged);
         assert_eq!(certifier.take_messages(), [], "{forged:?}");
         assert_eq!(certifier.get_faulty(), MemberSet::from_iter([SENDER]), "{forged:?}");
         certifier.signing.add_header(HEADER);
@@ -103,13 +116,13 @@ fn forged_support_marks_only_its_sender_faulty_and_causes_no_share_or_divergence
 }
 
 #[test]
-fn own_support_omits_an_invalid_share() {
+fn own_partial_certificate_omits_an_invalid_share() {
     let fixture = Fixture::new();
     let mut certifier = fixture.create_certifier();
     for (signer, signed) in [(SENDER, OTHER_HEADER), (ValidatorIndex(1), HEADER)] {
         certifier.add_share(signer, HEADER, fixture.sign_header(signer, signed), ShareKind::Early);
     }
-    assert_eq!(certifier.build_support(HEADER), None);
+    assert_eq!(certifier.build_partial_certificate(HEADER), None);
     assert_eq!(certifier.get_faulty(), MemberSet::from_iter([SENDER]));
     certifier.add_share(
         ValidatorIndex(2),
@@ -117,23 +130,28 @@ fn own_support_omits_an_invalid_share() {
         fixture.sign_header(ValidatorIndex(2), HEADER),
         ShareKind::Early,
     );
-    let expected =
-        Box::new((HEADER, fixture.build_support(&[ValidatorIndex(1), ValidatorIndex(2)], HEADER)));
-    assert_eq!(certifier.build_support(HEADER), Some(Message::HeaderSupport(expected)));
+    let expected = Box::new((
+        HEADER,
+        fixture.build_partial_certificate(&[ValidatorIndex(1), ValidatorIndex(2)], HEADER),
+    ));
+    assert_eq!(
+        certifier.build_partial_certificate(HEADER),
+        Some(Message::HeaderPartialCertificate(expected))
+    );
 }
 
 #[test]
-fn replayed_supports_of_a_long_stall_do_not_evict_the_current_block() {
+fn replayed_partial_certificates_of_a_long_stall_do_not_evict_the_current_block() {
     let fixture = Fixture::new();
     let mut certifier = fixture.create_certifier();
     certifier.signing.add_finalize_vote(HEADER.get_block_id());
     for height in 1..300 {
         let header = Header { height, ..HEADER };
-        certifier.add_support(
+        certifier.add_partial_certificate(
             ROUND,
             SENDER,
             header,
-            &fixture.build_support(&[ValidatorIndex(1), SENDER], header),
+            &fixture.build_partial_certificate(&[ValidatorIndex(1), SENDER], header),
         );
     }
     certifier.signing.add_header(HEADER);

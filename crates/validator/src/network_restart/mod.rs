@@ -119,7 +119,7 @@ pub fn advance_network_restart(
         return Ok(RestartStep::AlreadyApplied);
     }
     let reports = participant.read_reports(files)?;
-    let members = setup.network.epoch.roster.iter_seats().map(|(index, _)| index);
+    let members = setup.network.epoch.roster.iter_validators().map(|(index, _)| index);
     let missing: MemberSet = members.filter(|index| !reports.contains_key(index)).collect();
     let missing = missing.subtract(&options.absent);
     if !missing.is_empty() {
@@ -137,8 +137,8 @@ pub fn advance_network_restart(
 impl NetworkRestartOptions {
     fn check_participants(&self, setup: &ValidatorSetup) -> Result<(), NetworkRestartError> {
         let bounds = setup.network.bounds;
-        let seats = setup.network.epoch.roster.iter_seats().map(|(index, _)| index);
-        let participants = seats.collect::<MemberSet>().subtract(&self.absent);
+        let validators = setup.network.epoch.roster.iter_validators().map(|(index, _)| index);
+        let participants = validators.collect::<MemberSet>().subtract(&self.absent);
         if !participants.contains(setup.own_index) {
             return Err(NetworkRestartError::OwnValidatorAbsent(setup.own_index));
         }

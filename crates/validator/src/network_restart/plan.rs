@@ -54,7 +54,8 @@ impl RestartPlan {
             return Err(NetworkRestartError::ReceiptAboveBase { receipt, base });
         }
         // Every quorum includes one of any n - q + 1 validators.
-        let required_count = network.epoch.roster.iter_seats().count() - network.bounds.quorum + 1;
+        let required_count =
+            network.epoch.roster.iter_validators().count() - network.bounds.quorum + 1;
         let intact_count = count_intact_logs(network, reports);
         if (intact_count < required_count || base.round < highest) && !options.are_receipts_complete
         {

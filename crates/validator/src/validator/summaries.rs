@@ -13,7 +13,7 @@ use super::Validator;
 use crate::outbox::Outbox;
 
 /// One validator in this many starts after one summary delay, and the others after this many.
-/// A recipient needs only one summary, and each sender builds the supports.
+/// A recipient needs only one summary, and each sender builds the partial certificates.
 const SENDER_DIVISOR: u32 = 3;
 /// The recipients of one sender in each interval.
 const RECIPIENT_COUNT: usize = 4;
@@ -55,12 +55,16 @@ impl Validator {
         let awaited = self.get_peers().subtract(&counted);
         let recipients = awaited.iter().choose_multiple(&mut self.sampling_rng, RECIPIENT_COUNT);
         let notarization = ConsensusMessage::Notarization(self.consensus.get_notarization());
-        let votes =
-            [Some(notarization), self.consensus.build_relay(), self.consensus.build_support()]
-                .into_iter()
-                .flatten();
-        let header_support = header.and_then(|(header, _)| self.certifier.build_support(header));
-        let messages = votes.map(Message::Consensus).chain(header_support);
+        let votes = [
+            Some(notarization),
+            self.consensus.build_relay(),
+            self.consensus.build_partial_certificate(),
+        ]
+        .into_iter()
+        .flatten();
+        let header_partial_certificate =
+            header.and_then(|(header, _)| self.certifier.build_partial_certificate(header));
+        let messages = votes.map(Message::Consensus).chain(header_partial_certificate);
         outbox.push_shared(MemberSet::from_iter(recipients), messages.collect());
     }
 }

@@ -1,4 +1,4 @@
-//! Sends invalid shares, supports, certificates and tickets.
+//! Sends invalid shares, partial certificates, certificates and tickets.
 //!
 //! Each invalid message gets its sender ignored, so the members start at different rounds: every
 //! one of them then costs the honest validators a search for the invalid share. It sends
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use pelham_crypto::ring::Tag;
 use pelham_types::{
     BlockId, Digest, Header, Round,
-    frame::{ConsensusMessage, Message, Support},
+    frame::{ConsensusMessage, Message, PartialCertificate},
 };
 use rand::Rng;
 
@@ -23,7 +23,7 @@ const STAGGER_ROUNDS: u64 = 200;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Forgery {
     Share,
-    Support,
+    PartialCertificate,
     Ticket,
 }
 
@@ -43,7 +43,8 @@ impl Behavior for BadShares {
         let stagger_rounds =
             STAGGER_ROUNDS.min(2 * coalition.network.bounds.validator_count as u64);
         let (first_round, forgery) = *self.plan.get_or_insert_with(|| {
-            let forgeries = [Forgery::Share, Forgery::Share, Forgery::Support, Forgery::Ticket];
+            let forgeries =
+                [Forgery::Share, Forgery::Share, Forgery::PartialCertificate, Forgery::Ticket];
             (
                 status.round + 20 + rng.random_range(0..stagger_rounds),
                 forgeries[rng.random_range(0..forgeries.len())],
@@ -54,9 +55,9 @@ impl Behavior for BadShares {
         }
         match &mut addressed.message {
             Message::Consensus(ConsensusMessage::Vote(proposal, _))
-                if forgery == Forgery::Support =>
+                if forgery == Forgery::PartialCertificate =>
             {
-                let messages = forge_supports(coalition, proposal.block.compute_id());
+                let messages = forge_partial_certificates(coalition, proposal.block.compute_id());
                 return messages.map(|message| AddressedMessage { message, ..addressed }).into();
             }
             Message::Consensus(ConsensusMessage::Vote(_, share))
@@ -84,9 +85,9 @@ impl Behavior for BadShares {
 
 /// Claims that honest validators have voted for `block`, and have signed a wrong header for it. A
 /// validator that accepted that header would halt as diverged when it executes `block`.
-fn forge_supports(coalition: &Coalition, block: BlockId) -> [Message; 2] {
+fn forge_partial_certificates(coalition: &Coalition, block: BlockId) -> [Message; 2] {
     let network = &coalition.network;
-    let forge_support = |signer_count, message: Digest| Support {
+    let forge_partial_certificate = |signer_count, message: Digest| PartialCertificate {
         signers: network.bounds.iter_members().take(signer_count).collect(),
         share_sum: coalition.cryptography.sign_share(&message),
     };
@@ -99,14 +100,19 @@ fn forge_supports(coalition: &Coalition, block: BlockId) -> [Message; 2] {
         outcomes_root: Digest::ZERO,
         balances_root: Digest::ZERO,
     };
-    let vote_support = forge_support(
+    let vote_partial_certificate = forge_partial_certificate(
         network.bounds.get_unimpaired_quorum(),
         block.get_vote_message(&network.epoch_id),
     );
-    let header_support =
-        forge_support(network.bounds.get_weak_quorum(), header.compute_digest(&network.id));
+    let header_partial_certificate = forge_partial_certificate(
+        network.bounds.get_weak_quorum(),
+        header.compute_digest(&network.id),
+    );
     [
-        Message::Consensus(ConsensusMessage::VoteSupport(block, vote_support)),
-        Message::HeaderSupport(Box::new((header, header_support))),
+        Message::Consensus(ConsensusMessage::VotePartialCertificate(
+            block,
+            vote_partial_certificate,
+        )),
+        Message::HeaderPartialCertificate(Box::new((header, header_partial_certificate))),
     ]
 }

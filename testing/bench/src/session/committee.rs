@@ -11,7 +11,7 @@ use pelham_resharing::CommitteeClient;
 use pelham_runtime::{NewValidator, prepare_key_rotation};
 use pelham_types::{
     Action, CommitteeProof, Genesis, Height, OPERATOR, Operation, Outcome, ProposedAction,
-    RosterChange, Seat, SeatAddresses, TransferId, ValidatorIndex,
+    TransferId, ValidatorAddresses, ValidatorIndex, ValidatorInfo, ValidatorSetChange,
 };
 use serde::Serialize;
 
@@ -70,22 +70,23 @@ pub async fn change_committee(
     }
     let (cluster, network) = (&deployment.cluster, deployment.get_network());
     let replaced = deployment.honest.iter().last().context("no validator is honest")?;
-    let seats = match kind {
+    let validators = match kind {
         ChangeKind::Replace => {
             let added = deployment
                 .is_whole_cluster()
                 .then_some(ValidatorIndex::from_position(network.bounds.validator_count));
             let indexes = Vec::from_iter([replaced].into_iter().chain(added));
-            let create_seat =
+            let create_validator_info =
                 |&index| Ok((index, Some(create_validator(deployment, index, replaced)?.into())));
-            let seats = indexes.iter().map(create_seat).collect::<Result<_>>()?;
+            let validators = indexes.iter().map(create_validator_info).collect::<Result<_>>()?;
             fleet.lock().start_candidates(replaced, &indexes)?;
-            seats
+            validators
         }
         ChangeKind::RotateKeys => {
             let config = ValidatorConfig::load(&cluster.get_validator_config_file(replaced))?;
-            let seat = Seat { name: "Rotated".into(), ..prepare_key_rotation(&config)?.1 };
-            vec![(replaced, Some(seat.into()))]
+            let validator_info =
+                ValidatorInfo { name: "Rotated".into(), ..prepare_key_rotation(&config)?.1 };
+            vec![(replaced, Some(validator_info.into()))]
         }
         ChangeKind::Refresh => Vec::new(),
     };
@@ -93,7 +94,8 @@ pub async fn change_committee(
     tokio::time::sleep(get_time_until(start_us + delay_us)).await;
 
     let Genesis { byzantine_count, silenced_count, .. } = network.genesis;
-    let change = RosterChange { epoch_number: 1, seats, byzantine_count, silenced_count };
+    let change =
+        ValidatorSetChange { epoch_number: 1, validators, byzantine_count, silenced_count };
     let min_height = apply_operation(&client, Operation::PlanCommittee(change)).await?;
     let certified = client.fetch_configuration(ReadOptions { validator: None, min_height }).await?;
     let planned_count = certified
@@ -101,7 +103,7 @@ pub async fn change_committee(
         .committee
         .plan
         .iter()
-        .flat_map(|plan| plan.roster.iter_seats())
+        .flat_map(|plan| plan.roster.iter_validators())
         .count();
     let (key, planned_at_us) = (cluster.load_credentials(OPERATOR)?.key, get_unix_us());
     let coordinator = CommitteeClient::new(cluster.get_network().clone(), key.get_current());
@@ -137,27 +139,29 @@ pub(super) async fn apply_operation(client: &Client, operation: Operation) -> Re
     }
 }
 
-/// Creates a validator for seat `index` on the IP address of validator `host`, so that the same
+/// Creates a validator for index `index` on the IP address of validator `host`, so that the same
 /// firewall rules apply to it.
 fn create_validator(
     deployment: &Deployment,
     index: ValidatorIndex,
     host: ValidatorIndex,
-) -> Result<Seat> {
+) -> Result<ValidatorInfo> {
     let ip = deployment.addresses[usize::from(host)];
     let bind_port = || std::net::TcpListener::bind((ip, 0));
     let [mesh, service, status] =
         [bind_port()?, bind_port()?, bind_port()?].map(|it| it.local_addr());
     let status_address: Option<SocketAddr> = Some(status?);
-    let addresses =
-        SeatAddresses { mesh_address: mesh?.to_string(), service_address: service?.to_string() };
+    let addresses = ValidatorAddresses {
+        mesh_address: mesh?.to_string(),
+        service_address: service?.to_string(),
+    };
     let directory = deployment.directory.join(format!("new-validator-{index}"));
     let validator =
         NewValidator { index, name: format!("New validator {index}"), addresses, status_address };
-    let seat = validator.create_files(&directory, deployment.get_network())?;
+    let validator_info = validator.create_files(&directory, deployment.get_network())?;
     ValidatorConfig::load(&directory.join("validator.toml"))?
         .save(&deployment.cluster.get_validator_config_file(index))?;
-    Ok(seat)
+    Ok(validator_info)
 }
 
 impl CommitteeChange {

@@ -22,9 +22,9 @@ pub(super) fn add_changes(scenario: &mut Scenario, rng: &mut impl Rng) {
     for index in &unreliable {
         scenario.faults.push((rng.random_range(0..scenario.duration_us), Fault::Snapshot(*index)));
     }
-    let mut seats = vec![(added, Join), (added, Remove)];
-    seats.insert(rng.random_range(0..3), (replaced, Join));
-    for (index, kind) in seats {
+    let mut validators = vec![(added, Join), (added, Remove)];
+    validators.insert(rng.random_range(0..3), (replaced, Join));
+    for (index, kind) in validators {
         let mut faults = Vec::new();
         for _ in 0..rng.random_range(1..5) {
             // An activation is certified about 7 steps after its submission.

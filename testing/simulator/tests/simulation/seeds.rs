@@ -64,9 +64,10 @@ fn validator_catches_up_from_beyond_its_retained_rounds() {
     assert!(report.certified_height > 2100, "only {} rounds passed", report.certified_height);
 }
 
-/// Each of the 7 Byzantine validators forges supports with a chance of 1 in 4, from round 20 to 76.
+/// Each of the 7 Byzantine validators forges partial certificates with a chance of 1 in 4, from
+/// round 20 to 76.
 #[test]
-fn forged_supports_cause_no_divergence() {
+fn forged_partial_certificates_cause_no_divergence() {
     let scenario = Scenario::new(0, 28, 6 * SECOND_US).unwrap();
     run_scenario(Scenario { strategy: Some(Strategy::BadShares), ..scenario });
 }

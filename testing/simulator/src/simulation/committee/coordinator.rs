@@ -5,7 +5,8 @@ use pelham_execution::Store;
 use pelham_faultfs::MemoryFileSystem;
 use pelham_resharing::{CommitteeClient, IdentityKeys, StoredKeys};
 use pelham_types::{
-    Activation, CommitteeProof, Epoch, Operation, RosterChange, Seat, SeatAddresses,
+    Activation, CommitteeProof, Epoch, Operation, ValidatorAddresses, ValidatorInfo,
+    ValidatorSetChange,
 };
 use pelham_validator::create_first_log;
 use rand::Rng;
@@ -57,20 +58,24 @@ impl Simulation {
 
     fn plan_change(&mut self, change: &CommitteeChange, epoch: &Epoch) -> Result<(), Violation> {
         let (index, keys) = (change.index, IdentityKeys::generate(&mut self.rng));
-        let mut seat = Seat::new("New".into(), None, (&keys.identity, &keys.ring), &mut self.rng);
-        let seats = match change.kind {
+        let mut validator_info =
+            ValidatorInfo::new("New".into(), None, (&keys.identity, &keys.ring), &mut self.rng);
+        let validators = match change.kind {
             ChangeKind::Refresh => Vec::new(),
             ChangeKind::Remove => vec![(index, None)],
             ChangeKind::RotateKeys => {
                 self.get_machine(index).keys.lock().next_keys = Some(keys);
-                seat.addresses = epoch.roster.get_seat(index).and_then(|it| it.addresses.clone());
-                vec![(index, Some(seat.into()))]
+                validator_info.addresses =
+                    epoch.roster.get_seat(index).and_then(|it| it.addresses.clone());
+                vec![(index, Some(validator_info.into()))]
             }
             ChangeKind::Join => {
                 let address = format_address(self.start_new_machine(StoredKeys::new(index, keys))?);
-                seat.addresses =
-                    Some(SeatAddresses { mesh_address: address.clone(), service_address: address });
-                vec![(index, Some(seat.into()))]
+                validator_info.addresses = Some(ValidatorAddresses {
+                    mesh_address: address.clone(),
+                    service_address: address,
+                });
+                vec![(index, Some(validator_info.into()))]
             }
         };
         for fault in &change.step_faults {
@@ -78,13 +83,13 @@ impl Simulation {
             let host = host.or(self.committee.joining_host).expect("a validator joins");
             self.committee.armed_faults.push((host, *fault));
         }
-        let roster_change = RosterChange {
+        let set_change = ValidatorSetChange {
             epoch_number: epoch.get_number() + 1,
-            seats,
+            validators,
             byzantine_count: epoch.roster.byzantine_count,
             silenced_count: epoch.roster.silenced_count,
         };
-        self.workload.add_operation(&mut self.rng, Operation::PlanCommittee(roster_change));
+        self.workload.add_operation(&mut self.rng, Operation::PlanCommittee(set_change));
         self.committee.stage = Stage::Planned;
         Ok(())
     }

@@ -65,8 +65,9 @@ impl Simulation {
     pub(super) fn knows_peer(&self, index: ValidatorIndex, peer: ValidatorIndex) -> bool {
         self.committee.newest_proof.is_none()
             || self.get_process(index).is_none_or(|process| {
-                let seat = process.network.epoch.roster.get_seat(peer);
-                seat.is_some_and(|it| it.validator_key == self.machines[usize::from(peer)].mesh_key)
+                let validator_info = process.network.epoch.roster.get_seat(peer);
+                validator_info
+                    .is_some_and(|it| it.validator_key == self.machines[usize::from(peer)].mesh_key)
             })
     }
 

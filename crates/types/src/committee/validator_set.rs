@@ -13,13 +13,13 @@ use serde::{Deserialize, Serialize};
 use super::CommitteeError;
 use crate::{FaultBounds, Genesis, Member, MemberSet, ValidatorIndex};
 
-/// The longest name or address of a seat.
+/// The longest name or address of a validator.
 const MAX_TEXT_BYTES: usize = 560;
 
 /// Where a validator listens.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct SeatAddresses {
+pub struct ValidatorAddresses {
     /// `host:port` on which the validator exchanges frames.
     pub mesh_address: String,
     /// `host:port` on which the validator serves clients and bulk requests.
@@ -29,11 +29,11 @@ pub struct SeatAddresses {
 /// The validator that holds one index of the committee.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Seat {
+pub struct ValidatorInfo {
     /// The display name.
     pub name: String,
     /// `None` stands for the addresses of this index in the genesis file, which no digest covers.
-    pub addresses: Option<SeatAddresses>,
+    pub addresses: Option<ValidatorAddresses>,
     /// The TLS identity, which also signs vote statements.
     pub validator_key: PublicKey,
     /// The key in the election ring.
@@ -42,13 +42,14 @@ pub struct Seat {
     pub ring_possession: PossessionProof,
 }
 
-/// The seats of an epoch and its fault bounds.
+/// The validators of an epoch and its fault bounds.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Roster {
-    /// By validator index. Indexes never shift, so a removed validator leaves a vacant seat.
+pub struct ValidatorSet {
+    /// By validator index. Indexes never shift, so a removed validator leaves its index vacant.
     #[borsh(deserialize_with = "crate::wire::read_list::<{ MemberSet::CAPACITY }, _>")]
-    pub seats: Vec<Option<Seat>>,
+    #[serde(rename = "seats")]
+    pub validators: Vec<Option<ValidatorInfo>>,
     /// f.
     pub byzantine_count: u16,
     /// k.
@@ -57,26 +58,27 @@ pub struct Roster {
     pub quorum: u16,
 }
 
-/// The difference between the current roster and the next.
+/// The difference between the current validator set and the next.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct RosterChange {
+pub struct ValidatorSetChange {
     /// The number of the epoch that the change creates.
     pub epoch_number: u32,
     /// The changed indexes in ascending order, each with its new validator or `None` to vacate it.
     /// The box keeps a decoded `None` small: a batch can hold many of these lists.
-    pub seats: Vec<(ValidatorIndex, Option<Box<Seat>>)>,
+    #[serde(rename = "seats")]
+    pub validators: Vec<(ValidatorIndex, Option<Box<ValidatorInfo>>)>,
     /// The new f.
     pub byzantine_count: u16,
     /// The new k.
     pub silenced_count: u16,
 }
 
-impl Seat {
-    /// Returns the seat of the validator with the secret keys `identity` and `ring`.
+impl ValidatorInfo {
+    /// Returns the record of the validator with the secret keys `identity` and `ring`.
     pub fn new(
         name: String,
-        addresses: Option<SeatAddresses>,
+        addresses: Option<ValidatorAddresses>,
         (identity, ring): (&SigningKey, &RingSecretKey),
         rng: &mut impl CryptoRng,
     ) -> Self {
@@ -92,7 +94,7 @@ impl Seat {
         self.ring_key.verify_possession(&context, &self.ring_possession)
     }
 
-    /// Checks the name, the addresses and the keys of the validator for seat `index`.
+    /// Checks the name, the addresses and the keys of the validator for index `index`.
     pub fn check_fields(&self, index: ValidatorIndex) -> Result<(), CommitteeError> {
         let is_valid_text = |text: &str| {
             (1..=MAX_TEXT_BYTES).contains(&text.len()) && !text.contains(char::is_control)
@@ -108,38 +110,38 @@ impl Seat {
             })
             && VerifyingKey::new(&self.validator_key).is_ok()
             && self.verify_possession();
-        is_valid.then_some(()).ok_or(CommitteeError::InvalidSeat(index))
+        is_valid.then_some(()).ok_or(CommitteeError::InvalidValidator(index))
     }
 }
 
-impl Roster {
+impl ValidatorSet {
     pub(super) fn from_genesis(genesis: &Genesis) -> Self {
-        let build_seat = |member: &Member| {
+        let build_info = |member: &Member| {
             let Member { validator_key, ring_key, ring_possession, .. } = *member;
             let name = member.name.clone();
-            Some(Seat { name, addresses: None, validator_key, ring_key, ring_possession })
+            Some(ValidatorInfo { name, addresses: None, validator_key, ring_key, ring_possession })
         };
         let Genesis { byzantine_count, silenced_count, ref members, .. } = *genesis;
         let quorum = FaultBounds::compute_quorum(members.len(), byzantine_count.into()) as u16;
-        let seats = members.iter().map(build_seat).collect();
-        Self { seats, byzantine_count, silenced_count, quorum }
+        let validators = members.iter().map(build_info).collect();
+        Self { validators, byzantine_count, silenced_count, quorum }
     }
 
-    /// Returns the validator at `index`, unless that seat is vacant or does not exist.
-    pub fn get_seat(&self, index: ValidatorIndex) -> Option<&Seat> {
-        self.seats.get(usize::from(index))?.as_ref()
+    /// Returns the validator at `index`, unless that index is vacant or does not exist.
+    pub fn get_seat(&self, index: ValidatorIndex) -> Option<&ValidatorInfo> {
+        self.validators.get(usize::from(index))?.as_ref()
     }
 
-    /// Iterates over the seats that are not vacant.
-    pub fn iter_seats(&self) -> impl Iterator<Item = (ValidatorIndex, &Seat)> {
-        ValidatorIndex::enumerate(&self.seats)
-            .filter_map(|(index, seat)| Some((index, seat.as_ref()?)))
+    /// Iterates over the validators, and skips vacant indexes.
+    pub fn iter_validators(&self) -> impl Iterator<Item = (ValidatorIndex, &ValidatorInfo)> {
+        ValidatorIndex::enumerate(&self.validators)
+            .filter_map(|(index, validator_info)| Some((index, validator_info.as_ref()?)))
     }
 
-    /// Returns the bounds. Their `validator_count` includes vacant seats, which never respond.
+    /// Returns the bounds. Their `validator_count` includes vacant indexes, which never respond.
     pub fn get_bounds(&self) -> FaultBounds {
         FaultBounds {
-            validator_count: self.seats.len(),
+            validator_count: self.validators.len(),
             byzantine_count: self.byzantine_count.into(),
             silenced_count: self.silenced_count.into(),
             quorum: self.quorum.into(),
@@ -148,42 +150,51 @@ impl Roster {
 
     /// Returns the indexes whose `validator_key` is not the same in `other`.
     pub fn list_changed_seats(&self, other: &Self) -> MemberSet {
-        let get_key = |roster: &Self, index| roster.get_seat(index).map(|seat| seat.validator_key);
-        let indexes = ValidatorIndex::iter_first(self.seats.len().max(other.seats.len()));
+        let get_key = |validator_set: &Self, index| {
+            validator_set.get_seat(index).map(|validator_info| validator_info.validator_key)
+        };
+        let indexes = ValidatorIndex::iter_first(self.validators.len().max(other.validators.len()));
         indexes.filter(|index| get_key(self, *index) != get_key(other, *index)).collect()
     }
 
-    /// Returns the roster after `change`, in a network whose genesis has the bounds `original`.
+    /// Returns the set after `change`, in a network whose genesis has the bounds `original`.
     pub(super) fn apply_change(
         &self,
-        change: &RosterChange,
+        change: &ValidatorSetChange,
         original: FaultBounds,
     ) -> Result<Self, CommitteeError> {
-        let RosterChange { byzantine_count, silenced_count, .. } = *change;
+        let ValidatorSetChange { byzantine_count, silenced_count, .. } = *change;
         let mut next = Self { byzantine_count, silenced_count, ..self.clone() };
-        if !change.seats.is_sorted_by(|left, right| left.0 < right.0) {
-            return Err(CommitteeError::UnsortedSeats);
+        if !change.validators.is_sorted_by(|left, right| left.0 < right.0) {
+            return Err(CommitteeError::UnsortedIndexes);
         }
-        // Clients and chunk holders count f + 1 witnesses by the genesis.
+        // Clients and chunk holders take f from the genesis when they require f + 1 matching
+        // answers.
         if usize::from(byzantine_count) > original.byzantine_count {
             return Err(CommitteeError::ByzantineCountAboveGenesis(original.byzantine_count));
         }
-        for (index, seat) in &change.seats {
-            self.check_seat_change(*index, seat.as_deref(), original)?;
-            if usize::from(*index) == next.seats.len() && next.seats.len() < MemberSet::CAPACITY {
-                next.seats.push(None);
+        for (index, validator_info) in &change.validators {
+            self.check_validator_change(*index, validator_info.as_deref(), original)?;
+            if usize::from(*index) == next.validators.len()
+                && next.validators.len() < MemberSet::CAPACITY
+            {
+                next.validators.push(None);
             }
-            let seat_count = next.seats.len();
-            let slot = next.seats.get_mut(usize::from(*index));
-            *slot.ok_or(CommitteeError::IndexOutOfRange { index: *index, seat_count })? =
-                seat.as_deref().cloned();
+            let index_count = next.validators.len();
+            let slot = next.validators.get_mut(usize::from(*index));
+            *slot.ok_or(CommitteeError::IndexOutOfRange { index: *index, index_count })? =
+                validator_info.as_deref().cloned();
         }
-        while next.seats.len() > original.validator_count && next.seats.last() == Some(&None) {
-            next.seats.pop();
+        while next.validators.len() > original.validator_count
+            && next.validators.last() == Some(&None)
+        {
+            next.validators.pop();
         }
         let mut keys = BTreeSet::new();
-        for (index, seat) in next.iter_seats() {
-            if !keys.insert(seat.validator_key.0) || !keys.insert(seat.ring_key.0) {
+        for (index, validator_info) in next.iter_validators() {
+            if !keys.insert(validator_info.validator_key.0)
+                || !keys.insert(validator_info.ring_key.0)
+            {
                 return Err(CommitteeError::ReusedKey(index));
             }
         }
@@ -192,23 +203,24 @@ impl Roster {
         Ok(next)
     }
 
-    fn check_seat_change(
+    fn check_validator_change(
         &self,
         index: ValidatorIndex,
-        seat: Option<&Seat>,
+        validator_info: Option<&ValidatorInfo>,
         original: FaultBounds,
     ) -> Result<(), CommitteeError> {
-        let Some(seat) = seat else {
-            return self.get_seat(index).map(|_| ()).ok_or(CommitteeError::VacantSeat(index));
+        let Some(validator_info) = validator_info else {
+            return self.get_seat(index).map(|_| ()).ok_or(CommitteeError::VacantIndex(index));
         };
         let has_addresses =
-            seat.addresses.is_some() || usize::from(index) < original.validator_count;
-        seat.check_fields(index)?;
+            validator_info.addresses.is_some() || usize::from(index) < original.validator_count;
+        validator_info.check_fields(index)?;
         if !has_addresses {
-            return Err(CommitteeError::InvalidSeat(index));
+            return Err(CommitteeError::InvalidValidator(index));
         }
-        let is_reused = self.iter_seats().any(|(_, current)| {
-            current.validator_key == seat.validator_key || current.ring_key == seat.ring_key
+        let is_reused = self.iter_validators().any(|(_, current)| {
+            current.validator_key == validator_info.validator_key
+                || current.ring_key == validator_info.ring_key
         });
         if is_reused { Err(CommitteeError::ReusedKey(index)) } else { Ok(()) }
     }
@@ -217,7 +229,7 @@ impl Roster {
     /// The erasure code never changes, and only that many chunks of a payload may be missing.
     fn choose_quorum(&self, original: FaultBounds) -> Result<u16, CommitteeError> {
         let mut bounds = self.get_bounds();
-        let count = self.iter_seats().count();
+        let count = self.iter_validators().count();
         bounds.validator_count = count;
         bounds.quorum = FaultBounds::compute_quorum(count, bounds.byzantine_count)
             .max(count.saturating_sub(original.validator_count - original.quorum));
@@ -228,8 +240,8 @@ impl Roster {
         Ok(bounds.quorum as u16)
     }
 
-    /// Checks that every payload keeps enough honest, reachable holders. The holders are the seats
-    /// of the genesis.
+    /// Checks that every payload keeps enough honest, reachable holders. The holders are the
+    /// validators at the indexes of the genesis.
     fn check_holders(&self, previous: &Self, original: FaultBounds) -> Result<(), CommitteeError> {
         let holders = || original.iter_members().filter(|index| self.get_seat(*index).is_some());
         let vacant_count = original.validator_count - holders().count();
