@@ -50,6 +50,7 @@ impl Reader {
         for index in self.claim_payloads(entries, &mut payloads) {
             self.prefetcher.cache.lock().cancel_request(&entries[index].get_entry().instruction);
         }
+        // Either no payload is `None`, or `fetched` replaces each that is.
         let mut results = Vec::from_iter(
             payloads
                 .into_iter()
