@@ -73,7 +73,9 @@ All on a 32-core machine at a load average of 150 to 300.
 
 ## Later steps
 
-All found by reading, and checked by unit tests only.
+All found by reading. `pelham-bench run --validators 13 --byzantine 3 --strategy withhold --attacker rotate --rate 30000 --duration 8 --watchers 13 --link-delay-ms 15 --client-threads 2`
+ran with three seeds on a shared 32-core machine. The largest creditor's p99 exceeded that of the receipts by 48, 80 and 266 ms at bd3ebb2, and by 16, 88 and 139 ms with these steps.
+The receipts' own p99 varied from 631 to 1,667 ms with the machine's load, so that shows no gain, and no run reproduced the tail on 120 machines.
 
 - **Announcers pay at the request.** A response was charged to its announcer's credit on arrival, and dropped without credit. The largest creditor reads 7 MB/s through replicas,
   so a new announcer's 4 MiB lasted 0.6 s, less than the time to a certificate under `rotate`. The rest was downloaded, hashed, dropped, awaited until overdue, and read again.
