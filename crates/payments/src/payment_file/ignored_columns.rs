@@ -76,10 +76,14 @@ fn is_descriptive(name: &str) -> bool {
     lower_case.split([' ', '_', '-']).all(|word| has_word(DESCRIPTIVE_WORDS, word))
 }
 
-fn is_condition_value(value: &str) -> bool {
-    let lower_case = value.to_lowercase();
+pub(super) fn has_state_word(text: &str) -> bool {
+    let lower_case = text.to_lowercase();
     let mut words = lower_case.split(|character: char| !character.is_alphabetic());
-    if words.any(|word| word.len() > 3 && has_word(STATE_WORDS, word)) {
+    words.any(|word| word.len() > 3 && has_word(STATE_WORDS, word))
+}
+
+fn is_condition_value(value: &str) -> bool {
+    if has_state_word(value) {
         return true;
     }
     if !value.contains(|character: char| character.is_ascii_digit()) {

@@ -15,6 +15,7 @@ mod submission;
 mod table;
 #[cfg(test)]
 mod tests;
+mod titles;
 
 use std::{
     collections::BTreeMap,
@@ -99,8 +100,18 @@ impl PaymentFile {
     /// Reads and checks all of `input`.
     pub fn check(input: impl Read + 'static, options: &CheckOptions) -> Result<Self, FileError> {
         let mut problems = Problems::default();
-        let mut table = Table::open(input, |record, header| {
-            for line in structure::find_preamble_payments(record, header, options.configuration) {
+        let today = jiff::tz::Offset::UTC.to_datetime(jiff::Timestamp::now()).date();
+        let mut table = Table::open(input, |record, header, is_title| {
+            let payment_lines =
+                structure::find_preamble_payments(record, header, options.configuration);
+            if is_title
+                && payment_lines.is_empty()
+                && let Err(message) =
+                    titles::check_title(&String::from_utf8_lossy(&record.source), today)
+            {
+                problems.add_problem(record.line, message);
+            }
+            for line in payment_lines {
                 let message = "the row looks like a payment, but is not below the header; move it there or delete it";
                 problems.add_problem(line, message.into());
             }

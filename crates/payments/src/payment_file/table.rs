@@ -43,10 +43,10 @@ pub(super) struct Header {
 
 impl Table {
     /// Reads UTF-8, or UTF-16 with a byte order mark. Passes each record up to and including the
-    /// header to `check_preamble`.
+    /// header to `check_preamble`, with whether it is a title.
     pub(super) fn open(
         input: impl Read + 'static,
-        mut check_preamble: impl FnMut(&Record, &Header),
+        mut check_preamble: impl FnMut(&Record, &Header, bool),
     ) -> Result<Self, FileError> {
         let mut decoder =
             DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
@@ -55,9 +55,10 @@ impl Table {
         let header = Header::find(&start)?;
         let mut reader = RecordReader::new(header.delimiter, Cursor::new(start).chain(decoder));
         let mut header_fields = Vec::new();
-        for record in iter::from_fn(|| reader.read_record().transpose()).take(header.record_count) {
+        let records = iter::from_fn(|| reader.read_record().transpose());
+        for (number, record) in (1..=header.record_count).zip(records) {
             let record = record?;
-            check_preamble(&record, &header);
+            check_preamble(&record, &header, number < header.record_count);
             header_fields = record.fields;
         }
         Ok(Self { reader, header, header_fields })

@@ -169,6 +169,17 @@ fn no_payment_row_is_dropped() {
 }
 
 #[test]
+fn a_title_with_a_future_date_stops_the_file() {
+    let format_file = |date| format!("Payments\nvalue date: {date}\n{HEADER}B,1,5,EUR\n");
+    let message = get_error(format_file("2099-06-30"));
+    assert!(
+        message.contains("line 2: ") && message.contains("future date 2099-06-30"),
+        "{message}"
+    );
+    assert_eq!(list_payments(format_file("2020-06-30")).len(), 1);
+}
+
+#[test]
 fn ids_that_a_spreadsheet_rewrote_are_refused() {
     for id in
         ["202701070000012000", "1234567890123450", "4711.0", "\"1,234,567\"", "02-Jan", "Mar-27"]
