@@ -83,11 +83,8 @@ the batch's round; that is from reading. `batch_that_is_sealed_after_the_vote_is
 
 | input | result |
 | --- | --- |
-| `UETR` is registered for pacs.008 and `EndToEndId` for pacs.009, and one of each has the same `MsgId`, `EndToEndId` and values | both pay. 0.2.0 refused the second |
-| a copy without `UETR` of a payment whose `TxId` 0.2.0 closed after it had settled | RJCT CH21, which warns that a copy may have settled |
 | a new `UETR` and `MsgId` with the `TxId` of an expired payment | AM05. After AM04 it pays |
 | after the debtor has lost its key, a new payment with an old `TxId` | PDNG for ever |
-| a title row such as `value date: 2027-06-30` above a CSV header | it is skipped |
 | a validator catches up on a full disk of 40 MB | it outran the archiver and exited again in one of three runs |
 
 ## What held

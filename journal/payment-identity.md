@@ -31,12 +31,20 @@ A guard costs one entry. `EndToEndId` gets none, because customers choose it and
 
 The first version refused a column only if a word list had its name or value. A review paid rows with `Wertstellung`, `T+2`, `CdtDbtInd=CRDT` and an empty `approved_by`.
 The list now names the harmless columns instead. A state in another language inside a `note` still passes; refusing every column would stop every file with a payee's name.
+A title row is likewise refused only for a future date or a state, because exports state their own date there.
 
 The same review found that a reused `TxId` led to its first holder only, that a refused transaction's guard led to the payment that had blocked it, that a camt.029 without
 transactions reached any bank, and that a settled return became RJCT once its original no longer matched. Each has a test in `crates/cli/tests/connector/identity.rs`.
 
-One case that 0.2.0 stopped now pays: a pacs.008 and a pacs.009 with the same `MsgId`, `EndToEndId` and values and no common `UETR` or `TxId`, if the two types have different
-registrations. Messages of two types are not copies, and 0.2.0 answered AM05, not the first one's outcome.
+## Copies across message types
+
+With `UETR` registered for pacs.008 and `TxId` or `EndToEndId` for pacs.009, one of each with the same `MsgId`, `EndToEndId` and values had no guard in common. Both paid, where 0.2.0 answered AM05.
+
+| option | verdict |
+| --- | --- |
+| one element for each member | refuses a bank whose pacs.008 has only a `UETR` and whose pacs.009 only a `TxId`, as the two released examples do |
+| always guard `MsgId`, `EndToEndId` and the values | one more entry for every message |
+| **that guard, unless both types have one element** | `pelham register UETR` avoids its cost. It must precede the second type's registration, which may come years later |
 
 ## The model test
 

@@ -85,7 +85,7 @@ impl Settler {
         let ledger = Ledger::new(&submission);
         let registration =
             self.registry.register_once(&ledger, type_name, || async { Ok(element) });
-        Some(registration.await.ok()?.0)
+        Some(registration.await.ok()?.element)
     }
 
     /// Returns the member's element for `type_name`, if any, or `None` if the ledger gave no answer.

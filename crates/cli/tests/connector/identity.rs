@@ -40,6 +40,7 @@ fn name_original(template: &str, items: &str) -> String {
 #[test]
 fn a_transaction_takes_one_block_and_one_entry_for_each_unique_reference() {
     let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR").expect_exit(0);
     let connector = TestConnector::start(&cluster, 0, "");
     let [first, second, third] =
         [(1, "UETR"), (2, "UETR"), (3, "TxId UETR")].map(|(index, names)| {
@@ -74,6 +75,39 @@ fn a_registered_element_is_permanent_and_gives_the_transfer_id() {
     );
     cluster.run_as(0, "lookup TX-1").expect_exit(0);
     assert_payment_count(&cluster, 1);
+}
+
+#[test]
+fn a_copy_of_the_other_message_type_pays_nothing_whatever_each_type_has_registered() {
+    let to_pacs009 = |message: String| {
+        let message = message.replace("pacs.008", "pacs.009");
+        let message = message.replace("FIToFICstmrCdtTrf", "FICdtTrf");
+        let parties = format_agent("Dbtr", "BKAAZZ00") + &format_agent("Cdtr", "BKABZZ00");
+        let range = message.find("<ChrgBr>").unwrap()..message.find("</CdtTrfTxInf>").unwrap();
+        message.replace(&message[range], &parties)
+    };
+    for (customer_names, bank_names) in
+        [("UETR", ""), ("UETR", "TxId"), ("TxId UETR", ""), ("TxId", "")]
+    {
+        let cluster = TestCluster::start();
+        let build_pacs008 = |index| build_message(index, customer_names);
+        let build_pacs009 = |index| to_pacs009(build_message(index, bank_names));
+        // This differs from `build_pacs008(1)` only in its `UETR` and `TxId`.
+        let other_payment = build_pacs008(3).replace("M-3", "M-1").replace("ORDER-3", "ORDER-1");
+        assert_statuses(
+            &TestConnector::start(&cluster, 0, ""),
+            [
+                (build_pacs008(1), "ACSC"),
+                (build_pacs009(1), "RJCT AM05 ORIGINAL-ACSC"),
+                (build_pacs009(2), "ACSC"),
+                (build_pacs008(2), "RJCT AM05 ORIGINAL-ACSC"),
+                (other_payment.clone(), "ACSC"),
+                (other_payment, "ACSC"),
+                (build_pacs008(1), "ACSC"),
+            ],
+        );
+        assert_payment_count(&cluster, 3);
+    }
 }
 
 #[test]

@@ -87,8 +87,18 @@ impl Claim {
             Some(id) if ledger.find_entry(id, 0).await?.as_ref().is_some_and(is_paid) => id,
             _ => first.id,
         };
-        // Release 0.1.0 may have paid both, and then each keeps its own outcome.
-        Ok((id != self.id && ledger.find_entry(self.id, 0).await?.is_none()).then_some(id))
+        if id == self.id {
+            return Ok(None);
+        }
+        Ok(match ledger.find_entry(self.id, 0).await? {
+            None => Some(id),
+            // Release 0.2.0 closed any reference, also of a payment that had settled under another.
+            Some(own) if own.get_entry().is_closed_id() => {
+                ledger.find_entry(id, 0).await?.as_ref().is_some_and(is_paid).then_some(id)
+            }
+            // Release 0.1.0 may have paid both, and then each keeps its own outcome.
+            Some(_) => None,
+        })
     }
 
     /// Returns the claim of the payment's first submission.

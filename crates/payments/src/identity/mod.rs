@@ -23,6 +23,6 @@ pub(crate) use self::{
     alias::{Claim, replace_aliased_ids},
     history::History,
     record::{Record, fetch_record, follow_records},
-    registry::Registry,
+    registry::{Registration, Registry},
     search::{Identity, derive_reuse_id, is_reused},
 };

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_client::{CertifiedEntry, Guard, Transfer};
-use pelham_iso20022::{References, camt053::Booking, derive_custom_id};
+use pelham_iso20022::{IdElement, References, camt053::Booking, derive_custom_id};
 use pelham_types::{AccountId, CurrencyCode, Instruction, OPERATOR, TransferId};
 
 use crate::ledger::{Ledger, Unavailable, encode_value};
@@ -21,6 +21,7 @@ pub(crate) struct Record {
     /// The payment's transfer id.
     pub id: TransferId,
     pub(super) has_uetr: bool,
+    has_transaction_id: bool,
     message_hash: TransferId,
     end_to_end_hash: TransferId,
     values: Values,
@@ -35,7 +36,9 @@ impl Record {
     ) -> Self {
         let [message_hash, end_to_end_hash] = [message_id, references.end_to_end_id.as_deref()]
             .map(|text| derive_custom_id("pelham/record/reference", &text));
-        Self { id, has_uetr: references.uetr.is_some(), message_hash, end_to_end_hash, values }
+        let (has_uetr, has_transaction_id) =
+            (references.uetr.is_some(), references.derive_id(IdElement::TransactionId).is_some());
+        Self { id, has_uetr, has_transaction_id, message_hash, end_to_end_hash, values }
     }
 
     pub(super) fn from_booking(Booking { entry, references, .. }: &Booking) -> Self {
@@ -66,6 +69,18 @@ impl Record {
 
     pub(super) fn has_same_message(&self, other: &Self) -> bool {
         self.message_hash == other.message_hash
+    }
+
+    /// Returns whether both have a `UETR` or both a `TxId`, so that this reference tells them apart.
+    pub(super) fn has_common_element(&self, other: &Self) -> bool {
+        (self.has_uetr && other.has_uetr) || (self.has_transaction_id && other.has_transaction_id)
+    }
+
+    /// Returns the id that follows from `MsgId`, `EndToEndId` and the values. `repeat_index` is the
+    /// number of earlier transactions in the message with this `EndToEndId`.
+    pub(super) fn derive_content_id(&self, repeat_index: u32) -> TransferId {
+        let key = (self.message_hash, self.end_to_end_hash, repeat_index, self.values);
+        derive_custom_id("pelham/record/content", &key)
     }
 
     /// Returns the ids under which a transaction may record `transaction_id`. It takes the first

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use pelham_client::{CertifiedEntry, Transfer};
 use pelham_iso20022::{CREDIT_TRANSFER_TYPES, IdElement, derive_custom_id};
@@ -26,27 +26,36 @@ const HISTORY_CODES: Codes<History> =
 /// The values of a write-once entry, each with its currency code.
 type Codes<T> = [(T, [u8; 3]); 3];
 
+/// The member's registration for one message type.
+#[derive(Clone, Copy)]
+pub(crate) struct Registration {
+    pub element: IdElement,
+    pub history: History,
+    /// Whether every message type had `element` when this process first read it.
+    pub is_uniform: bool,
+}
+
 /// What a process knows of the write-once entries.
 #[derive(Default)]
 pub(crate) struct Registry {
     /// At most three for each member.
     known_codes: Mutex<HashMap<(AccountId, TransferId), CurrencyCode>>,
     /// In the order of [`CREDIT_TRANSFER_TYPES`].
-    own_registrations: [OnceCell<(IdElement, History)>; 2],
+    own_registrations: [OnceCell<Registration>; 2],
     history_scan: HistoryScan,
     /// Whether the member has aliases of `TxId` values that are UUIDs, and that are references.
     pub(super) alias_markers: OnceCell<Vec<bool>>,
 }
 
 impl Registry {
-    /// Returns the member's element for `type_name`, and its history. If it has no element yet,
+    /// Returns the member's registration for `type_name`. If it has no element yet,
     /// registers the result of `select_element`.
     pub async fn register_once<F: Future<Output = Result<IdElement, Unavailable>>>(
         &self,
         ledger: &Ledger<'_>,
         type_name: &str,
         select_element: impl FnOnce() -> F,
-    ) -> Result<(IdElement, History), Unavailable> {
+    ) -> Result<Registration, Unavailable> {
         let cell = self.select_cell(type_name).ok_or(Unavailable)?;
         if let Some(registration) = cell.get() {
             return Ok(*registration);
@@ -57,14 +66,21 @@ impl Registry {
                 Some(element) => element,
                 None => write_value(ledger, id, select_element().await?, ELEMENT_CODES).await?,
             };
-            Ok((element, self.record_history(ledger).await?))
+            let (history, elements) =
+                try_join(self.record_history(ledger), self.list_elements(ledger, member, None))
+                    .await?;
+            Ok(Registration {
+                element,
+                history,
+                is_uniform: elements == [element; CREDIT_TRANSFER_TYPES.len()],
+            })
         };
         Box::pin(ledger.wait_for_setup(Box::pin(cell.get_or_try_init(register)))).await.copied()
     }
 
     /// Returns the member's element for `type_name`, if this process has used it.
     pub fn get_own_element(&self, type_name: &str) -> Option<IdElement> {
-        Some(self.select_cell(type_name)?.get()?.0)
+        Some(self.select_cell(type_name)?.get()?.element)
     }
 
     /// Returns the elements that `debtor` has registered for `type_name`, or else for any type.
@@ -132,7 +148,7 @@ impl Registry {
         code.map(|code| decode_value(code, codes)).transpose()
     }
 
-    fn select_cell(&self, type_name: &str) -> Option<&OnceCell<(IdElement, History)>> {
+    fn select_cell(&self, type_name: &str) -> Option<&OnceCell<Registration>> {
         let index = CREDIT_TRANSFER_TYPES.iter().position(|name| *name == type_name)?;
         Some(&self.own_registrations[index])
     }

@@ -1,6 +1,6 @@
 //! Reads who holds a transaction's references. A new payment with unused references never needs it.
 
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::{try_join_all, try_join3};
 use pelham_client::{CertifiedEntry, Transfer};
 use pelham_iso20022::{IdElement, References, derive_custom_id};
 use pelham_types::{Height, OPERATOR, TransferId};
@@ -17,6 +17,8 @@ pub(crate) struct Identity {
     pub record: Record,
     uetr: Option<TransferId>,
     transaction_id: Option<TransferId>,
+    /// See [`Self::with_content_guard`].
+    content_id: Option<TransferId>,
 }
 
 /// What the ledger holds under the ids of an [`Identity`].
@@ -36,7 +38,14 @@ impl Identity {
     pub fn new(record: Record, references: &References) -> Self {
         let [uetr, transaction_id] = [IdElement::Uetr, IdElement::TransactionId]
             .map(|element| references.derive_id(element).filter(|id| *id != record.id));
-        Self { record, uetr, transaction_id: transaction_id.filter(|id| Some(*id) != uetr) }
+        let transaction_id = transaction_id.filter(|id| Some(*id) != uetr);
+        Self { record, uetr, transaction_id, content_id: None }
+    }
+
+    /// Also guards `MsgId`, `EndToEndId` and the values. If the message types have different
+    /// registered elements, a copy of the other type may have nothing else in common.
+    pub fn with_content_guard(self, repeat_index: u32) -> Self {
+        Self { content_id: Some(self.record.derive_content_id(repeat_index)), ..self }
     }
 
     /// Returns `transfer` as it is sent if no reference is in use, or else after `search`.
@@ -44,7 +53,9 @@ impl Identity {
         let id = search.and_then(|search| search.reserved_id).unwrap_or(self.record.id);
         let ids = match search {
             Some(search) => search.unused_ids.clone(),
-            None => self.uetr.into_iter().chain(self.transaction_id).collect(),
+            None => {
+                [self.uetr, self.transaction_id, self.content_id].into_iter().flatten().collect()
+            }
         };
         let (record, ids) = (self.record.with_id(id), ids.into_iter().filter(|other| *other != id));
         Transfer { id, guards: ids.map(|other| record.to_guard(other)).collect(), ..transfer }
@@ -62,8 +73,10 @@ impl Identity {
             unique_ids.map(|id| async move { Ok((id, ledger.find_entry(id, min_height).await?)) });
         let by_transaction =
             self.find_transaction_holder(ledger, min_height, &mut result.reused_id);
-        let (holders, by_transaction) = try_join(try_join_all(reads), by_transaction).await?;
-        for (id, holder) in holders.into_iter().chain(by_transaction) {
+        let by_content = self.find_content_holder(ledger, min_height);
+        let (holders, by_transaction, by_content) =
+            try_join3(try_join_all(reads), by_transaction, by_content).await?;
+        for (id, holder) in holders.into_iter().chain(by_transaction).chain(by_content) {
             let Some(holder) = holder else {
                 result.unused_ids.push(id);
                 continue;
@@ -127,6 +140,22 @@ impl Identity {
             *reused_id = Some(transaction_id);
         }
         Err(Unavailable)
+    }
+
+    /// Returns the content id and its entry, unless that belongs to another payment.
+    async fn find_content_holder(
+        &self,
+        ledger: &Ledger<'_>,
+        min_height: Height,
+    ) -> Result<Option<(TransferId, Option<CertifiedEntry>)>, Unavailable> {
+        let Some(id) = self.content_id else { return Ok(None) };
+        let holder = ledger.find_entry(id, min_height).await?;
+        if let Some(entry) = holder.as_ref().filter(|entry| entry.get_entry().is_record())
+            && self.record.has_common_element(&fetch_record(ledger, entry).await?)
+        {
+            return Ok(None);
+        }
+        Ok(Some((id, holder)))
     }
 
     /// Makes `unused_ids` lead to `entry`, so that a copy with only those references does not pay.

@@ -10,12 +10,12 @@ use pelham_types::{Height, Outcome, TransferId};
 
 use super::transaction::{PreparedTransaction, describe_original};
 use crate::{
-    identity::{Claim, History, Identity, Record, follow_records},
+    identity::{Claim, History, Identity, Record, Registration, follow_records},
     ledger::{Ledger, Unavailable},
 };
 
-/// Each further attempt needs a concurrent submission that took one of the transaction's five ids.
-const MAX_ATTEMPT_COUNT: usize = 6;
+/// Each further attempt needs a concurrent submission that took one of the transaction's six ids.
+const MAX_ATTEMPT_COUNT: usize = 7;
 
 impl PreparedTransaction {
     /// Pays a valid transaction at most once. With unused references, that is one commit and no read.
@@ -26,7 +26,7 @@ impl PreparedTransaction {
         payment: &Payment,
     ) -> Result<TransactionStatus, Unavailable> {
         self.confirm_start(ledger, payment).await?;
-        let (element, history) = self.register_element(ledger).await?;
+        let Registration { element, history, is_uniform } = self.register_element(ledger).await?;
         let Some(mut id) = self.transaction.references.derive_id(element) else {
             let refusal = self.reject_missing_element(element);
             return Box::pin(self.find_earlier_status(ledger, refusal, true)).await;
@@ -34,7 +34,10 @@ impl PreparedTransaction {
         if history > History::Transfers {
             id = Box::pin(self.find_unregistered_id(ledger, payment)).await?.unwrap_or(id);
         }
-        let identity = self.build_identity(id, payment);
+        let mut identity = self.build_identity(id, payment);
+        if !is_uniform {
+            identity = identity.with_content_guard(self.repeat_index);
+        }
         match ledger.settle_transfer(identity.guard_transfer(transfer.clone(), None)).await {
             TransferResult::Conflict(_) => {}
             TransferResult::Certified(entry) if entry.get_entry().is_closed_id() => {}
@@ -48,10 +51,7 @@ impl PreparedTransaction {
     }
 
     /// Returns the member's registration, which this transaction makes if it is the first of its type.
-    pub async fn register_element(
-        &self,
-        ledger: &Ledger<'_>,
-    ) -> Result<(IdElement, History), Unavailable> {
+    pub async fn register_element(&self, ledger: &Ledger<'_>) -> Result<Registration, Unavailable> {
         let payment = self.payment.ok_or(Unavailable)?;
         let select_element = || self.build_claim(&payment).select_element(ledger);
         ledger

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use pelham_client::{Client, Cursor, Lookup, ReadOptions};
 use pelham_connector::http::{DEFAULT_MAX_PENDING_TRANSFERS, Server, ServerOptions};
-use pelham_iso20022::IdElement;
+use pelham_iso20022::{CREDIT_TRANSFER_TYPES, IdElement};
 use pelham_payments::Settler;
 use pelham_types::{AccountId, Outcome, TransferId};
 use serde::Deserialize;
@@ -72,9 +72,10 @@ impl Connector {
 
     /// Does what `pelham register UETR` does when a bank joins. If that fails, the first message does it.
     pub async fn register_element(&self) {
-        Settler::new(self.client.clone(), EXPIRY)
-            .register_element("pacs.008", IdElement::Uetr)
-            .await;
+        let settler = Settler::new(self.client.clone(), EXPIRY);
+        for type_name in CREDIT_TRANSFER_TYPES {
+            settler.register_element(type_name, IdElement::Uetr).await;
+        }
     }
 
     /// Waits until the connector admits one more message.
