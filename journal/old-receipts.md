@@ -57,6 +57,9 @@ A file of 4 million rows took 271 s the second time, against 53 s. A profile of 
 to each other, so a gateway now looks up the first, and compares the rest with the ID chain. The entry table would serve too, but may be in the archive.
 
 On an idle machine the first submission then took 26 s, and the second answered 3,117,000 rows in the 65 s that it was given: 48,000 a second, where it had been 15,000 on another machine.
+
+That rate matches one gateway's budget for retries. A repeated bundle enters no batch, so its five standbys found it overdue, and each proved it too. Exempting a member's own validator would have left
+the other five throttled, and was not tried. A client now omits the standbys after 16 such bundles. Two million rows then took 13.1 and 12.9 s the first time, and 11.7 and 11.2 s the second, with the budget unchanged.
 That is still three times slower than the first time. The likely limit is one member's budget for the receipts of repeated IDs, 6 MB/s, which guards against floods of retries. I did not confirm that.
 
 ## Figures of earlier releases

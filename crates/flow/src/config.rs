@@ -33,6 +33,9 @@ pub const MAX_HISTORY_WEIGHT_PER_SECOND: f64 = 65_000.0;
 pub const STANDBY_COUNT: usize = 5;
 /// The standby gateways that each timeout of a bundle adds.
 pub const TIMEOUT_STANDBY_COUNT: usize = 2;
+/// After this many consecutive bundles of old ids, as in a repeated file, a client adds standbys only
+/// on a timeout. Such a bundle enters no batch, so each standby would prove all of its entries too.
+pub const REPEAT_RUN_LENGTH: usize = 16;
 /// The requests after which a client copies a bundle. A gateway that returns from a cut-off lacks
 /// batches, so a single request is often false.
 pub const HEDGE_REQUEST_COUNT: usize = 2;

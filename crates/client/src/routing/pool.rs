@@ -288,9 +288,14 @@ impl GatewayPool {
         ranking
     }
 
-    /// Returns the least recently used of the best `spread` usable gateways.
+    /// Returns the least recently used of the best `spread` usable gateways. Outside the best half of
+    /// all gateways, failing ones are left out, because copies of their bundles would use up the debt.
     pub fn select_primary(&self) -> Option<ValidatorIndex> {
-        let best = self.iter_usable().take(self.spread);
+        let is_needed = |&(rank, index): &(usize, ValidatorIndex)| {
+            2 * rank < self.gateways.len()
+                || self.get_gateway(index).failure_rate <= TOLERATED_FAILURE_RATE
+        };
+        let best = self.iter_usable().take(self.spread).enumerate().filter(is_needed).map(|x| x.1);
         best.min_by_key(|&index| self.get_gateway(index).submit_sequence)
     }
 

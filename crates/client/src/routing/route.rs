@@ -1,6 +1,6 @@
 //! The state of one unanswered bundle.
 
-use pelham_types::{MemberSet, ValidatorIndex};
+use pelham_types::{Height, MemberSet, ValidatorIndex};
 
 use super::BundleId;
 
@@ -9,6 +9,9 @@ pub(super) struct Route {
     pub id: BundleId,
     pub weight: u32,
     pub created_at_ms: u64,
+    /// The verified height at that time, and the highest of the bundle's outcomes so far.
+    pub created_at_height: Height,
+    pub outcome_height: Option<Height>,
     /// The gateways that were sent the bundle, and have neither refused it nor closed.
     pub primaries: MemberSet,
     /// Whether the bundle has ever had a primary.
@@ -23,6 +26,8 @@ pub(super) struct Route {
     pub overtaken: MemberSet,
     /// The standbys that have got the bundle on request.
     pub copy_holders: MemberSet,
+    /// The limit on the copy debt before the bundle's creation. The current one falls when the load stops.
+    pub max_copy_debt_weight: u64,
     /// The time by which the other standbys should have stored the last copy.
     pub next_hedge_at_ms: u64,
     /// The start of the current timeout, and the number of expired ones.

@@ -258,7 +258,7 @@ impl Driver {
         let bundle = self.bundles.get_mut(&id).expect("the bundle is unfinished");
         let (member, mut comparisons) = (self.endpoint.member, Vec::new());
         self.shared.result_height.fetch_max(proof.header.height, Ordering::Release);
-        self.router.handle_verified_height(proof.header.height);
+        self.router.handle_outcomes(id, proof.header.height);
         for range in ranges {
             for entry in range.select_entries(|entry| entry.debtor == member) {
                 bundle.answer_transfers(&entry, &mut comparisons);

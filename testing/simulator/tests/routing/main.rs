@@ -4,9 +4,11 @@
 
 mod model;
 
-use std::thread;
+use std::{collections::BTreeSet, ops::Range, thread};
 
-use pelham_client::routing::{Action, GatewayEvent, Router, RouterConfig, Statistics};
+use pelham_client::routing::{
+    Action, GatewayEvent, Router, RouterConfig, Statistics, SubmitReason,
+};
 use pelham_types::{Timing, ValidatorIndex};
 
 use self::model::{Behavior, GATEWAY_COUNT, Report, Scenario};
@@ -441,6 +443,89 @@ fn silent_primary_is_replaced_and_standbys_are_served_only_if_acks_are_usually_p
         let Statistics { failover_count, hedge_count, .. } = router.get_statistics();
         assert_eq!((failover_count, hedge_count.min(1)), expected, "{ack_delay_ms} ms");
     }
+}
+
+#[test]
+fn run_of_repeated_bundles_gets_standbys_only_on_a_timeout_or_after_a_new_bundle() {
+    let (mut router, start_ms) = create_warm_router(30);
+    router.handle_verified_height(1);
+    let count_awaits = |router: &mut Router, now_ms| {
+        send_heartbeats(router, now_ms, 0..7);
+        router.poll_actions(now_ms).iter().filter(|x| matches!(x, Action::Await { .. })).count()
+    };
+    for (bundle, expected) in (40..).zip([5; 16].into_iter().chain([0; 4])) {
+        router.handle_bundle(start_ms, bundle, 18);
+        assert_eq!(count_awaits(&mut router, start_ms), expected, "bundle {bundle}");
+        router.handle_outcomes(bundle, 1);
+        router.handle_completion(start_ms, bundle);
+    }
+    (60..62).for_each(|bundle| router.handle_bundle(start_ms, bundle, 18));
+    let counts = [0, 100, 200, 300, 400, 500].map(|x| count_awaits(&mut router, start_ms + x));
+    assert_eq!(counts, [0, 0, 0, 0, 0, 4]);
+    router.handle_outcomes(60, 2);
+    router.handle_completion(start_ms + 500, 60);
+    assert_eq!(count_awaits(&mut router, start_ms + 500), 3);
+}
+
+fn poll_router(router: &mut Router, times_ms: Range<u64>) {
+    for now_ms in times_ms.step_by(20) {
+        send_heartbeats(router, now_ms, 0..7);
+        router.poll_actions(now_ms);
+    }
+}
+
+/// Returns the bundles that are copied when all standbys ask for `bundles` at `now_ms`.
+fn request_copies(router: &mut Router, now_ms: u64, bundles: Range<u64>) -> BTreeSet<u64> {
+    send_heartbeats(router, now_ms, 0..7);
+    for bundle in bundles {
+        for gateway in ValidatorIndex::iter_first(7) {
+            router.handle_event(now_ms, gateway, GatewayEvent::BundleRequest(bundle));
+        }
+    }
+    let get_bundle = |action| match action {
+        Action::Submit { bundle, reason: SubmitReason::Hedge, .. } => Some(bundle),
+        _ => None,
+    };
+    router.poll_actions(now_ms).into_iter().filter_map(get_bundle).collect()
+}
+
+#[test]
+fn last_bundles_of_a_load_are_copied_after_the_load_has_stopped() {
+    let (mut router, start_ms) = create_warm_router(30);
+    (40..44).for_each(|bundle| router.handle_bundle(start_ms, bundle, 528));
+    poll_router(&mut router, start_ms..start_ms + 1500);
+    assert_eq!(request_copies(&mut router, start_ms + 1500, 40..44).len(), 4);
+}
+
+#[test]
+fn load_that_needs_every_gateway_avoids_those_that_drop_bundles() {
+    let timing = Timing::from_round_trip(30);
+    let gateway_order = ValidatorIndex::iter_first(7).collect();
+    let mut router = Router::new(RouterConfig { gateway_order, timing });
+    let (mut pending, mut dropped_times_ms) = (Vec::new(), Vec::new());
+    for (bundle, now_ms) in (0..).zip((0..6000).step_by(20)) {
+        send_heartbeats(&mut router, now_ms, 0..7);
+        router.handle_bundle(now_ms, bundle, 528);
+        for action in router.poll_actions(now_ms) {
+            if let Action::Submit { bundle, gateway, reason } = action {
+                let is_dropped = gateway.0 >= 5;
+                pending.push((now_ms + 400, bundle, is_dropped));
+                if is_dropped && reason == SubmitReason::First {
+                    dropped_times_ms.push(now_ms);
+                }
+            }
+        }
+        for (_, bundle, is_dropped) in pending.extract_if(.., |item| item.0 <= now_ms) {
+            if !is_dropped {
+                router.handle_completion(now_ms, bundle);
+                continue;
+            }
+            for gateway in ValidatorIndex::iter_first(5) {
+                router.handle_event(now_ms, gateway, GatewayEvent::BundleRequest(bundle));
+            }
+        }
+    }
+    assert!(dropped_times_ms.last().is_some_and(|&time_ms| time_ms < 2000), "{dropped_times_ms:?}");
 }
 
 #[test]
