@@ -111,6 +111,18 @@ fn a_copy_of_the_other_message_type_pays_nothing_whatever_each_type_has_register
 }
 
 #[test]
+fn a_transaction_id_without_a_uetr_pays_once_even_if_it_is_not_the_registered_element() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register EndToEndId").expect_exit(0);
+    let amended = build_message(2, "TxId").replace("TX-2", "TX-1").replace("125.50", "126");
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [(build_message(1, "TxId"), "ACSC"), (amended, "RJCT AM05 ORIGINAL-ACSC")],
+    );
+    assert_payment_count(&cluster, 1);
+}
+
+#[test]
 fn resolving_a_reference_never_contradicts_its_message() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));

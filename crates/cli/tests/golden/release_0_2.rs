@@ -3,6 +3,7 @@
 use std::fs;
 
 use pelham_golden::RELEASE_0_2;
+use pelham_types::{AccountId, derive_transfer_id};
 
 use crate::{finish_ceremony, run_in, support::golden::GoldenCluster};
 
@@ -32,6 +33,24 @@ fn released_network_resumes_in_its_second_epoch_with_its_archive() {
         let arguments = format!("audit --config cluster/members/{index}/validator.toml");
         golden.test.run_command(&arguments).expect_exit(0);
     }
+}
+
+#[test]
+fn copy_without_its_uetr_is_settled_although_its_transaction_id_was_closed_later() {
+    let mut golden = GoldenCluster::from_release(RELEASE_0_2);
+    golden.test.start_validators(0..6);
+    let test = &golden.test;
+    test.run_as(0, "register UETR").expect_exit(0);
+    // The library reads no aliases, like `resolve` in that release.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = test.cluster.create_client(AccountId(0)).unwrap();
+        assert!(client.expire_id(derive_transfer_id("TX-3")).await.is_ok());
+    });
+    let message = fs::read_to_string(test.get_path("cluster/inputs/pacs008-aliases.xml")).unwrap();
+    let copy = message.replace("<UETR>3f6c1b52-9d0e-4a77-8c35-51e2a4b7d908</UETR>", "");
+    assert_ne!(copy, message);
+    fs::write(test.get_path("copy.xml"), copy).unwrap();
+    test.run_as(0, "submit copy.xml").expect_exit(0);
 }
 
 #[test]

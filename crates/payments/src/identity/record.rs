@@ -58,10 +58,11 @@ impl Record {
         self.values == get_values(instruction)
     }
 
-    /// Decides for two transactions with one `TxId`, which a bank may use again on another day.
+    /// Decides for two transactions with one `TxId`, which a bank may use again beside a `UETR`.
     pub(super) fn is_same_payment(&self, other: &Self) -> bool {
         let has_same_values = self.values == other.values;
         match self.has_same_message(other) {
+            _ if !self.has_uetr && !other.has_uetr => true,
             true => has_same_values || self.end_to_end_hash == other.end_to_end_hash,
             false => has_same_values && !(self.has_uetr && other.has_uetr),
         }
