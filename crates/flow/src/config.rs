@@ -69,6 +69,16 @@ pub fn get_reordering_ms(timing: pelham_types::Timing) -> u64 {
     timing.round_trip_ms + timing.tick_ms.max(25)
 }
 
+/// Returns the number of different standby gateways that must ask for a bundle of `age_ms`. A client
+/// with several primaries needs more evidence, because its copies can saturate its machine.
+pub fn get_min_requesters(age_ms: u64, median_latency_ms: u64, primary_count: usize) -> usize {
+    match 2 * age_ms / median_latency_ms.max(1) {
+        0..2 if primary_count > 1 => 3,
+        2 if primary_count > 1 => 2,
+        _ => 1,
+    }
+}
+
 /// Returns the weight by which copies may exceed half of a client's timely bundles: 15 small
 /// bundles, and at least a second of its load. If every gateway is congested, copies then stop.
 pub fn get_max_copy_debt(weight_per_second: f64) -> u64 {
