@@ -279,6 +279,10 @@ impl BorshDeserialize for BundleLayout {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (instruction_count, flagged_count) = <(u16, u16)>::deserialize_reader(reader)?;
         let envelope_count = flagged_count & !Self::CODE_FLAG;
+        if ![0, instruction_count].contains(&envelope_count) {
+            let message = "envelope_count is neither 0 nor instruction_count";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
         let count =
             (envelope_count != flagged_count).then(|| NonZeroU8::deserialize_reader(reader));
         Ok(Self { instruction_count, envelope_count, data_chunk_count: count.transpose()? })
@@ -290,10 +294,6 @@ impl BundleLayout {
 
     /// Reads [`Bundle::envelope_lengths`], which has no length prefix.
     pub fn read_envelope_lengths(&self, reader: &mut impl io::Read) -> io::Result<Vec<u8>> {
-        if ![0, self.instruction_count].contains(&self.envelope_count) {
-            let message = "envelope_count is neither 0 nor instruction_count";
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
         let mut lengths = vec![0; self.envelope_count.into()];
         reader.read_exact(&mut lengths).map(|()| lengths)
     }
