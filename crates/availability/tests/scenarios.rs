@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use pelham_availability::{AcceptedBatch, Availability, BundleQueue};
-use pelham_crypto::signature::SigningKey;
+use pelham_crypto::{erasure::Coding, signature::SigningKey};
 use pelham_types::{
     AccountId, BatchId, BatchName, Bundle, EncodedBundle, FaultBounds, Instruction, MemberSet,
     Network, TransferId, ValidatorIndex, development::DevelopmentNetwork,
@@ -296,7 +296,13 @@ fn invalid_batches_get_no_ack() {
     let scenario = Scenario::new();
     let mut forged = scenario.build_bundle(AccountId(1), 1);
     forged.bundle.instructions[0].amount = 2;
+    let mut old = scenario.build_bundle(AccountId(1), 1);
+    old.chunks = scenario.network.erasure_code.encode_as(Coding::Contiguous, b"payload");
+    old.bundle.chunk_root = old.chunks.get_root();
+    old.digest = old.bundle.compute_digest(&scenario.network.id);
+    old.bundle.signature = scenario.client_keys[1].sign(&old.digest);
     let cases = [
+        ("erasure coding 1", AUTHOR, scenario.build_batch(1, old, ValidatorIndex(0))),
         ("forged bundle", AUTHOR, scenario.build_batch(1, forged, ValidatorIndex(0))),
         (
             "another validator's chunk",
