@@ -19,7 +19,7 @@ pub struct Thresholds {
 impl Thresholds {
     /// Derives the thresholds of `network`'s epoch.
     pub fn new(network: &Network) -> Self {
-        let is_vacant = |index: &_| network.epoch.roster.get_seat(*index).is_none();
+        let is_vacant = |index: &_| network.epoch.validator_set.get_validator(*index).is_none();
         let vacant_count = network.genesis_bounds.iter_members().filter(is_vacant).count();
         Self::from_bounds(network.bounds, network.genesis_bounds, vacant_count)
     }

@@ -201,10 +201,10 @@ impl Endpoint {
         validator: ValidatorIndex,
     ) -> Result<(MessageReader, MessageWriter), NetworkError> {
         let credentials = self.get_credentials();
-        let mut result = self.connect_seat(validator).await;
+        let mut result = self.connect_resolved_validator(validator).await;
         if result.as_ref().is_err_and(NetworkError::is_key_mismatch) {
             _ = timeout(self.options.read_timeout, self.discover_committee(validator)).await;
-            result = self.connect_seat(validator).await;
+            result = self.connect_resolved_validator(validator).await;
         }
         self.failures.send_modify(|failures| {
             _ = match &result {
@@ -217,15 +217,22 @@ impl Endpoint {
     }
 
     /// Returns the service address and the TLS key of `validator` in the known configuration.
-    fn resolve_seat(&self, validator: ValidatorIndex) -> io::Result<(String, PublicKey)> {
+    fn resolve_validator(&self, validator: ValidatorIndex) -> io::Result<(String, PublicKey)> {
         let configuration = self.get_configuration();
-        let seat = configuration.committee.epoch.roster.get_seat(validator);
-        let seat = seat.ok_or_else(|| io::Error::other("the seat is vacant"))?;
-        Ok((self.network.get_addresses(validator, seat).service_address, seat.validator_key.0))
+        let validator_info = configuration.committee.epoch.validator_set.get_validator(validator);
+        let validator_info =
+            validator_info.ok_or_else(|| io::Error::other("the validator index is vacant"))?;
+        Ok((
+            self.network.get_addresses(validator, validator_info).service_address,
+            validator_info.validator_key.0,
+        ))
     }
 
-    async fn connect_seat(&self, validator: ValidatorIndex) -> Result<Connection, NetworkError> {
-        let (address, key) = self.resolve_seat(validator)?;
+    async fn connect_resolved_validator(
+        &self,
+        validator: ValidatorIndex,
+    ) -> Result<Connection, NetworkError> {
+        let (address, key) = self.resolve_validator(validator)?;
         let credentials = self.get_credentials();
         stream::connect_from(self.options.source_ip, &address, &credentials.identity, &key).await
     }
@@ -234,7 +241,7 @@ impl Endpoint {
     /// `validator`. Otherwise no client could start once all validator keys of the genesis are rotated.
     async fn discover_committee(&self, validator: ValidatorIndex) -> Option<()> {
         let ((address, _), source_ip) =
-            (self.resolve_seat(validator).ok()?, self.options.source_ip);
+            (self.resolve_validator(validator).ok()?, self.options.source_ip);
         let credentials = self.get_credentials();
         let connection = stream::connect_with_protocol(
             Protocol::Stream,

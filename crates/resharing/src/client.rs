@@ -100,7 +100,7 @@ impl CommitteeClient {
         request: &Request,
     ) -> Response {
         let address = self.network.get_addresses(index, validator_info).service_address;
-        let keys = [validator_info, validator_set.get_seat(index).unwrap_or(validator_info)]
+        let keys = [validator_info, validator_set.get_validator(index).unwrap_or(validator_info)]
             .map(|validator_info| validator_info.validator_key);
         loop {
             match self.transport.send_request(&self.key, &address, request).await {
@@ -146,7 +146,7 @@ impl SessionSender<'_> {
         step: &CompactStep,
     ) -> Option<Response> {
         let (CommitteeClient { network, key, nonce, .. }, validator_set) =
-            (self.client, &self.epoch.roster);
+            (self.client, &self.epoch.validator_set);
         let request_id: Digest = hash_value("pelham/resharing/request", &(nonce, recipient, step));
         let context =
             EnvelopeContext { network_id: network.id, request_id, recipient: Some(recipient) };
@@ -155,11 +155,11 @@ impl SessionSender<'_> {
             Request::Relay(Relayed { recipient, request_id, is_response: false, envelope });
         let response = self.client.wait_for_response(
             validator_set,
-            (relay, validator_set.get_seat(relay)?),
+            (relay, validator_set.get_validator(relay)?),
             &request,
         );
         let Response::Relayed(envelope) = response.await else { return None };
-        let expected_key = validator_set.get_seat(recipient)?.validator_key;
+        let expected_key = validator_set.get_validator(recipient)?.validator_key;
         EnvelopeContext { recipient: None, ..context }
             .open_envelope(&envelope, |key| key == expected_key)
     }
@@ -184,9 +184,9 @@ impl StepSender for SessionSender<'_> {
             Some(proof) => Request::Reshare(proof.clone(), step.clone()),
             None => Request::Recover(self.epoch.get_number(), step.clone()),
         };
-        let validator_set = &self.epoch.roster;
+        let validator_set = &self.epoch.validator_set;
         let is_on_mesh = validator_set
-            .get_seat(index)
+            .get_validator(index)
             .is_some_and(|it| it.addresses == validator_info.addresses);
         let direct = pin!(async {
             let response = self

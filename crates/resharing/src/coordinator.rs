@@ -91,7 +91,8 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
     pub async fn reshare_key(&mut self) -> Result<Activation, SessionError> {
         let Purpose::Reshare(plan) = &self.session.purpose else { panic!("not a resharing") };
         self.collect_offers().await?;
-        let dealers = self.session.epoch.roster.iter_validators().map(|(index, _)| index).collect();
+        let dealers =
+            self.session.epoch.validator_set.iter_validators().map(|(index, _)| index).collect();
         let mut dealings = pin!(self.request_dealings(dealers));
         // Each repetition follows the exclusion of a faulty dealer.
         loop {
@@ -144,7 +145,7 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
     ) -> impl Stream<Item = (ValidatorIndex, Reply)> + use<'a, T> {
         let sender = self.sender;
         let send_step = |(index, step)| async move {
-            Some((index, sender.send_step(index, validator_set.get_seat(index)?, step).await?))
+            Some((index, sender.send_step(index, validator_set.get_validator(index)?, step).await?))
         };
         FuturesUnordered::from_iter(steps.into_iter().map(send_step)).filter_map(std::future::ready)
     }
@@ -164,7 +165,7 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
                 self.session.verify_offer(dealer, recipient, offer) && offer.key.has_large_order()
             };
             if let Reply::Offers(offers) = reply
-                && offers.len() == self.session.epoch.roster.validators.len()
+                && offers.len() == self.session.epoch.validator_set.validators.len()
                 && ValidatorIndex::enumerate(&offers).all(is_valid)
             {
                 self.offers.insert(recipient, offers);
@@ -183,7 +184,7 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
             let offers = recipients.map(get_offer).collect();
             (dealer, Step::Deal { mask_dealers: self.mask_dealers, offers })
         };
-        self.send_steps(&self.session.epoch.roster, dealers.iter().map(build_step).collect())
+        self.send_steps(&self.session.epoch.validator_set, dealers.iter().map(build_step).collect())
     }
 
     /// Takes dealings from `replies` until the session has enough valid ones.
@@ -290,16 +291,16 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
         share_keys: Vec<ShareKey>,
         replies: BTreeMap<ValidatorIndex, Reply>,
     ) -> Result<Activation, SessionError> {
-        let (network, quorum) = (&self.session.network, plan.roster.quorum.into());
+        let (network, quorum) = (&self.session.network, plan.validator_set.quorum.into());
         let epoch_number = self.session.epoch.get_number() + 1;
         let committee = Committee::new(&network.genesis.committee_key, &share_keys, quorum)
             .expect("the genesis key and the planned quorum are valid");
         let message = plan.get_confirmation_message(&network.id, &share_keys);
-        let seed_message = Epoch::get_seed_message(&network.id, epoch_number, &plan.roster);
+        let seed_message = Epoch::get_seed_message(&network.id, epoch_number, &plan.validator_set);
         let (mut confirmations, mut seed_shares) = (Vec::new(), Vec::new());
         for (index, reply) in replies {
             if let Reply::Confirmation { signature, seed_share } = reply
-                && plan.roster.verify_signature(index, &message, &signature)
+                && plan.validator_set.verify_signature(index, &message, &signature)
                 && committee.verify_share(index, &seed_message, &seed_share)
             {
                 confirmations.push((index, signature));
@@ -326,7 +327,7 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
             resharing::verify_masked_share(&masked, index, share_key, &commitments)
                 .then_some((index, masked))
         };
-        let quorum = epoch.roster.quorum.into();
+        let quorum = epoch.validator_set.quorum.into();
         let masked: Vec<_> = replies.into_iter().filter_map(check_reply).take(quorum).collect();
         require_replies("masked share", masked.len(), quorum)?;
         Ok(resharing::recover_share(&masked, lost_index, commitments.len()))

@@ -24,29 +24,37 @@ impl CompactStep {
     pub fn new(mut proof: CommitteeProof, step: Step) -> Self {
         let (epoch, mut unchanged) =
             (Arc::make_mut(&mut proof.committee.epoch), MemberSet::default());
-        let planned =
-            proof.committee.plan.iter_mut().flat_map(|it| &mut Arc::make_mut(it).roster.validators);
+        let planned = proof
+            .committee
+            .plan
+            .iter_mut()
+            .flat_map(|it| &mut Arc::make_mut(it).validator_set.validators);
         for (index, validator_info) in ValidatorIndex::enumerate(planned) {
             if validator_info
-                .take_if(|validator_info| epoch.roster.get_seat(index) == Some(validator_info))
+                .take_if(|validator_info| {
+                    epoch.validator_set.get_validator(index) == Some(validator_info)
+                })
                 .is_some()
             {
                 unchanged.insert(index);
             }
         }
-        (epoch.roster.validators, epoch.share_keys) = Default::default();
+        (epoch.validator_set.validators, epoch.share_keys) = Default::default();
         Self { proof, unchanged, step }
     }
 
     /// Returns the step and its unverified proof, completed with `epoch`.
     pub fn expand_step(self, epoch: Arc<Epoch>) -> (Arc<CommitteeProof>, Step) {
         let Self { mut proof, unchanged, step } = self;
-        let planned =
-            proof.committee.plan.iter_mut().flat_map(|it| &mut Arc::make_mut(it).roster.validators);
+        let planned = proof
+            .committee
+            .plan
+            .iter_mut()
+            .flat_map(|it| &mut Arc::make_mut(it).validator_set.validators);
         for (index, validator_info) in
             ValidatorIndex::enumerate(planned).filter(|(index, _)| unchanged.contains(*index))
         {
-            *validator_info = epoch.roster.get_seat(index).cloned();
+            *validator_info = epoch.validator_set.get_validator(index).cloned();
         }
         proof.committee.epoch = epoch;
         (proof.into(), step)

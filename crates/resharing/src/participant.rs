@@ -74,7 +74,7 @@ impl Participant {
             let key = self.derive_key(session, dealer).get_encryption_key();
             KeyOffer { signature: identity.sign(&session.get_offer_message(dealer, &key)), key }
         };
-        session.epoch.roster.get_bounds().iter_members().map(offer_key).collect()
+        session.epoch.validator_set.get_bounds().iter_members().map(offer_key).collect()
     }
 
     fn combine_values(
@@ -88,7 +88,9 @@ impl Participant {
         let dealers = subshares.iter().map(|(dealer, _)| *dealer);
         if subshares.len() != session.get_dealer_count()
             || !dealers.clone().is_sorted_by(|left, right| left < right)
-            || dealers.clone().any(|dealer| session.epoch.roster.get_seat(dealer).is_none())
+            || dealers
+                .clone()
+                .any(|dealer| session.epoch.validator_set.get_validator(dealer).is_none())
         {
             return Err(Refusal::InvalidRequest);
         }
@@ -182,6 +184,6 @@ fn confirm_share(
     let (network_id, number) = (&session.network.id, session.epoch.get_number() + 1);
     Reply::Confirmation {
         signature: identity.sign(&plan.get_confirmation_message(network_id, share_keys)),
-        seed_share: share.sign(&Epoch::get_seed_message(network_id, number, &plan.roster)),
+        seed_share: share.sign(&Epoch::get_seed_message(network_id, number, &plan.validator_set)),
     }
 }

@@ -41,14 +41,14 @@ impl Session {
 
     pub(crate) fn get_recipients(&self) -> &ValidatorSet {
         match &self.purpose {
-            Purpose::Reshare(plan) => &plan.roster,
-            Purpose::Recover(_) => &self.epoch.roster,
+            Purpose::Reshare(plan) => &plan.validator_set,
+            Purpose::Recover(_) => &self.epoch.validator_set,
         }
     }
 
     /// Returns q for a resharing. A recovery needs one honest dealer, so it has f + 1.
     pub(crate) fn get_dealer_count(&self) -> usize {
-        let bounds = self.epoch.roster.get_bounds();
+        let bounds = self.epoch.validator_set.get_bounds();
         match self.purpose {
             Purpose::Reshare(_) => bounds.quorum,
             Purpose::Recover(_) => bounds.get_weak_quorum(),
@@ -89,7 +89,7 @@ impl Session {
         subshare: &Subshare,
     ) -> bool {
         let message = get_subshare_message(context, &subshare.share_key, &subshare.ciphertext);
-        self.epoch.roster.verify_signature(dealer, &message, &subshare.signature)
+        self.epoch.validator_set.verify_signature(dealer, &message, &subshare.signature)
     }
 }
 

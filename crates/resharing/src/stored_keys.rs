@@ -92,7 +92,7 @@ impl StoredKeys {
 
     /// Returns the current or next keys, whichever `validator_set` lists at this validator's index.
     pub fn find_identity(&self, validator_set: &ValidatorSet) -> Option<IdentityKeys> {
-        let validator_info = validator_set.get_seat(self.index)?;
+        let validator_info = validator_set.get_validator(self.index)?;
         let current = IdentityKeys { identity: self.identity.clone(), ring: self.ring.clone() };
         [current].into_iter().chain(self.next_keys.clone()).find(|keys| {
             keys.identity.get_public_key() == validator_info.validator_key
@@ -102,7 +102,7 @@ impl StoredKeys {
 
     /// Returns the keys of `epoch`, if this validator is in its validator set and has a share.
     pub fn find_keys(&self, epoch: &Epoch) -> Option<ValidatorKeys> {
-        let IdentityKeys { identity, ring } = self.find_identity(&epoch.roster)?;
+        let IdentityKeys { identity, ring } = self.find_identity(&epoch.validator_set)?;
         let share_key = epoch.share_keys.get(usize::from(self.index))?;
         let pending = self.pending.iter().flat_map(|pending| pending.shares.iter().rev());
         let share = self.share.iter().chain(pending).find(|x| x.get_share_key() == *share_key)?;
@@ -118,7 +118,7 @@ impl StoredKeys {
     /// among the dealers of `session`.
     pub fn get_first_share(&self, session: &Session) -> Option<(u32, ShareKey)> {
         let share = self.pending.as_ref()?.shares.last()?;
-        let is_dealer = self.find_identity(&session.epoch.roster).is_some();
+        let is_dealer = self.find_identity(&session.epoch.validator_set).is_some();
         (!is_dealer).then(|| (session.epoch.get_number() + 1, share.get_share_key()))
     }
 
@@ -126,7 +126,7 @@ impl StoredKeys {
     pub fn erase_obsolete_keys(&mut self, epoch: &Epoch) -> bool {
         let boundary_height = epoch.boundaries.last().map_or(0, |block| block.round);
         let is_obsolete = |pending: &mut PendingShares| pending.plan_height < boundary_height;
-        if self.is_joining && self.find_identity(&epoch.roster).is_none() {
+        if self.is_joining && self.find_identity(&epoch.validator_set).is_none() {
             return self.pending.take_if(is_obsolete).is_some();
         }
         if epoch.get_number() <= self.epoch_number {
@@ -135,8 +135,10 @@ impl StoredKeys {
         (self.is_joining, self.epoch_number) = (false, epoch.get_number());
         self.share = self.find_keys(epoch).map(|keys| keys.share);
         self.pending.take_if(is_obsolete);
-        let listed_key =
-            epoch.roster.get_seat(self.index).map(|validator_info| validator_info.validator_key);
+        let listed_key = epoch
+            .validator_set
+            .get_validator(self.index)
+            .map(|validator_info| validator_info.validator_key);
         let is_listed =
             |keys: &mut IdentityKeys| Some(keys.identity.get_public_key()) == listed_key;
         if let Some(IdentityKeys { identity, ring }) = self.next_keys.take_if(is_listed) {

@@ -192,7 +192,7 @@ impl Fixture {
     }
 
     fn get_party(&self, epoch: &Epoch, index: ValidatorIndex) -> &Party {
-        &self.parties[&epoch.roster.get_seat(index).unwrap().validator_key]
+        &self.parties[&epoch.validator_set.get_validator(index).unwrap().validator_key]
     }
 }
 
@@ -321,7 +321,7 @@ async fn hostile_coordinator_gets_no_complaint_and_no_share_with_other_masks() {
     let transport = fixture.open_session(epoch, Purpose::Recover(ValidatorIndex(5)));
     transport.create_coordinator().recover_share().await.unwrap();
     let (session, party) = (&transport.session, fixture.get_party(epoch, ValidatorIndex(4)));
-    let key = epoch.roster.get_seat(ValidatorIndex(4)).unwrap().validator_key;
+    let key = epoch.validator_set.get_validator(ValidatorIndex(4)).unwrap().validator_key;
     let Step::Combine { subshares, .. } = transport.combinations.borrow()[&key].clone() else {
         unreachable!()
     };

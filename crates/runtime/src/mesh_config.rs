@@ -20,8 +20,9 @@ pub(crate) fn build_mesh_config(
         let address = network.get_addresses(index, validator_info).mesh_address;
         Some(MeshPeer { address, public_key: validator_info.validator_key.0 })
     };
-    let peers: Vec<_> =
-        ValidatorIndex::enumerate(&network.epoch.roster.validators).map(build_peer).collect();
+    let peers: Vec<_> = ValidatorIndex::enumerate(&network.epoch.validator_set.validators)
+        .map(build_peer)
+        .collect();
     let own_address = peers[usize::from(own_index)].as_ref().map_or("", |peer| &peer.address);
     let timing = network.genesis.timing;
     MeshConfig {

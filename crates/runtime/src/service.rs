@@ -105,9 +105,10 @@ impl Service {
     /// Validators come first, so a client key that equals a validator's cannot displace it.
     fn list_callers(&self, configuration: &Configuration) -> (Vec<Caller>, Vec<PublicKey>) {
         let network = self.membership.get_network();
-        let validators = (network.epoch.roster.iter_validators()).map(|(index, validator_info)| {
-            (Caller::Validator(index), validator_info.validator_key.0)
-        });
+        let validators =
+            (network.epoch.validator_set.iter_validators()).map(|(index, validator_info)| {
+                (Caller::Validator(index), validator_info.validator_key.0)
+            });
         let clients = (configuration.iter_keys())
             .filter(|(_, record)| record.revoked_height.is_none())
             .map(|(owner, record)| (Caller::Client(owner), record.key.0));

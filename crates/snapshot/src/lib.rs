@@ -86,7 +86,7 @@ impl DownloadSetup {
     fn iter_peers(&self) -> impl Iterator<Item = ValidatorIndex> {
         self.network
             .epoch
-            .roster
+            .validator_set
             .iter_validators()
             .map(|(index, _)| index)
             .filter(|peer| *peer != self.own_index)

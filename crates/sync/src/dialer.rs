@@ -52,9 +52,9 @@ impl Dialer {
 
     /// Starts further attempts at doubling intervals, because TCP resends a lost SYN only after 1 s.
     pub async fn connect_peer(&self, peer: ValidatorIndex) -> Option<Stream> {
-        let seat = self.epoch.lock().roster.get_seat(peer)?.clone();
+        let validator_info = self.epoch.lock().validator_set.get_validator(peer)?.clone();
         let (addresses, validator_key) =
-            (self.network.get_addresses(peer, &seat), seat.validator_key);
+            (self.network.get_addresses(peer, &validator_info), validator_info.validator_key);
         let (mut attempts, mut delay) = (FuturesUnordered::new(), get_connect_time(&self.network));
         loop {
             if attempts.is_empty() || self.try_reserve_spare() {

@@ -114,7 +114,7 @@ impl SyncService {
     /// Dials the validators of `epoch` from now on, and closes the connections to their predecessors.
     pub fn set_epoch(&self, epoch: Arc<Epoch>) {
         let previous = std::mem::replace(&mut *self.pool.dialer.epoch.lock(), epoch.clone());
-        for peer in epoch.roster.list_changed_seats(&previous.roster).iter() {
+        for peer in epoch.validator_set.list_changed_indexes(&previous.validator_set).iter() {
             self.pool.close_connections(peer);
             self.live_holders.close_connection(peer);
             self.background_holders.close_connection(peer);
@@ -124,7 +124,7 @@ impl SyncService {
     /// Sends `request` to `peer`, and returns its unverified response, or `Unavailable` after a
     /// failure or a timeout. It waits behind another request only if no spare connection is allowed.
     pub async fn send_request(&self, peer: ValidatorIndex, request: PeerRequest) -> PeerResponse {
-        if self.pool.dialer.epoch.lock().roster.get_seat(peer).is_none() {
+        if self.pool.dialer.epoch.lock().validator_set.get_validator(peer).is_none() {
             return PeerResponse::Unavailable;
         }
         // Only the holders of chunks have standing connections.

@@ -77,7 +77,7 @@ impl Network {
 
     /// Returns the same network in `epoch`, which must be certified.
     pub fn with_epoch(&self, epoch: Arc<Epoch>) -> Result<Self, GenesisError> {
-        let (key, bounds) = (&self.genesis.committee_key, epoch.roster.get_bounds());
+        let (key, bounds) = (&self.genesis.committee_key, epoch.validator_set.get_bounds());
         let committee = Committee::new(key, &epoch.share_keys, bounds.quorum)?;
         let hash_boundary = |boundary| hash_value("pelham/epoch", &(self.id, boundary));
         let epoch_id = epoch.boundaries.last().map_or(self.id, hash_boundary);
@@ -129,7 +129,7 @@ impl Network {
 
     /// Checks the proofs of possession and the seed, and returns the election ring.
     pub fn build_ring(&self) -> Result<Ring, GenesisError> {
-        let Epoch { roster: validator_set, election_seed, .. } = &*self.epoch;
+        let Epoch { validator_set, election_seed, .. } = &*self.epoch;
         if let Some((index, _)) = validator_set
             .iter_validators()
             .find(|(_, validator_info)| !validator_info.verify_possession())

@@ -19,7 +19,7 @@ fn plan_keeps_the_quorum_reachable_and_the_payloads_readable() {
     let fill =
         |indexes: std::ops::Range<u16>| indexes.map(|x| (x, Some(generate_validator()))).collect();
     let (validator_info, current) =
-        (generate_validator(), state.epoch.roster.validators[3].clone());
+        (generate_validator(), state.epoch.validator_set.validators[3].clone());
     let stolen_ring =
         ValidatorInfo { validator_key: validator_info.validator_key, ..generate_validator() };
     let cases: [(Vec<_>, u16, u16, Result<u16, &str>); _] = [
@@ -62,7 +62,8 @@ fn plan_keeps_the_quorum_reachable_and_the_payloads_readable() {
             .collect();
         let change =
             ValidatorSetChange { epoch_number: 1, validators, byzantine_count, silenced_count };
-        let result = state.plan_change(&change, 9).map(|next| next.plan.unwrap().roster.quorum);
+        let result =
+            state.plan_change(&change, 9).map(|next| next.plan.unwrap().validator_set.quorum);
         match (&result, expected) {
             (Ok(quorum), Ok(expected)) if *quorum == expected => {}
             (Err(error), Err(text)) if error.to_string().contains(text) => {}

@@ -75,7 +75,8 @@ pub struct ActivateArguments {
 struct CommitteeReport {
     epoch: u32,
     first_height: u64,
-    roster: ValidatorSet,
+    #[serde(rename = "roster")]
+    validator_set: ValidatorSet,
     #[serde(rename = "planned_roster")]
     planned_validator_set: Option<ValidatorSet>,
 }
@@ -88,7 +89,7 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
         Action::SetAddresses { index, addresses, operator } => {
             let session = operator.client.open_operator_session().await?;
             let (validator_key, addresses) =
-                (get_seat(&session, index)?.validator_key, addresses.into());
+                (get_validator(&session, index)?.validator_key, addresses.into());
             operator
                 .run_operation(
                     &session,
@@ -137,9 +138,9 @@ async fn report_earlier_activation(
     operator.report_earlier_entry(session, entry, description, has_same_plan && is_activation)
 }
 
-fn get_seat(session: &Session, index: ValidatorIndex) -> anyhow::Result<&ValidatorInfo> {
-    let validator_set = &session.get_configuration().committee.epoch.roster;
-    validator_set.get_seat(index).with_context(|| format!("index {index} has no validator"))
+fn get_validator(session: &Session, index: ValidatorIndex) -> anyhow::Result<&ValidatorInfo> {
+    let validator_set = &session.get_configuration().committee.epoch.validator_set;
+    validator_set.get_validator(index).with_context(|| format!("index {index} has no validator"))
 }
 
 impl ChangeArguments {
@@ -165,7 +166,10 @@ impl ChangeArguments {
         for path in &self.add {
             let ValidatorCard { index, validator_info, .. } =
                 ValidatorCard::load(path, &session.network)?;
-            ensure!(get_seat(session, index).is_err(), "index {index} is occupied; use --replace");
+            ensure!(
+                get_validator(session, index).is_err(),
+                "index {index} is occupied; use --replace"
+            );
             ensure!(
                 validator_info.addresses.is_some(),
                 "{} rotates keys; use --replace",
@@ -176,7 +180,7 @@ impl ChangeArguments {
         for path in &self.replace {
             let ValidatorCard { index, mut validator_info, .. } =
                 ValidatorCard::load(path, &session.network)?;
-            let current = get_seat(session, index)?.clone();
+            let current = get_validator(session, index)?.clone();
             if validator_info.addresses.is_none() {
                 (validator_info.name, validator_info.addresses) = (current.name, current.addresses);
             }
@@ -187,8 +191,8 @@ impl ChangeArguments {
         Ok(ValidatorSetChange {
             epoch_number: epoch.get_number() + 1,
             validators,
-            byzantine_count: self.byzantine_count.unwrap_or(epoch.roster.byzantine_count),
-            silenced_count: self.silenced_count.unwrap_or(epoch.roster.silenced_count),
+            byzantine_count: self.byzantine_count.unwrap_or(epoch.validator_set.byzantine_count),
+            silenced_count: self.silenced_count.unwrap_or(epoch.validator_set.silenced_count),
         })
     }
 }
@@ -224,11 +228,11 @@ async fn show_committee(session: &Session) -> anyhow::Result<Exit> {
     session.output.print_value(&CommitteeReport {
         epoch: committee.epoch.get_number(),
         first_height: committee.epoch.boundaries.last().map_or(1, |block| block.round + 1),
-        roster: resolve_addresses(network, &committee.epoch.roster),
+        validator_set: resolve_addresses(network, &committee.epoch.validator_set),
         planned_validator_set: committee
             .plan
             .as_ref()
-            .map(|plan| resolve_addresses(network, &plan.roster)),
+            .map(|plan| resolve_addresses(network, &plan.validator_set)),
     })?;
     Ok(Exit::Success)
 }
@@ -261,7 +265,7 @@ fn write_validator_set(
 impl fmt::Display for CommitteeReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "epoch {}, from height {}: ", self.epoch, self.first_height)?;
-        write_validator_set(formatter, &self.roster)?;
+        write_validator_set(formatter, &self.validator_set)?;
         let Some(validator_set) = &self.planned_validator_set else { return Ok(()) };
         write!(formatter, "\nplanned: ")?;
         write_validator_set(formatter, validator_set)

@@ -96,9 +96,9 @@ async fn wait_for_validators(session: &Session, keys: ClientKeys) -> anyhow::Res
     let client = Client::new(session.network.clone(), session.member, keys, options)?;
     // A new client knows only the validators of the genesis.
     _ = client.fetch_configuration(ReadOptions::default()).await;
-    let validator_set = &session.get_configuration().committee.epoch.roster;
+    let validator_set = &session.get_configuration().committee.epoch.validator_set;
     let gateways = session.network.genesis_bounds.iter_members();
-    let gateways = gateways.filter(|index| validator_set.get_seat(*index).is_some());
+    let gateways = gateways.filter(|index| validator_set.get_validator(*index).is_some());
     let read_header =
         |index| client.get_header(None, ReadOptions { validator: Some(index), min_height: 0 });
     join_all(gateways.map(read_header)).await;

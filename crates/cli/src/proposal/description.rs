@@ -87,7 +87,7 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
                 return Ok(format!("start epoch {}", activation.epoch_number));
             };
             let confirmers = activation.get_confirmers();
-            let validators = plan.roster.iter_validators().map(|(index, _)| index);
+            let validators = plan.validator_set.iter_validators().map(|(index, _)| index);
             let absent = Vec::from_iter(validators.filter(|index| !confirmers.contains(*index)));
             format!(
                 "start epoch {} with the planned committee; {} validators hold their new shares, and these do not: {absent:?}",

@@ -24,7 +24,7 @@ impl Membership {
         let proof = self.address_proof.lock().clone().or_else(|| epoch_proof.clone());
         let genesis_epoch = &self.setup.genesis_network.epoch;
         let proven = proof.as_ref().map_or(genesis_epoch, |proof| &proof.committee.epoch);
-        proven.roster != self.get_network().epoch.roster
+        proven.validator_set != self.get_network().epoch.validator_set
     }
 
     /// Adopts the addresses in the verified `proof`, if it is the newest one of the current epoch.
@@ -47,7 +47,7 @@ impl Membership {
     fn replace_addresses(&self, epoch: &Arc<Epoch>) -> Result<bool, MembershipError> {
         let network = self.get_network();
         let is_current = epoch.get_number() == network.epoch.get_number();
-        if is_current && epoch.roster != network.epoch.roster {
+        if is_current && epoch.validator_set != network.epoch.validator_set {
             self.network.send_replace(network.with_epoch(epoch.clone())?.into());
         }
         Ok(is_current)

@@ -149,7 +149,7 @@ impl Membership {
             None => setup.genesis_network.clone(),
         };
         let participant = Participant::generate(&mut *setup.rng.lock()).into();
-        let listed = keys.find_identity(&network.epoch.roster);
+        let listed = keys.find_identity(&network.epoch.validator_set);
         Ok(Self {
             setup,
             own_index: keys.index,
@@ -246,7 +246,7 @@ impl Membership {
         if stored.is_joining || stored.epoch_number > network.epoch.get_number() {
             return Ok(None);
         }
-        let listed = stored.find_identity(&network.epoch.roster);
+        let listed = stored.find_identity(&network.epoch.validator_set);
         let listed = listed.ok_or(MembershipError::Removed(network.epoch.get_number()))?;
         let public_key = listed.identity.get_public_key();
         *self.identity.lock() = listed.identity;

@@ -39,7 +39,7 @@ impl Membership {
 
     pub(super) fn forward_request(&self, request: Relayed, responder: Responder) {
         let (mut state, recipient) = (self.relay.lock(), request.recipient);
-        let is_peer = self.get_network().epoch.roster.get_seat(recipient).is_some();
+        let is_peer = self.get_network().epoch.validator_set.get_validator(recipient).is_some();
         if is_peer && recipient != self.own_index && self.running_key.get().is_some() {
             state.forwarded.insert(recipient, (request.request_id, responder));
             state.outbox.insert((recipient, false), request);
@@ -71,7 +71,7 @@ impl Membership {
         let mut state = self.relay.lock();
         // A later epoch may have no validator at the index `peer`.
         if self.get_epoch_number() == epoch_number
-            && self.get_network().epoch.roster.get_seat(peer).is_some()
+            && self.get_network().epoch.validator_set.get_validator(peer).is_some()
         {
             state.outbox.insert((peer, true), Relayed { recipient: peer, ..response.clone() });
             state.last_response = Some(response);

@@ -90,7 +90,7 @@ impl Membership {
             return Err(format!("it is in epoch {}", epoch.get_number()));
         }
         let validator_info = epoch
-            .roster
+            .validator_set
             .iter_validators()
             .find(|(_, validator_info)| validator_info.validator_key == requester);
         let (index, _) = validator_info.ok_or("the requester is not a validator")?;

@@ -44,7 +44,7 @@ impl Membership {
             let (keys, epoch) =
                 (self.setup.key_store.read_keys()?, self.get_network().epoch.clone());
             if keys.epoch_number <= epoch.get_number()
-                && keys.find_identity(&epoch.roster).is_some()
+                && keys.find_identity(&epoch.validator_set).is_some()
             {
                 recovered_share =
                     run_until(self.wait_for_later_proof(), self.recover_share()).await;
@@ -97,7 +97,7 @@ impl Membership {
     async fn exchange_proof(&self, peer_position: usize) -> Option<()> {
         let (network, key) = (self.get_network(), self.get_identity());
         let address = {
-            let validators = network.epoch.roster.iter_validators();
+            let validators = network.epoch.validator_set.iter_validators();
             let peers = Vec::from_iter(
                 validators.filter(|(_, it)| it.validator_key != key.get_public_key()),
             );
@@ -140,7 +140,7 @@ impl Membership {
             }
         };
         let responses = FuturesUnordered::new();
-        for (index, validator_info) in network.epoch.roster.iter_validators() {
+        for (index, validator_info) in network.epoch.validator_set.iter_validators() {
             responses
                 .push(present_proof(network.get_addresses(index, validator_info).service_address));
         }

@@ -42,7 +42,7 @@ impl LocalMember {
             return Err(ConfigError::InvalidGenesis { path: genesis_file, cause }.into());
         }
         let is_founder = !keys.is_joining && keys.epoch_number == 0;
-        if is_founder && keys.find_identity(&network.epoch.roster).is_none() {
+        if is_founder && keys.find_identity(&network.epoch.validator_set).is_none() {
             return Err(ConfigError::UnknownKey { key_file, genesis_file }.into());
         }
         let file_system = open_directory(&config.data_directory)?;
@@ -78,8 +78,8 @@ impl LocalMember {
         let key = self.membership.get_identity().get_public_key();
         let validator_info = network
             .epoch
-            .roster
-            .get_seat(index)
+            .validator_set
+            .get_validator(index)
             .filter(|validator_info| validator_info.validator_key == key);
         let listed = validator_info
             .map(|validator_info| network.get_addresses(index, validator_info).service_address);

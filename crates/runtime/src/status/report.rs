@@ -185,7 +185,7 @@ impl SharedStatus {
         let network = self.get_network();
         let configuration = self.services.get().map(|(store, _)| store.get_configuration());
         let configuration = configuration.as_ref().unwrap_or(&network.genesis_configuration);
-        let peers = network.epoch.roster.iter_validators().map(|(index, validator_info)| {
+        let peers = network.epoch.validator_set.iter_validators().map(|(index, validator_info)| {
             // A validator that has its genesis name belongs to the account with the same index.
             let founder = network.genesis.members.get(usize::from(index));
             let account = (founder.filter(|founder| founder.name == validator_info.name))

@@ -28,7 +28,8 @@ use crate::{BlockId, FaultBounds, Genesis, Height, MemberSet, ValidatorIndex};
 #[serde(deny_unknown_fields)]
 pub struct Epoch {
     /// The validators.
-    pub roster: ValidatorSet,
+    #[serde(rename = "roster")]
+    pub validator_set: ValidatorSet,
     /// The key of each index's share. Nobody holds the share of a vacant index.
     pub share_keys: Vec<ShareKey>,
     /// The committee's signature on the validator set. It seeds the election.
@@ -44,7 +45,8 @@ pub struct Plan {
     /// The height of the operation.
     pub height: Height,
     /// The validators of the next epoch.
-    pub roster: ValidatorSet,
+    #[serde(rename = "roster")]
+    pub validator_set: ValidatorSet,
 }
 
 /// The public result of a resharing.
@@ -124,7 +126,7 @@ impl Epoch {
     /// Returns epoch 0.
     pub fn from_genesis(genesis: &Genesis) -> Self {
         Self {
-            roster: ValidatorSet::from_genesis(genesis),
+            validator_set: ValidatorSet::from_genesis(genesis),
             share_keys: genesis.members.iter().map(|member| member.share_key).collect(),
             election_seed: genesis.election_seed,
             boundaries: Vec::new(),
@@ -174,7 +176,7 @@ impl ValidatorSet {
         signature: &Signature,
     ) -> bool {
         let key = self
-            .get_seat(index)
+            .get_validator(index)
             .and_then(|validator_info| VerifyingKey::new(&validator_info.validator_key).ok());
         key.is_some_and(|key| key.verify(message, signature))
     }
@@ -184,7 +186,7 @@ impl CommitteeState {
     /// Returns the state before the first change.
     pub fn from_genesis(genesis: &Genesis) -> Self {
         let epoch = Arc::new(Epoch::from_genesis(genesis));
-        let genesis_bounds = epoch.roster.get_bounds();
+        let genesis_bounds = epoch.validator_set.get_bounds();
         Self { key: genesis.committee_key, genesis_bounds, epoch, plan: None }
     }
 
@@ -195,7 +197,7 @@ impl CommitteeState {
         addresses: &ValidatorAddresses,
     ) -> Result<Self, CommitteeError> {
         let mut epoch = Epoch::clone(&self.epoch);
-        let mut validators = ValidatorIndex::enumerate(&mut epoch.roster.validators);
+        let mut validators = ValidatorIndex::enumerate(&mut epoch.validator_set.validators);
         let (index, validator_info) = validators
             .find_map(|(index, validator_info)| {
                 Some((index, validator_info.as_mut().filter(|x| x.validator_key == key)?))
@@ -213,10 +215,10 @@ impl CommitteeState {
         height: Height,
     ) -> Result<Self, CommitteeError> {
         self.check_next_number(change.epoch_number)?;
-        let validator_set = self.epoch.roster.apply_change(change, self.genesis_bounds)?;
+        let validator_set = self.epoch.validator_set.apply_change(change, self.genesis_bounds)?;
         Ok(Self {
             epoch: self.epoch.clone(),
-            plan: Some(Arc::new(Plan { height, roster: validator_set })),
+            plan: Some(Arc::new(Plan { height, validator_set })),
             ..*self
         })
     }
@@ -232,7 +234,7 @@ impl CommitteeState {
         self.check_next_number(*epoch_number)?;
         let plan = self.plan.as_ref().filter(|plan| plan.height < boundary.round);
         let plan = plan.ok_or(CommitteeError::NoPlan)?;
-        let validator_set = &plan.roster;
+        let validator_set = &plan.validator_set;
         let message = plan.get_confirmation_message(network_id, share_keys);
         let seed_message = Epoch::get_seed_message(network_id, *epoch_number, validator_set);
         let is_valid = share_keys.len() == validator_set.validators.len()
@@ -247,7 +249,7 @@ impl CommitteeState {
             return Err(CommitteeError::InvalidActivation);
         }
         let epoch = Epoch {
-            roster: validator_set.clone(),
+            validator_set: validator_set.clone(),
             share_keys: share_keys.clone(),
             election_seed: *election_seed,
             boundaries: [&self.epoch.boundaries[..], &[boundary]].concat(),

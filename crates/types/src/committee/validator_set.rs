@@ -128,7 +128,7 @@ impl ValidatorSet {
     }
 
     /// Returns the validator at `index`, unless that index is vacant or does not exist.
-    pub fn get_seat(&self, index: ValidatorIndex) -> Option<&ValidatorInfo> {
+    pub fn get_validator(&self, index: ValidatorIndex) -> Option<&ValidatorInfo> {
         self.validators.get(usize::from(index))?.as_ref()
     }
 
@@ -149,9 +149,9 @@ impl ValidatorSet {
     }
 
     /// Returns the indexes whose `validator_key` is not the same in `other`.
-    pub fn list_changed_seats(&self, other: &Self) -> MemberSet {
+    pub fn list_changed_indexes(&self, other: &Self) -> MemberSet {
         let get_key = |validator_set: &Self, index| {
-            validator_set.get_seat(index).map(|validator_info| validator_info.validator_key)
+            validator_set.get_validator(index).map(|validator_info| validator_info.validator_key)
         };
         let indexes = ValidatorIndex::iter_first(self.validators.len().max(other.validators.len()));
         indexes.filter(|index| get_key(self, *index) != get_key(other, *index)).collect()
@@ -210,7 +210,7 @@ impl ValidatorSet {
         original: FaultBounds,
     ) -> Result<(), CommitteeError> {
         let Some(validator_info) = validator_info else {
-            return self.get_seat(index).map(|_| ()).ok_or(CommitteeError::VacantIndex(index));
+            return self.get_validator(index).map(|_| ()).ok_or(CommitteeError::VacantIndex(index));
         };
         let has_addresses =
             validator_info.addresses.is_some() || usize::from(index) < original.validator_count;
@@ -243,14 +243,15 @@ impl ValidatorSet {
     /// Checks that every payload keeps enough honest, reachable holders. The holders are the
     /// validators at the indexes of the genesis.
     fn check_holders(&self, previous: &Self, original: FaultBounds) -> Result<(), CommitteeError> {
-        let holders = || original.iter_members().filter(|index| self.get_seat(*index).is_some());
+        let holders =
+            || original.iter_members().filter(|index| self.get_validator(*index).is_some());
         let vacant_count = original.validator_count - holders().count();
         let fault_count = usize::from(self.byzantine_count) + usize::from(self.silenced_count);
         let max_count = original.byzantine_count + original.silenced_count;
         if vacant_count + fault_count > max_count {
             return Err(CommitteeError::TooFewHolders { vacant_count, fault_count, max_count });
         }
-        let changed = self.list_changed_seats(previous);
+        let changed = self.list_changed_indexes(previous);
         let count = holders().filter(|index| changed.contains(*index)).count();
         if count > self.silenced_count.into() {
             let silenced_count = self.silenced_count;

@@ -119,7 +119,7 @@ pub fn advance_network_restart(
         return Ok(RestartStep::AlreadyApplied);
     }
     let reports = participant.read_reports(files)?;
-    let members = setup.network.epoch.roster.iter_validators().map(|(index, _)| index);
+    let members = setup.network.epoch.validator_set.iter_validators().map(|(index, _)| index);
     let missing: MemberSet = members.filter(|index| !reports.contains_key(index)).collect();
     let missing = missing.subtract(&options.absent);
     if !missing.is_empty() {
@@ -137,7 +137,8 @@ pub fn advance_network_restart(
 impl NetworkRestartOptions {
     fn check_participants(&self, setup: &ValidatorSetup) -> Result<(), NetworkRestartError> {
         let bounds = setup.network.bounds;
-        let validators = setup.network.epoch.roster.iter_validators().map(|(index, _)| index);
+        let validators =
+            setup.network.epoch.validator_set.iter_validators().map(|(index, _)| index);
         let participants = validators.collect::<MemberSet>().subtract(&self.absent);
         if !participants.contains(setup.own_index) {
             return Err(NetworkRestartError::OwnValidatorAbsent(setup.own_index));

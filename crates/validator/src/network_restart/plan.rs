@@ -55,7 +55,7 @@ impl RestartPlan {
         }
         // Every quorum includes one of any n - q + 1 validators.
         let required_count =
-            network.epoch.roster.iter_validators().count() - network.bounds.quorum + 1;
+            network.epoch.validator_set.iter_validators().count() - network.bounds.quorum + 1;
         let intact_count = count_intact_logs(network, reports);
         if (intact_count < required_count || base.round < highest) && !options.are_receipts_complete
         {

@@ -71,7 +71,7 @@ impl Report {
     ) -> Option<Self> {
         let ValidatorSetup { network, cryptography, .. } = setup;
         let (report, signature): (Self, Signature) = decode_file(bytes)?;
-        let member = network.epoch.roster.get_seat(signer)?;
+        let member = network.epoch.validator_set.get_validator(signer)?;
         let key = VerifyingKey::new(&member.validator_key).ok()?;
         let is_valid_receipt = |CertifiedHeader { header, certificate }| {
             cryptography.verify_certificate(&header.compute_digest(&network.id), &certificate)

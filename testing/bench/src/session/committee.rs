@@ -103,7 +103,7 @@ pub async fn change_committee(
         .committee
         .plan
         .iter()
-        .flat_map(|plan| plan.roster.iter_validators())
+        .flat_map(|plan| plan.validator_set.iter_validators())
         .count();
     let (key, planned_at_us) = (cluster.load_credentials(OPERATOR)?.key, get_unix_us());
     let coordinator = CommitteeClient::new(cluster.get_network().clone(), key.get_current());

@@ -24,8 +24,9 @@ impl Simulation {
     /// Returns the intervention without which too few honest validators can sign.
     pub(super) fn find_required_intervention(&self) -> Option<Intervention> {
         let newest = self.committee.newest_proof.as_ref();
-        let quorum = newest
-            .map_or(self.scenario.bounds.quorum, |it| it.committee.epoch.roster.quorum.into());
+        let quorum = newest.map_or(self.scenario.bounds.quorum, |it| {
+            it.committee.epoch.validator_set.quorum.into()
+        });
         let answering = self.list_honest(|machine| machine.get_phase() != Some(Phase::Recovering));
         let mirrored = self.list_honest(|machine| machine.is_mirror_expected);
         if answering.len() > quorum || answering.intersect(&mirrored).len() == quorum {

@@ -66,7 +66,7 @@ impl Simulation {
             ChangeKind::RotateKeys => {
                 self.get_machine(index).keys.lock().next_keys = Some(keys);
                 validator_info.addresses =
-                    epoch.roster.get_seat(index).and_then(|it| it.addresses.clone());
+                    epoch.validator_set.get_validator(index).and_then(|it| it.addresses.clone());
                 vec![(index, Some(validator_info.into()))]
             }
             ChangeKind::Join => {
@@ -86,8 +86,8 @@ impl Simulation {
         let set_change = ValidatorSetChange {
             epoch_number: epoch.get_number() + 1,
             validators,
-            byzantine_count: epoch.roster.byzantine_count,
-            silenced_count: epoch.roster.silenced_count,
+            byzantine_count: epoch.validator_set.byzantine_count,
+            silenced_count: epoch.validator_set.silenced_count,
         };
         self.workload.add_operation(&mut self.rng, Operation::PlanCommittee(set_change));
         self.committee.stage = Stage::Planned;
@@ -131,7 +131,8 @@ impl Simulation {
 
     fn start_resharing(&mut self) {
         let Some(proof) = self.committee.plan_proof.clone() else { return };
-        let Some(quorum) = proof.committee.plan.as_ref().map(|plan| plan.roster.quorum) else {
+        let Some(quorum) = proof.committee.plan.as_ref().map(|plan| plan.validator_set.quorum)
+        else {
             return;
         };
         let client = CommitteeClient {

@@ -226,7 +226,8 @@ impl Simulation {
         let Some((process, proof)) = self.get_machine(index).process.as_mut().zip(proof) else {
             return;
         };
-        let changed = network.epoch.roster.list_changed_seats(&process.network.epoch.roster);
+        let changed =
+            network.epoch.validator_set.list_changed_indexes(&process.network.epoch.validator_set);
         let is_changed = |peer| changed.contains(ValidatorIndex::from_position(peer));
         process.socket.endpoint.replace_peers(config, is_changed);
         (process.network, process.socket.links) = (network.clone(), Links::default());

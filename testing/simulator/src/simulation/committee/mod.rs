@@ -65,7 +65,7 @@ impl Simulation {
     pub(super) fn knows_peer(&self, index: ValidatorIndex, peer: ValidatorIndex) -> bool {
         self.committee.newest_proof.is_none()
             || self.get_process(index).is_none_or(|process| {
-                let validator_info = process.network.epoch.roster.get_seat(peer);
+                let validator_info = process.network.epoch.validator_set.get_validator(peer);
                 validator_info
                     .is_some_and(|it| it.validator_key == self.machines[usize::from(peer)].mesh_key)
             })
@@ -86,7 +86,7 @@ impl Simulation {
         let (epoch, exempt) = (&proof.committee.epoch, [self.scenario.absent, self.byzantine]);
         let is_outdated = |machine: &&Machine| {
             let keys = machine.keys.lock();
-            let is_current = match keys.find_identity(&epoch.roster) {
+            let is_current = match keys.find_identity(&epoch.validator_set) {
                 Some(_) => keys.find_keys(epoch).is_some(),
                 None => keys.share.is_none() && machine.member.is_none(),
             };
