@@ -47,7 +47,7 @@ With `UETR` registered for pacs.008 and `TxId` or `EndToEndId` for pacs.009, one
 | **that guard, unless both types have one element** | `pelham register UETR` avoids its cost. It must precede the second type's registration, which may come years later |
 
 A comparison with the program of 0.2.0 then sent 1,152 pairs of transactions under each of the nine pairs of registrations. The second varied in type, `MsgId`, `EndToEndId`, `TxId`, `UETR` and amount, and 0.2.0 stopped 372.
-None with equal amounts paid twice. With `EndToEndId` registered, up to 8 did that had one `TxId`, no `UETR` and another amount, so a `TxId` may now be used again only beside a `UETR`.
+None with equal amounts paid twice. With `EndToEndId` registered, up to 8 did that had one `TxId`, no `UETR` and another amount, so a `TxId` may now be used again only beside a `UETR`. The comparison then found none.
 
 ## The model test
 
