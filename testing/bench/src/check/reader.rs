@@ -12,7 +12,7 @@ use pelham_client::{
     CertifiedBlock, CertifiedEntry, Client, Cursor, Lookup, PayloadResult, ReadError, ReadOptions,
 };
 use pelham_types::{Digest, Entry, Header, Height, MemberSet, ValidatorIndex};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Findings, Replay, Tallies,
@@ -27,6 +27,7 @@ use crate::{
 
 /// How long a validator may take to catch up to the final height.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Headers are compared at the last few multiples of this height, which all machines share.
 const HEADER_SAMPLE_STEP: Height = 32;
@@ -94,16 +95,28 @@ impl Checker<'_> {
                 self.check_samples(answers, sample_count, counter, &[*validator], findings).await;
             }
         }
+        if !self.deployment.is_auditor() {
+            return;
+        }
         // One validator's read quota is too small for the whole ledger.
         let sources = match self.deployment.is_whole_cluster() {
             true => current,
-            false => self.deployment.honest.iter().collect(),
+            false => self.list_replay_sources(last_height).await,
         };
-        if self.deployment.is_auditor()
-            && let Err(error) = self.replay_ledger(&sources, last_height, findings).await
-        {
+        if let Err(error) = self.replay_ledger(&sources, last_height, findings).await {
             findings.violations.add_message(format!("{error:#}"));
         }
+    }
+
+    /// Returns the honest validators that serve `last_height` at once. A victim may catch up for
+    /// longer than the checks last, and its own machine reports that.
+    async fn list_replay_sources(&self, last_height: Height) -> Vec<ValidatorIndex> {
+        let probes = self.deployment.honest.iter().map(|validator| async move {
+            let headers =
+                timeout(PROBE_TIMEOUT, self.read_headers(validator, &[last_height])).await;
+            matches!(headers, Ok(Ok(_))).then_some(validator)
+        });
+        join_all(probes).await.into_iter().flatten().collect()
     }
 
     /// Returns the validators that have reached `last_height`.
