@@ -70,3 +70,15 @@ changes is unknown, and the target of a restart in 2 s is missed.
 
 To try next: a disk for each validator; saving the 384 MiB of filter words that are in memory, in place of reading all 1.25 GB; and holding
 look-ups back until they are loaded, since up to 192 small reads now queue ahead of each large one.
+
+## The index alone in release 0.2.0
+
+Each row is one run on a busy 32-core AMD EPYC virtual machine.
+
+    cargo run --release -p pelham-storage --example id_index_benchmark -- --order random \
+        --imported-id-count 1000000000 --id-count 3000000 --ids-per-second 30000
+
+| IDs before | inserted | CPU an ID | reads an ID | slowest block of 3,000 | peak memory |
+| --- | --- | --- | --- | --- | --- |
+| 100 million | 36 million, at 150,000/s | 1.5 us | 0.013 | 50 ms | 363 MiB |
+| 1 billion | 3 million, at 30,000/s | 3.4 us | 0.26 | 68 ms | 548 MiB |

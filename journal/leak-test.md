@@ -91,4 +91,4 @@ Replays of three captures (551, 168 and 172 rounds), restarting the learning eve
 
 Fixed weights were slightly better, but they assume that the leak is in the size. Fitted ones also find the timing leak, and
 keep looking for any other in runs without a control. The constants were chosen on these captures, so
-[the attack tables](../docs/attacks.md#the-leak-test) use new ones. The control, the load and the 30 s case are unchanged, and a 100 s case was added to narrow the estimate.
+[the attack tables](attack-tables.md#the-leak-test) use new ones. The control, the load and the 30 s case are unchanged, and a 100 s case was added to narrow the estimate.

@@ -49,3 +49,14 @@ salted because the search for a later group reads clients' payloads.
 A process that restarts after a failed `fdatasync` can read data that is cached but will never be written. So opening
 rewrites the last group unless the watermark covers it. Removing that step, or the search for a later group, each
 fails one test.
+
+## Figures of release 0.2.0
+
+Each row is one run on a busy 32-core AMD EPYC virtual machine, whose disk sustains 1.48 GB/s or 18,000 small syncs a second.
+
+    cargo run --release -p pelham-storage --example log_benchmark -- --log-count 120 --group-bytes 200000 --tick-ms 50
+
+| logs | group | interval | append and sync, p50 | p99 | CPU a sync |
+| --- | --- | --- | --- | --- | --- |
+| 120 (three runs) | 200 KB | 50 ms | 0.6-1.1 ms | 6.5-11 ms | 0.3 ms |
+| 1 | 5 MB | 50 ms | 4.6 ms | 13.5 ms | 2 ms |

@@ -69,7 +69,7 @@ runs, of 10 s with `alternate`:
 ## The collapse in 60 s runs
 
 All four 60 s runs of `mixed` at 30,000/s collapsed, after 49, 55, 50 and 25 s; a fifth was stopped
-at its start. [The attack tables](../docs/attacks.md) have their figures. Before the collapse most
+at its start. [The attack tables](attack-tables.md) have their figures. Before the collapse most
 seconds had p99 of 0.7 to 1.8 s.
 
 The first guess was the ID index, whose first large merges start at about 48 s. Against it, the run
@@ -97,7 +97,7 @@ that detector's 7 wrong rankings the proposer was 11th to 14th, behind far large
 | distance to the nearest size among 9 | 112 |
 
 The ratio over 5 was added as `proposal_sized_excess`. It was selected on that capture, so the figure in
-[the attack tables](../docs/attacks.md) comes from a new one.
+[the attack tables](attack-tables.md) comes from a new one.
 
 ## Rebuilding a disk
 

@@ -1,6 +1,6 @@
 # Figures of releases 0.1.0 and 0.2.0 on one machine
 
-All validators and the load generator share the 32-core machine of [the attack tables](../docs/attacks.md).
+All validators and the load generator share the 32-core machine of [the attack tables](attack-tables.md).
 [Performance](../docs/performance.md) has the figures for separate machines.
 
 ```sh

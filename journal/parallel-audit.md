@@ -13,7 +13,7 @@ The audit checked 6,500 transfers/s, because it asked the stored ID index whethe
 | follow the stored outcomes, and prove them afterwards | chosen. Only repeats are looked up. New IDs enter a keyed sum, which one sequential scan of the index must match. The scan is in key order, so it also finds an ID with two entries |
 
 Signatures, chunks and certificates need no other height, and run on up to 8 threads. With one thread for each core, the audit exceeded the archive's limit of 16 reads and failed.
-[The audit](../docs/audit.md#speed) has the figures. With 1 KB chunks, an earlier version that scanned the log on one thread did 220,000 transfers/s. The scan is now parallel, and that case was not measured again.
+On a shared 32-core AMD EPYC, release 0.2.0 audited 19.8 million transfers, mostly in a `file://` archive, in 19-25 s and 470 MB (three runs), and resumed in 1.9 s. With 1 KB chunks, an earlier version that scanned the log on one thread did 220,000 transfers/s. The scan is now parallel, and that case was not measured again.
 
 ## Beside a running validator
 

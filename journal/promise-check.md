@@ -32,7 +32,7 @@ the errors under [Defects](#defects). Only the last 14 runs had the fixes.
 | Transfers expire after 10 minutes | client | a clock 11 minutes behind; once, a real outage of 619 s | held; the client reports `unknown` until a retry fetches `expired` |
 | Certificates resume within 2 s of the q-th validator | testing | exactly q running after a pause | 0.09 to 0.62 s in 7 runs; **3.98 and 2.12 s** in 2 |
 | Every transfer is final in under 2 s | promise 6 | every attempt outside an outage | held in 7 of 9 cluster runs, and 24 of the 28 benchmark runs within the fault bounds |
-| Throughput under attack; the hidden proposer | promises 5, 7 | not checked here | see `docs/attacks.md` |
+| Throughput under attack; the hidden proposer | promises 5, 7 | not checked here | see `attack-tables.md` |
 
 The late runs had maxima of 2.5 and 2.8 s (cluster), and 2.2 to 11.6 s (benchmark). The machine is
 the likely cause, but that is not proved for each of them. Two independent clusters stalled in the

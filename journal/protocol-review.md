@@ -37,7 +37,7 @@ It found no fork and no lost payload. Two digests under one name broke two assum
 - **A lost bundle waits 6 s once false requests have used up its client's copy debt** (`LOST_AGE_MS`). On the overloaded machine, clients sent 1.4 to 2.4 copies a bundle. At n = 13 within the fault bounds,
   2 transfers under `withhold` and 10 under `selective-acks` then took 6.5 to 6.8 s, while p99 was 1.8 s (12be9af). In a traced case with `--non-holders`, a lagging honest gateway had accepted the bundle and never sealed it.
 
-## The test of I3
+## The test that every packet counts
 
 3d96b28 exempted the first two windows from its test. a1f62ea replaced that test with two that exempt nothing, and made dormant links repeat urgent messages. They covered only
 urgent messages and one direction, so two more now require that each packet of a cut-off counts alone, also for a new process, and that windows shorter than a round trip deliver every priority

@@ -6,7 +6,7 @@ Every figure is for 120 validators, a skewed open-loop load of incompressible 2 
 fsync, encrypted links and receipts that the client verifies. Latency runs from a transfer's scheduled
 time to its verified receipt. *Full attack* means 33 Byzantine validators and 10 silenced.
 
-This page covers separate machines. For one 32-core machine see [attacks](../docs/attacks.md), and
+This page covers separate machines. For one 32-core machine see [attacks](attack-tables.md), and
 [load, size and unfavorable inputs](one-machine-figures.md).
 
 ## Method

@@ -44,12 +44,12 @@ The gap costs finalizations: 83% of rounds under `random`, against 86%. [Spare d
 
 **The 110-ACK path** cannot fire in time: ACKs that ride on votes arrive with them, and the next proposal leaves on the 77th. It is deleted.
 
-**The first vote's fsync** is worth 4-6%. The round's logged notarization could be the lease: a restarted validator would send no finalize vote in that round, which keeps I4. But a vote also
+**The first vote's fsync** is worth 4-6%. The round's logged notarization could be the lease: a restarted validator would send no finalize vote in that round, which keeps the finalize rule safe. But a vote also
 promises that its block's body is on disk. After a total power loss, a Byzantine validator could reveal a notarization whose body no honest validator has, and nothing after it could execute.
-Logging the likely vote during the collection is safe, but a validator whose own tag is the lowest would never need a second fsync, which breaks I1.
+Logging the likely vote during the collection is safe, but a validator whose own tag is the lowest would never need a second fsync, which reveals the proposer.
 
 **Proposing on ACKs** is worth a step. I tried to design it for quiet periods only, with a fallback after two unfinalized rounds. But 33 authors can make a different batch available to each group
-of proposers, so that no proposal of the round is valid for a quorum. Only a second proposal could end that round, which breaks I2. An attacker would also keep the fallback on.
+of proposers, so that no proposal of the round is valid for a quorum. Only a second proposal could end that round, and a proposer must have no job after its send. An attacker would also keep the fallback on.
 
 ## Control bytes
 

@@ -17,7 +17,7 @@ Not built: a download that resumes after a crash, and instructions from the old 
 
 ## Speed
 
-[The manual](../docs/snapshots.md#measurements) has the commands, and the final code's figures on an idle machine. The runs below lasted 35 to 50 s,
+[The last section](#figures-of-release-020) has the commands, and the final code's figures on an idle machine. The runs below lasted 35 to 50 s,
 and other jobs shared their cores and disk.
 
 | snapshot of 1.8 GB | seconds (load average) | worst fsync, ms | clients' p99, s |
@@ -40,3 +40,16 @@ The goal of half the spare link, 54 MB/s, is missed. Not tried: rotating the hol
 ## A wrong guess
 
 The import first read each archived segment by itself, and restored only the first: a batch record can refer to the segment before its own.
+
+## Figures of release 0.2.0
+
+The validators share one 32-core AMD EPYC machine and its disk. `faults.csv` wipes one validator. No run had a violation or an unanswered transfer.
+
+    pelham-bench run --validators 10 --byzantine 2 --strategy lie --rate 30000 --duration 25 --payload-bytes 256 \
+        --random-ids --client-threads 2 --initial-ids 100000000 --faults faults.csv --logs logs
+
+| case | measure | three runs of 0.2.0 |
+| --- | --- | --- |
+| as above | a snapshot of 100 million IDs, with the index built | 11.0 to 15.3 s, and 0.6 to 1.3 s more until it votes |
+| `--rate 20000`, 2 KB payloads, no initial IDs, a wipe at 12 s | backfill of 243,000 transfers | 0.9 to 1.3 s |
+| | from the wipe until their 0.5 GB of payloads are repaired | 11.9 to 12.3 s |

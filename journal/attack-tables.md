@@ -1,12 +1,11 @@
-# Attacks and faults
+# Attacks and faults on release 0.1.0
 
-These figures are of release 0.1.0, whose strategies were weaker. On one machine the current version
-[does not carry 30,000/s under `mixed`](performance-one-machine.md).
+The strategies of that release were weaker than today's, so these runs describe no current behavior.
 
 Results for 120 real validator processes on one machine, with 33 Byzantine and 10 silenced
-validators unless stated otherwise. [The benchmark](bench.md) describes the strategies, the attackers
-and the checks, and [the protocol](protocol.md#outside-the-threat-model) says what is outside the
-threat model. [Performance](performance.md) has the results on separate machines.
+validators unless stated otherwise. [The benchmark](../docs/bench.md) describes the strategies, the attackers
+and the checks, and [the protocol](../docs/protocol.md#outside-the-threat-model) says what is outside the
+threat model. [Performance](../docs/performance.md) has the results on separate machines.
 
 The machine is a virtual one with 32 AMD EPYC cores (AVX-512 IFMA), 125 GiB of memory and one
 virtual disk with ext4. It also runs the clients. Transfers have 2 KB payloads, the tick is 60 ms,
@@ -59,13 +58,13 @@ Each run lasts 60 s.
 
 **`split+traffic` missed both targets.** The 120 validators write 620 MB/s to one disk, and that disk sometimes slows down after
 about 26 GB. In that run it fell to 370 MB/s after 44 s, and a write took 12 to 31 ms instead of 1. A program that only writes and syncs
-[sees the same](../journal/one-machine-attacks.md#the-collapse-with-a-monitor). On separate machines each validator has its own disk and writes 7 MB/s.
+[sees the same](one-machine-attacks.md#the-collapse-with-a-monitor). On separate machines each validator has its own disk and writes 7 MB/s.
 
 ## The leak test
 
 All runs use `mixed` and `traffic` at 5,000 transfers/s, and count the rounds with an honest proposer.
 The attacker names 10 suspects a round. The three runs without a leak have seeds 1 to 3. The attacker's constants were
-[chosen on other captures](../journal/leak-test.md#combining-the-detectors).
+[chosen on other captures](leak-test.md#combining-the-detectors).
 
 | case | rounds | found | chance | best detector | beats chance | unanswered | violations | other cores |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -77,7 +76,7 @@ The attacker names 10 suspects a round. The three runs without a leak have seeds
 | `leak.timing-leak` | 147 | 37.4% | 12.4% | `leads_a_group`, 36.1% (p = 1.6e-13) | yes | 0 | 0 | 0.0 |
 
 Send jitter on one machine exceeds the 3 ms of `timing-leak`, so few of its proposers are found. The
-[simulator](testing.md) checks that control without jitter. Where the round trip is at least a tick, batches
+[simulator](../docs/testing.md) checks that control without jitter. Where the round trip is at least a tick, batches
 share the proposals' frames and hide part of `size-leak`: with that forced on one machine, an attacker that followed only its best detector found 56%.
 The combined detectors have not been measured there.
 
@@ -126,8 +125,6 @@ that were submitted at least 50 ms after the quorum was lost.
 | `quorum.cut-2000-ms` | 0 | 470 | 0 | 0 | 0.0 |
 | `quorum.cut-30000-ms` | 0 | 678 | 0 | 0 | 0.0 |
 
-[The network](network.md) has the time that a link takes to resume after such outages.
-
 ## Losing the holders of payloads
 
 After 10 s at 5,000 transfers/s, 33 validators lose their disks and 10 others are paused. Every certified
@@ -142,7 +139,7 @@ payload is then read through one remaining validator.
 target/release/pelham-bench run --validators 120 --rate 5000 --duration 10 --byzantine 33 OPTIONS
 ```
 
-Reads of old payloads have [their own budget](ledger.md#requests-between-validators), so they slow down when many validators make them at once.
+Reads of old payloads have [their own budget](../docs/ledger.md#requests-between-validators), so they slow down when many validators make them at once.
 
 ## Restarts and lost disks
 
@@ -162,7 +159,7 @@ In `down-60-s` one validator is down for a minute at 30,000 transfers/s.
 In the one run so far in which the disk kept its speed until then, the validator was ready after 3.9 s.
 
 With 40 validators, one that was wiped after 300,000 transfers (614 MB of payloads) had caught up after 5.1 s on an idle
-network. `/readyz` also waits for [chunk repair](ledger.md#chunk-repair).
+network. `/readyz` also waits for [chunk repair](../docs/ledger.md#chunk-repair).
 
 ```sh
 printf 'at_ms,action,validators\n31000,wipe,5\n125000,heal,5\n' > wipe.csv
