@@ -21,7 +21,7 @@ The options were compared by argument, and only the chosen ones were built.
 
 A failed read counts as a loss only after three repeats while the archive answers. Otherwise an outage would start a pass on every validator that shares the archive.
 
-The same review found that a retry after a failed directory sync took an existing `file://` object as durable, and that a snapshot needed the peers' archives.
+A model-made review found that a retry after a failed directory sync took an existing `file://` object as durable, and that a snapshot needed the peers' archives.
 The ID chain therefore stays local now, which costs 18 bytes a transfer: at 30,000 transfers/s, 85 TB in five years beside the index's 146 TB.
 
 ## Reading ahead

@@ -114,7 +114,7 @@ No run violated safety or stopped finalization. The following was checked by rea
 - Pauses without loss lengthen a link's acknowledgement timeout. A cut-off right after them is repaired only by the next message or heartbeat.
 - An attacker that can inject captured packets, which is outside the model, can keep replacing a link's candidate incarnation while a peer restarts.
 
-## Review of supports, pending READYs and link states
+## Model-made review of supports, pending READYs and link states
 
 **A validator with only intermittent links never fetched.** Fetches had been limited to responsive peers, to spare the victims of a rotation.
 With 13 validators, `withhold`, and all honest links up for 40 to 80 ms and down for 100 to 150 ms, every validator lacked some batch, and nothing

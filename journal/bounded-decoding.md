@@ -18,7 +18,7 @@ These are the peaks that `pelham-decoding` measured before the fix, with both bu
 | a counting allocator in the decoder | the client library cannot choose its program's allocator |
 | **a limit on each such list** | validity is a property of the value. It fails for nested lists: 256 vacancies in each bundle still amplify, so those seats are boxed instead |
 
-A hand-written list of cases would miss the next new field, and a review had missed the nested one. `BorshSchema` needs a derive on every type, and
+A hand-written list of cases would miss the next new field, and a model-made review had missed the nested one. `BorshSchema` needs a derive on every type, and
 cannot describe the bundle's hand-written encoding. The checker instead identifies each field by the call stack of its read, and tries every tag at each.
 
 Two costs remain outside the lists. Borsh clears up to 1 MiB for a byte string before it finds that the input is shorter. A stream closes after one such

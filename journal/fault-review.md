@@ -35,7 +35,7 @@ All runs had 6 local validators, on a shared machine with a load average of 150 
 | decoding amplifies its input | `longest_lists_cost_a_small_multiple_of_their_encoding` | ported: 49 MB from 132 KB |
 | waiting requests hold unbounded memory | `a_keys_large_messages_wait_while_earlier_ones_hold_its_budget` | ported |
 | a malformed message's sender is not marked | `only_the_sender_is_muted_and_it_stays_reported` | reading |
-| copied bundles divert the large banks | `withdrawn_copies_do_not_divert_large_banks` | not run here: it needs the new simulator. Its author compared it with the old design, on which an earlier test had passed |
+| copied bundles divert the large banks | `withdrawn_copies_do_not_divert_large_banks` | not run here: it needs the new simulator. It was compared separately with the old design, on which an earlier test had passed |
 | a replayed packet throttles its link | `host_that_copies_a_packet_does_not_take_over_its_link` | ported: failed in 6 of 7 runs |
 | a replayed restart query delays a restart | `replayed_queries_of_earlier_starts_do_not_displace_the_current_one` | ported |
 | a flood of requests starves a share's recovery | `recovery_does_not_wait_for_a_lasting_flood` | mutation: a queue that ignores usage |

@@ -29,7 +29,7 @@ A guard costs one entry. `EndToEndId` gets none, because customers choose it and
 | a look-up of a record's id | its payment | another member cannot read the record |
 | an unread CSV column | pay, and list the column | see below |
 
-The first version refused a column only if a word list had its name or value. A review paid rows with `Wertstellung`, `T+2`, `CdtDbtInd=CRDT` and an empty `approved_by`.
+The first version refused a column only if a word list had its name or value. A model-made review paid rows with `Wertstellung`, `T+2`, `CdtDbtInd=CRDT` and an empty `approved_by`.
 The list now names the harmless columns instead. A state in another language inside a `note` still passes; refusing every column would stop every file with a payee's name.
 A title row is likewise refused only for a future date or a state, because exports state their own date there.
 

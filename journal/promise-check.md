@@ -10,7 +10,7 @@ All runs of the first check used 6 cores of a shared 32-core machine whose load 
 
 ## Claims
 
-A cluster run has 13 faults, 4,000 to 7,000 entries, and 22 (n = 6) or 38 (n = 13) restarts. Nine
+[Testing](../docs/testing.md#the-promises) lists the numbered promises. A cluster run has 13 faults, 4,000 to 7,000 entries, and 22 (n = 6) or 38 (n = 13) restarts. Nine
 were checked (five at n = 6, four at n = 13), and 34 benchmark runs at n = 6 to 24, with seeds 1 to 3.
 Four of the cluster runs and 12 benchmark runs had their data in tmpfs. Three more runs ended early with
 the errors under [Defects](#defects). Only the last 14 runs had the fixes.

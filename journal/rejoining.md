@@ -58,4 +58,4 @@ reports made it zero. Neither was measured on machines with CPU steal.
 
 The kernel has no `netem`, so the benchmark delays packets through TUN devices. The first two partition runs had
 rejoin maxima of 69 and 180 ms (without and with delay). They counted links that were never cut, whose next frame is up to a tick
-away, and other jobs delayed ordinary frames by up to 54 and 169 ms. The runs in `docs/network.md` count only cut links.
+away, and other jobs delayed ordinary frames by up to 54 and 169 ms. The later runs count only cut links.

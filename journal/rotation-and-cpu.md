@@ -72,7 +72,7 @@ So the result depends on bank 0's machine, and the published series uses the las
 - `named_attacks_keep_the_deadline` failed for 43 of 535 fresh seeds. Two thirds were a fault: a victim's repeat interval, chosen for 120 links, also applied to 18.
   The rest were the election's geometric tail, because the p99 of 100 bundles is their maximum. The test now takes 48 seeds an attack. A model-made review rejected my
   first replacement, which would have passed without the fix, and its own limits
-  failed 6 times in 99: of 5,000 runs, 4.2% are late under `fast-random` and 0.2% under a rotation. A second review accepted higher late counts with tighter means.
+  failed 6 times in 99: of 5,000 runs, 4.2% are late under `fast-random` and 0.2% under a rotation. A second model-made review accepted higher late counts with tighter means.
   Run a test with random seeds some hundred times before trusting it.
 
 ## Left
