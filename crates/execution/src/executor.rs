@@ -332,8 +332,9 @@ impl Executor {
         self.store.progress.lock().unauthorized_bundle_count += execution.unauthorized_bundle_count;
         self.store.snapshot_source.lock().add_ledger(ledger.clone());
         self.state.ledger = ledger;
-        let complete = block.batches.iter().filter(|id| !prepared.incomplete_batches.contains(id));
-        self.recent_batches.record_block(header.height, complete.copied());
+        let executed_ids = contents.iter().map(|batch| batch.id);
+        let complete = executed_ids.filter(|id| !prepared.incomplete_batches.contains(id));
+        self.recent_batches.record_block(header.height, complete);
         self.incomplete_batches.record_block(header.height, &prepared.incomplete_batches);
         self.index.commit_staged(new_ids)?;
         let (history, FullBlock { block, batches: batch_ids }) = (&self.store.history, block);

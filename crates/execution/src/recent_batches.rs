@@ -15,12 +15,12 @@ use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, HashedBatch, Height};
 pub struct RecentBatches(BTreeSet<BatchId>);
 
 impl RecentBatches {
-    /// Returns whether a committed block included `id`.
+    /// Returns whether a committed block executed all of `id`.
     pub fn contains(&self, id: &BatchId) -> bool {
         self.0.contains(id)
     }
 
-    /// Records that the block at `height` includes `ids`.
+    /// Records that the block at `height` executed all of `ids`.
     pub fn record_block(&mut self, height: Height, ids: impl Iterator<Item = BatchId>) {
         self.0.extend(ids);
         while self.0.first().is_some_and(|old| old.name.round + BATCH_WINDOW_ROUNDS <= height) {
@@ -31,7 +31,7 @@ impl RecentBatches {
 
 /// The last height that executed each recent batch of [`list_incomplete_batches`]. Executing one
 /// again changes nothing, unless the configuration has changed at that height or later.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct IncompleteBatches(BTreeMap<BatchId, Height>);
 
 impl IncompleteBatches {

@@ -16,14 +16,19 @@ impl Audit {
         let is_linked = record.block.get_parent_id() == state.ledger.get_last_block();
         require(is_linked, height, "the block's parent is not the previous block")?;
         for batch in &record.batches {
-            let is_repeat = state.recent_batches.contains(&batch.id);
-            require(is_repeat || !batch.is_skipped, height, "a new batch was skipped")?;
             state.included_batches.extend(source.logged_batches.get(&batch.id));
         }
         let (new_ids, first_sequence) = (verified.list_new_ids(), state.ledger.get_entry_count());
         let mut index = ClaimedIndex::new(&new_ids, first_sequence);
         let Ok(execution) =
             state.ledger.execute_block(&record.to_full_block(), iter_bundles(batches), &mut index);
+        let configuration_height = state.ledger.get_configuration().height;
+        for batch in record.batches.iter().filter(|batch| batch.is_skipped) {
+            let incomplete_height = state.incomplete_batches.get_height(&batch.id);
+            let adds_nothing = state.recent_batches.contains(&batch.id)
+                || incomplete_height.is_some_and(|height| height > configuration_height);
+            require(adds_nothing, height, "a new batch was skipped")?;
+        }
         require(execution.header == summary.header, height, "the header differs from the replay")?;
         if height <= source.checkpoint.get_executed_height() {
             state.id_digest.add_ids(&source.index, &new_ids, first_sequence);
@@ -35,8 +40,9 @@ impl Audit {
         }
         index.check_claims(&source.index, &self.later_ids)?;
         let incomplete = list_incomplete_batches(batches, &execution);
-        let ids = record.batches.iter().map(|batch| batch.id);
+        let ids = batches.iter().map(|batch| batch.id);
         state.recent_batches.record_block(height, ids.filter(|id| !incomplete.contains(id)));
+        state.incomplete_batches.record_block(height, &incomplete);
         state.report.batch_count += batches.len() as u64;
         state.report.bundle_count += iter_bundles(batches).count() as u64;
         state.report.unauthorized_bundle_count += execution.unauthorized_bundle_count;

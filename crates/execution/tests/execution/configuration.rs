@@ -1,12 +1,12 @@
 //! Changes to the configuration across restarts, repeated batches and reads of old heights.
 
 use pelham_crypto::signature::SigningKey;
-use pelham_execution::testing::{EUR, TestBundle, TestChain};
+use pelham_execution::testing::{EUR, TestBundle, TestChain, audit_directory};
 use pelham_types::{
     AccountId, Currency, CurrencyCode, Instruction, Operation, REPEAT_WINDOW_ROUNDS, TransferId,
 };
 
-use crate::{check_certified_heights, execute_chain, open_validator};
+use crate::{OWN_INDEX, check_certified_heights, execute_chain, open_validator};
 
 const MEMBER: AccountId = AccountId(1);
 
@@ -70,6 +70,22 @@ fn a_repeated_batch_is_skipped_despite_a_revoked_unknown_or_stale_key() {
     let store = execute_chain(&chain, true).1.store;
     check_certified_heights(&store, &chain);
     assert_eq!(store.get_block(3).unwrap().unwrap().bundles, []);
+}
+
+#[test]
+fn a_batch_that_was_skipped_once_is_executed_after_a_change_and_passes_the_audit() {
+    let mut chain = TestChain::new(6, 1);
+    let replacement = replace_key(&mut chain);
+    let early = chain.generate_bundle(MEMBER, 3, 0);
+    chain.add_block(vec![vec![early]]);
+    chain.add_block_with_repeats(&[1], Vec::new());
+    chain.add_block(vec![vec![replacement]]);
+    chain.add_block_with_repeats(&[1], Vec::new());
+    assert_eq!([1, 2, 3, 4].map(|height| chain.get_block(height).entries.len()), [0, 0, 1, 3]);
+    let (disk, validator) = execute_chain(&chain, true);
+    check_certified_heights(&validator.store, &chain);
+    drop(validator);
+    audit_directory(disk, chain.network.clone(), OWN_INDEX).unwrap();
 }
 
 #[test]
