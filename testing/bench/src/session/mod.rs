@@ -115,14 +115,15 @@ pub fn run_session(
     let creditors = Watchers::collect_creditors(deployment.addresses.len(), scenario.load.watchers);
     let whole_load = setup::build_workload(scenario, &deployment, Shard::WHOLE)?;
     setup::check_message_lengths(scenario, &workload)?;
-    let watchers = Watchers::new(creditors.intersect(&deployment.local), &whole_load);
+    let flood = Flood::new(scenario, &deployment)?;
+    let watchers =
+        Watchers::new(creditors.intersect(&deployment.local), flood.excluded_banks, &whole_load);
     let read_script = |path: &Path| Script::read(path, deployment.addresses.len());
     let script =
         scenario.attack.faults.as_deref().map(read_script).transpose()?.unwrap_or_default();
     let probe_path = directory.join("probes.fifo");
     let create_attack = || Attack::new(scenario, &deployment, listen_for_events(&probe_path)?);
     let attack = scenario.attack.needs_probes().then(create_attack).transpose()?;
-    let flood = Flood::new(scenario, &deployment)?;
     let clients = Arc::new(Clients::create(&deployment, &scenario.load)?);
     let fleet = Mutex::new(setup::start_fleet(
         scenario,
