@@ -183,8 +183,10 @@ impl TestChain {
             (Arc::new(HashedBatch::new(&network.id, Arc::new(batch))), bundles)
         };
         let repeats = repeated_heights.iter().flat_map(|x| self.get_block(*x).batches.clone());
-        let batches: Vec<_> =
+        let mut batches: Vec<_> =
             repeats.chain(ValidatorIndex::enumerate(batches).map(hash_batch)).collect();
+        batches.sort_by_key(|(batch, _)| batch.id);
+        batches.dedup_by_key(|(batch, _)| batch.id);
         let ids = batches.iter().map(|(batch, _)| batch.id).collect();
         let (member_count, time_ms) = (
             network.bounds.validator_count,

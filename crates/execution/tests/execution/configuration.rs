@@ -5,6 +5,7 @@ use pelham_execution::testing::{EUR, TestBundle, TestChain, audit_directory};
 use pelham_types::{
     AccountId, Currency, CurrencyCode, Instruction, Operation, REPEAT_WINDOW_ROUNDS, TransferId,
 };
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use crate::{OWN_INDEX, check_certified_heights, execute_chain, open_validator};
 
@@ -86,6 +87,44 @@ fn a_batch_that_was_skipped_once_is_executed_after_a_change_and_passes_the_audit
     check_certified_heights(&validator.store, &chain);
     drop(validator);
     audit_directory(disk, chain.network.clone(), OWN_INDEX).unwrap();
+}
+
+/// The chain executes every batch of every block, so it is the reference for the executor's skips.
+#[test]
+fn skips_match_full_execution_in_random_orders_of_changes_and_repeats() {
+    for _ in 0..40 {
+        let seed = rand::random();
+        println!("seed {seed}");
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut chain = TestChain::new(6, 1);
+        let instructions = vec![Instruction::new(TransferId::max(), MEMBER, EUR, 1, b"payload")];
+        let mut stale = chain.sign_bundle(AccountId(2), instructions, b"payload".into());
+        stale.bundle.recipients = Some(chain.network.genesis_configuration.get_recipients());
+        stale.bundle.signature =
+            chain.keys.client_keys[2].sign(&stale.bundle.compute_digest(&chain.network.id));
+        let mut bundles = vec![stale, chain.generate_bundle(MEMBER, 1, 0)];
+        let operator_key = SigningKey::from_bytes(&[8; 32]);
+        bundles.push(chain.sign_operation(Operation::ChangeOperators {
+            added: vec![operator_key.get_public_key()],
+            revoked: Vec::new(),
+            threshold: None,
+        }));
+        chain.keys.operator_key = operator_key;
+        bundles.extend([replace_key(&mut chain), chain.generate_bundle(MEMBER, 3, 0)]);
+        bundles.shuffle(&mut random);
+        let mut batch_heights = Vec::new();
+        for height in 1..=16 {
+            let mut repeats = batch_heights.clone();
+            repeats.retain(|_| random.random_bool(0.4));
+            let bundle = random.random_bool(0.5).then(|| bundles.pop()).flatten();
+            batch_heights.extend(bundle.is_some().then_some(height));
+            chain.add_block_with_repeats(&repeats, Vec::from_iter(bundle.map(|it| vec![it])));
+        }
+        let (disk, validator) = execute_chain(&chain, true);
+        check_certified_heights(&validator.store, &chain);
+        drop(validator);
+        audit_directory(disk, chain.network.clone(), OWN_INDEX).unwrap();
+    }
 }
 
 #[test]
