@@ -66,4 +66,5 @@ unfixed, so the client itself loads the successor. A guard that is encrypted aga
 
 ## Deposits
 
-A deposit's reference is its payload, in plaintext. Operators approve the instruction, with its payload hash, before the submitter's key is known, and a withdrawal must work while the member has no key.
+A deposit's reference was at first its payload, in plaintext, which every validator could read. It is now encrypted like any other reference, and omitted if the member has no key, because a withdrawal must still work then.
+A proposal sends none: operators approve the instruction, with its payload hash, before the submitter's key is known.

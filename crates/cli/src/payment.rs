@@ -7,7 +7,10 @@ use std::{
 
 use anyhow::ensure;
 use pelham_client::{Transfer, TransferResult};
-use pelham_payments::settlement::{RECORD_CONFLICT, get_result_name};
+use pelham_payments::{
+    Submission,
+    settlement::{RECORD_CONFLICT, get_result_name},
+};
 use pelham_types::{
     AccountId, CurrencyCode, Outcome, TransferId,
     input::{Notation, parse_amount},
@@ -38,7 +41,7 @@ pub struct PaymentArguments {
     payload: Option<PathBuf>,
     /// Save the receipt in this file.
     #[arg(long, value_name = "FILE")]
-    pub receipt: Option<PathBuf>,
+    receipt: Option<PathBuf>,
 }
 
 /// Where the result of a transfer id goes.
@@ -102,14 +105,22 @@ impl PaymentArguments {
         session: &Session,
         transfer: Transfer,
     ) -> anyhow::Result<Exit> {
-        let id = transfer.id;
-        let spinner = start_spinner(format!("waiting for the outcome of {id}"));
+        let reporter = self.create_reporter(session, transfer.id);
         let submission = session.create_settler()?.begin_submission();
-        let result = submission.settle_transfers(vec![transfer]).await.remove(0);
-        drop(spinner);
-        let reporter = Reporter { session, id, receipt_file: self.receipt.as_deref() };
+        let result = settle_transfer(&submission, transfer).await;
         reporter.report_result(&result, submission.is_already_settled(&result))
     }
+
+    /// Returns the reporter for `id`, which saves the receipt in the `--receipt` file.
+    pub fn create_reporter<'a>(&'a self, session: &'a Session, id: TransferId) -> Reporter<'a> {
+        Reporter { session, id, receipt_file: self.receipt.as_deref() }
+    }
+}
+
+/// Submits `transfer`, and shows a spinner until its result arrives.
+pub async fn settle_transfer(submission: &Submission, transfer: Transfer) -> TransferResult {
+    let _spinner = start_spinner(format!("waiting for the outcome of {}", transfer.id));
+    submission.settle_transfers(vec![transfer]).await.remove(0)
 }
 
 impl Reporter<'_> {

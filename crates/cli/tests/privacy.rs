@@ -303,3 +303,42 @@ fn rotations_of_the_creditor_fail_no_payment() {
         }
     }
 }
+
+#[test]
+fn validators_cannot_read_the_reference_of_funding() {
+    let (mut test, runtime) = (TestCluster::start(), Runtime::new().unwrap());
+    let format_funding = |command: &str, id: &str| {
+        format!("{command} --member 1 --amount 1 --currency EUR --id {id}")
+    };
+    let run_json = |member: AccountId, arguments: &str| {
+        test.run_as(member.0, &format!("{arguments} --json")).expect_json(0)
+    };
+    let mut height = 0;
+    for command in ["fund", "defund"] {
+        let reference = format!("confidential-{command}");
+        let result = run_json(OPERATOR, &format_funding(command, &reference));
+        height = result["height"].as_u64().unwrap();
+        let cursor = Cursor { height, position: result["position"].as_u64().unwrap() as u32 };
+        let stored = runtime.block_on(fetch_stored_payload(&test, cursor));
+        assert!(!String::from_utf8_lossy(&stored).contains(&reference));
+    }
+    let statement = run_json(CREDITOR, &format!("statement --to-height {height}"));
+    let rows = statement["rows"].as_array().unwrap().iter();
+    let references = Vec::from_iter(rows.filter_map(|row| row["reference"].as_str()));
+    assert_eq!(references, ["confidential-fund", "confidential-defund"]);
+
+    run_json(OPERATOR, &format!("{} --proposal a.json", format_funding("fund", "proposed")));
+    assert_eq!(run_json(OPERATOR, "approve a.json")["payload_length"], 0);
+    assert_eq!(run_json(OPERATOR, &format_funding("fund", "proposed"))["already_settled"], true);
+
+    run_json(OPERATOR, "member revoke-key --member 1");
+    let repeat = run_json(OPERATOR, &format_funding("fund", "confidential-fund"));
+    assert_eq!(repeat["already_settled"], true);
+    let withdrawal = format_funding("defund", "without-key");
+    assert_eq!(run_json(OPERATOR, &withdrawal)["payload_length"], 0);
+    assert_eq!(run_json(OPERATOR, &withdrawal)["already_settled"], true);
+
+    test.kill_validators(0..6);
+    let funding = format!("{} --timeout 1 --json", format_funding("fund", "outage"));
+    assert_eq!(test.run_as(OPERATOR.0, &funding).expect_json(3)["outcome"], "unknown");
+}

@@ -1,14 +1,13 @@
 //! `pelham fund` and `pelham defund`: the settlement operator changes a member's balance.
 
 use anyhow::ensure;
-use pelham_client::{ReadError, TransferResult};
-use pelham_types::{Action, TransferId, derive_transfer_id};
+use pelham_client::TransferResult;
+use pelham_types::{Action, derive_transfer_id};
 
 use crate::{
-    exit::{Exit, Failure},
-    output::print_note,
-    payment::{PaymentArguments, Reporter},
-    proposal::{ProposalArguments, build_immediate_action, check_reference, submit_action},
+    exit::Exit,
+    payment::{PaymentArguments, settle_transfer},
+    proposal::{ProposalArguments, check_reference},
 };
 
 #[derive(clap::Args)]
@@ -46,29 +45,20 @@ pub async fn run(arguments: Arguments, direction: Direction) -> anyhow::Result<E
         member: transfer.creditor,
         currency: transfer.currency,
         amount: transfer.amount,
-        sends_reference: reference.parse::<TransferId>().is_err(),
+        // An approved instruction cannot have an encrypted payload, and validators read any other.
+        sends_reference: false,
     };
     if proposal.save_if_requested(&session, &reference, &action).await? {
         return Ok(Exit::Success);
     }
-    if !transfer.payload.is_empty() {
-        return payment.submit_transfer(&session, transfer.with_reference(&reference)).await;
+    let submission = session.create_settler()?.begin_submission();
+    let mut result =
+        settle_transfer(&submission, transfer.clone().with_reference(&reference)).await;
+    // Without its reference, the transfer has nothing to encrypt and needs no key.
+    if matches!(result, TransferResult::NoCreditorKey) && transfer.payload.is_empty() {
+        result = settle_transfer(&submission, transfer).await;
     }
-    let submission = async {
-        let proposed = build_immediate_action(&session, reference, action).await?;
-        submit_action(&session, &proposed, payment.receipt.as_deref()).await
-    };
-    match submission.await {
-        // An earlier attempt may have settled, so scripts get the same answer as for a timeout.
-        Err(error) if is_read_failure(&error) => {
-            print_note(format_args!("note: {error:#}"));
-            let reporter = Reporter { session: &session, id, receipt_file: None };
-            reporter.report_result(&TransferResult::Unknown, false)
-        }
-        result => result,
-    }
-}
-
-fn is_read_failure(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<Failure>().is_some_and(|Failure(_, cause)| cause.is::<ReadError>())
+    payment
+        .create_reporter(&session, id)
+        .report_result(&result, submission.is_already_settled(&result))
 }

@@ -9,8 +9,8 @@ use anyhow::{anyhow, ensure};
 use pelham_client::{CertifiedEntry, Lookup, ReadOptions, TransferResult};
 use pelham_payments::settlement::accept_closed_id;
 use pelham_types::{
-    Action, Height, OPERATOR, Operation, OperationContext, Outcome, ProposedAction, Receipt,
-    TransferId, input::parse_transfer_id,
+    Action, Height, Instruction, OPERATOR, Operation, OperationContext, Outcome, ProposedAction,
+    Receipt, TransferId, input::parse_transfer_id,
 };
 use serde::Serialize;
 
@@ -157,7 +157,7 @@ pub async fn find_entry(
 }
 
 /// Returns `action` without approvals, for a session whose own signature suffices.
-pub async fn build_immediate_action(
+async fn build_immediate_action(
     session: &Session,
     reference: String,
     action: Action,
@@ -229,7 +229,7 @@ pub async fn submit_action(
     };
     drop(spinner);
     let Action::Change(operation) = &proposed.action else {
-        let result = accept_closed_id(result);
+        let result = accept_closed_id(accept_encrypted_reference(proposed, result));
         let is_settled = matches!(&result, TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Settled);
         return Reporter { session, id, receipt_file }
             .report_result(&result, is_repeat && is_settled);
@@ -259,6 +259,20 @@ pub async fn submit_action(
     let printed = session.output.print_value(&report);
     printed.and(saved.transpose()).map_err(|error| Exit::Unknown.wrap_error(error))?;
     Ok(exit)
+}
+
+/// Turns a conflict with the same funding, sent with its encrypted reference, into that outcome.
+fn accept_encrypted_reference(proposed: &ProposedAction, result: TransferResult) -> TransferResult {
+    let TransferResult::Conflict(entry) = result else { return result };
+    let (original, own) = (entry.get_entry().instruction, proposed.to_instruction());
+    // `payload_length` excludes the reference, which changes only `payload_hash`.
+    if own.payload_length == 0
+        && own == (Instruction { payload_hash: own.payload_hash, ..original })
+    {
+        TransferResult::Certified(entry)
+    } else {
+        TransferResult::Conflict(entry)
+    }
 }
 
 /// Returns the later of the ledger's time and the local clock.

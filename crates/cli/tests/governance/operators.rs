@@ -44,7 +44,7 @@ fn funding_needs_two_operators_who_see_what_they_sign_and_settles_once() {
 }
 
 #[test]
-fn a_statement_has_the_reference_of_each_deposit_and_withdrawal() {
+fn a_statement_has_the_reference_of_funding_without_a_proposal() {
     let test = TestCluster::start();
     fs::write(test.get_path("advice"), "credit advice").unwrap();
     // As earlier releases sent it.
@@ -80,7 +80,15 @@ fn a_statement_has_the_reference_of_each_deposit_and_withdrawal() {
         test.run_json("cluster/members/2", &format!("statement --to-height {height}"), 0);
     let rows = statement["rows"].as_array().unwrap().iter();
     let references = Vec::from_iter(rows.filter_map(|row| row["reference"].as_str()));
-    assert_eq!(references, ["direct", "with-payload", "withdrawal", "deposit-1"]);
+    assert_eq!(references, ["direct", "with-payload", "withdrawal"]);
+
+    for (amount, exit_code, outcome) in [(1, 0, "settled"), (2, 1, "conflict")] {
+        let funding = format!("fund --amount {amount} --id direct --proposal {amount}.json");
+        run_funding(&funding, 0);
+        let result = test.run_json("second", &format!("approve {amount}.json"), exit_code);
+        assert_eq!(result["outcome"], outcome);
+        assert_eq!(result["already_settled"] == true, amount == 1);
+    }
 }
 
 #[test]
