@@ -64,6 +64,22 @@ until its deadline. The run did not record which step had failed, so that cause 
 The key is also the TLS identity, so a client stopped at its rotation, and the connector bound its port again with a new client. Resubmitting in the connector would have left `pelham submit` and the library
 unfixed, so the client itself loads the successor. A guard that is encrypted again conflicts with its own first copy; the payments crate then compares the payment's bytes.
 
+## Respelled CSV ids
+
+Release 0.2.0 looked up other spellings for a sample of rows. Markers of the widths that a file had paid then covered leading zeros in every row, but not letter case, other interfaces or earlier releases:
+a file of 40,000 rows paid `20002` after `pelham transfer --id 0020002`. The table has the seconds for four consecutive files of a million rows, all with the same five payments' values.
+Each is one run with 6 validators, at a load average of 40 to 125 on 32 cores.
+
+| option | `R-1…` | `S-1…` | numbers | repeated |
+| --- | --- | --- | --- | --- |
+| markers and a sample | 11.5 | 11.5 | 10.6 | 8.3 |
+| look-ups of all spellings | 8.6 | 26.7 | stopped after 180 | |
+| those, until a scan has filled a Bloom filter | 11.8 | 12.6 | 20.1 | 29.7 |
+| **those, until a scan has filled exact sets** | 8.5 | 10.3 | 15.5 | 13.1 |
+
+Exact sets can skip a row whose own id has settled. They are limited to 7 million transfers, beyond which the second row applies; it was measured with that limit set to 0.
+A scan alone would make a file of three rows read the member's whole history. Matching the stored references would find any letter case, but release 0.1.0 sent none.
+
 ## Deposits
 
 A deposit's reference was at first its payload, in plaintext, which every validator could read. It is now encrypted like any other reference, and omitted if the member has no key, because a withdrawal must still work then.

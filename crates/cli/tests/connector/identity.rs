@@ -460,3 +460,34 @@ fn a_respelled_id_is_found_in_any_row() {
     }
     assert_payment_count(&cluster, 2);
 }
+
+#[test]
+fn each_respelling_of_an_id_paid_by_another_interface_is_found_in_a_large_file() {
+    let cluster = TestCluster::start();
+    let spellings = [
+        ("0054321", "54321"),
+        ("+54322", "54322"),
+        ("-007", "-7"),
+        ("7.2500", "7.25"),
+        ("inv-a", "INV-A"),
+        ("INV-B", "inv-b"),
+        ("Inv-C", "INV-C"),
+        ("INV-D\r", "INV-D"),
+    ];
+    for (paid_id, _) in spellings {
+        // As release 0.1.0 sent it, without the reference.
+        let id = derive_transfer_id(paid_id);
+        cluster
+            .run_as(0, &format!("transfer --to 1 --amount 7 --currency EUR --id {id}"))
+            .expect_exit(0);
+    }
+    // The first rows are checked before the scan of the member's entries ends, and the last after it.
+    for first_index in [101, 39_901] {
+        let mut ids = Vec::from_iter((1..=40_000).map(|number| number.to_string()));
+        ids.splice(first_index..first_index, spellings.map(|(_, id)| id.to_owned()));
+        let rows = String::from_iter(ids.iter().map(|id| format!("{id},1,7,EUR\n")));
+        write_files(&cluster, &[("a.csv", &format!("{HEADER}{rows}"))]);
+        cluster.run_as(0, "submit a.csv").expect_error(2, "invalid rows: 8\n");
+    }
+    assert_payment_count(&cluster, 8);
+}

@@ -92,6 +92,6 @@ fn are_consecutive(left: &str, right: &str) -> bool {
     matches!((left.parse::<u128>(), right.parse()), (Ok(left), Ok(right)) if left.abs_diff(right) == 1)
 }
 
-fn is_digits(text: &str) -> bool {
+pub(super) fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }

@@ -10,6 +10,7 @@ mod ignored_columns;
 mod record;
 mod respelling;
 mod row;
+mod settled_transfers;
 mod structure;
 mod submission;
 mod table;
@@ -29,7 +30,6 @@ use pelham_types::{AccountId, Configuration, TransferId};
 use self::{
     decimal_marks::MarkUsage,
     ignored_columns::ColumnCheck,
-    respelling::SpellingSummary,
     row::CheckedRow,
     table::{Row, Table},
 };
@@ -61,7 +61,6 @@ pub struct CheckOptions<'a> {
 pub struct PaymentFile {
     rows: Spool<CheckedRow>,
     ignored_columns: Vec<String>,
-    spellings: SpellingSummary,
 }
 
 /// A file that cannot be submitted.
@@ -159,7 +158,7 @@ fn check_rows(
     options: &CheckOptions,
     problems: &mut Problems,
 ) -> Result<PaymentFile, FileError> {
-    let (columns, mut spellings) = (table.list_ignored_columns(), SpellingSummary::default());
+    let columns = table.list_ignored_columns();
     let mut column_check = ColumnCheck::new(&columns, options.ignored_columns);
     let (mut writer, mut marks) = (SpoolWriter::create()?, MarkUsage::default());
     while let Some(record) = table.read_record()? {
@@ -171,7 +170,6 @@ fn check_rows(
                 let amount = row.get_value("amount").unwrap_or_default();
                 marks.add_amount(record.line, amount, checked.payment.currency);
                 column_check.check_fields(record.line, &record.fields);
-                spellings.add_reference(&checked.reference);
                 writer.append_record(&checked)?;
             }
             Err(message) => problems.add_problem(record.line, message),
@@ -184,7 +182,7 @@ fn check_rows(
         column_check.into_result()?;
     }
     let ignored_columns = columns.into_iter().map(|(_, name)| name).collect();
-    Ok(PaymentFile { rows: writer.finish_writing()?, ignored_columns, spellings })
+    Ok(PaymentFile { rows: writer.finish_writing()?, ignored_columns })
 }
 
 impl Problems {

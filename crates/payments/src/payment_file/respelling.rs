@@ -1,31 +1,34 @@
-//! Recognizes rows that were paid before their ids lost leading zeros, white space or letter case.
+//! Recognizes rows that were paid before their ids lost zeros, a sign, white space or letter case.
 //!
-//! `42` is a valid id, and only the ledger shows that the same payment settled as `0042`. A number has
-//! over 30 such spellings, too many to look up for each row. So a file with leading zeros first
-//! commits a *marker* for each of its widths, and every row is looked up at each marked width.
-//! Other spellings are looked up for as many rows as [`MAX_UNMARKED_LOOKUPS`] allows.
+//! `42` is a valid id, and only the ledger shows that the same payment settled as `0042`. So every
+//! spelling of every row is looked up. A number has over 30, so for a large file a concurrent scan
+//! reads the [`SettledTransfers`], which rule out most of the remaining look-ups once it ends.
 
-use std::{collections::BTreeSet, io};
-
-use futures_util::{StreamExt, future::join_all, stream};
-use pelham_client::{Client, Transfer};
-use pelham_iso20022::{derive_custom_id, format_time};
-use pelham_types::{OPERATOR, Outcome, TransferId, derive_transfer_id};
-
-use super::{FileError, PaymentFile, Problems, row::CheckedRow};
-use crate::{
-    Submission,
-    ledger::{Ledger, wait_for_lookup},
+use std::{
+    io, iter,
+    sync::{Arc, OnceLock},
 };
 
-/// The number of rows, at the start and at the end of a file, whose spellings are all looked up.
-const EDGE_ROW_COUNT: u64 = 3;
-/// About the most look-ups of other letter cases, and of the widths that earlier releases paid.
-const MAX_UNMARKED_LOOKUPS: u64 = 16_384;
+use futures_util::{StreamExt, future::join_all, stream};
+use pelham_client::Client;
+use pelham_iso20022::format_time;
+use pelham_types::{Outcome, derive_transfer_id};
+use tokio::task::{JoinSet, spawn_blocking};
+
+use super::{
+    FileError, PaymentFile, Problems, id_damage::is_digits, row::CheckedRow,
+    settled_transfers::SettledTransfers,
+};
+use crate::{Submission, ledger::wait_for_lookup};
+
 /// The longest reference in an ISO 20022 message.
 const MAX_PADDED_LENGTH: usize = 35;
-/// The rows that are checked at a time. The client combines their look-ups.
-const MAX_PENDING_ROWS: usize = 2048;
+/// The most trailing zeros that are appended to a decimal fraction.
+const MAX_TRAILING_ZERO_COUNT: usize = 8;
+/// The rows whose spellings one thread derives at a time.
+const CHUNK_ROW_COUNT: usize = 256;
+/// The chunks that are checked at a time. The client combines their look-ups.
+const MAX_PENDING_CHUNKS: usize = 8;
 
 impl PaymentFile {
     /// Refuses the file if a row has settled, with the same values, under another spelling of its id
@@ -35,102 +38,99 @@ impl PaymentFile {
         mut submission: Submission,
     ) -> Option<Result<(), FileError>> {
         let client = &submission.get_client().clone();
-        let marked_widths = match self.spellings.has_number {
-            true => submission.run_until_deadline(fetch_marked_widths(client)).await?,
-            false => Vec::new(),
-        };
-        let candidates = (0..).zip(self.rows.iter_records()).map(|(index, row)| {
-            row.map(|row| {
-                (
-                    self.list_spellings(index, &row, &marked_widths),
-                    CheckedRow { payload: Vec::new(), ..row },
-                )
-            })
+        // Dropping the set stops the scan. If the scan fails, all spellings are looked up.
+        let (settled, mut scan) = (&Arc::new(OnceLock::new()), JoinSet::new());
+        if self.get_row_count() > (CHUNK_ROW_COUNT * MAX_PENDING_CHUNKS) as u64 {
+            let (client, settled) = (client.clone(), Arc::clone(settled));
+            scan.spawn(async move {
+                SettledTransfers::scan_ledger(&client).await.map(|value| settled.set(value).is_ok())
+            });
+        }
+        let rows =
+            self.rows.iter_records().map(|row| Ok(CheckedRow { payload: Vec::new(), ..row? }));
+        let checks = stream::iter(rows).chunks(CHUNK_ROW_COUNT).map(async |rows| {
+            let rows = rows.into_iter().collect::<io::Result<Vec<_>>>()?;
+            let settled = Arc::clone(settled);
+            let candidates = spawn_blocking(move || list_candidates(rows, settled.get())).await?;
+            let checks = candidates.iter().map(async |(row, spellings)| {
+                Some((row.line, find_problem(client, row, spellings).await?))
+            });
+            io::Result::Ok(join_all(checks).await)
         });
-        let candidates =
-            candidates.filter(|item| !item.as_ref().is_ok_and(|item| item.0.is_empty()));
-        let checks = stream::iter(candidates).map(async |candidate| {
-            let (spellings, row) = candidate?;
-            io::Result::Ok((row.line, find_problem(client, &row, &spellings).await))
-        });
-        let (mut checks, mut problems) = (checks.buffered(MAX_PENDING_ROWS), Problems::default());
+        let (mut checks, mut problems) = (checks.buffered(MAX_PENDING_CHUNKS), Problems::default());
         while let Some(result) = submission.run_until_deadline(checks.next()).await? {
             submission.restart_timeout();
             match result {
-                Ok((line, Some(message))) => problems.add_problem(line, message),
-                Ok(_) => {}
+                Ok(results) => (results.into_iter().flatten())
+                    .for_each(|(line, message)| problems.add_problem(line, message)),
                 Err(error) => return Some(Err(error.into())),
             }
         }
         Some(if problems.count > 0 { Err(FileError::InvalidRows(problems)) } else { Ok(()) })
     }
-
-    /// Commits the markers of the file's widths. After false, its rows must not be sent.
-    pub(super) async fn mark_widths(&self, submission: &Submission) -> bool {
-        let ledger = Ledger::new(submission);
-        let marker = Transfer::new(OPERATOR, ledger.get_configuration().currencies[0].code, 0);
-        let write_marker =
-            |width: &usize| ledger.write_once(marker.clone().with_id(derive_marker_id(*width)));
-        join_all(self.spellings.padded_widths.iter().map(write_marker))
-            .await
-            .iter()
-            .all(Result::is_ok)
-    }
-
-    /// Returns the other references that a spreadsheet or an editor may have turned into that of `row`.
-    fn list_spellings(&self, index: u64, row: &CheckedRow, marked_widths: &[usize]) -> Vec<String> {
-        let reference = &row.reference;
-        let is_at_edge = index < EDGE_ROW_COUNT || index + EDGE_ROW_COUNT >= self.get_row_count();
-        let stride = self.spellings.lookup_count.div_ceil(MAX_UNMARKED_LOOKUPS);
-        let is_sampled = is_at_edge || index.is_multiple_of(stride);
-        let mut spellings = Vec::from_iter(row.padded_reference.clone());
-        if is_number(reference) {
-            let widths = reference.len() + 1..=MAX_PADDED_LENGTH;
-            let widths = widths.filter(|width| is_sampled || marked_widths.contains(width));
-            spellings.extend(widths.map(|width| format!("{reference:0>width$}")));
-        } else if is_sampled {
-            spellings.extend([reference.to_uppercase(), reference.to_lowercase()]);
-        }
-        // Release 0.1.0 kept the white space around an id on the command line.
-        if is_at_edge {
-            spellings.extend([
-                format!(" {reference}"),
-                format!("{reference} "),
-                format!("{reference}\r"),
-            ]);
-        }
-        spellings.retain(|spelling| derive_transfer_id(spelling) != row.payment.id);
-        spellings
-    }
 }
 
-/// What the check needs to know about all ids of a file.
-#[derive(Default)]
-pub(super) struct SpellingSummary {
-    has_number: bool,
-    /// The lengths of the numbers with leading zeros.
-    padded_widths: BTreeSet<usize>,
-    /// About the number of all other spellings.
-    lookup_count: u64,
+/// Returns each of `rows` that has other spellings which `settled` does not rule out, with those.
+fn list_candidates(
+    rows: Vec<CheckedRow>,
+    settled: Option<&SettledTransfers>,
+) -> Vec<(CheckedRow, Vec<String>)> {
+    let add_spellings = |row: CheckedRow| {
+        let mut spellings = list_spellings(&row.reference);
+        spellings.extend(row.padded_reference.clone());
+        spellings.retain(|spelling| {
+            let id = derive_transfer_id(spelling);
+            id != row.payment.id && settled.is_none_or(|settled| settled.contains_id(id))
+        });
+        (!spellings.is_empty()).then_some((row, spellings))
+    };
+    rows.into_iter()
+        .filter(|row| settled.is_none_or(|settled| settled.may_have_other_id(&row.payment)))
+        .filter_map(add_spellings)
+        .collect()
 }
 
-impl SpellingSummary {
-    pub(super) fn add_reference(&mut self, reference: &str) {
-        self.lookup_count += 1;
-        if is_number(reference) {
-            self.has_number = true;
-            self.padded_widths.extend(
-                reference.starts_with('0').then_some(reference.len()).filter(|width| *width > 1),
-            );
-            self.lookup_count += (MAX_PADDED_LENGTH - reference.len()) as u64;
+/// Returns the references that a spreadsheet or an editor may have turned into `reference`.
+fn list_spellings(reference: &str) -> Vec<String> {
+    let mut spellings = list_number_spellings(reference).unwrap_or_else(|| {
+        let lowercase = reference.to_lowercase();
+        vec![reference.to_uppercase(), capitalize_words(&lowercase), lowercase]
+    });
+    spellings.dedup();
+    // Release 0.1.0 kept the white space around an id on the command line.
+    spellings.extend([format!(" {reference}"), format!("{reference} "), format!("{reference}\r")]);
+    spellings
+}
+
+/// Returns other notations of the same value, or `None` unless `reference` is a decimal number.
+fn list_number_spellings(reference: &str) -> Option<Vec<String>> {
+    let (sign, number) = reference.split_at(usize::from(reference.starts_with('-')));
+    let fraction = number.split_once(['.', ',']);
+    if !fraction.map_or(is_digits(number), |(whole, rest)| is_digits(whole) && is_digits(rest)) {
+        return None;
+    }
+    let zero_counts = 1..=MAX_PADDED_LENGTH.saturating_sub(reference.len());
+    let mut spellings =
+        Vec::from_iter(zero_counts.map(|count| [sign, &"0".repeat(count), number].concat()));
+    spellings.extend(sign.is_empty().then(|| format!("+{number}")));
+    if fraction.is_some() {
+        spellings.extend(
+            (1..=MAX_TRAILING_ZERO_COUNT).map(|count| [reference, &"0".repeat(count)].concat()),
+        );
+    }
+    Some(spellings)
+}
+
+/// Converts the first letter of each run of letters to upper case, like a spreadsheet's `PROPER`.
+fn capitalize_words(text: &str) -> String {
+    let mut result = String::with_capacity(text.len());
+    for (previous, character) in iter::once(' ').chain(text.chars()).zip(text.chars()) {
+        match previous.is_alphabetic() {
+            true => result.push(character),
+            false => result.extend(character.to_uppercase()),
         }
     }
-}
-
-async fn fetch_marked_widths(client: &Client) -> Vec<usize> {
-    let lookups = (2..=MAX_PADDED_LENGTH)
-        .map(async |width| wait_for_lookup(client, derive_marker_id(width)).await.map(|_| width));
-    join_all(lookups).await.into_iter().flatten().collect()
+    result
 }
 
 /// Describes the settlement of `row` under one of `spellings`, unless its own id has an outcome.
@@ -150,13 +150,4 @@ async fn find_problem(client: &Client, row: &CheckedRow, spellings: &[String]) -
             row.reference
         )
     })
-}
-
-fn is_number(reference: &str) -> bool {
-    reference.len() <= MAX_PADDED_LENGTH && reference.bytes().all(|byte| byte.is_ascii_digit())
-}
-
-/// The derivation is a stored format.
-fn derive_marker_id(width: usize) -> TransferId {
-    derive_custom_id("pelham/file/id-width", &(width as u32))
 }

@@ -56,7 +56,7 @@ impl PaymentFile {
         writer.write_record(HEADER)?;
         let mut output = OutcomeWriter { writer, counts: OutcomeCounts::default(), on_progress };
         let (mut rows, mut window) = (self.rows.iter_records().fuse(), VecDeque::new());
-        let mut is_sending = self.mark_widths(&submission).await;
+        let mut is_sending = true;
         loop {
             while is_sending && window.len() + CHUNK_ROW_COUNT <= WINDOW_ROW_COUNT {
                 let chunk = rows.by_ref().take(CHUNK_ROW_COUNT).collect::<io::Result<Vec<_>>>()?;
