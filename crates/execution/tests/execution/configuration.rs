@@ -1,13 +1,20 @@
 //! Changes to the configuration across restarts, repeated batches and reads of old heights.
 
 use pelham_crypto::signature::SigningKey;
-use pelham_execution::testing::{EUR, TestBundle, TestChain, audit_directory};
+use pelham_execution::{
+    StoreConfig,
+    testing::{EUR, TestBundle, TestChain, audit_directory, copy_store_by_snapshot},
+};
+use pelham_faultfs::MemoryFileSystem;
 use pelham_types::{
-    AccountId, Currency, CurrencyCode, Instruction, Operation, REPEAT_WINDOW_ROUNDS, TransferId,
+    AccountId, Currency, CurrencyCode, Height, Instruction, Operation, REPEAT_WINDOW_ROUNDS,
+    TransferId,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
-use crate::{OWN_INDEX, check_certified_heights, execute_chain, open_validator};
+use crate::{
+    OWN_INDEX, check_certified_heights, execute_chain, open_validator, tentative::prepare_block,
+};
 
 const MEMBER: AccountId = AccountId(1);
 
@@ -89,38 +96,91 @@ fn a_batch_that_was_skipped_once_is_executed_after_a_change_and_passes_the_audit
     audit_directory(disk, chain.network.clone(), OWN_INDEX).unwrap();
 }
 
-/// The chain executes every batch of every block, so it is the reference for the executor's skips.
+/// Returns a chain of changes and repeats in a random order. It executes every batch of every block,
+/// so it is the reference for the executor's skips. `fork` has a height, and the seed from there on.
+fn generate_chain(seed: u64, fork: Option<(Height, u64)>) -> TestChain {
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut chain = TestChain::new(6, 1);
+    let instructions = vec![Instruction::new(TransferId::max(), MEMBER, EUR, 1, b"payload")];
+    let mut stale = chain.sign_bundle(AccountId(2), instructions, b"payload".into());
+    stale.bundle.recipients = Some(chain.network.genesis_configuration.get_recipients());
+    stale.bundle.signature =
+        chain.keys.client_keys[2].sign(&stale.bundle.compute_digest(&chain.network.id));
+    let mut bundles = vec![stale, chain.generate_bundle(MEMBER, 1, 0)];
+    let operator_key = SigningKey::from_bytes(&[8; 32]);
+    bundles.push(chain.sign_operation(Operation::ChangeOperators {
+        added: vec![operator_key.get_public_key()],
+        revoked: Vec::new(),
+        threshold: None,
+    }));
+    chain.keys.operator_key = operator_key;
+    bundles.extend([replace_key(&mut chain), chain.generate_bundle(MEMBER, 3, 0)]);
+    bundles.shuffle(&mut random);
+    let mut batch_heights = Vec::new();
+    for height in 1..=16 {
+        if let Some((_, fork_seed)) = fork.filter(|(fork_height, _)| *fork_height == height) {
+            random = StdRng::seed_from_u64(fork_seed);
+            bundles.shuffle(&mut random);
+        }
+        let mut repeats = batch_heights.clone();
+        repeats.retain(|_| random.random_bool(0.4));
+        let bundle = random.random_bool(0.5).then(|| bundles.pop()).flatten();
+        batch_heights.extend(bundle.is_some().then_some(height));
+        chain.add_block_with_repeats(&repeats, Vec::from_iter(bundle.map(|it| vec![it])));
+    }
+    chain
+}
+
 #[test]
 fn skips_match_full_execution_in_random_orders_of_changes_and_repeats() {
     for _ in 0..40 {
         let seed = rand::random();
         println!("seed {seed}");
-        let mut random = StdRng::seed_from_u64(seed);
-        let mut chain = TestChain::new(6, 1);
-        let instructions = vec![Instruction::new(TransferId::max(), MEMBER, EUR, 1, b"payload")];
-        let mut stale = chain.sign_bundle(AccountId(2), instructions, b"payload".into());
-        stale.bundle.recipients = Some(chain.network.genesis_configuration.get_recipients());
-        stale.bundle.signature =
-            chain.keys.client_keys[2].sign(&stale.bundle.compute_digest(&chain.network.id));
-        let mut bundles = vec![stale, chain.generate_bundle(MEMBER, 1, 0)];
-        let operator_key = SigningKey::from_bytes(&[8; 32]);
-        bundles.push(chain.sign_operation(Operation::ChangeOperators {
-            added: vec![operator_key.get_public_key()],
-            revoked: Vec::new(),
-            threshold: None,
-        }));
-        chain.keys.operator_key = operator_key;
-        bundles.extend([replace_key(&mut chain), chain.generate_bundle(MEMBER, 3, 0)]);
-        bundles.shuffle(&mut random);
-        let mut batch_heights = Vec::new();
-        for height in 1..=16 {
-            let mut repeats = batch_heights.clone();
-            repeats.retain(|_| random.random_bool(0.4));
-            let bundle = random.random_bool(0.5).then(|| bundles.pop()).flatten();
-            batch_heights.extend(bundle.is_some().then_some(height));
-            chain.add_block_with_repeats(&repeats, Vec::from_iter(bundle.map(|it| vec![it])));
-        }
+        let chain = generate_chain(seed, None);
         let (disk, validator) = execute_chain(&chain, true);
+        check_certified_heights(&validator.store, &chain);
+        drop(validator);
+        audit_directory(disk, chain.network.clone(), OWN_INDEX).unwrap();
+    }
+}
+
+#[test]
+fn skips_match_full_execution_across_branches_restarts_and_snapshots() {
+    for _ in 0..40 {
+        let seed = rand::random();
+        println!("seed {seed}");
+        let (chain, mut random) = (generate_chain(seed, None), StdRng::seed_from_u64(!seed));
+        let (mut disk, last_height) = (MemoryFileSystem::new(seed), chain.get_height());
+        let mut validator = open_validator(&disk, &chain).unwrap();
+        while let height = validator.store.get_executed_height() + 1
+            && height <= last_height
+        {
+            let mut draw_height = || (height + random.random_range(0..3)).min(last_height);
+            let [fork_height, prepared_height, committed_height] = [(); 3].map(|()| draw_height());
+            let fork = generate_chain(seed, Some((fork_height, random.random())));
+            for branch in [&fork, &chain].into_iter().filter(|_| random.random_bool(0.6)) {
+                for block in (height..=prepared_height).map(|height| branch.get_block(height)) {
+                    prepare_block(&mut validator, block).unwrap();
+                }
+            }
+            validator.execute_heights(&chain, height..=committed_height, true).unwrap();
+            validator.run_task(chain.certify_height(committed_height)).unwrap();
+            match random.random_range(0..10) {
+                0 => validator.write_checkpoint().unwrap(),
+                1 => {
+                    let (source, config) = (&validator.store, StoreConfig::with_small_limits());
+                    disk = MemoryFileSystem::new(random.random());
+                    copy_store_by_snapshot(&chain, source, disk.clone(), OWN_INDEX, config)
+                        .unwrap();
+                }
+                2 => {}
+                _ => continue,
+            }
+            drop(validator);
+            validator = open_validator(&disk, &chain).unwrap();
+        }
+        validator.catch_up(&chain, true).unwrap();
+        validator.write_checkpoint().unwrap();
         check_certified_heights(&validator.store, &chain);
         drop(validator);
         audit_directory(disk, chain.network.clone(), OWN_INDEX).unwrap();

@@ -16,7 +16,7 @@ use crate::{build_chain, check_certified_heights, open_validator};
 
 const BLOCK_COUNT: Height = 40;
 
-fn prepare_block(validator: &mut TestValidator, block: &TestBlock) -> Result<(), StoreError> {
+pub fn prepare_block(validator: &mut TestValidator, block: &TestBlock) -> Result<(), StoreError> {
     let ExecutionTask::Block { block: full, batches, .. } = validator.log_block(block, true)?
     else {
         unreachable!("log_block returns a block task")
