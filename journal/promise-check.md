@@ -306,3 +306,40 @@ If no validator answers within 2 s, the result is still `unknown`.
 
 **2. The restart procedure omitted a step.** After a committee change, `restart-network` refuses an empty data directory until it has a peer's
 `epoch` file. Its error said so, and now the manual does.
+
+## Sixth check
+
+Release programs of commit ad56559, for 0.3.0, with seed 33335, drawn at random. The checking model wrote none of that code. Each run was made once, and all 33 passed.
+The full runs on earlier commits of 0.3.0, none of which finished, are in [the protocol review](protocol-review.md#the-black-box-check).
+
+`--only cluster` (850 s) and `--only bench` (222 s) started together on 24 of 32 cores, at a load average of 10 to 126.
+Each cluster passed all 22 checks, which reported all 36 mutations:
+
+| validators | entries | restarts | snapshot starts | statements | payload reads | highest latency | resumption |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 | 21,217 | 54 | 13 | 216 | 117,469 | 1.06 s | 0.28 s |
+| 13 | 29,179 | 97 | 21 | 358 | 263,371 | 0.67 s | 0.10 s |
+| 7, upgraded from 0.2.0, with 1,052 archive objects | 14,985 | 60 | 14 | 220 | 90,398 | 0.42 s | 0.05 s |
+
+The latencies omit outages and the 2 s after them. The machine's longest stall, an fsync of 8.1 s, came after a cluster had stopped.
+
+The 30 benchmark runs passed all 7 checks. The highest latency within the fault bounds was 1.48 s, at 24 validators with `mixed` and the traffic attacker.
+Six runs exceed the bounds and have no deadline. One of them, with no quorum for 1.5 s, had a maximum of 2.04 s.
+
+Not checked here: promises 5 and 7, ISO 20022 messages, more than 24 validators, and later commits.
+
+### Model-made review
+
+- **Skipped batches (4e441c6).** No other divergence was found. A skip is safe because each group's first ID exists after one execution, a revoked key
+  is never added again, and every applied operation sets the configuration's height. 0.2.0 never skipped an incomplete batch, so it lacks the defect.
+  The random chains were only committed in order. `skips_match_full_execution_across_branches_restarts_and_snapshots` adds the other cases, and passed
+  1,080 seeds. It fails without 4e441c6. It also fails if a prepared block or the backfill counts an incomplete batch as complete, which the other tests of that file miss.
+- **Audit state.** A state file of 0.2.0 has no incomplete batches. If such a batch straddles the upgrade, the resumed audit could reject a valid skip.
+  That was read, not reproduced. An audit from the genesis is not affected.
+- **Routing.** It affects no result. After 16 repeated bundles, new ones have no standbys until a timeout of at least 440 ms or the first new outcome.
+  A primary that drops them then costs more than usual, which was not measured.
+- **Erasure coding 1 (10161c0).** A gateway encodes only in coding 2, so no client can make an honest author send a batch that its peers refuse.
+- **Replay sources (83439dc).** The replay still verifies every height. But on separate machines, a validator that never catches up used to fail the
+  run by blocking the replay. It now appears only in `checks.lagging_validators`, as on one machine, so read that list beside the violations.
+- **Delivery figures (dc92a3c).** They now omit the same debtors as the latency figures, and none under `mixed`. No violation depends on them.
+  The delivery of those debtors' payloads is no longer timed.

@@ -69,4 +69,4 @@ The machine had a load average of 160 to 340 on 32 cores, with stalls of up to 4
 | c301cc5 | `--short`, twice | **a regression:** since 6500134, `pelham fund --json` printed no result during an outage. Fixed in 1ee2d4a | |
 | 1ee2d4a, a debug build | `--short` with 6 and 13 validators, and with 7 upgraded from 0.2.0 | all 19 checks pass in each | not checked |
 
-No full run has finished on that machine. Both timeouts of a wiped validator were its backfill, at 120 to 150 heights/s, which I did not compare with 0.2.0.
+None of those full runs finished; [a later one passed](promise-check.md#sixth-check). Both timeouts of a wiped validator were its backfill, at 120 to 150 heights/s, which I did not compare with 0.2.0.
