@@ -43,3 +43,8 @@ That test first took 172 s. The simulator's own finality check was quadratic; it
 Two of the first 40 seeds of the `stall` family failed: n = 10, 12,900 rounds, and Byzantine peers that lie in responses. Settlement had resumed, but two validators were still up to 2,600 blocks
 behind after 20 s. They were fetching blocks that were on their own disks. A request for blocks now goes to the own store first, and both seeds pass. Requests for certificates still come
 before it. Otherwise a validator that rebuilds its store from its log would fetch none, and could prove nothing.
+
+## Validators that wait at different heights
+
+Seed 1799405060423 failed on ad56559. After a stall and restarts, six validators waited at height 512 and two at 1,024, and two were silent. The two had signed 512 long before, but each validator keeps only
+a peer's last 16 shares, so neither height had a quorum until the wait's timeout. A validator now signs the highest header with f + 1 final shares again if its own share is missing there. The seed passes.

@@ -187,3 +187,24 @@ fn job_identifies_a_forged_certificate_and_share_and_then_combines_the_valid_sha
     assert!(certified.header == HEADER && certifier.verify_certificate(&certified));
     assert!(certifier.start_job().is_none());
 }
+
+#[test]
+fn evicted_own_share_is_sent_again_while_peers_wait_at_its_height() {
+    let fixture = Fixture::new();
+    let mut certifier = fixture.create_certifier();
+    for signer in [1, 2].map(ValidatorIndex) {
+        certifier.add_share(signer, HEADER, fixture.sign_header(signer, HEADER), ShareKind::Final);
+    }
+    let share = fixture.sign_header(ValidatorIndex(0), HEADER);
+    let expected = Message::HeaderShare(Box::new(HEADER), share, ShareKind::Final);
+    assert_eq!(certifier.take_messages(), std::slice::from_ref(&expected));
+    let mut messages = Vec::new();
+    for height in (ROUND..).take(SHARES_PER_VALIDATOR) {
+        let header = Header { height, ..HEADER };
+        certifier.signing.add_header(header);
+        certifier.signing.add_finalized(header.get_block_id());
+        messages.extend(certifier.take_messages());
+    }
+    assert_eq!(messages.iter().filter(|message| **message == expected).count(), 1);
+    assert!(!certifier.has_unsent_messages());
+}
