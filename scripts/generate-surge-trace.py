@@ -20,12 +20,20 @@ members = range(options.members)
 # Member 0 of 120 sends 27%.
 cumulative_weights = list(itertools.accumulate((member + 1) ** -1.2 for member in members))
 rows = [
-    (index * 10**6 // options.rate, generator.choices(members, cum_weights=cumulative_weights)[0], 2048)
+    (
+        index * 10**6 // options.rate,
+        generator.choices(members, cum_weights=cumulative_weights)[0],
+        2048,
+    )
     for index in range(options.rate * options.duration)
 ]
 surge_debtors = members if options.surge_debtor is None else [options.surge_debtor]
 rows += [
-    (index * 10**6 // options.surge_rate, generator.choice(surge_debtors), options.surge_payload_bytes)
+    (
+        index * 10**6 // options.surge_rate,
+        generator.choice(surge_debtors),
+        options.surge_payload_bytes,
+    )
     for index in range(*(second * options.surge_rate for second in options.surge_seconds))
 ]
 print("submit_at_us,id,debtor,creditor,amount,currency,payload_bytes")
