@@ -326,7 +326,9 @@ The latencies omit outages and the 2 s after them. The machine's longest stall, 
 The 30 benchmark runs passed all 7 checks. The highest latency within the fault bounds was 1.48 s, at 24 validators with `mixed` and the traffic attacker.
 Six runs exceed the bounds and have no deadline. One of them, with no quorum for 1.5 s, had a maximum of 2.04 s.
 
-Not checked here: promises 5 and 7, ISO 20022 messages, more than 24 validators, and later commits.
+be9285a then changed how `pelham fund` submits. A debug build of c7eec44, which includes it, passed `--short` with seed 235580: 2 of 2 runs in 51 s.
+
+Not checked here: promises 5 and 7, ISO 20022 messages, and more than 24 validators.
 
 ### Model-made review
 
