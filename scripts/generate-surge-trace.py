@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints a `pelham-bench --trace` file: a skewed load of 2 KB transfers, and a surge on top of it."""
+"""Prints a `pelham-bench --trace` file: a skewed load of 2 KB transfers with a surge."""
 
 import argparse
 import itertools
