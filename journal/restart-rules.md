@@ -69,3 +69,10 @@ now starts the validator at once.
 In the model, the mirror and the flags cost a factor of 11 in states at two rounds, so each kind of fault has its own
 search. Visiting the validator with the lowest round first cut the slowest search for a known fork from 35 s to 8 s.
 The same order took a network restart's search from 0.1 s to over 7 minutes, so those keep the other order.
+
+## A false alarm of the checker
+
+Three of 78,000 seeds (1799411002071, 1799411406009, 1799410422052) reported that a validator had resumed without
+recovering. In each, a wiped validator had only downloaded a snapshot, and so had no process, until a network restart
+recovered it offline. The checker accepted only a *process* in the recovering phase as a recovery. It now also accepts an
+applied plan, if the plan's count of intact logs leaves out such logs, and its tip is at or above every vote of that validator.

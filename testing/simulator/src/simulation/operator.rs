@@ -54,9 +54,23 @@ impl Simulation {
                 self.honest.iter().for_each(|index| self.stop_process(index));
                 let plan = self.restart_network()?;
                 self.checker.check_network_restart(&plan, self.honest)?;
+                self.record_recoveries(&plan);
             }
         }
         self.honest.iter().try_for_each(|index| self.start_process(index))
+    }
+
+    /// Counts `plan` as the recovery of a lost log, if it relies on no such log and closes every
+    /// round in which that validator voted. One that was downloading a snapshot had no process in
+    /// which to observe [`Phase::Recovering`].
+    fn record_recoveries(&mut self, plan: &RestartPlan) {
+        let lost = self.list_honest(|machine| machine.is_recovery_expected);
+        let is_lost_log_counted = plan.intact_count > self.honest.len() - lost.len();
+        for index in lost.iter() {
+            let has_uncovered_vote = self.checker.has_voted_above(index, plan.get_tip().round);
+            self.get_machine(index).is_recovery_expected =
+                is_lost_log_counted || has_uncovered_vote;
+        }
     }
 
     fn restart_network(&mut self) -> Result<RestartPlan, Violation> {

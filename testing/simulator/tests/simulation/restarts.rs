@@ -90,3 +90,12 @@ fn restart_family_resumes_with_and_without_each_intervention() {
         assert!(outcomes.contains(&expected), "no seed needed {expected:?}");
     }
 }
+
+#[test]
+fn network_restart_recovers_a_wiped_validator_that_was_downloading_a_snapshot() {
+    for (seed, validator_count) in [(1_799_411_002_071, 6), (1_799_410_422_052, 7)] {
+        let scenario = Scenario::new(seed, validator_count, 8 * SECOND_US).unwrap();
+        let interventions = run_scenario(scenario.with_faults(Family::Restarts)).interventions;
+        assert_eq!(interventions.first(), Some(&Intervention::NetworkRestart), "seed {seed}");
+    }
+}
