@@ -46,9 +46,10 @@ pub fn run(action: Action) -> anyhow::Result<Exit> {
     };
     let options = RunOptions { start_mode };
     // The validator has logged its error, in the configured format.
-    Ok(match run_validator(ValidatorConfig::load(&config)?, options, Hooks::default()) {
+    let exit = match run_validator(ValidatorConfig::load(&config)?, options, Hooks::default()) {
         Ok(()) => Exit::Success,
         Err(RuntimeError::Config(_) | RuntimeError::InvalidArchive(_)) => Exit::Usage,
         Err(_) => Exit::Rejected,
-    })
+    };
+    pelham_runtime::exit_process(exit as i32)
 }
