@@ -1,0 +1,108 @@
+# Release 0.3.0 on separate machines
+
+`docs/performance.md` has the method and the current figures. This entry has the targets, the other runs, and what went wrong. Each row is one run, with the columns of that page.
+
+## Targets
+
+| target | reached | bottleneck |
+| --- | --- | --- |
+| p99 under 2 s and 20,000/s under `random`, `rotate` and pauses, on 4 cores and on 2 | met | on 2 cores without reserve: below |
+| under attack, 350 / 600 ms | **missed:** 566 / 1,090, the medians of three under `random` | rounds of 118 ms, of which Byzantine proposers waste 30%: `shorter-rounds.md` |
+| no faults, p99 250 ms | **missed:** 500, and 0.2.0 has 425 | 4.5 rounds of 67 ms. The excess over 0.2.0 is in `batching` (p99 270 ms, where cad7327 had 178 without bank 0), and was not traced |
+| 0.3 cores, 90 Mbit/s | **missed:** 0.62 and 119, from 0.48 and 155 | `validator-cpu.md`; 0.2.0 used its AVX-512 kernels |
+| frame thread, 10 and 15 ms a round | **missed:** 22 and 35 | packets and two certificates a round |
+| no late transfer in 3 minutes | met for honest members under `random` and `rotate`. The flooding bank had 11 and 1 | |
+| every creditor's p99 under 1.2 s | met under `rotate`; **missed** under `random`, 1.32 s | a payload that a Byzantine gateway withholds is fetched from chunks. Single late payloads were not traced |
+| 1,000,000/s without faults | **missed:** 100,000/s; receipts alone 200,000/s with five machines of 8 cores | the largest banks' machines and tunnels |
+| 500,000/s under attack | **missed:** receipts at 75,000/s, with payloads at 2.3 s. 0.2.0's receipts had passed at 100,000/s | the authors' limit: below |
+| 240 validators, p99 under 1.5 s | met, 1,450 ms | |
+| a committee change, no gap over 2 s and nobody left out | met, 1,730 ms | |
+| MTU 1500 with 1% loss, p99 under 2 s | **missed:** 8.7 s, and 1.2 s without the loss | the rounds keep their pace (7.0/s), but large banks wait in `batching`. TCP's window under loss probably limits each gateway connection; no redesign was tried |
+
+## The published runs
+
+| commit | runs |
+| --- | --- |
+| 83439dc | three minutes under `random` and `alternate`; no faults; the floods but that with rate limits; the leak controls; and the other short runs on 4 cores |
+| ad56559 | three minutes under `rotate`; the leak test; 2 cores; 240 validators; higher rates but pacs.008 at 20,000/s; `equivocated-batches`, `selective-acks`, the flood with rate limits, and the worst run under pauses |
+| 06e1a89, rebased as part of b61f1f7 | MTU 1500, the power losses and the seeds |
+
+Between them lie three fixes that these loads do not reach: skipped batches after a key change, hedges with fewer than five standbys, and shares after a stall of hundreds of rounds.
+
+## Against 0.2.0, and the other runs on 4 cores
+
+| case | p50 ms | p99 ms | late | worst 5 s, per s | payload p99 ms | worst creditor |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.2.0, `random` | 687 | 1,240 | 167 | 25,015 | 1,630 | 1,884 |
+| ad56559, `random`, next on the same machines | 566 | 1,090 | 0 | 26,191 | 1,262 | 1,376 |
+| 0.2.0, no faults | 295 | 425 | 0 | 28,172 | 510 | 578 |
+| 83439dc, no faults | 316 | 494 | 0 | 28,020 | 498 | 557 |
+| the same | 306 | 500 | 0 | 28,264 | 502 | 590 |
+| 83439dc, pauses | 920 | 1,565 | 182 | 24,225 | 1,614 | 1,679 |
+| the same | 754 | 1,278 | 349 | 22,810 | 1,311 | 1,483 |
+| bd3ebb2, `random`, a needed machine 50 ms away | 603 | 1,028 | 0 | 25,735 | 1,311 | 1,417 |
+| bd3ebb2, `fair-rate-flood` | 563 | 946 | 0 | 26,741 | 995 | 1,081 |
+| bd3ebb2, `fast-random` | 701 | 1,491 | 0 | 25,012 | 1,556 | 1,794 |
+| bd3ebb2, pacs.008 at 30,000/s, `random` | 659 | **3,473** | 29,611 | 25,482 | **3,506** | **3,736** |
+| 83439dc, settling flood with rate limits | 584 | 1,155 | 260 | 26,175 | **10,355** | **12,517** |
+| ad56559, 120,000/s, `random` | 1,055 | **5,833** | 262,349 | 74,222 | **5,866** | **5,996** |
+| ad56559, 200,000/s, `random`, five large machines | 2,054 | **7,799** | 812,794 | 95,353 | **7,799** | **7,930** |
+| ad56559, 500,000/s, no faults, no readers, five large machines | 2,251 | **7,373** | 2,106,307 | 255,260 |  |  |
+| bd3ebb2, 250,000/s, no faults | 405 | **7,897** | 517,115 | 182,446 | **8,782** | **9,110** |
+
+0.2.0's rows count all members. The late payloads under rate limits were the flooding banks' own payments, which the delivery figures then still counted.
+The warm-up runs at 60,000/s were void, because machines missed the start. Two runs never started, because their start time had passed, and were repeated.
+The ledger's replay outlasted `--linger` in the read flood, the size control and several runs at high rates, so those lack that check. A few validators lagged at the end of the runs above 30,000/s and of the unlimited settling flood.
+
+## Two cores: a cliff at the largest bank
+
+The first runs of the new design failed on 2 cores, where 0.2.0 passed on the same machines. Machine 0 runs a validator (0.55 cores), the client (0.33) and the tunnels, and its host took 20% as steal. Once the client falls behind, its memory grows, and first touches of pages cost a seventh of the machine.
+
+| case | p50 ms | p99 ms | late | worst 5 s, per s | payload p99 ms | worst creditor |
+| --- | --- | --- | --- | --- | --- | --- |
+| cad7327, `random` | 1,006 | **5,014** | 74,902 | 21,269 | **5,014** | **5,177** |
+| 12be9af, `random` | 987 | **9,503** | 114,944 | **19,573** | **9,568** | **9,765** |
+| 0.2.0, the same machines | 836 | 1,551 | 881 | 26,038 | **2,343** | **2,556** |
+| 12be9af, other machines, with a profiler | 1,224 | **3,490** | 78,439 | 20,629 | **8,356** | **8,782** |
+| there, the client at niceness -10: **kept** | 840 | 1,647 | 103 | 24,950 | **2,720** | **2,933** |
+| the client at real-time priority | 847 | 1,655 | 423 | 25,063 | **2,114** | **2,261** |
+| the validator without raised priorities | 997 | 1,745 | 863 | 23,784 | **2,064** | **2,163** |
+| a tick of 45 ms | 749 | 1,638 | 342 | 26,433 | **2,196** | **2,556** |
+| bd3ebb2, other machines, without a warm-up | 1,225 | **11,928** | 186,594 | **19,249** | **11,862** | **11,993** |
+| the same, later | 879 | **6,357** | 129,424 | 23,887 | **6,324** | **6,488** |
+| the same, no faults | 378 | **4,555** | 64,318 | 24,576 | **4,456** | **4,555** |
+| the same, pauses | 1,148 | 1,827 | 1,413 | 22,101 | 1,917 | 1,966 |
+| bd3ebb2, other machines | 797 | 1,450 | 41 | 25,449 | **2,146** | **2,310** |
+| there, with three requests for a copy: **kept** for large banks | 777 | 1,344 | 0 | 25,773 | **2,032** | **2,130** |
+| the same again | 746 | 1,352 | 0 | 25,338 | **2,163** | **2,294** |
+| and summaries a third as often | 771 | 1,475 | 0 | 25,717 | **2,540** | **2,703** |
+| and slower repeats, ACKs and batch syncs | 746 | 1,360 | 0 | 25,039 | **2,900** | **3,097** |
+| and a tick of 40 ms | 740 | 1,409 | 0 | 25,897 | 1,892 | 1,999 |
+| 0.2.0 there | 775 | 1,325 | 20 | 25,560 | **2,146** | **2,310** |
+| ad56559, the warm-up of the published runs | 851 | **3,621** | 75,487 | 21,133 | **6,259** | **6,980** |
+
+Later runs on a machine are faster, because their memory has been touched, so the gain of the priorities is overstated. Bank 0 copied 30% of its bundles under `random`, where 0.2.0 copied 2%: a standby that returns from a cut-off
+lacks batches, and asks twice. Three different standbys left machine 0 idle for 0.17 to 0.28 cores, against 0.12 before and 0.47 under 0.2.0. For small banks that rule broke the test of an unresponsive gateway (2,020 ms), so they keep two requests.
+No timer mattered. **The final code has not run on the draw that failed**, and a slower machine 0 would probably fail again.
+
+## The rate under attack
+
+At 100,000/s, 6,782 refusals and 5,171 hedges met 11,827 bundles, and bank 0 uploaded 142 MB/s for 55. No machine that we looked at was saturated. The least limit gives 87 honest authors 261,000 weight a second, and the load with its
+hedges needs about 310,000. The limit probably stays at that floor, because a batch takes about 10 configured rounds under attack and the limit falls from 12. Raising `MAX_FINALIZATION_ROUNDS` is the next experiment; it must be paired with the settling floods.
+
+## Found by the last checks
+
+- The audit of a governance test failed with "a new batch was skipped". Behind it was a divergence: a batch with an unauthorized bundle counted as complete once a repeat of it was skipped. After a key change, a restarted validator would have executed
+  the next repeat and the others would not. No release had it. Random chains now compare the skips with full execution.
+- One seed failed in the first sweep, which its timeout ended before it printed a count: `long-stalls.md`.
+- A validator died by a signal once in a test, after it had logged a disk error. It now exits without the C libraries' exit handlers. That cause is inferred, not reproduced.
+
+## Power loss
+
+Six validators from a key ceremony, each on its own machine, lost power together five times in 64 s, with their unsynced writes. Four times their mirrors were deleted too, as by a reboot. Three banks submitted files of 2 KB
+payloads from a seventh machine throughout, and got 217,500 receipts and no other outcome. Through its own validator the creditor then read every one at its position, once, with its payload. The same comparison with altered
+payloads failed for all. Reads that were pinned to the other five validators had reached 61,000 to 103,000 payloads when their 90 s ended, and were not compared.
+
+## Machine time
+
+All runs for 0.3.0 took about 950 core-hours of separate machines: about 400 for rounds and two cores, 190 for floods and reads, and 360 for the final checks. About 100 of them were lost to the two runs that never started.
