@@ -106,3 +106,8 @@ payloads failed for all. Reads that were pinned to the other five validators had
 ## Machine time
 
 All runs for 0.3.0 took about 950 core-hours of separate machines: about 400 for rounds and two cores, 190 for floods and reads, and 360 for the final checks. About 100 of them were lost to the two runs that never started.
+
+## The loss of 43 holders
+
+On one machine, with 120 real processes at 06e1a89: `pelham-bench run --validators 120 --rate 2000 --duration 10 --non-holders 67-119 --deleted-holders 0-32 --silenced-holders 33-42`.
+Exactly 67 validators held chunks, and 43 of them were lost. All 20,000 payloads were read back.
