@@ -21,6 +21,14 @@ Two details came from thinking through stuck rounds:
 - A round's proposals may be minutes old, so a forward step is followed as far as they reach, not only if they match it.
 - Within a round a validator uses its highest reading. Otherwise the 15-minute rule would invalidate every proposal again.
 
+## A backdated first block
+
+Six of 78,000 seeds, such as 1799411334077, certified block 1 with a time one hour in the past, before any clock had stepped. A Byzantine proposer had the lowest tag, and
+votes checked only an upper bound. Later blocks are bounded below by their parent's ledger time, but the genesis has no time.
+
+A voter now skips a proposal of round 1 that is dated over 10 s before it began that round. The bound does not advance while the round waits for validators to start. Adoptions and overdue rounds ignore it, so
+the round still ends. A bound in every round was not tried: it would make every validator with a fast clock dissent.
+
 ## What remains
 
 A restart has no monotonic reference, so more than k validators that *start* ahead can still move ledger time. It then stands still until real time catches up. Letting it run on from the wrong value would keep expiry working

@@ -382,6 +382,27 @@ fn postdated_block_is_adopted_with_a_wider_clock_margin() {
 }
 
 #[test]
+fn backdated_first_block_gets_a_vote_only_by_adoption() {
+    let mut scenario = Scenario::new();
+    let backdated = scenario.build_proposal(0, scenario.get_genesis(), UNIX_MS - 10_001, &[]);
+    scenario.receive_message(0, ConsensusMessage::Proposal(backdated.clone()));
+    let others = scenario.receive_proposals(1..5);
+    assert_eq!(scenario.take_step(0).votes, others[..1]);
+    scenario.receive_votes(0..2, &backdated);
+    assert_eq!(scenario.take_step(1).votes, [backdated]);
+}
+
+#[test]
+fn first_round_proposal_stays_valid_while_the_round_waits_for_validators() {
+    let mut scenario = Scenario::new();
+    let mut proposals = scenario.receive_proposals(0..1);
+    assert_eq!(scenario.take_step(0).votes, []);
+    scenario.clock_offset_ms = 60_000;
+    proposals.extend(scenario.receive_proposals(1..5));
+    assert_eq!(scenario.take_step(60_000_000).votes, proposals[..1]);
+}
+
+#[test]
 fn well_supported_block_gets_a_durable_vote_without_its_digests() {
     let mut scenario = Scenario::new();
     let parent = scenario.build_notarization(BlockId { round: 9, digest: Digest([1; 32]) });
