@@ -33,10 +33,6 @@ pub enum Action {
         currency: CurrencyCode,
         #[serde(rename = "amount_minor_units", with = "integer_string")]
         amount: i64,
-        /// Whether the payload is the reference. It is not encrypted, because operators approve
-        /// the instruction before its submitter and the member's key are known.
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        sends_reference: bool,
     },
     /// Changes the configuration.
     Change(Operation),
@@ -47,7 +43,7 @@ impl ProposedAction {
     pub fn to_instruction(&self) -> Instruction {
         let id = derive_transfer_id(&self.reference);
         match self.action {
-            Action::Fund { member, currency, amount, .. } => {
+            Action::Fund { member, currency, amount } => {
                 Instruction::new(id, member, currency, amount, &self.build_payload())
             }
             Action::Change(ref operation) => operation.to_instruction(id),
@@ -69,7 +65,6 @@ impl ProposedAction {
 
     fn build_payload(&self) -> Vec<u8> {
         match &self.action {
-            Action::Fund { sends_reference: true, .. } => self.reference.clone().into(),
             Action::Fund { .. } => Vec::new(),
             Action::Change(operation) => operation.compute_digest().0.into(),
         }

@@ -30,12 +30,7 @@ fn propose_action(action: Action) -> ProposedAction {
 }
 
 fn propose_funding(network_id: &Digest, approvers: &[u8]) -> ProposedAction {
-    let action = Action::Fund {
-        member: AccountId(1),
-        currency: CurrencyCode(*b"EUR"),
-        amount: 5,
-        sends_reference: false,
-    };
+    let action = Action::Fund { member: AccountId(1), currency: CurrencyCode(*b"EUR"), amount: 5 };
     let sign_action = |seed: &u8| {
         let mut proposed = propose_action(action.clone());
         proposed.add_approval(network_id, &create_key(*seed));

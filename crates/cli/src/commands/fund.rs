@@ -46,7 +46,6 @@ pub async fn run(arguments: Arguments, direction: Direction) -> anyhow::Result<E
         currency: transfer.currency,
         amount: transfer.amount,
         // An approved instruction cannot have an encrypted payload, and validators read any other.
-        sends_reference: false,
     };
     if proposal.save_if_requested(&session, &reference, &action).await? {
         return Ok(Exit::Success);

@@ -62,12 +62,8 @@ fn bundles_without_authority_reach_a_block_but_change_nothing_and_use_no_id() {
     test.run_as(0, "key rotate").expect_exit(0);
     test.require_two_operators();
 
-    let payment = Action::Fund {
-        member: AccountId(5),
-        currency: CurrencyCode(*b"EUR"),
-        amount: 700,
-        sends_reference: false,
-    };
+    let payment =
+        Action::Fund { member: AccountId(5), currency: CurrencyCode(*b"EUR"), amount: 700 };
     let rotation = Operation::build_rotation(&network.id, AccountId(0), &unknown_key);
     let takeover =
         Operation::ChangeOperators { added: vec![], revoked: vec![], threshold: Some(1) };
