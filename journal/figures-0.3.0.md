@@ -25,9 +25,10 @@
 | --- | --- |
 | 83439dc | three minutes under `random` and `alternate`; no faults; the floods but that with rate limits; the leak controls; and the other short runs on 4 cores |
 | ad56559 | three minutes under `rotate`; the leak test; 2 cores; 240 validators; higher rates but pacs.008 at 20,000/s; `equivocated-batches`, `selective-acks`, the flood with rate limits, and the worst run under pauses |
-| 06e1a89, rebased as part of b61f1f7 | MTU 1500, the power losses and the seeds |
+| b61f1f7 | MTU 1500, the power losses and the loss of 43 holders |
 
 Between them lie three fixes that these loads do not reach: skipped batches after a key change, hedges with fewer than five standbys, and shares after a stall of hundreds of rounds.
+The check of block 1's timestamp and the validator's exit came after all of these runs.
 
 ## Against 0.2.0, and the other runs on 4 cores
 
@@ -95,6 +96,8 @@ hedges needs about 310,000. The limit probably stays at that floor, because a ba
 - The audit of a governance test failed with "a new batch was skipped". Behind it was a divergence: a batch with an unauthorized bundle counted as complete once a repeat of it was skipped. After a key change, a restarted validator would have executed
   the next repeat and the others would not. No release had it. Random chains now compare the skips with full execution.
 - One seed failed in the first sweep, which its timeout ended before it printed a count: `long-stalls.md`.
+- A sweep of 83,240 fresh seeds on b61f1f7 had nine failures. Six showed that a Byzantine proposer could backdate block 1 (`clock-steps.md`), and three a fault of the checker (`restart-rules.md`).
+  After both fixes, 30,180 other fresh seeds passed on f41111f. Some more were still running at the time limit; the slow ones that we replayed are stalls of about 14,000 rounds. The 100,000 that were planned have not passed on one commit.
 - A validator died by a signal once in a test, after it had logged a disk error. It now exits without the C libraries' exit handlers. That cause is inferred, not reproduced.
 
 ## Power loss
@@ -105,9 +108,9 @@ payloads failed for all. Reads that were pinned to the other five validators had
 
 ## Machine time
 
-All runs for 0.3.0 took about 950 core-hours of separate machines: about 400 for rounds and two cores, 190 for floods and reads, and 360 for the final checks. About 100 of them were lost to the two runs that never started.
+All runs for 0.3.0 took about 975 core-hours of separate machines: about 400 for rounds and two cores, 190 for floods and reads, and 385 for the final checks. About 100 of them were lost to the two runs that never started.
 
 ## The loss of 43 holders
 
-On one machine, with 120 real processes at 06e1a89: `pelham-bench run --validators 120 --rate 2000 --duration 10 --non-holders 67-119 --deleted-holders 0-32 --silenced-holders 33-42`.
+On one machine, with 120 real processes at b61f1f7: `pelham-bench run --validators 120 --rate 2000 --duration 10 --non-holders 67-119 --deleted-holders 0-32 --silenced-holders 33-42`.
 Exactly 67 validators held chunks, and 43 of them were lost. All 20,000 payloads were read back.
