@@ -27,7 +27,7 @@
 | ad56559 | three minutes under `rotate`; the leak test; 2 cores; 240 validators; higher rates but pacs.008 at 20,000/s; `equivocated-batches`, `selective-acks`, the flood with rate limits, and the worst run under pauses |
 | b61f1f7 | MTU 1500, the power losses and the loss of 43 holders |
 
-Between them lie three fixes that these loads do not reach: skipped batches after a key change, hedges with fewer than five standbys, and shares after a stall of hundreds of rounds.
+Between them lie three fixes for cases that these loads should not reach: skipped batches after a key change, hedges with fewer than five standbys, and shares after a stall of hundreds of rounds.
 The check of block 1's timestamp and the validator's exit came after all of these runs.
 
 ## Against 0.2.0, and the other runs on 4 cores
