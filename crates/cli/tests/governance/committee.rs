@@ -62,6 +62,19 @@ impl TestCluster {
         fs::read_to_string(directory.join("validator.key")).unwrap()
     }
 
+    /// Restarts validator `index` without its data and its share, and expects it to recover that share.
+    pub fn assert_share_is_recovered(&mut self, index: u16, epoch: u32) {
+        self.kill_validators([index]);
+        fs::remove_dir_all(self.cluster.get_data_directory(ValidatorIndex(index))).unwrap();
+        let share = self.read_secret(index, "share");
+        let without_share = self.read_key_file(index).replace(&format!("\"{share}\""), "null");
+        let key_file = self.get_path(&format!("cluster/members/{index}/validator.key"));
+        fs::write(key_file, without_share).unwrap();
+        self.spawn_validator(index, &[]);
+        self.wait_for_epoch([index], epoch);
+        assert_eq!(self.read_secret(index, "share"), share);
+    }
+
     pub fn read_secret(&self, index: u16, name: &str) -> String {
         let file: Value = serde_json::from_str(&self.read_key_file(index)).unwrap();
         file["secret"][name].as_str().unwrap().into()
@@ -163,14 +176,7 @@ fn validator_rotates_its_keys_with_two_operators_moves_and_loses_its_disk() {
     test.wait_for_epoch(0..6, 1);
     assert!(!test.read_key_file(1).contains(&old_identity));
 
-    test.kill_validators([1]);
-    fs::remove_dir_all(test.cluster.get_data_directory(ValidatorIndex(1))).unwrap();
-    let share = test.read_secret(1, "share");
-    let without_share = test.read_key_file(1).replace(&format!("\"{share}\""), "null");
-    fs::write(test.get_path("cluster/members/1/validator.key"), without_share).unwrap();
-    test.spawn_validator(1, &[]);
-    test.wait_for_epoch([1], 1);
-    assert_eq!(test.read_secret(1, "share"), share);
+    test.assert_share_is_recovered(1, 1);
     test.kill_validators([0, 2]);
     assert_eq!(test.pay_one_euro(1, 5), "settled");
 }

@@ -141,14 +141,7 @@ fn share_is_recovered_from_peers_that_have_moved_within_the_epoch() {
     for index in [4, 5] {
         move_validator(&mut test, index);
     }
-    test.kill_validators([1]);
-    fs::remove_dir_all(test.cluster.get_data_directory(ValidatorIndex(1))).unwrap();
-    let share = test.read_secret(1, "share");
-    let without_share = test.read_key_file(1).replace(&format!("\"{share}\""), "null");
-    fs::write(test.get_path("cluster/members/1/validator.key"), without_share).unwrap();
-    test.spawn_validator(1, &[]);
-    test.wait_for_epoch([1], 0);
-    assert_eq!(test.read_secret(1, "share"), share);
+    test.assert_share_is_recovered(1, 0);
 }
 
 #[test]
