@@ -337,7 +337,9 @@ Not checked here: promises 5 and 7, ISO 20022 messages, and more than 24 validat
   The random chains were only committed in order. `skips_match_full_execution_across_branches_restarts_and_snapshots` adds the other cases, and passed
   1,080 seeds. It fails without 4e441c6. It also fails if a prepared block or the backfill counts an incomplete batch as complete, which the other tests of that file miss.
 - **Audit state.** A state file of 0.2.0 has no incomplete batches. If such a batch straddles the upgrade, the resumed audit could reject a valid skip.
-  That was read, not reproduced. An audit from the genesis is not affected.
+  An audit from the genesis is not affected. A plain upgrade cannot cause it, because the new executor starts above the audited height with no recent batches.
+  A test later reproduced it with a backup whose checkpoint is older than the state file. Such a state is no longer resumed. Rebuilding the missing batches
+  from the last 32 records would be inexact: 0.2.0 counts a batch with a revoked key as incomplete, and 0.3.0 skips it even after a change.
 - **Routing.** It affects no result. After 16 repeated bundles, new ones have no standbys until a timeout of at least 440 ms or the first new outcome.
   A primary that drops them then costs more than usual, which was not measured.
 - **Erasure coding 1 (10161c0).** A gateway encodes only in coding 2, so no client can make an honest author send a batch that its peers refuse.

@@ -40,7 +40,8 @@ impl AuditProgress {
             && !audit.resume(state)?
         {
             eprintln!(
-                "--state-file is of another or a newer data directory; auditing from the genesis"
+                "--state-file is of another or a newer data directory, or lacks recent batches; \
+                 auditing from the genesis"
             );
         }
         let (checkpoint_height, last_height) =

@@ -3,10 +3,7 @@
 //! Preparing a block reads the committed state and changes none of it, so a branch that is never
 //! finalized is simply dropped.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use pelham_ledger::{Execution, Ledger, TransferIndex};
 use pelham_storage::{IdIndex, IdLookup, StagedEntries, StorageError};
@@ -14,7 +11,7 @@ use pelham_types::{
     AccountId, BatchId, BlockId, FullBlock, HashedBatch, Header, Height, TransferId,
 };
 
-use crate::{error::Result, executed_block::iter_bundles, recent_batches::list_incomplete_batches};
+use crate::{error::Result, executed_block::iter_bundles, recent_batches::RecentBatches};
 
 /// Staging loads the memtable slot of the ID that is this many instructions ahead.
 const PREFETCH_DISTANCE: usize = 16;
@@ -25,12 +22,11 @@ pub struct PreparedBlock {
     pub ledger: Ledger,
     pub execution: Execution,
     pub new_ids: StagedEntries,
-    /// The batches that no earlier block included, in ascending order.
-    batch_ids: Vec<BatchId>,
-    /// See [`list_incomplete_batches`].
-    pub incomplete_batches: BTreeSet<BatchId>,
+    /// The batches that were not skipped, in ascending order.
+    pub batch_ids: Vec<BatchId>,
     /// The content of each of `batch_ids`.
     pub contents: Vec<Arc<HashedBatch>>,
+    pub executed_batches: RecentBatches,
 }
 
 /// A chain of prepared blocks, whose first is a child of the last committed block.
@@ -46,22 +42,10 @@ struct BranchIndex<'a> {
     lookups: &'a [IdLookup],
 }
 
-impl PreparedBlock {
-    /// Returns whether the block executed the batch `id`, rather than skipped or omitted it.
-    pub fn has_executed(&self, id: &BatchId) -> bool {
-        self.batch_ids.binary_search(id).is_ok()
-    }
-}
-
 impl Branch {
-    pub fn has_completed(&self, id: &BatchId) -> bool {
-        self.0.iter().any(|block| block.has_executed(id) && !block.incomplete_batches.contains(id))
-    }
-
-    /// Returns the last height that left the batch `id` incomplete.
-    pub fn find_incomplete_height(&self, id: &BatchId) -> Option<Height> {
-        let block = self.0.iter().rfind(|block| block.incomplete_batches.contains(id))?;
-        Some(block.execution.header.height)
+    /// Returns whether [`RecentBatches::may_skip`] holds for any prepared block.
+    pub fn may_skip(&self, id: &BatchId, configuration_height: Height) -> bool {
+        self.0.iter().any(|block| block.executed_batches.may_skip(id, configuration_height))
     }
 
     /// Drops the blocks at `height` and above.
@@ -89,14 +73,14 @@ impl Branch {
         };
         let execution = ledger.execute_block(block, iter_bundles(&contents), &mut index)?;
         let (header, new_ids) = (execution.header, index.new_ids);
-        let incomplete_batches = list_incomplete_batches(&contents, &execution);
+        let executed_batches = RecentBatches::from_execution(&contents, &execution);
         self.0.push_back(PreparedBlock {
-            incomplete_batches,
             ledger,
             execution,
             new_ids,
             batch_ids,
             contents,
+            executed_batches,
         });
         Ok(header)
     }

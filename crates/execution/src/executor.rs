@@ -12,7 +12,7 @@ use crate::{
     checkpoint::SavedState,
     error::Result,
     history::{BatchReference, HistoryWriter, MAX_CERTIFICATE_LAG_HEIGHTS},
-    recent_batches::{IncompleteBatches, RecentBatches},
+    recent_batches::RecentBatches,
     sealing::SealingPoint,
 };
 
@@ -75,7 +75,6 @@ pub struct Executor {
     has_restored_ids: bool,
     history_writer: HistoryWriter,
     recent_batches: RecentBatches,
-    incomplete_batches: IncompleteBatches,
     early_certificates: BTreeMap<Height, CertifiedHeader>,
 }
 
@@ -105,7 +104,6 @@ impl Executor {
             execution_count: 0,
             has_restored_ids: false,
             recent_batches: RecentBatches::default(),
-            incomplete_batches: IncompleteBatches::default(),
             early_certificates: BTreeMap::new(),
         })
     }
@@ -265,24 +263,30 @@ impl Executor {
         let parent = self.branch.get_ledger(&self.state.ledger).get_last_block();
         self.check_task(block, batches, parent)?;
         self.retain_recent_ids()?;
-        let is_new = |batch: &&StoredBatch| {
-            !self.recent_batches.contains(&batch.id) && !self.branch.has_completed(&batch.id)
-        };
-        let new_batches: Vec<_> = batches.iter().filter(is_new).cloned().collect();
-        let configuration_height = self.get_configuration_height();
-        let may_add_entries = |batch: &&StoredBatch| {
-            let height = self.branch.find_incomplete_height(&batch.id);
-            (height.or_else(|| self.incomplete_batches.get_height(&batch.id)))
-                .is_none_or(|height| height <= configuration_height)
-        };
-        let selected: Vec<_> = new_batches.iter().filter(may_add_entries).cloned().collect();
+        let selected = self.select_batches(batches, self.get_configuration_height());
+        let selected_after_change = self.select_batches(batches, block.block.round);
         let header = self.execute_batches(block, &selected)?;
-        if selected.len() == new_batches.len() || self.get_configuration_height() < header.height {
+        if selected.len() == selected_after_change.len()
+            || self.get_configuration_height() < header.height
+        {
             return Ok(header);
         }
-        // The block has changed the configuration, so an omitted batch may add entries after all.
+        // The block has changed the configuration, so a skipped batch may add entries after all.
         self.branch.drop_blocks_from(header.height);
-        self.execute_batches(block, &new_batches)
+        self.execute_batches(block, &selected_after_change)
+    }
+
+    /// Returns those of `batches` that a child of the branch's last block may not skip.
+    fn select_batches(
+        &self,
+        batches: &[StoredBatch],
+        configuration_height: Height,
+    ) -> Vec<StoredBatch> {
+        let may_skip = |id| {
+            self.recent_batches.may_skip(&id, configuration_height)
+                || self.branch.may_skip(&id, configuration_height)
+        };
+        batches.iter().filter(|batch| !may_skip(batch.id)).cloned().collect()
     }
 
     /// Returns the height of the last change to the configuration, prepared blocks included.
@@ -323,19 +327,18 @@ impl Executor {
         batches: &[StoredBatch],
         prepared: PreparedBlock,
     ) -> Result<Header> {
-        let build_reference =
-            |batch: &StoredBatch| BatchReference::new(batch, !prepared.has_executed(&batch.id));
+        let PreparedBlock { ledger, execution, new_ids, batch_ids, contents, executed_batches } =
+            prepared;
+        let build_reference = |batch: &StoredBatch| {
+            BatchReference::new(batch, batch_ids.binary_search(&batch.id).is_err())
+        };
         let references = batches.iter().map(build_reference).collect();
-        let PreparedBlock { ledger, execution, new_ids, contents, .. } = prepared;
         let (header, balances) = (execution.header, ledger.get_balances().clone());
         self.store.publish_configuration(ledger.get_configuration(), &contents);
         self.store.progress.lock().unauthorized_bundle_count += execution.unauthorized_bundle_count;
         self.store.snapshot_source.lock().add_ledger(ledger.clone());
         self.state.ledger = ledger;
-        let executed_ids = contents.iter().map(|batch| batch.id);
-        let complete = executed_ids.filter(|id| !prepared.incomplete_batches.contains(id));
-        self.recent_batches.record_block(header.height, complete);
-        self.incomplete_batches.record_block(header.height, &prepared.incomplete_batches);
+        self.recent_batches.record_block(header.height, executed_batches);
         self.index.commit_staged(new_ids)?;
         let (history, FullBlock { block, batches: batch_ids }) = (&self.store.history, block);
         self.history_writer.append_block(history, block, references, &execution, &balances)?;

@@ -1,60 +1,66 @@
-//! The executed batches that a later block may include again.
+//! The executed batches that a later block may include again, and the rule for skipping them.
 //!
-//! A Byzantine proposer can repeat every batch of the inclusion window. Executing a batch again
-//! changes nothing, so skipping it is only an optimization, and the set may be empty after a restart.
+//! A Byzantine proposer can repeat every batch of the inclusion window. Skipping a batch that would
+//! add no entry is only an optimization, so the executor's set may be empty after a restart.
+//!
+//! The executor, the replay of old blocks and the audit share this rule, as they share the ledger's.
+//! The audit applies it to its own replay, and trusts none of the validator's skips.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_ledger::Execution;
 use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, HashedBatch, Height};
 
-#[derive(Debug, Default, borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub struct RecentBatches(BTreeSet<BatchId>);
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct RecentBatches {
+    complete: BTreeSet<BatchId>,
+    /// The last height that executed each batch with a skipped instruction that another
+    /// configuration may execute. An audit's state file stores it separately.
+    #[borsh(skip)]
+    pub incomplete: BTreeMap<BatchId, Height>,
+}
 
 impl RecentBatches {
-    /// Returns whether a committed block executed all of `id`.
+    /// Returns the set of `batches`, which one block has executed with the result `execution`.
+    pub fn from_execution(batches: &[Arc<HashedBatch>], execution: &Execution) -> Self {
+        let ids = batches.iter().flat_map(|batch| batch.bundle_digests.iter().map(|_| batch.id));
+        let incomplete: BTreeMap<_, _> = (ids.enumerate())
+            .filter(|(bundle_index, _)| execution.incomplete_bundles.contains(bundle_index))
+            .map(|(_, id)| (id, execution.header.height))
+            .collect();
+        let ids = batches.iter().map(|batch| batch.id);
+        Self { complete: ids.filter(|id| !incomplete.contains_key(id)).collect(), incomplete }
+    }
+
+    /// Returns whether the batch `id` was executed, completely or not.
     pub fn contains(&self, id: &BatchId) -> bool {
-        self.0.contains(id)
+        self.complete.contains(id) || self.incomplete.contains_key(id)
     }
 
-    /// Records that the block at `height` executed all of `ids`.
-    pub fn record_block(&mut self, height: Height, ids: impl Iterator<Item = BatchId>) {
-        self.0.extend(ids);
-        while self.0.first().is_some_and(|old| old.name.round + BATCH_WINDOW_ROUNDS <= height) {
-            self.0.pop_first();
+    /// Returns whether a block may skip the batch `id`. `configuration_height` is the height of the
+    /// last change to the configuration, a change by that block included.
+    pub fn may_skip(&self, id: &BatchId, configuration_height: Height) -> bool {
+        self.complete.contains(id)
+            || self.incomplete.get(id).is_some_and(|height| *height > configuration_height)
+    }
+
+    /// Adds the batches that the block at `height` has `executed`, and drops those that no later
+    /// block may include.
+    pub fn record_block(&mut self, height: Height, executed: Self) {
+        self.complete.extend(executed.complete);
+        while self.complete.first().is_some_and(|id| !is_includable_after(id, height)) {
+            self.complete.pop_first();
         }
+        self.incomplete.extend(executed.incomplete);
+        self.incomplete.retain(|id, _| is_includable_after(id, height));
     }
 }
 
-/// The last height that executed each recent batch of [`list_incomplete_batches`]. Executing one
-/// again changes nothing, unless the configuration has changed at that height or later.
-#[derive(Debug, Default, borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub struct IncompleteBatches(BTreeMap<BatchId, Height>);
-
-impl IncompleteBatches {
-    pub fn get_height(&self, id: &BatchId) -> Option<Height> {
-        self.0.get(id).copied()
-    }
-
-    /// Records that the block at `height` left `ids` incomplete.
-    pub fn record_block(&mut self, height: Height, ids: &BTreeSet<BatchId>) {
-        self.0.extend(ids.iter().map(|id| (*id, height)));
-        self.0.retain(|id, _| id.name.round + BATCH_WINDOW_ROUNDS > height);
-    }
-}
-
-/// Returns those of the executed `batches` with a skipped instruction that another configuration
-/// may execute.
-pub fn list_incomplete_batches(
-    batches: &[Arc<HashedBatch>],
-    execution: &Execution,
-) -> BTreeSet<BatchId> {
-    let ids = batches.iter().flat_map(|batch| batch.bundle_digests.iter().map(|_| batch.id));
-    ids.enumerate()
-        .filter(|(index, _)| execution.incomplete_bundles.contains(index))
-        .map(|(_, id)| id)
-        .collect()
+/// Returns whether a block above `height` may include the batch `id`.
+pub fn is_includable_after(id: &BatchId, height: Height) -> bool {
+    id.name.round + BATCH_WINDOW_ROUNDS > height
 }

@@ -13,7 +13,7 @@ use crate::{
     BackfillBlock, Store,
     executed_block::iter_bundles,
     history::{ID_CHAIN_NAME, create_damage_error},
-    recent_batches::{RecentBatches, list_incomplete_batches},
+    recent_batches::RecentBatches,
 };
 
 /// The number of links that one read of the ID chain's file returns.
@@ -45,17 +45,18 @@ impl Replayer {
         ledger: &mut Ledger,
         BackfillBlock { header, block, batches, .. }: &BackfillBlock,
     ) -> Result<(Execution, Vec<bool>)> {
-        let are_skipped = block.batches.iter().map(|id| self.recent_batches.contains(id)).collect();
+        // The block may change the configuration.
+        let may_skip = |id| self.recent_batches.may_skip(&id, header.height);
+        let are_skipped = block.batches.iter().map(|id| may_skip(*id)).collect();
         let mut batches = batches.clone();
-        batches.retain(|batch| !self.recent_batches.contains(&batch.id));
+        batches.retain(|batch| !may_skip(batch.id));
         let mut index = ListedIds { store, next_ids: &mut self.next_ids };
         let execution = ledger.execute_block(block, iter_bundles(&batches), &mut index)?;
         if execution.header != *header {
             return Err(create_damage_error(ID_CHAIN_NAME, header.height));
         }
-        let incomplete = list_incomplete_batches(&batches, &execution);
-        let complete = block.batches.iter().filter(|id| !incomplete.contains(id));
-        self.recent_batches.record_block(header.height, complete.copied());
+        let executed = RecentBatches::from_execution(&batches, &execution);
+        self.recent_batches.record_block(header.height, executed);
         Ok((execution, are_skipped))
     }
 }

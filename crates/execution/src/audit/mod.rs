@@ -24,7 +24,7 @@ use self::{
     source::Source,
     window::{WINDOW_HEIGHTS, get_scan_start, read_window, scan_window},
 };
-use crate::StoreError;
+use crate::{StoreError, recent_batches::is_includable_after};
 
 /// More threads would wait for the sequential execution, or exceed the archive's limit on reads.
 const MAX_THREAD_COUNT: usize = 8;
@@ -121,7 +121,8 @@ impl Audit {
     }
 
     /// Continues from the `state` of an earlier audit. Returns false, and changes nothing, if the
-    /// directory is another one, or has since been rebuilt or restored to before that state.
+    /// directory is another one, or has since been rebuilt or restored to before that state, or
+    /// if the state lacks a batch that a later block may skip.
     pub fn resume(&mut self, state: AuditState) -> Result<bool, AuditError> {
         let (source, height) = (&self.source, state.report.executed_height);
         if state.ledger.get_network_id() != source.network.id
@@ -138,7 +139,7 @@ impl Audit {
                 "the block differs from the one that the last audit verified",
             )?;
         }
-        if !state.id_digest.belongs_to(&source.index) {
+        if !state.id_digest.belongs_to(&source.index) || !self.has_recent_batches(&state)? {
             return Ok(false);
         }
         match state.last_log_record.map(|location| source.log.read(location)) {
@@ -150,6 +151,21 @@ impl Audit {
         }
         self.state.report.resumed_height = height;
         self.state.included_batches.retain(|id| source.logged_batches.contains(id));
+        Ok(true)
+    }
+
+    /// Returns whether `state` has every batch up to its height that a later block may repeat. One
+    /// of version 1 lacks the incomplete ones, and only a replay can tell when those may be skipped.
+    fn has_recent_batches(&self, state: &AuditState) -> Result<bool, AuditError> {
+        let (history, last_height) = (&self.source.history, state.report.executed_height);
+        for height in last_height.saturating_sub(BATCH_WINDOW_ROUNDS) + 1..=last_height {
+            let batches = history.read_record(&history.read_summary(height)?)?.batches;
+            let is_missing =
+                |id| is_includable_after(id, last_height) && !state.recent_batches.contains(id);
+            if batches.iter().any(|batch| is_missing(&batch.id)) {
+                return Ok(false);
+            }
+        }
         Ok(true)
     }
 
@@ -235,8 +251,7 @@ impl Audit {
         let is_exact = state.id_digest.verify_index(&source.index, &later_ids)?;
         let reason = "the ID index differs from the entries, or a transfer ID has two entries";
         require(is_exact, source.last_height, reason)?;
-        let is_includable =
-            |id: &&BatchId| id.name.round + BATCH_WINDOW_ROUNDS > source.last_height;
+        let is_includable = |id: &&BatchId| is_includable_after(id, source.last_height);
         let pending =
             source.logged_batches.difference(&state.included_batches).filter(is_includable);
         Ok(AuditReport { pending_batch_count: pending.count() as u64, ..state.report })

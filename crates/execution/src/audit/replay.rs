@@ -4,7 +4,7 @@ use pelham_ledger::{Execution, IdChain, StateAccumulator};
 use pelham_types::{Entry, OPERATOR, Outcome};
 
 use super::{Audit, AuditError, AuditState, height::VerifiedHeight, index::ClaimedIndex, require};
-use crate::{executed_block::iter_bundles, recent_batches::list_incomplete_batches};
+use crate::{executed_block::iter_bundles, recent_batches::RecentBatches};
 
 impl Audit {
     /// Executes the next height, and compares the results with the stored ones.
@@ -24,10 +24,8 @@ impl Audit {
             state.ledger.execute_block(&record.to_full_block(), iter_bundles(batches), &mut index);
         let configuration_height = state.ledger.get_configuration().height;
         for batch in record.batches.iter().filter(|batch| batch.is_skipped) {
-            let incomplete_height = state.incomplete_batches.get_height(&batch.id);
-            let adds_nothing = state.recent_batches.contains(&batch.id)
-                || incomplete_height.is_some_and(|height| height > configuration_height);
-            require(adds_nothing, height, "a new batch was skipped")?;
+            let may_skip = state.recent_batches.may_skip(&batch.id, configuration_height);
+            require(may_skip, height, "a new batch was skipped")?;
         }
         require(execution.header == summary.header, height, "the header differs from the replay")?;
         if height <= source.checkpoint.get_executed_height() {
@@ -39,10 +37,9 @@ impl Audit {
             require(are_new, height, "a transfer ID has two entries")?;
         }
         index.check_claims(&source.index, &self.later_ids)?;
-        let incomplete = list_incomplete_batches(batches, &execution);
-        let ids = batches.iter().map(|batch| batch.id);
-        state.recent_batches.record_block(height, ids.filter(|id| !incomplete.contains(id)));
-        state.incomplete_batches.record_block(height, &incomplete);
+        state
+            .recent_batches
+            .record_block(height, RecentBatches::from_execution(batches, &execution));
         state.report.batch_count += batches.len() as u64;
         state.report.bundle_count += iter_bundles(batches).count() as u64;
         state.report.unauthorized_bundle_count += execution.unauthorized_bundle_count;

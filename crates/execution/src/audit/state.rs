@@ -8,11 +8,9 @@ use pelham_storage::{EntrySetDigest, LogLocation, StorageError, state_file};
 use pelham_types::{BatchId, Height};
 
 use super::{AuditReport, height::Holdings, source::Source};
-use crate::{
-    history::MAX_CERTIFICATE_LAG_HEIGHTS,
-    recent_batches::{IncompleteBatches, RecentBatches},
-};
+use crate::{history::MAX_CERTIFICATE_LAG_HEIGHTS, recent_batches::RecentBatches};
 
+/// Version 2 has appended the incomplete batches.
 const FORMAT_VERSION: u32 = 2;
 /// Bounds the state to about 25 MB. An audit that meets more cannot be resumed beyond them.
 const MAX_INCOMPLETE_HEIGHTS: usize = 1_000_000;
@@ -30,8 +28,6 @@ pub struct AuditState {
     pub(super) last_log_record: Option<LogLocation>,
     /// The heights that may still gain chunks or a certificate, which the next audit reads again.
     pub(super) incomplete_heights: BTreeMap<Height, Holdings>,
-    /// Absent in version 1.
-    pub(super) incomplete_batches: IncompleteBatches,
 }
 
 impl AuditState {
@@ -45,24 +41,27 @@ impl AuditState {
             id_digest: EntrySetDigest::new(index, rand::random()),
             last_log_record: None,
             incomplete_heights: BTreeMap::new(),
-            incomplete_batches: IncompleteBatches::default(),
         }
     }
 
     /// Returns the content of a state file.
     pub fn encode(&self) -> Vec<u8> {
-        state_file::encode_contents(FORMAT_VERSION, &pelham_types::wire::to_bytes(self))
+        let bytes = pelham_types::wire::to_bytes(&(self, &self.recent_batches.incomplete));
+        state_file::encode_contents(FORMAT_VERSION, &bytes)
     }
 
     /// Decodes the content of the state file `name`.
     pub fn decode(name: &str, contents: &[u8]) -> Result<Self, StorageError> {
-        let bytes = match state_file::decode_contents(name, 1, contents) {
-            Ok(bytes) => {
-                [bytes, &pelham_types::wire::to_bytes(&IncompleteBatches::default())].concat()
+        let decoded = match state_file::decode_contents(name, 1, contents) {
+            Ok(bytes) => borsh::from_slice(bytes).map(|state: Self| (state, BTreeMap::new())),
+            Err(_) => {
+                borsh::from_slice(state_file::decode_contents(name, FORMAT_VERSION, contents)?)
             }
-            Err(_) => state_file::decode_contents(name, FORMAT_VERSION, contents)?.to_vec(),
         };
-        borsh::from_slice(&bytes).map_err(|error| StorageError::damaged(name, error.to_string()))
+        let (mut state, incomplete) =
+            decoded.map_err(|error| StorageError::damaged(name, error.to_string()))?;
+        state.recent_batches.incomplete = incomplete;
+        Ok(state)
     }
 
     pub(super) fn is_resumable(&self) -> bool {

@@ -1,14 +1,17 @@
 //! Changes to the configuration across restarts, repeated batches and reads of old heights.
 
+use std::sync::Arc;
+
 use pelham_crypto::signature::SigningKey;
 use pelham_execution::{
-    StoreConfig,
+    Audit, AuditReport, AuditState, StoreConfig,
     testing::{EUR, TestBundle, TestChain, audit_directory, copy_store_by_snapshot},
 };
 use pelham_faultfs::MemoryFileSystem;
+use pelham_storage::state_file;
 use pelham_types::{
     AccountId, Currency, CurrencyCode, Height, Instruction, Operation, REPEAT_WINDOW_ROUNDS,
-    TransferId,
+    TransferId, wire,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
@@ -94,6 +97,51 @@ fn a_batch_that_was_skipped_once_is_executed_after_a_change_and_passes_the_audit
     check_certified_heights(&validator.store, &chain);
     drop(validator);
     audit_directory(disk, chain.network.clone(), OWN_INDEX).unwrap();
+}
+
+/// Returns the last state file of an audit of `disk`.
+fn encode_audit_state(disk: Arc<MemoryFileSystem>, chain: &TestChain) -> Vec<u8> {
+    let mut contents = Vec::new();
+    let audit = Audit::open(disk, chain.network.clone(), OWN_INDEX).unwrap();
+    audit.run(|_, state| _ = state.inspect(|state| contents = state.encode())).unwrap();
+    contents
+}
+
+/// After the audit of 0.2.0, the directory returns to a backup whose checkpoint is older. So the
+/// upgraded validator executes the batch below the audited height, and skips it above.
+#[test]
+fn a_resumed_audit_accepts_a_skip_across_its_height_with_either_state_version() {
+    let mut chain = TestChain::new(6, 1);
+    replace_key(&mut chain);
+    let early = chain.generate_bundle(MEMBER, 3, 0);
+    chain.add_block(vec![vec![early]]);
+    chain.add_block_with_repeats(&[1], Vec::new());
+    let disk = MemoryFileSystem::new(1);
+    let mut validator = open_validator(&disk, &chain).unwrap();
+    validator.write_checkpoint().unwrap();
+    validator.execute_heights(&chain, 1..=1, true).unwrap();
+    let backup = disk.take_snapshot();
+    validator.write_checkpoint().unwrap();
+    let state = encode_audit_state(disk.clone(), &chain);
+    let bytes = state_file::decode_contents("state", 2, &state).unwrap();
+    let incomplete = wire::to_bytes(&vec![(chain.get_block(1).batches[0].0.id, 1u64)]);
+    let old_state = state_file::encode_contents(1, bytes.strip_suffix(&incomplete[..]).unwrap());
+    drop(validator);
+
+    disk.restore_snapshot(&backup);
+    let mut validator = open_validator(&disk, &chain).unwrap();
+    validator.catch_up(&chain, true).unwrap();
+    validator.write_checkpoint().unwrap();
+    assert_eq!(validator.store.get_block(2).unwrap().unwrap().bundles, []);
+    let expected = audit_directory(disk.clone(), chain.network.clone(), OWN_INDEX).unwrap();
+    for (contents, resumed_height) in [(old_state, 0), (state, 1)] {
+        let mut audit = Audit::open(disk.clone(), chain.network.clone(), OWN_INDEX).unwrap();
+        audit.resume(AuditState::decode("state", &contents).unwrap()).unwrap();
+        assert_eq!(
+            audit.run(|_, _| ()).unwrap(),
+            AuditReport { resumed_height, ..expected.clone() }
+        );
+    }
 }
 
 /// Returns a chain of changes and repeats in a random order. It executes every batch of every block,
