@@ -112,13 +112,13 @@ impl Reader {
             tier.rotate_left(offset % tier.len());
         }
         Self {
+            prefetcher: Prefetcher::new(validator_order.len()),
             connections: ConnectionPool::new(Arc::clone(&endpoint)),
             endpoint,
             retry_delay: Duration::from_micros(timing.query_hedge_us),
             pinned_validators: RankedPeers::new(validators.clone()),
             validators: RankedPeers::new(validators),
             replicas: RankedPeers::new(PeerRanking::new(replicas, timing.payload_hedge_us)),
-            prefetcher: Prefetcher::default(),
             known_height: AtomicU64::new(0),
             polled_at: tokio::sync::Mutex::default(),
             lookup_batcher: Default::default(),

@@ -31,10 +31,11 @@ use super::{
     push_cache::{PushCache, PushError, VerifiedPush},
 };
 
-/// The time between the handshakes with two validators, so that 120 take a second.
-const SUBSCRIPTION_INTERVAL: Duration = Duration::from_millis(8);
-/// The least time between two subscriptions at the same validator, unless it has earned credit.
-const RESUBSCRIPTION_DELAY: Duration = Duration::from_secs(5);
+/// The time between the handshakes with two validators, so that 120 take a quarter of a second.
+const SUBSCRIPTION_INTERVAL: Duration = Duration::from_millis(2);
+/// The least time between two subscriptions at the same validator. It doubles with each failure.
+const MIN_RESUBSCRIPTION_DELAY: Duration = Duration::from_millis(200);
+const MAX_RESUBSCRIPTION_DELAY: Duration = Duration::from_secs(5);
 const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -52,6 +53,12 @@ pub(super) struct Prefetcher {
 pub(super) struct Subscription {
     reader: Arc<Reader>,
     _tasks: JoinSet<()>,
+}
+
+impl Prefetcher {
+    pub fn new(validator_count: usize) -> Self {
+        Self { cache: Mutex::new(PushCache::new(validator_count)), ..Self::default() }
+    }
 }
 
 impl Drop for Subscription {
@@ -81,22 +88,22 @@ impl Reader {
 
     async fn keep_subscription(self: Arc<Self>, validator: ValidatorIndex, delay: Duration) {
         sleep(delay).await;
-        'subscriptions: loop {
-            let retry_at = Instant::now() + RESUBSCRIPTION_DELAY;
+        let mut delay = MIN_RESUBSCRIPTION_DELAY;
+        loop {
+            let started_at = Instant::now();
             let result = self.receive_payloads(validator).await;
-            tracing::debug!(
-                validator = validator.0,
-                ?result,
-                "a subscription to payloads has ended"
-            );
-            // A gateway whose load exceeds its credit thus doubles that with each subscription.
-            while result == Err(PushError::CreditExhausted) && Instant::now() < retry_at {
-                sleep(CREDIT_POLL_INTERVAL).await;
-                if self.prefetcher.cache.lock().has_earned_credit(validator) {
-                    continue 'subscriptions;
-                }
+            tracing::debug!(%validator, ?result, "a subscription to payloads has ended");
+            if started_at.elapsed() > MAX_RESUBSCRIPTION_DELAY {
+                delay = MIN_RESUBSCRIPTION_DELAY;
             }
-            sleep_until(retry_at).await;
+            // A gateway whose load exceeds its credit doubles that with each subscription.
+            if result != Err(PushError::CreditExhausted) {
+                sleep_until(started_at + delay).await;
+                delay = MAX_RESUBSCRIPTION_DELAY.min(2 * delay);
+            }
+            while !self.prefetcher.cache.lock().has_credit(self.replicas.get_time_us(), validator) {
+                sleep(CREDIT_POLL_INTERVAL).await;
+            }
         }
     }
 
@@ -125,9 +132,9 @@ impl Reader {
         payloads: Vec<(Instruction, Bytes)>,
     ) -> Result<(), PushError> {
         let (push, now_us) = (VerifiedPush::new(payloads)?, self.replicas.get_time_us());
-        self.prefetcher.cache.lock().insert_push(now_us, validator, push)?;
+        let result = self.prefetcher.cache.lock().insert_push(now_us, validator, push);
         self.prefetcher.arrival_signal.notify_waiters();
-        Ok(())
+        result
     }
 
     /// Requests the payloads that have not arrived. An announcement may be false, so only
@@ -190,7 +197,8 @@ impl Reader {
                 tracker.record_verdict(Verdict::Failed);
             }
         };
-        sleep(SUBSCRIPTION_INTERVAL).await;
+        // The first leases need their subscriptions.
+        sleep(4 * SUBSCRIPTION_INTERVAL).await;
         let mut timer = interval(Duration::from_micros(ANNOUNCEMENT_LEASE_US / 2));
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut renewals = FuturesUnordered::new();

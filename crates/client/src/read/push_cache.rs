@@ -11,14 +11,12 @@ use bytes::Bytes;
 use pelham_flow::config::MAX_COPY_BYTES;
 use pelham_types::{Instruction, ValidatorIndex};
 
-/// The initial credit, and the limit of the refill.
-const BASE_CREDIT_BYTES: i64 = 4 << 20;
-const REFILL_BYTES_PER_SWEEP: i64 = 256 << 10;
-/// Enough for half a second of a gateway that pushes 60,000 payloads of 2 KiB a second.
-const MAX_CREDIT_BYTES: i64 = 64 << 20;
-/// The limit of the debt that dropped payloads cause.
-const MAX_DEBT_BYTES: i64 = 8 << 20;
-const MAX_CACHE_BYTES: i64 = 512 << 20;
+/// A second of 400,000 payloads of 2 KiB. A validator's initial credit is an equal share of it.
+const MAX_CACHE_BYTES: i64 = 1 << 30;
+/// The number of sweeps that refill an exhausted credit to its initial value.
+const REFILL_SWEEP_COUNT: i64 = 32;
+/// The highest credit, as a multiple of the initial one.
+const MAX_CREDIT_FACTOR: i64 = 8;
 /// The memory of a cached payload, beyond its length.
 const ENTRY_OVERHEAD_BYTES: i64 = 256;
 const SWEEP_INTERVAL_US: u64 = 1_000_000;
@@ -52,8 +50,10 @@ struct Slot {
 
 #[derive(Default)]
 pub(super) struct PushCache {
+    initial_credit_bytes: i64,
     slots: HashMap<Instruction, Slot>,
-    credits: HashMap<ValidatorIndex, i64>,
+    /// By validator index.
+    credits: Vec<i64>,
     size_bytes: i64,
     swept_at_us: u64,
     pub claimed_count: u64,
@@ -68,7 +68,13 @@ impl VerifiedPush {
 }
 
 impl PushCache {
-    /// Stores the payloads of `push` that were requested, or for which `validator` has credit.
+    pub fn new(validator_count: usize) -> Self {
+        let initial_credit_bytes = MAX_CACHE_BYTES / validator_count as i64;
+        let credits = vec![initial_credit_bytes; validator_count];
+        Self { initial_credit_bytes, credits, ..Self::default() }
+    }
+
+    /// Stores the payloads of `push`, until one was not requested and exceeds `validator`'s credit.
     pub fn insert_push(
         &mut self,
         now_us: u64,
@@ -76,14 +82,17 @@ impl PushCache {
         push: VerifiedPush,
     ) -> Result<(), PushError> {
         self.sweep_cache(now_us);
-        let credit = self.credits.entry(validator).or_insert(BASE_CREDIT_BYTES);
+        let credit = &mut self.credits[usize::from(validator)];
         for (instruction, payload) in push.0 {
             let (cost_bytes, slot) = (get_cost_bytes(&instruction), self.slots.entry(instruction));
             let is_paid = matches!(&slot, Entry::Occupied(slot) if slot.get().due_at_us.is_some());
             if !is_paid {
-                *credit = (*credit - cost_bytes).max(-MAX_DEBT_BYTES);
+                if *credit < cost_bytes {
+                    return Err(PushError::CreditExhausted);
+                }
+                *credit -= cost_bytes;
             }
-            if (is_paid || *credit >= 0) && self.size_bytes + cost_bytes <= MAX_CACHE_BYTES {
+            if self.size_bytes + cost_bytes <= MAX_CACHE_BYTES {
                 let slot = slot.or_default();
                 (slot.due_at_us, slot.expires_at_us) = (None, now_us + PAYLOAD_LIFETIME_US);
                 slot.payer.get_or_insert(validator);
@@ -92,17 +101,13 @@ impl PushCache {
                 }
             }
         }
-        if *credit > -MAX_DEBT_BYTES {
-            return Ok(());
-        }
-        // The refill before the next subscription lets an honest gateway earn credit again.
-        *credit = 0;
-        Err(PushError::CreditExhausted)
+        Ok(())
     }
 
-    /// Returns whether claims have given `validator` more credit than a refill can.
-    pub fn has_earned_credit(&self, validator: ValidatorIndex) -> bool {
-        self.credits.get(&validator).is_some_and(|&credit| credit > BASE_CREDIT_BYTES)
+    /// Returns whether `validator` has enough credit for a new subscription.
+    pub fn has_credit(&mut self, now_us: u64, validator: ValidatorIndex) -> bool {
+        self.sweep_cache(now_us);
+        self.credits[usize::from(validator)] >= self.initial_credit_bytes / 8
     }
 
     /// Returns the indexes of the `instructions` that `validator` has announced and whose payloads
@@ -115,7 +120,7 @@ impl PushCache {
         instructions: &[Instruction],
     ) -> Vec<u16> {
         self.sweep_cache(now_us);
-        let credit = self.credits.entry(validator).or_insert(BASE_CREDIT_BYTES);
+        let credit = &mut self.credits[usize::from(validator)];
         let (mut indexes, mut copies, mut copy_bytes) = (Vec::new(), Vec::new(), 0);
         for (index, instruction) in (0..).zip(instructions) {
             match self.slots.entry(*instruction) {
@@ -156,8 +161,11 @@ impl PushCache {
         let slot = self.slots.get_mut(instruction)?;
         let (payload, validator) = (slot.payload.take()?, slot.payer.take()?);
         slot.expires_at_us = self.swept_at_us + CLAIM_LIFETIME_US;
-        let credit = self.credits.entry(validator).or_default();
-        *credit = (0.max(*credit) + 2 * get_cost_bytes(instruction)).min(MAX_CREDIT_BYTES);
+        let (credit, max_bytes) = (
+            &mut self.credits[usize::from(validator)],
+            MAX_CREDIT_FACTOR * self.initial_credit_bytes,
+        );
+        *credit = max_bytes.min(*credit + 2 * get_cost_bytes(instruction));
         self.size_bytes -= get_cost_bytes(instruction);
         self.claimed_count += 1;
         Some(payload)
@@ -170,12 +178,12 @@ impl PushCache {
             && slot.due_at_us.take().is_some()
             && let Some(validator) = slot.payer.take()
         {
-            *self.credits.entry(validator).or_default() += get_cost_bytes(instruction);
+            self.credits[usize::from(validator)] += get_cost_bytes(instruction);
         }
     }
 
     pub fn clear_payloads(&mut self) {
-        *self = Self { claimed_count: self.claimed_count, ..Self::default() };
+        *self = Self { claimed_count: self.claimed_count, ..Self::new(self.credits.len()) };
     }
 
     /// Drops the expired payloads and refills the credits.
@@ -185,13 +193,13 @@ impl PushCache {
             return;
         }
         self.swept_at_us = now_us;
-        self.slots.retain(|_, slot| now_us < slot.expires_at_us);
-        let payloads = self.slots.iter().filter(|(_, slot)| slot.payload.is_some());
-        self.size_bytes = payloads.map(|(instruction, _)| get_cost_bytes(instruction)).sum();
-        for credit in self.credits.values_mut() {
+        for (instruction, slot) in self.slots.extract_if(|_, slot| slot.expires_at_us <= now_us) {
+            self.size_bytes -= slot.payload.map_or(0, |_| get_cost_bytes(&instruction));
+        }
+        let refill_bytes = sweep_count * (self.initial_credit_bytes / REFILL_SWEEP_COUNT);
+        for credit in &mut self.credits {
             // Unused credit decays, so that it follows the validator's recent useful load.
-            let refilled = BASE_CREDIT_BYTES.min(*credit + sweep_count * REFILL_BYTES_PER_SWEEP);
-            *credit = if *credit > 0 { refilled.max(*credit / 2) } else { refilled };
+            *credit = self.initial_credit_bytes.min(*credit + refill_bytes).max(*credit / 4 * 3);
         }
     }
 }
@@ -206,6 +214,9 @@ mod tests {
 
     use super::*;
 
+    /// Gives each validator 4 MiB.
+    const VALIDATOR_COUNT: usize = 256;
+    const BASE_CREDIT_BYTES: i64 = MAX_CACHE_BYTES / VALIDATOR_COUNT as i64;
     const PAYLOAD: &[u8] = &[7; 32 << 10];
 
     fn build_instruction(id: u32) -> Instruction {
@@ -232,7 +243,8 @@ mod tests {
 
     #[test]
     fn announced_payloads_are_requested_until_they_arrive_but_large_ones_only_once() {
-        let (mut cache, instructions) = (PushCache::default(), [0, 1, 2].map(build_instruction));
+        let (mut cache, instructions) =
+            (PushCache::new(VALIDATOR_COUNT), [0, 1, 2].map(build_instruction));
         [0, 1]
             .into_iter()
             .for_each(|id| cache.insert_push(0, ValidatorIndex(0), build_push(id)).unwrap());
@@ -254,7 +266,7 @@ mod tests {
     #[test]
     fn announcers_share_a_load_above_one_credit_and_no_requested_payload_is_dropped() {
         let (mut cache, instructions) =
-            (PushCache::default(), Vec::from_iter((0..300).map(build_instruction)));
+            (PushCache::new(VALIDATOR_COUNT), Vec::from_iter((0..300).map(build_instruction)));
         for validator in [1, 2, 3].map(ValidatorIndex) {
             for index in cache.mark_requested(0, 200, validator, &instructions) {
                 cache.insert_push(0, validator, build_push(index.into())).unwrap();
@@ -265,7 +277,7 @@ mod tests {
 
     #[test]
     fn announcer_loses_no_credit_when_another_read_obtains_the_payloads() {
-        let mut cache = PushCache::default();
+        let mut cache = PushCache::new(VALIDATOR_COUNT);
         for id in 0..300 {
             assert_eq!(
                 cache.mark_requested(0, 200, ValidatorIndex(1), &[build_instruction(id)]),
@@ -281,7 +293,7 @@ mod tests {
     /// Validators 0 and 1 each push 3.3 MB/s. Only the payloads of 0 settle, a second later.
     #[test]
     fn unclaimed_pushes_are_bounded_and_do_not_displace_useful_ones() {
-        let (mut cache, mut disconnection_count) = (PushCache::default(), 0);
+        let (mut cache, mut disconnection_count) = (PushCache::new(VALIDATOR_COUNT), 0);
         for step in 0..3000u32 {
             let now_us = u64::from(step) * 10_000;
             cache.insert_push(now_us, ValidatorIndex(0), build_push(step)).unwrap();
@@ -298,7 +310,8 @@ mod tests {
     /// The gateway pushes 3.3 MB/s, and nothing settles in the first 20 s.
     #[test]
     fn gateway_regains_its_credit_after_a_stall() {
-        let (mut cache, mut subscribed_from, mut last_miss) = (PushCache::default(), 0, 0);
+        let (mut cache, mut subscribed_from, mut last_miss) =
+            (PushCache::new(VALIDATOR_COUNT), 0, 0);
         for step in 0..6000 {
             let now_us = u64::from(step) * 10_000;
             if step >= subscribed_from
@@ -316,9 +329,11 @@ mod tests {
     /// The gateway pushes 33 MB/s from the start, and each payload settles half a second later.
     #[test]
     fn gateway_that_exceeds_its_initial_credit_earns_enough_within_seconds() {
-        let (mut cache, mut is_subscribed, mut last_miss) = (PushCache::default(), true, 0);
+        let (mut cache, mut is_subscribed, mut last_miss) =
+            (PushCache::new(VALIDATOR_COUNT), true, 0);
         for step in 0..8000 {
-            is_subscribed = (is_subscribed || cache.has_earned_credit(ValidatorIndex(0)))
+            is_subscribed = (is_subscribed
+                || cache.has_credit(u64::from(step) * 1000, ValidatorIndex(0)))
                 && cache
                     .insert_push(u64::from(step) * 1000, ValidatorIndex(0), build_push(step))
                     .is_ok();
