@@ -30,8 +30,8 @@ use crate::{Recipient, session::Requester};
 const MAX_SUBSCRIPTIONS_PER_MEMBER: usize = 4;
 /// A creditor's payloads leave at once when they reach this size.
 const MAX_PENDING_BYTES: usize = 1 << 20;
-/// The number of announcements whose payloads a subscriber can still request.
-const MAX_OPEN_ANNOUNCEMENTS: usize = 32;
+/// One for the payloads that are missing, and one for those that another replica fails to deliver.
+const REQUESTS_PER_ANNOUNCEMENT: usize = 2;
 const ANNOUNCEMENT_LEASE: Duration = Duration::from_micros(ANNOUNCEMENT_LEASE_US);
 
 #[derive(Default)]
@@ -63,7 +63,15 @@ struct Subscriber {
     requester: Requester,
     leased_until: Option<Instant>,
     announcement_count: u64,
-    announcements: VecDeque<(u64, Vec<PayloadLocation>)>,
+    /// The latest ones, oldest first.
+    announcements: VecDeque<Announcement>,
+}
+
+struct Announcement {
+    /// `None` once requested.
+    locations: Vec<Option<PayloadLocation>>,
+    request_count: usize,
+    expires_at: Instant,
 }
 
 impl PayloadPusher {
@@ -89,18 +97,21 @@ impl PayloadPusher {
         Some(())
     }
 
-    /// Returns the payloads at the ascending `indexes` of an announcement, which serves one request.
+    /// Returns the payloads at `indexes` of an announcement, which serves each of them once.
     pub fn take_announced(
         &self,
         requester: &Requester,
         sequence: u64,
         indexes: &[u16],
     ) -> Option<Vec<PayloadLocation>> {
-        indexes.is_sorted_by(|first, second| first < second).then_some(())?;
         let mut creditors = self.creditors.lock();
-        let open = &mut find_subscriber(&mut creditors, requester)?.announcements;
-        let (_, locations) = open.remove(open.iter().position(|x| x.0 == sequence)?)?;
-        indexes.iter().map(|&index| locations.get(usize::from(index)).cloned()).collect()
+        let Subscriber { announcement_count, announcements, .. } =
+            find_subscriber(&mut creditors, requester)?;
+        let age = announcement_count.checked_sub(sequence)?;
+        let open = announcements.iter_mut().nth_back(age as usize)?;
+        open.request_count += 1;
+        (open.request_count <= REQUESTS_PER_ANNOUNCEMENT).then_some(())?;
+        indexes.iter().map(|&index| open.locations.get_mut(usize::from(index))?.take()).collect()
     }
 
     /// Queues the pushes of `bundle`, which has been verified against `payloads`.
@@ -179,6 +190,9 @@ impl PayloadPusher {
             }
         }
         for (member, creditor) in self.creditors.lock().iter_mut() {
+            for subscriber in &mut creditor.subscribers {
+                subscriber.announcements.retain(|open| Some(open.expires_at) > now);
+            }
             let Some(locations) = locations.get(member) else { continue };
             for part in split_payload_requests(locations, |location| &location.instruction) {
                 let subscribers = creditor.subscribers.iter_mut().filter(|x| x.leased_until > now);
@@ -208,12 +222,13 @@ impl Creditor {
 
 impl Subscriber {
     fn announce_payloads(&mut self, locations: &[PayloadLocation]) {
-        if self.announcements.len() == MAX_OPEN_ANNOUNCEMENTS {
-            self.announcements.pop_front();
-        }
         self.announcement_count += 1;
         let sequence = self.announcement_count;
-        self.announcements.push_back((sequence, locations.to_vec()));
+        self.announcements.push_back(Announcement {
+            locations: locations.iter().cloned().map(Some).collect(),
+            request_count: 0,
+            expires_at: Instant::now() + ANNOUNCEMENT_LEASE,
+        });
         let instructions = locations.iter().map(|location| location.instruction).collect();
         self.send_optional_message(&ServerMessage::Announcement { sequence, instructions });
     }

@@ -33,7 +33,26 @@ impl Reader {
     ) -> Result<Vec<PayloadResult>, ReadError> {
         let is_empty = |x: &CertifiedEntry| !x.get_entry().instruction.has_stored_payload();
         let mut payloads = Vec::from_iter(entries.iter().map(|x| is_empty(x).then(Bytes::new)));
-        let read_at_us = self.plan_read(entries, &self.claim_payloads(entries, &mut payloads));
+        let missing = self.claim_payloads(entries, &mut payloads);
+        let (requested, others, due_at_us) = self.plan_reads(entries, missing);
+        let select_entries =
+            |indexes: &[usize]| indexes.iter().map(|&x| entries[x].clone()).collect();
+        let (first, second) = tokio::try_join!(
+            self.obtain_payloads(select_entries(&requested), due_at_us, validator),
+            self.obtain_payloads(select_entries(&others), 0, validator),
+        )?;
+        let obtained = requested.into_iter().zip(first).chain(others.into_iter().zip(second));
+        Ok(merge_payloads(payloads, obtained))
+    }
+
+    /// Waits for the prefetch of `entries`, and fetches what is missing at `read_at_us`.
+    async fn obtain_payloads(
+        &self,
+        entries: Vec<CertifiedEntry>,
+        read_at_us: u64,
+        validator: Option<ValidatorIndex>,
+    ) -> Result<Vec<PayloadResult>, ReadError> {
+        let (entries, mut payloads) = (&entries[..], vec![None; entries.len()]);
         tokio::select! {
             biased;
             () = self.wait_for_prefetch(entries, &mut payloads) => {}
@@ -50,41 +69,42 @@ impl Reader {
         for index in self.claim_payloads(entries, &mut payloads) {
             self.prefetcher.cache.lock().cancel_request(&entries[index].get_entry().instruction);
         }
-        // Either no payload is `None`, or `fetched` replaces each that is.
-        let mut results = Vec::from_iter(
-            payloads
-                .into_iter()
-                .map(|x| x.map_or(PayloadResult::BadEncoding, PayloadResult::Available)),
-        );
-        for (index, result) in indexes.into_iter().zip(fetched) {
-            results[index] = result;
-        }
-        Ok(results)
+        Ok(merge_payloads(payloads, indexes.into_iter().zip(fetched)))
     }
 
-    /// Returns when to read the payloads at `indexes`: at once, unless they are large and already
-    /// requested. Counts a failure of the announcers if they have omitted a recent one.
-    fn plan_read(&self, entries: &[CertifiedEntry], indexes: &[usize]) -> u64 {
+    /// Splits `indexes` into the payloads that are large and already requested, and those to read at
+    /// once. Also returns when the former are overdue. Counts a failure of the announcers if they have
+    /// omitted a recent payload.
+    fn plan_reads(
+        &self,
+        entries: &[CertifiedEntry],
+        indexes: Vec<usize>,
+    ) -> (Vec<usize>, Vec<usize>, u64) {
         const LIVE_HEIGHT_COUNT: u64 = 8;
         let Prefetcher { cache, announcers, missed_at_us, .. } = &self.prefetcher;
         let known_height = self.known_height.load(Ordering::Relaxed);
         let (mut due_at_us, mut requested_bytes, mut is_omitted) = (0, 0, false);
-        for entry in indexes.iter().map(|&index| &entries[index]) {
-            let instruction = &entry.get_entry().instruction;
-            if let Some(time_us) = cache.lock().get_due_time_us(instruction) {
+        let (requested, others) = indexes.iter().partition(|&&index| {
+            let (entry, instruction) = (&entries[index], &entries[index].get_entry().instruction);
+            let time_us = cache.lock().get_due_time_us(instruction);
+            if let Some(time_us) = time_us {
                 due_at_us = due_at_us.max(time_us);
                 requested_bytes += instruction.payload_length as usize;
             } else if instruction.creditor == self.endpoint.member {
                 is_omitted |= entry.get_header().height + LIVE_HEIGHT_COUNT >= known_height;
             }
-        }
+            time_us.is_some()
+        });
         if is_omitted {
             *missed_at_us.lock() = self.replicas.get_time_us();
             for &announcer in announcers.lock().iter() {
                 self.replicas.track_request(announcer).record_verdict(Verdict::Failed);
             }
         }
-        if is_omitted || requested_bytes <= MAX_COPY_BYTES { 0 } else { due_at_us }
+        match requested_bytes <= MAX_COPY_BYTES {
+            true => (Vec::new(), indexes, 0),
+            false => (requested, others, due_at_us),
+        }
     }
 
     /// Fills in the `payloads` that have arrived, and returns the indexes of the others.
@@ -187,6 +207,17 @@ impl Reader {
             HedgedFetch::new(peers, redundancy),
         )
     }
+}
+
+/// Completes `claimed` with `obtained`, which has a result for the index of each `None`.
+fn merge_payloads(
+    claimed: Vec<Option<Bytes>>,
+    obtained: impl Iterator<Item = (usize, PayloadResult)>,
+) -> Vec<PayloadResult> {
+    let convert = |x: Option<_>| x.map_or(PayloadResult::BadEncoding, PayloadResult::Available);
+    let mut results = Vec::from_iter(claimed.into_iter().map(convert));
+    obtained.for_each(|(index, result)| results[index] = result);
+    results
 }
 
 /// Returns the number of answers to aim for, after `claim_count` replicas have claimed that payloads

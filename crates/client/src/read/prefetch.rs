@@ -28,7 +28,7 @@ use tokio::{
 
 use super::{
     Reader,
-    push_cache::{PushCache, PushError, VerifiedPush},
+    push_cache::{AnnouncedPayload, PushCache, PushError, VerifiedPush},
 };
 
 /// The time between the handshakes with two validators, so that 120 take a quarter of a second.
@@ -137,31 +137,55 @@ impl Reader {
         result
     }
 
-    /// Requests the payloads that have not arrived. An announcement may be false, so only
-    /// announcers are asked for them before they are certified.
+    /// Requests the payloads that have not arrived, and later those for which another announcer is
+    /// overdue. An announcement may be false, so only announcers are asked before the certificate.
     async fn read_announced(
         &self,
         validator: ValidatorIndex,
         sequence: u64,
         instructions: Vec<Instruction>,
     ) -> Result<(), PushError> {
-        let Prefetcher { cache, announcers, missed_at_us, .. } = &self.prefetcher;
+        let Prefetcher { cache, announcers, .. } = &self.prefetcher;
         if instructions.len() > MAX_PAGE_PAYLOADS || !announcers.lock().contains(&validator) {
             return Ok(());
         }
-        let now_us = self.replicas.get_time_us();
-        let due_at_us = now_us + self.replicas.ranking.lock().get_hedge_delay_us();
-        let indexes = cache.lock().mark_requested(now_us, due_at_us, validator, &instructions);
-        if indexes.is_empty() {
+        let mark_requested = |announced: &mut _| {
+            let now_us = self.replicas.get_time_us();
+            let due_at_us = now_us + self.replicas.ranking.lock().get_hedge_delay_us();
+            cache.lock().mark_requested(now_us, due_at_us, validator, announced)
+        };
+        let mut announced = Vec::from_iter((0..).zip(instructions));
+        let missing = mark_requested(&mut announced);
+        let hedge = async {
+            let mut overdue = Vec::new();
+            while overdue.is_empty() && !announced.is_empty() {
+                let due_at_us = {
+                    let cache = cache.lock();
+                    announced.iter().filter_map(|(_, x)| cache.get_due_time_us(x)).max()
+                };
+                self.replicas.wait_until(due_at_us.or(Some(0))).await;
+                overdue = mark_requested(&mut announced);
+            }
+            self.request_announced(validator, sequence, overdue).await
+        };
+        tokio::try_join!(self.request_announced(validator, sequence, missing), hedge).map(drop)
+    }
+
+    async fn request_announced(
+        &self,
+        validator: ValidatorIndex,
+        sequence: u64,
+        announced: Vec<AnnouncedPayload>,
+    ) -> Result<(), PushError> {
+        if announced.is_empty() {
             return Ok(());
         }
+        let Prefetcher { cache, missed_at_us, .. } = &self.prefetcher;
+        let now_us = self.replicas.get_time_us();
         *missed_at_us.lock() = now_us;
-        let requested = Vec::from_iter(indexes.iter().map(|&x| instructions[usize::from(x)]));
-        drop(instructions);
-        let (request, tracker) = (
-            ClientRequest::AnnouncedPayloads { sequence, indexes },
-            self.replicas.track_request(validator),
-        );
+        let (indexes, requested): (_, Vec<_>) = announced.into_iter().unzip();
+        let request = ClientRequest::AnnouncedPayloads { sequence, indexes };
+        let tracker = self.replicas.track_request(validator);
         let Ok(ServerMessage::Payloads(results)) =
             self.connections.send_request(validator, request).await
         else {

@@ -33,6 +33,9 @@ pub(super) enum PushError {
     CreditExhausted,
 }
 
+/// An instruction and its index in an announcement.
+pub(super) type AnnouncedPayload = (u16, Instruction);
+
 /// Payloads that match their instructions.
 pub(super) struct VerifiedPush(Vec<(Instruction, Bytes)>);
 
@@ -110,39 +113,45 @@ impl PushCache {
         self.credits[usize::from(validator)] >= self.initial_credit_bytes / 8
     }
 
-    /// Returns the indexes of the `instructions` that `validator` has announced and whose payloads
-    /// must be requested. Those with a pending request are included only if they are small.
+    /// Removes from `announced` and returns the payloads to request from their announcer `validator`.
+    /// Only large ones whose request to another validator is not yet overdue remain.
     pub fn mark_requested(
         &mut self,
         now_us: u64,
         due_at_us: u64,
         validator: ValidatorIndex,
-        instructions: &[Instruction],
-    ) -> Vec<u16> {
+        announced: &mut Vec<AnnouncedPayload>,
+    ) -> Vec<AnnouncedPayload> {
         self.sweep_cache(now_us);
         let credit = &mut self.credits[usize::from(validator)];
-        let (mut indexes, mut copies, mut copy_bytes) = (Vec::new(), Vec::new(), 0);
-        for (index, instruction) in (0..).zip(instructions) {
-            match self.slots.entry(*instruction) {
-                Entry::Occupied(slot) if slot.get().due_at_us.is_some() => {
-                    copy_bytes += instruction.payload_length as usize;
-                    copies.push(index);
-                }
-                Entry::Vacant(slot) if *credit >= get_cost_bytes(instruction) => {
-                    *credit -= get_cost_bytes(instruction);
+        let (mut requested, mut pending_bytes) = (Vec::new(), 0);
+        for item @ (_, instruction) in std::mem::take(announced) {
+            match self.slots.entry(instruction) {
+                Entry::Occupied(slot) => match &mut slot.into_mut().due_at_us {
+                    Some(time_us) if *time_us <= now_us => {
+                        *time_us = due_at_us;
+                        requested.push(item);
+                    }
+                    Some(_) => {
+                        pending_bytes += instruction.payload_length as usize;
+                        announced.push(item);
+                    }
+                    None => {}
+                },
+                Entry::Vacant(slot) if *credit >= get_cost_bytes(&instruction) => {
+                    *credit -= get_cost_bytes(&instruction);
                     let slot = slot.insert(Slot::default());
                     (slot.payer, slot.due_at_us) = (Some(validator), Some(due_at_us));
                     slot.expires_at_us = now_us + PAYLOAD_LIFETIME_US;
-                    indexes.push(index);
+                    requested.push(item);
                 }
-                _ => {}
+                Entry::Vacant(_) => {}
             }
         }
-        if copy_bytes <= MAX_COPY_BYTES {
-            indexes.extend(copies);
-            indexes.sort_unstable();
+        if pending_bytes <= MAX_COPY_BYTES {
+            requested.append(announced);
         }
-        indexes
+        requested
     }
 
     /// Removes the requested `payloads` that have arrived from another validator.
@@ -233,6 +242,29 @@ mod tests {
         VerifiedPush(vec![(build_instruction(id), PAYLOAD.into())])
     }
 
+    /// Returns the indexes that are requested. They are overdue after 200 µs.
+    fn announce_payloads(
+        cache: &mut PushCache,
+        now_us: u64,
+        validator: ValidatorIndex,
+        instructions: &[Instruction],
+    ) -> Vec<u16> {
+        let mut announced = (0..).zip(instructions.iter().copied()).collect();
+        let requested = cache.mark_requested(now_us, now_us + 200, validator, &mut announced);
+        requested.into_iter().map(|(index, _)| index).collect()
+    }
+
+    #[test]
+    fn large_payloads_are_requested_from_one_more_announcer_when_overdue() {
+        let (mut cache, instructions) =
+            (PushCache::new(VALIDATOR_COUNT), [0, 1, 2].map(build_instruction));
+        let steps = [(0, 1), (199, 2), (200, 2), (200, 3), (400, 3)];
+        let counts = steps.map(|(now_us, index)| {
+            announce_payloads(&mut cache, now_us, ValidatorIndex(index), &instructions).len()
+        });
+        assert_eq!(counts, [3, 0, 3, 0, 3]);
+    }
+
     #[test]
     fn payload_that_does_not_match_its_instruction_is_refused() {
         let verify = |payload: &'static [u8]| {
@@ -251,15 +283,15 @@ mod tests {
         cache.claim_payload(&instructions[0]).unwrap();
         let large = [u32::MAX - 1, u32::MAX].map(build_instruction);
         for (validator, expected) in [(ValidatorIndex(1), &[0, 1][..]), (ValidatorIndex(2), &[])] {
-            assert_eq!(cache.mark_requested(0, 200, validator, &instructions), [2]);
-            assert_eq!(cache.mark_requested(0, 200, validator, &large), expected);
+            assert_eq!(announce_payloads(&mut cache, 0, validator, &instructions), [2]);
+            assert_eq!(announce_payloads(&mut cache, 0, validator, &large), expected);
         }
         let mut payloads = Vec::from_iter((0..3).flat_map(|id| build_push(id).0));
         cache.retain_awaited(&mut payloads);
         assert_eq!(payloads, build_push(2).0);
         let junk = Vec::from_iter((3..60_000).map(build_instruction));
         let max_count = (BASE_CREDIT_BYTES / get_cost_bytes(&junk[0])) as usize;
-        assert_eq!(cache.mark_requested(200, 400, ValidatorIndex(3), &junk).len(), max_count);
+        assert_eq!(announce_payloads(&mut cache, 200, ValidatorIndex(3), &junk).len(), max_count);
     }
 
     /// New announcers of a large creditor announce 9.8 MB before the first certificate.
@@ -268,7 +300,7 @@ mod tests {
         let (mut cache, instructions) =
             (PushCache::new(VALIDATOR_COUNT), Vec::from_iter((0..300).map(build_instruction)));
         for validator in [1, 2, 3].map(ValidatorIndex) {
-            for index in cache.mark_requested(0, 200, validator, &instructions) {
+            for index in announce_payloads(&mut cache, 0, validator, &instructions) {
                 cache.insert_push(0, validator, build_push(index.into())).unwrap();
             }
         }
@@ -280,7 +312,7 @@ mod tests {
         let mut cache = PushCache::new(VALIDATOR_COUNT);
         for id in 0..300 {
             assert_eq!(
-                cache.mark_requested(0, 200, ValidatorIndex(1), &[build_instruction(id)]),
+                announce_payloads(&mut cache, 0, ValidatorIndex(1), &[build_instruction(id)]),
                 [0]
             );
             cache.cancel_request(&build_instruction(id));

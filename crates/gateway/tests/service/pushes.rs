@@ -55,7 +55,7 @@ fn make_batch_available(fixture: &Fixture, creditor: AccountId) -> Vec<u8> {
 }
 
 #[tokio::test]
-async fn replica_announces_only_own_transfers_and_serves_each_announcement_once() {
+async fn replica_announces_only_own_transfers_and_serves_each_announced_payload_once() {
     let fixture = Fixture::start().await;
     fixture.certify_block(Vec::new());
     let (mut creditor, mut other) =
@@ -76,6 +76,15 @@ async fn replica_announces_only_own_transfers_and_serves_each_announcement_once(
     assert!(matches!(other.exchange_request(request.clone()).await, ServerMessage::Refused(_)));
     assert_eq!(creditor.exchange_request(request.clone()).await, expected);
     assert!(matches!(creditor.exchange_request(request).await, ServerMessage::Refused(_)));
+
+    let payloads = make_batch_available(&fixture, AccountId(3));
+    assert!(matches!(creditor.read_message().await, ServerMessage::Announcement { .. }));
+    for (index, payload) in (0..).zip(payloads.chunks(40)) {
+        let request =
+            ClientRequest::AnnouncedPayloads { sequence: sequence + 1, indexes: vec![index] };
+        let expected = vec![PayloadResult::Available(payload.to_vec().into())];
+        assert_eq!(creditor.exchange_request(request).await, ServerMessage::Payloads(expected));
+    }
 }
 
 /// Streams the transfers that `send_payloads` makes, until one arrives before its certificate.
