@@ -4,7 +4,7 @@ use std::{future::ready, sync::atomic::Ordering};
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use pelham_flow::{HedgedFetch, Redundancy, Verdict, config::MAX_COPY_BYTES};
+use pelham_flow::{HedgedFetch, Redundancy, config::MAX_COPY_BYTES};
 use pelham_types::{
     Instruction, ValidatorIndex,
     client_protocol::{ClientRequest, PayloadResult, ServerMessage, split_payload_requests},
@@ -13,7 +13,6 @@ use pelham_types::{
 use super::{
     Reader,
     fetch::{Fetch, InvalidResponse},
-    prefetch::Prefetcher,
 };
 use crate::{CertifiedEntry, ReadError};
 
@@ -73,34 +72,29 @@ impl Reader {
     }
 
     /// Splits `indexes` into the payloads that are large and already requested, and those to read at
-    /// once. Also returns when the former are overdue. Counts a failure of the announcers if they have
-    /// omitted a recent payload.
+    /// once. Also returns when the former are overdue. Records the recent payloads that no one announced.
     fn plan_reads(
         &self,
         entries: &[CertifiedEntry],
         indexes: Vec<usize>,
     ) -> (Vec<usize>, Vec<usize>, u64) {
         const LIVE_HEIGHT_COUNT: u64 = 8;
-        let Prefetcher { cache, announcers, missed_at_us, .. } = &self.prefetcher;
+        let cache = &mut *self.prefetcher.cache.lock();
         let known_height = self.known_height.load(Ordering::Relaxed);
-        let (mut due_at_us, mut requested_bytes, mut is_omitted) = (0, 0, false);
+        let (mut due_at_us, mut requested_bytes) = (0, 0);
         let (requested, others) = indexes.iter().partition(|&&index| {
             let (entry, instruction) = (&entries[index], &entries[index].get_entry().instruction);
-            let time_us = cache.lock().get_due_time_us(instruction);
+            let time_us = cache.get_due_time_us(instruction);
             if let Some(time_us) = time_us {
                 due_at_us = due_at_us.max(time_us);
                 requested_bytes += instruction.payload_length as usize;
-            } else if instruction.creditor == self.endpoint.member {
-                is_omitted |= entry.get_header().height + LIVE_HEIGHT_COUNT >= known_height;
+            } else if instruction.creditor == self.endpoint.member
+                && entry.get_header().height + LIVE_HEIGHT_COUNT >= known_height
+            {
+                cache.misses.record_miss(cache.announcers);
             }
             time_us.is_some()
         });
-        if is_omitted {
-            *missed_at_us.lock() = self.replicas.get_time_us();
-            for &announcer in announcers.lock().iter() {
-                self.replicas.track_request(announcer).record_verdict(Verdict::Failed);
-            }
-        }
         match requested_bytes <= MAX_COPY_BYTES {
             true => (Vec::new(), indexes, 0),
             false => (requested, others, due_at_us),
@@ -142,7 +136,7 @@ impl Reader {
         validator: Option<ValidatorIndex>,
     ) -> Result<Vec<PayloadResult>, ReadError> {
         let parts = split_payload_requests(entries, |entry| &entry.get_entry().instruction);
-        let is_urgent = parts.len() == 1 && !self.prefetcher.announcers.lock().is_empty();
+        let is_urgent = parts.len() == 1 && !self.prefetcher.cache.lock().announcers.is_empty();
         let mut fetched = Vec::with_capacity(entries.len());
         for parts in parts.chunks(MAX_CONCURRENT_PARTS) {
             let fetches = Vec::from_iter(
@@ -197,8 +191,8 @@ impl Reader {
         // Concurrent parts thus spread over as many replicas as their rate needs.
         let mut peers = self.replicas.ranking.lock().rank_by_load(self.replicas.get_time_us());
         // They have failed to deliver a live payload, perhaps because they are cut off.
-        let announcers = self.prefetcher.announcers.lock().clone();
-        peers.sort_by_key(|peer| is_urgent && announcers.contains(peer));
+        let announcers = self.prefetcher.cache.lock().announcers;
+        peers.sort_by_key(|&peer| is_urgent && announcers.contains(peer));
         let redundancy = if is_urgent { Redundancy::Spare } else { Redundancy::Exact };
         Fetch::new(
             self,

@@ -42,10 +42,6 @@ const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) struct Prefetcher {
     pub cache: Mutex<PushCache>,
     pub arrival_signal: Notify,
-    /// Empty while no announcements are needed.
-    pub announcers: Mutex<Vec<ValidatorIndex>>,
-    /// The last time at which a payload had not been pushed.
-    pub missed_at_us: Mutex<u64>,
     subscription: Mutex<Weak<Subscription>>,
 }
 
@@ -64,7 +60,6 @@ impl Prefetcher {
 impl Drop for Subscription {
     fn drop(&mut self) {
         self.reader.prefetcher.cache.lock().clear_payloads();
-        self.reader.prefetcher.announcers.lock().clear();
     }
 }
 
@@ -72,7 +67,6 @@ impl Reader {
     pub(super) fn subscribe_to_payloads(self: &Arc<Self>) -> Arc<Subscription> {
         let mut current = self.prefetcher.subscription.lock();
         current.upgrade().unwrap_or_else(|| {
-            *self.prefetcher.missed_at_us.lock() = self.replicas.get_time_us();
             let mut tasks = JoinSet::new();
             for (index, validator) in (0..).zip(self.replicas.rank_peers()) {
                 let delay =
@@ -145,8 +139,8 @@ impl Reader {
         sequence: u64,
         instructions: Vec<Instruction>,
     ) -> Result<(), PushError> {
-        let Prefetcher { cache, announcers, .. } = &self.prefetcher;
-        if instructions.len() > MAX_PAGE_PAYLOADS || !announcers.lock().contains(&validator) {
+        let cache = &self.prefetcher.cache;
+        if instructions.len() > MAX_PAGE_PAYLOADS || !cache.lock().announcers.contains(validator) {
             return Ok(());
         }
         let mark_requested = |announced: &mut _| {
@@ -180,9 +174,7 @@ impl Reader {
         if announced.is_empty() {
             return Ok(());
         }
-        let Prefetcher { cache, missed_at_us, .. } = &self.prefetcher;
         let now_us = self.replicas.get_time_us();
-        *missed_at_us.lock() = now_us;
         let (indexes, requested): (_, Vec<_>) = announced.into_iter().unzip();
         let request = ClientRequest::AnnouncedPayloads { sequence, indexes };
         let tracker = self.replicas.track_request(validator);
@@ -205,13 +197,14 @@ impl Reader {
         let verdict =
             if payloads.len() == payload_count { Verdict::Complete } else { Verdict::Partial };
         // The slower announcer must not lose credit for its copies.
-        cache.lock().retain_awaited(&mut payloads);
+        self.prefetcher.cache.lock().retain_awaited(&mut payloads);
         let result = self.store_payloads(validator, payloads);
         tracker.record_verdict(if result.is_ok() { verdict } else { Verdict::Failed });
         result
     }
 
-    /// A replica that leaves a renewal unanswered ranks last. An answer earns it nothing.
+    /// Selects the announcers. One that leaves a renewal unanswered ranks last, and one that omits
+    /// payloads ranks lower. An answer earns it nothing.
     async fn renew_leases(self: Arc<Self>) {
         let renew_lease = async |validator| {
             let tracker = self.replicas.track_request(validator);
@@ -225,18 +218,24 @@ impl Reader {
         sleep(4 * SUBSCRIPTION_INTERVAL).await;
         let mut timer = interval(Duration::from_micros(ANNOUNCEMENT_LEASE_US / 2));
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut renewals = FuturesUnordered::new();
+        let (mut renewals, mut missed_at) = (FuturesUnordered::new(), Instant::now());
         loop {
             tokio::select! {
                 Some(()) = renewals.next() => continue,
                 _ = timer.tick() => {}
             }
-            let needed_until_us = *self.prefetcher.missed_at_us.lock() + FAULT_MEMORY_US;
-            let is_needed = self.replicas.get_time_us() < needed_until_us;
+            let misses = std::mem::take(&mut self.prefetcher.cache.lock().misses);
+            if misses.count > 0 {
+                missed_at = Instant::now();
+            }
+            for announcer in misses.iter_failed_announcers() {
+                self.replicas.track_request(announcer).record_verdict(Verdict::Failed);
+            }
+            let is_needed = missed_at.elapsed() < Duration::from_micros(FAULT_MEMORY_US);
             let mut announcers = self.replicas.rank_peers();
             announcers.truncate(if is_needed { ANNOUNCER_COUNT } else { 0 });
             renewals.extend(announcers.iter().map(|&validator| renew_lease(validator)));
-            *self.prefetcher.announcers.lock() = announcers;
+            self.prefetcher.cache.lock().announcers = announcers.into_iter().collect();
         }
     }
 }

@@ -5,11 +5,11 @@
 //! therefore grows with its useful load, and the others get only a slow refill. An announcer pays
 //! when a payload is requested, so no response is dropped for lack of credit.
 
-use std::collections::{HashMap, hash_map::Entry};
+use std::collections::{BTreeMap, HashMap, hash_map::Entry};
 
 use bytes::Bytes;
 use pelham_flow::config::MAX_COPY_BYTES;
-use pelham_types::{Instruction, ValidatorIndex};
+use pelham_types::{Instruction, MemberSet, ValidatorIndex};
 
 /// A second of 400,000 payloads of 2 KiB. A validator's initial credit is an equal share of it.
 const MAX_CACHE_BYTES: i64 = 1 << 30;
@@ -48,6 +48,8 @@ struct Slot {
     payer: Option<ValidatorIndex>,
     /// The time at which the request for the payload is overdue, or `None` once it has arrived.
     due_at_us: Option<u64>,
+    /// The announcers that have not announced it, or `None` if a push came first.
+    silent_announcers: Option<MemberSet>,
     expires_at_us: u64,
 }
 
@@ -60,6 +62,29 @@ pub(super) struct PushCache {
     size_bytes: i64,
     swept_at_us: u64,
     pub claimed_count: u64,
+    /// Empty while no announcements are needed.
+    pub announcers: MemberSet,
+    pub misses: PushMisses,
+}
+
+/// Counts the certified payloads that were not pushed.
+#[derive(Default)]
+pub(super) struct PushMisses {
+    pub count: u64,
+    /// For each announcer, the number of them that it did not announce.
+    omission_counts: BTreeMap<ValidatorIndex, u64>,
+}
+
+impl PushMisses {
+    pub fn record_miss(&mut self, silent_announcers: MemberSet) {
+        self.count += 1;
+        silent_announcers.iter().for_each(|x| *self.omission_counts.entry(x).or_default() += 1);
+    }
+
+    /// Iterates over the announcers that have omitted most of the payloads.
+    pub fn iter_failed_announcers(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.omission_counts.iter().filter(|x| 2 * x.1 > self.count).map(|x| *x.0)
+    }
 }
 
 impl VerifiedPush {
@@ -126,26 +151,31 @@ impl PushCache {
         let credit = &mut self.credits[usize::from(validator)];
         let (mut requested, mut pending_bytes) = (Vec::new(), 0);
         for item @ (_, instruction) in std::mem::take(announced) {
-            match self.slots.entry(instruction) {
-                Entry::Occupied(slot) => match &mut slot.into_mut().due_at_us {
-                    Some(time_us) if *time_us <= now_us => {
-                        *time_us = due_at_us;
-                        requested.push(item);
-                    }
-                    Some(_) => {
-                        pending_bytes += instruction.payload_length as usize;
-                        announced.push(item);
-                    }
-                    None => {}
-                },
-                Entry::Vacant(slot) if *credit >= get_cost_bytes(&instruction) => {
+            let slot = match self.slots.entry(instruction) {
+                Entry::Occupied(slot) => slot.into_mut(),
+                Entry::Vacant(_) if *credit < get_cost_bytes(&instruction) => continue,
+                Entry::Vacant(slot) => {
                     *credit -= get_cost_bytes(&instruction);
-                    let slot = slot.insert(Slot::default());
-                    (slot.payer, slot.due_at_us) = (Some(validator), Some(due_at_us));
-                    slot.expires_at_us = now_us + PAYLOAD_LIFETIME_US;
+                    slot.insert(Slot {
+                        payload: None,
+                        payer: Some(validator),
+                        due_at_us: Some(now_us),
+                        silent_announcers: Some(self.announcers),
+                        expires_at_us: now_us + PAYLOAD_LIFETIME_US,
+                    })
+                }
+            };
+            slot.silent_announcers.iter_mut().for_each(|set| set.remove(validator));
+            match &mut slot.due_at_us {
+                Some(time_us) if *time_us <= now_us => {
+                    *time_us = due_at_us;
                     requested.push(item);
                 }
-                Entry::Vacant(_) => {}
+                Some(_) => {
+                    pending_bytes += instruction.payload_length as usize;
+                    announced.push(item);
+                }
+                None => {}
             }
         }
         if pending_bytes <= MAX_COPY_BYTES {
@@ -169,6 +199,9 @@ impl PushCache {
     pub fn claim_payload(&mut self, instruction: &Instruction) -> Option<Bytes> {
         let slot = self.slots.get_mut(instruction)?;
         let (payload, validator) = (slot.payload.take()?, slot.payer.take()?);
+        if let Some(silent_announcers) = slot.silent_announcers.take() {
+            self.misses.record_miss(silent_announcers);
+        }
         slot.expires_at_us = self.swept_at_us + CLAIM_LIFETIME_US;
         let (credit, max_bytes) = (
             &mut self.credits[usize::from(validator)],
@@ -305,6 +338,25 @@ mod tests {
             }
         }
         assert!(instructions.iter().all(|instruction| cache.claim_payload(instruction).is_some()));
+    }
+
+    #[test]
+    fn only_an_announcer_that_omits_most_missed_payloads_fails() {
+        let (mut cache, instructions) =
+            (PushCache::new(VALIDATOR_COUNT), Vec::from_iter((0..9).map(build_instruction)));
+        cache.announcers = [1, 2, 3].map(ValidatorIndex).into_iter().collect();
+        for id in 0..5 {
+            cache.insert_push(0, ValidatorIndex(0), build_push(id)).unwrap();
+        }
+        for (index, range) in [(1, 0..9), (2, 7..9), (3, 0..6)] {
+            announce_payloads(&mut cache, 0, ValidatorIndex(index), &instructions[range]);
+        }
+        cache.announcers.insert(ValidatorIndex(4));
+        for id in 5..9 {
+            cache.insert_push(0, ValidatorIndex(1), build_push(id)).unwrap();
+        }
+        assert!(instructions.iter().all(|instruction| cache.claim_payload(instruction).is_some()));
+        assert_eq!(Vec::from_iter(cache.misses.iter_failed_announcers()), [ValidatorIndex(3)]);
     }
 
     #[test]
