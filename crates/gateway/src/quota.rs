@@ -14,11 +14,12 @@ use pelham_types::{AccountId, Configuration, OPERATOR};
 use tokio::sync::Semaphore;
 
 /// The most bytes that wait to be written to a member.
-const MAX_OUTGOING_BYTES: usize = 8 << 20;
+const MAX_OUTGOING_BYTES: usize = 16 << 20;
 /// The most reads of a member that have been received and not answered.
 const MAX_QUEUED_READS: usize = 256;
-/// The most reads of a member that are executing or being written.
-const MAX_ACTIVE_READS: usize = 6;
+/// The most reads of a member that are executing or being written. A read of payloads mostly waits
+/// for holders, for up to 300 ms under attack.
+const MAX_ACTIVE_READS: usize = 12;
 /// The most jobs for repeated ids of a member that are executing or being written.
 const MAX_ACTIVE_REPEATS: usize = 4;
 /// A job's waits for the disk or for a core count this many times less than its CPU time. They

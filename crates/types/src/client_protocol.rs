@@ -102,7 +102,7 @@ pub enum ClientRequest {
     },
     /// After `SubscribePayloads`, asks for `Announcement`s for 1 s. Answered by an empty one.
     SubscribeAnnouncements,
-    /// Returns the `Payloads` at the ascending `indexes` of a recent `Announcement`, once.
+    /// Returns the `Payloads` at `indexes` of a recent `Announcement`: each once, in two requests.
     AnnouncedPayloads {
         sequence: u64,
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
