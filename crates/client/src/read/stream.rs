@@ -2,7 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use pelham_types::client_protocol::{Cursor, PayloadResult};
+use pelham_types::{
+    Entry,
+    client_protocol::{Cursor, PayloadResult},
+};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use super::{
@@ -65,6 +68,8 @@ pub struct TransferStream {
     /// The cursor after those entries.
     next: Cursor,
     window_bytes: usize,
+    max_window_bytes: usize,
+    filter: Box<dyn Fn(&Entry) -> bool + Send + Sync>,
     /// Whether a page has reached the newest block.
     has_caught_up: bool,
     accepts_pushes: bool,
@@ -90,15 +95,26 @@ impl TransferStream {
             next: options.from.max(Cursor { height: 1, position: 0 }),
             window_bytes: MAX_DELIVERY_BYTES,
             has_caught_up: false,
+            max_window_bytes: MAX_WINDOW_BYTES,
+            filter: Box::new(|_| true),
             accepts_pushes: options.include_payloads,
             subscription: None,
         }
     }
 
-    /// Has gateways push incoming payloads even without [`StreamOptions::include_payloads`], for a
-    /// caller that reads them itself with [`Client::get_contents`](crate::Client::get_contents).
-    pub fn accept_pushes(&mut self) {
-        self.accepts_pushes = true;
+    /// Omits the transfers that `filter` rejects, and does not fetch their payloads.
+    pub fn set_filter(&mut self, filter: impl Fn(&Entry) -> bool + Send + Sync + 'static) {
+        self.filter = Box::new(filter);
+    }
+
+    /// Has no payloads pushed, for a caller whose filter rejects the incoming transfers.
+    pub fn disable_pushes(&mut self) {
+        self.accepts_pushes = false;
+    }
+
+    /// Limits the payloads that are fetched ahead of the caller to `max_bytes`, or 4 MiB if that is more.
+    pub fn set_max_window_bytes(&mut self, max_bytes: usize) {
+        self.max_window_bytes = max_bytes.max(MAX_DELIVERY_BYTES);
     }
 
     /// Returns the cursor from which a new stream continues after the pages returned so far.
@@ -111,12 +127,13 @@ impl TransferStream {
     /// be none. After an error or a cancellation, the next call continues without loss.
     pub async fn next_page(&mut self) -> Result<Vec<StreamedTransfer>, ReadError> {
         let called_at = Instant::now();
-        if self.has_caught_up && self.accepts_pushes && self.options.read.validator.is_none() {
+        let StreamOptions { include_payloads, read, .. } = self.options;
+        if self.has_caught_up && self.accepts_pushes && read.validator.is_none() {
             self.subscription.get_or_insert_with(|| self.reader.subscribe_to_payloads());
             self.window_bytes = self.window_bytes.max(LIVE_WINDOW_BYTES);
         }
         loop {
-            while self.options.include_payloads && self.start_delivery() {}
+            while include_payloads && self.start_delivery() {}
             let Self { reader, options, follower, deliveries, entries, next, .. } = self;
             let (_, pages) =
                 follower.get_or_insert_with(|| start_follower(reader, *options, *next));
@@ -127,7 +144,7 @@ impl TransferStream {
                 }
                 Some(result) = pages.recv(), if entries.is_empty() => result,
             };
-            let page = match result {
+            let mut page = match result {
                 Ok(page) => page,
                 Err((error, failed_at)) if failed_at >= called_at => return Err(error),
                 // The follower is already trying again.
@@ -136,8 +153,9 @@ impl TransferStream {
             tracing::debug!(height = page.proof.header.height, page.is_full, "read a page");
             self.has_caught_up |= !page.is_full;
             self.next = page.next;
+            page.entries.retain(|entry| (self.filter)(entry.get_entry()));
             let is_idle = page.entries.is_empty() && self.deliveries.is_empty();
-            if is_idle || !self.options.include_payloads {
+            if is_idle || !include_payloads {
                 let build_transfer =
                     |entry| StreamedTransfer { entry, payload: None, reference: None };
                 return Ok(page.entries.into_iter().map(build_transfer).collect());
@@ -157,7 +175,7 @@ impl TransferStream {
         let pending_bytes: usize = self.deliveries.iter().map(|x| x.size_bytes).sum();
         if length == 0
             || self.deliveries.len() == MAX_DELIVERY_COUNT
-            || pending_bytes + size_bytes > self.window_bytes
+            || pending_bytes + size_bytes > self.window_bytes.min(self.max_window_bytes)
         {
             return false;
         }

@@ -4,23 +4,22 @@
 //! A cursor is a position in the ledger, so the caller holds all of the stream's state. It can
 //! resume on any of the member's connectors, after any delay.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io::Write, sync::Arc, time::Duration};
 
 use axum::{
     Json,
+    body::Body,
     extract::State,
-    http::HeaderMap,
-    response::sse::{Event, Sse},
+    http::{HeaderMap, header},
+    response::IntoResponse,
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{StreamExt, future::ready, stream};
 use parking_lot::Mutex;
-use pelham_client::{
-    CertifiedEntry, ReadError, ReadOptions, StreamOptions, TransferContent, TransferStream,
-};
+use pelham_client::{ReadError, StreamOptions, StreamedTransfer, TransferContent, TransferStream};
 use pelham_iso20022::{BankReferences, format_ledger_reference};
 use pelham_payments::extract_references;
-use pelham_types::{Configuration, Outcome, client_protocol::Cursor};
+use pelham_types::{Configuration, Entry, Outcome, client_protocol::Cursor};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
@@ -30,10 +29,13 @@ use super::{Service, error::ApiError, extract::Query, views::TransferView};
 const DEFAULT_WAIT_MS: u64 = 5000;
 const MIN_LONG_WAIT_MS: u64 = 1000;
 const MAX_WAIT_MS: u64 = 60_000;
-/// The size of an event stream's first page, which is all that a consumer holds if it never reads.
-/// Each full page doubles the next, so that the round trip does not limit a consumer that does.
-const MIN_PAGE_BYTES: usize = 1 << 20;
-const MAX_PAGE_BYTES: usize = 8 << 20;
+const MAX_PAGE_BYTES: usize = 4 << 20;
+/// An event stream formats pages of this size on up to `FORMATTING_TASK_COUNT` threads, because
+/// parsing a payload's references takes longer than reading it.
+const EVENT_PAGE_BYTES: usize = 256 << 10;
+const FORMATTING_TASK_COUNT: usize = 6;
+/// The most payload bytes that a reader fetches ahead of its consumer.
+const MAX_WINDOW_BYTES: usize = 24 << 20;
 /// The size of a transfer in a page, without its payload.
 const ITEM_BYTES: usize = 512;
 const MAX_IDLE_READERS: usize = 8;
@@ -48,7 +50,7 @@ pub(super) enum Direction {
     Outgoing,
 }
 
-#[derive(PartialEq, Deserialize, IntoParams)]
+#[derive(Clone, PartialEq, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct StreamQuery {
@@ -99,9 +101,8 @@ struct PageReader {
     service: Arc<Service>,
     query: StreamQuery,
     stream: TransferStream,
-    /// Matching entries that were read from `stream` but not yet returned.
-    entries: VecDeque<CertifiedEntry>,
-    max_page_bytes: usize,
+    /// Read from `stream`, but not yet returned.
+    transfers: VecDeque<StreamedTransfer>,
 }
 
 /// The readers of recent long polls, each under the query of the next poll and with its expiry time.
@@ -130,8 +131,10 @@ pub(super) async fn list_transfers(
             PageReader::new(Arc::clone(&service), query, from)
         }
     };
-    reader.max_page_bytes = MAX_PAGE_BYTES / 2;
-    let page = reader.read_page().await?;
+    let (configuration, transfers) =
+        (service.get_configuration(), reader.read_transfers(MAX_PAGE_BYTES).await?);
+    let items = transfers.into_iter().map(|x| StreamItem::new(&configuration, &reader.query, x));
+    let page = Page { transfers: items.collect(), next_cursor: reader.format_cursor() };
     // A short poll must see the newest block, and not one that was read ahead.
     if reader.query.wait_ms.is_none_or(|wait_ms| wait_ms >= MIN_LONG_WAIT_MS) {
         reader.query.cursor = Some(page.next_cursor.clone());
@@ -159,7 +162,7 @@ pub(super) async fn stream_transfers(
     State(service): State<Arc<Service>>,
     Query(mut query): Query<StreamQuery>,
     headers: HeaderMap,
-) -> Result<Sse<impl Stream<Item = Result<Event, axum::Error>>>, ApiError> {
+) -> Result<impl IntoResponse, ApiError> {
     if let Some(id) = headers.get("last-event-id") {
         query.cursor = Some(String::from_utf8_lossy(id.as_bytes()).into());
     }
@@ -171,12 +174,15 @@ pub(super) async fn stream_transfers(
         result => result?,
     };
     let reader = PageReader::new(service, query, from);
-    let first_event = reader.build_cursor_event();
-    let pages = stream::unfold((reader, permit), async |(mut reader, permit)| {
-        let events = reader.read_events().await;
-        Some((stream::iter(events), (reader, permit)))
+    let first_event = reader.format_cursor_event();
+    let jobs = stream::unfold((reader, permit), async |(mut reader, permit)| {
+        Some((reader.read_events().await, (reader, permit)))
     });
-    Ok(Sse::new(stream::iter([Ok(first_event)]).chain(pages.flatten()).take_until(shutdown)))
+    let pages = jobs.map(tokio::task::spawn_blocking).buffered(FORMATTING_TASK_COUNT);
+    let body = stream::once(ready(Ok(first_event))).chain(pages).take_until(shutdown);
+    let headers =
+        [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
+    Ok((headers, Body::from_stream(body)))
 }
 
 /// Returns the query's cursor, which must be in the ledger.
@@ -223,102 +229,88 @@ impl IdleReaders {
 
 impl PageReader {
     fn new(service: Arc<Service>, query: StreamQuery, from: Cursor) -> Self {
-        let include_outgoing = query.direction != Direction::Incoming;
-        let options = StreamOptions { from, include_outgoing, ..StreamOptions::default() };
-        let mut stream = service.client.stream_transfers(options);
-        if query.needs_payloads() && query.direction != Direction::Outgoing {
-            stream.accept_pushes();
+        let mut stream = service.client.stream_transfers(StreamOptions {
+            from,
+            include_outgoing: query.direction != Direction::Incoming,
+            include_payloads: query.needs_payloads(),
+            ..StreamOptions::default()
+        });
+        let StreamQuery { rejected, direction, .. } = query;
+        let member = service.client.get_member();
+        stream.set_filter(move |entry: &Entry| {
+            (entry.outcome == Outcome::Settled || entry.is_notice() || rejected)
+                && (direction != Direction::Outgoing || entry.debtor == member)
+        });
+        if direction == Direction::Outgoing {
+            stream.disable_pushes();
         }
-        Self { service, query, stream, entries: VecDeque::new(), max_page_bytes: MIN_PAGE_BYTES }
+        stream.set_max_window_bytes(MAX_WINDOW_BYTES);
+        Self { service, query, stream, transfers: VecDeque::new() }
     }
 
-    fn get_cursor(&self) -> Cursor {
-        self.entries.front().map_or(self.stream.get_cursor(), CertifiedEntry::get_cursor)
+    fn format_cursor(&self) -> String {
+        let cursor = self.transfers.front().map(|first| first.entry.get_cursor());
+        format_ledger_reference(cursor.unwrap_or(self.stream.get_cursor()))
     }
 
-    /// Reads at least once, so that even a short wait makes progress.
-    async fn read_page(&mut self) -> Result<Page, ReadError> {
+    /// Returns the next transfers that fit in `max_bytes`, or none after the query's `wait_ms`. Reads
+    /// at least once, so that even a short wait makes progress.
+    async fn read_transfers(
+        &mut self,
+        max_bytes: usize,
+    ) -> Result<Vec<StreamedTransfer>, ReadError> {
         let wait_ms = self.query.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS);
         let deadline = Instant::now() + Duration::from_millis(wait_ms);
-        loop {
-            let transfers = self.read_items().await?;
-            let is_over = Instant::now() >= deadline || self.service.shutdown.is_cancelled();
-            if is_over || !transfers.is_empty() {
-                let next_cursor = format_ledger_reference(self.get_cursor());
-                return Ok(Page { transfers, next_cursor });
+        while self.transfers.is_empty() {
+            self.transfers = self.stream.next_page().await?.into();
+            if Instant::now() >= deadline || self.service.shutdown.is_cancelled() {
+                break;
             }
         }
+        let mut page_bytes = 0;
+        let is_fitting = |transfer: &&StreamedTransfer| {
+            let payload_bytes = transfer.entry.get_entry().instruction.payload_length as usize;
+            page_bytes += ITEM_BYTES + if self.query.needs_payloads() { payload_bytes } else { 0 };
+            page_bytes <= max_bytes
+        };
+        let count = self.transfers.iter().take_while(is_fitting).count();
+        Ok(self.transfers.drain(..count).collect())
     }
 
-    /// A failed read becomes a comment, and the next call retries it.
-    async fn read_events(&mut self) -> Vec<Result<Event, axum::Error>> {
-        match self.read_page().await {
-            Ok(page) if page.transfers.is_empty() => vec![Ok(self.build_cursor_event())],
-            Ok(page) => (page.transfers.iter())
-                .map(|item| Event::default().id(&item.next_cursor).json_data(item))
-                .collect(),
+    /// Returns the job that formats the next events. A failed read becomes a comment, and the next
+    /// call retries it.
+    async fn read_events(&mut self) -> impl FnOnce() -> Vec<u8> + use<> {
+        let (transfers, mut output) = match self.read_transfers(EVENT_PAGE_BYTES).await {
+            Ok(transfers) if transfers.is_empty() => (transfers, self.format_cursor_event()),
+            Ok(transfers) => (transfers, Vec::new()),
             Err(error) => {
                 tracing::warn!(%error, "cannot read the transfer stream; retrying");
                 tokio::time::sleep(Duration::from_secs(1)).await;
-                vec![Ok(Event::default().comment("no validator answered; retrying"))]
+                (Vec::new(), b": no validator answered; retrying\n\n".into())
             }
+        };
+        let (configuration, query) = (self.service.get_configuration(), self.query.clone());
+        move || {
+            for transfer in transfers {
+                let item = StreamItem::new(&configuration, &query, transfer);
+                let data = serde_json::to_string(&item).expect("an item has only string keys");
+                write!(output, "id: {}\ndata: {data}\n\n", item.next_cursor)
+                    .expect("writing to a Vec cannot fail");
+            }
+            output
         }
     }
 
     /// An event without data keeps the connection alive and advances the caller's cursor.
-    fn build_cursor_event(&self) -> Event {
-        Event::default().id(format_ledger_reference(self.get_cursor()))
-    }
-
-    /// Returns the next transfers that fit in a page. After an error, the next call repeats them.
-    async fn read_items(&mut self) -> Result<Vec<StreamItem>, ReadError> {
-        if self.entries.is_empty() {
-            let entries = self.stream.next_page().await?.into_iter().map(|item| item.entry);
-            self.entries = entries.filter(|entry| self.is_selected(entry)).collect();
-        }
-        let mut page_bytes = 0;
-        let is_fitting = |entry: &&CertifiedEntry| {
-            let payload_bytes = entry.get_entry().instruction.payload_length as usize;
-            page_bytes += ITEM_BYTES + if self.query.needs_payloads() { payload_bytes } else { 0 };
-            page_bytes <= self.max_page_bytes
-        };
-        let count = self.entries.iter().take_while(is_fitting).count();
-        let mut payloads = Vec::new().into_iter();
-        if self.query.needs_payloads() && count > 0 {
-            let entries = &self.entries.make_contiguous()[..count];
-            payloads = self
-                .service
-                .client
-                .get_contents(entries, ReadOptions::default())
-                .await?
-                .into_iter();
-        }
-        if count < self.entries.len() {
-            self.max_page_bytes = MAX_PAGE_BYTES.min(2 * self.max_page_bytes);
-        }
-        let configuration = &self.service.get_configuration();
-        Ok(self
-            .entries
-            .drain(..count)
-            .map(|entry| StreamItem::new(configuration, &self.query, &entry, payloads.next()))
-            .collect())
-    }
-
-    fn is_selected(&self, certified: &CertifiedEntry) -> bool {
-        let entry = certified.get_entry();
-        (entry.outcome == Outcome::Settled || entry.is_notice() || self.query.rejected)
-            && (self.query.direction != Direction::Outgoing
-                || entry.debtor == self.service.client.get_member())
+    fn format_cursor_event(&self) -> Vec<u8> {
+        format!("id: {}\n\n", self.format_cursor()).into()
     }
 }
 
 impl StreamItem {
-    fn new(
-        configuration: &Configuration,
-        query: &StreamQuery,
-        entry: &CertifiedEntry,
-        content: Option<TransferContent>,
-    ) -> Self {
+    fn new(configuration: &Configuration, query: &StreamQuery, transfer: StreamedTransfer) -> Self {
+        let StreamedTransfer { ref entry, payload, reference } = transfer;
+        let content = payload.map(|payload| TransferContent { payload, reference });
         let references = (content.as_ref().filter(|_| query.references != Some(false)))
             .map(|content| extract_references(entry, content));
         let payload =
