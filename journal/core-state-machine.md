@@ -8,6 +8,18 @@ Byzantine peer can send, and do about three pairings' worth of work a round.
 
 Most choices below were made by argument before any code ran. Where nothing was measured, it says so.
 
+## Bundles as inputs
+
+Until 0.3.0 the gateway and the core shared the queue of bundles behind a mutex, so a poll's result depended on more than its inputs, and a recording of the inputs had no own batches.
+
+| option | verdict |
+| --- | --- |
+| the core admits or refuses, in its output | a refusal would wait for a poll and its fsync, and the gateway could not refuse before it verifies a bundle. Not built |
+| the core publishes its free weight | admission depends on the debtor's position in the queue, so that logic would exist twice. Not built |
+| the driver's `BundleInbox` admits by a replica of the queue, which each output replaces | chosen |
+
+A bundle that arrives during a poll now misses that poll's batch, and a full queue is refused until the poll that emptied it has returned.
+
 ## Messages for future rounds
 
 | option | verdict |

@@ -7,12 +7,27 @@ use pelham_types::{AccountId, Digest, EncodedBundle, Height, REPEAT_WINDOW_ROUND
 /// The most weight that waits, in batches of the largest weight. The last bundles are dropped beyond it.
 const MAX_QUEUED_BATCHES: u32 = 3;
 
+/// A change that the gateway makes to a [`BundleQueue`].
+#[derive(Clone, Debug)]
+pub enum QueueChange {
+    /// Adds a bundle that [`BundleQueue::has_capacity`] has admitted.
+    Insert {
+        /// The bundle.
+        encoded: Arc<EncodedBundle>,
+        /// The height up to which none of its IDs has an entry.
+        checked_height: Height,
+        /// Its debtor's recent weight, divided by the debtor's share.
+        relative_usage: u64,
+    },
+    /// Drops the bundle with this digest, if it is still queued.
+    Withdraw(Digest),
+}
+
+#[derive(Clone)]
 struct QueuedBundle {
     encoded: Arc<EncodedBundle>,
-    /// The height up to which none of its IDs has an entry.
     checked_height: Height,
     weight: u32,
-    /// Its debtor's recent weight, divided by the debtor's share.
     relative_usage: u64,
 }
 
@@ -72,23 +87,39 @@ impl BundleQueue {
             < self.allowance.clamp(1, self.weight_limit)
     }
 
-    /// Like [`Self::push_with_usage`], for a debtor without recent weight.
-    pub fn push(&mut self, encoded: Arc<EncodedBundle>, checked_height: Height) -> bool {
-        self.push_with_usage(encoded, checked_height, 0)
+    /// Returns a copy without the sealed bundles.
+    pub fn clone_waiting(&self) -> Self {
+        Self { bundles: self.bundles.clone(), retained: Vec::new(), ..*self }
     }
 
-    /// Queues `encoded`, or returns false if the gateway must refuse it as overload. The caller
-    /// must have checked that none of its IDs has an entry up to `checked_height`.
-    pub fn push_with_usage(
+    /// Queues `encoded` for a debtor without recent weight, or returns false without capacity.
+    pub fn push(&mut self, encoded: Arc<EncodedBundle>, checked_height: Height) -> bool {
+        let has_capacity = self.has_capacity(encoded.bundle.debtor, 0);
+        if has_capacity {
+            self.insert_bundle(encoded, checked_height, 0);
+        }
+        has_capacity
+    }
+
+    /// Applies `change`.
+    pub fn apply_change(&mut self, change: QueueChange) {
+        match change {
+            QueueChange::Insert { encoded, checked_height, relative_usage } => {
+                self.insert_bundle(encoded, checked_height, relative_usage);
+            }
+            QueueChange::Withdraw(digest) => {
+                self.drop_bundles(|encoded, _| encoded.digest == digest)
+            }
+        }
+    }
+
+    fn insert_bundle(
         &mut self,
         encoded: Arc<EncodedBundle>,
         checked_height: Height,
         relative_usage: u64,
-    ) -> bool {
+    ) {
         let (debtor, weight) = (encoded.bundle.debtor, encoded.bundle.get_weight());
-        if !self.has_capacity(debtor, relative_usage) {
-            return false;
-        }
         self.bundles.push(QueuedBundle { encoded, checked_height, weight, relative_usage });
         // A debtor's bundles keep their order.
         let own = self.bundles.iter_mut().filter(|it| it.encoded.bundle.debtor == debtor);
@@ -96,7 +127,6 @@ impl BundleQueue {
         self.bundles.sort_by_key(|it| it.relative_usage);
         self.bundles
             .truncate(self.count_leading(u32::MAX, MAX_QUEUED_BATCHES * self.max_batch_weight));
-        true
     }
 
     /// Drops the bundles that may have an old ID in `round`, for which peers would suspend this
@@ -105,11 +135,6 @@ impl BundleQueue {
         self.round = round;
         let min_height = round.saturating_sub(REPEAT_WINDOW_ROUNDS);
         self.drop_bundles(|_, checked_height| checked_height < min_height);
-    }
-
-    /// Drops the bundle with `digest`, if it is still queued.
-    pub fn withdraw_bundle(&mut self, digest: &Digest) {
-        self.drop_bundles(|encoded, _| encoded.digest == *digest);
     }
 
     /// Records that the finalized block at `height` includes the own batch of `batch_round`.

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use pelham_availability::{AcceptedBatch, Availability, BundleQueue};
+use pelham_availability::{AcceptedBatch, Availability, BundleQueue, QueueChange};
 use pelham_crypto::{erasure::Coding, signature::SigningKey};
 use pelham_types::{
     AccountId, BatchId, BatchName, Bundle, EncodedBundle, FaultBounds, Instruction, MemberSet,
@@ -344,10 +344,16 @@ fn full_queue_refuses_the_heavy_debtor_but_serves_a_small_one() {
     let scenario = Scenario::new();
     let mut queue = BundleQueue::new(600);
     let heavy = Arc::new(scenario.build_bundle(AccountId(1), 184));
-    assert_eq!(
-        [(); 4].map(|()| queue.push_with_usage(heavy.clone(), 0, 9000)),
-        [true, true, true, false]
-    );
+    for _ in 0..3 {
+        assert!(queue.has_capacity(AccountId(1), 9000));
+        let encoded = heavy.clone();
+        queue.apply_change(QueueChange::Insert {
+            encoded,
+            checked_height: 0,
+            relative_usage: 9000,
+        });
+    }
+    assert!(!queue.has_capacity(AccountId(1), 9000));
     assert!(queue.push(Arc::new(scenario.build_bundle(AccountId(2), 1)), 0));
     let mut take_debtors =
         || Vec::from_iter(queue.take_batch(u32::MAX).iter().map(|encoded| encoded.bundle.debtor.0));
@@ -363,7 +369,7 @@ fn withdrawn_bundle_frees_its_weight_and_is_not_sealed() {
     queue.allowance = 400;
     assert!(queue.push(withdrawn.clone(), 0) && queue.push(kept.clone(), 0));
     assert!(!queue.has_capacity(AccountId(1), 0));
-    queue.withdraw_bundle(&withdrawn.digest);
+    queue.apply_change(QueueChange::Withdraw(withdrawn.digest));
     assert!(queue.has_capacity(AccountId(1), 0));
     assert_eq!(Vec::from_iter(queue.take_batch(u32::MAX).iter().map(|x| x.digest)), [kept.digest]);
 }

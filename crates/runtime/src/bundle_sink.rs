@@ -5,12 +5,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use pelham_gateway::BundleSink;
 use pelham_types::{AccountId, Digest, EncodedBundle, Height, client_protocol::Refusal};
-use pelham_validator::BundleQueue;
+use pelham_validator::BundleInbox;
 
 use crate::{inbox::Inbox, status::SharedStatus};
 
 pub(crate) struct QueueSink {
-    pub queue: Arc<Mutex<BundleQueue>>,
+    pub bundles: Arc<Mutex<BundleInbox>>,
     pub inbox: Arc<Inbox>,
     pub shared_status: Arc<SharedStatus>,
     /// About one round, after which the next batch has made room.
@@ -30,7 +30,7 @@ impl BundleSink for QueueSink {
         if !self.is_ready() {
             return Err(Refusal::NotReady);
         }
-        self.refuse_unless(self.queue.lock().has_capacity(debtor, relative_usage))
+        self.refuse_unless(self.bundles.lock().has_capacity(debtor, relative_usage))
     }
 
     fn submit_bundle(
@@ -39,10 +39,10 @@ impl BundleSink for QueueSink {
         checked_height: Height,
         relative_usage: u64,
     ) -> Result<(), Refusal> {
-        let mut queue = self.queue.lock();
-        let was_empty = queue.is_empty();
-        self.refuse_unless(queue.push_with_usage(bundle, checked_height, relative_usage))?;
-        drop(queue);
+        let mut bundles = self.bundles.lock();
+        let was_empty = bundles.is_empty();
+        self.refuse_unless(bundles.submit_bundle(bundle, checked_height, relative_usage))?;
+        drop(bundles);
         if was_empty {
             self.inbox.wake_frame_thread();
         }
@@ -50,7 +50,7 @@ impl BundleSink for QueueSink {
     }
 
     fn withdraw_bundle(&self, digest: &Digest) {
-        self.queue.lock().withdraw_bundle(digest);
+        self.bundles.lock().withdraw_bundle(digest);
     }
 
     fn is_ready(&self) -> bool {

@@ -54,6 +54,7 @@ pub struct BundleLayout {
 struct Body<'a>(&'a Bundle);
 
 /// A bundle that its gateway has checked against its payloads, with every validator's chunk.
+#[derive(Debug)]
 pub struct EncodedBundle {
     /// The bundle.
     pub bundle: Bundle,

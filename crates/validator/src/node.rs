@@ -2,6 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
+use pelham_availability::{BundleQueue, QueueChange};
 use pelham_execution::{ExecutionResult, ExecutionTask};
 use pelham_mesh::Priority;
 use pelham_types::{
@@ -72,6 +73,8 @@ pub enum Input {
     /// The driver's answer to [`Output::handover`]. No input of the old epoch may follow it, except
     /// for results and responses.
     EnterEpoch(EpochSetup),
+    /// The gateway has admitted or withdrawn a bundle. See [`BundleInbox`](crate::BundleInbox).
+    Bundle(QueueChange),
     /// What the mesh now knows about the peers.
     Links(Links),
     /// The executor prepared or committed a block.
@@ -110,6 +113,8 @@ pub struct Output {
     pub evidence: Vec<Evidence>,
     /// The batches that have just got 2f + 1 READYs, for the gateway's reports to clients.
     pub proposable_batches: Vec<BatchId>,
+    /// The bundles that still wait, for [`BundleInbox::replace_replica`](crate::BundleInbox::replace_replica).
+    pub bundle_queue: Option<BundleQueue>,
     /// The proof of a later epoch. The driver enters it after sending `transmissions`.
     pub handover: Option<Arc<CommitteeProof>>,
 }
@@ -176,8 +181,8 @@ pub trait Node {
     fn handle_input(&mut self, now: Now, input: Input);
 
     /// Advances the protocol, fsyncs, and returns what to do. Call it after each group of inputs,
-    /// after queuing a bundle, after each [`LogJob`] and [`WorkerJob`], and at the deadline. After
-    /// an error the node must be dropped.
+    /// after each [`LogJob`] and [`WorkerJob`], and at the deadline. After an error the node must be
+    /// dropped.
     fn poll_output(&mut self, now: Now) -> Result<Output, ValidatorError>;
 
     /// Returns the monotonic time at which to call [`Node::poll_output`] if no input arrives.

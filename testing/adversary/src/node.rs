@@ -1,13 +1,11 @@
 //! Applies behaviors to the output of an honest validator.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
-use parking_lot::Mutex;
 use pelham_execution::ExecutionTask;
 use pelham_types::frame::Topic;
 use pelham_validator::{
-    BundleQueue, EpochSetup, Input, Node, Now, Output, Priority, Status, Transmission, Validator,
-    ValidatorError,
+    EpochSetup, Input, Node, Now, Output, Priority, Status, Transmission, Validator, ValidatorError,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -30,7 +28,6 @@ pub fn create_byzantine_node(
     Box::new(ByzantineNode {
         behaviors: strategy.create_behaviors(coalition.own_index),
         rng: ChaCha8Rng::seed_from_u64(coalition.seed ^ u64::from(coalition.own_index)),
-        bundle_queue: validator.get_bundle_queue(),
         delayed: BTreeMap::new(),
         own_vote_filter: OwnVoteFilter::default(),
         validator,
@@ -71,7 +68,6 @@ struct ByzantineNode {
     strategy: Strategy,
     behaviors: Vec<Box<dyn Behavior>>,
     rng: ChaCha8Rng,
-    bundle_queue: Arc<Mutex<BundleQueue>>,
     delayed: BTreeMap<u64, Vec<AddressedMessage>>,
     own_vote_filter: OwnVoteFilter,
 }
@@ -103,13 +99,13 @@ impl Node for ByzantineNode {
         let mut context = Context {
             coalition: &self.coalition,
             rng: &mut self.rng,
-            bundle_queue: &self.bundle_queue,
+            validator: &mut self.validator,
             status: &status,
             now,
             injection: Injection::default(),
         };
         self.behaviors.iter_mut().for_each(|behavior| behavior.prepare_poll(&mut context));
-        let mut output = self.validator.poll_output(now)?;
+        let mut output = context.validator.poll_output(now)?;
         for task in &output.tasks {
             if let ExecutionTask::Block { block, .. } = task {
                 self.behaviors.iter_mut().for_each(|behavior| behavior.observe_block(block));

@@ -9,7 +9,7 @@ use pelham_types::{
     BatchId, Bundle, EncodedBundle, ValidatorIndex,
     frame::{AvailabilityMessage, ConsensusMessage, Message, Topic},
 };
-use pelham_validator::{Input, Links, Node, Phase};
+use pelham_validator::{BundleInbox, Input, Links, Node, Phase};
 
 use crate::Scenario;
 
@@ -45,8 +45,10 @@ impl Scenario {
         }
     }
 
-    fn queue_bundle(&self) {
-        assert!(self.validator.get_bundle_queue().lock().push(self.build_bundle(), 0));
+    fn queue_bundle(&mut self) {
+        let mut inbox = BundleInbox::new(self.network.genesis.max_batch_weight);
+        assert!(inbox.submit_bundle(self.build_bundle(), 0, 0));
+        inbox.take_inputs().for_each(|input| self.validator.handle_input(self.now, input));
     }
 
     fn run_log_jobs(&mut self) {
@@ -75,6 +77,27 @@ fn is_vote(message: &Message) -> bool {
 
 fn is_batch(message: &Message) -> bool {
     matches!(message, Message::Availability(AvailabilityMessage::Batch(..)))
+}
+
+#[test]
+fn the_inbox_counts_a_bundle_that_arrives_during_a_poll() {
+    let mut scenario = Scenario::create_stalled();
+    let (encoded, now) = (scenario.build_bundle(), scenario.now);
+    let mut inbox = BundleInbox::new(scenario.network.genesis.max_batch_weight);
+    let mut queue = scenario.validator.poll_output(now).unwrap().bundle_queue.unwrap();
+    queue.allowance = 1;
+    assert!(inbox.submit_bundle(encoded.clone(), 0, 0));
+    assert!(inbox.replace_replica(queue));
+    assert!(!inbox.submit_bundle(encoded.clone(), 0, 0));
+
+    let mut deliver_inputs = |inbox: &mut BundleInbox| {
+        inbox.take_inputs().for_each(|input| scenario.validator.handle_input(now, input));
+        scenario.validator.get_bundle_queue_mut().is_empty()
+    };
+    assert!(!deliver_inputs(&mut inbox));
+    inbox.withdraw_bundle(&encoded.digest);
+    assert!(inbox.has_capacity(encoded.bundle.debtor, 0));
+    assert!(deliver_inputs(&mut inbox));
 }
 
 #[test]

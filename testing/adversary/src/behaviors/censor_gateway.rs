@@ -20,7 +20,7 @@ pub(crate) struct CensorGateway {
 
 impl Behavior for CensorGateway {
     fn prepare_poll(&mut self, context: &mut Context) {
-        let (now_us, mut queue) = (context.now.monotonic_us, context.bundle_queue.lock());
+        let (now_us, queue) = (context.now.monotonic_us, context.validator.get_bundle_queue_mut());
         let mut unsent_replay = None;
         for encoded in queue.take_batch(u32::MAX) {
             if self.replayed.as_ref().is_some_and(|replayed| Arc::ptr_eq(replayed, &encoded)) {

@@ -134,7 +134,7 @@ impl Behavior for DividedBatches {
         let has_capacity =
             weight + 2 * Bundle::MAX_WEIGHT <= context.coalition.network.genesis.max_batch_weight;
         if self.division == Division::Equivocation && has_capacity {
-            self.bundles.extend(context.bundle_queue.lock().take_batch(1));
+            self.bundles.extend(context.validator.get_bundle_queue_mut().take_batch(1));
         }
     }
 

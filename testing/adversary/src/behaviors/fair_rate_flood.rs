@@ -13,8 +13,10 @@ impl Behavior for FairRateFlood {
     fn prepare_poll(&mut self, context: &mut Context) {
         let Coalition { network, own_index, client_key, .. } = context.coalition;
         let id_count = if own_index.0 % 2 == 0 { 1 } else { Bundle::MAX_INSTRUCTIONS };
-        let (debtor, mut queue) =
-            (AccountId::from_genesis_validator(*own_index), context.bundle_queue.lock());
+        let (debtor, queue) = (
+            AccountId::from_genesis_validator(*own_index),
+            context.validator.get_bundle_queue_mut(),
+        );
         while queue.has_capacity(debtor, 0) {
             let ids = (0..id_count).map(|_| TransferId::from_u128(context.rng.random()));
             queue.push(

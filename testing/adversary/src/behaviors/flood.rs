@@ -137,7 +137,7 @@ impl Behavior for Flood {
         if !is_paced(coalition.own_index) || round <= self.queued_round {
             return;
         }
-        let mut queue = context.bundle_queue.lock();
+        let queue = context.validator.get_bundle_queue_mut();
         if queue.has_capacity(AccountId::from_genesis_validator(coalition.own_index), 0) {
             self.queued_round = round;
             let (batch, chunks) = build_junk_batch(coalition, round);

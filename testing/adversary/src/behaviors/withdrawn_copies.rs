@@ -38,7 +38,7 @@ impl Behavior for WithdrawnCopies {
         let Coalition { network, own_index, client_key, .. } = context.coalition;
         let signer = (AccountId::from_genesis_validator(*own_index), client_key);
         if let Some(encoded) = self.poll_bundle(network, signer, context.now.unix_ms) {
-            context.bundle_queue.lock().push(encoded.into(), Height::MAX);
+            context.validator.get_bundle_queue_mut().push(encoded.into(), Height::MAX);
         }
     }
 }

@@ -64,6 +64,10 @@ impl Simulation {
 fn offer_bundle(machine: &mut Machine, encoded: Arc<EncodedBundle>) -> bool {
     machine.get_active_process().is_some_and(|process| {
         process.node.get_status().phase == Phase::Ready
-            && process.bundle_queue.lock().push(encoded, process.store.get_certified_height())
+            && process.bundles.lock().submit_bundle(
+                encoded,
+                process.store.get_certified_height(),
+                0,
+            )
     })
 }

@@ -16,7 +16,7 @@ use pelham_types::{
     AccountId, BatchId, Digest, EncodedBundle, HashedBatch, Height, Network, ValidatorIndex,
     client_protocol::{Refusal, ServerMessage},
 };
-use pelham_validator::{BundleQueue, Phase};
+use pelham_validator::{BundleInbox, Phase};
 
 use crate::machine::Process;
 
@@ -31,7 +31,7 @@ pub(super) struct Requester {
 }
 
 struct QueueSink {
-    queue: Arc<Mutex<BundleQueue>>,
+    queue: Arc<Mutex<BundleInbox>>,
     is_ready: AtomicBool,
 }
 
@@ -77,7 +77,7 @@ impl BundleSink for QueueSink {
         height: Height,
         relative_usage: u64,
     ) -> Result<(), Refusal> {
-        refuse_unless(self.queue.lock().push_with_usage(bundle, height, relative_usage))
+        refuse_unless(self.queue.lock().submit_bundle(bundle, height, relative_usage))
     }
 
     fn withdraw_bundle(&self, digest: &Digest) {
@@ -107,8 +107,7 @@ impl Gateway {
             let (batch, bundle_digests) = (batch.clone(), bundle_digests.clone());
             listener_batches.lock().push(HashedBatch { batch, id: *id, bundle_digests });
         }));
-        let sink =
-            Arc::new(QueueSink { queue: process.bundle_queue.clone(), is_ready: false.into() });
+        let sink = Arc::new(QueueSink { queue: process.bundles.clone(), is_ready: false.into() });
         Self {
             incarnation,
             state: GatewayState::new(network, index, store.clone(), sink.clone()),
