@@ -9,9 +9,6 @@ use rand::Rng;
 use super::{MAX_READY_LAG_BLOCKS, Validator};
 use crate::{outbox::Outbox, restart::Progress};
 
-/// How long rounds stay fast after a peer's restart query, so that the peer is ready sooner.
-const BUSY_AFTER_QUERY_US: u64 = 1_000_000;
-
 impl Validator {
     pub(super) fn advance_restart(&mut self) {
         let is_current = self.get_execution_lag() <= MAX_READY_LAG_BLOCKS;
@@ -43,7 +40,7 @@ impl Validator {
 
     pub(super) fn handle_restart_query(&mut self, now_us: u64, peer: ValidatorIndex, nonce: u128) {
         self.queries.add_query(peer, nonce);
-        self.busy_until_us = now_us + BUSY_AFTER_QUERY_US;
+        self.pace.record_restart_query(now_us);
     }
 
     pub(super) fn handle_restart_answer(

@@ -23,7 +23,8 @@ const BACKOFF_DIVISOR: u64 = 32;
 impl Validator {
     /// Starts the timer after a step.
     pub(super) fn schedule_summary(&mut self, now_us: u64) {
-        let is_early = self.sampling_rng.random_ratio(1, SENDER_DIVISOR) || self.is_intermittent();
+        let is_early =
+            self.sampling_rng.random_ratio(1, SENDER_DIVISOR) || self.peers.is_intermittent();
         let factor = if is_early { 1 } else { u64::from(SENDER_DIVISOR) };
         let jitter_us = self.draw_interval_us(now_us) / 2;
         self.summary_due_us =
@@ -32,7 +33,7 @@ impl Validator {
 
     /// An attacker who could predict the summaries would cut a link only for those.
     fn draw_interval_us(&mut self, now_us: u64) -> u64 {
-        let backoff_us = now_us.saturating_sub(self.pace.stepped_at_us) / BACKOFF_DIVISOR;
+        let backoff_us = now_us.saturating_sub(self.pace.get_last_step_us()) / BACKOFF_DIVISOR;
         let timing = &self.settings.timing;
         let mean_us = timing.summary_interval_us.max(backoff_us.min(timing.stall_us));
         self.sampling_rng.random_range(mean_us / 2..=3 * mean_us / 2)
@@ -52,7 +53,7 @@ impl Validator {
         let Some(counted) = quorums.into_iter().flatten().reduce(|a, b| a.intersect(&b)) else {
             return;
         };
-        let awaited = self.get_peers().subtract(&counted);
+        let awaited = self.peers.all.subtract(&counted);
         let recipients = awaited.iter().choose_multiple(&mut self.sampling_rng, RECIPIENT_COUNT);
         let notarization = ConsensusMessage::Notarization(self.consensus.get_notarization());
         let votes = [
