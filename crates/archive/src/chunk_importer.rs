@@ -50,7 +50,11 @@ impl ChunkImporter {
     /// Returns false if no segment remains, or no chunk of a backfilled height is missing.
     pub fn import_next_segments(&mut self) -> Result<bool, StoreError> {
         let Cursor { snapshot_height, generation_number, .. } = self.cursor;
-        if self.store.count_unrepaired_batches(snapshot_height + 1, &Default::default())? == 0
+        if self
+            .store
+            .get_chunk_repair()
+            .count_unrepaired_batches(snapshot_height + 1, &Default::default())?
+            == 0
             || !self.file_system.has_generation(generation_number).map_err(StorageError::from)?
         {
             return Ok(false);
@@ -102,7 +106,7 @@ impl ChunkImporter {
             LogReader::open_foreign_segment(file_system, &log.log_format, index, open_segment)
                 .map_err(StoreError::from)
                 .and_then(|(reader, start)| {
-                    self.store.import_chunks(&log.log_name, &reader, start)
+                    self.store.get_chunk_repair().import_chunks(&log.log_name, &reader, start)
                 });
         match result {
             Ok(batch_count) => tracing::info!(key, batch_count, "restored chunks from the archive"),

@@ -82,7 +82,7 @@ impl Scanner {
     pub fn run_step(&mut self) -> Result<(), StoreError> {
         let result = self.check_objects();
         let is_unreachable = matches!(result, Err(StoreError::Storage(StorageError::Archive(_))));
-        self.store.set_archive_unreachable(is_unreachable);
+        self.store.archive.set_unreachable(is_unreachable);
         result
     }
 
@@ -125,14 +125,14 @@ impl Scanner {
     fn add_suspects(&mut self, entries: &[CatalogEntry]) {
         for name in self.file_system.reader.take_failed_files() {
             if let Some((entry, index)) = find_segment(entries, &name)
-                && self.store.get_loss_state(&entry.series.name, index).is_none()
+                && self.store.archive.get_loss_state(&entry.series.name, index).is_none()
             {
                 self.suspects.push_back((name, Depth::Verify));
             }
         }
         if self.step_count.is_multiple_of(OLDEST_PROBE_INTERVAL_STEPS) {
             for CatalogEntry { series, .. } in entries {
-                let index = self.store.find_intact_segment(&series.name, 0);
+                let index = self.store.archive.find_intact_segment(&series.name, 0);
                 self.suspects.push_back((series.get_file_name(index), Depth::ProbeFirstPart));
             }
         }
@@ -146,7 +146,7 @@ impl Scanner {
     ) -> Result<u64, StorageError> {
         let mut cursor = self.cursors[depth as usize];
         let entry = &entries[cursor.entry_index as usize % entries.len()];
-        let get_state = |index| self.store.get_loss_state(&entry.series.name, index);
+        let get_state = |index| self.store.archive.get_loss_state(&entry.series.name, index);
         while get_state(cursor.segment_index) == Some(LossState::Replaced) {
             (cursor.segment_index, cursor.part) = (cursor.segment_index + 1, 0);
         }
@@ -184,7 +184,7 @@ impl Scanner {
         let Some((entry, index)) = find_segment(entries, name) else {
             return Ok(());
         };
-        let (was_lost, depth) = match self.store.get_loss_state(&entry.series.name, index) {
+        let (was_lost, depth) = match self.store.archive.get_loss_state(&entry.series.name, index) {
             Some(LossState::Replaced) => return Ok(()),
             Some(_) => (true, Depth::Verify),
             None => (false, depth),
@@ -195,11 +195,11 @@ impl Scanner {
                 Some(failure) => tracing::error!("{failure}; its data is restored from the peers"),
                 None => tracing::info!("the archived segment {name} is intact again"),
             }
-            self.store.set_segment_lost(&entry.series.name, index, failure.is_some())?;
+            self.store.archive.set_segment_lost(&entry.series.name, index, failure.is_some())?;
             self.loss_count += u64::from(failure.is_some());
             let next_index = match was_lost {
                 true => index + 1,
-                false => self.store.find_intact_segment(&entry.series.name, index),
+                false => self.store.archive.find_intact_segment(&entry.series.name, index),
             };
             self.suspects.push_back((entry.series.get_file_name(next_index), Depth::Probe));
         }

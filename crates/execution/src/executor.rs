@@ -233,7 +233,7 @@ impl Executor {
     /// Uses the records with chunks that have arrived since the task was created.
     fn adopt_late_chunks(&self, batches: &mut [StoredBatch]) {
         for batch in batches.iter_mut().filter(|batch| !batch.has_chunks) {
-            let pending = self.store.pending.lock();
+            let pending = &self.store.pending;
             if let Some(newer) = pending.get_batch(&batch.id).filter(|newer| newer.has_chunks) {
                 (batch.location, batch.has_chunks) = (newer.location, true);
             }
@@ -308,7 +308,7 @@ impl Executor {
                 }
             })?;
         let batch_ids = new_batches.iter().map(|batch| batch.id).collect();
-        let lookups = self.store.id_lookups.finish_lookups(&contents)?;
+        let lookups = self.store.pending.id_lookups.finish_lookups(&contents)?;
         self.execution_count += 1;
         self.branch.push_block(
             &self.state.ledger,

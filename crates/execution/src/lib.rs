@@ -1,6 +1,7 @@
 //! A validator's executed ledger: its files, its checkpoints and everything that reads them.
 //!
-//! [`open_store`] returns the single writer, [`Executor`], and the shared reader, [`Store`].
+//! [`open_store`] returns the single writer, [`Executor`], and the shared reader, [`Store`]. That
+//! reads the ledger, and holds [`PendingData`], [`ChunkCaches`], [`ArchiveState`] and [`ChunkRepair`].
 //!
 //! - Batches are written once, to the validator's log. The history files hold, for each height,
 //!   the block, its batches' log locations, one byte for each instruction's outcome, the header
@@ -20,6 +21,7 @@
 #![forbid(unsafe_code)]
 
 mod account_pages;
+mod archive_state;
 mod audit;
 mod backfill;
 mod backfill_requests;
@@ -56,6 +58,7 @@ mod store;
 pub mod testing;
 mod upgrade;
 
+pub use archive_state::ArchiveState;
 pub use audit::{Audit, AuditError, AuditReport, AuditState};
 pub use backfill::{BackfillBlock, BackfillWriter, BlockSink};
 pub use batch_record::{
@@ -69,9 +72,11 @@ pub use history::{ID_CHAIN_NAME, LossState};
 pub use id_lookups::IdLookupJob;
 pub use open::{StoreConfig, discard_store, open_store, open_store_with_config};
 pub use peer_requests::{MAX_RESPONSE_BYTES, ResponseBudget};
+pub use pending::PendingData;
 pub use progress::ExecutionProgress;
-pub use repair::{CHUNK_LOG_NAMES, MissingBatch, RepairedBatch};
+pub use repair::{CHUNK_LOG_NAMES, ChunkRepair, MissingBatch, RepairedBatch};
 pub use restoration::HistoryRestorer;
 pub use sealing::{SealedCounts, read_sealed_counts};
+pub use slices::ChunkCaches;
 pub use snapshot::{SnapshotHead, SnapshotInstaller};
 pub use store::Store;

@@ -67,7 +67,7 @@ impl<'a> BatchFinder<'a> {
     /// Ignores a batch that is in another log than those of the block at `height`.
     fn find_pending(&self, height: Height, id: &BatchId) -> Option<StoredBatch> {
         let is_backfilled = self.store.history.get_backfilled(height).is_some();
-        self.store.pending.lock().get_batch(id).filter(|_| !is_backfilled)
+        self.store.pending.get_batch(id).filter(|_| !is_backfilled)
     }
 
     /// Returns the batch `id` of the block at `height`, and its sequence number.
@@ -110,7 +110,8 @@ impl<'a> BatchFinder<'a> {
                 Some((_, sequence)) => {
                     let chunks =
                         self.store.repair.read_chunks(height, sequence, &mut self.read_budget)?;
-                    if chunks.is_empty() && height <= self.store.get_last_restored_height() {
+                    if chunks.is_empty() && height <= self.store.archive.get_last_restored_height()
+                    {
                         // A lost segment may have returned, with the only chunks that remain.
                         let original =
                             self.store.read_original_chunks(height, id, &mut self.read_budget);
@@ -184,7 +185,7 @@ impl Store {
 
     fn find_full_block(&self, id: BlockId) -> Result<Option<Arc<FullBlock>>> {
         // A block is pruned after its height is published, so this order cannot miss it.
-        let pending_block = self.pending.lock().get_block(&id);
+        let pending_block = self.pending.get_block(&id);
         if pending_block.is_some() || !(1..=self.get_executed_height()).contains(&id.round) {
             return Ok(pending_block);
         }

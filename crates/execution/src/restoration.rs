@@ -6,7 +6,7 @@
 //! such a height are copied to the repair log, and the others are queued for repair. Nothing is
 //! removed, so any number of validators may run a pass at once.
 
-use std::{ops::Range, sync::Arc, sync::atomic::Ordering};
+use std::{ops::Range, sync::Arc};
 
 use pelham_crypto::erasure::Chunk;
 use pelham_ledger::{Execution, Ledger};
@@ -14,11 +14,10 @@ use pelham_storage::LogLocation;
 use pelham_types::{BatchId, Height, wire};
 
 use crate::{
-    BackfillBlock, BatchWriter, BlockSink, LossState, RepairedBatch, ResponseBudget, Store,
-    StoreError,
+    BackfillBlock, BatchWriter, BlockSink, RepairedBatch, ResponseBudget, Store, StoreError,
     batch_record::read_batches,
     error::Result,
-    history::{BatchReference, BlockRecord, BlockSummary, RestoredHeight, Totals},
+    history::{BatchReference, BlockRecord, BlockSummary, LossState, RestoredHeight, Totals},
     replay::Replayer,
 };
 
@@ -28,44 +27,6 @@ const MAX_DOWNLOADED_HEIGHTS: u64 = 2048;
 const MAX_BUFFERED_BYTES: usize = 8 << 20;
 
 impl Store {
-    /// Returns the state of an archived segment, or `None` if it is not known to be lost.
-    pub fn get_loss_state(&self, series_name: &str, index: u32) -> Option<LossState> {
-        self.history.restored.get_progress().lost_segments.get_state(series_name, index)
-    }
-
-    /// Returns the first segment index of a series, at or above `index`, that is not lost.
-    pub fn find_intact_segment(&self, series_name: &str, index: u32) -> u32 {
-        self.history.restored.get_progress().lost_segments.find_intact_index(series_name, index)
-    }
-
-    /// Durably records that an archived segment is lost, or is intact again.
-    pub fn set_segment_lost(&self, series_name: &str, index: u32, is_lost: bool) -> Result<()> {
-        let state = is_lost.then_some(LossState::Detected);
-        Ok(self.history.restored.update_progress(|progress| {
-            progress.lost_segments.set_state(series_name, index..index + 1, state);
-        })?)
-    }
-
-    /// Returns the number of lost segments that no finished pass covers.
-    pub fn count_lost_segments(&self) -> u64 {
-        self.history.restored.get_progress().lost_segments.count_unreplaced_segments()
-    }
-
-    /// Returns the last height whose chunks a lost segment may have held, or 0.
-    pub fn get_last_restored_height(&self) -> Height {
-        self.history.restored.get_progress().last_height
-    }
-
-    /// Returns whether the archive holds segments, and did not answer the latest check.
-    pub fn is_archive_unreachable(&self) -> bool {
-        self.is_archive_unreachable.load(Ordering::Relaxed)
-    }
-
-    /// Sets the result of [`Self::is_archive_unreachable`].
-    pub fn set_archive_unreachable(&self, is_unreachable: bool) {
-        self.is_archive_unreachable.store(is_unreachable, Ordering::Relaxed);
-    }
-
     /// Returns the chunks that were logged with the batch `id` of `height`, if they are readable.
     pub(crate) fn read_original_chunks(
         &self,
@@ -91,7 +52,7 @@ pub struct HistoryRestorer {
     batch_writer: BatchWriter,
     /// The heights below this one, from the next, must come from the peers.
     unreadable_end_height: Height,
-    /// The value of [`Store::count_lost_segments`] when those heights were unreadable.
+    /// The value of [`ArchiveState::count_lost_segments`](crate::ArchiveState::count_lost_segments) when those heights were unreadable.
     lost_segment_count: u64,
     unsaved: UnsavedChanges,
 }
@@ -110,7 +71,7 @@ impl HistoryRestorer {
     pub fn start(store: &Arc<Store>) -> Result<Option<Self>> {
         let restored = &store.history.restored;
         if restored.get_progress().cursor.is_none()
-            && store.count_lost_segments() > 0
+            && store.archive.count_lost_segments() > 0
             && store.get_missing_heights().is_empty()
         {
             drop(restored.lock_log(store.config.segment_bytes)?);
@@ -142,7 +103,7 @@ impl HistoryRestorer {
 
     /// Returns whether the pass has ended.
     pub fn is_finished(&self) -> bool {
-        self.get_next_height() > self.store.get_last_restored_height()
+        self.get_next_height() > self.store.archive.get_last_restored_height()
     }
 
     /// Processes the next height from this validator's own data. If that is unreadable, returns
@@ -152,8 +113,9 @@ impl HistoryRestorer {
         if let Some(block) = self.read_local_block(height)? {
             return self.append_block(block).map(|()| true);
         }
-        self.lost_segment_count = self.store.count_lost_segments();
-        let end = (height + MAX_DOWNLOADED_HEIGHTS).min(self.store.get_last_restored_height() + 1);
+        self.lost_segment_count = self.store.archive.count_lost_segments();
+        let end = (height + MAX_DOWNLOADED_HEIGHTS)
+            .min(self.store.archive.get_last_restored_height() + 1);
         let readable = (height + 1..end).find(|x| !matches!(self.read_local_block(*x), Ok(None)));
         self.unreadable_end_height = readable.unwrap_or(end);
         Ok(false)
@@ -250,13 +212,13 @@ impl HistoryRestorer {
         let unsaved = std::mem::take(&mut self.unsaved);
         let (store, restored) = (&self.store, &self.store.history.restored);
         let log_position = restored.lock_log(store.config.segment_bytes)?.sync()?.get_position();
-        store.write_repaired_chunks(&unsaved.copied_batches)?;
+        store.get_chunk_repair().write_repaired_chunks(&unsaved.copied_batches)?;
         restored.write_locations(&unsaved.locations)?;
         unsaved
             .chunkless_heights
             .into_iter()
             .for_each(|height| store.repair.requeue_height(height));
-        store.save_repair_progress()?;
+        store.get_chunk_repair().save_repair_progress()?;
         let cursor = (!self.is_finished()).then(|| (self.ledger.clone(), self.batch_count));
         Ok(restored.update_progress(|progress| {
             if cursor.is_none() {
@@ -271,7 +233,7 @@ impl BlockSink for HistoryRestorer {
     /// The range becomes empty when a lost segment returns, because no peer may have those heights.
     fn get_remaining_heights(&self) -> Range<Height> {
         let height = self.get_next_height();
-        match self.store.count_lost_segments() < self.lost_segment_count {
+        match self.store.archive.count_lost_segments() < self.lost_segment_count {
             true => height..height,
             false => height..self.unreadable_end_height.max(height),
         }
@@ -292,7 +254,7 @@ impl BlockSink for HistoryRestorer {
         let batches = block.block.batches.iter().zip(are_skipped);
         for (sequence, (id, is_skipped)) in (first_sequence..).zip(batches) {
             let needs_chunks = match store.repair.locate_chunks(sequence)? {
-                Some(location) => store.are_repaired_chunks_lost(location),
+                Some(location) => store.get_chunk_repair().are_repaired_chunks_lost(location),
                 None => has_copy && !is_skipped,
             };
             if needs_chunks {

@@ -3,7 +3,7 @@
 //! A segment is *sealed* once it is durable, will never change, and is read neither by agreement
 //! nor by execution nor by a restart from the last durable checkpoint.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::Arc;
 
 use pelham_storage::{
     FileSystem, IdIndex, IdIndexConfig, IoContext, LogPosition, ReadOnlyFileSystem, Series,
@@ -50,17 +50,6 @@ impl Store {
         let point = *self.durable_checkpoint.lock();
         let repair_position = self.repair.get_replay_position();
         self.detect_damage(|| point.count_segments(&self.history, repair_position))
-    }
-
-    /// Returns whether sealed segments keep the data directory near its limit. Whatever restores a
-    /// lost disk's history must then wait, or it would outrun the archive and fill the disk.
-    pub fn has_archive_backlog(&self) -> bool {
-        self.has_archive_backlog.load(Ordering::Relaxed)
-    }
-
-    /// Sets the result of [`Self::has_archive_backlog`].
-    pub fn set_archive_backlog(&self, has_backlog: bool) {
-        self.has_archive_backlog.store(has_backlog, Ordering::Relaxed);
     }
 
     /// Drops the cached file handles, which would retain the disk space of removed segments.

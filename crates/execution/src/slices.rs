@@ -26,7 +26,8 @@ type AbsenceKey = (u64, Height, BatchId);
 
 const ABSENCE_CACHE_BYTES: usize = 256 << 10;
 
-pub(crate) struct ChunkCaches {
+/// The chunks that were recently written or read.
+pub struct ChunkCaches {
     written: Mutex<BoundedCache<BatchId, BatchChunks>>,
     /// Separate from `written`, so that reads of old heights never evict those.
     read: Mutex<BoundedCache<BatchId, BatchChunks>>,
@@ -40,7 +41,7 @@ pub(crate) struct ChunkCaches {
 impl ChunkCaches {
     /// The chunks that are read from the log get half of `capacity_bytes`. The written ones get twice
     /// that size, or up to 8 times while they are the newest `min_batch_count` batches'.
-    pub fn new(capacity_bytes: usize, min_batch_count: usize) -> Self {
+    pub(crate) fn new(capacity_bytes: usize, min_batch_count: usize) -> Self {
         let written = BoundedCache::new(2 * capacity_bytes);
         let written = Mutex::new(written.with_min_count(min_batch_count, 8 * capacity_bytes));
         let read = Mutex::new(BoundedCache::new(capacity_bytes / 2));
@@ -48,7 +49,19 @@ impl ChunkCaches {
         Self { written, read, absent, repair_count: AtomicU64::new(0) }
     }
 
-    pub fn invalidate_absences(&self) {
+    /// Keeps this validator's verified `chunks` of the new batch `id` in memory.
+    pub fn cache_chunks(&self, id: BatchId, chunks: &[Chunk]) {
+        // An author's chunk shares the buffer of all validators' chunks.
+        let copies = chunks.iter().map(|chunk| Bytes::copy_from_slice(&chunk.data)).collect();
+        insert_chunks(&self.written, id, copies);
+    }
+
+    /// Answers `queries` if all their batches are cached. Never waits for the disk.
+    pub fn get_cached_slices(&self, queries: &[SliceQuery]) -> Option<PeerResponse> {
+        select_slices(queries, |address| self.get_chunks(address).ok_or(())).ok()
+    }
+
+    pub(crate) fn invalidate_absences(&self) {
         self.repair_count.fetch_add(1, Ordering::SeqCst);
     }
 
@@ -69,18 +82,6 @@ impl ChunkCaches {
 }
 
 impl Store {
-    /// Keeps this validator's verified `chunks` of the new batch `id` in memory.
-    pub fn cache_chunks(&self, id: BatchId, chunks: &[Chunk]) {
-        // An author's chunk shares the buffer of all validators' chunks.
-        let copies = chunks.iter().map(|chunk| Bytes::copy_from_slice(&chunk.data)).collect();
-        insert_chunks(&self.chunk_caches.written, id, copies);
-    }
-
-    /// Answers `queries` if all their batches are cached. Never waits for the disk.
-    pub fn get_cached_slices(&self, queries: &[SliceQuery]) -> Option<PeerResponse> {
-        select_slices(queries, |address| self.chunk_caches.get_chunks(address).ok_or(())).ok()
-    }
-
     pub(crate) fn read_slices(&self, queries: &[SliceQuery]) -> Result<PeerResponse, StoreError> {
         let mut finder = BatchFinder::new(self);
         select_slices(queries, |address| {

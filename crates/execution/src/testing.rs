@@ -270,7 +270,7 @@ impl TestValidator {
             result => result?,
         };
         let log = log.resize_segments(config.segment_bytes)?;
-        store.insert_batches(logged_batches.values().cloned());
+        store.pending.insert_batches(logged_batches.values().cloned());
         store.attach_log(log.get_reader());
         Ok(Self {
             store,
@@ -296,8 +296,8 @@ impl TestValidator {
         let synced_position = self.log.sync()?.get_position();
         let unexecuted = self.logged_batches.values().map(|batch| batch.location.get_position());
         let replay_position: LogPosition = unexecuted.min().unwrap_or(synced_position);
-        self.store.insert_batches(batches.iter().cloned());
-        self.store.insert_block(block.header.get_block_id(), block.block.clone());
+        self.store.pending.insert_batches(batches.iter().cloned());
+        self.store.pending.insert_block(block.header.get_block_id(), block.block.clone());
         Ok(ExecutionTask::Block { block: block.block.clone(), batches, replay_position })
     }
 

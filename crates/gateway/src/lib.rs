@@ -127,7 +127,7 @@ impl Gateway {
         let (listener_pusher, timing) = (pusher.clone(), ReadTiming::new(network.genesis.timing));
         pusher_tasks.spawn(pusher.clone().run_pushes());
         pusher_tasks.spawn(pusher.clone().run_announcements(store.clone(), timing));
-        store.set_batch_listener(Box::new(move |batch| {
+        store.pending.set_batch_listener(Box::new(move |batch| {
             if batch.id.name.author == own_index {
                 listener_pusher.record_seal();
             }

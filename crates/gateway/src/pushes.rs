@@ -163,7 +163,7 @@ impl PayloadPusher {
             let (ids, deadlines): (Vec<_>, Vec<_>) = self.available.lock().ids.drain(..).unzip();
             let mut batches = Vec::new();
             for ((batch, id), deadline) in
-                store.get_batches(&ids).into_iter().zip(ids).zip(deadlines)
+                store.pending.get_batches(&ids).into_iter().zip(ids).zip(deadlines)
             {
                 match batch {
                     Some(batch) => batches.extend(batch.cached),

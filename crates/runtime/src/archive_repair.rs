@@ -26,7 +26,7 @@ pub(crate) fn start_archive_scan(
     report: Arc<Mutex<StorageReport>>,
     inbox: &Arc<Inbox>,
 ) -> Result<(), RuntimeError> {
-    store.set_archive_unreachable(file_system.get_archived_bytes() > 0);
+    store.archive.set_unreachable(file_system.get_archived_bytes() > 0);
     let mut scanner = Scanner::new(file_system, store);
     let run_scan = move || {
         loop {

@@ -169,7 +169,7 @@ impl ArchiveLoop {
             let result = self.run_step(store, is_check_due);
             // Without a sealed segment to move, waiting would free nothing.
             let is_full = self.is_near_limit() || self.is_space_low();
-            store.set_archive_backlog(is_full && !matches!(result, Ok(false)));
+            store.archive.set_backlog(is_full && !matches!(result, Ok(false)));
             match result {
                 Ok(has_moved) => {
                     (delay, unchecked_time) = (
@@ -234,7 +234,7 @@ impl ArchiveLoop {
 
 /// Returns once `store` has no backlog of segments for the archive.
 pub(crate) fn wait_for_archiver(store: &Store) {
-    while store.has_archive_backlog() {
+    while store.archive.has_backlog() {
         thread::sleep(BACKLOG_POLL_INTERVAL);
     }
 }

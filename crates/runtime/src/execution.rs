@@ -64,7 +64,7 @@ impl Execution {
 /// Starts threads that end when `store` is dropped.
 fn start_lookup_threads(store: &Store, inbox: &Arc<Inbox>) -> Result<(), RuntimeError> {
     let (jobs, receiver) = mpsc::sync_channel(MAX_QUEUED_LOOKUPS);
-    store.set_id_lookup_listener(Box::new(move |job| _ = jobs.try_send(job)));
+    store.pending.set_id_lookup_listener(Box::new(move |job| _ = jobs.try_send(job)));
     for receiver in iter::repeat_n(Arc::new(Mutex::new(receiver)), LOOKUP_THREAD_COUNT) {
         spawn_thread("id-lookup", inbox, move || {
             iter::from_fn(|| receiver.lock().recv().ok()).for_each(IdLookupJob::run);

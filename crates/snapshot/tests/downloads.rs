@@ -135,13 +135,13 @@ impl Fixture {
     }
 
     fn repair_chunks(&self, store: &Store) {
-        for batch in store.plan_repair(u32::MAX).unwrap() {
+        for batch in store.get_chunk_repair().plan_repair(u32::MAX).unwrap() {
             let mut batches = self.chain.get_block(batch.height).batches.iter();
             let (_, bundles) = batches.find(|x| x.0.id == batch.bundles[0].address.batch).unwrap();
             let chunks =
                 bundles.iter().map(|x| Some(x.chunks.get_validator_chunk(OWN_INDEX))).collect();
             let repaired = RepairedBatch { sequence: batch.sequence, chunks };
-            store.write_repaired_chunks(&[repaired]).unwrap();
+            store.get_chunk_repair().write_repaired_chunks(&[repaired]).unwrap();
         }
     }
 }
@@ -184,13 +184,13 @@ fn a_store_executes_from_its_snapshot_and_has_all_history_after_the_backfill() {
     assert!(store.find_nonempty_height(1).is_err() && store.find_height_by_time(0).is_err());
     assert!(matches!(fixture.count_unrepaired_batches(&disk), Err(AuditError::Incomplete(_))));
     (0..3).for_each(|_| fixture.repair_chunks(store));
-    assert!(store.get_unrepaired_batch_count().unwrap() > 0);
+    assert!(store.get_chunk_repair().get_unrepaired_batch_count().unwrap() > 0);
 
     fixture.backfill_store(store).unwrap();
     fixture.check_all_heights(store);
     assert!(fixture.count_unrepaired_batches(&disk).unwrap() > 0);
     (0..3).for_each(|_| fixture.repair_chunks(store));
-    assert_eq!(store.get_unrepaired_batch_count().unwrap(), 0);
+    assert_eq!(store.get_chunk_repair().get_unrepaired_batch_count().unwrap(), 0);
     assert_eq!(fixture.count_unrepaired_batches(&disk).unwrap(), 0);
 
     fixture.source = validator;

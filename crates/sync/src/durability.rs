@@ -75,8 +75,8 @@ impl SyncService {
         let (reports, bounds) = (self.repair_reports.lock(), self.network.genesis_bounds);
         let is_repaired = reports.lost_batch_count == Some(0)
             && self.store.get_missing_heights().is_empty()
-            && self.store.count_lost_segments() == 0;
-        let is_complete = is_repaired && !self.store.is_archive_unreachable();
+            && self.store.archive.count_lost_segments() == 0;
+        let is_complete = is_repaired && !self.store.archive.is_unreachable();
         let is_incomplete = |&index: &_| match index == self.own_index {
             true => !is_complete,
             false => !reports.repaired_peers.contains(index),

@@ -156,11 +156,11 @@ impl SyncService {
     ) -> std::convert::Infallible {
         loop {
             // A pass that ends after this read has queued its heights before the next count.
-            let is_restoring = self.store.count_lost_segments() > 0;
+            let is_restoring = self.store.archive.count_lost_segments() > 0;
             let end_height = get_first_signing_round().map(|round| {
                 // The lost disk ACKed only earlier batches, which blocks up to here may include.
                 let end_height = if round > 1 { round + 2 * BATCH_WINDOW_ROUNDS } else { 0 };
-                end_height.max(self.store.get_last_restored_height() + 1)
+                end_height.max(self.store.archive.get_last_restored_height() + 1)
             });
             let count = match end_height {
                 None => None,
@@ -168,9 +168,11 @@ impl SyncService {
                 Some(end_height) => {
                     let store = self.store.clone();
                     let excluded = self.repair_reports.lock().unrecoverable_heights.clone();
-                    run_blocking(move || store.count_unrepaired_batches(end_height, &excluded))
-                        .await
-                        .ok()
+                    run_blocking(move || {
+                        store.get_chunk_repair().count_unrepaired_batches(end_height, &excluded)
+                    })
+                    .await
+                    .ok()
                 }
             };
             let count = count.filter(|count| *count > 0 || !is_restoring);
@@ -195,7 +197,7 @@ impl SyncService {
         loop {
             let is_urgent = self.repair_reports.lock().lost_batch_count.is_some_and(|x| x > 0);
             let is_postponed = match is_urgent {
-                true => self.store.has_archive_backlog(),
+                true => self.store.archive.has_backlog(),
                 false => !schedule.try_start_step(Instant::now()),
             };
             if is_postponed {
@@ -214,7 +216,9 @@ impl SyncService {
                 }
                 (saved_at, payload_bytes) = (Instant::now(), 0);
                 let store = self.store.clone();
-                if let Err(error) = run_blocking(move || store.save_repair_progress()).await {
+                if let Err(error) =
+                    run_blocking(move || store.get_chunk_repair().save_repair_progress()).await
+                {
                     return error;
                 }
             }
@@ -235,7 +239,8 @@ impl SyncService {
             }
         };
         let (store, next_group_at) = (self.store.clone(), &Mutex::new(Instant::now()));
-        let plan = run_blocking(move || store.plan_repair(weight_limit as u32)).await;
+        let plan =
+            run_blocking(move || store.get_chunk_repair().plan_repair(weight_limit as u32)).await;
         // An empty plan has then passed heights whose chunks came from the archive.
         let is_scanning = is_urgent && plan.is_ok() && self.store.get_missing_heights().is_empty();
         let batches = plan.unwrap_or_else(|error| {
@@ -347,9 +352,9 @@ fn store_chunks(
         }
     }
     if let Some(lowest) = failed_bundles.last() {
-        store.postpone_repair(lowest.address.height);
+        store.get_chunk_repair().postpone_repair(lowest.address.height);
     }
-    store.write_repaired_chunks(&repaired)?;
+    store.get_chunk_repair().write_repaired_chunks(&repaired)?;
     Ok(failed_bundles)
 }
 

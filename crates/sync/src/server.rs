@@ -173,7 +173,7 @@ impl SyncService {
             Some(bytes)
         };
         let response_in_memory = match &request {
-            PeerRequest::Slices(queries) => self.store.get_cached_slices(queries),
+            PeerRequest::Slices(queries) => self.store.chunk_caches.get_cached_slices(queries),
             PeerRequest::RepairStatus => {
                 Some(PeerResponse::RepairStatus(self.get_durability().is_complete))
             }

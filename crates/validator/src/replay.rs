@@ -69,7 +69,7 @@ impl Replay {
         }
         if batch.id.name.round + BATCH_WINDOW_ROUNDS > self.executed_height {
             self.tail.iter_mut().for_each(|tail| _ = tail.batches.insert(batch.id));
-            self.store.insert_batches([batch]);
+            self.store.pending.insert_batches([batch]);
         }
     }
 
@@ -154,7 +154,7 @@ impl Replay {
 
     pub fn add_block(&mut self, block: &Arc<FullBlock>) {
         if block.block.round > self.executed_height {
-            self.store.insert_block(block.block.compute_id(), block.clone());
+            self.store.pending.insert_block(block.block.compute_id(), block.clone());
             self.tail.iter_mut().for_each(|tail| tail.blocks.push(block.clone()));
         }
     }

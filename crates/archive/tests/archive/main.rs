@@ -100,18 +100,18 @@ impl Process {
     /// Takes the missing chunks from the chain, and returns their heights.
     fn repair_chunks(&self) -> BTreeSet<Height> {
         let (store, mut heights) = (&self.validator.store, BTreeSet::new());
-        while store.get_unrepaired_batch_count().unwrap() > 0 {
-            for missing in store.plan_repair(1).unwrap() {
+        while store.get_chunk_repair().get_unrepaired_batch_count().unwrap() > 0 {
+            for missing in store.get_chunk_repair().plan_repair(1).unwrap() {
                 let author = usize::from(missing.bundles[0].address.batch.name.author);
                 let bundles = CHAIN.get_block(missing.height).batches[author].1.iter();
                 let chunks =
                     bundles.map(|x| Some(x.chunks.get_validator_chunk(OWN_INDEX))).collect();
                 let batch = RepairedBatch { sequence: missing.sequence, chunks };
-                store.write_repaired_chunks(&[batch]).unwrap();
+                store.get_chunk_repair().write_repaired_chunks(&[batch]).unwrap();
                 heights.insert(missing.height);
             }
         }
-        store.save_repair_progress().unwrap();
+        store.get_chunk_repair().save_repair_progress().unwrap();
         heights
     }
 

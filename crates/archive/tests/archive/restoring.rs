@@ -24,7 +24,7 @@ impl Process {
         let (store, object_count) = (&self.validator.store, backend.objects.lock().len());
         let mut scanner = Scanner::new(self.file_system.clone(), store.clone());
         (0..2 * object_count + 2).try_for_each(|_| scanner.run_step())?;
-        Ok(store.count_lost_segments())
+        Ok(store.archive.count_lost_segments())
     }
 
     /// Returns the number of heights that came from the chain, which stands for the peers.
@@ -72,8 +72,8 @@ fn scan_finds_each_kind_of_loss_in_any_object_and_no_loss_in_an_outage() {
     assert_eq!(process.scan_archive(&backend).unwrap(), 0);
     *backend.fault.lock() = Some(ArchiveFault::Outage);
     assert_unavailable(process.scan_archive(&backend));
-    assert!(process.validator.store.is_archive_unreachable());
-    assert_eq!(process.validator.store.count_lost_segments(), 0);
+    assert!(process.validator.store.archive.is_unreachable());
+    assert_eq!(process.validator.store.archive.count_lost_segments(), 0);
     *backend.fault.lock() = None;
 
     let objects = backend.objects.lock().clone();
@@ -91,7 +91,7 @@ fn scan_finds_each_kind_of_loss_in_any_object_and_no_loss_in_an_outage() {
         assert_eq!(process.scan_archive(&backend).unwrap(), 1, "{key}");
         backend.unreadable_keys.lock().clear();
     }
-    assert!(!process.validator.store.is_archive_unreachable());
+    assert!(!process.validator.store.archive.is_unreachable());
 }
 
 /// Later losses also hit the copies and the repaired chunks of earlier ones.

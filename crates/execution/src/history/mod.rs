@@ -35,13 +35,10 @@ pub use self::{
     height_finder::HeightFinder,
     lost_segments::{LossState, LostSegments},
     part::{HistoryPart, PartNames, open_history_file},
-    restored::RestoredHeight,
+    restored::{RestoredHeight, RestoredHistory},
     writer::HistoryWriter,
 };
-use self::{
-    entry_table::EntryGroups,
-    restored::{RESTORED_LOG_NAME, RestoredHistory},
-};
+use self::{entry_table::EntryGroups, restored::RESTORED_LOG_NAME};
 use crate::LOG_NAME;
 
 /// The prefix of the names of the history files.
@@ -71,7 +68,7 @@ pub struct History {
     /// The heights that this store has executed.
     pub executed: HistoryPart,
     pub backfilled: Option<BackfilledHistory>,
-    pub restored: RestoredHistory,
+    pub restored: Arc<RestoredHistory>,
     /// The concatenated links of the [`pelham_ledger::IdChain`]. They are never sealed.
     pub id_chain: SegmentedFile,
 }
@@ -85,7 +82,7 @@ impl History {
         Ok(Self {
             executed: HistoryPart::open(file_system, PART_NAMES, base_height, segment_bytes)?,
             backfilled,
-            restored: RestoredHistory::open(file_system.clone())?,
+            restored: Arc::new(RestoredHistory::open(file_system.clone())?),
             id_chain: open_history_file(file_system, ID_CHAIN_NAME, segment_bytes)?,
         })
     }

@@ -10,9 +10,9 @@ use std::{
 use pelham_storage::{LogPosition, LogReader};
 use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, Height};
 
-use super::{CHUNK_LOG_NAME, RepairedBatch};
+use super::{CHUNK_LOG_NAME, ChunkRepair, RepairedBatch};
 use crate::{
-    LOG_NAME, ResponseBudget, Store, StoreError, StoredBatch, batch_record::read_batches,
+    LOG_NAME, ResponseBudget, StoreError, StoredBatch, batch_record::read_batches,
     decode_batch_record_id, error::Result,
 };
 
@@ -25,12 +25,7 @@ const MAX_CACHED_HEIGHTS: usize = 1024;
 /// The batches that each of some heights executed without chunks, with their sequence numbers.
 type ChunklessBatches = BTreeMap<Height, BTreeMap<BatchId, u64>>;
 
-impl Store {
-    /// Returns the height of the snapshot from which the store started, or 0.
-    pub fn get_snapshot_height(&self) -> Height {
-        self.history.get_base_height()
-    }
-
+impl ChunkRepair<'_> {
     /// Stores the chunks of backfilled heights that `log` holds from `position` on. `log_name` is
     /// one of [`CHUNK_LOG_NAMES`]. Returns the number of batches whose chunks were missing.
     pub fn import_chunks(
@@ -39,7 +34,8 @@ impl Store {
         log: &LogReader,
         mut position: LogPosition,
     ) -> Result<usize> {
-        let end_sequence = self.history.read_totals(self.get_snapshot_height())?.batch_count;
+        let end_sequence =
+            self.store.history.read_totals(self.store.get_snapshot_height())?.batch_count;
         let (mut cache, mut imported_count) = (ChunklessBatches::new(), 0);
         while position < log.get_synced_position() {
             let (mut repaired, mut logged, mut scanned_bytes) = (Vec::new(), Vec::new(), 0);
@@ -75,7 +71,7 @@ impl Store {
             }
             repaired.retain(|&RepairedBatch { sequence, .. }| {
                 sequence < end_sequence
-                    && matches!(self.repair.locations.read_slot(sequence), Ok(None))
+                    && matches!(self.files.locations.read_slot(sequence), Ok(None))
             });
             self.write_repaired_chunks(&repaired)?;
             imported_count += repaired.len();
@@ -93,11 +89,11 @@ impl Store {
         if cache.len() > MAX_CACHED_HEIGHTS {
             cache.clear();
         }
-        let last_height = self.get_snapshot_height().min(id.name.round + BATCH_WINDOW_ROUNDS);
+        let last_height = self.store.get_snapshot_height().min(id.name.round + BATCH_WINDOW_ROUNDS);
         for height in id.name.round + 1..=last_height {
             if let Entry::Vacant(entry) = cache.entry(height) {
-                let summary = self.history.read_summary(height)?;
-                let batches = self.history.read_record(&summary)?.batches;
+                let summary = self.store.history.read_summary(height)?;
+                let batches = self.store.history.read_record(&summary)?.batches;
                 let sequences = summary.totals.batch_count - batches.len() as u64..;
                 let chunkless =
                     batches.iter().zip(sequences).filter(|(batch, _)| batch.needs_repair());

@@ -23,7 +23,7 @@ pub use self::import::CHUNK_LOG_NAMES;
 pub use self::inspection::RepairedChunks;
 use self::queue::RepairQueue;
 use crate::{
-    PayloadCommitment, ResponseBudget,
+    PayloadCommitment, ResponseBudget, Store,
     error::Result,
     open::remove_files,
     slot_file::{SlotFile, SlotValue},
@@ -68,6 +68,13 @@ struct Writer {
     /// `None` until the first repair, so that most validators never allocate a segment.
     log: Option<Log>,
     saved_progress: Progress,
+}
+
+/// Finds the executed batches that lack their chunks, and stores those.
+#[derive(Clone, Copy)]
+pub struct ChunkRepair<'a> {
+    pub(crate) store: &'a Store,
+    pub(crate) files: &'a Repair,
 }
 
 /// The repair files.

@@ -5,9 +5,9 @@ use std::{collections::BTreeSet, ops::Range};
 use pelham_storage::LogLocation;
 use pelham_types::Height;
 
-use super::{CHUNK_LOG_NAME, MissingBatch, RepairedBatch};
+use super::{CHUNK_LOG_NAME, ChunkRepair, MissingBatch, RepairedBatch};
 use crate::{
-    PayloadCommitment, Store,
+    PayloadCommitment,
     error::Result,
     history::{BlockSummary, Totals},
 };
@@ -15,7 +15,7 @@ use crate::{
 /// The most heights that one call examines.
 const MAX_PLANNED_HEIGHTS: usize = 256;
 
-impl Store {
+impl ChunkRepair<'_> {
     /// Returns the number of executed batches that await chunk repair. A height counts in full
     /// until all of its batches are repaired.
     pub fn get_unrepaired_batch_count(&self) -> Result<u64> {
@@ -29,18 +29,19 @@ impl Store {
         end_height: Height,
         excluded_heights: &BTreeSet<Height>,
     ) -> Result<u64> {
-        let queue = self.repair.queue.lock().clone();
+        let queue = self.files.queue.lock().clone();
         let count_candidates = self.build_candidate_counter();
         let count_batches = |heights: Range<Height>| -> Result<u64> {
-            let before = count_candidates(self.history.read_totals(heights.start - 1)?);
-            Ok(count_candidates(self.history.read_totals(heights.end - 1)?).saturating_sub(before))
+            let before = count_candidates(self.store.history.read_totals(heights.start - 1)?);
+            Ok(count_candidates(self.store.history.read_totals(heights.end - 1)?)
+                .saturating_sub(before))
         };
         let count_included = |heights: Range<Height>| {
             let excluded = excluded_heights.range(heights.clone());
             let excluded_count: Result<u64> = excluded.map(|&x| count_batches(x..x + 1)).sum();
             Ok(count_batches(heights)?.saturating_sub(excluded_count?))
         };
-        (queue.iter_ranges(self.get_executed_height()))
+        (queue.iter_ranges(self.store.get_executed_height()))
             .filter(|heights| heights.start < end_height)
             .map(|heights| count_included(heights.start..heights.end.min(end_height)))
             .sum()
@@ -49,12 +50,12 @@ impl Store {
     /// Returns the next batches to repair, until their bundles' total weight reaches
     /// `weight_limit`. The list may be empty even though other batches await repair.
     pub fn plan_repair(&self, weight_limit: u32) -> Result<Vec<MissingBatch>> {
-        let mut queue = self.repair.queue.lock();
-        queue.extend_to(self.get_executed_height());
+        let mut queue = self.files.queue.lock();
+        queue.extend_to(self.store.get_executed_height());
         let mut plan = Plan { batches: Vec::new(), remaining_weight: weight_limit };
         let mut heights = 0..0;
         // The heights below a snapshot wait until all of them are backfilled.
-        let missing = self.get_missing_heights();
+        let missing = self.store.get_missing_heights();
         let first_height = if missing.is_empty() { 1 } else { missing.end };
         for _ in 0..MAX_PLANNED_HEIGHTS {
             if plan.batches.is_empty() {
@@ -65,11 +66,12 @@ impl Store {
                     break;
                 }
             }
-            let summary = self.detect_damage(|| self.find_last_chunkless(heights.clone()));
+            let summary = self.store.detect_damage(|| self.find_last_chunkless(heights.clone()));
             let summary = summary.inspect_err(|_| queue.postpone_from(0))?;
             heights.end = summary.map_or(heights.start, |summary| summary.header.height);
             if let Some(summary) = summary
-                && let Err(error) = self.detect_damage(|| self.plan_height(&summary, &mut plan))
+                && let Err(error) =
+                    self.store.detect_damage(|| self.plan_height(&summary, &mut plan))
             {
                 queue.postpone_from(heights.end);
                 return Err(error);
@@ -86,30 +88,33 @@ impl Store {
     /// Durably stores chunks that the caller has recomputed and checked against their roots.
     pub fn write_repaired_chunks(&self, batches: &[RepairedBatch]) -> Result<()> {
         if !batches.is_empty() {
-            self.repair.write_chunks(batches)?;
-            self.chunk_caches.invalidate_absences();
+            self.files.write_chunks(batches)?;
+            self.store.chunk_caches.invalidate_absences();
         }
         Ok(())
     }
 
     /// Moves the last plan's heights at or above `height` behind all other repairs.
     pub fn postpone_repair(&self, height: Height) {
-        self.repair.queue.lock().postpone_from(height);
+        self.files.queue.lock().postpone_from(height);
     }
 
     /// Saves which heights are finished, so that a restart does not examine them again.
     pub fn save_repair_progress(&self) -> Result<()> {
-        self.repair.save_progress()
+        self.files.save_progress()
     }
 
     pub(crate) fn are_repaired_chunks_lost(&self, location: LogLocation) -> bool {
-        self.get_loss_state(CHUNK_LOG_NAME, location.get_position().get_segment_index()).is_some()
+        self.store
+            .archive
+            .get_loss_state(CHUNK_LOG_NAME, location.get_position().get_segment_index())
+            .is_some()
     }
 
     /// Returns a function that counts the batches up to some height that may lack their chunks:
     /// all that a restoration pass has covered, and the later ones that were executed without.
     fn build_candidate_counter(&self) -> impl Fn(Totals) -> u64 {
-        let restored = self.history.restored.get_progress().last_totals;
+        let restored = self.store.history.restored.get_progress().last_totals;
         move |totals| {
             totals.batch_count.min(restored.batch_count)
                 + totals.chunkless_batch_count.saturating_sub(restored.chunkless_batch_count)
@@ -119,26 +124,29 @@ impl Store {
     /// Returns the last of `heights` that may lack the chunks of a batch.
     fn find_last_chunkless(&self, heights: Range<Height>) -> Result<Option<BlockSummary>> {
         let count_candidates = self.build_candidate_counter();
-        let count = count_candidates(self.history.read_totals(heights.end - 1)?);
-        if count_candidates(self.history.read_totals(heights.start - 1)?) == count {
+        let count = count_candidates(self.store.history.read_totals(heights.end - 1)?);
+        if count_candidates(self.store.history.read_totals(heights.start - 1)?) == count {
             return Ok(None);
         }
-        Ok(self.history.find_first_summary(heights, |x| count_candidates(x.totals) == count)?)
+        Ok(self
+            .store
+            .history
+            .find_first_summary(heights, |x| count_candidates(x.totals) == count)?)
     }
 
     fn plan_height(&self, summary: &BlockSummary, plan: &mut Plan) -> Result<()> {
         let height = summary.header.height;
-        let batches = self.history.read_record(summary)?.batches;
+        let batches = self.store.history.read_record(summary)?.batches;
         let first_sequence = summary.totals.batch_count - batches.len() as u64;
         for (sequence, batch) in (first_sequence..).zip(batches) {
             if plan.remaining_weight == 0
                 || !batch.needs_repair()
-                || (self.repair.locate_chunks(sequence)?)
+                || (self.files.locate_chunks(sequence)?)
                     .is_some_and(|x| !self.are_repaired_chunks_lost(x))
             {
                 continue;
             }
-            let content = self.load_batches(height, &[(&batch).into()])?.remove(0);
+            let content = self.store.load_batches(height, &[(&batch).into()])?.remove(0);
             let mut bundles = Vec::with_capacity(content.bundle_digests.len());
             for (commitment, bundle) in PayloadCommitment::iter_bundles(height, &content) {
                 plan.remaining_weight = plan.remaining_weight.saturating_sub(bundle.get_weight());

@@ -173,11 +173,15 @@ fn repaired_chunks_are_verified_and_missing_ones_are_counted() {
     let report = run_audit(disk.clone(), &chain).unwrap();
     assert_eq!((report.chunk_count, report.unrepaired_batch_count), (0, report.batch_count));
 
-    let sequence = validator.store.plan_repair(1).unwrap()[0].sequence;
+    let sequence = validator.store.get_chunk_repair().plan_repair(1).unwrap()[0].sequence;
     let write_chunk = |index| {
         let chunks =
             vec![Some(chain.get_block(4).batches[0].1[0].chunks.get_validator_chunk(index))];
-        validator.store.write_repaired_chunks(&[RepairedBatch { sequence, chunks }]).unwrap();
+        validator
+            .store
+            .get_chunk_repair()
+            .write_repaired_chunks(&[RepairedBatch { sequence, chunks }])
+            .unwrap();
     };
     write_chunk(OWN_INDEX);
     assert_eq!(run_audit(disk.clone(), &chain).unwrap().chunk_count, 1);
@@ -201,7 +205,11 @@ fn a_resumed_audit_reports_the_same_as_a_full_one() {
     let bundles = &chain.get_block(1).batches[0].1;
     let chunks =
         bundles.iter().map(|bundle| Some(bundle.chunks.get_validator_chunk(OWN_INDEX))).collect();
-    validator.store.write_repaired_chunks(&[RepairedBatch { sequence: 0, chunks }]).unwrap();
+    validator
+        .store
+        .get_chunk_repair()
+        .write_repaired_chunks(&[RepairedBatch { sequence: 0, chunks }])
+        .unwrap();
     validator.catch_up(&chain, true).unwrap();
     assert_eq!(resume_audit(&disk, &chain, state), 30);
     assert!(resume_audit(&disk, &chain, state) > 130);

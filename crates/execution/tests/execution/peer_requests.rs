@@ -97,7 +97,9 @@ fn a_record_with_chunks_replaces_one_without_even_after_the_task_was_created() {
     let task = validator.log_block(block, false).unwrap();
     validator.log_block(block, true).unwrap();
     validator.log_block(block, false).unwrap();
-    assert!(validator.store.get_batches(&block.block.batches)[0].as_ref().unwrap().has_chunks);
+    assert!(
+        validator.store.pending.get_batches(&block.block.batches)[0].as_ref().unwrap().has_chunks
+    );
     validator.run_task(task).unwrap();
-    assert_eq!(validator.store.get_unrepaired_batch_count().unwrap(), 0);
+    assert_eq!(validator.store.get_chunk_repair().get_unrepaired_batch_count().unwrap(), 0);
 }

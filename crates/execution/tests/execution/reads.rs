@@ -152,7 +152,7 @@ fn executed_batches_never_displace_new_ones_from_the_cache() {
         TestValidator::open(disk, chain.network.clone(), ValidatorIndex(0), config).unwrap();
     let store = validator.store.clone();
     let is_cached = |chain: &TestChain, height| {
-        let batch = store.get_batches(&chain.get_block(height).block.batches).remove(0);
+        let batch = store.pending.get_batches(&chain.get_block(height).block.batches).remove(0);
         batch.expect("the batch is in its retention window").cached.is_some()
     };
     for height in 1..=30 {

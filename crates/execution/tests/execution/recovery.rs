@@ -169,8 +169,11 @@ fn a_repeated_batch_gives_the_same_ledger_whether_or_not_a_restart_prevents_skip
         let store = open_validator(&disk, &chain).unwrap().store;
         check_certified_heights(&store, &chain);
         assert_eq!(store.get_block(2).unwrap().unwrap().bundles.len(), bundle_count);
-        assert_eq!(store.get_unrepaired_batch_count().unwrap(), 1 + bundle_count as u64);
-        assert_eq!(store.plan_repair(u32::MAX).unwrap().len(), 1 + bundle_count);
+        assert_eq!(
+            store.get_chunk_repair().get_unrepaired_batch_count().unwrap(),
+            1 + bundle_count as u64
+        );
+        assert_eq!(store.get_chunk_repair().plan_repair(u32::MAX).unwrap().len(), 1 + bundle_count);
         audit_directory(disk, chain.network.clone(), OWN_INDEX).unwrap();
     }
 }

@@ -14,11 +14,12 @@ use crate::{OWN_INDEX, build_chain, execute_chain, open_validator};
 
 /// Repairs at most one batch, and returns its height.
 fn repair_next_batch(store: &Store, chain: &TestChain) -> Option<Height> {
-    let MissingBatch { height, sequence, bundles } = store.plan_repair(1).unwrap().pop()?;
+    let MissingBatch { height, sequence, bundles } =
+        store.get_chunk_repair().plan_repair(1).unwrap().pop()?;
     let author = usize::from(bundles[0].address.batch.name.author);
     let bundles = chain.get_block(height).batches[author].1.iter();
     let chunks = bundles.map(|bundle| Some(bundle.chunks.get_validator_chunk(OWN_INDEX))).collect();
-    store.write_repaired_chunks(&[RepairedBatch { sequence, chunks }]).unwrap();
+    store.get_chunk_repair().write_repaired_chunks(&[RepairedBatch { sequence, chunks }]).unwrap();
     Some(height)
 }
 
@@ -53,9 +54,12 @@ fn only_missing_chunks_are_repaired_newest_first() {
     validator.execute_heights(&chain, 41..=60, false).unwrap();
 
     let expected_heights = list_chunkless_batches(&store, &chain);
-    assert_eq!(store.get_unrepaired_batch_count().unwrap(), expected_heights.len() as u64 + 1);
+    assert_eq!(
+        store.get_chunk_repair().get_unrepaired_batch_count().unwrap(),
+        expected_heights.len() as u64 + 1
+    );
     assert_eq!(repair_all_batches(&store, &chain), expected_heights);
-    assert_eq!(store.get_unrepaired_batch_count().unwrap(), 0);
+    assert_eq!(store.get_chunk_repair().get_unrepaired_batch_count().unwrap(), 0);
     assert_eq!(list_chunkless_batches(&store, &chain), [0; 0]);
 }
 
@@ -63,13 +67,14 @@ fn only_missing_chunks_are_repaired_newest_first() {
 fn postponed_heights_block_nothing_and_are_never_forgotten() {
     let chain = build_chain(200);
     let store = execute_chain(&chain, false).1.store;
-    let (batch_count, mut heights) = (store.get_unrepaired_batch_count().unwrap(), Vec::new());
+    let (batch_count, mut heights) =
+        (store.get_chunk_repair().get_unrepaired_batch_count().unwrap(), Vec::new());
     for _ in 0..100 {
-        heights.push(store.plan_repair(1).unwrap()[0].height);
-        store.postpone_repair(heights[heights.len() - 1]);
+        heights.push(store.get_chunk_repair().plan_repair(1).unwrap()[0].height);
+        store.get_chunk_repair().postpone_repair(heights[heights.len() - 1]);
     }
     assert!(heights[..50].is_sorted_by(|newer, older| newer > older));
-    assert_eq!(store.get_unrepaired_batch_count().unwrap(), batch_count);
+    assert_eq!(store.get_chunk_repair().get_unrepaired_batch_count().unwrap(), batch_count);
     assert_eq!(repair_all_batches(&store, &chain).len() as u64, batch_count);
 }
 
@@ -84,18 +89,18 @@ fn progress_survives_power_loss_and_covers_no_discarded_height() {
         validator.write_checkpoint().unwrap();
         validator.execute_heights(&chain, 17..=18, true).unwrap();
         repair_all_batches(&validator.store, &chain);
-        validator.store.save_repair_progress().unwrap();
+        validator.store.get_chunk_repair().save_repair_progress().unwrap();
         validator.execute_heights(&chain, 19..=22, false).unwrap();
         repair_next_batch(&validator.store, &chain).unwrap();
         if seed % 2 == 0 {
-            validator.store.save_repair_progress().unwrap();
+            validator.store.get_chunk_repair().save_repair_progress().unwrap();
         }
         drop(validator);
         disk.lose_power(seed);
 
         let mut validator = open_validator(&disk, &chain).unwrap();
         assert_eq!(validator.store.get_executed_height(), 16);
-        assert_eq!(validator.store.get_unrepaired_batch_count().unwrap(), 0);
+        assert_eq!(validator.store.get_chunk_repair().get_unrepaired_batch_count().unwrap(), 0);
         validator.catch_up(&chain, false).unwrap();
         assert!(repair_all_batches(&validator.store, &chain).iter().all(|height| *height > 18));
         assert_eq!(list_chunkless_batches(&validator.store, &chain), [0; 0]);
@@ -107,7 +112,7 @@ fn damaged_repair_files_are_repaired_again() {
     let chain = build_chain(20);
     let (disk, validator) = execute_chain(&chain, false);
     let batch_count = repair_all_batches(&validator.store, &chain).len();
-    validator.store.save_repair_progress().unwrap();
+    validator.store.get_chunk_repair().save_repair_progress().unwrap();
     assert!(disk.corrupt_byte("store.repair.log.00000000.segment", 4096 + 50));
     let heights = list_chunkless_batches(&validator.store, &chain);
     assert_eq!(heights.len(), 1);

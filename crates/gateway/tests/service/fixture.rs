@@ -170,7 +170,7 @@ impl Fixture {
         {
             let chunks =
                 Vec::from_iter(bundles.iter().map(|x| x.chunks.get_validator_chunk(index)));
-            validator.lock().store.cache_chunks(ids[0], &chunks);
+            validator.lock().store.chunk_caches.cache_chunks(ids[0], &chunks);
             validator.lock().execute_heights(&chain, height..=height, true).unwrap();
         }
         ids

@@ -139,7 +139,7 @@ impl SharedStatus {
             id_index: store.map(|store| store.get_id_index_statistics()).unwrap_or_default(),
             ledger_time_ms: progress.ledger_time_ms,
             unrepaired_batch_count: store
-                .and_then(|store| store.get_unrepaired_batch_count().ok())
+                .and_then(|store| store.get_chunk_repair().get_unrepaired_batch_count().ok())
                 .unwrap_or(0),
             is_repaired: durability.is_repaired,
             lost_batch_count: durability.lost_batch_count,

@@ -132,7 +132,7 @@ impl Holders {
         let (responder, response) = oneshot::channel();
         if holder == self.own_index
             && let PeerRequest::Slices(queries) = &request
-            && let Some(slices) = self.store.get_cached_slices(queries)
+            && let Some(slices) = self.store.chunk_caches.get_cached_slices(queries)
         {
             _ = responder.send(slices);
         } else if holder == self.own_index {

@@ -181,7 +181,7 @@ async fn the_absence_of_a_chunk_is_cached_until_its_repair() {
     let (request, denial) =
         (PeerRequest::Slices(queries.to_vec()), PeerResponse::Slices(vec![None]));
     assert_eq!(store.handle_peer_request(&request), denial);
-    assert_eq!(store.get_cached_slices(&queries), Some(denial.clone()));
+    assert_eq!(store.chunk_caches.get_cached_slices(&queries), Some(denial.clone()));
     tokio::select! {
         error = sync.run_repair(|| Some(1)) => panic!("{error}"),
         () = wait_until(|| store.handle_peer_request(&request) != denial) => {}

@@ -10,7 +10,7 @@ fn start_repair(node: &Node) {
 }
 
 fn count_unrepaired(node: &Node) -> u64 {
-    node.store.get_unrepaired_batch_count().unwrap()
+    node.store.get_chunk_repair().get_unrepaired_batch_count().unwrap()
 }
 
 #[tokio::test]

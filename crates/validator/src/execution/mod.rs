@@ -107,7 +107,7 @@ impl ExecutionQueue {
     }
 
     pub fn has_batch(&self, id: BatchId) -> bool {
-        self.store.get_batches(&[id]).iter().all(Option::is_some)
+        self.store.pending.get_batches(&[id]).iter().all(Option::is_some)
     }
 
     pub fn push(&mut self, block: Arc<FullBlock>) {
@@ -136,7 +136,8 @@ impl ExecutionQueue {
         while !self.is_executor_full()
             && self.dispatched_height < max_height
             && let Some(block) = self.blocks.front().cloned()
-            && let Some(batches) = self.store.get_batches(&block.batches).into_iter().collect()
+            && let Some(batches) =
+                self.store.pending.get_batches(&block.batches).into_iter().collect()
         {
             self.blocks.pop_front();
             self.checked_count = self.checked_count.saturating_sub(1);
@@ -154,7 +155,7 @@ impl ExecutionQueue {
     pub fn is_waiting_for_sync(&self, log: &BatchLog) -> bool {
         let next_block = self.blocks.front().filter(|_| self.is_executor_idle());
         next_block.is_some_and(|block| {
-            let stored = block.batches.iter().zip(self.store.get_batches(&block.batches));
+            let stored = block.batches.iter().zip(self.store.pending.get_batches(&block.batches));
             let mut absent = stored.filter(|(_, stored)| stored.is_none()).peekable();
             absent.peek().is_some() && absent.all(|(id, _)| log.has_unsynced_batch(*id))
         })
@@ -182,7 +183,8 @@ impl ExecutionQueue {
             let count = self.preparation_counts.entry(id.round).or_default();
             if *count < MAX_PREPARATIONS_PER_HEIGHT
                 && let Some(block) = chain.get_full_block(id, available)
-                && let Some(batches) = self.store.get_batches(&block.batches).into_iter().collect()
+                && let Some(batches) =
+                    self.store.pending.get_batches(&block.batches).into_iter().collect()
             {
                 *count += 1;
                 self.prepared.truncate(depth);
@@ -198,7 +200,7 @@ impl ExecutionQueue {
     pub fn take_missing_batches(&mut self) -> Vec<(Height, BatchId)> {
         let mut missing = Vec::new();
         for block in self.blocks.iter().take(FETCH_WINDOW_BLOCKS).skip(self.checked_count) {
-            let stored = block.batches.iter().zip(self.store.get_batches(&block.batches));
+            let stored = block.batches.iter().zip(self.store.pending.get_batches(&block.batches));
             missing.extend(
                 stored
                     .filter(|(_, stored)| stored.is_none())

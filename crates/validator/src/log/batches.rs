@@ -63,7 +63,7 @@ impl BatchLog {
     }
 
     pub fn append_accepted_batch(&mut self, AcceptedBatch { batch, chunks, ack }: AcceptedBatch) {
-        self.store.cache_chunks(batch.id, &chunks);
+        self.store.chunk_caches.cache_chunks(batch.id, &chunks);
         self.append_batch(batch, &chunks, Some(ack));
     }
 
@@ -121,7 +121,7 @@ impl BatchLog {
         let count =
             self.unsynced_batches.partition_point(|(batch, _)| batch.location.get_position() < end);
         let (batches, acks): (Vec<_>, Vec<_>) = self.unsynced_batches.drain(..count).unzip();
-        self.store.insert_batches(batches);
+        self.store.pending.insert_batches(batches);
         acks.into_iter().flatten().collect()
     }
 

@@ -134,7 +134,7 @@ impl VoteLog {
             MirrorUpdate::WriteSequence => self.mirror.write_sequence(Some(self.sequence))?,
         }
         for block in self.unsynced_blocks.drain(..) {
-            self.store.insert_block(block.block.compute_id(), block);
+            self.store.pending.insert_block(block.block.compute_id(), block);
         }
         Ok(VotesSynced { _synced: synced })
     }

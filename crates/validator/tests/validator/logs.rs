@@ -177,7 +177,7 @@ fn lost_vote_log_causes_recovery_and_keeps_the_batches() {
         scenario.disk.remove_file(name).unwrap();
         let store = scenario.reopen_validator();
         assert_eq!(scenario.validator.get_status().phase, Phase::Recovering, "{name}");
-        assert!(store.get_batches(&[id])[0].as_ref().unwrap().has_chunks, "{name}");
+        assert!(store.pending.get_batches(&[id])[0].as_ref().unwrap().has_chunks, "{name}");
     }
 }
 

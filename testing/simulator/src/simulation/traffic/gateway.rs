@@ -103,10 +103,12 @@ impl Gateway {
     ) -> Self {
         let (store, stored_batches) = (process.store.clone(), Arc::new(Mutex::new(Vec::new())));
         let listener_batches = stored_batches.clone();
-        store.set_batch_listener(Box::new(move |HashedBatch { batch, id, bundle_digests }| {
-            let (batch, bundle_digests) = (batch.clone(), bundle_digests.clone());
-            listener_batches.lock().push(HashedBatch { batch, id: *id, bundle_digests });
-        }));
+        store.pending.set_batch_listener(Box::new(
+            move |HashedBatch { batch, id, bundle_digests }| {
+                let (batch, bundle_digests) = (batch.clone(), bundle_digests.clone());
+                listener_batches.lock().push(HashedBatch { batch, id: *id, bundle_digests });
+            },
+        ));
         let sink = Arc::new(QueueSink { queue: process.bundles.clone(), is_ready: false.into() });
         Self {
             incarnation,

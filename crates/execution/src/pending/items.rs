@@ -1,4 +1,4 @@
-//! Batches and blocks that are not yet known to be in the history.
+//! Holds any number of pending batches and blocks in bounded memory.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -19,7 +19,7 @@ const BATCHES_PER_BLOCK: usize = 32;
 
 /// The lowest rounds are in memory, and the rest in the overflow table.
 #[derive(Debug)]
-pub struct Pending {
+pub struct PendingItems {
     file_system: Arc<dyn FileSystem>,
     overflow: Option<Overflow>,
     max_block_count: usize,
@@ -31,7 +31,7 @@ pub struct Pending {
     capacity_bytes: usize,
 }
 
-impl Pending {
+impl PendingItems {
     pub fn new(file_system: Arc<dyn FileSystem>, config: &StoreConfig) -> Self {
         let (batches, blocks, executed_ids) = Default::default();
         Self {
@@ -149,7 +149,7 @@ mod tests {
     #[test]
     fn any_number_of_pending_items_is_found_in_bounded_memory() {
         let config = StoreConfig::with_small_limits();
-        let mut pending = Pending::new(MemoryFileSystem::new(0), &config);
+        let mut pending = PendingItems::new(MemoryFileSystem::new(0), &config);
         let location = borsh::from_slice(&[1; pelham_storage::LogLocation::ENCODED_BYTES]).unwrap();
         let build_items = |round| {
             let parent = BlockId { round: round - 1, digest: Digest::ZERO };
