@@ -70,3 +70,15 @@ The machine had a load average of 160 to 340 on 32 cores, with stalls of up to 4
 | 1ee2d4a, a debug build | `--short` with 6 and 13 validators, and with 7 upgraded from 0.2.0 | all 19 checks pass in each | not checked |
 
 None of those full runs finished; [a later one passed](promise-check.md#sixth-check). Both timeouts of a wiped validator were its backfill, at 120 to 150 heights/s, which I did not compare with 0.2.0.
+
+## The last fixes of 0.3.0
+
+A model that wrote none of these changes read each against the invariants. It found no fault in the product, and one weak check.
+
+| change | verdict |
+| --- | --- |
+| 6ef7cd5, a header share is sent again | Safe: f + 1 final shares include an honest one, which already was a reason to sign. It costs at most one signature a frame. It is not complete: Byzantine validators that send final shares only to the validators that are ahead give those a higher header with f + 1, so they do not sign the lower one again. The wait then ends by its timeout of 30 s, as before. That was read, not run |
+| ebd7deb, the timestamp of block 1 | Round 1 still ends. A step reads the clock before or as it proposes, so a validator can always vote for its own proposal; q votes start the stall timeout, and an overdue round ignores the bound. No rule reads whose tag it is |
+| 1630a8e, the exit | `run_validator` drops the log's writer before it returns, and no durable write relies on an exit handler. The cause of the signal remains an inference, and no test covers it |
+| 94e1a63, the wait for a moved segment | It still fails if a segment never moves, because each iteration raises the height. It bounds the move in heights since the genesis, not in seconds, so on a slow machine it accepts a slower move than before. The test's purpose is the reads after the move, and those are unchanged |
+| 85bf10e, a network restart counts as recovery | **Weaker than it says.** It compared the plan's count of intact logs with all honest validators except those never seen recovering. Each other recovering validator thus hid one lost log that the plan counted. The bound now excludes those too |

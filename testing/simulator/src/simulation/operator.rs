@@ -51,10 +51,15 @@ impl Simulation {
                 }
             }
             Intervention::NetworkRestart => {
+                let may_be_intact = self.list_honest(|machine| {
+                    !machine.is_recovery_expected
+                        && (machine.is_log_current
+                            || machine.get_phase() != Some(Phase::Recovering))
+                });
                 self.honest.iter().for_each(|index| self.stop_process(index));
                 let plan = self.restart_network()?;
                 self.checker.check_network_restart(&plan, self.honest)?;
-                self.record_recoveries(&plan);
+                self.record_recoveries(&plan, may_be_intact);
             }
         }
         self.honest.iter().try_for_each(|index| self.start_process(index))
@@ -62,10 +67,10 @@ impl Simulation {
 
     /// Counts `plan` as the recovery of a lost log, if it relies on no such log and closes every
     /// round in which that validator voted. One that was downloading a snapshot had no process in
-    /// which to observe [`Phase::Recovering`].
-    fn record_recoveries(&mut self, plan: &RestartPlan) {
+    /// which to observe [`Phase::Recovering`]. The plan may count only the logs of `may_be_intact`.
+    fn record_recoveries(&mut self, plan: &RestartPlan, may_be_intact: MemberSet) {
         let lost = self.list_honest(|machine| machine.is_recovery_expected);
-        let is_lost_log_counted = plan.intact_count > self.honest.len() - lost.len();
+        let is_lost_log_counted = plan.intact_count > may_be_intact.len();
         for index in lost.iter() {
             let has_uncovered_vote = self.checker.has_voted_above(index, plan.get_tip().round);
             self.get_machine(index).is_recovery_expected =
