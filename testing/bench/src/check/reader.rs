@@ -11,7 +11,7 @@ use futures_util::{
 use pelham_client::{
     CertifiedBlock, CertifiedEntry, Client, Cursor, Lookup, PayloadResult, ReadError, ReadOptions,
 };
-use pelham_types::{Digest, Entry, Header, Height, MemberSet, ValidatorIndex};
+use pelham_types::{AccountId, Digest, Entry, Header, Height, MemberSet, ValidatorIndex};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -40,6 +40,8 @@ const MAX_FIRST_MINUTE_SAMPLE_COUNT: usize = 13 * TRANSFER_SAMPLE_COUNT;
 const MINUTE_US: u64 = 60_000_000;
 /// One validator serves the balances of this many consecutive heights, whose blocks it then caches.
 const BALANCE_READ_RUN_HEIGHTS: Height = 16;
+/// Several such runs, so that several validators work at once.
+const CONCURRENT_REPLAY_HEIGHTS: usize = 4 * BALANCE_READ_RUN_HEIGHTS as usize;
 pub(super) const CONCURRENT_READ_COUNT: usize = 16;
 
 pub struct Checker<'a> {
@@ -213,6 +215,15 @@ impl Checker<'_> {
             .with_context(|| format!("reading {submission:?} back from validator {validator:?}"))
     }
 
+    /// Returns the client of `validator`'s own member if it is on this machine, because a validator
+    /// gives that member a larger read budget than any other.
+    fn select_client(&self, validator: Option<ValidatorIndex>) -> &Client {
+        let local = validator.filter(|index| self.deployment.local.contains(*index));
+        local.map_or(self.reader, |index| {
+            self.clients.get_client(AccountId::from_genesis_validator(index))
+        })
+    }
+
     async fn replay_ledger(
         &self,
         validators: &[ValidatorIndex],
@@ -242,14 +253,15 @@ impl Checker<'_> {
         let balances = balances.context("the final balances cannot be read")?.balances;
         let spawn_read = |height: Height| {
             let validator = pick_validator(validators, height as usize);
-            let block = read_block(self.reader.clone(), height, validator);
+            let block = read_block(self.select_client(validator).clone(), height, validator);
             let validator =
                 pick_validator(validators, (height / BALANCE_READ_RUN_HEIGHTS) as usize);
-            let state_digest = read_state_digest(self.reader.clone(), height, validator);
+            let state_digest =
+                read_state_digest(self.select_client(validator).clone(), height, validator);
             tokio::spawn(try_join(block, state_digest))
         };
         let mut blocks =
-            stream::iter(1..=last_height).map(spawn_read).buffered(CONCURRENT_READ_COUNT);
+            stream::iter(1..=last_height).map(spawn_read).buffered(CONCURRENT_REPLAY_HEIGHTS);
         while let Some(block) = blocks.next().await {
             let (CertifiedBlock { proof, entries }, state_digest) = block??;
             let entries: Vec<Entry> =
@@ -324,8 +336,6 @@ async fn retry_read<T, F: Future<Output = Result<T, ReadError>>>(
 #[cfg(test)]
 mod tests {
     use pelham_types::{CurrencyCode, Outcome, TransferId};
-
-    use pelham_types::AccountId;
 
     use super::*;
 
