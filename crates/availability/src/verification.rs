@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pelham_crypto::erasure::Chunk;
+use pelham_crypto::{erasure::Chunk, signature::SignedDigest};
 use pelham_types::{Batch, Digest, HashedBatch, MemberSet, Network, ValidatorIndex};
 
 use crate::{AcceptedBatch, PendingAck};
@@ -35,7 +35,10 @@ impl AdmittedBatches {
     }
 
     /// Hashes the batches, and checks their signatures and chunks.
-    pub fn verify_batches(mut self) -> VerifiedBatches {
+    pub fn verify_batches(
+        mut self,
+        verify_signatures: impl Fn(&[SignedDigest]) -> bool,
+    ) -> VerifiedBatches {
         let hash_batch = |AdmittedBatch { batch, chunks, available_digests }| {
             let batch = Arc::new(HashedBatch::new(&self.network.id, batch));
             (available_digests.is_empty() || available_digests.contains(&batch.id.digest))
@@ -43,11 +46,12 @@ impl AdmittedBatches {
         };
         let mut batches: Vec<_> = self.batches.drain(..).filter_map(hash_batch).collect();
         let mut faulty_authors = MemberSet::default();
-        let are_signatures_valid = self.has_valid_signatures(&batches);
+        let are_signatures_valid = self.has_valid_signatures(&batches, &verify_signatures);
         batches.retain(|accepted| {
             let is_valid = self.has_valid_chunks(accepted)
                 && (are_signatures_valid
-                    || self.has_valid_signatures(std::slice::from_ref(accepted)));
+                    || self
+                        .has_valid_signatures(std::slice::from_ref(accepted), &verify_signatures));
             if !is_valid {
                 faulty_authors.insert(accepted.batch.id.name.author);
             }
@@ -68,10 +72,14 @@ impl AdmittedBatches {
         })
     }
 
-    fn has_valid_signatures(&self, batches: &[AcceptedBatch]) -> bool {
+    fn has_valid_signatures(
+        &self,
+        batches: &[AcceptedBatch],
+        verify_signatures: impl Fn(&[SignedDigest]) -> bool,
+    ) -> bool {
         let bundles = batches.iter().flat_map(|accepted| {
             accepted.batch.batch.bundles.iter().zip(&accepted.batch.bundle_digests)
         });
-        self.network.verify_bundles(bundles)
+        self.network.verify_bundles(bundles, verify_signatures)
     }
 }

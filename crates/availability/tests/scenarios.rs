@@ -78,7 +78,9 @@ impl Scenario {
     fn accept_batches(&mut self, now_us: u64, has_violation: bool) -> Vec<AcceptedBatch> {
         let admitted = self.availability.admit_batches(now_us, |_| has_violation);
         admitted.map_or_else(Vec::new, |admitted| {
-            self.availability.add_verified_batches(admitted.verify_batches())
+            self.availability.add_verified_batches(
+                admitted.verify_batches(pelham_crypto::signature::verify_batch),
+            )
         })
     }
 

@@ -151,6 +151,9 @@ impl Chain {
     pub(crate) fn remove_included(&self, mut tip: BlockId, candidates: &mut Vec<BatchId>) {
         for _ in 0..BATCH_WINDOW_ROUNDS {
             let Some(block) = self.bodies.get(&tip).map(Body::get_block) else { return };
+            if candidates.is_empty() {
+                return;
+            }
             let included: Vec<_> = block.iter_batch_names().collect();
             candidates.retain(|batch| included.binary_search(&batch.name).is_err());
             tip = block.get_parent_id();

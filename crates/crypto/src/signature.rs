@@ -92,10 +92,13 @@ impl VerifyingKey {
     }
 }
 
+/// A key, a digest and a signature to verify.
+pub type SignedDigest<'a> = (&'a VerifyingKey, Digest, Signature);
+
 /// Returns whether [`VerifyingKey::verify`] accepts every item, with error probability 2^-127.
 ///
 /// This is the batch equation of `ed25519-zebra`, with a faster multiscalar multiplication.
-pub fn verify_batch(items: &[(&VerifyingKey, Digest, Signature)]) -> bool {
+pub fn verify_batch(items: &[SignedDigest]) -> bool {
     if items.len() < MIN_BATCH_COUNT {
         return items.iter().all(|(key, digest, signature)| key.verify(digest, signature));
     }
@@ -104,7 +107,7 @@ pub fn verify_batch(items: &[(&VerifyingKey, Digest, Signature)]) -> bool {
 
 /// Returns whether the sum of `weight * (R + k * A - s * B)` with random 127-bit weights has small
 /// order, or `None` if some `s` is not canonical.
-fn check_batch_equation(items: &[(&VerifyingKey, Digest, Signature)]) -> Option<bool> {
+fn check_batch_equation(items: &[SignedDigest]) -> Option<bool> {
     let mut rng = rand::rng();
     let mut commitment_terms = Vec::with_capacity(items.len());
     let mut key_terms = BTreeMap::new();

@@ -7,7 +7,7 @@ use pelham_crypto::{
     erasure::ErasureCode,
     hash_value,
     ring::Ring,
-    signature::{VerifyingKey, verify_batch},
+    signature::{SignedDigest, VerifyingKey},
     threshold::Committee,
 };
 
@@ -160,10 +160,11 @@ impl Network {
         }
     }
 
-    /// Returns whether each bundle's signature on its digest is valid.
+    /// Returns whether `verify_signatures` accepts each bundle's signature on its digest.
     pub fn verify_bundles<'a>(
         &self,
         bundles: impl Iterator<Item = (&'a Bundle, &'a Digest)>,
+        verify_signatures: impl Fn(&[SignedDigest]) -> bool,
     ) -> bool {
         // Decompressing a key costs about as much as its part of the batch verification.
         let mut keys = BTreeMap::new();
@@ -175,6 +176,6 @@ impl Network {
         let items: Option<Vec<_>> = (signatures.into_iter())
             .map(|(signer, digest, signature)| Some((keys[&signer].as_ref()?, digest, signature)))
             .collect();
-        items.is_some_and(|items| verify_batch(&items))
+        items.is_some_and(|items| verify_signatures(&items))
     }
 }

@@ -1,7 +1,9 @@
 //! Has batches verified and synced by other threads, so that a vote waits for neither.
 
+use std::sync::Arc;
+
 use pelham_availability::{Availability, VerifiedBatches};
-use pelham_types::{Batch, Round};
+use pelham_types::{Batch, Cryptography, Round};
 use rand_chacha::ChaCha12Rng;
 
 use crate::{
@@ -38,6 +40,7 @@ pub(crate) struct PipelineContext<'a> {
     pub availability: &'a mut Availability,
     pub fetcher: &'a mut Fetcher,
     pub execution: &'a ExecutionQueue,
+    pub cryptography: &'a Arc<dyn Cryptography>,
     /// Chooses the transfer IDs that are looked up.
     pub sampling_rng: &'a mut ChaCha12Rng,
 }
@@ -133,7 +136,9 @@ impl BatchPipeline {
         };
         let admitted = context.availability.admit_batches(context.now_us, has_violation)?;
         let kind = WorkerJobKind::Batches { bundle_count: admitted.count_bundles() };
-        let (job, handle) = WorkerJob::new(kind, || admitted.verify_batches());
+        let cryptography = context.cryptography.clone();
+        let verify = move || admitted.verify_batches(|items| cryptography.verify_signatures(items));
+        let (job, handle) = WorkerJob::new(kind, verify);
         self.verification = Some(handle);
         Some(job)
     }

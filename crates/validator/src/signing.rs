@@ -12,7 +12,7 @@
 //! So q shares either include an honest final one, or q - f honest finalize votes, which rule out
 //! any other notarization in the round. In both cases the block is on the final chain.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use pelham_types::{BlockId, Digest, Header, Height, frame::ShareKind};
 
@@ -37,6 +37,8 @@ pub(crate) struct SigningState {
     blocks: BTreeMap<BlockId, BlockState>,
     /// The keys of `blocks`, oldest first. After a stall the newest may be far below the others.
     insertion_order: VecDeque<BlockId>,
+    /// The keys of `blocks` with an unsent share, so that a poll need not scan the others.
+    unsent: BTreeSet<BlockId>,
     /// A height at which one block has two different headers.
     pub diverged_height: Option<Height>,
 }
@@ -58,28 +60,37 @@ impl BlockState {
 impl SigningState {
     /// Records a header that an honest validator has computed for its block.
     pub fn add_header(&mut self, header: Header) {
-        if *self.get_state(header.get_block_id()).header.get_or_insert(header) != header {
+        let block = header.get_block_id();
+        if self.update_state(block, |state| *state.header.get_or_insert(header) != header) {
             self.diverged_height = Some(header.height);
         }
     }
 
     /// Records this validator's finalize vote. No share may be sent before that vote.
     pub fn add_finalize_vote(&mut self, block: BlockId) {
-        self.get_state(block).has_finalize_vote = true;
+        self.update_state(block, |state| state.has_finalize_vote = true);
     }
 
     pub fn add_finalized(&mut self, block: BlockId) {
-        self.get_state(block).is_finalized = true;
+        self.update_state(block, |state| state.is_finalized = true);
     }
 
-    fn get_state(&mut self, block: BlockId) -> &mut BlockState {
+    fn update_state<T>(&mut self, block: BlockId, update: impl FnOnce(&mut BlockState) -> T) -> T {
         if !self.blocks.contains_key(&block) {
-            if self.blocks.len() == MAX_KNOWN_BLOCKS {
-                self.insertion_order.pop_front().and_then(|oldest| self.blocks.remove(&oldest));
+            if self.blocks.len() == MAX_KNOWN_BLOCKS
+                && let Some(oldest) = self.insertion_order.pop_front()
+            {
+                self.blocks.remove(&oldest);
+                self.unsent.remove(&oldest);
             }
             self.insertion_order.push_back(block);
         }
-        self.blocks.entry(block).or_default()
+        let state = self.blocks.entry(block).or_default();
+        let result = update(state);
+        if state.get_unsent_share().is_some() {
+            self.unsent.insert(block);
+        }
+        result
     }
 
     pub fn has_header(&self, block: BlockId) -> bool {
@@ -93,21 +104,22 @@ impl SigningState {
     }
 
     pub fn has_unsent_share(&self, certified_height: Height) -> bool {
-        self.iter_states_above(certified_height).any(|state| state.get_unsent_share().is_some())
+        self.iter_unsent_states(certified_height).next().is_some()
     }
 
     /// Returns whether a header has become known after its block's finalize vote was sent.
     pub fn has_late_share(&self, certified_height: Height) -> bool {
-        self.iter_states_above(certified_height).any(|state| {
-            state.has_finalize_vote && state.header.is_some() && state.sent_kind.is_none()
-        })
+        self.iter_unsent_states(certified_height)
+            .any(|state| state.has_finalize_vote && state.sent_kind.is_none())
     }
 
     /// Returns the newest shares to send above `certified_height`, and marks all as sent.
     pub fn take_unsent_shares(&mut self, certified_height: Height) -> Vec<(Header, ShareKind)> {
         let mut shares = Vec::new();
-        for (_, state) in self.blocks.range_mut(get_first_id(certified_height + 1)..) {
-            if let Some((header, kind)) = state.get_unsent_share() {
+        for block in self.unsent.extract_if(get_first_id(certified_height + 1).., |_| true) {
+            if let Some(state) = self.blocks.get_mut(&block)
+                && let Some((header, kind)) = state.get_unsent_share()
+            {
                 state.sent_kind = Some(kind);
                 shares.push((header, kind));
             }
@@ -115,8 +127,8 @@ impl SigningState {
         shares.split_off(shares.len().saturating_sub(MAX_SHARES_PER_FRAME))
     }
 
-    fn iter_states_above(&self, height: Height) -> impl Iterator<Item = &BlockState> {
-        self.blocks.range(get_first_id(height + 1)..).map(|(_, state)| state)
+    fn iter_unsent_states(&self, certified_height: Height) -> impl Iterator<Item = &BlockState> {
+        self.unsent.range(get_first_id(certified_height + 1)..).map(|block| &self.blocks[block])
     }
 }
 

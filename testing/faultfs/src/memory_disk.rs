@@ -80,11 +80,13 @@ impl File for MemoryFile {
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let mut contents = self.bytes.lock();
-        let end = offset as usize + bytes.len();
-        if contents.len() < end {
-            contents.resize(end, 0);
+        let offset = offset as usize;
+        if contents.len() < offset {
+            contents.resize(offset, 0);
         }
-        contents[offset as usize..end].copy_from_slice(bytes);
+        let (overwriting, appended) = bytes.split_at(bytes.len().min(contents.len() - offset));
+        contents[offset..][..overwriting.len()].copy_from_slice(overwriting);
+        contents.extend_from_slice(appended);
         Ok(())
     }
 

@@ -1,15 +1,26 @@
 //! Runs a range of seeds in parallel, prints each one that fails, and summarizes each family.
 
-use std::{cell::Cell, collections::BTreeMap, process::ExitCode};
+mod allocator;
 
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    fs::File,
+    io::Write,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
 use clap::{Parser, ValueEnum};
 use pelham_adversary::Strategy;
 use pelham_simulator::{Family, Intervention, PlantedBug, Scenario, Simulation};
-use pelham_types::{GenesisError, Timing};
+use pelham_types::Timing;
 use rayon::prelude::*;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
 
 /// Runs Pelham's validator logic under seeded faults.
 ///
@@ -40,7 +51,15 @@ struct Arguments {
     /// A bug to plant in every honest validator. Some seeds must then fail.
     #[arg(long)]
     planted_bug: Option<PlantedBug>,
+    /// Starts no seed after this time. Seeds start in order, and those that have started finish.
+    #[arg(long, value_name = "SECONDS")]
+    time_limit: Option<u64>,
+    /// Writes a CSV row for each seed as soon as it ends, with its time and the digest of its trace.
+    #[arg(long, value_name = "FILE")]
+    results: Option<PathBuf>,
 }
+
+const RESULTS_HEADER: &[u8] = b"seed,validator_count,family,elapsed_ms,result,trace_digest\n";
 
 thread_local! {
     /// The seed that this thread is running, for the panic message.
@@ -99,7 +118,12 @@ impl Summary {
     }
 }
 
-fn run_seed(arguments: &Arguments, seed: u64) -> Result<(Family, Summary), GenesisError> {
+fn run_seed(
+    arguments: &Arguments,
+    results: Option<&File>,
+    seed: u64,
+) -> anyhow::Result<(Family, Summary)> {
+    let started_at = Instant::now();
     let Arguments { validators, families, .. } = arguments;
     let validator_count = validators[seed as usize % validators.len()];
     let family = families[seed as usize / validators.len() % families.len()];
@@ -110,7 +134,18 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Result<(Family, Summary), Genes
     scenario.planted_bug = arguments.planted_bug;
     let (strategy, step_us) = (scenario.strategy, scenario.get_step_us() as f32);
     CURRENT_SEED.set(seed);
-    let summary = match Simulation::new(scenario).run() {
+    let result = Simulation::new(scenario).run();
+    if let Some(mut results) = results {
+        let outcome = match &result {
+            Ok(report) => format!("passed,{}", report.trace_digest),
+            Err(_) => "failed,".into(),
+        };
+        let elapsed_ms = started_at.elapsed().as_millis();
+        // One write, so that the rows of concurrent seeds do not interleave.
+        let row = format!("{seed},{validator_count},{family:?},{elapsed_ms},{outcome}\n");
+        results.write_all(row.as_bytes()).context("cannot write to the --results file")?;
+    }
+    let summary = match result {
         Ok(report) => Summary {
             attestation_count: report.interventions.contains(&Intervention::Attestation).into(),
             network_restart_count: report
@@ -135,6 +170,12 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Result<(Family, Summary), Genes
     Ok((family, Summary { seed_count: 1, ..summary }))
 }
 
+fn create_results_file(path: &Path) -> anyhow::Result<File> {
+    let file =
+        File::create(path).and_then(|mut file| file.write_all(RESULTS_HEADER).map(|()| file));
+    file.with_context(|| format!("cannot create {}", path.display()))
+}
+
 fn main() -> anyhow::Result<ExitCode> {
     let mut arguments = Arguments::parse();
     if arguments.families.is_empty() {
@@ -142,7 +183,11 @@ fn main() -> anyhow::Result<ExitCode> {
     }
     std::panic::set_hook(Box::new(|panic| eprintln!("seed {}: {panic}", CURRENT_SEED.get())));
     let seeds = arguments.first_seed..arguments.first_seed + arguments.seed_count;
-    let runs = seeds.par_bridge().map(|seed| run_seed(&arguments, seed));
+    let results = arguments.results.as_deref().map(create_results_file).transpose()?;
+    let (started_at, time_limit) =
+        (Instant::now(), arguments.time_limit.map_or(Duration::MAX, Duration::from_secs));
+    let seeds = seeds.take_while(|_| started_at.elapsed() < time_limit);
+    let runs = seeds.par_bridge().map(|seed| run_seed(&arguments, results.as_ref(), seed));
     let mut summaries: BTreeMap<Family, Summary> = BTreeMap::new();
     for (family, summary) in runs.collect::<Result<Vec<_>, _>>()? {
         summaries.entry(family).or_default().merge(summary);
@@ -152,6 +197,13 @@ fn main() -> anyhow::Result<ExitCode> {
          steps: p50 / p99 / p99.99 / max"
     );
     summaries.iter_mut().for_each(|(family, summary)| summary.print_row(*family));
-    let has_failed = summaries.values().any(|summary| summary.failed_count > 0);
-    Ok(if has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    let completed_count: u64 = summaries.values().map(|summary| summary.seed_count).sum();
+    let failed_count: u64 = summaries.values().map(|summary| summary.failed_count).sum();
+    let Arguments { first_seed, seed_count, .. } = arguments;
+    println!(
+        "completed {completed_count} of {seed_count} seeds, and {failed_count} failed; \
+         the first seed is {first_seed}, and the next is {}",
+        first_seed + completed_count
+    );
+    Ok(if failed_count > 0 { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }

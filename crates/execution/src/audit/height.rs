@@ -44,7 +44,10 @@ impl VerifiedHeight {
             Self { summary, record, batches: Vec::new(), holdings: Holdings::default() };
         verified.read_batches(source, height)?;
         let digests = verified.batches.iter().flat_map(|batch| &batch.bundle_digests);
-        let is_signed = network.verify_bundles(iter_bundles(&verified.batches).zip(digests));
+        let is_signed = network.verify_bundles(
+            iter_bundles(&verified.batches).zip(digests),
+            pelham_crypto::signature::verify_batch,
+        );
         require(is_signed, height, "a bundle's signature is invalid")?;
         if let Some(certificate) = history.read_intact_certificate(height)? {
             let certified = CertifiedHeader { header: summary.header, certificate };

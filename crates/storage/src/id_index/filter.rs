@@ -5,6 +5,7 @@
 //! word costs 1.25 bits a key and excludes 45% of the absent keys that remain.
 
 use std::io;
+use std::ops::{Deref, DerefMut};
 
 use memmap2::MmapMut;
 
@@ -17,19 +18,47 @@ pub(super) const WORD_BYTES: usize = 8;
 pub(super) const BLOCK_WORDS: usize = 8;
 pub(super) const BLOCK_BYTES: usize = BLOCK_WORDS * WORD_BYTES;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// A smaller filter is on the heap, because a mapping costs two system calls and a whole page.
+const MIN_MAPPED_BYTES: usize = 16 << 10;
 
 /// A little-endian word, in memory as on disk.
 pub(super) type Word = [u8; WORD_BYTES];
 
 /// The first `word_count` words of each block of a run's filter.
 ///
-/// Filters are the bulk of the index's memory and are replaced by every merge. Each has its own
-/// anonymous mapping, so they do not fragment the heap and can use huge pages.
+/// Filters are the bulk of the index's memory and are replaced by every merge. All but the smallest
+/// have their own anonymous mappings, so they do not fragment the heap and can use huge pages.
 #[derive(Debug)]
 pub(super) struct Filter {
-    memory: MmapMut,
+    memory: Memory,
     block_count: usize,
     pub word_count: usize,
+}
+
+#[derive(Debug)]
+enum Memory {
+    Heap(Box<[u8]>),
+    Mapped(MmapMut),
+}
+
+impl Deref for Memory {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Heap(bytes) => bytes,
+            Self::Mapped(bytes) => bytes,
+        }
+    }
+}
+
+impl DerefMut for Memory {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        match self {
+            Self::Heap(bytes) => bytes,
+            Self::Mapped(bytes) => bytes,
+        }
+    }
 }
 
 /// Returns the bit that a key with `hash` sets in word `index` of its block.
@@ -107,6 +136,13 @@ impl Filter {
 
     pub fn new(block_count: usize, word_count: usize) -> io::Result<Self> {
         let length = block_count * word_count * WORD_BYTES;
+        if length < MIN_MAPPED_BYTES {
+            return Ok(Self {
+                memory: Memory::Heap(vec![0; length].into()),
+                block_count,
+                word_count,
+            });
+        }
         // The kernel aligns a mapping of whole huge pages. The excess is never touched.
         let is_large = length >= HUGE_PAGE_BYTES;
         let memory = MmapMut::map_anon(if is_large {
@@ -123,7 +159,7 @@ impl Filter {
                 length - length % HUGE_PAGE_BYTES,
             );
         }
-        Ok(Self { memory, block_count, word_count })
+        Ok(Self { memory: Memory::Mapped(memory), block_count, word_count })
     }
 
     pub fn get_words_mut(&mut self) -> &mut [Word] {

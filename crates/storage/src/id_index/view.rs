@@ -68,7 +68,8 @@ impl View {
         // Most new IDs end here, so the retained memtables cost them nothing.
         runs.peek()?;
         self.retained.iter().for_each(|frozen| prefetch_line(frozen.memtable.get_first_slot(key)));
-        let value = search_memtables(&self.retained, key, id);
+        // Their slots are prefetched, so a test of their ranges would save no cache miss.
+        let value = self.retained.iter().find_map(|it| it.memtable.get_value(key, it.entry_count));
         if value.is_none() {
             runs.for_each(add_candidate);
         }
