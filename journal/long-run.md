@@ -40,3 +40,24 @@ Two trials had four validators, a random cut-off, four restarts and two lost dis
 | --- | --- | --- |
 | 3 minutes, at a raised priority | p99 973 ms, none late | 556 MB at the end |
 | 15 minutes | p99 5.2 s, 13% late | 649 MB after 5 minutes, and 655 to 779 MB from then on. A wiped validator held 1 GB until its next restart |
+
+## The hour's late transfers
+
+The hour of bd3ebb2 had 242 late transfers, by up to 5.1 s. It logged no bundles, so the cause is inferred from its timeline and from shorter runs. It is very probably the client's limit on copies.
+
+- Only two periods, seconds 156 to 164 and 1,445 to 1,446, had a p99 over 1 s. Their p50 stayed at 82 to 102 ms, and no scripted fault, slow fsync or scheduling gap fell into them.
+- Most of those p99s were near 1.1 s, when a client closes a silent connection and submits its bundles again. So those bundles had got no copy.
+- At n = 4 the attacker holds a quarter of the gateways, and clients sent 0.25 copies a bundle. In a logged run of 170 s, the debt that we estimated from the log reached about its limit several times.
+- In a logged run on a machine that stalled, standbys asked for one bundle 26 times in 3.4 s, and got no copy. Young bundles, which mostly settle anyway, compete with old ones for whatever is repaid.
+- Runs of 20 to 170 s under six schedules had no late transfer with the real limit. With 5% of it, two of three runs showed the hour's pattern.
+
+| option | result |
+| --- | --- |
+| exempt a bundle once a much later one has completed | a light client multiplied its load by 1.72 in the model of congested gateways, whose bound is 1.5 |
+| reserve a quarter of the limit for bundles over 500 ms old | at 20% of the limit, one run each: p99 312 ms against 261 ms, and a maximum of 1.0 s in both |
+| give those bundles a further quarter of the real limit | at 5% of the limit, three runs each: maxima of 684, 672 and 731 ms against 1,516, 829 and 1,167 ms |
+
+## The replay
+
+The hour's checks took 11 minutes, because one member's client read all blocks, and other members' reads get 6 MB/s from a validator. Each validator is now read through its own member's client,
+64 heights at a time. The replay of a 2-minute run, 3.6 million entries, then took under 10 s with 16 cores allowed. The validators' reads took over half of its CPU time.

@@ -81,4 +81,4 @@ A model that wrote none of these changes read each against the invariants. It fo
 | ebd7deb, the timestamp of block 1 | Round 1 still ends. A step reads the clock before or as it proposes, so a validator can always vote for its own proposal; q votes start the stall timeout, and an overdue round ignores the bound. No rule reads whose tag it is |
 | 1630a8e, the exit | `run_validator` drops the log's writer before it returns, and no durable write relies on an exit handler. The cause of the signal remains an inference, and no test covers it |
 | 94e1a63, the wait for a moved segment | It still fails if a segment never moves, because each iteration raises the height. It bounds the move in heights since the genesis, not in seconds, so on a slow machine it accepts a slower move than before. The test's purpose is the reads after the move, and those are unchanged |
-| 85bf10e, a network restart counts as recovery | **Weaker than it says.** It compared the plan's count of intact logs with all honest validators except those never seen recovering. Each other recovering validator thus hid one lost log that the plan counted. The bound now excludes those too |
+| 85bf10e, a network restart counts as recovery | **Weaker than it says.** It compared the plan's count of intact logs with all honest validators except those never seen recovering. Each other recovering validator thus hid one lost log that the plan counted. The bound now excludes those too. That was found by reading, and no planted bug shows it |

@@ -5,7 +5,7 @@
 A sweep of 100,000 seeds had to fit into 30 core-hours, and the aim was 0.8 s a seed. Nothing that is simulated or checked could change.
 
 The profile is flat, and the cost has a long tail. Of 315 seeds, the 15 of `stall` took a third of the time, and the other seeds over 5 s another third.
-Those that were profiled spend most of it on the ID index and the signatures of very many transfers. The slowest seed, a stall at n = 13, took 140 s.
+In two such seeds of another range, the ID index and the bundles' signatures cost the most. The slowest seed, a stall at n = 13, took 140 s.
 
 ## Changes
 
@@ -28,6 +28,5 @@ All 315 trace digests were equal. **The aim is missed.**
 | option | why not |
 | --- | --- |
 | profile-guided optimization | 10% on 60 seeds, with equal traces, for two more builds |
-| transparent huge pages | no gain in one run |
 | a model of Ed25519 signing, which takes 9% | it changes what is simulated |
 | fewer or shorter stalls and floods | they are two thirds of the cost, but would be a weaker test |
