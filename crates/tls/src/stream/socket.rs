@@ -17,6 +17,9 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 /// The least time by which a retransmission timeout exceeds the round trip. With Linux's default of
 /// 200 ms and exponential backoff, a connection stalls for far longer than a short cut-off lasts.
 const MIN_RETRANSMISSION_MARGIN_US: usize = 60_000;
+/// Linux's default, CUBIC, takes every loss for congestion. With 1% loss it carries about 0.5 MB/s
+/// over 30 ms, and a large bank sends 1 MB/s to each gateway.
+const CONGESTION_CONTROL: &[u8] = b"bbr";
 
 mod options {
     use nix::{libc, setsockopt_impl, sockopt_impl};
@@ -61,7 +64,8 @@ impl SharedSocket {
         let keepalive =
             TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
         SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
-        // A kernel without these options only retransmits later.
+        // A kernel without these options only recovers later from a loss.
+        _ = SockRef::from(&stream).set_tcp_congestion(CONGESTION_CONTROL);
         _ = SockRef::from(&stream).set_tcp_thin_linear_timeouts(true);
         _ = setsockopt(&stream, options::TcpRtoMinUs, &MIN_RETRANSMISSION_MARGIN_US);
         Ok(Self(Arc::new(stream)))
