@@ -13,9 +13,12 @@ pub const MAX_ROUND_FACTOR: u64 = 4;
 /// The rounds for which an author's unused limit accumulates. An honest author leaves one unused,
 /// because validators' limits and rounds differ slightly.
 pub const AUTHOR_BURST_ROUNDS: i64 = 4;
-/// The time from a batch's storage to its finalization above which the authors' limit falls, in
-/// configured rounds. It takes 4 without faults, and about 10 under attack.
-pub const MAX_FINALIZATION_ROUNDS: u64 = 12;
+/// The authors' limit as a multiple of the median author's weight. Clients choose their gateways
+/// independently, so the busiest ones get over twice the median.
+pub const AUTHOR_HEADROOM_FACTOR: u32 = 3;
+/// The time from a batch's storage to its certificate above which the authors' limit falls, in
+/// configured rounds. It takes 4 without faults, 8 under attack, and 12 at four times the peak load.
+pub const MAX_CERTIFICATION_ROUNDS: u64 = 15;
 /// The weight that a debtor may submit to all gateways together before any of it settles.
 pub const INITIAL_CREDIT_WEIGHT: f64 = 131_072.0;
 /// The credit that settled weight earns, and that a wholly rejected bundle loses, as a multiple of
