@@ -57,9 +57,15 @@ pub const SILENCE_CREDIT: crate::Rate =
 /// client that all gateways refuse would upload its whole backlog in each round trip.
 pub const RETRY_RATE: crate::Rate = crate::Rate { per_second: 10, burst: 32 };
 
-/// The weight of a client's late and refused bundles at which it takes no more transfers: about
-/// 1,200 of 2 KB. A few faulty gateways do not cause that much, and a small member never has it.
-pub const MAX_BACKLOG_WEIGHT: u64 = 2560;
+/// The age at which a bundle is presumed lost, and is copied whatever its client's debt.
+const LOST_AGE_MS: u64 = 6000;
+
+/// Returns the weight of a client's late and refused bundles at which it takes no more transfers: an
+/// eighth of a second of its load, and at least about 1,200 transfers of 2 KB. A few faulty gateways
+/// do not cause that much, and a small member never has it.
+pub fn get_max_backlog_weight(weight_per_second: f64) -> u64 {
+    (weight_per_second as u64 / 8).max(2560)
+}
 
 /// Returns the age at which a bundle is late: 28 steps, where a healthy one takes about 8, and
 /// more than almost every bundle takes under full attack.
@@ -82,11 +88,17 @@ pub fn get_min_requesters(age_ms: u64, median_latency_ms: u64, primary_count: us
     }
 }
 
-/// Returns the weight by which copies may exceed half of a client's timely bundles: 15 small
-/// bundles, and at least a second of its load. If every gateway is congested, copies then stop.
-pub fn get_max_copy_debt(weight_per_second: f64) -> u64 {
+/// Returns the weight by which copies may exceed half of a client's timely bundles, for a bundle of
+/// `age_ms`: 15 small bundles, and up to a second of its load. If every gateway is congested, copies
+/// then stop. Most young bundles settle without a copy, so the limit grows until twice the median
+/// latency, which reserves a part of it for the lost ones.
+pub fn get_max_copy_debt(weight_per_second: f64, age_ms: u64, median_latency_ms: u64) -> u64 {
+    if age_ms >= LOST_AGE_MS {
+        return u64::MAX;
+    }
     let excess_weight = (weight_per_second as u64).saturating_sub(64);
-    272 + excess_weight + (8 * excess_weight).min(2048)
+    let aged_weight = (excess_weight * age_ms / (2 * median_latency_ms).max(1)).min(excess_weight);
+    272 + aged_weight + (8 * excess_weight).min(2048)
 }
 
 /// Returns the time between the bundles of a client with a load of `weight_per_second`. Each bundle

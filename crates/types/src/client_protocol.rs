@@ -82,7 +82,7 @@ pub enum ClientRequest {
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
         cursors: Vec<Cursor>,
     },
-    /// Asks for a `Heartbeat` now, after each `Submit`, and every [`HEARTBEAT_INTERVAL`]. A ready validator
+    /// Asks for a `Heartbeat` now, after other messages, and every [`HEARTBEAT_INTERVAL`]. A ready validator
     /// also sends a certified `Header` now, and another whenever the ledger's time has reached the next
     /// multiple of [`HEADER_INTERVAL_MS`]. Before those, it sends each `Configuration` whose height is
     /// above `configuration_height`.
@@ -212,6 +212,8 @@ pub enum ServerMessage {
     /// These ids of the bundle have entries that the archive cannot provide. `ArchiveUnavailable`
     /// follows. The client sends the other ids in another bundle.
     ArchivedIds(Vec<TransferId>),
+    /// Tells a subscriber that all bytes of a `Submit` have arrived. Its other responses follow.
+    Received,
 }
 
 impl ServerMessage {

@@ -22,6 +22,8 @@ pub struct RouterConfig {
 pub enum GatewayEvent {
     /// The gateway has reached `certified_height`, and serves clients if `is_ready`.
     Heartbeat { certified_height: Height, is_ready: bool },
+    /// The gateway has acknowledged its oldest unacknowledged `Submit`.
+    Received,
     /// The standby gateway asks for the bundle.
     BundleRequest(BundleId),
     /// The gateway dropped the request for `bundle`, and wants no other for `retry_after_ms`.
@@ -83,6 +85,7 @@ impl GatewayEvent {
             ServerMessage::Heartbeat { certified_height, is_ready } => {
                 Self::Heartbeat { certified_height, is_ready }
             }
+            ServerMessage::Received => Self::Received,
             ServerMessage::BundleRequest => Self::BundleRequest(bundle),
             ServerMessage::Refused(Refusal::Overloaded { retry_after_ms }) => {
                 Self::Refused { bundle, retry_after_ms: retry_after_ms.into() }

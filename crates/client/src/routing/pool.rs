@@ -4,6 +4,8 @@
 //! standbys in turn. False reports can change which of them are primaries, but cannot remove an
 //! honest gateway from the pool.
 
+use std::collections::VecDeque;
+
 use pelham_flow::{
     TokenBucket,
     config::{
@@ -54,8 +56,8 @@ struct Gateway {
     connection: Connection,
     /// A moving average over the bundles that it was sent.
     failure_rate: f64,
-    /// The time of the first `Submit` since its last heartbeat, which acknowledges all earlier ones.
-    unacknowledged_since_ms: Option<u64>,
+    /// The time of each `Submit` that it has not acknowledged, oldest first.
+    upload_times_ms: VecDeque<u64>,
     copy_credit: TokenBucket,
     /// The refusals since the last delivery, counting one for each pause.
     refusal_count: u32,
@@ -83,7 +85,7 @@ impl GatewayPool {
         let gateway = Gateway {
             connection: Connection::Closed { retry_at_ms: 0 },
             failure_rate: INITIAL_FAILURE_RATE,
-            unacknowledged_since_ms: None,
+            upload_times_ms: VecDeque::new(),
             copy_credit: TokenBucket::new(AWAIT_CREDIT),
             refusal_count: 0,
             paused_until_ms: 0,
@@ -117,12 +119,15 @@ impl GatewayPool {
 
     /// Returns whether this is the connection's first heartbeat.
     pub fn handle_heartbeat(&mut self, now_ms: u64, index: ValidatorIndex, height: Height) -> bool {
-        if let Some(since_ms) = self.get_gateway_mut(index).unacknowledged_since_ms.take() {
-            approach_median(&mut self.median_ack_delay_ms, now_ms - since_ms);
-        }
         let connection = Connection::Open { heard_at_ms: now_ms, height };
         let previous = std::mem::replace(&mut self.get_gateway_mut(index).connection, connection);
         matches!(previous, Connection::Connecting { .. })
+    }
+
+    pub fn handle_ack(&mut self, now_ms: u64, index: ValidatorIndex) {
+        if let Some(sent_at_ms) = self.get_gateway_mut(index).upload_times_ms.pop_front() {
+            approach_median(&mut self.median_ack_delay_ms, now_ms - sent_at_ms);
+        }
     }
 
     /// Pauses the gateway for `retry_after_ms`, doubled for each earlier pause since a delivery.
@@ -137,7 +142,7 @@ impl GatewayPool {
 
     pub fn close_connection(&mut self, now_ms: u64, index: ValidatorIndex) {
         self.responsive.retain(|&other| other != index);
-        self.get_gateway_mut(index).unacknowledged_since_ms = None;
+        self.get_gateway_mut(index).upload_times_ms.clear();
         self.get_gateway_mut(index).connection =
             Connection::Closed { retry_at_ms: now_ms + RECONNECT_MS };
     }
@@ -162,8 +167,8 @@ impl GatewayPool {
 
     /// Returns whether the acknowledgement of a `Submit` from `sent_at_ms` or earlier is overdue.
     pub fn is_ack_overdue(&self, index: ValidatorIndex, sent_at_ms: u64) -> bool {
-        let since_ms = self.get_gateway(index).unacknowledged_since_ms;
-        since_ms.is_some_and(|x| x <= sent_at_ms && x + self.get_ack_timeout_ms() < self.now_ms)
+        let since_ms = self.get_gateway(index).upload_times_ms.front();
+        since_ms.is_some_and(|&x| x <= sent_at_ms && x + self.get_ack_timeout_ms() < self.now_ms)
     }
 
     pub fn is_proven(&self, index: ValidatorIndex) -> bool {
@@ -190,7 +195,7 @@ impl GatewayPool {
         self.request_count += 1;
         let gateway = &mut self.gateways[usize::from(index)];
         gateway.submit_sequence = self.request_count;
-        gateway.unacknowledged_since_ms.get_or_insert(self.now_ms);
+        gateway.upload_times_ms.push_back(self.now_ms);
     }
 
     pub fn record_await(&mut self, index: ValidatorIndex) {
@@ -288,15 +293,19 @@ impl GatewayPool {
         ranking
     }
 
-    /// Returns the least recently used of the best `spread` usable gateways. Outside the best half of
-    /// all gateways, failing ones are left out, because copies of their bundles would use up the debt.
+    /// Returns the least recently used of the best `spread` usable gateways that have the fewest
+    /// unfinished uploads. Outside the best half of all gateways, failing ones are left out, because
+    /// copies of their bundles would use up the debt.
     pub fn select_primary(&self) -> Option<ValidatorIndex> {
         let is_needed = |&(rank, index): &(usize, ValidatorIndex)| {
             2 * rank < self.gateways.len()
                 || self.get_gateway(index).failure_rate <= TOLERATED_FAILURE_RATE
         };
         let best = self.iter_usable().take(self.spread).enumerate().filter(is_needed).map(|x| x.1);
-        best.min_by_key(|&index| self.get_gateway(index).submit_sequence)
+        best.min_by_key(|&index| {
+            let gateway = self.get_gateway(index);
+            (gateway.upload_times_ms.len(), gateway.submit_sequence)
+        })
     }
 
     /// Returns the responsive gateway that has not been made a standby for the longest time.

@@ -26,8 +26,8 @@ pub(super) struct Route {
     pub overtaken: MemberSet,
     /// The standbys that have got the bundle on request.
     pub copy_holders: MemberSet,
-    /// The limit on the copy debt before the bundle's creation. The current one falls when the load stops.
-    pub max_copy_debt_weight: u64,
+    /// The client's load before the bundle's creation. The current one falls when the load stops.
+    pub weight_per_second: f64,
     /// The time by which the other standbys should have stored the last copy.
     pub next_hedge_at_ms: u64,
     /// The start of the current timeout, and the number of expired ones.

@@ -399,10 +399,13 @@ fn gateway_that_is_behind_a_verified_certificate_gets_no_request() {
     }
 }
 
+/// Each of `gateways` also acknowledges one `Submit`.
 fn send_heartbeats(router: &mut Router, now_ms: u64, gateways: impl Iterator<Item = u16>) {
     let heartbeat = GatewayEvent::Heartbeat { certified_height: 0, is_ready: true };
-    gateways
-        .for_each(|gateway| _ = router.handle_event(now_ms, ValidatorIndex(gateway), heartbeat));
+    for gateway in gateways.map(ValidatorIndex) {
+        router.handle_event(now_ms, gateway, GatewayEvent::Received);
+        router.handle_event(now_ms, gateway, heartbeat);
+    }
 }
 
 /// Returns a router of gateways 0 to 6, after 40 bundles that were acknowledged in `ack_delay_ms`,
@@ -539,4 +542,59 @@ fn client_is_overloaded_only_while_much_weight_is_late() {
     }
     router.handle_completion(start_ms + 1600, 40);
     assert!(!router.is_overloaded());
+}
+
+/// Offers a bundle of 256 transfers every 20 ms for 4 s. Each gateway in `slow_gateways` takes 300 ms
+/// for an upload, and every bundle is answered in 400 ms. Returns the primary of each.
+fn list_primaries(slow_gateways: Range<u16>) -> Vec<u16> {
+    let timing = Timing::from_round_trip(30);
+    let gateway_order = ValidatorIndex::iter_first(7).collect();
+    let mut router = Router::new(RouterConfig { gateway_order, timing });
+    let heartbeat = GatewayEvent::Heartbeat { certified_height: 0, is_ready: true };
+    let (mut acks, mut busy_until_ms, mut primaries) = (Vec::new(), [0; 7], Vec::new());
+    for (bundle, now_ms) in (0..).zip((0..4000).step_by(20)) {
+        ValidatorIndex::iter_first(7).for_each(|x| _ = router.handle_event(now_ms, x, heartbeat));
+        for (_, gateway) in acks.extract_if(.., |&mut (time_ms, _)| time_ms <= now_ms) {
+            router.handle_event(now_ms, gateway, GatewayEvent::Received);
+        }
+        router.handle_bundle(now_ms, bundle, 528);
+        router.handle_completion(now_ms, bundle.wrapping_sub(20));
+        for action in router.poll_actions(now_ms) {
+            let Action::Submit { gateway, .. } = action else { continue };
+            let end_ms = &mut busy_until_ms[usize::from(gateway)];
+            *end_ms =
+                now_ms.max(*end_ms) + if slow_gateways.contains(&gateway.0) { 300 } else { 20 };
+            assert!(*end_ms <= now_ms + 600, "uploads queue at gateway {gateway}");
+            acks.push((*end_ms, gateway));
+            primaries.push(gateway.0);
+        }
+    }
+    primaries
+}
+
+#[test]
+fn gateway_with_a_slow_connection_gets_only_what_it_can_receive() {
+    let count_bundles = |primaries: Vec<u16>| primaries.iter().filter(|&&x| x == 3).count();
+    assert!(count_bundles(list_primaries(0..0)) >= 25);
+    assert!(count_bundles(list_primaries(3..5)) <= 14);
+}
+
+#[test]
+fn copies_of_young_bundles_leave_a_part_of_the_debt_for_old_ones() {
+    let (mut router, start_ms) = create_warm_router(30);
+    let mut first_denied = None;
+    // Standbys ask for each bundle after 300 ms, and no receipt repays the debt.
+    for (bundle, now_ms) in (40..240).zip((start_ms..).step_by(20)) {
+        router.handle_bundle(now_ms, bundle, 528);
+        poll_router(&mut router, now_ms..now_ms + 20);
+        if bundle >= 100 && request_copies(&mut router, now_ms, bundle - 15..bundle - 14).is_empty()
+        {
+            first_denied.get_or_insert(bundle - 15);
+        }
+        if let Some(denied) = first_denied.filter(|denied| bundle == denied + 45) {
+            assert_eq!(request_copies(&mut router, now_ms, denied..denied + 1), [denied].into());
+            return;
+        }
+    }
+    panic!("the debt limited no copy: {first_denied:?}");
 }

@@ -404,7 +404,7 @@ impl Model {
                 continue;
             };
             let is_submit = matches!(request, Action::Submit { .. });
-            link.heartbeat_at_ms.take_if(|_| is_submit);
+            events.extend(is_submit.then_some(GatewayEvent::Received));
             if behavior == Behavior::Refusing || (is_submit && !self.accept_bundle(gateway, bundle))
             {
                 events
