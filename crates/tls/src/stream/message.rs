@@ -58,6 +58,7 @@ impl Connection {
     /// Splits the connection, which closes when both halves are dropped. The reader refuses
     /// messages longer than `max_message_bytes`.
     pub fn split(mut self, max_message_bytes: usize) -> (MessageReader, MessageWriter) {
+        self.stream.get_ref().0.grow_receive_buffer();
         match &mut self.stream {
             TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES)),
             TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES)),

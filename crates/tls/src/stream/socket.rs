@@ -20,6 +20,10 @@ const MIN_RETRANSMISSION_MARGIN_US: usize = 60_000;
 /// Linux's default, CUBIC, takes every loss for congestion. With 1% loss it carries about 0.5 MB/s
 /// over 30 ms, and a large bank sends 1 MB/s to each gateway.
 const CONGESTION_CONTROL: &[u8] = b"bbr";
+/// The least receive buffer of an authenticated connection. Linux starts at 128 KiB and grows that once
+/// for each measured round trip, which on a mostly idle connection can be a second. Until then a
+/// bundle or a push of 500 KB takes five round trips.
+const RECEIVE_BUFFER_BYTES: usize = 2 << 20;
 
 mod options {
     use nix::{libc, setsockopt_impl, sockopt_impl};
@@ -29,6 +33,10 @@ mod options {
     sockopt_impl!(
         /// `TCP_RTO_MIN_US`, which Linux has since 6.15.
         TcpRtoMinUs, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize
+    );
+    sockopt_impl!(
+        /// `SO_RCVLOWAT`.
+        ReceiveLowWatermark, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize
     );
 }
 
@@ -69,6 +77,14 @@ impl SharedSocket {
         _ = SockRef::from(&stream).set_tcp_thin_linear_timeouts(true);
         _ = setsockopt(&stream, options::TcpRtoMinUs, &MIN_RETRANSMISSION_MARGIN_US);
         Ok(Self(Arc::new(stream)))
+    }
+
+    /// Linux grows the buffer to hold the low watermark. `SO_RCVBUF` would instead disable its
+    /// autotuning, and is limited to `rmem_max`.
+    pub(super) fn grow_receive_buffer(&self) {
+        for size_bytes in [RECEIVE_BUFFER_BYTES, 1] {
+            _ = setsockopt(&*self.0, options::ReceiveLowWatermark, &size_bytes);
+        }
     }
 
     pub(super) fn create_shutdown_handle(&self) -> ShutdownHandle {
