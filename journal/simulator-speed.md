@@ -21,7 +21,7 @@ The shares are samples of 105 seeds before the change, on a shared machine that 
 | ID ranges of up to 128 retained memtables | 2%, and 10% of one slow seed | the look-up reads the slots, which it has prefetched anyway |
 
 Seeds 60060 to 60374 ran on both builds at the same time, with three threads each: 1,013 core-seconds before and 774 after, or 3.2 and 2.5 s a seed on that loaded machine.
-All 315 trace digests were equal. **The aim is missed.**
+All 315 trace digests were equal. On d297651, 1,626 fresh seeds from 1799500000000 passed in 3,145 core-seconds, or 1.9 s each. **The aim is missed.**
 
 ## Not done
 
