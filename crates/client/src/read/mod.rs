@@ -39,7 +39,7 @@ use pelham_flow::{
     config::{ANNOUNCER_COUNT, REPLICA_GROUP_COUNT, ReadTiming},
 };
 use pelham_types::{HeaderProof, Height, ProofError, ValidatorIndex};
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
 use self::{connection::ConnectionPool, prefetch::Prefetcher, ranked_peers::RankedPeers};
 pub use self::{
@@ -90,6 +90,7 @@ pub(crate) struct Reader {
     /// The validators that read payloads from slices, in an order that a group of members shares.
     replicas: RankedPeers,
     prefetcher: Prefetcher,
+    part_permits: Semaphore,
     /// The highest height that a read has shown to be certified.
     known_height: AtomicU64,
     /// When the last successful poll for the newest header started.
@@ -119,6 +120,7 @@ impl Reader {
             pinned_validators: RankedPeers::new(validators.clone()),
             validators: RankedPeers::new(validators),
             replicas: RankedPeers::new(PeerRanking::new(replicas, timing.payload_hedge_us)),
+            part_permits: Semaphore::new(payloads::MAX_CONCURRENT_PARTS),
             known_height: AtomicU64::new(0),
             polled_at: tokio::sync::Mutex::default(),
             lookup_batcher: Default::default(),

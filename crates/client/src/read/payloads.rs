@@ -16,8 +16,9 @@ use super::{
 };
 use crate::{CertifiedEntry, ReadError};
 
-/// The most requests of one call at a time. Enough for one delivery of a stream.
-const MAX_CONCURRENT_PARTS: usize = 8;
+/// The most requests for large reads of payloads that a client has in flight, without their hedges.
+/// That carries 150 MB/s. On a saturated link, more would only become overdue and be repeated.
+pub(super) const MAX_CONCURRENT_PARTS: usize = 16;
 /// After this many claims of a bad encoding, the claim is probably true.
 const CREDIBLE_CLAIM_COUNT: usize = 3;
 /// Bounds the download that false claims of that many replicas can cause at once.
@@ -137,14 +138,14 @@ impl Reader {
     ) -> Result<Vec<PayloadResult>, ReadError> {
         let parts = split_payload_requests(entries, |entry| &entry.get_entry().instruction);
         let is_urgent = parts.len() == 1 && !self.prefetcher.cache.lock().announcers.is_empty();
-        let mut fetched = Vec::with_capacity(entries.len());
-        for parts in parts.chunks(MAX_CONCURRENT_PARTS) {
-            let fetches = Vec::from_iter(
-                parts.iter().map(|part| self.fetch_part(part, validator, is_urgent)),
-            );
-            fetched.extend(try_join_all(fetches).await?.into_iter().flatten());
-        }
-        Ok(fetched)
+        let fetch_part = async |part: &[CertifiedEntry]| {
+            let is_large = count_payload_bytes(part) > MAX_COPY_BYTES;
+            let is_idle = self.part_permits.available_permits() == MAX_CONCURRENT_PARTS;
+            let _permit = if is_large { self.part_permits.acquire().await.ok() } else { None };
+            self.fetch_part(part, validator, is_urgent && (!is_large || is_idle)).await
+        };
+        let fetches = Vec::from_iter(parts.iter().map(|part| fetch_part(part)));
+        Ok(try_join_all(fetches).await?.into_iter().flatten().collect())
     }
 
     /// A claim that a payload is badly encoded needs f + 1 replicas. One of them is honest, and its
@@ -171,8 +172,7 @@ impl Reader {
         let mut fetch = self.start_replica_fetch(&entries, true).with_deadline(deadline);
         fetch.answered = first.answered;
         drop(first);
-        let size_bytes = entries.iter().map(|x| x.get_entry().instruction.payload_length as usize);
-        let (size_bytes, bounds) = (size_bytes.sum(), self.endpoint.network.bounds);
+        let (size_bytes, bounds) = (count_payload_bytes(&entries), self.endpoint.network.bounds);
         while fetch.answered.len() < bounds.get_weak_quorum()
             && disputed.iter().any(|payload| **payload == PayloadResult::BadEncoding)
         {
@@ -192,7 +192,9 @@ impl Reader {
         let mut peers = self.replicas.ranking.lock().rank_by_load(self.replicas.get_time_us());
         // They have failed to deliver a live payload, perhaps because they are cut off.
         let announcers = self.prefetcher.cache.lock().announcers;
-        peers.sort_by_key(|&peer| is_urgent && announcers.contains(peer));
+        // The own validator's slices and spare requests would cross the bank's link too.
+        let own = self.endpoint.validator_order[0];
+        peers.sort_by_key(|&peer| (peer == own, is_urgent && announcers.contains(peer)));
         let redundancy = if is_urgent { Redundancy::Spare } else { Redundancy::Exact };
         Fetch::new(
             self,
@@ -220,6 +222,10 @@ fn plan_claims(claim_count: usize, size_bytes: usize) -> usize {
     let is_credible = claim_count >= CREDIBLE_CLAIM_COUNT;
     let request_count = if is_credible { MAX_CONFIRMATION_BYTES / size_bytes.max(1) } else { 0 };
     claim_count + request_count.max(claim_count + 1)
+}
+
+fn count_payload_bytes(entries: &[CertifiedEntry]) -> usize {
+    entries.iter().map(|entry| entry.get_entry().instruction.payload_length as usize).sum()
 }
 
 fn build_request(entries: &[CertifiedEntry]) -> ClientRequest {

@@ -36,7 +36,12 @@ const SUBSCRIPTION_INTERVAL: Duration = Duration::from_millis(2);
 /// The least time between two subscriptions at the same validator. It doubles with each failure.
 const MIN_RESUBSCRIPTION_DELAY: Duration = Duration::from_millis(200);
 const MAX_RESUBSCRIPTION_DELAY: Duration = Duration::from_secs(5);
-const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Further requests would queue in the announcer's connection until they are overdue and repeated.
+const MAX_ANNOUNCER_REQUESTS: u32 = 8;
+/// Announcements, which add a tenth to a creditor's download, end after this many pushed payloads
+/// without a miss.
+const MAX_HIT_COUNT: u64 = 16_384;
 
 #[derive(Default)]
 pub(super) struct Prefetcher {
@@ -96,7 +101,7 @@ impl Reader {
                 delay = MAX_RESUBSCRIPTION_DELAY.min(2 * delay);
             }
             while !self.prefetcher.cache.lock().has_credit(self.replicas.get_time_us(), validator) {
-                sleep(CREDIT_POLL_INTERVAL).await;
+                sleep(POLL_INTERVAL).await;
             }
         }
     }
@@ -143,13 +148,21 @@ impl Reader {
         if instructions.len() > MAX_PAGE_PAYLOADS || !cache.lock().announcers.contains(validator) {
             return Ok(());
         }
-        let mark_requested = |announced: &mut _| {
+        let expires_at = Instant::now() + Duration::from_micros(ANNOUNCEMENT_LEASE_US / 2);
+        let mark_requested = async |announced: &mut Vec<_>| {
+            while self.replicas.ranking.lock().count_requests(validator) >= MAX_ANNOUNCER_REQUESTS {
+                if Instant::now() >= expires_at {
+                    announced.clear();
+                    break;
+                }
+                sleep(POLL_INTERVAL).await;
+            }
             let now_us = self.replicas.get_time_us();
             let due_at_us = now_us + self.replicas.ranking.lock().get_hedge_delay_us();
             cache.lock().mark_requested(now_us, due_at_us, validator, announced)
         };
         let mut announced = Vec::from_iter((0..).zip(instructions));
-        let missing = mark_requested(&mut announced);
+        let missing = mark_requested(&mut announced).await;
         let hedge = async {
             let mut overdue = Vec::new();
             while overdue.is_empty() && !announced.is_empty() {
@@ -158,7 +171,7 @@ impl Reader {
                     announced.iter().filter_map(|(_, x)| cache.get_due_time_us(x)).max()
                 };
                 self.replicas.wait_until(due_at_us.or(Some(0))).await;
-                overdue = mark_requested(&mut announced);
+                overdue = mark_requested(&mut announced).await;
             }
             self.request_announced(validator, sequence, overdue).await
         };
@@ -218,7 +231,8 @@ impl Reader {
         sleep(4 * SUBSCRIPTION_INTERVAL).await;
         let mut timer = interval(Duration::from_micros(ANNOUNCEMENT_LEASE_US / 2));
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut renewals, mut missed_at) = (FuturesUnordered::new(), Instant::now());
+        let mut renewals = FuturesUnordered::new();
+        let mut last_miss = (Instant::now(), self.get_pushed_payload_count());
         loop {
             tokio::select! {
                 Some(()) = renewals.next() => continue,
@@ -226,13 +240,15 @@ impl Reader {
             }
             let misses = std::mem::take(&mut self.prefetcher.cache.lock().misses);
             if misses.count > 0 {
-                missed_at = Instant::now();
+                last_miss = (Instant::now(), self.get_pushed_payload_count());
             }
             for announcer in misses.iter_failed_announcers() {
                 self.replicas.track_request(announcer).record_verdict(Verdict::Failed);
             }
-            let is_needed = missed_at.elapsed() < Duration::from_micros(FAULT_MEMORY_US);
+            let is_needed = last_miss.0.elapsed() < Duration::from_micros(FAULT_MEMORY_US)
+                && self.get_pushed_payload_count() - last_miss.1 < MAX_HIT_COUNT;
             let mut announcers = self.replicas.rank_peers();
+            announcers.retain(|&validator| validator != self.endpoint.validator_order[0]);
             announcers.truncate(if is_needed { ANNOUNCER_COUNT } else { 0 });
             renewals.extend(announcers.iter().map(|&validator| renew_lease(validator)));
             self.prefetcher.cache.lock().announcers = announcers.into_iter().collect();
