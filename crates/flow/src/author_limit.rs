@@ -174,7 +174,7 @@ impl AuthorLimit {
     }
 }
 
-fn find_median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
+pub(crate) fn find_median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
     let index = values.len().checked_sub(1)? / 2;
     Some(*values.select_nth_unstable(index).1)
 }

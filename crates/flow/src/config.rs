@@ -31,6 +31,9 @@ pub const SHARE_HISTORY_S: f64 = 86_400.0;
 /// The most weight per second that counts toward shares: the peak load. A flood of settling
 /// transfers thus earns a share no faster than ordinary traffic.
 pub const MAX_HISTORY_WEIGHT_PER_SECOND: f64 = 65_000.0;
+/// A debtor's load is a *surge* above this multiple of what its share and the median debtor's load
+/// predict. A surge gets only the authors' least limit, because a higher one costs everyone latency.
+pub const SURGE_FACTOR: f64 = 3.0;
 
 /// The standby gateways of a bundle. If 43 of 120 gateways are useless, all five are in 0.6% of draws.
 pub const STANDBY_COUNT: usize = 5;
