@@ -1,6 +1,6 @@
 //! Chooses the segments that leave the data directory, and moves them.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use pelham_execution::{
@@ -13,6 +13,7 @@ use pelham_storage::{
 use crate::{
     ArchivedFileSystem,
     backend::create_damage_error,
+    concurrency::map_concurrently,
     generations::LogGeneration,
     object::{PART_BYTES, PROBE_NAME, SegmentObjects, count_parts},
 };
@@ -59,6 +60,8 @@ pub struct Archiver {
     file_system: Arc<ArchivedFileSystem>,
     /// The last quarter of `max_hot_bytes` is for what is written while segments move.
     target_bytes: u64,
+    /// The most segments that move at once.
+    max_upload_count: u32,
     /// By series name, the generations that the catalog does not have yet.
     new_generations: BTreeMap<String, u64>,
 }
@@ -66,7 +69,17 @@ pub struct Archiver {
 impl Archiver {
     /// Creates an archiver that keeps `file_system` under `max_hot_bytes`.
     pub fn new(file_system: Arc<ArchivedFileSystem>, max_hot_bytes: u64) -> Self {
-        Self { file_system, target_bytes: max_hot_bytes / 4 * 3, new_generations: BTreeMap::new() }
+        Self {
+            file_system,
+            target_bytes: max_hot_bytes / 4 * 3,
+            max_upload_count: 1,
+            new_generations: BTreeMap::new(),
+        }
+    }
+
+    /// Moves up to `max_upload_count` segments of a series at once, each on its own thread.
+    pub fn with_concurrent_uploads(self, max_upload_count: u32) -> Self {
+        Self { max_upload_count, ..self }
     }
 
     /// Fails unless the archive answers, and is the one that holds this directory's segments. So
@@ -107,7 +120,7 @@ impl Archiver {
         Ok(true)
     }
 
-    /// Moves one sealed segment of `store` if the directory is too large. Returns whether any
+    /// Moves the next sealed segments of `store` if the directory is too large. Returns whether any
     /// segment has moved, in either direction.
     pub fn move_segment(&mut self, store: &Store) -> std::result::Result<bool, StoreError> {
         let (sizes, catalog) =
@@ -121,10 +134,10 @@ impl Archiver {
         Ok(self.recall_id_segment(store)?)
     }
 
-    /// Moves one sealed segment, and returns whether there was one. An open store must then close
-    /// its segments.
+    /// Moves one sealed segment, or several while the directory is too large.
+    /// Returns whether there was one. An open store must then close its segments.
     ///
-    /// The segment is the oldest of the series that has the most sealed data. So the small files
+    /// The segments are the oldest of the series that has the most sealed data. So the small files
     /// that locate a transfer stay local for the longest time.
     pub fn free_space(&mut self, sealed_counts: &SealedCounts) -> Result<bool> {
         let (sizes, catalog) =
@@ -136,19 +149,28 @@ impl Archiver {
             let first_index = catalog.get_entry(series).map_or(0, |entry| entry.segment_count);
             let names = (first_index..*sealed_count).map(|index| series.get_file_name(index));
             let sealed_bytes: u64 = names.filter_map(|name| sizes.get(&name)).sum();
-            (first_index < *sealed_count).then_some((sealed_bytes, series, first_index))
+            (first_index < *sealed_count).then_some((
+                sealed_bytes,
+                series,
+                first_index..*sealed_count,
+            ))
         });
-        match candidates.max_by_key(|(sealed_bytes, ..)| *sealed_bytes) {
-            Some((_, series, index)) => self.move_sealed_segment(series, index).map(|()| true),
-            None => Ok(false),
-        }
+        let Some((sealed_bytes, series, indexes)) = candidates.max_by_key(|(bytes, ..)| *bytes)
+        else {
+            return Ok(false);
+        };
+        let excess_bytes = sizes.values().sum::<u64>().saturating_sub(self.target_bytes);
+        let excess_count = excess_bytes / (sealed_bytes / indexes.len() as u64).max(1);
+        let count = (excess_count + 1).min(self.max_upload_count.into()) as u32;
+        self.move_sealed_segments(series, indexes.start..indexes.end.min(indexes.start + count))?;
+        Ok(true)
     }
 
-    /// Moves the segment `index`, which must be sealed and the first local one of `series`.
-    pub fn move_sealed_segment(&mut self, series: &Series, index: u32) -> Result<()> {
+    /// Moves the segments `indexes`, which must be sealed and the first local ones of `series`.
+    pub fn move_sealed_segments(&mut self, series: &Series, indexes: Range<u32>) -> Result<()> {
         self.check_archive()?;
-        self.archive_segment(series, index)?;
-        self.remove_local_file(&series.get_file_name(index))
+        self.archive_segments(series, indexes.clone())?;
+        self.remove_local_files(&Vec::from_iter(indexes.map(|index| series.get_file_name(index))))
     }
 
     /// Creates the file whose removal makes room for the catalog on a full disk, unless it exists.
@@ -176,18 +198,22 @@ impl Archiver {
         }
         let objects = self.file_system.locate_segment(entry, index);
         self.upload_segment(&objects)?;
-        self.remove_local_file(&objects.file_name)?;
+        self.remove_local_files(&[objects.file_name])?;
         Ok(true)
     }
 
-    fn archive_segment(&mut self, series: &Series, index: u32) -> Result<()> {
+    /// Adds the segments `indexes` to the catalog, either all or none.
+    fn archive_segments(&mut self, series: &Series, indexes: Range<u32>) -> Result<()> {
+        let index = indexes.start;
         let (file_system, catalog) = (self.file_system.clone(), self.file_system.get_catalog());
         let generation = *self.new_generations.entry(series.name.clone()).or_insert_with(|| {
             let entry = catalog.get_entry(series);
             entry.map_or_else(|| file_system.generate_salt(), |entry| entry.get_generation(index))
         });
-        let objects = SegmentObjects::new(file_system.owner, series, generation, index);
-        let length_bytes = self.upload_segment(&objects).inspect_err(|error| {
+        let upload_segment = |index| {
+            self.upload_segment(&SegmentObjects::new(file_system.owner, series, generation, index))
+        };
+        let lengths_bytes = map_concurrently(indexes, upload_segment).inspect_err(|error| {
             if matches!(error, StorageError::Archive(ArchiveFailure::Damaged { .. })) {
                 self.new_generations.insert(series.name.clone(), file_system.generate_salt());
             }
@@ -201,7 +227,9 @@ impl Archiver {
                 log_format: Log::export_format(&*file_system.local, &series.name)?,
             })?;
         }
-        file_system.add_segment(series, generation, length_bytes);
+        for length_bytes in lengths_bytes {
+            file_system.add_segment(series, generation, length_bytes);
+        }
         self.new_generations.remove(&series.name);
         Ok(())
     }
@@ -225,7 +253,7 @@ impl Archiver {
         Ok(length_bytes)
     }
 
-    fn remove_local_file(&self, name: &str) -> Result<()> {
+    fn remove_local_files(&self, names: &[String]) -> Result<()> {
         let local = &self.file_system.local;
         match self.file_system.save_catalog() {
             Err(StorageError::DiskFull { .. }) => {
@@ -235,6 +263,7 @@ impl Archiver {
             }
             result => result,
         }?;
-        local.remove_file(name).and_then(|()| local.sync_directory()).for_file(name)
+        names.iter().try_for_each(|name| local.remove_file(name).for_file(name))?;
+        local.sync_directory().for_file("the data directory")
     }
 }

@@ -4,7 +4,7 @@
 //! validators. That repair works from the newest height down and this import from the oldest up,
 //! so the peers provide what the archive lacks, and an unavailable archive delays nothing.
 
-use std::{panic::resume_unwind, sync::Arc, thread};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_execution::{Store, StoreError};
@@ -12,8 +12,8 @@ use pelham_storage::{File, LogReader, Series, StorageError, state_file};
 use pelham_types::Height;
 
 use crate::{
-    ArchivedFileSystem, archived_file::ArchivedFile, generations::LogGeneration,
-    object::SegmentObjects,
+    ArchivedFileSystem, archived_file::ArchivedFile, concurrency::map_concurrently,
+    generations::LogGeneration, object::SegmentObjects,
 };
 
 const CURSOR_NAME: &str = "archive.import";
@@ -75,14 +75,8 @@ impl ChunkImporter {
     fn import_segments(&self, log: &LogGeneration) -> Result<u32, StoreError> {
         let first_index = log.first_segment_index.saturating_add(self.cursor.segment_offset);
         let indexes = first_index..first_index.saturating_add(CONCURRENT_SEGMENT_COUNT);
-        thread::scope(|scope| {
-            let threads =
-                Vec::from_iter(indexes.map(|x| scope.spawn(move || self.import_segment(log, x))));
-            let results =
-                threads.into_iter().map(|x| x.join().unwrap_or_else(|x| resume_unwind(x)));
-            let are_present: Vec<bool> = results.collect::<Result<_, _>>()?;
-            Ok(are_present.iter().rposition(|x| *x).map_or(0, |position| position as u32 + 1))
-        })
+        let are_present = map_concurrently(indexes, |index| self.import_segment(log, index))?;
+        Ok(are_present.iter().rposition(|x| *x).map_or(0, |position| position as u32 + 1))
     }
 
     fn locate_segment(&self, log: &LogGeneration, index: u32) -> SegmentObjects {

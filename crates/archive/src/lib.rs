@@ -24,6 +24,7 @@ mod backend;
 mod bucket;
 mod catalog;
 mod chunk_importer;
+mod concurrency;
 mod directory;
 mod environment;
 mod file_system;

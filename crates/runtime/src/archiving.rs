@@ -22,6 +22,9 @@ use crate::RuntimeError;
 
 /// A directory may grow by a quarter of its limit between two steps.
 const FAST_DISK_BYTES_PER_SECOND: u64 = 200 << 20;
+/// An upload mostly waits for fsyncs or round trips, and holds 24 MiB. Several run only during a
+/// backlog, for which the import after a lost disk waits. See `journal/start-time.md`.
+const MAX_UPLOAD_COUNT: u32 = 4;
 const IMPORT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MIN_STEP_INTERVAL: Duration = Duration::from_millis(100);
@@ -102,8 +105,10 @@ impl ArchiveLoop {
     ) -> Self {
         let max_hot_bytes = config.get_max_hot_bytes().unwrap_or(0);
         report.lock().max_hot_bytes = max_hot_bytes;
-        let archiver =
-            config.archive_url.as_ref().map(|_| Archiver::new(file_system.clone(), max_hot_bytes));
+        let archiver = config.archive_url.as_ref().map(|_| {
+            Archiver::new(file_system.clone(), max_hot_bytes)
+                .with_concurrent_uploads(MAX_UPLOAD_COUNT)
+        });
         if archiver.is_none() && file_system.get_archived_bytes() > 0 {
             let reason = "segments have moved to an archive, but archive_url is not set";
             tracing::error!("{reason}; old heights are unavailable");

@@ -6,10 +6,13 @@ use pelham_archive::{
     ChunkImporter,
     testing::{ArchiveFault, MemoryBackend},
 };
-use pelham_execution::{StoreConfig, StoreError, testing::copy_store_by_snapshot};
+use pelham_execution::{
+    BatchWriter, LOG_NAME, StoreConfig, StoreError, testing::copy_store_by_snapshot,
+};
 use pelham_faultfs::MemoryFileSystem;
+use pelham_storage::{Log, LogPosition};
 use pelham_types::{
-    Height,
+    HashedBatch, Height,
     peer_protocol::{BundleAddress, PeerRequest, PeerResponse},
 };
 
@@ -103,4 +106,24 @@ fn a_damaged_object_is_skipped_and_restored_chunks_serve_the_next_disk() {
     let process = Process::open(&disk, backend.clone()).unwrap();
     import_chunks(&process).unwrap();
     check_heights(&process);
+}
+
+#[test]
+fn a_record_that_resolves_to_other_bundles_is_not_imported() {
+    let (disk, backend) = replace_disk();
+    let store = Process::open(&disk, backend).unwrap().validator.store;
+    let mut batches = (1..).flat_map(|height| &CHAIN.get_block(height).batches);
+    let (own, other) = (batches.next().unwrap(), batches.next().unwrap());
+    for ((content, bundles), expected_count) in [(other, 0), (own, 1)] {
+        let (batch, bundle_digests) = (content.batch.clone(), content.bundle_digests.clone());
+        let batch = Arc::new(HashedBatch { batch, id: own.0.id, bundle_digests });
+        let chunks =
+            Vec::from_iter(bundles.iter().map(|x| x.chunks.get_validator_chunk(OWN_INDEX)));
+        let mut log = Log::create(MemoryFileSystem::new(3), LOG_NAME).unwrap();
+        BatchWriter::default().append_batch(&mut log, batch, &chunks);
+        log.sync().unwrap();
+        let result =
+            store.get_chunk_repair().import_chunks(LOG_NAME, &log.get_reader(), LogPosition::START);
+        assert_eq!(result.unwrap(), expected_count);
+    }
 }

@@ -257,6 +257,47 @@ fn repaired_chunks_move_and_survive_an_outage() {
     assert!((1..=60).all(|height| process.has_chunks(height)));
 }
 
+#[test]
+fn concurrent_moves_of_repaired_chunks_survive_archive_faults_and_power_loss() {
+    let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
+    let open_process = || {
+        let mut process = Process::open(&disk, backend.clone()).unwrap();
+        process.archiver = process.archiver.with_concurrent_uploads(4);
+        process
+    };
+    let count_local_segments = || {
+        let is_segment = |name: &&String| name.starts_with("store.repair.log.0");
+        disk.list_files().unwrap().iter().filter(is_segment).count()
+    };
+    let mut process = open_process();
+    execute_to(&mut process.validator, 600, false).unwrap();
+    process.move_segments().unwrap();
+    process.repair_chunks();
+    let segment_count = count_local_segments();
+    for fault in [ArchiveFault::PartialWrite, ArchiveFault::LostResponse] {
+        *backend.fault.lock() = Some(fault);
+        assert!(process.move_segments().is_err());
+        assert_eq!(count_local_segments(), segment_count);
+    }
+    *backend.fault.lock() = None;
+    assert!(process.archiver.move_segment(&process.validator.store).unwrap());
+    assert_eq!(count_local_segments(), segment_count - 4);
+    drop(process);
+    for operation_count in 0.. {
+        let mut process = open_process();
+        disk.fail_after_operations(Some(operation_count));
+        let result = process.move_segments();
+        disk.fail_after_operations(None);
+        disk.lose_power(operation_count);
+        if result.is_ok() {
+            break;
+        }
+    }
+    let process = open_process();
+    assert!(count_local_segments() <= 1);
+    assert!((1..=600).all(|height| process.has_chunks(height)));
+}
+
 /// The directory starts in the unsegmented format, and every restart happens during an outage.
 #[test]
 fn migration_and_moves_survive_power_loss_at_every_operation() {

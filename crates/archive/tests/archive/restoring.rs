@@ -160,10 +160,7 @@ fn snapshots_need_no_archive_even_if_an_earlier_release_moved_the_id_chain() {
     };
     let expected = fetch_links_during_outage();
     assert!(matches!(expected, PeerResponse::IdLinks(_)));
-    for index in 0..4 {
-        let series = Series::from_file_name(ID_CHAIN_NAME);
-        process.archiver.move_sealed_segment(&series, index).unwrap();
-    }
+    process.archiver.move_sealed_segments(&Series::from_file_name(ID_CHAIN_NAME), 0..4).unwrap();
     process.validator.store.close_segments();
     assert_eq!(fetch_links_during_outage(), PeerResponse::Unavailable);
     let is_lost = |key: &str| key.contains("ids.part") || key.contains("ids.00000002");

@@ -8,12 +8,14 @@ use std::{
 };
 
 use pelham_storage::{LogPosition, LogReader};
-use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, Height};
+use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, HashedBatch, Height};
 
 use super::{CHUNK_LOG_NAME, ChunkRepair, RepairedBatch};
 use crate::{
-    LOG_NAME, ResponseBudget, StoreError, StoredBatch, batch_record::read_batches,
-    decode_batch_record_id, error::Result,
+    LOG_NAME, ResponseBudget, StoreError, StoredBatch,
+    batch_record::{RecordedBatch, read_batches},
+    decode_batch_record_id,
+    error::Result,
 };
 
 /// The logs that hold chunks.
@@ -61,8 +63,14 @@ impl ChunkRepair<'_> {
                 };
                 match read_batches(log, &[batch], &mut ResponseBudget::new(usize::MAX)) {
                     Ok(mut recorded) => {
-                        let chunks = recorded.remove(0).chunks.into_iter().map(Some).collect();
-                        repaired.push(RepairedBatch { sequence, chunks });
+                        let RecordedBatch { batch: HashedBatch { batch: content, .. }, chunks } =
+                            recorded.remove(0);
+                        // After a restored backup, the segment that a record refers to may have other
+                        // bundles at the same location.
+                        if HashedBatch::new(&self.store.network.id, content).id == batch.id {
+                            let chunks = chunks.into_iter().map(Some).collect();
+                            repaired.push(RepairedBatch { sequence, chunks });
+                        }
                     }
                     // The record refers to the previous segment, which is damaged or absent.
                     Err(StoreError::Storage(error)) if error.is_damage() => {}
