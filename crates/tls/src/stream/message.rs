@@ -55,6 +55,11 @@ impl Connection {
         if is_committee { Protocol::Committee } else { Protocol::Stream }
     }
 
+    /// Makes writes wait while the kernel holds more than `max_bytes` that it has not yet sent.
+    pub fn limit_unsent_bytes(&self, max_bytes: u32) {
+        self.stream.get_ref().0.limit_unsent_bytes(max_bytes);
+    }
+
     /// Splits the connection, which closes when both halves are dropped. The reader refuses
     /// messages longer than `max_message_bytes`.
     pub fn split(mut self, max_message_bytes: usize) -> (MessageReader, MessageWriter) {

@@ -87,6 +87,10 @@ impl SharedSocket {
         }
     }
 
+    pub(super) fn limit_unsent_bytes(&self, max_bytes: u32) {
+        _ = SockRef::from(&*self.0).set_tcp_notsent_lowat(max_bytes);
+    }
+
     pub(super) fn create_shutdown_handle(&self) -> ShutdownHandle {
         ShutdownHandle(Arc::downgrade(&self.0))
     }
