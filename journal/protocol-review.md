@@ -82,3 +82,23 @@ A model that wrote none of these changes read each against the invariants. It fo
 | 1630a8e, the exit | `run_validator` drops the log's writer before it returns, and no durable write relies on an exit handler. The cause of the signal remains an inference, and no test covers it |
 | 94e1a63, the wait for a moved segment | It still fails if a segment never moves, because each iteration raises the height. It bounds the move in heights since the genesis, not in seconds, so on a slow machine it accepts a slower move than before. The test's purpose is the reads after the move, and those are unchanged |
 | 85bf10e, a network restart counts as recovery | **Weaker than it says.** It compared the plan's count of intact logs with all honest validators except those never seen recovering. Each other recovering validator thus hid one lost log that the plan counted. The bound now excludes those too. That was found by reading, and no planted bug shows it |
+
+## The object splits and flow control of 0.3.0
+
+A model that wrote none of these changes read each against the invariants. Only the first row's fault was also run.
+
+| change | verdict |
+| --- | --- |
+| 47b22d8, the copy debt | **A fault, fixed.** Copies of timely bundles were no longer repaid, and the debt does not decay. Byzantine standbys could ask for each bundle of a small bank's file of four full bundles. A debt of 1,056 then remained while the limit fell back to 272, so for about 87 small bundles a lost one would wait 6 s. That part of the debt is now limited by the current load, which leaves a steady large bank's limit as it was. The test is `false_requests_during_a_burst_leave_no_debt_that_delays_a_later_lost_bundle` |
+| 47b22d8, upload acknowledgements | Each `Submit` action is written or ends its connection, so an honest gateway's count cannot drift. A gateway that acknowledges early gets more bundles only while every other primary has an unfinished upload, and loses its rank if it drops them |
+| 0cfa990, bundles as inputs | No wake-up is lost, and stale bundles are still dropped before each seal. While the core is not polled, admitted bundles stay in memory although the replica has dropped them. Debtors' credit bounds that |
+| 556a404 and 0f1647c, the object splits | The same conditions in the same order. No lock is held longer, and no rule reads a tag |
+| d297651, the simulator's speed | The set of unsent shares equals the former scan, because only sending ends that state. A single signature is still verified alone. The simulator caches only signatures that have passed |
+| 616be50, the authors' limit | It counts stored weight, whose median Byzantine authors do not control. The delay is a median over batches, so late batches that finalize together can lower the limit, but not below the floor that carries the peak load |
+| d314c40, surges | Byzantine banks control the median debtor while they are half of the active ones. They can then disable the rule, or apply it to a bank that exceeds its share of over 360,000 a second, and to no other |
+| d66d833, receive buffers | They grow only after authentication, and stay below what Linux's autotuning already gave a fast sender |
+| 3ae7c9b, concurrent moves | The catalog gains all of the segments or none, and is saved before a file is removed |
+| the client's reads, up to b6b5764 | Every cached payload still matches its instruction's hash, and is claimed only for a certified entry. The cache's limit has doubled to 1 GiB |
+
+The edited tests are as strict as before, with two exceptions that follow the product. The limit must now fall at a delay of 17 rounds instead of 14,
+and a gateway that has exhausted its push credit may subscribe again at an eighth of the initial credit.

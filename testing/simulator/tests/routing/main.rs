@@ -501,6 +501,19 @@ fn last_bundles_of_a_load_are_copied_after_the_load_has_stopped() {
 }
 
 #[test]
+fn false_requests_during_a_burst_leave_no_debt_that_delays_a_later_lost_bundle() {
+    let (mut router, start_ms) = create_warm_router(30);
+    (40..44).for_each(|bundle| router.handle_bundle(start_ms, bundle, 528));
+    poll_router(&mut router, start_ms..start_ms + 300);
+    assert_eq!(request_copies(&mut router, start_ms + 300, 40..44).len(), 4);
+    (40..44).for_each(|bundle| router.handle_completion(start_ms + 310, bundle));
+    poll_router(&mut router, start_ms + 320..start_ms + 5000);
+    router.handle_bundle(start_ms + 5000, 44, 18);
+    poll_router(&mut router, start_ms + 5000..start_ms + 5400);
+    assert_eq!(request_copies(&mut router, start_ms + 5400, 44..45), [44].into());
+}
+
+#[test]
 fn load_that_needs_every_gateway_avoids_those_that_drop_bundles() {
     let timing = Timing::from_round_trip(30);
     let gateway_order = ValidatorIndex::iter_first(7).collect();
