@@ -1,21 +1,20 @@
 //! The one limit on the weight of every author's batches.
 //!
-//! Each author gains W a round. Each validator advertises three times the median author's
-//! weight, or half of that weight while batches are certified or executed slowly, and W is the median of
-//! the advertisements. Byzantine authors and validators control neither median, and a validator that is
+//! Each author gains W a round. Each validator advertises twice the median author's finalized
+//! weight, or half of that weight while batches finalize or execute slowly, and W is the median of the
+//! advertisements. Byzantine authors and validators control neither median, and a validator that is
 //! slow or cut off follows the others instead of delaying honest batches.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use pelham_types::{BATCH_WINDOW_ROUNDS, BatchName, Height, Round, Timing, ValidatorIndex};
+use pelham_types::{BATCH_WINDOW_ROUNDS, BatchName, Round, Timing, ValidatorIndex};
 
 use crate::config::{
-    AUTHOR_BURST_ROUNDS, AUTHOR_HEADROOM_FACTOR, MAX_CERTIFICATION_ROUNDS, MAX_ROUND_FACTOR,
-    MIN_AUTHORS_WEIGHT_PER_SECOND,
+    AUTHOR_BURST_ROUNDS, MAX_FINALIZATION_ROUNDS, MAX_ROUND_FACTOR, MIN_AUTHORS_WEIGHT_PER_SECOND,
 };
 
-/// The rounds over which weights and delays are averaged. One wasted round thus lowers no limit.
-const AVERAGING_ROUNDS: f64 = 4.0;
+/// The rounds over which finalized weight is averaged.
+const AVERAGING_ROUNDS: f64 = 8.0;
 /// Disks and processors do not get faster with a shorter configured round.
 const MIN_ROUND_MS: u64 = 50;
 
@@ -23,19 +22,8 @@ const MIN_ROUND_MS: u64 = 50;
 struct Author {
     /// Negative while the last batch is not paid for.
     tokens: i64,
-    stored_weight_per_round: f64,
+    finalized_weight_per_round: f64,
     advertised_weight: u32,
-}
-
-/// How far a validator has got with the finalized blocks.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct LedgerProgress {
-    /// The highest finalized block.
-    pub finalized_height: Height,
-    /// The highest block with a certificate.
-    pub certified_height: Height,
-    /// Whether the validator's own executor is the bottleneck.
-    pub has_executor_backlog: bool,
 }
 
 /// One token bucket for each author, refilled by rounds.
@@ -49,14 +37,11 @@ pub struct AuthorLimit {
     /// W.
     weight_per_round: u32,
     authors: Vec<Author>,
-    /// The time of storage of each batch that is not finalized.
-    pending: BTreeMap<BatchName, u64>,
+    /// The weight and the time of storage of each batch that is not finalized.
+    pending: BTreeMap<BatchName, (u32, u64)>,
     /// The times of storage of the batches that were finalized since the last advertisement.
     storage_times_us: Vec<u64>,
-    /// The medians of those times, each with the height whose certificate it awaits.
-    uncertified: VecDeque<(Height, u64)>,
-    /// A moving average of the time from storage to certificate.
-    delay_us: f64,
+    is_slow: bool,
     round: Round,
     /// The round and the time of the last advertisement.
     last_advertisement: (Round, u64),
@@ -70,7 +55,7 @@ impl AuthorLimit {
         let min_weight = min_weight.min(max_batch_weight.into()) as u32;
         let weight = max_batch_weight.min(MAX_ROUND_FACTOR as u32 * min_weight);
         let tokens = AUTHOR_BURST_ROUNDS * i64::from(weight);
-        let author = Author { tokens, stored_weight_per_round: 0.0, advertised_weight: weight };
+        let author = Author { tokens, finalized_weight_per_round: 0.0, advertised_weight: weight };
         Self {
             min_weight,
             max_weight: max_batch_weight,
@@ -80,8 +65,7 @@ impl AuthorLimit {
             authors: vec![author; author_count],
             pending: BTreeMap::new(),
             storage_times_us: Vec::new(),
-            uncertified: VecDeque::new(),
-            delay_us: 0.0,
+            is_slow: false,
             round: 0,
             last_advertisement: (0, 0),
         }
@@ -97,7 +81,7 @@ impl AuthorLimit {
         for author in &mut self.authors {
             author.tokens =
                 (author.tokens + i64::from(round_count) * weight).min(AUTHOR_BURST_ROUNDS * weight);
-            author.stored_weight_per_round *= (1.0 - 1.0 / AVERAGING_ROUNDS).powi(round_count);
+            author.finalized_weight_per_round *= (1.0 - 1.0 / AVERAGING_ROUNDS).powi(round_count);
         }
         self.pending.retain(|name, _| name.round + BATCH_WINDOW_ROUNDS >= round);
     }
@@ -117,16 +101,18 @@ impl AuthorLimit {
     /// Charges a batch that is stored at `now_us`. The debt is at most one batch, so the backlog
     /// that arrives after a cut-off does not delay the author's new batches.
     pub fn charge_batch(&mut self, now_us: u64, name: BatchName, weight: u32) {
-        let Author { tokens, stored_weight_per_round, .. } =
-            &mut self.authors[usize::from(name.author)];
-        *stored_weight_per_round += f64::from(weight) / AVERAGING_ROUNDS;
+        let Author { tokens, .. } = &mut self.authors[usize::from(name.author)];
         *tokens = (*tokens).min((*tokens).max(0) - i64::from(weight));
-        self.pending.insert(name, now_us);
+        self.pending.insert(name, (weight, now_us));
     }
 
     /// Records that a finalized block includes the batch.
     pub fn record_finalized(&mut self, name: BatchName) {
-        self.storage_times_us.extend(self.pending.remove(&name));
+        if let Some((weight, stored_at_us)) = self.pending.remove(&name) {
+            self.authors[usize::from(name.author)].finalized_weight_per_round +=
+                f64::from(weight) / AVERAGING_ROUNDS;
+            self.storage_times_us.push(stored_at_us);
+        }
     }
 
     /// Records the limit that `validator` proposes.
@@ -140,41 +126,28 @@ impl AuthorLimit {
         &mut self,
         now_us: u64,
         own_index: ValidatorIndex,
-        progress: LedgerProgress,
+        has_executor_backlog: bool,
     ) -> Option<u32> {
         let (last_round, last_us) = self.last_advertisement;
         let round_us = now_us.saturating_sub(last_us).checked_div(self.round - last_round)?;
         self.last_advertisement = (self.round, now_us);
         self.round_us =
             (7 * self.round_us + round_us.min(MAX_ROUND_FACTOR * self.configured_round_us)) / 8;
-        self.update_delay(now_us, progress);
-        let is_slow = self.delay_us > (MAX_CERTIFICATION_ROUNDS * self.configured_round_us) as f64
-            || progress.has_executor_backlog;
-        let weights = self.authors.iter().map(|author| author.stored_weight_per_round as u32);
+        if let Some(stored_at_us) = find_median(std::mem::take(&mut self.storage_times_us)) {
+            self.is_slow =
+                now_us > stored_at_us + MAX_FINALIZATION_ROUNDS * self.configured_round_us;
+        }
+        let weights = self.authors.iter().map(|author| author.finalized_weight_per_round as u32);
         let weight = find_median(weights.collect())?;
-        let weight = if is_slow { weight / 2 } else { AUTHOR_HEADROOM_FACTOR * weight };
+        let weight = if self.is_slow || has_executor_backlog { weight / 2 } else { 2 * weight };
         let weight = weight
             .max((u64::from(self.min_weight) * self.round_us / self.configured_round_us) as u32);
         self.handle_advertisement(own_index, weight);
         Some(weight)
     }
-
-    /// A certificate needs a quorum's execution, so its delay also shows the slowest needed executor.
-    fn update_delay(&mut self, now_us: u64, progress: LedgerProgress) {
-        let stored_at_us = find_median(std::mem::take(&mut self.storage_times_us));
-        if self.uncertified.len() < BATCH_WINDOW_ROUNDS as usize {
-            self.uncertified
-                .extend(stored_at_us.map(|time_us| (progress.finalized_height, time_us)));
-        }
-        if let Some(&(_, stored_at_us)) = self.uncertified.front() {
-            let delay_us = now_us.saturating_sub(stored_at_us) as f64;
-            self.delay_us += (delay_us - self.delay_us) / AVERAGING_ROUNDS;
-        }
-        self.uncertified.retain(|&(height, _)| height > progress.certified_height);
-    }
 }
 
-pub(crate) fn find_median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
+fn find_median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
     let index = values.len().checked_sub(1)? / 2;
     Some(*values.select_nth_unstable(index).1)
 }
@@ -183,26 +156,26 @@ pub(crate) fn find_median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
 mod tests {
     use super::*;
 
-    /// `busy_count` of 120 authors use their whole allowance for 200 rounds of 50 ms, and 33 validators
-    /// advertise `false_weight`. In the last 100, finalization and certification lag by `lag_rounds`.
-    /// Returns the last W.
-    fn compute_limit(busy_count: u16, lag_rounds: [u64; 2], false_weight: u32) -> u32 {
+    /// `busy_count` of 120 authors use their whole allowance for 200 rounds, and 33 validators
+    /// advertise `false_weight`. Returns the last W.
+    fn compute_limit(busy_count: u16, delay_us: u64, false_weight: u32) -> u32 {
         let mut limit = AuthorLimit::new(120, Timing::from_round_trip(30), 4096);
         for round in 1..=200 {
-            let [finalization_lag, certification_lag] =
-                if round > 100 { lag_rounds } else { [0; 2] };
-            let (now_us, finalized_height) = (round * 50_000, round - finalization_lag);
             limit.advance_round(round);
-            for author in (0..busy_count).map(ValidatorIndex) {
-                assert!(limit.has_tokens(author));
-                let weight = limit.get_allowance(author, false);
-                limit.charge_batch(now_us, BatchName { round, author }, weight);
-                limit.record_finalized(BatchName { round: finalized_height, author });
+            for name in
+                (0..busy_count).map(ValidatorIndex).map(|author| BatchName { round, author })
+            {
+                assert!(limit.has_tokens(name.author));
+                limit.charge_batch(0, name, limit.get_allowance(name.author, false));
+                limit.record_finalized(name);
             }
-            let certified_height = finalized_height - certification_lag;
-            let progress =
-                LedgerProgress { finalized_height, certified_height, has_executor_backlog: false };
-            let weight = limit.poll_advertisement(now_us, ValidatorIndex(0), progress).unwrap();
+            let weight = limit
+                .poll_advertisement(
+                    if round > 100 { delay_us } else { 0 },
+                    ValidatorIndex(0),
+                    false,
+                )
+                .unwrap();
             (0..120).for_each(|x| {
                 limit.handle_advertisement(
                     ValidatorIndex(x),
@@ -214,10 +187,9 @@ mod tests {
     }
 
     #[test]
-    fn limit_rises_only_while_most_authors_use_it_and_batches_are_certified_in_time() {
-        assert_eq!(compute_limit(77, [5, 1], 0), 4096);
-        assert_eq!(compute_limit(33, [5, 1], u32::MAX), 150);
-        assert_eq!(compute_limit(120, [17, 0], u32::MAX), 150);
-        assert_eq!(compute_limit(120, [5, 12], u32::MAX), 150);
+    fn limit_rises_only_while_most_authors_use_it_and_batches_finalize_in_time() {
+        assert_eq!(compute_limit(77, 300_000, 0), 4096);
+        assert_eq!(compute_limit(33, 300_000, u32::MAX), 150);
+        assert_eq!(compute_limit(120, 700_000, u32::MAX), 150);
     }
 }

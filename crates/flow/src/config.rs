@@ -13,12 +13,10 @@ pub const MAX_ROUND_FACTOR: u64 = 4;
 /// The rounds for which an author's unused limit accumulates. An honest author leaves one unused,
 /// because validators' limits and rounds differ slightly.
 pub const AUTHOR_BURST_ROUNDS: i64 = 4;
-/// The authors' limit as a multiple of the median author's weight. Clients choose their gateways
-/// independently, so the busiest ones get over twice the median.
-pub const AUTHOR_HEADROOM_FACTOR: u32 = 3;
-/// The time from a batch's storage to its certificate above which the authors' limit falls, in
-/// configured rounds. It takes 4 without faults, 8 under attack, and 12 at four times the peak load.
-pub const MAX_CERTIFICATION_ROUNDS: u64 = 15;
+/// The time from a batch's storage to its finalization above which the authors' limit falls, in
+/// configured rounds. It takes 4 without faults, and about 10 under attack. 15 carried half as much again,
+/// but let a flood of settling transfers overload the executors: see journal/large-banks.md.
+pub const MAX_FINALIZATION_ROUNDS: u64 = 12;
 /// The weight that a debtor may submit to all gateways together before any of it settles.
 pub const INITIAL_CREDIT_WEIGHT: f64 = 131_072.0;
 /// The credit that settled weight earns, and that a wholly rejected bundle loses, as a multiple of
@@ -31,9 +29,6 @@ pub const SHARE_HISTORY_S: f64 = 86_400.0;
 /// The most weight per second that counts toward shares: the peak load. A flood of settling
 /// transfers thus earns a share no faster than ordinary traffic.
 pub const MAX_HISTORY_WEIGHT_PER_SECOND: f64 = 65_000.0;
-/// A debtor's load is a *surge* above this multiple of what its share and the median debtor's load
-/// predict. A surge gets only the authors' least limit, because a higher one costs everyone latency.
-pub const SURGE_FACTOR: f64 = 3.0;
 
 /// The standby gateways of a bundle. If 43 of 120 gateways are useless, all five are in 0.6% of draws.
 pub const STANDBY_COUNT: usize = 5;

@@ -3,7 +3,6 @@
 //! The queue serves the debtor with the least recent weight for its *share*, so a debtor can take
 //! spare capacity but nobody else's. Spare capacity costs latency too, so each bundle also takes
 //! *credit*, which only settlement returns. That bounds junk, late copies and invalid bundles alike.
-//! Settling transfers raise the authors' limit only if most debtors' loads have risen with them.
 
 use std::collections::BTreeMap;
 
@@ -11,11 +10,9 @@ use pelham_types::AccountId;
 
 use crate::{
     Rate, TokenBucket,
-    author_limit::find_median,
     config::{
         CREDIT_FACTOR, CREDIT_WEIGHT_PER_SECOND, INITIAL_CREDIT_WEIGHT,
-        MAX_HISTORY_WEIGHT_PER_SECOND, MIN_AUTHORS_WEIGHT_PER_SECOND, SHARE_HISTORY_S,
-        SURGE_FACTOR,
+        MAX_HISTORY_WEIGHT_PER_SECOND, SHARE_HISTORY_S,
     },
 };
 
@@ -41,8 +38,6 @@ pub struct DebtorShares {
     total_rate: Option<f64>,
     total_recent_weight: f64,
     total_settled_weight: f64,
-    /// The total weight per second that the median active debtor's load and history imply.
-    implied_weight: Option<u64>,
     updated_at_us: u64,
 }
 
@@ -66,24 +61,12 @@ impl DebtorShares {
         }
     }
 
-    /// Returns whether `debtor` has credit for another bundle, and is within its rate limit or,
-    /// without one, has no surge that exceeds the spare capacity.
+    /// Returns whether `debtor` has credit for another bundle, and is within its rate limit.
     pub fn is_admitted(&mut self, now_us: u64, debtor: AccountId) -> bool {
         self.advance_time(now_us);
-        let is_excessive = self.has_excessive_surge(debtor);
         let debtor = self.debtors.entry(debtor).or_default();
         debtor.used_credit < INITIAL_CREDIT_WEIGHT / self.gateway_count
-            && debtor
-                .rate_limit
-                .map_or(!is_excessive, |(_, bucket)| bucket.count_tokens(now_us) > 0)
-    }
-
-    /// A debtor that takes at most its share of the current total is never refused for a surge.
-    fn has_excessive_surge(&self, debtor: AccountId) -> bool {
-        let usage = self.get_relative_usage(debtor) as f64;
-        self.total_recent_weight > MIN_AUTHORS_WEIGHT_PER_SECOND as f64
-            && usage > self.total_recent_weight
-            && self.implied_weight.is_some_and(|weight| usage > SURGE_FACTOR * weight as f64)
+            && debtor.rate_limit.is_none_or(|(_, bucket)| bucket.count_tokens(now_us) > 0)
     }
 
     /// Returns `debtor`'s recent weight divided by its share.
@@ -166,10 +149,6 @@ impl DebtorShares {
         }
         self.total_recent_weight = self.debtors.values().map(|debtor| debtor.recent_weight).sum();
         self.total_settled_weight *= history_decay;
-        let active = self.debtors.values().filter(|x| x.recent_weight.min(x.settled_weight) >= 1.0);
-        let weights =
-            active.map(|x| x.recent_weight * self.total_settled_weight / x.settled_weight);
-        self.implied_weight = find_median(weights.map(|weight| weight as u64).collect());
     }
 }
 
@@ -194,28 +173,6 @@ mod tests {
         assert!(is_bank_first(
             |x| x.set_rate_limits([(BANK, Some(9000)), (FLOODER, Some(900))].into_iter())
         ));
-    }
-
-    /// `BANK` has 27% of a minute's history of 120 debtors. Returns whether it and `FLOODER` are
-    /// admitted after a second in which each debtor sends `get_factor` times its usual load.
-    fn list_admissions(get_factor: fn(u16) -> u32) -> [bool; 2] {
-        let mut shares = DebtorShares::new(120);
-        for debtor in (0..120).map(AccountId) {
-            let weight = if debtor == BANK { 17_500 } else { 400 };
-            shares.record_settled(debtor, 60 * weight);
-            shares.record_stored(0, debtor, get_factor(debtor.0) * weight, 0);
-        }
-        [BANK, FLOODER].map(|debtor| shares.is_admitted(UPDATE_INTERVAL_US, debtor))
-    }
-
-    #[test]
-    fn surge_is_refused_beyond_the_least_limit_unless_most_debtors_rise_with_it() {
-        assert_eq!(list_admissions(|_| 10), [true, true]);
-        assert_eq!(list_admissions(|x| if x < 2 { 10 } else { 1 }), [true, true]);
-        assert_eq!(list_admissions(|x| if (1..34).contains(&x) { 30 } else { 1 }), [true, false]);
-        let get_factor = |x| [5, 30, 1][usize::from(x > 0) + usize::from(x > 33)];
-        assert_eq!(list_admissions(get_factor), [true, false], "the bank is within its share");
-        assert_eq!(list_admissions(|x| u32::from(x == 0) * 40), [true, true], "no other is active");
     }
 
     #[test]

@@ -13,7 +13,7 @@ mod peer_ranking;
 mod shared_budget;
 mod token_bucket;
 
-pub use author_limit::{AuthorLimit, LedgerProgress};
+pub use author_limit::AuthorLimit;
 pub use fair_share::DebtorShares;
 pub use hedged_fetch::{HedgedFetch, Redundancy};
 pub use peer_ranking::{PeerRanking, Verdict};
