@@ -347,3 +347,39 @@ Not checked here: promises 5 and 7, ISO 20022 messages, and more than 24 validat
   run by blocking the replay. It now appears only in `checks.lagging_validators`, as on one machine, so read that list beside the violations.
 - **Delivery figures (dc92a3c).** They now omit the same debtors as the latency figures, and none under `mixed`. No violation depends on them.
   The delivery of those debtors' payloads is no longer timed.
+
+## Seventh check
+
+Release programs of commit 3bceeca, with seed 168552, drawn at random. The checking model wrote only 6f75db2 of that code. The full form ran once, in 1,012 s,
+on 16 cores that a seed sweep shared at niceness 19, at a load average of 32 to 71 on 32 cores. **32 of 33 runs passed. No answer was wrong, and one was late.**
+
+| promise | checked by |
+| --- | --- |
+| 1, a certified transfer stays | every answer and receipt against the final chain, and the order of transfers that follow a receipt |
+| 2, one sequence, and reads of a certified prefix | blocks, lookups, balances, streams and statements from single validators during faults |
+| 3, an ID is applied once | retries, conflicts and resolutions, also across connector crashes and the upgrade |
+| 4, nothing without a quorum | q - 1 validators, by pause, kill and cut-off |
+| 6, under 2 s | every request outside outages, and every transfer of a benchmark run within the fault bounds |
+| an old or empty disk catches up before it answers | each restart's reads, `pelham audit` and the absence of evidence |
+| payloads are exact, encrypted, and survive f + k lost validators | every read, and the runs `holders` and `fewest-holders` |
+| 5, 7, ISO 20022 messages, S3, and more than 24 validators | not checked here |
+
+| validators | entries | restarts | snapshot starts | statements | payload reads | highest latency | resumption | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 | 27,098 | 54 | 12 | 253 | 150,799 | **2.12 s** | 0.24 s | 21 of 22 checks pass, so no mutation ran |
+| 13 | 34,539 | 97 | 22 | 382 | 311,095 | 1.14 s | 0.09 s | all 22 pass, and report all 36 mutations |
+| 7, upgraded from 0.2.0, with 1,722 archive objects | 23,655 | 60 | 14 | 250 | 141,923 | 0.69 s | 0.05 s | the same |
+
+The 30 benchmark runs passed all 7 checks. Their highest latency within the fault bounds was 0.82 s, at 24 validators with `mixed` and the traffic attacker.
+
+An earlier run on b1df32f, with seed 654559, ended when its programs were replaced. Its one finished cluster, of 6 validators, passed all 22 checks.
+
+### The late answer
+
+It was one of 69,194 timed requests: a `resolve` of a rejected transfer, under 4 s after its connector's restart. The machine had not stalled, and that cluster's next slowest request took 0.83 s.
+A rejected ID may also be a message's reference, so `resolve` must know whether the member has ever sent a message. Without a registered element, a process finds that out
+by reading the member's entries and payloads from the genesis, and keeps the result only in memory.
+
+On the same ledger of 7,103 blocks, a new `pelham resolve` of that ID took 1.22 to 1.36 s in three runs, and 0.08 to 0.10 s with `--transfer-id`. The time grows with the history,
+and the answer at the timeout is `unknown`, which is safe. It is not fixed: the manual now names the cost and both ways to avoid it. The check is unchanged, so it can fail this way again.
+Saving the scan's cursor would remove the cost from all but the first process.

@@ -100,5 +100,7 @@ A model that wrote none of these changes read each against the invariants. Only 
 | 3ae7c9b, concurrent moves | The catalog gains all of the segments or none, and is saved before a file is removed |
 | the client's reads, up to b6b5764 | Every cached payload still matches its instruction's hash, and is claimed only for a certified entry. The cache's limit has doubled to 1 GiB |
 
-The edited tests are as strict as before, with two exceptions that follow the product. The limit must now fall at a delay of 17 rounds instead of 14,
+The edited tests are as strict as before, with two exceptions that follow the product. In 616be50 the limit had to fall at a delay of 17 rounds instead of 14,
 and a gateway that has exhausted its push credit may subscribe again at an eighth of the initial credit.
+
+3bceeca then reverted 616be50 and d314c40, because a flood of settling transfers on 120 machines defeated them. This review had not predicted that.
