@@ -1,6 +1,42 @@
 # Release 0.3.0 on separate machines
 
-`docs/performance.md` has the method and the current figures. This entry has the targets, the other runs, and what went wrong. Each row is one run, with the columns of that page.
+`docs/performance.md` has the method and the figures of 3bceeca. This entry has the targets, the other runs, and what went wrong. Each row is one run, with the columns of that page.
+
+## 3bceeca against the targets
+
+| target | reached |
+| --- | --- |
+| three runs of 3 minutes above 20,000/s and under 2 s, with no late transfer | met for honest members, with a maximum of 1,991 ms. The flooding bank had 9, 0 and 2 |
+| the same promises under every attack | **missed in one of two runs of rotating pauses:** below |
+| every creditor's p99 under 1.2 s | **missed:** 1.34 s under `random` and 1.39 s under `rotate`, where the receipts alone have 1.07 and 1.16 |
+| a committee change, no gap over 2 s and nobody left out | met, 1,013 ms |
+| 1,000,000/s without faults | **missed:** 125,000/s was the highest rate run. d66d833's receipts passed at 200,000/s with five machines of 8 cores, where the largest creditor's tunnel is full |
+| 500,000/s under attack | **missed:** 75,000/s, now with payloads. `large-banks.md` has the redesign that reached 150,000/s, and why it was reverted |
+| MTU 1500 with 1% loss, p99 under 2 s | **missed:** 11.7 s and 1.6 s in two runs: `large-banks.md` |
+| the leak test over 2,000 rounds | **not in one valid run:** 1,304 rounds, and 1,757 in a void one (p = 0.04 against the proposer, 0.23 against the lowest tag) |
+| 240 validators; 2 cores; pacs.008; bursts and overload; the other strategies and floods | not run on this commit: the budget was spent |
+
+| case | p50 ms | p99 ms | late | worst 5 s, per s | payload p99 ms | worst creditor |
+| --- | --- | --- | --- | --- | --- | --- |
+| warm-up at 75,000/s | 1,113 | **2,638** | 74,445 | 61,118 | **3,080** | **5,374** |
+| `size-leak` control | 674 | 1,499 | 370 | 24,667 | 1,704 | **3,277** |
+| `timing-leak` control | 760 | 1,319 | 0 | 25,216 | 1,409 | 1,499 |
+| 2940c5d, pauses, between the two published runs | 951 | 1,671 | 37 | 24,710 | 1,720 | **2,056** |
+| other machines, warm-up at 50,000/s | 834 | 1,663 | 866 | 42,236 | **2,294** | **4,358** |
+
+Two runs were void, because I gave the machines 4 s to generate three minutes of load. In one under `rotate`, the two largest banks' machines missed the start, so 12 honest validators were impaired: the other banks had a p99 of 1,434 ms and 17,308/s.
+The first under `alternate` started on a few machines only. The MTU of 1,500 was set on the interfaces of running machines.
+
+**Rotating pauses.** 3bceeca made 4.5 and 4.7 rounds a second, and 2940c5d 5.1 on the same machines and 5.1 to 6.3 on earlier ones. Both runs of 3bceeca were slow in their first seconds, where the largest bank's log shows no routing fault:
+its first bundles were certified after 1.5 s. The failing run had a machine with 52% steal time, which does not make it void. A regression is not excluded. One candidate is that a gateway's full queue now refuses until
+the frame thread's poll returns, which a paused validator stretches: the largest bank had 60 refusals, against 22. On one machine with 48 validators the two commits ran alternately, with p99 of 2.6-8.9 s and 3.5-9.8 s, but the host was
+contended, so that shows nothing.
+
+**Power loss.** The test [below](#power-loss) was repeated on 3bceeca with five losses in 68 s. All 40,300 receipts and payloads were then read back through each of the six validators, and none matched altered payloads.
+
+**Machine time.** About 1,348 core-hours in all, of 1,350. The last 373 were: 87 for experiments, 35 for a commit that failed the settling flood, 250 for 3bceeca, and 1 for the power losses. About 80 of them were lost to the void runs and to a missing build.
+
+# Earlier commits
 
 ## Targets
 
@@ -19,7 +55,7 @@
 | a committee change, no gap over 2 s and nobody left out | met, 1,730 ms | |
 | MTU 1500 with 1% loss, p99 under 2 s | **missed:** 8.7 s, and 1.2 s without the loss | the rounds keep their pace (7.0/s), but large banks wait in `batching`. TCP's window under loss probably limits each gateway connection; no redesign was tried |
 
-## The published runs
+## The commits of the tables
 
 | commit | runs |
 | --- | --- |
@@ -29,6 +65,105 @@
 
 Between them lie three fixes for cases that these loads should not reach: skipped batches after a key change, hedges with fewer than five standbys, and shares after a stall of hundreds of rounds.
 The check of block 1's timestamp and the validator's exit came after all of these runs.
+
+## The tables that were published for them
+
+### Three minutes
+
+| case | p50 ms | p99 ms | late | worst 5 s, per s | payload p99 ms | worst creditor |
+| --- | --- | --- | --- | --- | --- | --- |
+| `random` | 560 | 1,008 | 0 | 25,947 | 1,262 | 1,319 |
+| `rotate` | 584 | 1,020 | 0 | 25,908 | 1,057 | 1,073 |
+| `alternate`, with a committee change | 469 | 1,012 | 9,382 | 20,066 | 1,360 | **2,163** |
+
+The change replaced a validator and left none out. No receipt arrived for 1.7 s at its handover, and all late transfers were scheduled within three seconds of it.
+
+### Shorter runs, 8 to 20 s
+
+| case | p50 ms | p99 ms | late | worst 5 s, per s | payload p99 ms | worst creditor |
+| --- | --- | --- | --- | --- | --- | --- |
+| no faults, the worst p99 of three | 310 | 504 | 0 | 28,107 | 510 | 573 |
+| `random`, the worse of two | 598 | 1,245 | 0 | 26,414 | 1,434 | 1,548 |
+| `rotate` by pauses, the worst p99 of three | 934 | 1,573 | 842 | 25,296 | 1,614 | 1,843 |
+| `rotate`, new victims each second | 648 | 1,139 | 0 | 26,611 | 1,532 | 1,638 |
+| `random`, a needed machine at half its CPU time | 564 | 1,024 | 0 | 26,519 | 1,262 | 1,425 |
+| `early-quorum`, the schedule `fast-random` | 667 | 1,147 | 0 | 26,479 | 1,294 | 1,335 |
+| `equivocated-batches`, `random` | 545 | 1,114 | 0 | 26,274 | 1,286 | 1,376 |
+| `selective-acks`, `random` | 512 | 1,032 | 0 | 26,850 | 1,057 | 1,229 |
+| `slow-gateway`, `random` | 515 | 926 | 0 | 26,746 | 954 | 1,057 |
+| `withdrawn-copies`, `random` | 577 | 1,163 | 0 | 24,238 | 1,196 | 1,466 |
+| no faults, the two largest banks' validators killed | 310 | 500 | 0 | 28,239 | 504 | 594 |
+| no faults, one bank at ten times its rate | 316 | 541 | 0 | 29,979 | 532 | 565 |
+| 240 validators, 66 Byzantine, 20 silenced | 846 | 1,450 | 439 | 25,793 | **2,048** | **2,490** |
+| `random`, MTU 1500 | 664 | 1,229 | 90 | 26,655 | 1,835 | **2,343** |
+| the same, with 1% loss | 910 | **8,651** | 86,202 | 21,206 | **8,651** | **9,634** |
+
+With `split`, `random`, and 33 banks that flood:
+
+| case | p50 ms | p99 ms | late | worst 5 s, per s | payload p99 ms | worst creditor |
+| --- | --- | --- | --- | --- | --- | --- |
+| junk | 599 | 1,090 | 0 | 23,027 | 1,155 | 1,212 |
+| retries | 542 | 975 | 0 | 25,490 | 1,090 | 1,122 |
+| reads | 523 | 934 | 0 | 26,120 | 1,016 | 1,114 |
+| settling transfers, with rate limits | 528 | 1,028 | 0 | 24,085 | 1,114 | 1,311 |
+| the same, with 5 s of history instead | 740 | 1,335 | 49 | 24,874 | 1,540 | 1,614 |
+| the same, with neither | 846 | **2,146** | 5,139 | 22,579 | **2,425** | **2,998** |
+
+Under an overload of 5.9 GB/s for 3 s, clients refused 43% of all transfers before signing them. p99 was normal again from 2 s after its end.
+
+On machines of **2 cores** the largest banks have no reserve. In the warm-up run, and on one earlier draw of machines, the largest debtor fell seconds behind. Give such a bank's client cores of its own.
+
+| case | p50 ms | p99 ms | late | worst 5 s, per s | payload p99 ms | worst creditor |
+| --- | --- | --- | --- | --- | --- | --- |
+| no faults | 356 | 1,008 | 0 | 27,651 | 963 | 1,024 |
+| `random` | 713 | 1,278 | 10 | 24,584 | **2,163** | **2,376** |
+| `rotate` | 642 | 1,229 | 0 | 26,406 | 1,294 | 1,556 |
+| `rotate` by pauses | 916 | 1,401 | 233 | 24,665 | 1,483 | **3,015** |
+
+### Where the time goes
+
+| [stage](../docs/bench.md#stages), mean / p99 ms | no faults | `random`, 3 minutes |
+| --- | --- | --- |
+| admission | 2 / 6 | 2 / 6 |
+| batching | 91 / 270 | 163 / 549 |
+| availability | 77 / 112 | 144 / 408 |
+| inclusion | 48 / 73 | 74 / 272 |
+| election | 40 / 53 | 43 / 104 |
+| notarization | 28 / 41 | 57 / 223 |
+| certification | 25 / 36 | 51 / 209 |
+| receipt | 5 / 18 | 46 / 436 |
+
+The median validator takes 0.62 cores and 119 Mbit/s without faults, and 0.61 cores and 164 Mbit/s under `random`. Its frame thread takes 22 and 34 ms a round.
+
+### Higher rates, 8 to 10 s
+
+In rows marked †, the four largest debtors and the largest creditor have 8 cores.
+
+| case | p50 ms | p99 ms | late | worst 5 s, per s | payload p99 ms | worst creditor |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100,000/s, no faults | 349 | 647 | 0 | 92,758 | 684 | 1,057 |
+| 150,000/s, no faults | 369 | **3,424** | 256,878 | 122,263 | **7,340** | **7,799** |
+| 200,000/s, no faults † | 397 | 1,221 | 494 | 184,624 | **8,651** | **8,978** |
+| 300,000/s, no faults † | 719 | **4,080** | 706,240 | 211,178 | **9,568** | **9,830** |
+| 75,000/s, `random` | 748 | 1,466 | 1,065 | 64,243 | **2,343** | **2,441** |
+| 100,000/s, `random` † | 1,110 | **5,308** | 233,238 | 74,333 | **5,374** | **6,095** |
+| pacs.008, 20,000/s, `random` | 612 | 1,012 | 0 | 17,738 | 1,524 | 1,581 |
+| pacs.008, 37,500/s, `random` † | 601 | 1,147 | 0 | 33,417 | **2,949** | **3,015** |
+
+Without faults the largest banks' machines set the limit: the creditor's received at most 250 MB/s, and the small banks' p99 was 0.8 s at 300,000/s. Under attack the [authors' limit](../docs/admission.md) refuses bundles first.
+
+### The leak test
+
+Each machine captures its own traffic at 5,000 transfers/s, under `mixed`. The [observer](../docs/bench.md#the-leak-test) names 10 suspects a round.
+
+| case | scored against | rounds | found | chance | beats chance |
+| --- | --- | --- | --- | --- | --- |
+| `rotate` | the honest proposer | 1,880 | 13.7% | 13.2% | no (p = 0.28) |
+| the same run | the lowest honest tag | 2,359 | 15.4% | 13.7% | no, at the test's level of 0.001 (p = 0.009) |
+| `size-leak` control, `random` | the honest proposer | 105 | 51% | 12.6% | yes |
+| `timing-leak` control, `random` | the honest proposer | 83 | 47% | 12.9% | yes |
+
+The second row does not exclude a leak of about two points.
 
 ## Against 0.2.0, and the other runs on 4 cores
 
@@ -89,7 +224,7 @@ No timer mattered. **The final code has not run on the draw that failed**, and a
 ## The rate under attack
 
 At 100,000/s, 6,782 refusals and 5,171 hedges met 11,827 bundles, and bank 0 uploaded 142 MB/s for 55. No machine that we looked at was saturated. The least limit gives 87 honest authors 261,000 weight a second, and the load with its
-hedges needs about 310,000. The limit probably stays at that floor, because a batch takes about 10 configured rounds under attack and the limit falls from 12. Raising `MAX_FINALIZATION_ROUNDS` is the next experiment; it must be paired with the settling floods.
+hedges needs about 310,000. The limit probably stays at that floor, because a batch takes about 10 configured rounds under attack and the limit falls from 12. `large-banks.md` confirms that.
 
 ## Found by the last checks
 
@@ -108,7 +243,7 @@ payloads failed for all. Reads that were pinned to the other five validators had
 
 ## Machine time
 
-All runs for 0.3.0 took about 975 core-hours of separate machines: about 400 for rounds and two cores, 190 for floods and reads, and 385 for the final checks. About 100 of them were lost to the two runs that never started.
+These runs took about 975 core-hours of separate machines: about 400 for rounds and two cores, 190 for floods and reads, and 385 for the final checks. About 100 of them were lost to the two runs that never started.
 
 ## The loss of 43 holders
 

@@ -35,7 +35,12 @@ and five late bundles stopped the whole client. The hour run's [late transfers](
 | seed 2; the new code on machines whose default is CUBIC | 1,384, 3,410 | 0.69 | 1,319, 1,676 | 0.40 |
 | seed 3 | 1,425, 4,198 | 0.68 | **1,638**, 2,175 | 0.44 |
 
-So they halve the maximum, and show no certain gain in p99. They were not timed apart.
+So they halve the maximum, and show no certain gain in p99. They were not timed apart. A review found that a burst's needless copies then left a small bank in debt for minutes, which 6f75db2 cancels.
+A simulator test found an older stall: after an overload the median latency was 8 s, so bundles whose standbys had no credit waited 10 s for their first timeout. That is now at most 5 s.
+
+**On 120 machines they are not enough.** Two runs of 3bceeca had 11,665 and 1,647 ms. In the first the largest debtor settled 2,500 of its 8,100 transfers/s for ten seconds, while the rounds and the other banks kept their pace. It has no trace.
+The second shows two likely causes. That machine's tunnel thread was 76% busy, so the burst after each stop of the client takes seconds to upload, and is late again. And BBR estimated one mostly idle connection at 0.7 Mbit/s, with 520 KB to send.
+Not tried: reconnecting after a slow upload, pacing the burst after a stop, and asking again at once when a standby refuses the copy that it asked for.
 
 ## The rate under attack: 120 machines, the five largest banks' with 8 cores
 
@@ -64,5 +69,13 @@ At 200,000/s the tunnels of the largest debtor and creditor are full, at about 2
 | faster, 750 ms to the certificate, on slower machines | **2,163** | |
 
 A flood fills whatever the limit admits, so it settles at the threshold, while honest load must stay below it. No threshold on delay can therefore give a flood less latency than the highest honest load, and 150,000/s already has 1.6 s.
-Two thresholds, with the stricter one while the median author is saturated, would trap an honest load at the floor. So the gateway tells the two apart by history: a *surge*, which is three times the median debtor's rise,
-gets only the floor. On one machine with 13 validators that took p99 from 1,155 to 852 ms. Without history or rates nothing can tell them apart, and that case is now worse: `docs/performance.md` has both.
+Two thresholds, with the stricter one while the median author is saturated, would trap an honest load at the floor.
+
+So d314c40 told the two apart by history: while the network carried over 360,000 a second, it refused a debtor whose load had risen three times as much as the median debtor's. With 13 validators on one machine that took p99 from 1,155 to 852 ms.
+On 120 machines it gave **7,340**, and 10,432/s: certificates stopped for seconds. I think that the rule switched the whole flood on and off, on an average over a second, so that each admission filled batches of a high W. That was not traced.
+A token bucket for surges at each gateway would be smooth, but a flood without history, or with a longer one than the honest banks', would still meet the faster limit.
+
+## Decision
+
+The faster limit and the surge rule are reverted, because the promise under floods comes before the rate. b1df32f is the last commit that has them. With the old limit the flood has 1,327 ms after history, and 1,647 without.
+The rate under attack thus stays near 75,000 to 100,000/s. A faster limit is safe only where shares cannot be earned by flooding, that is, where every member has a rate limit. Enabling it only there is the next design to try.
