@@ -17,3 +17,16 @@ The storage page said that an outage marks nothing as lost. A validator that sta
 when the directory returned. The page now says so.
 
 Not run: `systemctl` and the unit's sandbox, `sysctl`, `packaging/build-archive`, S3, a ceremony with an accusation, and a network restart that needs `--receipts-complete`.
+
+## The README's commands
+
+Both ran in a fresh clone with an empty target directory and cargo home, as a user without root, on 2 cores of a busy 32-core machine.
+Neither printed a compiler warning. The target directory grew to 9.5 GB, and the processes' memory, sampled every 10 s, to 2.6 GB.
+
+| command | commit | result | time |
+| --- | --- | --- | --- |
+| the demo | b1df32f | 5,000 transfers settled, with a median of 231 ms | 11 min, of which 7 s were not the build |
+| `cargo test --workspace` | 3bceeca | 962 passed, none failed, 14 ignored | about 20 min to build, and 23 min to run |
+| the demo again | 3bceeca | the same, with 229 ms | 6 min to rebuild |
+
+The tests' build began at b1df32f, and was interrupted after 6.5 minutes to pull 3bceeca.
