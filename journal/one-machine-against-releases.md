@@ -1,11 +1,13 @@
 # One machine against the releases
 
+Series 1 to 3 measured ad56559. [Series 4 and 5](#final-code) measured the final code, 3bceeca.
+
 The question was whether ad56559 is faster than 0fb3323 (0.2.0) and 38b1e2f (0.1.0) on one machine, and how much one client carries.
 Each of three series had a fresh, otherwise idle virtual machine with 32 AMD EPYC cores (family 25, no AVX-512), and default release builds.
 The two commits ran alternately, the release first: one warm-up (run 0), then three runs. No report had a violation, and none was void (38b1e2f has no such verdict).
 An unanswered transfer counts with its age at the end of the drain, so a p99 beside many of them is a lower bound.
 
-| target | result |
+| target | result at ad56559 |
 | --- | --- |
 | 120 validators, no faults: p99 under 0.9 s | missed: 1.3 to 2.9 s in six runs. The median is 1.9 s against 0fb3323's 3.2 s, and 2.7 s against 38b1e2f's 1.1 s |
 | the same under attack: under 2 s | missed: median 8.8 s, and slower than 0fb3323's 7.2 s in every run |
@@ -15,7 +17,7 @@ An unanswered transfer counts with its age at the end of the drain, so a p99 bes
 
 No run was profiled. [Validator CPU time](validator-cpu.md) has an earlier profile of 120 validators.
 
-## 120 validators and rotating pauses
+## 120 validators and rotating pauses, at ad56559
 
 ```sh
 pelham-bench run --rate 30000 --random-ids --json --validators 120 --duration 9 --drain-timeout 5    # no faults
@@ -64,7 +66,7 @@ Each commit is attacked by its own `mixed` strategy, so the attacks are not iden
 
 ad56559 uses the same 27 cores for 4.4 rounds a second as the releases do for 6. Its lower p99 than 0fb3323's may therefore come from the longer tick alone; equal ticks were not compared.
 
-## One client
+## One client, at ad56559
 
 All cases have `--validators 7 --client-threads 8 --drain-timeout 4`, 4 s of load and a tick of 10 ms. The threads were limited, not pinned to cores.
 
@@ -114,3 +116,43 @@ Run 3 of the 150,000/s case was skipped. During ad56559's run 2 the virtual CPUs
 
 In ad56559 the reader kept up with the ledger: the payloads' p99 was within 65 ms of the receipts'. 0fb3323's reader fell seconds behind in two of four runs with 2,048 bytes.
 **But ad56559 certified these traces more slowly than 0fb3323 in every run.** The cause was not isolated: the cases were not run without the reader.
+
+## Final code
+
+Series 4 and 5 ran 3bceeca with the two 120-validator commands above, on the same machine type, in the same order and with the same default ticks. No run was repeated.
+No report had a violation, and none was void. The rotating pauses and the submission of 256 bytes were not measured again, so the manual no longer has those rows.
+
+The last column is the time that the 32 virtual CPUs together waited for the host. In series 4 one value covers a run's two cases, about 60 s of wall time.
+The script's time limit skipped 3bceeca's last attack run, so the 9 s cover the case without faults alone.
+
+| series, case | commit | run | p50 ms | p99 ms | worst 5 s, per s | unanswered | rounds/s | validators' cores | CPU wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4, no faults | 0fb3323 | 0 | 4,993 | 11,633 | 8,351 | 61,429 | 5.7 | 29.1 | 146 |
+| | | 1 | 2,972 | 8,176 | 10,526 | 0 | 5.3 | 25.7 | 153 |
+| | | 2 | 1,762 | 7,873 | 16,039 | 0 | 5.4 | 27.1 | 89 |
+| | | 3 | 1,499 | 7,381 | 16,698 | 0 | 5.9 | 27.5 | 54 |
+| | 3bceeca | 0 | 3,035 | 10,158 | 14,449 | 24,358 | 3.5 | 26.5 | 202 |
+| | | 1 | 2,050 | 8,733 | 13,590 | 0 | 4.0 | 26.2 | 154 |
+| | | 2 | 1,766 | 7,799 | 16,807 | 0 | 4.0 | 28.2 | 86 |
+| | | 3 | 1,471 | 5,116 | 18,995 | 0 | 4.2 | 28.4 | 9 |
+| 4, attack | 0fb3323 | 0 | 6,079 | 11,936 | 5,396 | 107,000 | 2.8 | 26.9 | 146 |
+| | | 1 | 4,768 | 11,960 | 6,172 | 67,897 | 3.0 | 26.5 | 153 |
+| | | 2 | 4,219 | 9,159 | 7,185 | 12,598 | 3.4 | 27.6 | 89 |
+| | | 3 | 3,836 | 10,109 | 7,153 | 35,809 | 3.2 | 28.8 | 54 |
+| | 3bceeca | 0 | 5,964 | 12,239 | 5,829 | 120,375 | 1.9 | 26.8 | 202 |
+| | | 1 | 5,886 | 12,321 | 5,550 | 105,386 | 2.0 | 26.8 | 154 |
+| | | 2 | 4,723 | 11,076 | 3,841 | 7,398 | 2.3 | 27.7 | 86 |
+| 5, no faults | 38b1e2f | 0 | 3,725 | 9,732 | 7,294 | 0 | 5.1 | 28.6 | 39 |
+| | | 1 | 919 | 2,345 | 23,964 | 0 | 5.5 | 28.5 | 2 |
+| | | 2 | 776 | 1,510 | 25,594 | 0 | 5.8 | 28.6 | 1 |
+| | | 3 | 804 | 1,322 | 25,091 | 0 | 5.6 | 28.5 | 13 |
+| | 3bceeca | 0 | 5,915 | 11,690 | 4,848 | 96,189 | 3.3 | 24.4 | 123 |
+| | | 1 | 3,555 | 11,977 | 11,437 | 81,276 | 3.4 | 28.1 | 73 |
+| | | 2 | 2,650 | 10,658 | 14,348 | 247 | 3.5 | 27.1 | 63 |
+| | | 3 | 3,080 | 8,946 | 11,988 | 0 | 3.9 | 26.8 | 47 |
+
+- **Against 0fb3323 without faults, host contention makes the comparison meaningless.** The median p99 is 7.8 s against 7.9 s, but the same 0fb3323 had 3.2 s in series 1, and both commits improved as the wait fell.
+- **Under attack 3bceeca was slower in both pairs,** at nearly equal waits, as ad56559 was in series 1. The attacks differ, and the p99 values are lower bounds.
+- **Against 38b1e2f, 3bceeca was far slower in every pair:** a median p99 of 10.7 s against 1.5 s. The waits were unequal, so the ratio is unreliable.
+  But the wait followed the commit in all four pairs, which independent load on the host does not explain. 3bceeca may cause it, for example by touching more memory; that was not measured.
+- **A regression since ad56559 is not excluded.** The run with the least wait had a p99 of 5.1 s, against ad56559's 1.3 to 2.9 s. The two commits were not run alternately.
