@@ -63,11 +63,29 @@ impl CommitteeClient {
         proof: Arc<CommitteeProof>,
         step_timeout: Duration,
     ) -> Option<Result<(Activation, MemberSet), SessionError>> {
-        let purpose = Purpose::Reshare(proof.committee.plan.clone()?);
-        let session = Session::new(self.network.clone(), proof.committee.epoch.clone(), purpose);
+        let session = self.open_resharing(&proof)?;
         let sender = self.create_sender(&session, Some(proof));
         let mut coordinator = Coordinator::new(&session, &sender, step_timeout);
         Some(coordinator.reshare_key().await.map(|it| (it, coordinator.get_faulty_dealers())))
+    }
+
+    /// Returns the validators whose key files hold their shares of `activation` now. It must be
+    /// valid for the plan in the verified `proof`.
+    pub async fn find_share_holders(
+        self,
+        proof: Arc<CommitteeProof>,
+        activation: &Activation,
+        step_timeout: Duration,
+    ) -> MemberSet {
+        let Some(session) = self.open_resharing(&proof) else { return MemberSet::default() };
+        let sender = self.create_sender(&session, Some(proof));
+        let coordinator = Coordinator::new(&session, &sender, step_timeout);
+        coordinator.find_share_holders(activation, self.nonce).await
+    }
+
+    fn open_resharing(&self, proof: &CommitteeProof) -> Option<Session> {
+        let purpose = Purpose::Reshare(proof.committee.plan.clone()?);
+        Some(Session::new(self.network.clone(), proof.committee.epoch.clone(), purpose))
     }
 
     /// Recovers the share of `epoch` that belongs to this client's key at `index`.

@@ -104,6 +104,31 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
         }
     }
 
+    /// Returns the confirmers of `activation` that state under `nonce` that they hold its shares.
+    ///
+    /// # Panics
+    /// If `activation` has no share key for one of its confirmers.
+    pub async fn find_share_holders(&self, activation: &Activation, nonce: u128) -> MemberSet {
+        let get_share_key = |index| activation.share_keys[usize::from(index)];
+        let build_step =
+            |index| (index, Step::CheckShare { nonce, share_key: get_share_key(index) });
+        let (validator_set, mut holders) = (self.session.get_recipients(), MemberSet::default());
+        let steps = activation.get_confirmers().iter().map(build_step).collect();
+        let (mut replies, mut timer) =
+            (pin!(self.send_steps(validator_set, steps)), self.start_step_timer());
+        while let Some(Some((index, reply))) =
+            run_until(&mut timer, self.wait_for_reply(&mut replies)).await
+        {
+            let message = self.session.get_stored_share_message(nonce, &get_share_key(index));
+            if let Reply::StoredShare(signature) = reply
+                && validator_set.verify_signature(index, &message, &signature)
+            {
+                holders.insert(index);
+            }
+        }
+        holders
+    }
+
     /// Returns the share of the validator that the session recovers.
     ///
     /// # Panics

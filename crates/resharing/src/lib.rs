@@ -11,6 +11,9 @@
 //! A complaint is the decryption key for one dealer. It lets the coordinator see that dealer's
 //! invalid value, and reveals nothing else. `docs/committee.md` has the security argument.
 //!
+//! A key file can lose its new share after the resharing, so [`Step::CheckShare`] asks for it again
+//! just before the activation.
+//!
 //! A [`Membership`] is the validator's side. Only [`TlsTransport`] has sockets or a clock, so the
 //! simulator runs everything else.
 

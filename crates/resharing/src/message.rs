@@ -60,6 +60,13 @@ pub enum Step {
         /// In a resharing, the new committee's share keys. Otherwise empty.
         share_keys: Vec<ShareKey>,
     },
+    /// Asks for [`Reply::StoredShare`].
+    CheckShare {
+        /// Differs in each check, so that no earlier reply counts.
+        nonce: u128,
+        /// The key of the recipient's new share.
+        share_key: ShareKey,
+    },
 }
 
 /// A validator's reply to a [`Step`].
@@ -80,6 +87,8 @@ pub enum Reply {
     },
     /// The recipient's share plus its masks.
     MaskedShare([u8; 32]),
+    /// The recipient's signature on the statement that its key file holds the share now.
+    StoredShare(Signature),
 }
 
 /// A request to a validator.

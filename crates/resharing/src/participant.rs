@@ -28,6 +28,8 @@ pub enum Refusal {
     ReplacedPlan,
     #[error("it stores too many shares for this plan; plan the change again")]
     TooManyAttempts,
+    #[error("its key file does not hold this new share")]
+    NoPendingShare,
 }
 
 /// The source of a validator's decryption keys. It exists only in memory, and is replaced with
@@ -62,6 +64,11 @@ impl Participant {
             Step::Combine { subshares, share_keys } => {
                 self.combine_values(session, keys, &identity?, &subshares, &share_keys)
             }
+            Step::CheckShare { nonce, share_key } if keys.holds_pending_share(&share_key) => {
+                let message = session.get_stored_share_message(nonce, &share_key);
+                Ok(Reply::StoredShare(identity?.sign(&message)))
+            }
+            Step::CheckShare { .. } => Err(Refusal::NoPendingShare),
         }
     }
 

@@ -59,6 +59,10 @@ impl Session {
         hash_value("pelham/resharing/offer", &(self.id, dealer, key))
     }
 
+    pub(crate) fn get_stored_share_message(&self, nonce: u128, share_key: &ShareKey) -> Digest {
+        hash_value("pelham/resharing/stored-share", &(self.id, nonce, share_key))
+    }
+
     pub(crate) fn verify_offer(
         &self,
         dealer: ValidatorIndex,

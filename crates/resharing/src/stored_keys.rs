@@ -114,6 +114,11 @@ impl StoredKeys {
         self.pending.is_some()
     }
 
+    pub(crate) fn holds_pending_share(&self, share_key: &ShareKey) -> bool {
+        let mut shares = self.pending.iter().flat_map(|pending| pending.shares.iter().rev());
+        shares.any(|share| share.get_share_key() == *share_key)
+    }
+
     /// Returns the epoch number and the key of the newest pending share, if this validator is not
     /// among the dealers of `session`.
     pub fn get_first_share(&self, session: &Session) -> Option<(u32, ShareKey)> {

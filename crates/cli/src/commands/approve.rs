@@ -7,11 +7,13 @@ use std::{
 
 use anyhow::ensure;
 use pelham_config::{ClientConfig, load_network, load_secret};
+use pelham_types::{Action, Operation};
 
+use super::share_check::ShareArguments;
 use crate::{
     exit::Exit,
     output::print_note,
-    proposal::{ProposalFile, submit_action},
+    proposal::{ProposalFile, find_entry, submit_action},
     session::ClientArguments,
 };
 
@@ -36,6 +38,8 @@ pub struct Arguments {
     /// Save the receipt in this file.
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
+    #[command(flatten)]
+    shares: ShareArguments,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
@@ -48,6 +52,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         "the proposal's digest is {digest}, which differs from --digest; nothing was signed"
     );
     if !arguments.show {
+        file.check_expiry()?;
         if !arguments.yes && io::stdin().is_terminal() {
             print_note(format_args!("{report}\nType \"approve\" to sign:"));
             let answer = io::stdin().lines().next().transpose()?;
@@ -68,5 +73,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         count >= threshold.into(),
         "the operator keys have changed: {count} of the approvals still count, and {threshold} are needed"
     );
+    if find_entry(&session, file.proposed.to_instruction().id).await?.is_none() {
+        file.check_spare_key(configuration)?;
+        if let Action::Change(Operation::ActivateCommittee(activation)) = &file.proposed.action {
+            arguments.shares.check_shares(&session, activation).await?;
+        }
+    }
     submit_action(&session, &file.proposed, arguments.receipt.as_deref()).await
 }

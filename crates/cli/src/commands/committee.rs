@@ -1,18 +1,20 @@
 //! `pelham committee`: replaces, adds, removes and moves validators.
 
-use std::{collections::BTreeMap, fmt, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, fmt, path::PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use pelham_client::{CertifiedEntry, ReadOptions};
-use pelham_crypto::hash_value;
-use pelham_resharing::CommitteeClient;
+use pelham_crypto::{hash_value, signature::PublicKey};
 use pelham_types::{
-    CommitteeProof, Network, OPERATOR, Operation, Outcome, TransferId, ValidatorIndex,
-    ValidatorInfo, ValidatorSet, ValidatorSetChange, input::parse_transfer_id,
+    Height, Network, OPERATOR, Operation, Outcome, TransferId, ValidatorIndex, ValidatorInfo,
+    ValidatorSet, ValidatorSetChange, input::parse_transfer_id,
 };
 use serde::Serialize;
 
-use super::validator_keys::{AddressArguments, ValidatorCard};
+use super::{
+    share_check::{ShareArguments, create_committee_client, fetch_committee},
+    validator_keys::{AddressArguments, ValidatorCard},
+};
 use crate::{
     exit::Exit,
     output::start_spinner,
@@ -64,9 +66,8 @@ pub struct ChangeArguments {
 
 #[derive(clap::Args)]
 pub struct ActivateArguments {
-    /// A step of the resharing goes on without the remaining validators once none has replied for this long.
-    #[arg(long, value_name = "SECONDS", default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=3600))]
-    step_timeout: u64,
+    #[command(flatten)]
+    shares: ShareArguments,
     #[command(flatten)]
     operator: OperatorArguments,
 }
@@ -85,7 +86,7 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
     match action {
         Action::Show(client) => show_committee(&client.open_session().await?).await,
         Action::Change(arguments) => change_committee(&arguments).await,
-        Action::Activate(arguments) => activate_plan(&arguments).await,
+        Action::Activate(arguments) => activate_plan(&arguments, None).await,
         Action::SetAddresses { index, addresses, operator } => {
             let session = operator.client.open_operator_session().await?;
             let (validator_key, addresses) =
@@ -103,19 +104,22 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
 async fn change_committee(arguments: &ChangeArguments) -> anyhow::Result<Exit> {
     let operator = &arguments.activation.operator;
     let session = operator.client.open_operator_session().await?;
-    let build_plan = || arguments.build_change(&session).map(Operation::PlanCommittee);
     if operator.proposal.file.is_some() {
-        return operator.run_operation(&session, build_plan()?).await;
+        let plan = Operation::PlanCommittee(arguments.build_change(&session)?);
+        return operator.run_operation(&session, plan).await;
     }
     let plan_id = arguments.derive_plan_id(&session)?;
     let was_planned = find_entry(&session, plan_id).await?.is_some();
     if let Some(entry) = operator.find_earlier_entry(&session).await? {
-        return report_earlier_activation(&session, operator, &entry, was_planned).await;
+        let has_same_plan = was_planned && !arguments.is_refuted(&session, &entry).await?;
+        return report_earlier_activation(&session, operator, &entry, has_same_plan).await;
     }
     // Another plan may have replaced that of an attempt whose resharing failed.
     let plan_id = if was_planned { TransferId::now_v7() } else { plan_id };
-    operator.apply_first_operation(&session, plan_id, build_plan()?).await?;
-    activate_plan(&arguments.activation).await
+    let change = arguments.build_change(&session)?;
+    let plan = Operation::PlanCommittee(change.clone());
+    let height = operator.apply_first_operation(&session, plan_id, plan).await?;
+    activate_plan(&arguments.activation, Some((&change, height))).await
 }
 
 /// Reports a conflict unless `has_same_plan` and `entry` has ended an epoch or was rejected.
@@ -126,8 +130,7 @@ async fn report_earlier_activation(
     has_same_plan: bool,
 ) -> anyhow::Result<Exit> {
     let min_height = entry.get_header().height;
-    let certified = session.client.fetch_configuration(ReadOptions { validator: None, min_height });
-    let epoch = certified.await.map_err(convert_read_error)?.configuration.committee.epoch.clone();
+    let epoch = fetch_committee(session, min_height).await?.committee.epoch.clone();
     let boundary_index = epoch.boundaries.iter().position(|block| block.round == min_height);
     let is_activation = match entry.get_outcome() {
         Outcome::Applied => boundary_index.is_some(),
@@ -144,17 +147,37 @@ fn get_validator(session: &Session, index: ValidatorIndex) -> anyhow::Result<&Va
 }
 
 impl ChangeArguments {
-    /// Returns an id that depends on `--id` and on the change, so that a repeat can be recognized.
-    fn derive_plan_id(&self, session: &Session) -> anyhow::Result<TransferId> {
-        let Some(reference) = &self.activation.operator.id else { return Ok(TransferId::now_v7()) };
+    /// Returns the key that each changed index is to have.
+    fn list_changed_keys(
+        &self,
+        session: &Session,
+    ) -> anyhow::Result<BTreeMap<ValidatorIndex, Option<PublicKey>>> {
         let mut keys = BTreeMap::from_iter(self.remove.iter().map(|index| (*index, None)));
         for path in self.add.iter().chain(&self.replace) {
             let card = ValidatorCard::load(path, &session.network)?;
             keys.insert(card.index, Some(card.validator_info.validator_key));
         }
+        Ok(keys)
+    }
+
+    /// Returns whether `entry` has started the current epoch, and that epoch lacks this change.
+    async fn is_refuted(&self, session: &Session, entry: &CertifiedEntry) -> anyhow::Result<bool> {
+        let height = entry.get_header().height;
+        let epoch = fetch_committee(session, height).await?.committee.epoch.clone();
+        let validator_set = &epoch.validator_set;
+        let get_key = |index| validator_set.get_validator(index).map(|it| it.validator_key);
+        let has_change = self.byzantine_count.is_none_or(|it| it == validator_set.byzantine_count)
+            && self.silenced_count.is_none_or(|it| it == validator_set.silenced_count)
+            && self.list_changed_keys(session)?.iter().all(|(index, key)| get_key(*index) == *key);
+        Ok(epoch.boundaries.last().is_some_and(|block| block.round == height) && !has_change)
+    }
+
+    /// Returns an id that depends on `--id` and on the change, so that a repeat can be recognized.
+    fn derive_plan_id(&self, session: &Session) -> anyhow::Result<TransferId> {
+        let Some(reference) = &self.activation.operator.id else { return Ok(TransferId::now_v7()) };
         let change = (
             parse_transfer_id(reference)?.as_u128(),
-            keys,
+            self.list_changed_keys(session)?,
             self.byzantine_count,
             self.silenced_count,
         );
@@ -197,17 +220,31 @@ impl ChangeArguments {
     }
 }
 
-async fn activate_plan(arguments: &ActivateArguments) -> anyhow::Result<Exit> {
+/// Activates the ledger's plan, unless it differs from `own_plan`: a change and its height.
+async fn activate_plan(
+    arguments: &ActivateArguments,
+    own_plan: Option<(&ValidatorSetChange, Height)>,
+) -> anyhow::Result<Exit> {
     let session = arguments.operator.client.open_operator_session().await?;
     arguments.operator.proposal.check_threshold(&session)?;
     if let Some(entry) = arguments.operator.find_earlier_entry(&session).await? {
-        return report_earlier_activation(&session, &arguments.operator, &entry, true).await;
+        let has_same_plan = own_plan.is_none();
+        return report_earlier_activation(&session, &arguments.operator, &entry, has_same_plan)
+            .await;
     }
-    let certified = session.client.fetch_configuration(ReadOptions::default()).await;
-    let proof = CommitteeProof::from_configuration(certified.map_err(convert_read_error)?);
-    let client = CommitteeClient::new(session.network.clone(), session.keys.get_current());
+    let min_height = own_plan.map_or(session.get_configuration().height, |(_, height)| height);
+    let proof = fetch_committee(&session, min_height).await?;
+    if let Some((change, height)) = own_plan
+        && proof.committee.plan_change(change, height).as_ref() != Ok(&proof.committee)
+    {
+        return Err(Exit::Rejected.wrap_error(anyhow!(
+            "another operation has replaced or activated this plan, and this command has activated \
+             nothing; check `pelham committee show`"
+        )));
+    }
+    let client = create_committee_client(&session)?;
     let spinner = start_spinner("resharing the key".into());
-    let result = client.reshare_key(proof, Duration::from_secs(arguments.step_timeout)).await;
+    let result = client.reshare_key(proof, arguments.shares.get_step_timeout()).await;
     drop(spinner);
     let result = result.context("no committee is planned; run `pelham committee change` first")?;
     let (activation, faulty_dealers) = result
@@ -218,6 +255,7 @@ async fn activate_plan(arguments: &ActivateArguments) -> anyhow::Result<Exit> {
             "warning: validators {faulty_dealers:?} dealt invalid shares, which were not used"
         );
     }
+    arguments.shares.check_shares(&session, &activation).await?;
     arguments.operator.run_operation(&session, Operation::ActivateCommittee(activation)).await
 }
 

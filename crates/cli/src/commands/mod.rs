@@ -19,6 +19,7 @@ mod network;
 mod network_restart;
 mod register;
 mod resolve;
+mod share_check;
 mod statement;
 mod submit;
 mod transfer;

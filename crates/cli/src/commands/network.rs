@@ -9,7 +9,7 @@ use pelham_types::{Currency, CurrencyCode, Operation, Timing};
 
 use crate::{
     exit::Exit,
-    proposal::{OperatorArguments, count_operator_keys},
+    proposal::{OperatorArguments, compute_operator_rule},
 };
 
 #[derive(clap::Subcommand)]
@@ -88,9 +88,8 @@ pub async fn change_operators(action: OperatorAction) -> anyhow::Result<Exit> {
     let added: Vec<_> = add.iter().map(|path| load_operator_key(path)).collect::<Result<_, _>>()?;
     let session = operator.client.open_operator_session().await?;
     let configuration = session.get_configuration();
-    let current = (count_operator_keys(configuration, &[], &[]), configuration.operator_threshold);
-    let next =
-        (count_operator_keys(configuration, &added, &revoked), threshold.unwrap_or(current.1));
+    let current = compute_operator_rule(configuration, &[], &[], None);
+    let next = compute_operator_rule(configuration, &added, &revoked, threshold);
     // Replacing a stolen key is urgent, and adds no risk.
     if !allow_no_spare_key && next != current {
         check_spare_operator(next.0, next.1)?;

@@ -69,14 +69,15 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
             format!("add the currency {code} with {exponent} decimal digits")
         }
         Operation::ChangeOperators { added, revoked, threshold } => {
-            let key_count = count_operator_keys(configuration, added, revoked);
+            let (key_count, new_threshold) =
+                compute_operator_rule(configuration, added, revoked, *threshold);
             let mut parts =
                 Vec::from_iter(added.iter().map(|key| format!("add the operator key {key}")));
             parts.extend(revoked.iter().map(|key| format!("revoke the operator key {key}")));
             parts.extend(
                 threshold.map(|count| format!("require {count} of {key_count} operator keys")),
             );
-            if key_count == usize::from(threshold.unwrap_or(configuration.operator_threshold)) {
+            if key_count == usize::from(new_threshold) {
                 parts.push("no key is spare, so losing one ends all funding and changes".into());
             }
             parts.join("; ")
@@ -90,7 +91,7 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
             let validators = plan.validator_set.iter_validators().map(|(index, _)| index);
             let absent = Vec::from_iter(validators.filter(|index| !confirmers.contains(*index)));
             format!(
-                "start epoch {} with the planned committee; {} validators hold their new shares, and these do not: {absent:?}",
+                "start epoch {} with the planned committee; {} validators have confirmed their new shares, and these have not: {absent:?}",
                 activation.epoch_number,
                 confirmers.len()
             )
@@ -108,14 +109,16 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
     })
 }
 
-/// Returns the number of operator keys after a change.
-pub fn count_operator_keys(
+/// Returns the number of operator keys after a change, and how many of them must approve.
+pub fn compute_operator_rule(
     configuration: &Configuration,
     added: &[PublicKey],
     revoked: &[PublicKey],
-) -> usize {
+    threshold: Option<u8>,
+) -> (usize, u8) {
     let keys = configuration.operator_keys.iter_current().chain(added.iter().copied());
-    std::collections::BTreeSet::from_iter(keys.filter(|key| !revoked.contains(key))).len()
+    let keys = std::collections::BTreeSet::from_iter(keys.filter(|key| !revoked.contains(key)));
+    (keys.len(), threshold.unwrap_or(configuration.operator_threshold))
 }
 
 fn describe_identity(identity: &MemberIdentity) -> anyhow::Result<String> {

@@ -1,22 +1,24 @@
 //! The file in which an action collects approvals. It may come from anyone.
 
-use std::{fmt, path::Path};
+use std::{fmt, path::Path, time::UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use pelham_config::{PUBLIC_MODE, write_atomically};
 use pelham_crypto::signature::PublicKey;
 use pelham_types::{
-    Action, BlockId, CertifiedConfiguration, ClientKeys, Digest, Network, Operation,
+    Action, BlockId, CertifiedConfiguration, ClientKeys, Configuration, Digest, Network, Operation,
     ProposedAction, TransferId, wire,
 };
 use serde::{Deserialize, Serialize};
 
-use super::describe_action;
+use super::{MAX_VALID_HOURS, compute_operator_rule, describe_action};
 use crate::{files, views::format_time};
 
 const FORMAT_VERSION: u32 = 1;
 /// The first byte of `certified_configuration`.
 const CONFIGURATION_VERSION: u8 = 1;
+/// How far the proposer's clock may be ahead of the approver's.
+const MAX_CLOCK_SKEW_MS: u64 = 600_000;
 
 /// A proposal whose configuration and approvals are verified.
 pub struct ProposalFile {
@@ -98,6 +100,39 @@ impl ProposalFile {
         let key = (keys.iter().find(|key| operator_keys.is_current(&key.get_public_key())))
             .context("--config names no key that was an operator's when the proposal was made")?;
         self.proposed.add_approval(&self.network_id, key);
+        Ok(())
+    }
+
+    /// Fails if the proposal stays valid for more than [`MAX_VALID_HOURS`] from now.
+    pub fn check_expiry(&self) -> anyhow::Result<()> {
+        let clock_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let now_ms = clock_ms.max(self.certified.proof.header.time_ms);
+        ensure!(
+            self.proposed.expires_at_ms <= now_ms + MAX_VALID_HOURS * 3_600_000 + MAX_CLOCK_SKEW_MS,
+            "the proposal expires at {}, more than {MAX_VALID_HOURS} hours from now; nothing was signed",
+            format_time(self.proposed.expires_at_ms)
+        );
+        Ok(())
+    }
+
+    /// Fails if the action leaves no spare operator key under the ledger's `configuration`, although
+    /// the file's older one, from which the approvers' display comes, does not show that.
+    pub fn check_spare_key(&self, configuration: &Configuration) -> anyhow::Result<()> {
+        let Action::Change(Operation::ChangeOperators { added, revoked, threshold }) =
+            &self.proposed.action
+        else {
+            return Ok(());
+        };
+        let [displayed, next] = [&self.certified.configuration, configuration]
+            .map(|it| compute_operator_rule(it, added, revoked, *threshold));
+        let current = compute_operator_rule(configuration, &[], &[], None);
+        ensure!(
+            next.0 != usize::from(next.1) || next == displayed || next == current,
+            "the operator keys have changed since this proposal: it would now require {} of {} \
+             keys, so that none is spare; nothing was submitted; propose the change again",
+            next.1,
+            next.0
+        );
         Ok(())
     }
 

@@ -15,7 +15,7 @@ use pelham_types::{
 use serde::Serialize;
 
 pub use self::{
-    description::{count_operator_keys, describe_action},
+    description::{compute_operator_rule, describe_action},
     file::ProposalFile,
 };
 use crate::{
@@ -26,6 +26,9 @@ use crate::{
     session::{ClientArguments, Session, convert_read_error},
     signals::wait_for_termination,
 };
+
+/// The longest time for which a proposal is valid.
+const MAX_VALID_HOURS: u64 = 720;
 
 /// The options of every change to the configuration.
 #[derive(clap::Args)]
@@ -49,7 +52,7 @@ pub struct ProposalArguments {
     #[arg(long = "proposal", id = "proposal", value_name = "FILE", conflicts_with = "receipt")]
     pub file: Option<PathBuf>,
     /// The time after which the proposal expires.
-    #[arg(long, value_name = "HOURS", default_value_t = 24, requires = "proposal", value_parser = clap::value_parser!(u64).range(1..=720))]
+    #[arg(long, value_name = "HOURS", default_value_t = 24, requires = "proposal", value_parser = clap::value_parser!(u64).range(1..=MAX_VALID_HOURS))]
     valid_hours: u64,
 }
 
@@ -124,18 +127,21 @@ impl OperatorArguments {
     }
 
     /// Applies `operation` without a report, for a command that goes on to a second operation.
+    /// Returns its height.
     pub async fn apply_first_operation(
         &self,
         session: &Session,
         id: TransferId,
         operation: Operation,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Height> {
         self.proposal.check_threshold(session)?;
         let proposed =
             build_immediate_action(session, id.to_string(), Action::Change(operation)).await?;
         check_action(session, &proposed).await?;
         match session.client.submit_action(&proposed).await {
-            TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Applied => Ok(()),
+            TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Applied => {
+                Ok(entry.get_header().height)
+            }
             _ => Err(Exit::Unknown.wrap_error(anyhow!(
                 "the first operation, {}, is not known to be applied; run the command again",
                 proposed.reference

@@ -75,6 +75,17 @@ impl TestCluster {
         assert_eq!(self.read_secret(index, "share"), share);
     }
 
+    /// Restarts validator `index` with the documented backup of its key file, which has no shares.
+    pub fn restore_key_backup(&mut self, index: u16) {
+        self.kill_validators([index]);
+        let mut file: Value = serde_json::from_str(&self.read_key_file(index)).unwrap();
+        let secret = file["secret"].as_object_mut().unwrap();
+        secret.retain(|name, _| name != "share" && name != "pending");
+        let key_file = self.get_path(&format!("cluster/members/{index}/validator.key"));
+        fs::write(key_file, file.to_string()).unwrap();
+        self.start_validators([index]);
+    }
+
     pub fn read_secret(&self, index: u16, name: &str) -> String {
         let file: Value = serde_json::from_str(&self.read_key_file(index)).unwrap();
         file["secret"][name].as_str().unwrap().into()
@@ -172,7 +183,7 @@ fn validator_rotates_its_keys_with_two_operators_moves_and_loses_its_disk() {
     test.start_validators(0..6);
     assert_eq!(test.run_json("third", "committee show", 0)["epoch"], 0);
     let report = test.run_json("third", "approve activation.json", 0);
-    assert!(report["description"].as_str().unwrap().contains("6 validators hold"), "{report}");
+    assert!(report["description"].as_str().unwrap().contains("6 validators have"), "{report}");
     test.wait_for_epoch(0..6, 1);
     assert!(!test.read_key_file(1).contains(&old_identity));
 

@@ -17,13 +17,12 @@ use crate::{
 };
 
 /// Plans a change with `options`, reshares the key, and writes `activation.json`.
-fn propose_activation(test: &TestCluster, options: &str) {
+pub fn propose_activation(test: &TestCluster, options: &str) {
     test.require_two_operators();
     test.run_as(OPERATOR, &format!("committee change {options} --proposal plan.json"))
         .expect_exit(0);
     test.run_json("second", "approve plan.json", 0);
-    test.run_as(OPERATOR, "committee activate --step-timeout 3 --proposal activation.json")
-        .expect_exit(0);
+    test.run_as(OPERATOR, "committee activate --proposal activation.json").expect_exit(0);
 }
 
 /// Restarts validator `index` at new addresses.
@@ -125,7 +124,9 @@ fn successor_that_exits_at_the_handover_needs_only_a_restart_and_can_move() {
     // The receipt may be unavailable until the successor votes.
     test.run_as(
         OPERATOR,
-        &format!("committee change --replace {card} --step-timeout 3 --timeout 10"),
+        &format!(
+            "committee change --replace {card} --step-timeout 3 --timeout 10 --allow-missing-shares"
+        ),
     );
     assert_eq!(test.take_validator(2).wait_for_exit(TIMEOUT).unwrap().code(), Some(1));
     drop(mesh_socket);

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
 
+mod activation;
 mod byzantine_gateway;
 mod committee;
 mod committee_faults;
@@ -12,6 +13,7 @@ mod connector;
 mod keys;
 mod members;
 mod operators;
+mod proposals;
 #[path = "../support/mod.rs"]
 mod support;
 mod upgrade;
