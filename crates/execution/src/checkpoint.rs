@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_ledger::Ledger;
-use pelham_storage::{LogPosition, StorageError};
+use pelham_storage::{FileSystem, IdIndex, LogPosition, StorageError};
 use pelham_types::{BlockId, Height, Network, ValidatorIndex, wire};
 
 use crate::{StoreError, error::Result};
@@ -64,6 +64,16 @@ impl SavedState {
         Ok(Self { ledger, certified_height, replay_position, has_accumulator: false, ..initial })
     }
 
+    /// Returns the last durable checkpoint of a store that need not be open.
+    pub fn read_file(
+        file_system: &dyn FileSystem,
+        network: &Network,
+        own_index: ValidatorIndex,
+    ) -> Result<Option<Self>> {
+        let bytes = IdIndex::read_user_state(file_system, INDEX_NAME)?;
+        bytes.map(|bytes| Self::decode(network, own_index, &bytes)).transpose()
+    }
+
     pub fn decode(network: &Network, own_index: ValidatorIndex, mut bytes: &[u8]) -> Result<Self> {
         let convert_error = |_| StorageError::damaged(INDEX_NAME, "the checkpoint is malformed");
         let found = u32::deserialize(&mut bytes).map_err(convert_error)?;
@@ -86,4 +96,14 @@ impl SavedState {
             _ => Ok(state),
         }
     }
+}
+
+/// Returns the height of the store's last checkpoint. Fails if that is another validator's.
+pub fn read_checkpoint_height(
+    file_system: &dyn FileSystem,
+    network: &Network,
+    own_index: ValidatorIndex,
+) -> Result<Option<Height>> {
+    let state = SavedState::read_file(file_system, network, own_index)?;
+    Ok(state.map(|state| state.get_executed_height()))
 }

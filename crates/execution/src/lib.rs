@@ -64,7 +64,7 @@ pub use backfill::{BackfillBlock, BackfillWriter, BlockSink};
 pub use batch_record::{
     BATCH_RECORD_TAG, BatchWriter, LOG_NAME, StoredBatch, decode_batch_record_id, has_signed_code,
 };
-pub use checkpoint::{Checkpoint, INDEX_NAME};
+pub use checkpoint::{Checkpoint, INDEX_NAME, read_checkpoint_height};
 pub use error::StoreError;
 pub use executed_block::{ExecutedBlock, ExecutedBundle, PayloadCommitment};
 pub use executor::{ExecutionResult, ExecutionTask, Executor, StoreJob};

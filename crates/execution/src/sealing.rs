@@ -5,13 +5,11 @@
 
 use std::sync::Arc;
 
-use pelham_storage::{
-    FileSystem, IdIndex, IdIndexConfig, IoContext, LogPosition, ReadOnlyFileSystem, Series,
-};
+use pelham_storage::{FileSystem, LogPosition, ReadOnlyFileSystem, Series};
 use pelham_types::{Height, Network, ValidatorIndex};
 
 use crate::{
-    INDEX_NAME, LOG_NAME, Store,
+    LOG_NAME, Store,
     checkpoint::SavedState,
     error::Result,
     history::History,
@@ -93,12 +91,10 @@ pub fn read_sealed_counts(
     network: &Network,
     own_index: ValidatorIndex,
 ) -> Result<SealedCounts> {
-    // A crash may have kept the last checkpoint from becoming durable.
-    file_system.sync_directory().for_file(INDEX_NAME)?;
+    let Some(state) = SavedState::read_file(&*file_system, network, own_index)? else {
+        return Ok(Vec::new());
+    };
     let file_system: Arc<dyn FileSystem> = Arc::new(ReadOnlyFileSystem::new(file_system));
-    let config = IdIndexConfig { max_filter_bytes: 0, ..IdIndexConfig::default() };
-    let (_, saved) = IdIndex::open_with_config(file_system.clone(), INDEX_NAME, config)?;
-    let Some(saved) = saved else { return Ok(Vec::new()) };
-    let point = SealingPoint::from(&SavedState::decode(network, own_index, &saved)?);
+    let point = SealingPoint::from(&state);
     point.count_segments(&History::open(&file_system, None)?, read_replay_position(&*file_system)?)
 }

@@ -31,6 +31,7 @@ pub fn run_network_restart(
     directory: &Path,
 ) -> Result<RestartStep, RuntimeError> {
     let member = LocalMember::open(config, open_disk)?;
+    member.claim_directory()?;
     let keys = member.membership.find_keys()?.ok_or(RuntimeError::NoShare)?;
     let file_system = member.attach_archive()?;
     let setup = Setup::new(member, keys)?.build_validator_setup(file_system, StartMode::Normal);

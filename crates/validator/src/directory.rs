@@ -1,51 +1,20 @@
-//! The owner of a data directory, and the creation and replacement of its logs.
+//! The creation and replacement of a data directory's logs, and its committee proof.
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_execution::{LOG_NAME, StoreError, discard_store};
+use pelham_execution::{LOG_NAME, discard_store};
 use pelham_storage::{FileSystem, IoContext, Log, LogPosition, StorageError, state_file};
 use pelham_types::{CommitteeProof, Digest, Notarization, ValidatorIndex};
 
 use crate::{
     VOTE_LOG_NAME, ValidatorError,
     log::{MANIFEST_NAME, Manifest, Record, Summary},
+    owner::Owner,
     restart::RestartState,
 };
 
-const OWNER_FILE_NAME: &str = "owner";
-const OWNER_FORMAT_VERSION: u32 = 1;
 const EPOCH_FILE_NAME: &str = "epoch";
 const EPOCH_FORMAT_VERSION: u32 = 1;
-
-/// The validator to which a data directory belongs.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Owner {
-    pub network_id: Digest,
-    pub index: ValidatorIndex,
-}
-
-impl Owner {
-    /// Fails if the directory names another owner. Returns whether it names this one: the file is
-    /// absent from an empty directory, and from one that an earlier release wrote.
-    pub fn check_directory(self, file_system: &dyn FileSystem) -> Result<bool, ValidatorError> {
-        match state_file::read_value::<Self>(file_system, OWNER_FILE_NAME, OWNER_FORMAT_VERSION) {
-            Ok(Some(Self { network_id: found, .. })) if found != self.network_id => {
-                Err(StoreError::WrongNetwork { found, expected: self.network_id }.into())
-            }
-            Ok(Some(Self { index: found, .. })) if found != self.index => {
-                Err(StoreError::WrongValidator { found, expected: self.index }.into())
-            }
-            Ok(owner) => Ok(owner.is_some()),
-            Err(StorageError::Damaged { .. }) => Ok(false),
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    pub fn write_file(self, file_system: &dyn FileSystem) -> Result<(), StorageError> {
-        state_file::write_value(file_system, OWNER_FILE_NAME, OWNER_FORMAT_VERSION, &self)
-    }
-}
 
 /// Creates the logs of validator `index`, whose keys have never signed anything.
 ///

@@ -12,9 +12,10 @@ use pelham_types::{Cryptography, FullBlock, Height, Network, ValidatorIndex};
 
 use crate::{
     MirrorMemory, Settings, StartMode, VOTE_LOG_NAME, Validator, ValidatorError,
-    directory::{Owner, replace_batch_log, replace_vote_log},
+    directory::{replace_batch_log, replace_vote_log},
     log::{BatchLog, BatchPositions, Manifest, Record, ReplayPositions, VoteLog, migration},
     network_restart::LogTail,
+    owner::{Owner, Ownership, claim_directory},
     read_committee_proof,
     replay::Replay,
 };
@@ -106,8 +107,7 @@ fn replay_directory(
     is_tail_needed: bool,
 ) -> Result<OpenDirectory, ValidatorError> {
     let ValidatorSetup { network, own_index, file_system, settings, .. } = setup;
-    let owner = Owner { network_id: network.id, index: *own_index };
-    let has_owner_file = owner.check_directory(&**file_system)?;
+    let ownership = claim_directory(&**file_system, network, *own_index)?;
     let (store, executor) =
         open_store_with_config(file_system.clone(), network.clone(), *own_index, settings.store)?;
     let checkpoint = executor.get_checkpoint();
@@ -119,12 +119,14 @@ fn replay_directory(
     }
     let votes = replay_votes(setup, &mut replay, &batches)?;
     replay.leave_logged_epoch(setup)?;
-    replay.proof = read_committee_proof(&**file_system)?;
+    // An earlier release may have stored another network's proof before it refused the directory.
+    replay.proof = read_committee_proof(&**file_system)?
+        .filter(|proof| proof.committee.epoch.boundaries == network.epoch.boundaries);
     replay.executed_header = executor.get_last_header();
     replay.tail.iter_mut().for_each(LogTail::remove_duplicate_blocks);
-    if !has_owner_file {
+    if ownership == Ownership::Unknown {
         replay.check_owner(setup)?;
-        owner.write_file(&**file_system)?;
+        Owner { network_id: network.id, index: *own_index }.write_file(&**file_system)?;
     }
     if batches.needs_migration {
         migration::commit_migration(&mut batches.log)?;

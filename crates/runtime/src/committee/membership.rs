@@ -9,7 +9,7 @@ use pelham_resharing::{EpochKeys, Membership, MembershipSetup, StoredKeys, TlsTr
 use pelham_storage::{FileSystem, StorageError};
 use pelham_tls::{Identity, stream::Listener};
 use pelham_types::{Cryptography, ValidatorCryptography};
-use pelham_validator::MirrorMemory;
+use pelham_validator::{MirrorMemory, check_directory_owner, claim_directory};
 use rand::{TryRngCore, rngs::OsRng};
 
 use super::{CommitteeServer, Role, key_file::KeyFile};
@@ -30,7 +30,7 @@ pub(crate) struct LocalMember {
 }
 
 impl LocalMember {
-    /// Checks the genesis and the key file, and then opens the data directory.
+    /// Checks the genesis and the key file, and then opens the data directory and checks its owner.
     pub fn open(
         config: ValidatorConfig,
         open_directory: impl FnOnce(&std::path::Path) -> Result<Arc<dyn FileSystem>, StorageError>,
@@ -46,6 +46,7 @@ impl LocalMember {
             return Err(ConfigError::UnknownKey { key_file, genesis_file }.into());
         }
         let file_system = open_directory(&config.data_directory)?;
+        check_directory_owner(&*file_system, &network, keys.index)?;
         let mirror = open_mirror(network.id, keys.index, &config.data_directory);
         let transport = Arc::new(TlsTransport::new(&network));
         let membership = Arc::new(Membership::open(MembershipSetup {
@@ -59,6 +60,12 @@ impl LocalMember {
         })?);
         let server = Arc::new(CommitteeServer::new(membership.clone()));
         Ok(Self { config, membership, server, file_system, mirror, transport })
+    }
+
+    /// Makes earlier releases refuse the data directory. It needs free disk space.
+    pub fn claim_directory(&self) -> Result<(), RuntimeError> {
+        let (network, index) = (self.membership.get_network(), self.membership.get_index());
+        Ok(claim_directory(&*self.file_system, &network, index).map(drop)?)
     }
 
     pub fn attach_archive(&self) -> Result<Arc<ArchivedFileSystem>, RuntimeError> {

@@ -131,6 +131,11 @@ impl IdIndex {
         Ok((index, user_state))
     }
 
+    /// Returns the caller's state in the last checkpoint of the index `name`, and opens no run.
+    pub fn read_user_state(file_system: &dyn FileSystem, name: &str) -> Result<Option<Vec<u8>>> {
+        Ok(Manifest::read(file_system, name)?.map(|manifest| manifest.user_state))
+    }
+
     /// Discards the checkpoint of an index that is not open, so that it next opens empty.
     pub fn remove(file_system: &dyn FileSystem, name: &str) -> Result<()> {
         Manifest::remove(file_system, name)

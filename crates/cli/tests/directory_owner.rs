@@ -1,0 +1,135 @@
+//! A data directory is not changed by an earlier release, or by another network's validator.
+
+#![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
+
+mod support;
+
+use std::{collections::BTreeMap, fs, path::Path, process::Command};
+
+use pelham_cluster::{ChildProcess, Signal};
+use pelham_golden::{RELEASE_0_1, RELEASE_0_2};
+use pelham_types::ValidatorIndex;
+use support::{TIMEOUT, TestCluster, copy_directory, golden::GoldenCluster, wait_until};
+
+const PROGRAM_VARIABLES: [&str; 3] =
+    ["RELEASED_PROGRAM_0_1", "RELEASED_PROGRAM_0_2", "RELEASED_PROGRAM_0_3"];
+
+fn read_files(directory: &Path) -> BTreeMap<String, Vec<u8>> {
+    let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
+    entries.map(|x| (x.file_name().into_string().unwrap(), fs::read(x.path()).unwrap())).collect()
+}
+
+#[track_caller]
+fn assert_unchanged(directory: &Path, expected: &BTreeMap<String, Vec<u8>>, context: &str) {
+    let actual = read_files(directory);
+    let names = actual.keys().chain(expected.keys());
+    let changed = Vec::from_iter(names.filter(|name| actual.get(*name) != expected.get(*name)));
+    assert!(changed.is_empty(), "{context} has changed {changed:?}");
+}
+
+fn read_owner_version(test: &TestCluster, index: u16) -> Option<u32> {
+    let path = test.cluster.get_data_directory(ValidatorIndex(index)).join("owner");
+    Some(u32::from_le_bytes(fs::read(path).ok()?[4..8].try_into().unwrap()))
+}
+
+fn start_released_program(test: &TestCluster, variable: &str, index: u16) -> ChildProcess {
+    let mut command = Command::new(std::env::var(variable).unwrap());
+    command.args(["validator", "run"]);
+    test.cluster.start_child(ValidatorIndex(index), command).unwrap()
+}
+
+/// Asserts that each program in `variables` fails on each data directory, and changes no file.
+fn assert_refused(test: &TestCluster, variables: &[&str]) {
+    for (variable, index) in variables.iter().flat_map(|x| (0..6).map(move |index| (x, index))) {
+        let directory = test.cluster.get_data_directory(ValidatorIndex(index));
+        let (files, context) = (read_files(&directory), format!("{variable} on validator {index}"));
+        let status = start_released_program(test, variable, index).wait_for_exit(TIMEOUT);
+        assert!(status.is_some_and(|status| !status.success()), "{context}: {status:?}");
+        assert_unchanged(&directory, &files, &context);
+    }
+}
+
+/// Kills each validator as soon as it has replaced `owner`.
+fn interrupt_upgrades(test: &mut TestCluster) {
+    for index in 0..6 {
+        test.spawn_validator(index, &[]);
+        wait_until("`owner` has a version above 1", || {
+            read_owner_version(test, index).filter(|version| *version > 1)
+        });
+        test.kill_validators([index]);
+    }
+}
+
+fn stop_validators(test: &mut TestCluster) {
+    let mut children = Vec::from_iter((0..6).map(|index| test.take_validator(index)));
+    children.iter_mut().for_each(|child| child.send_signal(Signal::TERM));
+    for mut child in children {
+        assert!(child.wait_for_exit(TIMEOUT).unwrap().success());
+    }
+}
+
+#[test]
+fn upgrade_raises_the_version_that_earlier_releases_check() {
+    let mut golden = GoldenCluster::from_release(RELEASE_0_2);
+    assert_eq!(read_owner_version(&golden.test, 3), Some(1));
+    interrupt_upgrades(&mut golden.test);
+    golden.test.start_validators(0..6);
+    golden.assert_payload("first", 0, 1, 3);
+}
+
+#[test]
+#[ignore = "needs the released programs in RELEASED_PROGRAM_0_1, _0_2 and _0_3"]
+fn released_programs_refuse_directories_upgraded_from_0_1() {
+    let mut golden = GoldenCluster::from_release(RELEASE_0_1);
+    interrupt_upgrades(&mut golden.test);
+    assert_refused(&golden.test, &PROGRAM_VARIABLES[1..]);
+    golden.test.start_validators(0..6);
+    stop_validators(&mut golden.test);
+    assert_refused(&golden.test, &PROGRAM_VARIABLES);
+    golden.test.start_validators(0..6);
+    golden.assert_released_transfers();
+}
+
+#[test]
+#[ignore = "needs the released programs in RELEASED_PROGRAM_0_1, _0_2 and _0_3"]
+fn released_programs_refuse_directories_upgraded_from_0_2_and_0_3() {
+    for has_run_0_3 in [false, true] {
+        let mut golden = GoldenCluster::from_release(RELEASE_0_2);
+        let test = &mut golden.test;
+        if has_run_0_3 {
+            let start_child = |x| Some(start_released_program(test, PROGRAM_VARIABLES[2], x));
+            test.validators = (0..6).map(start_child).collect();
+            test.cluster.wait_until_ready((0..6).map(ValidatorIndex), TIMEOUT).unwrap();
+            stop_validators(test);
+        }
+        interrupt_upgrades(test);
+        assert_refused(test, &PROGRAM_VARIABLES);
+        test.start_validators(0..6);
+        stop_validators(test);
+        assert_refused(test, &PROGRAM_VARIABLES);
+        test.start_validators(0..6);
+        golden.assert_transfers(("supervised", 1, 2, 20, 0));
+        golden.assert_payload("first", 0, 1, 3);
+    }
+}
+
+#[test]
+fn validator_in_a_later_epoch_writes_nothing_into_another_networks_directory() {
+    let mut golden = GoldenCluster::from_release(RELEASE_0_2);
+    let test = &mut golden.test;
+    test.start_validators(1..6);
+    let (other, released) = (TestCluster::create(), RELEASE_0_1.extract_network());
+    let directory = test.cluster.get_data_directory(ValidatorIndex(0));
+    // Release 0.1.0 wrote no `owner`.
+    let sources = [
+        other.cluster.get_data_directory(ValidatorIndex(0)),
+        released.path().join("members/0/data"),
+    ];
+    for source in sources {
+        fs::remove_dir_all(&directory).unwrap();
+        copy_directory(&source, &directory).unwrap();
+        test.spawn_validator(0, &[]);
+        assert_eq!(test.take_validator(0).wait_for_exit(TIMEOUT).unwrap().code(), Some(1));
+        assert_unchanged(&directory, &read_files(&source), "the refused validator");
+    }
+}
