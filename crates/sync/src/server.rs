@@ -78,6 +78,13 @@ impl Server {
 impl SyncService {
     /// Answers the requests of validator `peer`, in order, until the connection fails or closes.
     pub async fn serve_connection(&self, peer: ValidatorIndex, connection: Connection) {
+        tokio::select! {
+            () = connection.wait_for_eviction() => {}
+            () = self.serve_requests(peer, connection) => {}
+        }
+    }
+
+    async fn serve_requests(&self, peer: ValidatorIndex, connection: Connection) {
         let (mut reader, mut writer) = connection.split(MAX_REQUEST_BYTES);
         let request_timeout = get_request_timeout(&self.network);
         loop {

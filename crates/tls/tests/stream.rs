@@ -1,14 +1,14 @@
 //! Streams on loopback: authentication, framing and limits.
 #![allow(clippy::unwrap_used)]
 
-use std::time::Duration;
+use std::{io::ErrorKind, net::SocketAddr, time::Duration};
 
 use pelham_tls::stream::{
     Listener, ListenerLimits, MessageReader, MessageWriter, connect, connect_from,
 };
 use pelham_tls::{Identity, NetworkError};
-use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, copy};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -159,4 +159,64 @@ async fn closes_socket_after_handshake_timeout() {
     let address =
         start_echo_server(ListenerLimits { handshake_timeout, ..Default::default() }).await;
     assert!(TcpStream::connect(&address).await.unwrap().read_u8().await.is_err());
+}
+
+#[tokio::test]
+async fn eviction_closes_the_socket_of_a_server_that_neither_reads_nor_writes() {
+    let (identity, keys) =
+        (create_identity(SERVER_SEED), vec![create_identity(0).get_public_key()]);
+    let limits = ListenerLimits { max_connections_per_key: 1, ..Default::default() };
+    let mut listener =
+        Listener::bind_with_limits("127.0.0.1:0", &identity, keys, limits).await.unwrap();
+    let address = listener.get_local_address().to_string();
+    let (_client, (_, evicted)) = tokio::join!(connect_client(&address, 0), listener.accept());
+    let is_open = || has_socket_descriptor(&address, evicted.get_remote_address());
+    assert!(is_open());
+    let _newest = tokio::join!(connect_client(&address, 0), listener.accept());
+    assert!(!is_open());
+    evicted.wait_for_eviction().await;
+}
+
+/// Returns whether a process has the socket of `local_address` that is connected to `remote_address`.
+fn has_socket_descriptor(local_address: &str, remote_address: SocketAddr) -> bool {
+    let addresses = [local_address.parse().unwrap(), remote_address];
+    let [local_port, remote_port] = addresses.map(|address| format!(":{:04X}", address.port()));
+    // A read of this table can skip rows while other sockets are opened or closed.
+    (0..5).any(|_| {
+        std::fs::read_to_string("/proc/net/tcp").unwrap().lines().any(|line| {
+            let fields = Vec::from_iter(line.split_whitespace());
+            let inode = fields[9];
+            fields[1].ends_with(&local_port) && fields[2].ends_with(&remote_port) && inode != "0"
+        })
+    })
+}
+
+#[tokio::test]
+async fn stalled_upload_fails_and_returns_its_keys_budget() {
+    let (identity, keys) =
+        (create_identity(SERVER_SEED), vec![create_identity(0).get_public_key()]);
+    let mut listener = Listener::bind("127.0.0.1:0", &identity, keys).await.unwrap();
+    let address = listener.get_local_address().to_string();
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_address = proxy.local_addr().unwrap().to_string();
+    let mut upstream = TcpStream::connect(&address).await.unwrap();
+    tokio::spawn(async move {
+        let mut downstream = proxy.accept().await.unwrap().0;
+        let ((upload, mut client), (mut download, mut server)) =
+            (downstream.split(), upstream.split());
+        let mut upload = upload.take(100_000);
+        _ = tokio::join!(copy(&mut upload, &mut server), copy(&mut download, &mut client));
+    });
+    let mut readers = Vec::new();
+    for address in [proxy_address, address] {
+        let ((_, mut writer), (_, connection)) =
+            tokio::join!(connect_client(&address, 0), listener.accept());
+        tokio::spawn(async move { writer.write_message(&vec![0; 5 << 20]).await });
+        readers.push(connection.split(usize::MAX).0);
+    }
+    let mut stalled = readers.remove(0);
+    let result = timeout(Duration::from_secs(60), stalled.read_message()).await.unwrap();
+    assert!(matches!(result, Err(NetworkError::Io(error)) if error.kind() == ErrorKind::TimedOut));
+    drop(stalled);
+    assert_eq!(readers[0].read_message().await.unwrap().unwrap().len(), 5 << 20);
 }

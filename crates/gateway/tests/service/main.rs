@@ -11,3 +11,4 @@ mod fixture;
 mod freshness;
 mod protocol;
 mod pushes;
+mod sessions;

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::admission::AdmissionTable;
 use super::handshake::{ServerConfigs, run_server_handshake};
-use super::socket::ShutdownHandle;
+use super::socket::EvictionHandle;
 use super::{Connection, Protocol};
 use crate::tls::PinnedKeys;
 use crate::{Identity, NetworkError, PublicKey};
@@ -30,6 +30,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// The resources that a [`Listener`] may hold. A new connection is never refused for a limit: it
 /// replaces the oldest one of the key, or before authentication the IP address, that has the most.
+/// The listener itself closes the evicted connection's descriptor.
 #[derive(Clone, Copy, Debug)]
 pub struct ListenerLimits {
     /// The time within which a client must authenticate.
@@ -67,11 +68,11 @@ pub struct Listener {
     handshake_timeout: Duration,
     handshakes: JoinSet<Option<Connection>>,
     pending: AdmissionTable<IpAddr, AbortHandle>,
-    established: AdmissionTable<PublicKey, ShutdownHandle>,
+    established: AdmissionTable<PublicKey, EvictionHandle>,
     /// Bounded by the allowed keys.
     receive_budgets: HashMap<PublicKey, Arc<Semaphore>>,
     /// The connections of other keys, which never displace those of allowed ones.
-    unlisted: AdmissionTable<IpAddr, ShutdownHandle>,
+    unlisted: AdmissionTable<IpAddr, EvictionHandle>,
 }
 
 impl Listener {
@@ -135,7 +136,7 @@ impl Listener {
         *self.allowed_keys.0.write() = Some(allowed_keys);
         tokio::spawn(async move {
             sleep(REVOCATION_DELAY).await;
-            revoked.iter().for_each(ShutdownHandle::shut_down);
+            revoked.iter().for_each(EvictionHandle::close_socket);
         });
     }
 
@@ -192,18 +193,18 @@ impl Listener {
     }
 
     fn admit_connection(&mut self, connection: &mut Connection, is_allowed: bool) {
-        let handle = connection.stream.get_ref().0.create_shutdown_handle();
+        let handle = connection.stream.get_ref().0.create_eviction_handle();
         let evicted = if is_allowed {
             let budget = self.receive_budgets.entry(connection.get_peer_key());
             let budget = budget.or_insert_with(|| Semaphore::new(RECEIVE_BUDGET_BYTES).into());
             connection.receive_budget = Some(budget.clone());
-            self.established.retain_entries(ShutdownHandle::is_open);
+            self.established.retain_entries(EvictionHandle::is_open);
             self.established.admit_entry(connection.get_peer_key(), handle)
         } else {
-            self.unlisted.retain_entries(ShutdownHandle::is_open);
+            self.unlisted.retain_entries(EvictionHandle::is_open);
             self.unlisted.admit_entry(mask_address(connection.remote_address.ip()), handle)
         };
-        evicted.iter().for_each(ShutdownHandle::shut_down);
+        evicted.iter().for_each(EvictionHandle::close_socket);
     }
 }
 

@@ -3,10 +3,12 @@
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsStream;
 
 use super::{Protocol, socket::SharedSocket};
@@ -17,6 +19,8 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 const READ_BYTES: usize = 16 << 10;
 /// The reader reserves at most this multiple of the received bytes for the rest of their message.
 const MAX_GROWTH: usize = 40;
+/// A message that holds a part of its key's budget must get a further TLS record within this time.
+const BUDGETED_READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// The buffered length at which the writer flushes by itself.
 const COALESCE_BYTES: usize = 64 << 10;
 /// The most bytes that are encrypted for one system call, each of which ends in a partial packet.
@@ -60,6 +64,23 @@ impl Connection {
         self.stream.get_ref().0.limit_unsent_bytes(max_bytes);
     }
 
+    /// Makes a write fail once the kernel has accepted no byte for `timeout`, so a slow link does
+    /// not limit the length of a message.
+    pub fn set_write_timeout(&self, timeout: Duration) {
+        self.stream.get_ref().0.set_write_timeout(timeout);
+    }
+
+    /// Returns a future that completes once the listener has closed the connection, for a limit or
+    /// a revocation. A server ends its session then, even if that is neither reading nor writing.
+    pub fn wait_for_eviction(&self) -> impl Future<Output = ()> + use<> {
+        let mut is_evicted = self.stream.get_ref().0.watch_eviction();
+        async move {
+            if is_evicted.wait_for(|is_evicted| *is_evicted).await.is_err() {
+                std::future::pending().await
+            }
+        }
+    }
+
     /// Splits the connection, which closes when both halves are dropped. The reader refuses
     /// messages longer than `max_message_bytes`.
     pub fn split(mut self, max_message_bytes: usize) -> (MessageReader, MessageWriter) {
@@ -75,6 +96,7 @@ impl Connection {
             max_message_bytes,
             budget: self.receive_budget,
             permit: None,
+            progressed_at: Instant::now(),
         };
         (reader, MessageWriter { output, buffer: BytesMut::new() })
     }
@@ -89,6 +111,8 @@ pub struct MessageReader {
     budget: Option<Arc<Semaphore>>,
     /// The part of `budget` that the incomplete message has.
     permit: Option<OwnedSemaphorePermit>,
+    /// The time at which `permit` was acquired, or at which bytes have last arrived under it.
+    progressed_at: Instant,
 }
 
 /// A message that counts toward its sender's budget until it is dropped.
@@ -106,7 +130,8 @@ impl AsRef<[u8]> for BudgetedMessage {
 impl MessageReader {
     /// Returns the next message, or `None` if the connection was closed between messages.
     /// Memory grows with the bytes received, not with the announced length. On an accepted
-    /// connection, a message above 16 KiB first waits for its key's budget. Cancel-safe.
+    /// connection, a message above 16 KiB first waits for its key's budget, and then fails if it
+    /// stalls for 10 s. Cancel-safe.
     pub async fn read_message(&mut self) -> Result<Option<Bytes>, NetworkError> {
         loop {
             if let Some(message) = self.take_message()? {
@@ -117,17 +142,28 @@ impl MessageReader {
                 && announced_bytes as usize > READ_BYTES
             {
                 self.permit = budget.clone().acquire_many_owned(announced_bytes).await.ok();
+                self.progressed_at = Instant::now();
             }
             let missing_bytes =
                 (LENGTH_BYTES + announced_bytes as usize).saturating_sub(self.buffer.len());
             self.buffer.reserve(READ_BYTES + missing_bytes.min(MAX_GROWTH * self.buffer.len()));
-            match self.input.read_buf(&mut self.buffer).await {
+            match self.read_bytes().await {
                 Ok(1..) => {}
                 Err(error) if error.kind() != ErrorKind::UnexpectedEof => return Err(error.into()),
                 _ if self.buffer.is_empty() => return Ok(None),
                 _ => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
             }
         }
+    }
+
+    async fn read_bytes(&mut self) -> io::Result<usize> {
+        let read = self.input.read_buf(&mut self.buffer);
+        if self.permit.is_none() {
+            return read.await;
+        }
+        let byte_count = timeout_at(self.progressed_at + BUDGETED_READ_TIMEOUT, read).await??;
+        self.progressed_at = Instant::now();
+        Ok(byte_count)
     }
 
     fn take_message(&mut self) -> Result<Option<Bytes>, NetworkError> {

@@ -1,16 +1,21 @@
-//! A TCP socket that the listener can shut down after handing it to the application.
+//! A TCP socket that the listener can close after handing it to the application.
 
 use std::io::{self, ErrorKind, IoSlice};
-use std::net::{IpAddr, Shutdown, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use nix::sys::socket::{setsockopt, sockopt};
+use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tokio_io_timeout::TimeoutWriter;
 
 /// The idle time before, and the interval between, TCP keepalive probes.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
@@ -24,6 +29,8 @@ const CONGESTION_CONTROL: &[u8] = b"bbr";
 /// for each measured round trip, which on a mostly idle connection can be a second. Until then a
 /// bundle or a push of 500 KB takes five round trips.
 const RECEIVE_BUFFER_BYTES: usize = 2 << 20;
+/// The time after which a name's next address is tried too, because the earlier ones may be silent.
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 
 mod options {
     use nix::{libc, setsockopt_impl, sockopt_impl};
@@ -42,29 +49,65 @@ mod options {
 
 /// Opens a TCP connection to the first of `address`'s IP addresses that accepts one.
 pub(super) async fn open_socket(source_ip: Option<IpAddr>, address: &str) -> io::Result<TcpStream> {
-    let Some(source_ip) = source_ip.filter(|ip| !ip.is_unspecified()) else {
-        return TcpStream::connect(address).await;
-    };
-    let mut result = Err(io::Error::other(format!("no address of the same family as {source_ip}")));
-    for remote in
-        lookup_host(address).await?.filter(|remote| remote.is_ipv4() == source_ip.is_ipv4())
-    {
-        let socket = if remote.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-        setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
-        socket.bind(SocketAddr::new(source_ip, 0))?;
-        result = socket.connect(remote).await;
-        if result.is_ok() {
-            break;
-        }
-    }
-    result
+    let source_ip = source_ip.filter(|ip| !ip.is_unspecified());
+    let is_usable =
+        |remote: &SocketAddr| source_ip.is_none_or(|ip| ip.is_ipv4() == remote.is_ipv4());
+    let remotes: Vec<_> = lookup_host(address).await?.filter(is_usable).collect();
+    connect_any_address(source_ip, &remotes).await
 }
 
+/// Starts the next attempt when one fails or takes [`NEXT_ADDRESS_DELAY`], as in RFC 8305.
+async fn connect_any_address(
+    source_ip: Option<IpAddr>,
+    remotes: &[SocketAddr],
+) -> io::Result<TcpStream> {
+    let mut last_error = io::Error::other(match source_ip {
+        Some(source_ip) => format!("no address of the same family as {source_ip}"),
+        None => "the name has no address".into(),
+    });
+    let (mut remotes, mut attempts) = (remotes.iter(), FuturesUnordered::new());
+    loop {
+        attempts.extend(remotes.next().map(|remote| connect_address(source_ip, *remote)));
+        tokio::select! {
+            result = attempts.next() => match result {
+                Some(Ok(stream)) => return Ok(stream),
+                Some(Err(error)) => last_error = error,
+                None => return Err(last_error),
+            },
+            () = sleep(NEXT_ADDRESS_DELAY), if remotes.len() > 0 => {}
+        }
+    }
+}
+
+async fn connect_address(source_ip: Option<IpAddr>, remote: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if remote.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    if let Some(source_ip) = source_ip {
+        setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+        socket.bind(SocketAddr::new(source_ip, 0))?;
+    }
+    socket.connect(remote).await
+}
+
+/// A socket that an [`EvictionHandle`] can close, whatever its owner is waiting for.
 #[derive(Debug)]
-pub(crate) struct SharedSocket(Arc<TcpStream>);
+pub(crate) struct SharedSocket(Arc<Mutex<SocketState>>);
+
+#[derive(Debug)]
+struct SocketState {
+    /// `None` after the eviction.
+    stream: Option<Pin<Box<TimeoutWriter<TcpStream>>>>,
+    /// By [`Direction`]. Tokio does not wake the tasks that wait for a stream that is dropped.
+    wakers: [Option<Waker>; 2],
+    is_evicted: watch::Sender<bool>,
+}
+
+enum Direction {
+    Read,
+    Write,
+}
 
 /// Refers to a [`SharedSocket`] without holding its file descriptor open.
-pub(super) struct ShutdownHandle(Weak<TcpStream>);
+pub(super) struct EvictionHandle(Weak<Mutex<SocketState>>);
 
 impl SharedSocket {
     pub(super) fn new(stream: TcpStream) -> io::Result<Self> {
@@ -76,51 +119,68 @@ impl SharedSocket {
         _ = SockRef::from(&stream).set_tcp_congestion(CONGESTION_CONTROL);
         _ = SockRef::from(&stream).set_tcp_thin_linear_timeouts(true);
         _ = setsockopt(&stream, options::TcpRtoMinUs, &MIN_RETRANSMISSION_MARGIN_US);
-        Ok(Self(Arc::new(stream)))
+        let (wakers, is_evicted) = Default::default();
+        let stream = Some(Box::pin(TimeoutWriter::new(stream)));
+        Ok(Self(Arc::new(Mutex::new(SocketState { stream, wakers, is_evicted }))))
     }
 
     /// Linux grows the buffer to hold the low watermark. `SO_RCVBUF` would instead disable its
     /// autotuning, and is limited to `rmem_max`.
     pub(super) fn grow_receive_buffer(&self) {
+        let Some(stream) = &self.0.lock().stream else { return };
         for size_bytes in [RECEIVE_BUFFER_BYTES, 1] {
-            _ = setsockopt(&*self.0, options::ReceiveLowWatermark, &size_bytes);
+            _ = setsockopt(stream.get_ref(), options::ReceiveLowWatermark, &size_bytes);
         }
     }
 
     pub(super) fn limit_unsent_bytes(&self, max_bytes: u32) {
-        _ = SockRef::from(&*self.0).set_tcp_notsent_lowat(max_bytes);
+        let Some(stream) = &self.0.lock().stream else { return };
+        _ = SockRef::from(stream.get_ref()).set_tcp_notsent_lowat(max_bytes);
     }
 
-    pub(super) fn create_shutdown_handle(&self) -> ShutdownHandle {
-        ShutdownHandle(Arc::downgrade(&self.0))
+    pub(super) fn set_write_timeout(&self, timeout: Duration) {
+        let Some(stream) = &mut self.0.lock().stream else { return };
+        stream.as_mut().set_timeout_pinned(Some(timeout));
     }
 
-    fn poll_send(
+    pub(super) fn create_eviction_handle(&self) -> EvictionHandle {
+        EvictionHandle(Arc::downgrade(&self.0))
+    }
+
+    pub(super) fn watch_eviction(&self) -> watch::Receiver<bool> {
+        self.0.lock().is_evicted.subscribe()
+    }
+
+    fn poll_stream<T>(
         &self,
         context: &mut Context<'_>,
-        send: impl Fn(&TcpStream) -> io::Result<usize>,
-    ) -> Poll<io::Result<usize>> {
-        loop {
-            ready!(self.0.poll_write_ready(context))?;
-            match send(&self.0) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result),
-            }
+        direction: Direction,
+        poll: impl FnOnce(Pin<&mut TimeoutWriter<TcpStream>>, &mut Context<'_>) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        let state = &mut *self.0.lock();
+        let Some(stream) = &mut state.stream else {
+            return Poll::Ready(Err(ErrorKind::ConnectionAborted.into()));
+        };
+        let result = poll(stream.as_mut(), context);
+        if result.is_pending() {
+            state.wakers[direction as usize] = Some(context.waker().clone());
         }
+        result
     }
 }
 
-impl ShutdownHandle {
+impl EvictionHandle {
     pub(super) fn is_open(&self) -> bool {
         self.0.strong_count() > 0
     }
 
-    /// Makes all current and future reads and writes on the socket end.
-    pub(super) fn shut_down(&self) {
-        if let Some(stream) = self.0.upgrade() {
-            // This fails only if the peer has already reset the connection.
-            let _ = SockRef::from(&*stream).shutdown(Shutdown::Both);
-        }
+    /// Closes the file descriptor, and makes all current and future reads and writes fail.
+    pub(super) fn close_socket(&self) {
+        let Some(state) = self.0.upgrade() else { return };
+        let mut state = state.lock();
+        state.stream = None;
+        state.is_evicted.send_replace(true);
+        state.wakers.iter_mut().filter_map(Option::take).for_each(Waker::wake);
     }
 }
 
@@ -130,13 +190,7 @@ impl AsyncRead for SharedSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        loop {
-            ready!(self.0.poll_read_ready(context))?;
-            match self.0.try_read_buf(buffer) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result.map(drop)),
-            }
-        }
+        self.poll_stream(context, Direction::Read, |x, context| x.poll_read(context, buffer))
     }
 }
 
@@ -146,7 +200,7 @@ impl AsyncWrite for SharedSocket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.poll_send(context, |stream| stream.try_write(bytes))
+        self.poll_stream(context, Direction::Write, |x, context| x.poll_write(context, bytes))
     }
 
     fn poll_write_vectored(
@@ -154,7 +208,9 @@ impl AsyncWrite for SharedSocket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.poll_send(context, |stream| stream.try_write_vectored(slices))
+        self.poll_stream(context, Direction::Write, |stream, context| {
+            stream.poll_write_vectored(context, slices)
+        })
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -165,7 +221,27 @@ impl AsyncWrite for SharedSocket {
         Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(SockRef::from(&*self.0).shutdown(Shutdown::Write))
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.poll_stream(context, Direction::Write, AsyncWrite::poll_shutdown)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{net::TcpListener, time::timeout};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn silent_first_address_does_not_hide_the_second() {
+        // A listener whose backlog is full drops further SYN packets.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let silent = socket.listen(0).unwrap();
+        let _queued = TcpStream::connect(silent.local_addr().unwrap()).await.unwrap();
+        let working = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let remotes = [silent.local_addr().unwrap(), working.local_addr().unwrap()];
+        let result = timeout(Duration::from_secs(30), connect_any_address(None, &remotes)).await;
+        assert_eq!(result.unwrap().unwrap().peer_addr().unwrap(), remotes[1]);
     }
 }
