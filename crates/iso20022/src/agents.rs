@@ -63,6 +63,8 @@ pub(crate) struct Agents {
     receivers: Vec<Institution>,
     /// The banks from the first debtor to the last creditor. Empty if there is an `InstdAgt`.
     chain: Vec<Institution>,
+    /// The number of banks in `chain` that are its `Dbtr` or `DbtrAgt`.
+    debtor_count: usize,
 }
 
 impl Agents {
@@ -75,7 +77,7 @@ impl Agents {
         };
         let (sender, receiver) = envelope.message_type.get_agent_names();
         let (senders, receivers) = (parse_roles(sender, "Fr"), parse_roles(receiver, "To"));
-        Self { senders, receivers, chain: Vec::new() }
+        Self { senders, receivers, chain: Vec::new(), debtor_count: 0 }
     }
 
     /// Puts the sender and the receiver that the transaction `element` names before the others.
@@ -101,12 +103,13 @@ impl Agents {
     /// Reads the agents of the transaction `element`, and adds those of its `group`.
     pub fn parse_transaction(element: Node, group: &Self) -> Result<Self, Rejection> {
         let agents = group.clone().add_direct_agents(element, MessageType::CustomerTransfer);
-        let [debtor, creditor] = Institution::parse_end_agents(Some(element));
+        let [debtor, _] = Institution::parse_end_agents(Some(element));
         if debtor.is_none() && !has_role(&agents.senders, "InstgAgt") {
             let detail = "the transaction has no InstgAgt, DbtrAgt or Dbtr/FinInstnId";
             return Err(reject_malformed(detail));
         }
-        agents.add_chain(Some(element), debtor, creditor)
+        let creditors = Institution::parse_all(Some(element), ["CdtrAgt", "Cdtr"]);
+        agents.add_chain(Some(element), debtor, creditors)
     }
 
     /// Like [`Self::parse_transaction`] for a return. Its chain is `RtrChain`, and ends at the
@@ -114,10 +117,14 @@ impl Agents {
     pub fn parse_return(element: Node, group: &Self) -> Result<Self, Rejection> {
         let agents = group.clone().add_direct_agents(element, MessageType::Return);
         let chain = find_element(element, "RtrChain");
-        let [debtor, creditor] = Institution::parse_end_agents(chain);
-        let [original_debtor, _] = Institution::parse_original_agents(element);
-        let creditor = creditor.or(original_debtor).or(agents.receivers.first().cloned());
-        agents.add_chain(chain, debtor, creditor)
+        let [debtor, _] = Institution::parse_end_agents(chain);
+        let alternatives = [
+            Institution::parse_all(chain, ["CdtrAgt", "Cdtr"]),
+            Institution::parse_all(find_element(element, "OrgnlTxRef"), ["DbtrAgt", "Dbtr"]),
+            Vec::from_iter(agents.receivers.first().cloned()),
+        ];
+        let creditors = alternatives.into_iter().find(|banks| !banks.is_empty());
+        agents.add_chain(chain, debtor, creditors.unwrap_or_default())
     }
 
     /// Adds the banks in `parent`, which stand in for an absent `InstgAgt` or `InstdAgt`.
@@ -125,7 +132,7 @@ impl Agents {
         mut self,
         parent: Option<Node>,
         debtor: Option<Institution>,
-        creditor: Option<Institution>,
+        creditors: Vec<Institution>,
     ) -> Result<Self, Rejection> {
         let parse = |role| Institution::parse(parent?, role);
         if !has_role(&self.senders, "InstgAgt") {
@@ -137,11 +144,13 @@ impl Agents {
             return Err(Rejection::new(Reason::IncorrectAgent, detail));
         }
         if !has_role(&self.receivers, "InstdAgt") {
-            self.chain.extend(["Dbtr", "DbtrAgt"].into_iter().filter_map(parse));
-            self.chain.extend(intermediaries.into_iter().flatten());
-            self.chain.push(creditor.ok_or_else(|| {
-                reject_malformed("the transaction has no InstdAgt, CdtrAgt or Cdtr/FinInstnId")
-            })?);
+            if creditors.is_empty() {
+                let detail = "the transaction has no InstdAgt, CdtrAgt or Cdtr/FinInstnId";
+                return Err(reject_malformed(detail));
+            }
+            self.chain = Institution::parse_all(parent, ["Dbtr", "DbtrAgt"]);
+            self.debtor_count = self.chain.len();
+            self.chain.extend(intermediaries.into_iter().flatten().chain(creditors));
         }
         Ok(self)
     }
@@ -173,7 +182,7 @@ impl Agents {
         signer: AccountId,
     ) -> Result<AccountId, Rejection> {
         let find_member = self.check_senders(configuration, signer)?;
-        let next_agent = self.find_next_agent(|agent| find_member(agent) == Ok(Some(signer)));
+        let next_agent = self.find_next_agent(|agent| find_member(agent) == Ok(Some(signer)))?;
         let mut receivers = next_agent.into_iter().chain(&self.receivers);
         let first = receivers.next().expect("without an InstdAgt, the chain is not empty");
         let creditor = find_member(first)?.ok_or_else(|| {
@@ -189,12 +198,30 @@ impl Agents {
         )
     }
 
-    /// Returns the agent after the signer. A signer that is not in the chain follows `DbtrAgt`.
-    fn find_next_agent(&self, is_signer: impl Fn(&Institution) -> bool) -> Option<&Institution> {
-        let (_, senders) = self.chain.split_last()?;
-        let index = (senders.iter().rposition(is_signer))
-            .or_else(|| senders.iter().rposition(|agent| agent.role.starts_with("Dbtr")));
-        self.chain.get(index.map_or(0, |index| index + 1))
+    /// Returns the agent after the signer. A signer that is not in the chain follows `DbtrAgt`, and
+    /// one that is only at its end is its own creditor.
+    fn find_next_agent(
+        &self,
+        is_signer: impl Fn(&Institution) -> bool,
+    ) -> Result<Option<&Institution>, Rejection> {
+        let hops = self.chain.windows(2).filter(|hop| is_signer(&hop[0]) && !is_signer(&hop[1]));
+        match Vec::from_iter(hops.map(|hop| &hop[1]))[..] {
+            [] if self.chain.last().is_some_and(is_signer) => Ok(self.chain.last()),
+            [] => Ok(self.chain.get(self.debtor_count)),
+            [next] => Ok(Some(next)),
+            [first, second, ..] => Err(Rejection::new(
+                Reason::IncorrectAgent,
+                format!("the signing member precedes both {first} and {second}; add InstdAgt"),
+            )),
+        }
+    }
+
+    /// Returns whether any identifier of a receiver, or of a bank in the chain, is that of `member`.
+    pub fn names_member(&self, configuration: &Configuration, member: AccountId) -> bool {
+        self.receivers.iter().chain(&self.chain).any(|agent| {
+            let by_bic = agent.bic.as_ref().and_then(|bic| find_member_by_bic(configuration, bic));
+            [by_bic, agent.find_by_clearing_id(configuration)].contains(&Some(member))
+        })
     }
 
     /// Returns the agents from which the creditor follows.
@@ -212,6 +239,11 @@ impl Institution {
     fn parse(parent: Node, role: &'static str) -> Option<Self> {
         let party = find_element(parent, role)?;
         Self::parse_agent(find_element(party, "Agt").unwrap_or(party), role)
+    }
+
+    /// Returns the banks among the children of `parent` that have one of `roles`, in that order.
+    fn parse_all(parent: Option<Node>, roles: [&'static str; 2]) -> Vec<Self> {
+        roles.into_iter().filter_map(|role| Self::parse(parent?, role)).collect()
     }
 
     /// Returns the debtor's and the creditor's bank among the children of `parent`.
