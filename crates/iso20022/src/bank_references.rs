@@ -11,6 +11,7 @@ use crate::{
     document::{find_text, parse_document},
     envelope::Envelope,
     message_type::MessageType,
+    original::find_identifier,
 };
 
 const REASON_PATHS: [&str; 3] = ["RtrRsnInf/Rsn", "CxlRsnInf/Rsn", "CxlStsRsnInf/Rsn"];
@@ -109,7 +110,7 @@ impl BankReferences {
             end_to_end_id,
             transaction_id,
             uetr,
-            return_id: find_own("RtrId"),
+            return_id: element.and_then(|element| find_identifier(element, "RtrId")),
             reason: (REASON_PATHS.into_iter().find_map(find_own))
                 .or_else(|| find_text(envelope.body, "OrgnlGrpInf/RtrRsnInf/Rsn")),
             settlement_date: find_own("IntrBkSttlmDt")

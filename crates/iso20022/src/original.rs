@@ -208,7 +208,7 @@ pub(crate) fn find_identifier(element: Node, path: &str) -> Option<String> {
     find_text(element, path).filter(|text| !is_placeholder(text))
 }
 
-fn resolve_amount(
+pub(crate) fn resolve_amount(
     configuration: &Configuration,
     (code, text): &(String, String),
 ) -> Option<(CurrencyCode, i64)> {

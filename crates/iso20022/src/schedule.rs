@@ -1,7 +1,8 @@
 //! The period in which a transaction may settle.
 //!
 //! The ledger settles at once and queues nothing, so a transaction outside its period is refused.
-//! A value without a UTC offset has that of `CreDtTm`, or else is in UTC.
+//! A value without a UTC offset has that of `CreDtTm`, or else is in UTC. The period depends only on
+//! the message, so a deadline that has passed never reopens.
 
 use jiff::{
     Timestamp,
@@ -28,10 +29,23 @@ const DEADLINE_PATHS: [&str; 5] = [
 #[derive(Clone, Debug)]
 pub(crate) struct Schedule {
     default_offset: Offset,
-    /// `IntrBkSttlmDt`. Times of day refer to it, or else to the current date.
-    pub settlement_date: Option<Date>,
+    /// `IntrBkSttlmDt`. Times of day refer to it, or else to the next two fields.
+    settlement_date: Option<Date>,
+    /// The date of `BizPrcgDt`.
+    processing_date: Option<Date>,
+    /// `CreDtTm`.
+    created_at: Option<Timestamp>,
     starts: Vec<Limit>,
     deadlines: Vec<Limit>,
+}
+
+/// The latest start and the earliest deadline of a transaction, each as Unix milliseconds and with
+/// its element's name and text.
+#[derive(Clone, Debug)]
+pub(crate) struct Period {
+    pub settlement_date: Option<Date>,
+    start: Option<(u64, String)>,
+    deadline: Option<(u64, String)>,
 }
 
 /// An `xs:date`, `xs:time` or `xs:dateTime`.
@@ -50,13 +64,18 @@ impl Schedule {
     /// Reads the restrictions of the group header and the application header.
     pub fn parse_group(envelope: &Envelope) -> Result<Self, Rejection> {
         let created_at = Limit::parse(envelope.group_header, "CreDtTm").ok().flatten();
-        let default_offset = created_at.and_then(|limit| limit.offset).unwrap_or(Offset::UTC);
-        let processing_date = (envelope.application_header)
+        let default_offset =
+            created_at.as_ref().and_then(|limit| limit.offset).unwrap_or(Offset::UTC);
+        let processing_time = (envelope.application_header)
             .map_or(Ok(None), |header| Limit::parse(header, "BizPrcgDt"))?;
+        let processing_date = processing_time.as_ref().and_then(|limit| limit.date);
         // Only the date of `BizPrcgDt` is an instruction.
         let starts =
-            Vec::from_iter(processing_date.map(|limit| Limit { time: Time::midnight(), ..limit }));
-        Self { default_offset, settlement_date: None, starts, deadlines: Vec::new() }
+            Vec::from_iter(processing_time.map(|limit| Limit { time: Time::midnight(), ..limit }));
+        let created_at =
+            created_at.and_then(|limit| Some(limit.to_timestamp(limit.date?, default_offset)));
+        let (settlement_date, deadlines) = (None, Vec::new());
+        Self { default_offset, settlement_date, processing_date, created_at, starts, deadlines }
             .add_limits(envelope.group_header)
     }
 
@@ -77,34 +96,62 @@ impl Schedule {
         Ok(self)
     }
 
-    /// Checks that `now_ms` is within the period, and returns its end in Unix milliseconds.
-    pub fn check_time(&self, now_ms: u64) -> Result<Option<u64>, Rejection> {
-        let resolve = |limit: &Limit| self.resolve_limit(limit, now_ms);
-        if let Some(start) = self.starts.iter().find(|start| resolve(start) > now_ms) {
-            let detail = format!("{} is in the future; submit it again then", start.description);
-            return Err(Rejection::new(Reason::InvalidDate, detail));
-        }
-        match self.deadlines.iter().min_by_key(|deadline| resolve(deadline)) {
-            Some(deadline) if resolve(deadline) < now_ms => {
-                let detail = format!("{} has passed", deadline.description);
-                Err(Rejection::new(Reason::DeadlinePassed, detail))
-            }
-            deadline => Ok(deadline.map(resolve)),
-        }
+    /// Fails if a time of day has no date to refer to.
+    pub fn into_period(self) -> Result<Period, Rejection> {
+        let resolve_all = |limits: &[Limit]| -> Result<Vec<_>, Rejection> {
+            let resolve =
+                |limit: &Limit| Ok((self.resolve_limit(limit)?, limit.description.clone()));
+            limits.iter().map(resolve).collect()
+        };
+        Ok(Period {
+            settlement_date: self.settlement_date,
+            start: resolve_all(&self.starts)?.into_iter().max(),
+            deadline: resolve_all(&self.deadlines)?.into_iter().min(),
+        })
     }
 
     /// Returns Unix milliseconds, saturated to the range of `u64`.
-    fn resolve_limit(&self, limit: &Limit, now_ms: u64) -> u64 {
-        const DAY_MS: i64 = 86_400_000;
+    fn resolve_limit(&self, limit: &Limit) -> Result<u64, Rejection> {
         let offset = limit.offset.unwrap_or(self.default_offset);
-        let now = Timestamp::from_millisecond(now_ms as i64).unwrap_or(Timestamp::MAX);
-        let date = limit.date.or(self.settlement_date).unwrap_or(offset.to_datetime(now).date());
-        let instant = offset.to_timestamp(date.to_datetime(limit.time)).unwrap_or(Timestamp::MAX);
-        (instant.as_millisecond() + i64::from(limit.is_end_of_day) * DAY_MS).max(0) as u64
+        let creation_date = self.created_at.map(|time| offset.to_datetime(time).date());
+        let date = limit.date.or(self.settlement_date).or(self.processing_date).or(creation_date);
+        let date = date.ok_or_else(|| {
+            let description = &limit.description;
+            reject_malformed(format!("{description} has no date; add IntrBkSttlmDt or CreDtTm"))
+        })?;
+        Ok(limit.to_timestamp(date, self.default_offset).as_millisecond().max(0) as u64)
+    }
+}
+
+impl Period {
+    /// Returns the start in Unix milliseconds, or 0 if there is none.
+    pub fn get_start_ms(&self) -> u64 {
+        self.start.as_ref().map_or(0, |(start_ms, _)| *start_ms)
+    }
+
+    /// Checks that `now_ms` is within the period, and returns its end in Unix milliseconds.
+    pub fn check_time(&self, now_ms: u64) -> Result<Option<u64>, Rejection> {
+        match (&self.start, &self.deadline) {
+            (Some((start_ms, description)), _) if *start_ms > now_ms => {
+                let detail = format!("{description} is in the future; submit it again then");
+                Err(Rejection::new(Reason::InvalidDate, detail))
+            }
+            (_, Some((deadline_ms, description))) if *deadline_ms < now_ms => {
+                Err(Rejection::new(Reason::DeadlinePassed, format!("{description} has passed")))
+            }
+            (_, deadline) => Ok(deadline.as_ref().map(|(deadline_ms, _)| *deadline_ms)),
+        }
     }
 }
 
 impl Limit {
+    /// Saturates at [`Timestamp::MAX`].
+    fn to_timestamp(&self, date: Date, default_offset: Offset) -> Timestamp {
+        let date = if self.is_end_of_day { date.tomorrow().unwrap_or(Date::MAX) } else { date };
+        let offset = self.offset.unwrap_or(default_offset);
+        offset.to_timestamp(date.to_datetime(self.time)).unwrap_or(Timestamp::MAX)
+    }
+
     fn parse(element: Node, path: &str) -> Result<Option<Self>, Rejection> {
         let Some(text) = find_text(element, path) else { return Ok(None) };
         let description = format!("{path} {text}");

@@ -78,8 +78,16 @@ impl StatusQuery {
     ) -> bool {
         let (mut remainder, actual) = (self.subject.clone(), &booking.references);
         let References { transaction_id, instruction_id, .. } = &mut remainder.references;
-        let return_ids = [transaction_id, instruction_id]
-            .map(|text| text.take_if(|text| actual.return_id.as_ref() == Some(text)));
+        let is_equal = |text: &String, other: &Option<String>| {
+            other.as_ref().is_some_and(|other| text.eq_ignore_ascii_case(other))
+        };
+        let return_ids = [transaction_id, &mut *instruction_id]
+            .map(|text| text.take_if(|text| is_equal(text, &actual.return_id)));
+        // Any other `OrgnlInstrId` is the `RtrId` of another return.
+        let has_other_id = instruction_id.as_ref().is_some_and(|text| {
+            !is_equal(text, &payment.references.instruction_id)
+                && !is_equal(text, &actual.instruction_id)
+        });
         let matches = [
             remainder.message_id.take().map(|id| Some(id) == actual.message_id),
             remainder.location.map(|location| location == booking.location),
@@ -87,6 +95,7 @@ impl StatusQuery {
         ];
         matches.contains(&Some(true))
             && !matches.contains(&Some(false))
+            && !has_other_id
             && remainder.check_references(payment).is_ok()
             && self.subject.has_amount(configuration, &booking.entry.instruction)
     }

@@ -55,7 +55,7 @@ const TIME_REQUEST: Content = Children(&[("CLSTm TillTm FrTm RjctTm", Text)]);
 const TRANSACTION: Content = Children(&[
     ("PmtId", Children(&[("InstrId EndToEndId TxId UETR ClrSysRef", Text)])),
     ("PmtTpInf", PAYMENT_TYPE),
-    ("IntrBkSttlmAmt IntrBkSttlmDt InstdAmt XchgRate ChrgBr", Text),
+    ("IntrBkSttlmAmt IntrBkSttlmDt XpryDtTm InstdAmt XchgRate ChrgBr", Text),
     ("SttlmTmReq", TIME_REQUEST),
     ("AddtlDtTm", Children(&[("AccptncDtTm PoolgAdjstmntDt XpryDtTm", Text)])),
     ("InstgAgt InstdAgt IntrmyAgt1 IntrmyAgt2 IntrmyAgt3 DbtrAgt CdtrAgt", AGENT),

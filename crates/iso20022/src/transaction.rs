@@ -3,11 +3,11 @@
 use std::{ops::Range, sync::Arc};
 
 use pelham_crypto::Digest;
-use pelham_types::{AccountId, Configuration, TransferId};
+use pelham_types::{AccountId, Configuration, Instruction, TransferId};
 use roxmltree::Node;
 
 use crate::{
-    CREDIT_TRANSFER_TYPES, OriginalPayment, Payment, Reason, References, Rejection,
+    CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Payment, Reason, References, Rejection,
     agents::Agents,
     amounts::{check_instructed_amount, parse_decimal},
     camt053::format_account_id,
@@ -15,14 +15,16 @@ use crate::{
     envelope::Envelope,
     message_type::MessageType,
     method::{check_group_method, check_payment_type},
+    original::resolve_amount,
     reason::reject_malformed,
     references::derive_custom_id,
-    schedule::Schedule,
+    schedule::{Period, Schedule},
 };
 
 /// Elements that may differ between two copies of one transaction. The payment's amount and its
 /// two members are compared by value, and the references by [`Transaction::is_copy_of`].
-const VOLATILE_ELEMENTS: [&str; 9] = [
+const VOLATILE_ELEMENTS: [&str; 10] = [
+    "InstrId",
     "UETR",
     "TxId",
     "IntrBkSttlmAmt",
@@ -49,7 +51,7 @@ pub struct Transaction {
     pub(crate) range: Range<usize>,
     pub(crate) agents: Result<Agents, Rejection>,
     /// Also holds the rejection from any check that needs no configuration and no clock.
-    schedule: Result<Schedule, Rejection>,
+    period: Result<Period, Rejection>,
     group: Arc<Group>,
     content_digest: Digest,
 }
@@ -91,9 +93,9 @@ impl Transaction {
     ) -> Self {
         let amount_names = group.kind.0.get_amount_names();
         let amount = find_element(element, amount_names.settled);
-        let schedule = (check_payment_type(element)
+        let period = (check_payment_type(element)
             .and(check_instructed_amount(element, amount_names)))
-        .and_then(|()| group.schedule.clone()?.add_limits(element));
+        .and_then(|()| group.schedule.clone()?.add_limits(element)?.into_period());
         let (references, agents) = match original {
             Some(_) => {
                 (References::parse_return(element), Agents::parse_return(element, &group.agents))
@@ -108,7 +110,7 @@ impl Transaction {
                 .map(|original| original?.check_subject(&CREDIT_TRANSFER_TYPES).map(Box::new)),
             range: element.range(),
             agents,
-            schedule,
+            period,
             group: Arc::clone(group),
             content_digest: hash_content(element, &VOLATILE_ELEMENTS),
         }
@@ -147,7 +149,43 @@ impl Transaction {
             let detail = format!("SttlmAcct is not the ledger account {}; omit it", accounts[0]);
             return Err(Rejection::new(Reason::UnknownAccount, detail));
         }
-        self.schedule.as_ref().map_err(Rejection::clone)?.check_time(now_ms)
+        self.period.as_ref().map_err(Rejection::clone)?.check_time(now_ms)
+    }
+
+    /// Returns the Unix time before which the transaction must not settle, or 0.
+    pub fn get_start_ms(&self) -> u64 {
+        self.period.as_ref().map_or(0, Period::get_start_ms)
+    }
+
+    /// Returns whether the transaction is an advice or a copy, which shares its references with the
+    /// instruction that pays.
+    pub fn is_advice(&self) -> bool {
+        let rejections = [self.group.method.as_ref().err(), self.period.as_ref().err()];
+        rejections.into_iter().flatten().any(|item| item.reason == Reason::NotSettlementInstruction)
+    }
+
+    /// Returns the ids that no later transaction of the message may have. They depend on neither
+    /// the clock nor the configuration.
+    pub fn list_reserved_ids(&self) -> Vec<TransferId> {
+        let own_id = match &self.original {
+            None => self.references.derive_unchecked_id(),
+            Some(_) => self.get_original().map(|original| self.derive_return_id(original)),
+        };
+        let ids = own_id.into_iter().chain(self.references.derive_id(IdElement::TransactionId));
+        ids.filter(|_| !self.is_advice()).collect()
+    }
+
+    /// Returns whether the settlement amount and its currency are those of `instruction`.
+    pub fn has_amount(&self, configuration: &Configuration, instruction: &Instruction) -> bool {
+        let stated = self.currency.clone().zip(self.amount.clone());
+        stated.and_then(|stated| resolve_amount(configuration, &stated))
+            == Some((instruction.currency, instruction.amount))
+    }
+
+    /// Returns whether `member` is a receiver or a bank in the chain, or those are malformed. Releases
+    /// differ in which bank they pay.
+    pub fn may_name_member(&self, configuration: &Configuration, member: AccountId) -> bool {
+        self.agents.as_ref().map_or(true, |agents| agents.names_member(configuration, member))
     }
 
     /// Returns the payment that this transaction returns, if it is a well-formed return.
@@ -186,16 +224,20 @@ impl Transaction {
     }
 
     /// Returns whether `other` is this transaction in a regenerated message, provided that both
-    /// have the same amount, currency and members.
-    pub fn is_copy_of(&self, other: &Self) -> bool {
+    /// have the same amount, currency and members. `is_end_to_end_id_unique` states that the debtor
+    /// has registered `EndToEndId`.
+    pub fn is_copy_of(&self, other: &Self, is_end_to_end_id_unique: bool) -> bool {
         let compare = |get_reference: fn(&References) -> &Option<String>| {
             let own = get_reference(&self.references).as_ref()?;
             Some(own.eq_ignore_ascii_case(get_reference(&other.references).as_ref()?))
         };
         let matches = [compare(|ids| &ids.uetr), compare(|ids| &ids.transaction_id)];
-        let get_date = |item: &Self| item.schedule.as_ref().ok()?.settlement_date;
+        let get_date = |item: &Self| item.period.as_ref().ok()?.settlement_date;
         // A customer may use one `EndToEndId` for many payments, so alone it proves nothing.
-        (matches.contains(&Some(true)) || self.group.id == other.group.id)
+        (matches.contains(&Some(true))
+            || self.group.id == other.group.id
+            || is_end_to_end_id_unique)
+            && compare(|ids| &ids.instruction_id) != Some(false)
             && !matches.contains(&Some(false))
             && (self.content_digest, &self.group.kind) == (other.content_digest, &other.group.kind)
             && get_date(self) == get_date(other)

@@ -256,6 +256,28 @@ fn a_transaction_outside_its_period_is_refused() {
 }
 
 #[test]
+fn a_time_of_day_refers_to_a_date_in_the_message_and_never_to_the_clock() {
+    let message = add_elements("", "<SttlmTmReq><RjctTm>21:00:00Z</RjctTm></SttlmTmReq>");
+    let set_creation = |text| edit_text(&message, "2027-01-04T09:15:00Z", text);
+    let header = "<AppHdr><BizPrcgDt>2027-01-04T00:00:00Z</BizPrcgDt></AppHdr>";
+    assert_results([
+        (set_creation("2027-01-03T09:15:00Z"), "TM01"),
+        (set_creation("2027-01-03T23:30:00-05:00"), PAID),
+        (wrap_message(header, &set_creation("2027-01-03T09:15:00Z"), ""), PAID),
+        (set_creation(""), "FF01"),
+    ]);
+}
+
+#[test]
+fn a_transaction_may_have_an_expiry_time_of_its_own() {
+    let add_expiry = |time| add_elements("", &format!("<XpryDtTm>{time}</XpryDtTm>"));
+    assert_results([
+        (add_expiry("2099-01-01T00:00:00Z"), PAID),
+        (add_expiry("2027-01-04T19:00:00Z"), "TM01"),
+    ]);
+}
+
+#[test]
 fn amounts_that_contradict_each_other_are_refused() {
     let amount = |name, code, value| format!("<{name} Ccy='{code}'>{value}</{name}>");
     let total = |code, value| add_elements(&amount("TtlIntrBkSttlmAmt", code, value), "");

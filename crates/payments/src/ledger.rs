@@ -13,15 +13,21 @@ use pelham_types::{
     AccountId, Configuration, Header, Height, TransferId,
     client_protocol::{Cursor, PayloadResult},
 };
-use tokio::sync::Semaphore;
+use tokio::{
+    sync::{Mutex, Semaphore},
+    time::{Instant, sleep},
+};
 
-use crate::{Submission, booking::build_booking, identity::Registry};
+use crate::{Submission, booking::build_booking, content_queue::ContentQueue, identity::Registry};
 
 /// The most concurrent look-ups of its own ids for one message. The client combines them.
 const MAX_PENDING_LOOKUPS: u32 = 2048;
 /// Any other read counts as this many.
 const READ_WEIGHT: u32 = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The longest wait for the ledger's time to reach a start that the local clock has passed.
+const START_TIMEOUT: Duration = Duration::from_secs(10);
+const TIME_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The ledger gave no answer, so the transaction's outcome is unknown.
 #[derive(Clone, Copy, Debug)]
@@ -33,12 +39,18 @@ pub(crate) struct Ledger<'a> {
     client: &'a Client,
     /// Closed after a failed read, so that the queued ones do not each wait for their timeout.
     read_permits: Semaphore,
+    content_queue: ContentQueue,
+    created_at: Instant,
+    /// The newest header that was read for its time. It is locked during such a read.
+    time_header: Mutex<Option<Header>>,
 }
 
 impl<'a> Ledger<'a> {
     pub fn new(submission: &'a Submission) -> Self {
         let read_permits = Semaphore::new(MAX_PENDING_LOOKUPS as usize);
-        Self { submission, client: submission.get_client(), read_permits }
+        let (client, created_at) = (submission.get_client(), Instant::now());
+        let (content_queue, time_header) = Default::default();
+        Self { submission, client, read_permits, content_queue, created_at, time_header }
     }
 
     pub fn get_member(&self) -> AccountId {
@@ -47,6 +59,11 @@ impl<'a> Ledger<'a> {
 
     pub fn get_configuration(&self) -> Arc<Configuration> {
         self.client.get_configuration()
+    }
+
+    pub fn list_other_members(&self) -> impl Iterator<Item = AccountId> + use<> {
+        let (member, member_count) = (self.get_member(), self.get_configuration().members.len());
+        (0..member_count as u16).map(AccountId).filter(move |other| *other != member)
     }
 
     pub fn get_client(&self) -> &Client {
@@ -148,28 +165,61 @@ impl<'a> Ledger<'a> {
         Ok(has_key.then(|| build_booking(entry, Some(&content))))
     }
 
-    /// Returns no bytes for a payload that is badly encoded.
-    pub async fn fetch_payload(&self, entry: &CertifiedEntry) -> Result<Bytes, Unavailable> {
-        match self.read_content(entry).await?.payload {
-            PayloadResult::Available(payload) => Ok(payload),
-            PayloadResult::BadEncoding => Ok(Bytes::new()),
-            PayloadResult::MissingKey => Err(Unavailable),
-        }
+    /// Returns `None` if no key decrypts the payload, and no bytes for one that is badly encoded.
+    pub async fn fetch_payload(
+        &self,
+        entry: &CertifiedEntry,
+    ) -> Result<Option<Bytes>, Unavailable> {
+        Ok(match self.read_content(entry).await?.payload {
+            PayloadResult::Available(payload) => Some(payload),
+            PayloadResult::BadEncoding => Some(Bytes::new()),
+            PayloadResult::MissingKey => None,
+        })
     }
 
-    /// Decodes the payload that [`encode_value`] wrote with `version`.
+    /// Decodes the payload that [`encode_value`] wrote with `version`. Returns `None` if no key
+    /// decrypts the payload, or it has another format.
     pub async fn fetch_value<T: BorshDeserialize>(
         &self,
         entry: &CertifiedEntry,
         version: u8,
-    ) -> Result<T, Unavailable> {
-        let decoded = borsh::from_slice::<(u8, T)>(&self.fetch_payload(entry).await?).ok();
-        decoded.filter(|item| item.0 == version).map(|item| item.1).ok_or(Unavailable)
+    ) -> Result<Option<T>, Unavailable> {
+        let payload = self.fetch_payload(entry).await?;
+        let decoded = payload.and_then(|bytes| borsh::from_slice::<(u8, T)>(&bytes).ok());
+        Ok(decoded.filter(|item| item.0 == version).map(|item| item.1))
     }
 
     async fn read_content(&self, entry: &CertifiedEntry) -> Result<TransferContent, Unavailable> {
-        let read = || self.client.get_contents(std::slice::from_ref(entry), ReadOptions::default());
-        Ok(self.run_read(READ_WEIGHT, read).await?.swap_remove(0))
+        let read_batch = |entries: Vec<CertifiedEntry>| async move {
+            let read = || self.client.get_contents(&entries, ReadOptions::default());
+            self.run_read(READ_WEIGHT, read).await
+        };
+        Box::pin(self.content_queue.read_content(entry, read_batch)).await
+    }
+
+    /// Returns a header that was the newest at some time during this submission.
+    pub async fn fetch_recent_header(&self) -> Result<Header, Unavailable> {
+        let mut known = self.time_header.lock().await;
+        match *known {
+            Some(header) => Ok(header),
+            None => Ok(*known.insert(self.fetch_latest_header().await?)),
+        }
+    }
+
+    /// Waits until a certified block has `time_ms` or a later time, as every further block then has.
+    pub async fn wait_until_time(&self, time_ms: u64) -> Result<(), Unavailable> {
+        // Polls under the lock, so that the transactions of a message share each read.
+        let mut known = self.time_header.lock().await;
+        while known.is_none_or(|header| header.time_ms < time_ms) {
+            if known.is_some() {
+                if self.created_at.elapsed() > START_TIMEOUT {
+                    return Err(Unavailable);
+                }
+                sleep(TIME_POLL_INTERVAL).await;
+            }
+            *known = Some(self.fetch_latest_header().await?);
+        }
+        Ok(())
     }
 
     pub async fn wait_for_time(&self) -> Result<u64, Unavailable> {
@@ -181,6 +231,13 @@ impl<'a> Ledger<'a> {
             .run_read(READ_WEIGHT, || self.client.get_header(None, ReadOptions::default()))
             .await?
             .header)
+    }
+
+    /// Returns a configuration that is at least as new as every entry that has been read.
+    pub async fn fetch_configuration(&self) -> Result<Arc<Configuration>, Unavailable> {
+        self.run_read(READ_WEIGHT, || self.client.fetch_configuration(ReadOptions::default()))
+            .await?;
+        Ok(self.get_configuration())
     }
 
     /// Repeats a read that times out until the deadline. Boxes its future, so that a transaction that makes no read stays small.

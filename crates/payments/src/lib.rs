@@ -15,6 +15,7 @@
 #![forbid(unsafe_code)]
 
 mod booking;
+mod content_queue;
 mod duplicates;
 mod heights;
 mod identity;

@@ -239,9 +239,10 @@ impl Entry {
         self.instruction.is_alias() && self.debtor != crate::OPERATOR && !is_change
     }
 
-    /// Returns whether the debtor only used up the id, to learn its final outcome.
+    /// Returns whether the debtor only used up the id, to learn its final outcome. An expired record
+    /// is still a record: its payment may have settled.
     pub fn is_closed_id(&self) -> bool {
-        self.outcome == Outcome::Expired && self.instruction.amount == 0
+        self.outcome == Outcome::Expired && self.instruction.amount == 0 && !self.is_record()
     }
 
     /// Returns the outcome's name, or `delivered` for a notice.

@@ -1,15 +1,15 @@
 //! Returns, cancellation requests, status requests and deadlines. Member 0 pays member 1.
 
-use std::{fs, thread};
+use std::thread;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use pelham_types::OPERATOR;
 use serde_json::{Value, json};
 
 use crate::{
     PACS008, UETR,
     files::{read_file, select_columns, write_files},
     list_texts,
+    lost_keys::replace_lost_key,
     messages::{build_message, post_message, summarize_report},
     process::TestConnector,
     support::TestCluster,
@@ -30,7 +30,7 @@ pub fn format_agent(role: &str, bic: &str) -> String {
     format!("<{role}><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></{role}>")
 }
 
-fn build_return(id: &str, amount: &str) -> String {
+pub fn build_return(id: &str, amount: &str) -> String {
     PACS004.replace("RETURN-1", id).replace("EXAMPLE-0004", id).replace("120.00", amount)
 }
 
@@ -289,14 +289,7 @@ fn a_status_request_gets_the_certified_outcome_and_absence_is_pending() {
 #[test]
 fn a_payment_under_lost_keys_can_be_recalled_and_returned_once() {
     let cluster = TestCluster::start();
-    let lose_key = |member: u16| {
-        fs::remove_file(cluster.get_path(&format!("cluster/members/{member}/client.key"))).unwrap();
-        let key = cluster.run_as(member, "key generate").expect_exit(0).stdout;
-        cluster
-            .run_as(OPERATOR.0, &format!("member replace-key --member {member} --key {key}"))
-            .expect_exit(0);
-        TestConnector::start(&cluster, member, "")
-    };
+    let lose_key = |member| replace_lost_key(&cluster, member);
     assert_statuses(&TestConnector::start(&cluster, 0, ""), [(PACS008.into(), "ACSC")]);
     let misaddressed = CAMT056.replace("BKABZZ00", "BKACZZ00");
     assert_statuses(
@@ -306,7 +299,7 @@ fn a_payment_under_lost_keys_can_be_recalled_and_returned_once() {
     assert_statuses(&lose_key(1), [(build_return("R-1", "50"), "ACSC")]);
     // An earlier return that cannot be read may be this one.
     let creditor = lose_key(1);
-    assert_statuses(&creditor, [(build_return("R-1", "50") + " ", "PDNG")]);
+    assert_statuses(&creditor, [(build_return("R-1", "50") + " ", "RJCT AM05")]);
     assert_eq!(read_euro_balance(&cluster, &creditor), "999924.50");
 }
 

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Replaces what `template` states about the original with the space-separated `NAME=TEXT` items.
-fn name_original(template: &str, items: &str) -> String {
+pub fn name_original(template: &str, items: &str) -> String {
     let format_item = |item: &str| match item.split_once('=').unwrap() {
         (name @ ("pacs.008" | "pacs.004"), id) => format!(
             "<OrgnlGrpInf><OrgnlMsgId>{id}</OrgnlMsgId><OrgnlMsgNmId>{name}</OrgnlMsgNmId></OrgnlGrpInf>"
@@ -35,6 +35,14 @@ fn name_original(template: &str, items: &str) -> String {
     let message = (names.filter(|name| template.contains(name)))
         .fold(template.to_owned(), |message, name| replace_element(&message, name, ""));
     replace_element(&message, "OrgnlUETR", &String::from_iter(items.split(' ').map(format_item)))
+}
+
+/// Converts a pacs.008 with one transaction.
+pub fn convert_to_pacs009(message: &str) -> String {
+    let message = message.replace("pacs.008", "pacs.009").replace("FIToFICstmrCdtTrf", "FICdtTrf");
+    let parties = format_agent("Dbtr", "BKAAZZ00") + &format_agent("Cdtr", "BKABZZ00");
+    let range = message.find("<ChrgBr>").unwrap()..message.find("</CdtTrfTxInf>").unwrap();
+    message.replace(&message[range], &parties)
 }
 
 #[test]
@@ -79,19 +87,15 @@ fn a_registered_element_is_permanent_and_gives_the_transfer_id() {
 
 #[test]
 fn a_copy_of_the_other_message_type_pays_nothing_whatever_each_type_has_registered() {
-    let to_pacs009 = |message: String| {
-        let message = message.replace("pacs.008", "pacs.009");
-        let message = message.replace("FIToFICstmrCdtTrf", "FICdtTrf");
-        let parties = format_agent("Dbtr", "BKAAZZ00") + &format_agent("Cdtr", "BKABZZ00");
-        let range = message.find("<ChrgBr>").unwrap()..message.find("</CdtTrfTxInf>").unwrap();
-        message.replace(&message[range], &parties)
-    };
     for (customer_names, bank_names) in
         [("UETR", ""), ("UETR", "TxId"), ("TxId UETR", ""), ("TxId", "")]
     {
         let cluster = TestCluster::start();
+        if bank_names.is_empty() {
+            cluster.run_as(0, "register EndToEndId --message-type pacs.009").expect_exit(0);
+        }
         let build_pacs008 = |index| build_message(index, customer_names);
-        let build_pacs009 = |index| to_pacs009(build_message(index, bank_names));
+        let build_pacs009 = |index| convert_to_pacs009(&build_message(index, bank_names));
         // This differs from `build_pacs008(1)` only in its `UETR` and `TxId`.
         let other_payment = build_pacs008(3).replace("M-3", "M-1").replace("ORDER-3", "ORDER-1");
         assert_statuses(
@@ -163,7 +167,7 @@ fn resolving_a_reference_never_contradicts_its_message() {
         (
             build_message(6, "UETR")
                 .replace("<ChrgBr>", "<IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt><ChrgBr>"),
-            "PDNG",
+            "RJCT AB03",
         ),
     ] {
         write_files(&cluster, &[("a.xml", &message)]);

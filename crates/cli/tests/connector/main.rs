@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
 
 mod back_office;
+mod copies;
 mod exceptions;
 mod files;
 mod finality;
@@ -10,11 +11,13 @@ mod http;
 mod identity;
 mod interruptions;
 mod limits;
+mod lost_keys;
 mod messages;
 mod model;
 mod onboarding;
 mod process;
 mod refusals;
+mod rejections;
 mod repeats;
 mod spellings;
 #[path = "../support/mod.rs"]

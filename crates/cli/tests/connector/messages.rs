@@ -30,6 +30,18 @@ pub fn build_message(index: u32, names: &str) -> String {
     text.replace("EXAMPLE-0008", &format!("M-{index}")).replace("-4471", &format!("-{index}"))
 }
 
+/// Returns the first of `messages`, pacs.008 or pacs.004, with the one transaction of each.
+pub fn combine_messages(messages: impl IntoIterator<Item = String>) -> String {
+    let messages = Vec::from_iter(messages);
+    let get_transaction = |message: &String| {
+        let (_, body) = message.split_once("</GrpHdr>").unwrap();
+        body[..body.find("</FIToFI").or(body.find("</PmtRtr>")).unwrap()].to_owned()
+    };
+    let transactions = String::from_iter(messages.iter().map(get_transaction));
+    let first = messages[0].replace("Txs>1<", &format!("Txs>{}<", messages.len()));
+    first.replace(&get_transaction(&first), &transactions)
+}
+
 pub fn summarize_report(report: &str) -> String {
     ["TxSts", "Rsn/Cd", "Rsn/Prtry"].map(|path| list_texts(report, path)).concat().join(" ")
 }
@@ -146,14 +158,7 @@ fn combined_lookups_find_each_transaction_id_that_a_file_has_paid() {
         (0..1500).step_by(7).map(|index| format!("TX-{index},1,125.50,EUR\n")).collect();
     write_files(&cluster, &[("b.csv", &format!("{HEADER}{rows}"))]);
     cluster.run_as(0, "submit b.csv").expect_exit(0);
-    let get_transaction = |message: &str| {
-        message[message.find("<CdtTrfTxInf>").unwrap()..message.find("</FIToFI").unwrap()]
-            .to_owned()
-    };
-    let transactions: String =
-        (0..1500).map(|index| get_transaction(&build_message(index, "TxId UETR"))).collect();
-    let message =
-        PACS008.replace(&get_transaction(PACS008), &transactions).replace("Txs>1<", "Txs>1500<");
+    let message = combine_messages((0..1500).map(|index| build_message(index, "TxId UETR")));
     let expected =
         Vec::from_iter((0..1500).map(|index| if index % 7 == 0 { "RJCT" } else { "ACSC" }));
     assert_eq!(list_texts(&submit_message(&cluster, &message), "TxSts"), expected);

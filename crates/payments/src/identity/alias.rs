@@ -59,14 +59,17 @@ impl Claim {
         }
     }
 
-    /// Returns the element of the highest precedence that this or the first submission has.
-    pub async fn select_element(self, ledger: &Ledger<'_>) -> Result<IdElement, Unavailable> {
+    /// Returns the element of the highest precedence that this or the first submission has, other
+    /// than `EndToEndId`. Customers choose that and repeat it, so only the bank can call it unique.
+    pub async fn select_element(
+        self,
+        ledger: &Ledger<'_>,
+    ) -> Result<Option<IdElement>, Unavailable> {
         let get_element = |claim: Self| match (claim.has_uetr, claim.transaction_id) {
-            (true, _) => IdElement::Uetr,
-            (false, Some(_)) => IdElement::TransactionId,
-            (false, None) => IdElement::EndToEndId,
+            (true, _) => Some(IdElement::Uetr),
+            (false, id) => id.map(|_| IdElement::TransactionId),
         };
-        Ok(get_element(self).min(get_element(self.follow_aliases(ledger).await?)))
+        Ok([self, self.follow_aliases(ledger).await?].into_iter().filter_map(get_element).min())
     }
 
     /// Returns the id of an earlier copy, if that differs from the claim's own.
@@ -150,14 +153,17 @@ impl Claim {
         Some(derive_transaction_alias(self.transaction_id?, self.values))
     }
 
-    /// Returns the first claim under `alias`, or `self` if there is none.
+    /// Returns the first claim under `alias`, or `self` if there is none. An unreadable claim may be
+    /// this payment's, so it stands for a copy with the id `alias`, under which nothing can settle.
     async fn fetch_holder(
         self,
         ledger: &Ledger<'_>,
         alias: Option<TransferId>,
     ) -> Result<Self, Unavailable> {
         let Some(alias) = alias else { return Ok(self) };
-        Ok(fetch_claim(ledger, alias).await?.unwrap_or(self))
+        let Some(entry) = ledger.find_entry(alias, 0).await? else { return Ok(self) };
+        let claim = ledger.fetch_value(&entry, FORMAT_VERSION).await?;
+        Ok(claim.unwrap_or(Self { id: alias, has_uetr: false, ..self }))
     }
 }
 
@@ -184,20 +190,20 @@ async fn replace_aliased_id(
     transfer: &mut Transfer,
 ) -> Result<(), Unavailable> {
     let values = (transfer.creditor, transfer.currency, transfer.amount);
-    if let Some(claim) = fetch_claim(ledger, derive_transaction_alias(transfer.id, values)).await?
+    let alias = derive_transaction_alias(transfer.id, values);
+    if let Some(holder) = ledger.find_entry(alias, 0).await?
         && ledger
             .find_entry(transfer.id, 0)
             .await?
             .is_none_or(|entry| entry.get_entry().is_closed_id())
     {
-        transfer.id = claim.find_earlier_id(ledger).await?.unwrap_or(claim.id);
+        transfer.id = match ledger.fetch_value::<Claim>(&holder, FORMAT_VERSION).await? {
+            Some(claim) => claim.find_earlier_id(ledger).await?.unwrap_or(claim.id),
+            // Nothing can settle under this id, so the result is a conflict.
+            None => alias,
+        };
     }
     Ok(())
-}
-
-async fn fetch_claim(ledger: &Ledger<'_>, alias: TransferId) -> Result<Option<Claim>, Unavailable> {
-    let Some(entry) = ledger.find_entry(alias, 0).await? else { return Ok(None) };
-    ledger.fetch_value(&entry, FORMAT_VERSION).await.map(Some)
 }
 
 fn hash_message_id(message_id: Option<&str>) -> Digest {

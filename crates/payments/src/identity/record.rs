@@ -11,6 +11,7 @@ use crate::ledger::{Ledger, Unavailable, encode_value};
 const FORMAT_VERSION: u8 = 2;
 /// Each link is another reference of one payment.
 const MAX_CHAIN_LENGTH: usize = 4;
+const CONTENT_DOMAIN: &str = "pelham/record/content";
 
 /// The creditor, the currency and the amount.
 pub(super) type Values = (AccountId, CurrencyCode, i64);
@@ -18,7 +19,7 @@ pub(super) type Values = (AccountId, CurrencyCode, i64);
 /// What tells a copy from another payment with the same `TxId`. Its encoding is a stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Record {
-    /// The payment's transfer id.
+    /// The payment's transfer id. A record that has this id itself stands for a refused transaction.
     pub id: TransferId,
     pub(super) has_uetr: bool,
     has_transaction_id: bool,
@@ -78,10 +79,18 @@ impl Record {
     }
 
     /// Returns the id that follows from `MsgId`, `EndToEndId` and the values. `repeat_index` is the
-    /// number of earlier transactions in the message with this `EndToEndId`.
+    /// number of earlier valid transactions in the message with this `EndToEndId` and these values.
     pub(super) fn derive_content_id(&self, repeat_index: u32) -> TransferId {
         let key = (self.message_hash, self.end_to_end_hash, repeat_index, self.values);
-        derive_custom_id("pelham/record/content", &key)
+        let domain = if repeat_index == 0 { CONTENT_DOMAIN } else { "pelham/record/repeat" };
+        derive_custom_id(domain, &key)
+    }
+
+    /// Like [`Self::derive_content_id`] for release 0.3.0, whose `reference_index` also counted
+    /// transactions with other values.
+    pub(super) fn derive_released_content_id(&self, reference_index: u32) -> TransferId {
+        let key = (self.message_hash, self.end_to_end_hash, reference_index, self.values);
+        derive_custom_id(CONTENT_DOMAIN, &key)
     }
 
     /// Returns the ids under which a transaction may record `transaction_id`. It takes the first
@@ -112,17 +121,17 @@ pub(super) fn get_values(instruction: &Instruction) -> Values {
     (instruction.creditor, instruction.currency, instruction.amount)
 }
 
-/// Reads the record in the member's own `entry`.
+/// Reads the record in the member's own `entry`, unless its key is lost or it has another format.
 pub(crate) async fn fetch_record(
     ledger: &Ledger<'_>,
     entry: &CertifiedEntry,
-) -> Result<Record, Unavailable> {
+) -> Result<Option<Record>, Unavailable> {
     ledger.fetch_value(entry, FORMAT_VERSION).await
 }
 
 /// Returns `entry`, or if it is a record, its payment's entry. If another payment had that id, the
-/// record's own was never executed, and the result is the record. The inner error is the id of a
-/// payment that the ledger has skipped so far.
+/// record's own was never executed, and the result is the record, as it is for an unreadable one. The
+/// inner error is the id of a payment that the ledger has skipped so far.
 pub(crate) async fn follow_records(
     ledger: &Ledger<'_>,
     first: CertifiedEntry,
@@ -136,11 +145,12 @@ pub(crate) async fn follow_records(
             return Ok(Ok(if is_own { entry } else { first }));
         }
         let record = fetch_record(ledger, &entry).await?;
+        let Some(record) = record.filter(|record| record.id != instruction.id) else { break };
         values = values.or(Some(record.values));
         match ledger.find_entry(record.id, 0).await? {
             Some(next) => entry = next,
             None => return Ok(Err(record.id)),
         }
     }
-    Err(Unavailable)
+    Ok(Ok(first))
 }

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use futures_util::future::{try_join, try_join_all};
 use parking_lot::Mutex;
-use pelham_client::{CertifiedEntry, Transfer};
+use pelham_client::{CertifiedEntry, Cursor, Transfer};
 use pelham_iso20022::{CREDIT_TRANSFER_TYPES, IdElement, derive_custom_id};
 use pelham_types::{AccountId, CurrencyCode, OPERATOR, TransferId};
 use tokio::sync::OnceCell;
@@ -26,6 +26,9 @@ const HISTORY_CODES: Codes<History> =
 /// The values of a write-once entry, each with its currency code.
 type Codes<T> = [(T, [u8; 3]); 3];
 
+/// The currency code and the location of a write-once entry.
+type Marker = (CurrencyCode, Cursor);
+
 /// The member's registration for one message type.
 #[derive(Clone, Copy)]
 pub(crate) struct Registration {
@@ -39,7 +42,7 @@ pub(crate) struct Registration {
 #[derive(Default)]
 pub(crate) struct Registry {
     /// At most three for each member.
-    known_codes: Mutex<HashMap<(AccountId, TransferId), CurrencyCode>>,
+    known_markers: Mutex<HashMap<(AccountId, TransferId), Marker>>,
     /// In the order of [`CREDIT_TRANSFER_TYPES`].
     own_registrations: [OnceCell<Registration>; 2],
     history_scan: HistoryScan,
@@ -49,33 +52,51 @@ pub(crate) struct Registry {
 
 impl Registry {
     /// Returns the member's registration for `type_name`. If it has no element yet,
-    /// registers the result of `select_element`.
+    /// registers the result of `select_element`, or returns `None` if there is none.
+    pub async fn find_or_register<F: Future<Output = Result<Option<IdElement>, Unavailable>>>(
+        &self,
+        ledger: &Ledger<'_>,
+        type_name: &str,
+        select_element: impl FnOnce() -> F,
+    ) -> Result<Option<Registration>, Unavailable> {
+        let cell = self.select_cell(type_name).ok_or(Unavailable)?;
+        if let Some(registration) = cell.get() {
+            return Ok(Some(*registration));
+        }
+        // The error `None` leaves the cell empty for a message that has an element to register.
+        let register = || async {
+            let (member, id) = (ledger.get_member(), derive_registration_id(type_name));
+            let element = match self.read_value(ledger, member, id, ELEMENT_CODES).await? {
+                Some(element) => element,
+                None => {
+                    let element = select_element().await?.ok_or(None)?;
+                    write_value(ledger, id, element, ELEMENT_CODES).await?
+                }
+            };
+            let (history, elements) =
+                try_join(self.record_history(ledger), self.list_elements(ledger, member, None))
+                    .await?;
+            let is_uniform = elements == [element; CREDIT_TRANSFER_TYPES.len()];
+            Ok::<_, Option<Unavailable>>(Registration { element, history, is_uniform })
+        };
+        let setup = async {
+            match cell.get_or_try_init(register).await {
+                Ok(registration) => Ok(Some(*registration)),
+                Err(error) => error.map_or(Ok(None), Err),
+            }
+        };
+        Box::pin(ledger.wait_for_setup(Box::pin(setup))).await
+    }
+
+    /// Like [`Self::find_or_register`] for a caller that always has an element.
     pub async fn register_once<F: Future<Output = Result<IdElement, Unavailable>>>(
         &self,
         ledger: &Ledger<'_>,
         type_name: &str,
         select_element: impl FnOnce() -> F,
     ) -> Result<Registration, Unavailable> {
-        let cell = self.select_cell(type_name).ok_or(Unavailable)?;
-        if let Some(registration) = cell.get() {
-            return Ok(*registration);
-        }
-        let register = || async {
-            let (member, id) = (ledger.get_member(), derive_registration_id(type_name));
-            let element = match self.read_value(ledger, member, id, ELEMENT_CODES).await? {
-                Some(element) => element,
-                None => write_value(ledger, id, select_element().await?, ELEMENT_CODES).await?,
-            };
-            let (history, elements) =
-                try_join(self.record_history(ledger), self.list_elements(ledger, member, None))
-                    .await?;
-            Ok(Registration {
-                element,
-                history,
-                is_uniform: elements == [element; CREDIT_TRANSFER_TYPES.len()],
-            })
-        };
-        Box::pin(ledger.wait_for_setup(Box::pin(cell.get_or_try_init(register)))).await.copied()
+        let select_element = || async { select_element().await.map(Some) };
+        self.find_or_register(ledger, type_name, select_element).await?.ok_or(Unavailable)
     }
 
     /// Returns the member's element for `type_name`, if this process has used it.
@@ -117,8 +138,8 @@ impl Registry {
         entry: &CertifiedEntry,
     ) -> Result<bool, Unavailable> {
         let history =
-            ledger.find_debtor_entry(entry.get_entry().debtor, derive_history_id(), 0).await?;
-        Ok(history.is_some_and(|history| history.get_cursor() < entry.get_cursor()))
+            self.find_marker(ledger, entry.get_entry().debtor, derive_history_id()).await?;
+        Ok(history.is_some_and(|(_, location)| location < entry.get_cursor()))
     }
 
     /// This follows the registration, so a concurrent resolution either sees that or is seen here.
@@ -140,12 +161,23 @@ impl Registry {
         id: TransferId,
         codes: Codes<T>,
     ) -> Result<Option<T>, Unavailable> {
-        let mut code = self.known_codes.lock().get(&(debtor, id)).copied();
-        if code.is_none() {
-            code = ledger.find_debtor_entry(debtor, id, 0).await?.as_ref().map(get_code);
-            self.known_codes.lock().extend(code.map(|code| ((debtor, id), code)));
+        let marker = self.find_marker(ledger, debtor, id).await?;
+        marker.map(|(code, _)| decode_value(code, codes)).transpose()
+    }
+
+    async fn find_marker(
+        &self,
+        ledger: &Ledger<'_>,
+        debtor: AccountId,
+        id: TransferId,
+    ) -> Result<Option<Marker>, Unavailable> {
+        let mut marker = self.known_markers.lock().get(&(debtor, id)).copied();
+        if marker.is_none() {
+            let entry = ledger.find_debtor_entry(debtor, id, 0).await?;
+            marker = entry.map(|entry| (get_code(&entry), entry.get_cursor()));
+            self.known_markers.lock().extend(marker.map(|marker| ((debtor, id), marker)));
         }
-        code.map(|code| decode_value(code, codes)).transpose()
+        Ok(marker)
     }
 
     fn select_cell(&self, type_name: &str) -> Option<&OnceCell<Registration>> {

@@ -17,6 +17,7 @@ pub(crate) struct Identity {
     pub record: Record,
     uetr: Option<TransferId>,
     transaction_id: Option<TransferId>,
+    end_to_end_id: Option<TransferId>,
     /// See [`Self::with_content_guard`].
     content_id: Option<TransferId>,
 }
@@ -39,13 +40,27 @@ impl Identity {
         let [uetr, transaction_id] = [IdElement::Uetr, IdElement::TransactionId]
             .map(|element| references.derive_id(element).filter(|id| *id != record.id));
         let transaction_id = transaction_id.filter(|id| Some(*id) != uetr);
-        Self { record, uetr, transaction_id, content_id: None }
+        let end_to_end_id = references.derive_id(IdElement::EndToEndId);
+        Self { record, uetr, transaction_id, end_to_end_id, content_id: None }
     }
 
     /// Also guards `MsgId`, `EndToEndId` and the values. If the message types have different
     /// registered elements, a copy of the other type may have nothing else in common.
-    pub fn with_content_guard(self, repeat_index: u32) -> Self {
-        Self { content_id: Some(self.record.derive_content_id(repeat_index)), ..self }
+    ///
+    /// `reference_index` counts the message's earlier transactions with this `EndToEndId`, and
+    /// `repeat_index` those of them that are valid and have these values.
+    pub async fn with_content_guard(
+        self,
+        ledger: &Ledger<'_>,
+        reference_index: u32,
+        repeat_index: u32,
+    ) -> Result<Self, Unavailable> {
+        let mut id = self.record.derive_content_id(repeat_index);
+        if reference_index > 0 {
+            let released_id = self.record.derive_released_content_id(reference_index);
+            id = Box::pin(ledger.find_entry(released_id, 0)).await?.map_or(id, |_| released_id);
+        }
+        Ok(Self { content_id: Some(id), ..self })
     }
 
     /// Returns `transfer` as it is sent if no reference is in use, or else after `search`.
@@ -81,13 +96,22 @@ impl Identity {
                 result.unused_ids.push(id);
                 continue;
             };
-            match follow_records(ledger, holder).await? {
+            match follow_records(ledger, holder.clone()).await? {
                 Ok(entry) => result.entries.push(entry),
-                Err(id) => result.reserved_id = result.reserved_id.or(Some(id)),
+                Err(id) if self.has_reference(id) => {
+                    result.reserved_id = result.reserved_id.or(Some(id));
+                }
+                // Its creditor could not name a payment by an id that the message lacks.
+                Err(_) => result.entries.push(holder),
             }
         }
         result.entries.dedup_by_key(|entry| entry.get_cursor());
         Ok(result)
+    }
+
+    fn has_reference(&self, id: TransferId) -> bool {
+        [Some(self.record.id), self.uetr, self.transaction_id, self.end_to_end_id]
+            .contains(&Some(id))
     }
 
     /// Returns the entries that a transaction which is not sent may repeat. Without a `UETR`, a
@@ -132,9 +156,10 @@ impl Identity {
             };
             let other = match entry.get_entry().is_record() {
                 true => fetch_record(ledger, entry).await?,
-                false => describe_payment(ledger, entry).await?,
+                false => Some(describe_payment(ledger, entry).await?),
             };
-            if other.id == self.record.id || self.record.is_same_payment(&other) {
+            // An unreadable record may be this payment's.
+            if other.is_none_or(|x| x.id == self.record.id || self.record.is_same_payment(&x)) {
                 return Ok(Some((id, holder)));
             }
             *reused_id = Some(transaction_id);
@@ -151,7 +176,8 @@ impl Identity {
         let Some(id) = self.content_id else { return Ok(None) };
         let holder = ledger.find_entry(id, min_height).await?;
         if let Some(entry) = holder.as_ref().filter(|entry| entry.get_entry().is_record())
-            && self.record.has_common_element(&fetch_record(ledger, entry).await?)
+            && let Some(other) = fetch_record(ledger, entry).await?
+            && self.record.has_common_element(&other)
         {
             return Ok(None);
         }
@@ -168,6 +194,11 @@ impl Identity {
     ) -> Result<bool, Unavailable> {
         let (instruction, is_closed) =
             (entry.get_entry().instruction, entry.get_entry().is_closed_id());
+        // A record may become readable, or lead to a payment, later. The refusal must outlast that.
+        if entry.get_entry().is_record() && unused_ids.contains(&self.record.id) {
+            let holder = ledger.write_once(self.record.to_transfer(self.record.id)).await?;
+            return Ok(holder.get_entry().instruction.amount == 0);
+        }
         if !is_closed && !self.record.has_values(&instruction) {
             return Ok(true);
         }

@@ -8,7 +8,7 @@ use pelham_iso20022::{
 };
 use pelham_types::{Height, Outcome, TransferId};
 
-use super::transaction::{PreparedTransaction, describe_original};
+use super::transaction::{PreparedTransaction, Similarity, describe_original};
 use crate::{
     identity::{Claim, History, Identity, Record, Registration, follow_records},
     ledger::{Ledger, Unavailable},
@@ -22,11 +22,18 @@ impl PreparedTransaction {
     pub async fn submit_payment(
         &self,
         ledger: &Ledger<'_>,
+        registration: Result<Option<Registration>, Unavailable>,
         transfer: Transfer,
         payment: &Payment,
     ) -> Result<TransactionStatus, Unavailable> {
-        self.confirm_start(ledger, payment).await?;
-        let Registration { element, history, is_uniform } = self.register_element(ledger).await?;
+        self.confirm_start(ledger).await?;
+        let Some(Registration { element, history, is_uniform }) = registration? else {
+            let refusal = self.reject_unregistered();
+            return match self.is_resolution {
+                true => Box::pin(self.close_unsent(ledger, refusal)).await,
+                false => Box::pin(self.find_earlier_status(ledger, refusal, true)).await,
+            };
+        };
         let Some(mut id) = self.transaction.references.derive_id(element) else {
             let refusal = self.reject_missing_element(element);
             return Box::pin(self.find_earlier_status(ledger, refusal, true)).await;
@@ -36,28 +43,82 @@ impl PreparedTransaction {
         }
         let mut identity = self.build_identity(id, payment);
         if !is_uniform {
-            identity = identity.with_content_guard(self.repeat_index);
+            let Self { reference_index, repeat_index, .. } = *self;
+            identity = identity.with_content_guard(ledger, reference_index, repeat_index).await?;
         }
-        match ledger.settle_transfer(identity.guard_transfer(transfer.clone(), None)).await {
-            TransferResult::Conflict(_) => {}
-            TransferResult::Certified(entry) if entry.get_entry().is_closed_id() => {}
-            // The references of an earlier release's payment have no records yet.
-            TransferResult::Certified(entry)
-                if history == History::Messages && ledger.is_earlier(entry.get_cursor().height) => {
-            }
-            result => return self.report_submitted(ledger, id, result).await,
+        let holder =
+            match ledger.settle_transfer(identity.guard_transfer(transfer.clone(), None)).await {
+                TransferResult::Conflict(entry) => Some(entry),
+                TransferResult::Certified(entry) if entry.get_entry().is_closed_id() => None,
+                // The references of an earlier release's payment have no records yet.
+                TransferResult::Certified(entry)
+                    if history == History::Messages
+                        && ledger.is_earlier(entry.get_cursor().height) =>
+                {
+                    None
+                }
+                // The client cannot compare a retry with an original whose key is lost.
+                TransferResult::Unknown => {
+                    Some(Box::pin(ledger.find_entry(id, 0)).await?.ok_or(Unavailable)?)
+                }
+                result => return self.report_submitted(ledger, id, result).await,
+            };
+        if let Some(holder) = holder
+            && let Some(status) = Box::pin(self.find_identical(ledger, id, holder)).await?
+        {
+            return Ok(status);
         }
         Box::pin(self.settle_after_conflict(ledger, &identity, transfer)).await
     }
 
-    /// Returns the member's registration, which this transaction makes if it is the first of its type.
-    pub async fn register_element(&self, ledger: &Ledger<'_>) -> Result<Registration, Unavailable> {
+    /// Returns the member's registration, which this transaction makes if it is the first of its type
+    /// with a `UETR` or a `TxId`.
+    pub async fn register_element(
+        &self,
+        ledger: &Ledger<'_>,
+    ) -> Result<Option<Registration>, Unavailable> {
         let payment = self.payment.ok_or(Unavailable)?;
         let select_element = || self.build_claim(&payment).select_element(ledger);
         ledger
             .get_registry()
-            .register_once(ledger, self.transaction.get_type_name(), select_element)
+            .find_or_register(ledger, self.transaction.get_type_name(), select_element)
             .await
+    }
+
+    /// Returns the status of the entry with `id` if that has all of this transaction's references.
+    /// Its own commit recorded them, so a large message is answered without a search for each.
+    /// `holder` is the entry with which the submission conflicted.
+    async fn find_identical(
+        &self,
+        ledger: &Ledger<'_>,
+        id: TransferId,
+        holder: CertifiedEntry,
+    ) -> Result<Option<TransactionStatus>, Unavailable> {
+        let is_own_id = holder.get_entry().instruction.id == id;
+        let entry = if is_own_id { Some(holder) } else { ledger.find_entry(id, 0).await? };
+        let Some(entry) = entry else { return Ok(None) };
+        if self.compare_entry(ledger, &entry, true).await? != Similarity::Identical
+            || !ledger.get_registry().is_after_registration(ledger, &entry).await?
+        {
+            return Ok(None);
+        }
+        self.report_copy(ledger, entry).await.map(Some)
+    }
+
+    /// Reports `entry`, which is this transaction.
+    async fn report_copy(
+        &self,
+        ledger: &Ledger<'_>,
+        entry: CertifiedEntry,
+    ) -> Result<TransactionStatus, Unavailable> {
+        // A guard that is encrypted to a rotated key conflicts with its own earlier copy.
+        let may_be_own = !ledger.is_earlier(entry.get_cursor().height)
+            && self.matches_entry(ledger, &entry, false).await?;
+        let id = entry.get_entry().instruction.id;
+        Ok(match may_be_own {
+            true => self.report_result(id, &TransferResult::Certified(entry)),
+            false => self.report_repeat(entry),
+        })
     }
 
     /// Continues after one of the transaction's ids turned out to be in use.
@@ -75,25 +136,47 @@ impl PreparedTransaction {
                     continue;
                 }
                 let id = entry.get_entry().instruction.id;
-                // A guard that is encrypted to a rotated key conflicts with its own earlier copy.
-                let may_be_own = is_copy
-                    && !ledger.is_earlier(entry.get_cursor().height)
-                    && self.matches_entry(ledger, &entry, false).await?;
-                return Ok(match (is_copy, entry.get_entry().is_closed_id()) {
-                    _ if may_be_own => self.report_result(id, &TransferResult::Certified(entry)),
-                    (false, false) => self.report_result(id, &TransferResult::Conflict(entry)),
-                    _ => self.report_repeat(entry),
-                });
+                return match (is_copy, entry.get_entry().is_closed_id()) {
+                    (true, _) => self.report_copy(ledger, entry).await,
+                    (false, true) => Ok(self.report_repeat(entry)),
+                    (false, false) => Ok(self.report_result(id, &TransferResult::Conflict(entry))),
+                };
             }
             search.record_reuse(ledger).await?;
             let transfer = identity.guard_transfer(transfer.clone(), Some(&search));
             let id = transfer.id;
             match ledger.settle_transfer(transfer).await {
                 TransferResult::Conflict(_) => {}
+                TransferResult::Certified(entry) if entry.get_entry().is_closed_id() => {}
                 result => return self.report_submitted(ledger, id, result).await,
             }
         }
         Err(Unavailable)
+    }
+
+    /// Resolves a transaction that `refusal` stops only until the configuration or the registration
+    /// changes. It cannot be sent, so this uses up the id under which it would settle.
+    pub async fn close_unsent(
+        &self,
+        ledger: &Ledger<'_>,
+        refusal: TransactionStatus,
+    ) -> Result<TransactionStatus, Unavailable> {
+        let earlier = self.find_earlier_status(ledger, refusal, true).await?;
+        let (references, type_name) =
+            (&self.transaction.references, self.transaction.get_type_name());
+        let (registry, member) = (ledger.get_registry(), ledger.get_member());
+        let id = match registry.list_elements(ledger, member, Some(type_name)).await?.pop() {
+            Some(element) => references.derive_id(element),
+            None => references.get_transfer_id().ok(),
+        };
+        let is_answered = earlier.is_repeat || earlier.original.is_some_and(|x| x.reason.is_none());
+        let Some(id) = id.filter(|_| !is_answered) else { return Ok(earlier) };
+        let holder = ledger.close_id(id).await?;
+        let entry = follow_records(ledger, holder).await?.map_err(|_| Unavailable)?;
+        match entry.get_entry().is_closed_id() {
+            true => Ok(self.report_repeat(entry)),
+            false => self.report_submitted(ledger, id, TransferResult::Conflict(entry)).await,
+        }
     }
 
     /// Returns the outcome of an earlier submission of a transaction that is not sent, or else `refusal`.
@@ -103,7 +186,7 @@ impl PreparedTransaction {
         refusal: TransactionStatus,
         accepts_copy: bool,
     ) -> Result<TransactionStatus, Unavailable> {
-        let reason = self.order.as_ref().err().map(|rejection| rejection.reason);
+        let reason = self.get_reason();
         let own_id = self.transaction.references.derive_unchecked_id();
         let Some(own_id) = own_id.filter(|_| self.may_have_been_sent(reason)) else {
             return Ok(refusal);
@@ -191,6 +274,13 @@ impl PreparedTransaction {
             && !self.payload_hashes.is_empty()
     }
 
+    fn reject_unregistered(&self) -> TransactionStatus {
+        let detail = "the transaction has no UETR or TxId; add one, or if each EndToEndId of this \
+                      member is unique, run `pelham register EndToEndId` first";
+        let status = Status::Rejected(Rejection::new(Reason::MissingElement, detail));
+        TransactionStatus { transfer_id: None, ..self.build_status(status) }
+    }
+
     fn reject_missing_element(&self, element: IdElement) -> TransactionStatus {
         let (name, type_name) = (element.get_name(), self.transaction.get_type_name());
         let detail = format!(
@@ -213,7 +303,7 @@ impl PreparedTransaction {
         Claim::new(
             transaction.get_message_id(),
             &transaction.references,
-            self.repeat_index,
+            self.reference_index,
             payment,
         )
     }

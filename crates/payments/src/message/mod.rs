@@ -7,6 +7,7 @@ mod credit_transfer;
 mod notice;
 mod original;
 mod prepare;
+mod return_closure;
 mod return_index;
 mod returns;
 mod status_query;
@@ -33,7 +34,11 @@ use self::{
     status_query::PreparedQuery,
     transaction::PreparedTransaction,
 };
-use crate::{OutcomeCounts, PaymentTotals, Submission, ledger::Ledger};
+use crate::{
+    OutcomeCounts, PaymentTotals, Submission,
+    identity::Registration,
+    ledger::{Ledger, Unavailable},
+};
 
 /// A checked message, with the payment or the rejection of each transaction.
 #[derive(Default)]
@@ -42,7 +47,6 @@ pub struct PreparedMessage {
     name: Option<String>,
     /// Why the message is refused as a whole.
     rejection: Option<Rejection>,
-    is_resolution: bool,
     /// At most one of the remaining fields is non-empty.
     transactions: Vec<PreparedTransaction>,
     notice: Option<Box<PreparedNotice>>,
@@ -95,12 +99,9 @@ impl PreparedMessage {
     }
 
     /// Makes [`Self::settle_transactions`] pay nothing: each transaction gets its earlier outcome, or
-    /// else expires for ever, or is pending if it is only too early to be sent. A message that has no such transactions is rejected.
+    /// else expires for ever. A message that has no such transactions is rejected.
     pub fn expire_transactions(&mut self) {
-        self.is_resolution = true;
-        for order in self.transactions.iter_mut().flat_map(|item| &mut item.order) {
-            order.deadline_ms = Some(0);
-        }
+        self.transactions.iter_mut().for_each(PreparedTransaction::expire_order);
         if self.notice.take().is_some() || !std::mem::take(&mut self.queries).is_empty() {
             let detail = "only a pacs.008, pacs.009 or pacs.004 can be resolved";
             self.rejection = Some(Rejection::new(Reason::Malformed, detail));
@@ -140,26 +141,14 @@ impl PreparedMessage {
             let pending = self.queries.iter().map(|query| query.fetch_status(&ledger));
             return self.build_report(join_all(pending).await);
         }
-        // Otherwise any of the transactions could register. Each reports a failure by itself.
-        if let Some(first) = self.transactions.iter().find(|item| item.order.is_ok()) {
-            first.register_element(&ledger).await.ok();
-        }
-        let pending = self.transactions.iter().map(|item| item.settle_once(&ledger, accepts_copy));
+        let registration = self.register_element(&ledger).await;
+        let pending = self
+            .transactions
+            .iter()
+            .map(|item| item.settle_once(&ledger, registration, accepts_copy));
         let mut statuses = join_all(pending).await;
         let mut settled_ids = HashSet::new();
         for item in &mut statuses {
-            // Nothing has stopped such a transaction, and the same message can settle later.
-            if self.is_resolution
-                && matches!(
-                    &item.status,
-                    Status::Rejected(Rejection {
-                        reason: Reason::InvalidDate | Reason::UnknownOriginal,
-                        ..
-                    })
-                )
-            {
-                item.status = Status::Pending;
-            }
             if matches!(item.status, Status::Settled { .. })
                 && !settled_ids.insert(item.transfer_id)
             {
@@ -167,6 +156,26 @@ impl PreparedMessage {
             }
         }
         self.build_report(statuses)
+    }
+
+    /// Returns the member's registration, if the message has a valid credit transfer. The first with
+    /// a `UETR` or a `TxId` makes it.
+    async fn register_element(
+        &self,
+        ledger: &Ledger<'_>,
+    ) -> Result<Option<Registration>, Unavailable> {
+        let valid = self
+            .transactions
+            .iter()
+            .filter(|item| item.order.is_ok() && !item.transaction.is_return());
+        let first = valid.min_by_key(|item| {
+            let references = &item.transaction.references;
+            references.uetr.is_none() && references.transaction_id.is_none()
+        });
+        match first {
+            Some(first) => first.register_element(ledger).await,
+            None => Ok(None),
+        }
     }
 
     /// A refused message is rejected as a whole only if none of it has, or may have, an outcome.

@@ -7,7 +7,7 @@ use pelham_iso20022::{
     Notice, Reason, References, Rejection, Request, derive_custom_id,
     pacs002::{Status, TransactionStatus},
 };
-use pelham_types::{AccountId, Configuration};
+use pelham_types::{AccountId, AccountStatus, Configuration, Height};
 
 use super::original::OriginalSearch;
 use crate::{
@@ -56,17 +56,51 @@ impl PreparedNotice {
                 None => return Ok(Status::Rejected(rejection)),
             },
         };
-        Ok(match result {
+        let result = match result {
             TransferResult::Conflict(entry) if self.is_copy_of(ledger, &entry).await? => {
-                get_status(&TransferResult::Certified(entry))
+                TransferResult::Certified(entry)
             }
-            result => get_status(&result),
-        })
+            // The client cannot compare a retry with an original whose key is lost.
+            TransferResult::Unknown => match ledger.find_entry(self.transfer.id, 0).await? {
+                Some(entry) if self.is_copy_of(ledger, &entry).await? => {
+                    TransferResult::Certified(entry)
+                }
+                entry => TransferResult::Conflict(entry.ok_or(Unavailable)?),
+            },
+            result => result,
+        };
+        match get_status(&result) {
+            // The ledger also certifies a notice to a removed member, which has no key.
+            Status::Delivered { location } if !self.had_key(ledger, location.height).await? => {
+                Ok(Status::Rejected(self.reject_removed()))
+            }
+            status => Ok(status),
+        }
+    }
+
+    /// Returns whether the receiver had a key in the block at `height`.
+    async fn had_key(&self, ledger: &Ledger<'_>, height: Height) -> Result<bool, Unavailable> {
+        let configuration = ledger.fetch_configuration().await?;
+        let keys = configuration.get_keys(self.transfer.creditor).ok_or(Unavailable)?;
+        Ok(keys.get_records().iter().any(|record| {
+            record.added_height <= height && record.revoked_height.is_none_or(|end| height <= end)
+        }))
+    }
+
+    fn reject_removed(&self) -> Rejection {
+        let detail =
+            format!("member {} is removed, and cannot read a notice", self.transfer.creditor);
+        Rejection::new(Reason::ClosedAccount, detail)
     }
 
     /// A notice holds customers' data, which only the other party of each of its payments may get.
     async fn find_mismatch(&self, ledger: &Ledger<'_>) -> Result<Option<Rejection>, Unavailable> {
         let receiver = self.transfer.creditor;
+        let account_status =
+            ledger.get_configuration().get_account(receiver).map(|item| item.status);
+        if account_status == Some(AccountStatus::Removed) {
+            return Ok(Some(self.reject_removed()));
+        }
         let debtor = if self.notice.is_request { ledger.get_member() } else { receiver };
         let searches = self.notice.payments.iter().map(|original| async move {
             let search = OriginalSearch { original, debtor, counterparty: Some(receiver) };
@@ -86,7 +120,7 @@ impl PreparedNotice {
         ledger: &Ledger<'_>,
         entry: &CertifiedEntry,
     ) -> Result<bool, Unavailable> {
-        let payload = ledger.fetch_payload(entry).await?;
+        let payload = ledger.fetch_payload(entry).await?.unwrap_or_default();
         Ok(matches!(Request::parse(&payload), Ok(Request::Notice(original))
             if original.content_digest == self.notice.content_digest))
     }

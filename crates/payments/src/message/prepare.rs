@@ -1,10 +1,13 @@
 //! The checks of a message's transactions that need no network.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    hash::Hash,
+};
 
 use bytes::Bytes;
 use pelham_crypto::hash_bytes;
-use pelham_iso20022::{IdElement, Message, MessageError, Payment, Reason, References, Rejection};
+use pelham_iso20022::{Message, MessageError, Reason, Rejection, Transaction};
 use pelham_types::{AccountId, Configuration, MAX_PAYLOAD_BYTES, TransferId};
 
 use super::transaction::{Order, PreparedTransaction};
@@ -21,7 +24,7 @@ pub(super) fn prepare_transactions(
 ) -> Result<Vec<PreparedTransaction>, MessageError> {
     let payloads = build_payloads(message, bytes)?;
     let (whole_hash, shared_ids) = (hash_bytes(bytes), find_shared_ids(message));
-    let (mut used_ids, mut repeat_counts) = (HashSet::new(), HashMap::new());
+    let (mut used_ids, mut reference_counts, mut repeat_counts) = Default::default();
     let transactions = message.transactions.iter().zip(payloads).map(|(transaction, payload)| {
         let references = &transaction.references;
         let mut payload_hashes =
@@ -32,19 +35,40 @@ pub(super) fn prepare_transactions(
             payload_hashes.push((bytes.len(), whole_hash));
         }
         let payment = transaction.resolve_payment(configuration, signer);
+        // Whatever else refuses a transaction now, the same bytes may pass that check later.
+        let reservation = reserve_ids(&mut used_ids, transaction);
+        let mut early_payload = None;
         let order = message.rejection.clone().map_or(payment.clone(), Err).and_then(|payment| {
-            let deadline_ms = transaction.check_conditions(&payment, signer, now_ms)?;
-            let payload = payload?;
-            reserve_ids(&mut used_ids, &payment, references)?;
-            Ok(Order { payload, deadline_ms })
+            reservation?;
+            let conditions = transaction.check_conditions(&payment, signer, now_ms);
+            if conditions.as_ref().is_err_and(|rejection| rejection.reason == Reason::InvalidDate)
+                && transaction.get_start_ms() > now_ms
+            {
+                early_payload = payload.clone().ok();
+            }
+            Ok(Order { deadline_ms: conditions?, payload: payload? })
         });
-        let repeat_count = repeat_counts.entry(&references.end_to_end_id).or_insert(0);
-        let (transaction, payment, repeat_index) =
-            (transaction.clone(), payment.ok(), *repeat_count);
-        *repeat_count += 1;
-        PreparedTransaction { transaction, payment, order, payload_hashes, repeat_index }
+        let (payment, end_to_end_id) = (payment.ok(), &references.end_to_end_id);
+        let values = (payment.filter(|_| order.is_ok()))
+            .map(|payment| (payment.creditor, payment.currency.code, payment.amount));
+        PreparedTransaction {
+            transaction: transaction.clone(),
+            payment,
+            order,
+            early_payload,
+            is_resolution: false,
+            payload_hashes,
+            reference_index: count_key(&mut reference_counts, end_to_end_id),
+            repeat_index: values.map_or(0, |x| count_key(&mut repeat_counts, (end_to_end_id, x))),
+        }
     });
     Ok(transactions.collect())
+}
+
+/// Counts `key`, and returns the number of its earlier occurrences.
+fn count_key<K: Hash + Eq>(counts: &mut HashMap<K, u32>, key: K) -> u32 {
+    let count = counts.entry(key).or_default();
+    std::mem::replace(count, *count + 1)
 }
 
 /// Returns, for each transaction, the message without the others.
@@ -87,10 +111,9 @@ fn find_shared_ids(message: &Message) -> HashSet<TransferId> {
 /// The ledger would take a repeated transaction for a retry, and both would be ACSC.
 fn reserve_ids(
     used_ids: &mut HashSet<TransferId>,
-    payment: &Payment,
-    references: &References,
+    transaction: &Transaction,
 ) -> Result<(), Rejection> {
-    let ids = [payment.id, references.derive_id(IdElement::TransactionId).unwrap_or(payment.id)];
+    let ids = transaction.list_reserved_ids();
     if ids.iter().any(|id| used_ids.contains(id)) {
         return Err(reject_repeat());
     }

@@ -45,7 +45,7 @@ pub(super) async fn find_returned_ids(
     let mut ids = Vec::new();
     let entries = try_join_all(index_ids.into_iter().map(|id| ledger.find_entry(id, 0))).await?;
     for entry in entries.iter().flatten() {
-        ids.push(ledger.fetch_value(entry, FORMAT_VERSION).await?);
+        ids.extend(ledger.fetch_value::<TransferId>(entry, FORMAT_VERSION).await?);
     }
     ids.dedup();
     Ok(ids)

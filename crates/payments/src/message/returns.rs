@@ -5,29 +5,33 @@
 //! entries of all lower ones, and the ledger gives each id to one instruction. So it knows exactly
 //! what has been returned, whoever submits concurrently. See `journal/returns-and-notices.md`.
 
-use futures_util::future::join;
-use pelham_client::{CertifiedEntry, TransferResult};
+use futures_util::future::{join, try_join_all};
+use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_iso20022::{
     BankReferences, Payment, Reason, Rejection,
     camt053::Booking,
     format_ledger_reference, format_return_reference,
     pacs002::{Status, TransactionStatus},
 };
-use pelham_types::{Entry, Height, Outcome, derive_transfer_id};
+use pelham_types::{AccountId, Entry, Height, Outcome, TransferId, derive_transfer_id};
 
 use super::{
-    original::OriginalSearch, return_index::index_return, transaction::PreparedTransaction,
+    original::{Match, OriginalSearch},
+    return_closure::{close_return, is_return_closed},
+    return_index::index_return,
+    transaction::PreparedTransaction,
 };
 use crate::ledger::{Ledger, Unavailable};
 
 /// The most returns of one payment, including those that the ledger rejected.
 const MAX_RETURN_COUNT: u32 = 100;
 
-/// Iterates over the references of the possible returns of `original`, in order.
-pub(super) fn iter_return_references(original: Entry) -> impl Iterator<Item = String> {
-    (1..=MAX_RETURN_COUNT).map(move |number| {
-        format_return_reference(original.debtor, original.instruction.id, number)
-    })
+/// Iterates over the references of the possible returns of the payment `id` by `debtor`, in order.
+pub(crate) fn iter_return_references(
+    debtor: AccountId,
+    id: TransferId,
+) -> impl Iterator<Item = String> {
+    (1..=MAX_RETURN_COUNT).map(move |number| format_return_reference(debtor, id, number))
 }
 
 impl PreparedTransaction {
@@ -38,40 +42,95 @@ impl PreparedTransaction {
         ledger: &Ledger<'_>,
     ) -> Result<TransactionStatus, Unavailable> {
         let Some((payment, original)) = self.payment.zip(self.transaction.get_original()) else {
-            return Ok(self.get_local_status());
+            return self.answer_unaddressed_return(ledger).await;
         };
         if self.order.is_ok() {
-            self.confirm_start(ledger, &payment).await?;
+            self.confirm_start(ledger).await?;
         }
         let final_height = self.find_final_height(ledger).await?;
         let debtor = payment.creditor;
         let search = OriginalSearch { original, debtor, counterparty: Some(debtor) };
-        let found = search.find_payment_with_retry(ledger).await?;
-        match found.and_then(|(entry, _)| check_returnable(&entry, &payment)) {
-            Ok(original) => self.take_return_number(ledger, payment, original, final_height).await,
-            Err(rejection) => {
-                let earlier = self.find_unmatched_copy(ledger, &search).await?;
-                Ok(earlier.map_or_else(|| self.reject_return(rejection), |x| self.report_repeat(x)))
+        let mut found = search.find_payment_with_retry(ledger).await?;
+        let may_match_later = found.as_ref().is_err_and(|rejection| {
+            matches!(rejection.reason, Reason::UnknownOriginal | Reason::MissingElement)
+        });
+        if may_match_later && self.is_resolution && self.order.is_ok() {
+            close_return(ledger, &self.transaction).await?;
+            found = search.find_payment(ledger).await?;
+        }
+        let original = check_returnable(found, &payment);
+        let is_closed = self.order.is_ok()
+            && is_return_closed(ledger, &self.transaction, original.as_ref().ok()).await?;
+        let rejection = match original {
+            Ok(original) => {
+                let transfer = self.to_transfer().map(|transfer| Transfer {
+                    expires_at_ms: if is_closed { Some(0) } else { transfer.expires_at_ms },
+                    ..transfer
+                });
+                let original = *original.get_entry();
+                return self
+                    .take_return_number(ledger, payment, transfer, original, final_height)
+                    .await;
+            }
+            Err(rejection) => rejection,
+        };
+        let candidates = search.list_candidates(ledger).await?;
+        for Entry { debtor, instruction, .. } in candidates.iter().map(CertifiedEntry::get_entry) {
+            if let Some(entry) = self.find_copy(ledger, *debtor, instruction.id).await? {
+                return Ok(self.report_repeat(entry));
             }
         }
+        final_height.ok_or(Unavailable)?;
+        // With a candidate, a copy that names it correctly may have settled.
+        let is_expired = is_closed && candidates.is_empty();
+        Ok(if is_expired { self.report_closure() } else { self.reject_return(rejection) })
     }
 
-    /// Returns the entry of this return if an earlier release, which compared fewer references,
-    /// booked it against a payment that `search` refuses.
-    async fn find_unmatched_copy(
+    /// Answers a return that describes no payment. An earlier release settled one whose chain of
+    /// agents is ambiguous.
+    async fn answer_unaddressed_return(
         &self,
         ledger: &Ledger<'_>,
-        search: &OriginalSearch<'_>,
+    ) -> Result<TransactionStatus, Unavailable> {
+        let may_have_settled = self.get_reason() == Some(Reason::IncorrectAgent);
+        let original = self.transaction.get_original();
+        let Some(original) = original.filter(|_| may_have_settled || self.needs_closing()) else {
+            return Ok(self.get_local_status());
+        };
+        if self.needs_closing() {
+            close_return(ledger, &self.transaction).await?;
+        }
+        let mut originals = Vec::new();
+        for (_, id) in original.references.iter_ids() {
+            originals.extend(ledger.list_other_members().map(|debtor| (debtor, id)));
+        }
+        if let Some(location) = original.location
+            && let Some(entry) = ledger.find_entry_at(location).await?
+        {
+            originals.push((entry.get_entry().debtor, entry.get_entry().instruction.id));
+        }
+        let searches = originals.into_iter().map(|(debtor, id)| self.find_copy(ledger, debtor, id));
+        Ok(match try_join_all(searches).await?.into_iter().flatten().next() {
+            Some(entry) => self.report_repeat(entry),
+            None if self.needs_closing() => self.report_closure(),
+            None => self.get_local_status(),
+        })
+    }
+
+    /// Returns the entry of this return among those of the payment `id` by `debtor`. An earlier
+    /// release, which compared fewer references, may have booked it against one that is refused now.
+    async fn find_copy(
+        &self,
+        ledger: &Ledger<'_>,
+        debtor: AccountId,
+        id: TransferId,
     ) -> Result<Option<CertifiedEntry>, Unavailable> {
-        for candidate in search.list_candidates(ledger).await? {
-            for reference in iter_return_references(*candidate.get_entry()) {
-                let Some(entry) = ledger.find_entry(derive_transfer_id(&reference), 0).await?
-                else {
-                    break;
-                };
-                if self.matches_entry(ledger, &entry, true).await? {
-                    return Ok(Some(entry));
-                }
+        for reference in iter_return_references(debtor, id) {
+            let Some(entry) = ledger.find_entry(derive_transfer_id(&reference), 0).await? else {
+                break;
+            };
+            if self.matches_entry(ledger, &entry, true).await? {
+                return Ok(Some(entry));
             }
         }
         Ok(None)
@@ -82,16 +141,17 @@ impl PreparedTransaction {
         &self,
         ledger: &Ledger<'_>,
         payment: Payment,
+        transfer: Option<Transfer>,
         original: Entry,
         final_height: Option<Height>,
     ) -> Result<TransactionStatus, Unavailable> {
         let reject = |rejection| Ok(self.reject_return(rejection));
-        let mut ambiguity = None;
+        let (mut ambiguity, mut has_unreadable_return) = (None, false);
         let mut remaining_amount = original.instruction.amount;
-        for reference in iter_return_references(original) {
+        for reference in iter_return_references(original.debtor, original.instruction.id) {
             let id = derive_transfer_id(&reference);
             let is_allowed = ambiguity.is_none() && payment.amount <= remaining_amount;
-            let holder = match self.to_transfer().filter(|_| is_allowed) {
+            let holder = match transfer.clone().filter(|_| is_allowed) {
                 Some(transfer) => {
                     let settlement = ledger.settle_transfer(transfer.with_reference(&reference));
                     match join(settlement, index_return(ledger, &self.transaction, original))
@@ -107,20 +167,31 @@ impl PreparedTransaction {
                         result @ TransferResult::NoCreditorKey => {
                             return self.report_submitted(ledger, id, result).await;
                         }
-                        TransferResult::Unknown => return Err(Unavailable),
+                        // The client cannot compare a retry with an entry whose key is lost.
+                        TransferResult::Unknown => {
+                            ledger.find_entry(id, 0).await?.ok_or(Unavailable)?
+                        }
                     }
                 }
                 None => match ledger.find_entry(id, final_height.unwrap_or(0)).await? {
                     Some(entry) => entry,
                     None if final_height.is_none() => return Err(Unavailable),
                     None => {
+                        // The refusal must outlast a recovery of the key.
+                        if has_unreadable_return && self.order.is_ok() {
+                            close_return(ledger, &self.transaction).await?;
+                        }
                         return reject(
                             ambiguity.unwrap_or_else(|| reject_excess(&payment, remaining_amount)),
                         );
                     }
                 },
             };
-            let booking = ledger.fetch_booking(&holder).await?.ok_or(Unavailable)?;
+            let Some(booking) = ledger.fetch_booking(&holder).await? else {
+                has_unreadable_return = true;
+                ambiguity = ambiguity.or_else(|| Some(reject_unreadable(&holder)));
+                continue;
+            };
             if self.is_same_return(&booking.references) {
                 return self.report_submitted(ledger, id, TransferResult::Conflict(holder)).await;
             }
@@ -131,6 +202,12 @@ impl PreparedTransaction {
         }
         let detail = format!("the payment already has {MAX_RETURN_COUNT} returns; send a pacs.009");
         reject(Rejection::new(Reason::Forbidden, detail))
+    }
+
+    fn report_closure(&self) -> TransactionStatus {
+        let detail =
+            "the return was resolved before it could be sent; a new attempt needs a new RtrId";
+        self.build_status(Status::Rejected(Rejection::new(Reason::Expired, detail)))
     }
 
     fn reject_return(&self, rejection: Rejection) -> TransactionStatus {
@@ -163,10 +240,12 @@ impl PreparedTransaction {
     }
 }
 
-fn check_returnable(original: &CertifiedEntry, payment: &Payment) -> Result<Entry, Rejection> {
-    let entry @ Entry { debtor, instruction, outcome } = *original.get_entry();
+fn check_returnable(found: Match, payment: &Payment) -> Result<CertifiedEntry, Rejection> {
+    let (entry, Booking { entry: Entry { debtor, instruction, outcome }, references, .. }) = found?;
     let (reason, detail) = if debtor != payment.creditor {
         (Reason::Forbidden, "is the signing member's own; only its creditor can return it".into())
+    } else if references.is_return() {
+        (Reason::UnknownOriginal, "is itself a return; reverse it with a pacs.009".into())
     } else if outcome != Outcome::Settled {
         (Reason::UnknownOriginal, format!("has the outcome {}", outcome.get_name()))
     } else if instruction.currency != payment.currency.code {
@@ -178,6 +257,16 @@ fn check_returnable(original: &CertifiedEntry, payment: &Payment) -> Result<Entr
         return Ok(entry);
     };
     Err(Rejection::new(reason, format!("the original payment {detail}")))
+}
+
+fn reject_unreadable(earlier: &CertifiedEntry) -> Rejection {
+    let (outcome, location) = (earlier.get_outcome().get_name(), earlier.get_cursor());
+    let detail = format!(
+        "the return at {} has the outcome {outcome} and may be this one, but its key is lost; pay a \
+         further return with a pacs.009",
+        format_ledger_reference(location)
+    );
+    Rejection::new(Reason::ConflictingId, detail)
 }
 
 fn reject_excess(payment: &Payment, remaining_amount: i64) -> Rejection {

@@ -1,5 +1,7 @@
 //! Answers one transaction of a pacs.028. It only reads, so an absent payment is pending.
 
+use std::collections::BTreeSet;
+
 use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_iso20022::{
     Reason, Rejection, StatusQuery,
@@ -75,14 +77,20 @@ impl PreparedQuery {
             let search = OriginalSearch { original, debtor, counterparty: self.counterparty };
             return search.find_payment(ledger).await;
         }
-        let mut found = self.find_return(ledger, self.list_stated_payments(ledger).await?).await?;
-        if found.is_none() {
+        let mut found = self.list_returns(ledger, self.list_stated_payments(ledger).await?).await?;
+        if found.is_empty() {
             found = self
-                .find_return(ledger, find_returned_ids(ledger, debtor, original).await?)
+                .list_returns(ledger, find_returned_ids(ledger, debtor, original).await?)
                 .await?;
         }
-        let detail = "no certified return matches; state the payment's OrgnlUETR if it has one, and the RtrId or MsgId";
-        Ok(found.ok_or_else(|| Rejection::new(Reason::UnknownOriginal, detail)))
+        let detail = match found.len() {
+            0 => {
+                "no certified return matches; state the payment's OrgnlUETR if it has one, and the RtrId or MsgId"
+            }
+            1 => return Ok(Ok(found.remove(0))),
+            _ => "several certified returns match; state the RtrId or the ClrSysRef",
+        };
+        Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)))
     }
 
     /// Returns the ids that the returned payment may have, by what the request states.
@@ -98,16 +106,17 @@ impl PreparedQuery {
         Ok(Vec::from_iter(booking.and_then(|booking| booking.references.original_id?.parse().ok())))
     }
 
-    /// Searches the returns of the debtor's payments with `payment_ids`.
-    async fn find_return(
+    /// Returns the matching returns of the debtor's payments with `payment_ids`.
+    async fn list_returns(
         &self,
         ledger: &Ledger<'_>,
         payment_ids: Vec<TransferId>,
-    ) -> Result<Option<(CertifiedEntry, Booking)>, Unavailable> {
-        for id in payment_ids {
+    ) -> Result<Vec<(CertifiedEntry, Booking)>, Unavailable> {
+        let mut returns = Vec::new();
+        for id in BTreeSet::from_iter(payment_ids) {
             let entry = ledger.find_debtor_entry(self.debtor, id, 0).await?;
             let Some(payment) = fetch_own_booking(ledger, entry.as_ref()).await? else { continue };
-            for reference in iter_return_references(payment.entry) {
+            for reference in iter_return_references(self.debtor, id) {
                 let (creditor, id) =
                     (payment.entry.instruction.creditor, derive_transfer_id(&reference));
                 let Some(entry) = ledger.find_debtor_entry(creditor, id, 0).await? else { break };
@@ -115,11 +124,11 @@ impl PreparedQuery {
                     && let Some(booking) = fetch_own_booking(ledger, Some(&entry)).await?
                     && self.query.matches_return(&ledger.get_configuration(), &booking, &payment)
                 {
-                    return Ok(Some((entry, booking)));
+                    returns.push((entry, booking));
                 }
             }
         }
-        Ok(None)
+        Ok(returns)
     }
 }
 

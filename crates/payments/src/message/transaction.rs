@@ -4,18 +4,16 @@ use bytes::Bytes;
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_crypto::{Digest, hash_bytes};
 use pelham_iso20022::{
-    Message, Payment, Reason, Rejection, Transaction,
+    IdElement, Message, Payment, Reason, Rejection, Transaction,
     pacs002::{Original, Status, TransactionStatus},
 };
-use pelham_types::{Height, TransferId};
+use pelham_types::{Height, Instruction, TransferId};
 
 use crate::{
+    identity::Registration,
     ledger::{Ledger, Unavailable},
     settlement::{build_transfer, get_status},
 };
-
-/// How far a recent block's time may be behind a correct clock.
-const MAX_LEDGER_LAG_MS: u64 = 10_000;
 
 /// A transaction and the result of its checks.
 pub(super) struct PreparedTransaction {
@@ -23,11 +21,27 @@ pub(super) struct PreparedTransaction {
     /// Present if the transaction describes a payment, even one that may not be made.
     pub payment: Option<Payment>,
     pub order: Result<Order, Rejection>,
+    /// The payload of a transaction that is refused only because its start is in the future.
+    pub early_payload: Option<Bytes>,
+    /// Whether the transaction is to get a final outcome without paying.
+    pub is_resolution: bool,
     /// The lengths and hashes of the plaintexts that prove an entry to be this transaction: the
     /// split message, and the whole one, which release 0.1.0 sent. Empty if the payload is too large.
     pub payload_hashes: Vec<(usize, Digest)>,
     /// The number of earlier transactions in the message with this `EndToEndId`.
+    pub reference_index: u32,
+    /// The number of those that are valid and have this creditor, currency and amount.
     pub repeat_index: u32,
+}
+
+/// How an entry relates to a transaction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Similarity {
+    Different,
+    /// The same payment, perhaps with other references.
+    Copy,
+    /// The same payment with the same references, apart from its message's `CreDtTm` or formatting.
+    Identical,
 }
 
 /// What a valid transaction sends.
@@ -44,6 +58,27 @@ impl PreparedTransaction {
         Some(build_transfer(payment, order.payload.clone(), order.deadline_ms))
     }
 
+    /// Makes the transaction expire instead of paying, even if its start is in the future.
+    pub fn expire_order(&mut self) {
+        self.is_resolution = true;
+        let payload = self.order.as_ref().ok().map(|order| order.payload.clone());
+        if let Some(payload) = payload.or(self.early_payload.take()) {
+            self.order = Ok(Order { payload, deadline_ms: Some(0) });
+        }
+    }
+
+    /// Returns the reason for which the checks refuse the transaction.
+    pub fn get_reason(&self) -> Option<Reason> {
+        self.order.as_ref().err().map(|rejection| rejection.reason)
+    }
+
+    /// Returns whether this resolves a transaction that a new member or currency would make valid.
+    pub fn needs_closing(&self) -> bool {
+        self.is_resolution
+            && !self.transaction.is_advice()
+            && matches!(self.get_reason(), Some(Reason::UnknownCreditor | Reason::UnknownCurrency))
+    }
+
     /// Returns the status without asking the ledger: pending, or the checks' rejection.
     pub fn get_local_status(&self) -> TransactionStatus {
         let rejection = self.order.as_ref().err().cloned();
@@ -52,13 +87,22 @@ impl PreparedTransaction {
 
     /// Pays a valid transaction at most once. An invalid one is never sent, but gets the outcome of
     /// an earlier submission, which its deadline or an earlier release may have allowed.
-    pub async fn settle_once(&self, ledger: &Ledger<'_>, accepts_copy: bool) -> TransactionStatus {
+    /// `registration` is the member's for a message with a valid credit transfer.
+    pub async fn settle_once(
+        &self,
+        ledger: &Ledger<'_>,
+        registration: Result<Option<Registration>, Unavailable>,
+        accepts_copy: bool,
+    ) -> TransactionStatus {
         let result = match (self.to_transfer(), self.payment) {
             _ if self.transaction.is_return() && !accepts_copy => Ok(self.get_local_status()),
             // Boxed, so that the future of a credit transfer stays small.
             _ if self.transaction.is_return() => Box::pin(self.settle_return(ledger)).await,
             (Some(transfer), Some(payment)) => {
-                self.submit_payment(ledger, transfer, &payment).await
+                self.submit_payment(ledger, registration, transfer, &payment).await
+            }
+            _ if self.needs_closing() => {
+                Box::pin(self.close_unsent(ledger, self.get_local_status())).await
             }
             _ => {
                 Box::pin(self.find_earlier_status(ledger, self.get_local_status(), accepts_copy))
@@ -92,40 +136,29 @@ impl PreparedTransaction {
 
     /// The ledger enforces no start, so a local clock that is ahead would pay early. While the two
     /// clocks disagree, the transaction is pending.
-    pub async fn confirm_start(
-        &self,
-        ledger: &Ledger<'_>,
-        payment: &Payment,
-    ) -> Result<(), Unavailable> {
-        let is_early = |time_ms: u64| {
-            let now_ms = time_ms.saturating_add(MAX_LEDGER_LAG_MS);
-            let result = self.transaction.check_conditions(payment, ledger.get_member(), now_ms);
-            result.is_err_and(|rejection| rejection.reason == Reason::InvalidDate)
-        };
-        if is_early(ledger.wait_for_time().await?)
-            && is_early(ledger.fetch_latest_header().await?.time_ms)
-        {
-            return Err(Unavailable);
+    pub async fn confirm_start(&self, ledger: &Ledger<'_>) -> Result<(), Unavailable> {
+        let start_ms = self.transaction.get_start_ms();
+        if ledger.wait_for_time().await? < start_ms && !self.is_resolution {
+            Box::pin(ledger.wait_until_time(start_ms)).await?;
         }
         Ok(())
     }
 
-    /// Returns the height from which an absence confirms the rejection. An earlier submission can
-    /// still settle until the ledger's time has passed the deadline too.
+    /// Returns the height from which an absence confirms the rejection, or `None` while the ledger's
+    /// time contradicts the local clock. Until then another submission can settle.
     pub async fn find_final_height(
         &self,
         ledger: &Ledger<'_>,
     ) -> Result<Option<Height>, Unavailable> {
-        if !self.order.as_ref().is_err_and(|rejection| rejection.reason == Reason::DeadlinePassed) {
+        let (Some(reason @ (Reason::DeadlinePassed | Reason::InvalidDate)), Some(payment)) =
+            (self.get_reason(), self.payment)
+        else {
             return Ok(Some(0));
-        }
-        let header = ledger.fetch_latest_header().await?;
-        let is_refused = self.payment.is_none_or(|payment| {
-            self.transaction
-                .check_conditions(&payment, ledger.get_member(), header.time_ms)
-                .is_err()
-        });
-        Ok(is_refused.then_some(header.height))
+        };
+        let header = ledger.fetch_recent_header().await?;
+        let result =
+            self.transaction.check_conditions(&payment, ledger.get_member(), header.time_ms);
+        Ok(result.is_err_and(|rejection| rejection.reason == reason).then_some(header.height))
     }
 
     /// Returns whether `entry` is this transaction: from the same bytes, or, if `accepts_copy`,
@@ -136,29 +169,66 @@ impl PreparedTransaction {
         entry: &CertifiedEntry,
         accepts_copy: bool,
     ) -> Result<bool, Unavailable> {
-        let instruction = &entry.get_entry().instruction;
+        Ok(self.compare_entry(ledger, entry, accepts_copy).await? != Similarity::Different)
+    }
+
+    /// Like [`Self::matches_entry`]. If the payload's key is lost, an entry with these values is a
+    /// copy exactly if its id is the transaction's `UETR` or `TxId`.
+    pub async fn compare_entry(
+        &self,
+        ledger: &Ledger<'_>,
+        entry: &CertifiedEntry,
+        accepts_copy: bool,
+    ) -> Result<Similarity, Unavailable> {
+        let (instruction, own) = (&entry.get_entry().instruction, &self.transaction);
+        if !self.may_have_values(ledger, instruction) {
+            return Ok(Similarity::Different);
+        }
         let is_own_hash = |hash| self.payload_hashes.iter().any(|own| own.1 == hash);
         if is_own_hash(instruction.payload_hash) {
-            return Ok(true);
+            return Ok(Similarity::Identical);
         }
         let accepts_copy =
             accepts_copy && self.payment.is_some_and(|payment| payment.has_values(instruction));
         let length = instruction.payload_length as usize;
         if !accepts_copy && self.payload_hashes.iter().all(|own| own.0 != length) {
-            return Ok(false);
+            return Ok(Similarity::Different);
         }
-        let payload = ledger.fetch_payload(entry).await?;
+        let has_id = |element| own.references.derive_id(element) == Some(instruction.id);
+        let Some(payload) = ledger.fetch_payload(entry).await? else {
+            let is_copy = accepts_copy
+                && length > 0
+                && (has_id(IdElement::Uetr) || has_id(IdElement::TransactionId));
+            return Ok(if is_copy { Similarity::Copy } else { Similarity::Different });
+        };
         if is_own_hash(hash_bytes(&payload)) {
-            return Ok(true);
+            return Ok(Similarity::Identical);
         }
-        Ok(Message::parse(&payload).ok().filter(|_| accepts_copy).is_some_and(|message| {
-            // An unsplit payload also holds transactions with other entries.
-            let is_split = message.transactions.len() == 1;
-            message.transactions.iter().any(|original| {
-                (is_split || original.references.derive_unchecked_id() == Some(instruction.id))
-                    && self.transaction.is_copy_of(original)
-            })
+        let is_unique = accepts_copy && has_id(IdElement::EndToEndId) && {
+            let (member, type_name) = (ledger.get_member(), Some(own.get_type_name()));
+            let elements = ledger.get_registry().list_elements(ledger, member, type_name).await?;
+            elements == [IdElement::EndToEndId]
+        };
+        let message = Message::parse(&payload).ok().filter(|_| accepts_copy);
+        let originals = message.map(|message| message.transactions).unwrap_or_default();
+        // An unsplit payload also holds transactions with other entries.
+        let original = originals.iter().find(|original| {
+            (originals.len() == 1
+                || original.references.derive_unchecked_id() == Some(instruction.id))
+                && own.is_copy_of(original, is_unique)
+        });
+        Ok(original.map_or(Similarity::Different, |original| {
+            let is_identical = original.references == own.references
+                && original.get_message_id() == own.get_message_id();
+            if is_identical { Similarity::Identical } else { Similarity::Copy }
         }))
+    }
+
+    /// Any transfer can carry a message as its payload, so equal bytes prove no equal values.
+    fn may_have_values(&self, ledger: &Ledger<'_>, instruction: &Instruction) -> bool {
+        let (configuration, creditor) = (ledger.get_configuration(), instruction.creditor);
+        self.transaction.has_amount(&configuration, instruction)
+            && self.transaction.may_name_member(&configuration, creditor)
     }
 
     pub fn report_repeat(&self, entry: CertifiedEntry) -> TransactionStatus {

@@ -1,0 +1,190 @@
+//! A copy pays nothing, and gets the status of its own original. Member 0 pays member 1.
+
+use pelham_client::{Guard, Transfer};
+use pelham_iso20022::derive_custom_id;
+use pelham_types::{AccountId, CurrencyCode, OPERATOR, TransferId, derive_transfer_id, wire};
+
+use crate::{
+    PACS008, UETR,
+    exceptions::{PACS004, PACS028, assert_statuses, format_agent, replace_element},
+    files::write_files,
+    identity::{convert_to_pacs009, name_original},
+    list_texts,
+    messages::{assert_payment_count, build_message, combine_messages, post_message},
+    process::TestConnector,
+    support::TestCluster,
+};
+
+const EUR: CurrencyCode = CurrencyCode(*b"EUR");
+
+/// Returns the record that a submitter writes for the transaction `id` of the message `M-1`, with
+/// a `UETR` and the `EndToEndId` `ORDER-1`, and the key of that record's content.
+fn build_record(id: TransferId, cents: i64) -> (Vec<u8>, [TransferId; 2]) {
+    let hashes = ["M-1", "ORDER-1"].map(|x| derive_custom_id("pelham/record/reference", &Some(x)));
+    let mut record = Vec::new();
+    wire::append_value(&mut record, &(2u8, id, true, true, hashes, AccountId(1), EUR, cents));
+    (record, hashes)
+}
+
+fn send_transfer(cluster: &TestCluster, transfer: Transfer) {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        cluster.cluster.create_client(AccountId(0)).unwrap().transfer(transfer).await.unwrap();
+    });
+}
+
+#[test]
+fn a_transaction_that_is_split_from_its_message_and_changes_its_type_pays_nothing() {
+    let cluster = TestCluster::start();
+    let build_part = |index: u32, names| {
+        let message = build_message(index, names).replace(&format!("ORDER-{index}"), "ORDER-1");
+        message.replace(&format!("M-{index}"), "M-1").replace("125.50", &index.to_string())
+    };
+    // Release 0.3.0 paid the third transaction, and guarded its content with its index.
+    let id = list_texts(&build_part(3, "UETR"), "UETR")[0].parse().unwrap();
+    let (mut record, hashes) = build_record(id, 300);
+    record[18] = false.into();
+    let key = (hashes, 2u32, AccountId(1), EUR, 300i64);
+    let guard =
+        Guard { id: derive_custom_id("pelham/record/content", &key), payload: record.into() };
+    let transfer = Transfer::new(AccountId(1), EUR, 300).with_id(id);
+    let transfer = transfer.with_payload(build_part(3, "UETR"));
+    send_transfer(&cluster, Transfer { guards: vec![guard], ..transfer });
+    let parts = [1, 2, 3].map(|index| convert_to_pacs009(&build_part(index, "TxId")));
+    let parts = parts.map(|part| part.replace("FICdtTrf>", "FIToFIBody>"));
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [
+            (combine_messages([1, 2].map(|index| build_part(index, "UETR"))), "ACSC ACSC"),
+            (convert_to_pacs009(&build_part(2, "TxId")), "RJCT AM05 ORIGINAL-ACSC"),
+            (
+                combine_messages(parts).replace("FIToFIBody>", "FICdtTrf>"),
+                "RJCT RJCT RJCT AM05 AM05 AM05 ORIGINAL-ACSC ORIGINAL-ACSC ORIGINAL-ACSC",
+            ),
+        ],
+    );
+    assert_payment_count(&cluster, 3);
+}
+
+#[test]
+fn a_copy_never_settles_under_the_uetr_of_an_interrupted_transaction() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    let interrupted = build_message(1, "TxId UETR");
+    let (record, _) = build_record(list_texts(&interrupted, "UETR")[0].parse().unwrap(), 12_550);
+    let transfer = Transfer::new(OPERATOR, EUR, 0).with_id(derive_transfer_id("TX-1"));
+    send_transfer(&cluster, transfer.with_payload(record));
+    let copy = build_message(1, "TxId other-UETR");
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [(copy, "RJCT AM05"), (interrupted, "ACSC")],
+    );
+    cluster.run_as(0, &format!("lookup 00000001{}", &UETR[8..])).expect_exit(0);
+    assert_payment_count(&cluster, 1);
+}
+
+#[test]
+fn a_copy_without_optional_references_gets_the_status_of_the_original() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register EndToEndId").expect_exit(0);
+    let add_instruction_id =
+        |id| build_message(1, "").replace("<PmtId>", &format!("<PmtId><InstrId>{id}</InstrId>"));
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [
+            (add_instruction_id("I-1"), "ACSC"),
+            (build_message(1, ""), "ACSC"),
+            (add_instruction_id("I-1").replace("M-1", "M-2"), "ACSC"),
+            (add_instruction_id("I-2"), "RJCT AM05 ORIGINAL-ACSC"),
+        ],
+    );
+    assert_payment_count(&cluster, 1);
+}
+
+#[test]
+fn a_transfer_with_a_message_as_its_payload_settles_only_its_own_values() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    for (index, values) in (1..).zip([
+        "--to 2 --amount 125.50 --currency EUR",
+        "--to 1 --amount 1 --currency EUR",
+        "--to 1 --amount 125.50 --currency USD",
+    ]) {
+        let message = build_message(index, "UETR");
+        write_files(&cluster, &[("payload", &message)]);
+        let id = &list_texts(&message, "UETR")[0];
+        cluster.run_as(0, &format!("transfer --id {id} {values} --payload payload")).expect_exit(0);
+        assert_statuses(&connector, [(message, "RJCT AM05 ORIGINAL-ACSC")]);
+    }
+}
+
+#[test]
+fn a_placeholder_is_no_return_id() {
+    let cluster = TestCluster::start();
+    assert_statuses(&TestConnector::start(&cluster, 0, ""), [(PACS008.into(), "ACSC")]);
+    let message = PACS004.replace("120.00", "30");
+    assert_statuses(
+        &TestConnector::start(&cluster, 1, ""),
+        [
+            (message.replace("RETURN-1", "NOTPROVIDED"), "ACSC"),
+            (message, "RJCT AM05 ORIGINAL-ACSC"),
+        ],
+    );
+}
+
+#[test]
+fn a_return_cannot_be_returned() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    assert_statuses(&debtor, [(PACS008.into(), "ACSC")]);
+    let location = list_texts(&post_message(&creditor, PACS004), "ClrSysRef").remove(0);
+    let message = name_original(PACS004, &format!("ClrSysRef={location}"))
+        .replace("ClrSysRef", "OrgnlClrSysRef")
+        .replace("InstgAgt", "Swapped")
+        .replace("InstdAgt", "InstgAgt")
+        .replace("Swapped", "InstdAgt");
+    assert_statuses(&debtor, [(message, "RJCT AG09")]);
+}
+
+#[test]
+fn a_return_with_an_ambiguous_chain_keeps_the_status_that_an_earlier_release_gave_it() {
+    let cluster = TestCluster::start();
+    assert_statuses(&TestConnector::start(&cluster, 0, ""), [(PACS008.into(), "ACSC")]);
+    let chain = [("DbtrAgt", 'B'), ("IntrmyAgt1", 'C'), ("IntrmyAgt2", 'B'), ("CdtrAgt", 'A')]
+        .map(|(role, letter)| format_agent(role, &format!("BKA{letter}ZZ00")));
+    let message =
+        replace_element(PACS004, "InstdAgt", &format!("<RtrChain>{}</RtrChain>", chain.concat()));
+    write_files(&cluster, &[("payload", &message)]);
+    let values = "--to 0 --amount 120 --currency EUR --payload payload";
+    cluster.run_as(1, &format!("transfer --id pacs.004/0/{UETR}/1 {values}")).expect_exit(0);
+    assert_statuses(
+        &TestConnector::start(&cluster, 1, ""),
+        [(message.replace("RETURN-1", "RETURN-2"), "RJCT AGNT"), (message, "ACSC")],
+    );
+}
+
+#[test]
+fn a_status_request_never_gets_the_outcome_of_another_return() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    assert_statuses(&debtor, [(PACS008.into(), "ACSC")]);
+    let build_part = |id, amount| PACS004.replace("RETURN-1", id).replace("120.00", amount);
+    let build_query = |items: &str| {
+        name_original(
+            PACS028,
+            &format!("pacs.004=EXAMPLE-0004 {items}UETR={UETR} InstdAgt=BKAAZZ00"),
+        )
+    };
+    assert_statuses(
+        &creditor,
+        [
+            (build_part("R-1", "100"), "ACSC"),
+            (build_part("R-2", "100"), "RJCT AM09"),
+            (build_query("InstrId=R-1 "), "ACSC"),
+            (build_query("InstrId=R-2 "), "PDNG"),
+            (build_query(""), "ACSC"),
+            (build_part("R-3", "1"), "ACSC"),
+            (build_query(""), "PDNG"),
+            (replace_element(&build_query("InstrId=R-3 "), "StsReqId", ""), "ACSC"),
+        ],
+    );
+}

@@ -1,0 +1,75 @@
+//! Every transaction gets a final status after its debtor's key has changed or is lost.
+
+use std::fs;
+
+use pelham_types::OPERATOR;
+
+use crate::{
+    PACS008,
+    exceptions::{CAMT056, assert_statuses, build_return},
+    list_texts,
+    messages::{assert_payment_count, build_message, combine_messages, post_message},
+    process::TestConnector,
+    support::TestCluster,
+};
+
+/// Deletes `member`'s keys, has the operator install a new one, and starts a connector with it.
+pub fn replace_lost_key(cluster: &TestCluster, member: u16) -> TestConnector {
+    fs::remove_file(cluster.get_path(&format!("cluster/members/{member}/client.key"))).unwrap();
+    let key = cluster.run_as(member, "key generate").expect_exit(0).stdout;
+    cluster
+        .run_as(OPERATOR.0, &format!("member replace-key --member {member} --key {key}"))
+        .expect_exit(0);
+    TestConnector::start(cluster, member, "")
+}
+
+#[test]
+fn each_transaction_is_final_after_a_lost_key() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    let messages = [PACS008.into(), build_message(1, "TxId UETR")];
+    let connector = TestConnector::start(&cluster, 0, "");
+    let locations =
+        messages.each_ref().map(|x| list_texts(&post_message(&connector, x), "ClrSysRef"));
+    assert_statuses(&connector, [(CAMT056.into(), "ACTC")]);
+    assert_statuses(&TestConnector::start(&cluster, 1, ""), [(build_return("R-1", "30"), "ACSC")]);
+    drop(connector);
+
+    let connector = replace_lost_key(&cluster, 0);
+    for (message, location) in messages.iter().zip(locations) {
+        assert_eq!(list_texts(&post_message(&connector, message), "ClrSysRef"), location);
+    }
+    let with_used_id = build_message(2, "TxId UETR").replace("TX-2", "TX-1");
+    assert_statuses(
+        &connector,
+        [
+            (PACS008.replace("125.50", "125.51"), "RJCT AM05 ORIGINAL-ACSC"),
+            (with_used_id.clone(), "RJCT AM05"),
+            (with_used_id, "RJCT AM05"),
+            (build_message(3, "TxId UETR"), "ACSC"),
+            (CAMT056.into(), "AM05"),
+        ],
+    );
+    let arguments = "transfer --id TX-1 --to 1 --amount 125.50 --currency EUR --json";
+    assert_eq!(cluster.run_as(0, arguments).expect_json(1)["outcome"], "conflict");
+    cluster.run_as(0, "resolve TX-1").expect_error(2, "a reference of messages");
+    assert_statuses(
+        &replace_lost_key(&cluster, 1),
+        [(build_return("R-1", "30"), "RJCT AM05"), (build_return("R-2", "20"), "RJCT AM05")],
+    );
+    assert_payment_count(&cluster, 3);
+}
+
+#[test]
+fn a_large_message_gets_its_outcomes_after_a_rotation() {
+    const TRANSACTION_COUNT: u32 = 2000;
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let message = combine_messages((0..TRANSACTION_COUNT).map(|x| build_message(x, "TxId UETR")));
+    let locations = list_texts(&post_message(&connector, &message), "ClrSysRef");
+    assert_eq!(locations.len(), TRANSACTION_COUNT as usize);
+    cluster.run_as(0, "key rotate").expect_exit(0);
+    for copy in [message.replace("09:15", "10:30"), message] {
+        assert_eq!(list_texts(&post_message(&connector, &copy), "ClrSysRef"), locations);
+    }
+}

@@ -1,0 +1,212 @@
+//! A final rejection stays final, and stops no other payment. Member 0 pays member 1.
+
+use std::{
+    process::Command,
+    time::{Duration, SystemTime},
+};
+
+use pelham_types::OPERATOR;
+use serde_json::json;
+
+use crate::{
+    PACS008, UETR,
+    exceptions::{CAMT056, PACS004, assert_statuses, build_return, replace_element},
+    files::{read_file, write_files},
+    list_texts,
+    messages::{
+        assert_payment_count, build_message, combine_messages, post_message, summarize_report,
+    },
+    process::TestConnector,
+    support::{OPENING_BALANCE, TestCluster, wait_until},
+};
+
+fn resolve_message(connector: &TestConnector, message: &str) -> String {
+    summarize_report(&connector.post_body("/v1/iso20022/resolve", message).text)
+}
+
+fn add_element(message: &str, element: &str) -> String {
+    message.replace("<ChrgBr>", &format!("{element}<ChrgBr>"))
+}
+
+/// Returns the elements that make `start` the start of a transaction.
+fn format_start(start: SystemTime) -> String {
+    let start_ms = start.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_millis() as u64;
+    let time = pelham_iso20022::format_time(start_ms);
+    let (date, time) = time.split_once('T').unwrap();
+    format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt><SttlmTmReq><FrTm>{time}</FrTm></SttlmTmReq>")
+}
+
+#[test]
+fn a_repeated_id_is_refused_whatever_the_clock_and_the_configuration_say_of_its_first_use() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let combine_with_repeat = |index: u32, edit: &dyn Fn(&str) -> String| {
+        let second =
+            build_message(index + 10, "TxId UETR").replace(&format!("TX-1{index}"), "TX-0");
+        let first =
+            edit(&build_message(index, "TxId UETR").replace(&format!("TX-{index}"), "TX-0"));
+        combine_messages([first, second])
+    };
+    let add = |element: &'static str| move |message: &str| add_element(message, element);
+    let deadline = "<AddtlDtTm><XpryDtTm>2020-01-01T00:00:00Z</XpryDtTm></AddtlDtTm>";
+    let advice = "<PmtTpInf><LclInstrm><Prtry>ADV</Prtry></LclInstrm></PmtTpInf>";
+    assert_statuses(
+        &connector,
+        [
+            (combine_with_repeat(1, &add(deadline)), "RJCT RJCT TM01 AM05"),
+            (combine_with_repeat(2, &|text| text.replace("EUR", "CHF")), "RJCT RJCT AM03 AM05"),
+            (combine_with_repeat(3, &add(advice)), "RJCT ACSC AG03"),
+        ],
+    );
+    assert_payment_count(&cluster, 1);
+}
+
+#[test]
+fn a_resolved_transaction_never_pays_once_it_has_become_valid() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let start = SystemTime::now() + Duration::from_secs(3);
+    let messages = [
+        build_message(1, ""),
+        build_message(2, "TxId UETR").replace("EUR", "CHF"),
+        build_message(3, "TxId UETR").replace("BKABZZ00", "NEWBZZ00"),
+        add_element(&build_message(4, "TxId UETR"), &format_start(start)),
+    ];
+    assert_eq!(resolve_message(&connector, &messages[0]), "RJCT AB03");
+    cluster.run_as(0, "register EndToEndId").expect_exit(0);
+    for message in &messages {
+        assert_eq!(resolve_message(&connector, message), "RJCT AB03", "{message}");
+    }
+    // The advice of a cover payment has its references.
+    let advice = build_message(5, "UETR").replace("BKABZZ00", "NONEZZ00").replace("CLRG", "COVE");
+    assert_eq!(resolve_message(&connector, &advice), "RJCT CNOR");
+    assert_statuses(&connector, [(build_message(5, "UETR"), "ACSC")]);
+
+    for change in ["currency add CHF", "member rename --member 2 --name New --bic NEWBZZ00"] {
+        cluster.run_as(OPERATOR.0, change).expect_exit(0);
+    }
+    wait_until("the start has passed", || start.elapsed().ok());
+    let connector = TestConnector::start(&cluster, 0, "");
+    for message in &messages {
+        let status = wait_until("the ledger's time passes the start", || {
+            Some(summarize_report(&post_message(&connector, message))).filter(|x| x != "PDNG")
+        });
+        assert_eq!(status, "RJCT AB03", "{message}");
+    }
+    assert_payment_count(&cluster, 1);
+}
+
+#[test]
+fn a_return_that_is_resolved_before_its_original_never_pays() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    let resolved = build_return("R-1", "10");
+    assert_eq!(resolve_message(&creditor, &resolved), "RJCT AB03");
+    assert_statuses(
+        &creditor,
+        [(resolved.clone(), "RJCT AB03"), (build_return("R-2", "20"), "RJCT AG09")],
+    );
+    assert_statuses(&debtor, [(PACS008.into(), "ACSC")]);
+    assert_statuses(
+        &creditor,
+        [
+            (replace_element(&resolved, "RtrId", ""), "RJCT AB03"),
+            (build_return("R-2", "20"), "ACSC"),
+        ],
+    );
+    assert!(post_message(&creditor, &resolved).contains("AB03"));
+    // This names the original wrongly, so it cannot tell that the same return has settled.
+    let mismatched = build_return("R-2", "20").replace("ORDER-4471", "ORDER-9");
+    assert_eq!(resolve_message(&creditor, &mismatched), "RJCT AG09");
+    assert_statuses(&creditor, [(build_return("R-2", "20"), "ACSC")]);
+    let balances = debtor.get_path("/v1/balances").expect_json(200);
+    assert_eq!(balances["balances"]["EUR"], "999894.50");
+}
+
+#[test]
+#[ignore = "needs faketime on PATH"]
+fn a_wrong_clock_neither_pays_before_a_start_nor_rejects_what_can_settle() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    let submit = |clock_offset: &str, message: String| {
+        write_files(&cluster, &[("a.xml", &message)]);
+        let submit = cluster.build_client_command(0, "submit a.xml");
+        let mut command = Command::new("faketime");
+        command.args(["-f", clock_offset]).arg(submit.get_program()).args(submit.get_args());
+        command.env("DONT_FAKE_MONOTONIC", "1").current_dir(cluster.get_path("")).output().unwrap();
+        read_file(&cluster, "a.pacs002.xml")
+    };
+    let build = |index, start| add_element(&build_message(index, "UETR"), &format_start(start));
+    let start = SystemTime::now() + Duration::from_secs(6);
+    let start_ms = start.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_millis() as u64;
+    let report = submit("+8s", build(1, start));
+    assert_ne!(list_texts(&report, "TxSts"), ["RJCT"]);
+    for time in list_texts(&report, "FctvIntrBkSttlmDt/DtTm") {
+        assert!(time >= pelham_iso20022::format_time(start_ms), "{report}");
+    }
+    let passed_start = SystemTime::now() - Duration::from_secs(600);
+    assert_eq!(summarize_report(&submit("-1200s", build(2, passed_start))), "PDNG");
+    let future = build(3, SystemTime::now() + Duration::from_secs(600))
+        .replace("</FrTm>", "</FrTm><RjctTm>24:00:00Z</RjctTm>");
+    assert_eq!(summarize_report(&submit("+7d", future)), "PDNG");
+}
+
+#[test]
+fn an_expired_record_is_no_closed_id() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    let connector = TestConnector::start(&cluster, 0, "");
+    assert_eq!(resolve_message(&connector, &build_message(1, "TxId UETR")), "RJCT AB03");
+    let other_payment =
+        build_message(2, "TxId UETR").replace("TX-2", "TX-1").replace("125.50", "7");
+    assert_statuses(&connector, [(other_payment, "ACSC"), (build_message(3, "UETR"), "ACSC")]);
+    // Its record of the `TxId` expires, although the payment has settled.
+    assert_eq!(resolve_message(&connector, &build_message(3, "TxId UETR")), "ACSC");
+    let body = json!({"id": "TX-3", "creditor": 1, "amount": "125.50", "currency": "EUR"});
+    let conflict = connector.post_body("/v1/transfers", body).expect_json(409);
+    assert_eq!(conflict["transfer"]["outcome"], "settled");
+    assert_payment_count(&cluster, 2);
+}
+
+#[test]
+fn a_first_message_does_not_register_its_end_to_end_id() {
+    let cluster = TestCluster::start();
+    let build_rent =
+        |index| build_message(index, "TxId UETR").replace(&format!("ORDER-{index}"), "RENT");
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [
+            (build_message(1, ""), "RJCT CH21"),
+            (combine_messages([build_message(1, ""), build_rent(2)]), "RJCT ACSC CH21"),
+            (build_rent(3), "ACSC"),
+        ],
+    );
+    assert_payment_count(&cluster, 2);
+}
+
+#[test]
+fn a_creditor_cannot_resolve_the_uetr_of_an_incoming_payment() {
+    let cluster = TestCluster::start();
+    assert_statuses(&TestConnector::start(&cluster, 0, ""), [(PACS008.into(), "ACSC")]);
+    cluster.run_as(1, &format!("resolve {UETR}")).expect_error(2, "--debtor 0");
+    cluster.run_as(1, &format!("resolve 00000001{}", &UETR[8..])).expect_exit(1);
+}
+
+#[test]
+fn a_notice_to_a_removed_member_is_rejected() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    assert_statuses(&connector, [(PACS008.into(), "ACSC"), (CAMT056.into(), "ACTC")]);
+    let full_return = PACS004.replace("120.00", "125.50");
+    assert_statuses(&TestConnector::start(&cluster, 1, ""), [(full_return, "ACSC")]);
+    for code in ["EUR", "USD", "GBP", "JPY"] {
+        let values = format!("--amount {OPENING_BALANCE} --currency {code} --id {code}");
+        cluster.run_as(OPERATOR.0, &format!("defund --member 1 {values}")).expect_exit(0);
+    }
+    cluster.run_as(OPERATOR.0, "member remove --member 1").expect_exit(0);
+    let id = list_texts(CAMT056, "Assgnmt/Id").remove(0);
+    assert_statuses(
+        &connector,
+        [(CAMT056.replace(&id, "CASE-2"), "AC04"), (CAMT056.into(), "ACTC")],
+    );
+}

@@ -1,0 +1,13 @@
+# `resolve` could not stop a payment that was not yet valid
+
+**Found** as a documented limit, and reproduced by a model tester's script `k3_resolve_closes_nothing`. A future payment and a return before its original were PDNG, and settled later.
+
+**Cause.** A resolution only set the deadline of valid transactions to 0. A return has no id until its original exists. CNOR and AM03 had the same gap: the message paid once the member or currency was added.
+
+**Fix.** A future payment is sent with the deadline 0. For CNOR, AM03 and a missing registration, the resolution closes the id under which the transaction would settle, unless it is an advice. A return gets *closures*: entries whose ids follow from its `RtrId` or `MsgId` and the original's references. The resolver writes them and then searches for the original, and a submitter finds the original and then reads them, so one always sees the other. The answer is AB03 only if no entry has any stated reference, because otherwise a correct copy may have settled.
+
+**Test.** `a_resolved_transaction_never_pays_once_it_has_become_valid` and `a_return_that_is_resolved_before_its_original_never_pays` failed before the fix. An existing test expected PDNG for the future payment, and now expects AB03.
+
+**Cost.** Each return makes one more round of look-ups before it is sent. A guard would avoid that, but a return that loses its number would then conflict with its own guard.
+
+AG01 closes nothing: it usually means the wrong member's configuration, and AB03 would then claim to have stopped another bank's payment.
