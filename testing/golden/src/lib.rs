@@ -33,6 +33,13 @@ pub const RELEASE_0_2: Release = Release {
     network_id: "1f1bcc88d0ecccb53d3e7cd28fea3015fd8f1a950ee4350b36764848474cabdb",
 };
 
+/// Commit 99a9f91.
+pub const RELEASE_0_3: Release = Release {
+    version: "0.3.0",
+    archive_name: "network.tar.xz",
+    network_id: "7c1e333ae973f3fa2b6ea0fe393ef12a3283a768ef02d1e012fa91b08a0419b5",
+};
+
 impl Release {
     /// Returns the path of the golden file `name`, which must not be modified.
     pub fn get_path(self, name: &str) -> PathBuf {

@@ -4,6 +4,7 @@
 
 mod release_0_1;
 mod release_0_2;
+mod release_0_3;
 #[path = "../support/mod.rs"]
 mod support;
 
@@ -46,4 +47,27 @@ fn finish_ceremony(release: Release, member_count: usize, options: &str) -> Valu
     network_ids.dedup();
     assert_eq!(network_ids.len(), 1, "{network_ids:?}");
     network_ids.remove(0)
+}
+
+/// Checks the data directories, receipts and proposals of `release`, which is 0.2.0 or later.
+fn assert_offline_checks(release: Release) {
+    let directory = release.extract_network();
+    let run_command = |arguments: &str| run_in(directory.path(), arguments);
+    for (index, options) in [(0, "--state-file audit.state"), (1, ""), (2, ""), (3, ""), (5, "")] {
+        let audit = format!("audit --config members/{index}/validator.toml --json {options}");
+        assert_eq!(run_command(&audit).expect_json(0)["totals"]["EUR"], "20000.00");
+    }
+    for (name, payload, exit_code) in
+        [("first", "first", 0), ("supervised", "supervised", 0), ("first", "supervised", 1)]
+    {
+        let options = format!("--genesis genesis.json --payload payloads/{payload}");
+        run_command(&format!("verify receipts/{name}.json {options}")).expect_exit(exit_code);
+    }
+    run_command("verify receipts/resolved.json --genesis genesis.json").expect_exit(0);
+    let proposals = Vec::from_iter(fs::read_dir(directory.path().join("proposals")).unwrap());
+    assert_eq!(proposals.len(), 14);
+    for path in proposals.into_iter().map(|entry| entry.unwrap().path()) {
+        let show = format!("approve {} --show --config operator-3/client.toml", path.display());
+        run_command(&show).expect_exit(0);
+    }
 }

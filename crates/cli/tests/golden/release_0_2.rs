@@ -5,7 +5,7 @@ use std::fs;
 use pelham_golden::RELEASE_0_2;
 use pelham_types::{AccountId, derive_transfer_id};
 
-use crate::{finish_ceremony, run_in, support::golden::GoldenCluster};
+use crate::{assert_offline_checks, finish_ceremony, support::golden::GoldenCluster};
 
 #[test]
 fn released_network_resumes_in_its_second_epoch_with_its_archive() {
@@ -55,25 +55,7 @@ fn copy_without_its_uetr_is_settled_although_its_transaction_id_was_closed_later
 
 #[test]
 fn released_data_directories_and_proofs_verify_offline() {
-    let directory = RELEASE_0_2.extract_network();
-    let run_command = |arguments: &str| run_in(directory.path(), arguments);
-    for (index, options) in [(0, "--state-file audit.state"), (1, ""), (2, ""), (3, ""), (5, "")] {
-        let audit = format!("audit --config members/{index}/validator.toml --json {options}");
-        assert_eq!(run_command(&audit).expect_json(0)["totals"]["EUR"], "20000.00");
-    }
-    for (name, payload, exit_code) in
-        [("first", "first", 0), ("supervised", "supervised", 0), ("first", "supervised", 1)]
-    {
-        let options = format!("--genesis genesis.json --payload payloads/{payload}");
-        run_command(&format!("verify receipts/{name}.json {options}")).expect_exit(exit_code);
-    }
-    run_command("verify receipts/resolved.json --genesis genesis.json").expect_exit(0);
-    let proposals = Vec::from_iter(fs::read_dir(directory.path().join("proposals")).unwrap());
-    assert_eq!(proposals.len(), 14);
-    for path in proposals.into_iter().map(|entry| entry.unwrap().path()) {
-        let show = format!("approve {} --show --config operator-3/client.toml", path.display());
-        run_command(&show).expect_exit(0);
-    }
+    assert_offline_checks(RELEASE_0_2);
 }
 
 #[test]
