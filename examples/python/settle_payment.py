@@ -13,29 +13,40 @@ from typing import Any
 
 ATTEMPT_COUNT = 10
 REQUEST_TIMEOUT_S = 90
-# The connector is overloaded, or the outcome is unknown. Sending the same id again is safe.
-RETRYABLE_STATUSES = {429, 504}
+# These have the payment's outcome: a rejection, a conflict, or a creditor without a key.
+OUTCOME_STATUSES = {409, 422, 423}
+# These refuse the request before it is sent. They say nothing about an earlier attempt.
+REFUSAL_STATUSES = {400, 401, 403, 404, 405, 413, 415}
+EXIT_CODES = {"settled": 0, "refused": 2, "unknown": 3}
 
 
 def settle_payment(url: str, token: str, payment: dict[str, str]) -> dict[str, Any]:
-    """Returns the connector's answer, whose outcome is `unknown` if every attempt failed."""
+    """Returns the connector's answer, whose outcome is `unknown` if the payment may settle."""
     request = urllib.request.Request(
         f"{url}/v1/transfers?receipt=true",
         data=json.dumps(payment).encode(),
         headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
     )
+    may_be_sent, message = False, "run again with the same --id"
     for _ in range(ATTEMPT_COUNT):
+        delay_s = 1
         try:
-            with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S) as response:
-                return dict(json.load(response))
-        except urllib.error.HTTPError as error:
-            if error.code not in RETRYABLE_STATUSES:
-                return dict(json.load(error))
-            time.sleep(int(error.headers.get("Retry-After", "1")))
-        except (OSError, HTTPException) as error:
-            print(f"retrying after a connection error: {error}", file=sys.stderr)
-            time.sleep(1)
-    return {"outcome": "unknown", "message": "run again with the same --id"}
+            try:
+                with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S) as response:
+                    return dict(json.load(response))
+            except urllib.error.HTTPError as error:
+                if error.code in OUTCOME_STATUSES:
+                    return dict(json.load(error))
+                if error.code in REFUSAL_STATUSES and may_be_sent:
+                    return {"outcome": "unknown", "message": f"HTTP {error.code}; {message}"}
+                if error.code in REFUSAL_STATUSES:
+                    return {**json.load(error), "outcome": "refused"}
+                delay_s = int(error.headers.get("Retry-After", "1"))
+        except (OSError, HTTPException, ValueError) as error:
+            print(f"retrying after an error: {error}", file=sys.stderr)
+        may_be_sent = True
+        time.sleep(delay_s)
+    return {"outcome": "unknown", "message": message}
 
 
 def main() -> int:
@@ -56,14 +67,23 @@ def main() -> int:
         "amount": arguments.amount,
         "currency": arguments.currency,
     }
-    if arguments.payload:
-        payment["payload_base64"] = base64.b64encode(arguments.payload.read_bytes()).decode()
-    result = settle_payment(arguments.url, arguments.token_file.read_text().strip(), payment)
+    try:
+        token = arguments.token_file.read_text().strip()
+        if arguments.payload:
+            payment["payload_base64"] = base64.b64encode(arguments.payload.read_bytes()).decode()
+    except OSError as error:
+        parser.error(str(error))
+    result = settle_payment(arguments.url, token, payment)
     receipt = result.pop("receipt", None)
-    if receipt and arguments.receipt:
-        arguments.receipt.write_text(json.dumps(receipt, indent=2))
-    print(json.dumps(result, indent=2))
-    return {"settled": 0, "unknown": 3}.get(result.get("outcome", "invalid"), 1)
+    try:
+        print(json.dumps(result, indent=2), flush=True)
+        # The receipt of a conflict is that of another transfer.
+        if receipt and arguments.receipt and result["outcome"] != "conflict":
+            arguments.receipt.write_text(json.dumps(receipt, indent=2))
+    except OSError as error:
+        print(f"cannot report the outcome {result['outcome']}: {error}", file=sys.stderr)
+        return EXIT_CODES["unknown"]
+    return EXIT_CODES.get(result["outcome"], 1)
 
 
 if __name__ == "__main__":

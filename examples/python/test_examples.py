@@ -1,6 +1,7 @@
 """Runs both examples against a local cluster. PELHAM_PROGRAM is the path of `pelham`."""
 
 import copy
+import io
 import json
 import os
 import subprocess
@@ -8,9 +9,13 @@ import sys
 import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from email.message import Message
 from pathlib import Path
 from typing import Any, ClassVar
+from unittest import mock
+from urllib.error import HTTPError
 
+from settle_payment import settle_payment
 from verify_receipt import JsonObject, compute_network_id, verify_payload, verify_receipt
 
 PELHAM_PROGRAM = os.environ.get("PELHAM_PROGRAM", "pelham")
@@ -127,6 +132,41 @@ class ExamplesTest(unittest.TestCase):
                 verify_receipt(genesis, replace_value(receipt, path, value))
         with self.assertRaisesRegex(ValueError, "certificate|chain"):
             verify_receipt(replace_value(genesis, "name", "another network"), receipt)
+
+    def test_a_receipt_with_unverified_text_is_refused(self) -> None:
+        self.settle_payment("forged", "1")
+        text, path = json.dumps(self.load_json("forged.json")), self.directory / "copy.json"
+        amount = '"amount_minor_units": "100"'
+        for original, replacement, exit_code in [
+            (amount, amount, 0),
+            (amount, f'{amount}, "amount": "1000000.00"', 1),
+            (amount, f'"amount_minor_units": "100000000", {amount}', 1),
+            (amount, '"amount_minor_units": 100.99', 1),
+            (amount, '"amount_minor_units": "1_00"', 1),
+            ('"creditor": 1', '"creditor": true', 1),
+            ('"format_version": 1', '"format_version": 2', 2),
+        ]:
+            with self.subTest(replacement):
+                self.assertIn(original, text)
+                path.write_text(text.replace(original, replacement))
+                run_command(
+                    *(sys.executable, EXAMPLES_DIRECTORY / "verify_receipt.py", path),
+                    *("--genesis", self.directory / "genesis.json"),
+                    expected_exit_code=exit_code,
+                )
+
+    def test_only_a_rejection_exits_with_1(self) -> None:
+        result = self.settle_payment("unsaved", "1", "--receipt", "/dev/full", exit_code=3)
+        self.assertEqual(result["outcome"], "settled")
+        self.assertEqual(self.settle_payment("unsaved", "2", exit_code=1)["outcome"], "conflict")
+        self.assertFalse((self.directory / "unsaved.json").exists())
+        self.assertEqual(self.settle_payment("invalid", "x", exit_code=2)["outcome"], "refused")
+
+    def test_a_refusal_after_an_unknown_attempt_is_unknown(self) -> None:
+        refusal = HTTPError("", 401, "", Message(), io.BytesIO(b'{"error": "unauthorized"}'))
+        with mock.patch("urllib.request.urlopen", side_effect=[ConnectionResetError(), refusal]):
+            result = settle_payment(self.listening["url"], "token", {})
+        self.assertEqual(result.get("outcome"), "unknown")
 
 
 class CeremonyTest(unittest.TestCase):

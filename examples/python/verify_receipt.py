@@ -1,6 +1,7 @@
 """Verifies a receipt offline, as docs/receipts.md specifies, with no code from Pelham."""
 
 import argparse
+import binascii
 import hashlib
 import json
 import struct
@@ -37,13 +38,72 @@ OUTCOMES = (
 )
 
 
+# The types of each object's fields. A tuple lists alternatives, and None permits an absent field.
+HEADER_SCHEMA = {
+    "height": int,
+    "previous_header": str,
+    "block_digest": str,
+    "time_ms": int,
+    "entry_count": int,
+    "outcomes_root": str,
+    "balances_root": str,
+}
+INSTRUCTION_SCHEMA = {
+    "id": str,
+    "creditor": int,
+    "currency": str,
+    "amount_minor_units": str,
+    "payload_length": int,
+    "payload_hash": str,
+}
+RECEIPT_SCHEMA = {
+    "format_version": int,
+    "entry": {"debtor": int, "instruction": INSTRUCTION_SCHEMA, "outcome": str},
+    "position": int,
+    "merkle_path": [str],
+    "proof": {"header": HEADER_SCHEMA, "later_headers": [HEADER_SCHEMA], "certificate": str},
+    "payload_opening": ({"salt": str, "body_hash": str}, None),
+    "operation": (object, None),
+}
+
+
+class UnverifiableError(Exception):
+    """The receipt has a later format, and may be valid."""
+
+
 def require_condition(condition: bool, message: str) -> None:
     if not condition:
         raise ValueError(message)
 
 
+def build_unique_object(pairs: list[tuple[str, object]]) -> JsonObject:
+    require_condition(len(dict(pairs)) == len(pairs), "an object has a repeated key")
+    return dict(pairs)
+
+
+def load_document(path: Path) -> JsonObject:
+    return dict(json.loads(path.read_bytes(), object_pairs_hook=build_unique_object))
+
+
+def check_schema(value: object, schema: object, name: str) -> None:
+    """Raises ValueError for an unknown field, a missing one, or a value of another type."""
+    if isinstance(schema, tuple):
+        if value is not None and schema[0] is not object:
+            check_schema(value, schema[0], name)
+    elif isinstance(schema, dict) and isinstance(value, dict):
+        unknown_keys = sorted(value.keys() - schema.keys())
+        require_condition(not unknown_keys, f"{name} has the unknown fields {unknown_keys!r}")
+        for key, field_schema in schema.items():
+            check_schema(value.get(key), field_schema, key)
+    elif isinstance(schema, list) and isinstance(value, list):
+        for item in value:
+            check_schema(item, schema[0], name)
+    else:
+        require_condition(type(value) is schema, f"{name} is missing or has the wrong type")
+
+
 def decode_hex(text: str, length: int = 32) -> bytes:
-    data = bytes.fromhex(text)
+    data = binascii.unhexlify(text)
     require_condition(len(data) == length, f"{text!r} does not have {length} bytes")
     return data
 
@@ -82,13 +142,17 @@ def encode_entry(entry: JsonObject) -> bytes:
     instruction = entry["instruction"]
     currency = instruction["currency"].encode("ascii")
     require_condition(len(currency) == 3, "the currency does not have 3 letters")
+    transfer_id, amount = uuid.UUID(instruction["id"]), int(instruction["amount_minor_units"])
+    require_condition(str(transfer_id) == instruction["id"].lower(), "id is no standard UUID")
+    is_plain = str(amount) == instruction["amount_minor_units"]
+    require_condition(is_plain, "amount_minor_units is no plain integer")
     return struct.pack(
         "<H16sH3sqI32sB",
         entry["debtor"],
-        uuid.UUID(instruction["id"]).bytes,
+        transfer_id.bytes,
         instruction["creditor"],
         currency,
-        int(instruction["amount_minor_units"]),
+        amount,
         instruction["payload_length"],
         decode_hex(instruction["payload_hash"]),
         OUTCOMES.index(entry["outcome"]),
@@ -140,7 +204,11 @@ def verify_certificate(committee_key: str, message: bytes, certificate: str) -> 
 
 def verify_receipt(genesis: JsonObject, receipt: JsonObject) -> None:
     """Raises an exception unless the network of `genesis` certified the receipt's entry."""
-    require_condition(receipt["format_version"] == 1, "format_version is not 1")
+    version = receipt["format_version"]
+    if type(version) is int and version > 1:
+        raise UnverifiableError(f"format_version is {version}, but this program reads version 1")
+    check_schema(receipt, RECEIPT_SCHEMA, "the receipt")
+    require_condition(version == 1, "format_version is not 1")
     proof = receipt["proof"]
     header, leaf = proof["header"], encode_entry(receipt["entry"])
     root = compute_outcomes_root(
@@ -181,14 +249,19 @@ def main() -> int:
     parser.add_argument("--payload", type=Path, help="also check that this file is the payload")
     arguments = parser.parse_args()
     try:
-        receipt = json.loads(arguments.receipt.read_bytes())
-        verify_receipt(json.loads(arguments.genesis.read_bytes()), receipt)
+        receipt = load_document(arguments.receipt)
+        verify_receipt(load_document(arguments.genesis), receipt)
         if arguments.payload:
             verify_payload(receipt, arguments.payload.read_bytes())
+    except (OSError, UnverifiableError) as error:
+        print(f"cannot verify: {error}", file=sys.stderr)
+        return 2
     except (ValueError, LookupError, TypeError, AttributeError, struct.error) as error:
         print(f"invalid: {error}")
         return 1
     print(f"valid: {json.dumps(receipt['entry'])}")
+    if receipt.get("operation") is not None:
+        print("not verified: operation, which only `pelham verify` checks")
     return 0
 
 
