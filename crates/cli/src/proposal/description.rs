@@ -3,8 +3,9 @@
 use anyhow::{Context, ensure};
 use pelham_crypto::signature::PublicKey;
 use pelham_types::{
-    AccountStatus, Action, Configuration, Currency, MemberIdentity, Operation, ValidatorAddresses,
-    ValidatorInfo, ValidatorSetChange,
+    AccountId, AccountStatus, Action, Configuration, Currency, MemberIdentity, Operation,
+    ValidatorAddresses, ValidatorInfo, ValidatorSetChange,
+    input::{find_member_by_bic, find_member_by_clearing_id},
 };
 
 use crate::views::format_member;
@@ -36,7 +37,18 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
             format!("give control of {} to the key {key}", name(member))
         }
         Operation::AddMember { identity, key } => {
-            format!("add the member {}, key {key}", describe_identity(identity)?)
+            let names = describe_identity(identity)?;
+            let Some(member) = configuration.find_reopened_account(identity) else {
+                return Ok(format!("add the member {names}, key {key}"));
+            };
+            let account = name(&member);
+            ensure!(
+                is_same_bank(configuration, member, identity),
+                "{names} would take over the removed account of {account}, with its identifiers and \
+                 transfer ids; the same bank needs that account's BIC, or without one its name and \
+                 clearing id, and another bank needs a clearing id that names no account"
+            );
+            format!("reopen the removed account of {account} as {names}, key {key}")
         }
         Operation::RenameMember { member, identity } => {
             format!("rename {} to {}", name(member), describe_identity(identity)?)
@@ -149,4 +161,20 @@ fn describe_validator_set_change(change: &ValidatorSetChange) -> String {
         },
     ));
     parts.join("; ")
+}
+
+/// A clearing id alone is no evidence: clearing systems reassign them, and it may equal an index.
+fn is_same_bank(
+    configuration: &Configuration,
+    member: AccountId,
+    identity: &MemberIdentity,
+) -> bool {
+    let account = &configuration.members[usize::from(member)];
+    if account.iter_bics().next().is_some() {
+        let bic = identity.bic.as_deref();
+        return bic.and_then(|bic| find_member_by_bic(configuration, bic)) == Some(member);
+    }
+    let clearing_id = identity.clearing_id.as_deref();
+    account.name == identity.name
+        && clearing_id.and_then(|id| find_member_by_clearing_id(configuration, id)) == Some(member)
 }

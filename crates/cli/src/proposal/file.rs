@@ -136,6 +136,21 @@ impl ProposalFile {
         Ok(())
     }
 
+    /// Fails if, under `configuration`, the action reopens an account that its display did not name.
+    pub fn check_reopened_account(&self, configuration: &Configuration) -> anyhow::Result<()> {
+        let Action::Change(Operation::AddMember { identity, .. }) = &self.proposed.action else {
+            return Ok(());
+        };
+        let displayed = self.certified.configuration.find_reopened_account(identity);
+        match configuration.find_reopened_account(identity) {
+            Some(member) if displayed != Some(member) => anyhow::bail!(
+                "this would now reopen the removed account of member {member}, which the approvers \
+                 did not see; nothing was submitted; propose the change again"
+            ),
+            _ => Ok(()),
+        }
+    }
+
     pub fn has_all_approvals(&self) -> bool {
         self.proposed.approvals.len() >= self.certified.configuration.operator_threshold.into()
     }

@@ -181,10 +181,16 @@ impl Configuration {
         Ok(check_operators(self.operator_keys.iter_current().count(), self.operator_threshold)?)
     }
 
-    fn add_member(&mut self, identity: &MemberIdentity, key: PublicKey) -> Result {
-        let removed = (identity.bic.iter().chain(&identity.clearing_id))
+    /// Returns the removed account that [`Operation::AddMember`] gives to `identity`. Any shared
+    /// identifier suffices, so the operators must check that it is the same bank.
+    pub fn find_reopened_account(&self, identity: &MemberIdentity) -> Option<AccountId> {
+        (identity.bic.iter().chain(&identity.clearing_id))
             .filter_map(|identifier| self.resolve_identifier(identifier))
-            .find(|member| self.members[usize::from(*member)].status == AccountStatus::Removed);
+            .find(|member| self.members[usize::from(*member)].status == AccountStatus::Removed)
+    }
+
+    fn add_member(&mut self, identity: &MemberIdentity, key: PublicKey) -> Result {
+        let removed = self.find_reopened_account(identity);
         let member = removed.unwrap_or(AccountId(self.members.len() as u16));
         if removed.is_none() {
             check_range("the account count", u64::from(member.0) + 1, 1, MAX_ACCOUNTS)?;
@@ -195,8 +201,7 @@ impl Configuration {
         self.replace_key(member, Some(key))
     }
 
-    /// An identifier never moves to another account. A client with an old configuration can
-    /// therefore fail to resolve a name, but never pays the wrong bank.
+    /// An identifier never moves to another account.
     fn rename_member(&mut self, member: AccountId, identity: &MemberIdentity) -> Result {
         let MemberIdentity { name, bic, clearing_id } = identity.clone();
         check_range("the name's length", name.len() as u64, 1, MAX_NAME_BYTES)?;

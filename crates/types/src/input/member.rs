@@ -19,22 +19,31 @@ pub enum MemberError {
          full clearing id, or index:N for the member with index N"
     )]
     Ambiguous { text: String, clearing_id: String },
+    #[error(
+        "{text:?} is the clearing id of member {owner}, and also names member {other}; write a BIC, \
+         index:{owner} or index:{other}"
+    )]
+    SharedName { text: String, owner: AccountId, other: AccountId },
 }
 
 /// Returns the member with the BIC, clearing id or index `text`, ignoring letter case.
 ///
 /// Spreadsheets and JSON numbers turn the clearing id `000000010` into `10`, so a number that may
-/// be another member's shortened clearing id is an error.
+/// be another member's shortened clearing id is an error. So is a clearing id that is also the index
+/// or a BIC of another member, which may have joined later.
 pub fn parse_member(configuration: &Configuration, text: &str) -> Result<AccountId, MemberError> {
     let member_count = configuration.members.len();
     let name = text.trim();
     let index_text = name.strip_prefix(INDEX_PREFIX).unwrap_or(name);
-    let found = find_member_by_clearing_id(configuration, name)
-        .or_else(|| find_member_by_bic(configuration, name))
-        .or_else(|| {
-            let index = AccountId(index_text.parse().ok()?);
-            (usize::from(index) < member_count && index.to_string() == index_text).then_some(index)
-        });
+    let by_clearing_id = find_member_by_clearing_id(configuration, name);
+    let by_other_name = find_member_by_bic(configuration, name).or_else(|| {
+        let index = AccountId(index_text.parse().ok()?);
+        (usize::from(index) < member_count && index.to_string() == index_text).then_some(index)
+    });
+    if let Some((owner, other)) = by_clearing_id.zip(by_other_name).filter(|(x, y)| x != y) {
+        return Err(MemberError::SharedName { text: text.into(), owner, other });
+    }
+    let found = by_clearing_id.or(by_other_name);
     let is_shortened = |clearing_id: &&String| {
         let prefix = clearing_id.strip_suffix(name);
         prefix.is_some_and(|zeros| !zeros.is_empty() && zeros.bytes().all(|byte| byte == b'0'))
@@ -121,6 +130,24 @@ mod tests {
         for text in ["", "6", "01", "+1", "1.0", "12345678901", "BKABZZ00 -1", "index:6"] {
             let result = parse_member(&configuration, text);
             assert!(matches!(result, Err(MemberError::Unknown { .. })), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_clearing_id_that_is_another_members_index_is_refused() {
+        let bounds = FaultBounds::from_validator_count(6).unwrap();
+        let mut configuration = Configuration::from_genesis(
+            &DevelopmentNetwork::generate(bounds, &mut rand::rng()).genesis,
+        );
+        configuration.members[1].clearing_id = Some("1".into());
+        configuration.members[2].former_clearing_ids = vec!["4".into()];
+        configuration.members[3].clearing_id = Some("5".into());
+        for text in ["4", "5", " 5"] {
+            let result = parse_member(&configuration, text);
+            assert!(matches!(result, Err(MemberError::SharedName { .. })), "{text}: {result:?}");
+        }
+        for (text, expected) in [("1", 1), ("index:5", 5), ("index:3", 3)] {
+            assert_eq!(parse_member(&configuration, text), Ok(AccountId(expected)), "{text}");
         }
     }
 }
