@@ -57,6 +57,9 @@ impl Service {
         let (mut configurations, mut callers) = (gateway.watch_configuration(), Vec::new());
         let mut networks = self.membership.watch_network();
         configurations.mark_changed();
+        // Until the validator has caught up, it has the keys of an old block.
+        let own_status = status.clone();
+        self.listener.set_refusal_condition(move || own_status.is_serving());
         loop {
             let accepted = tokio::select! {
                 biased;

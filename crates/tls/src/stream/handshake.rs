@@ -5,7 +5,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use rustls::pki_types::ServerName;
@@ -101,6 +101,8 @@ pub(super) struct ServerConfigs {
     allowed_keys: Arc<ServerConfig>,
     any_key: Arc<ServerConfig>,
     committee_alpn: Vec<u8>,
+    /// Returns whether the allowed keys are known to be current. They are if it is unset.
+    pub are_keys_current: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl ServerConfigs {
@@ -109,6 +111,7 @@ impl ServerConfigs {
             allowed_keys: identity.build_server_config(allowed_keys)?,
             any_key: identity.build_server_config(Arc::new(PinnedKeys(None.into())))?,
             committee_alpn: identity.build_alpn_name(&Protocol::Committee.get_name()),
+            are_keys_current: OnceLock::new(),
         })
     }
 }
@@ -123,7 +126,8 @@ pub(super) async fn run_server_handshake(
     let mut names = hello.alpn().into_iter().flatten();
     let is_committee = names.next() == Some(&configs.committee_alpn[..]);
     let peer_release = names.last().and_then(parse_release);
-    let config = if is_committee { &configs.any_key } else { &configs.allowed_keys };
+    let may_refuse = !is_committee && configs.are_keys_current.get().is_none_or(|check| check());
+    let config = if may_refuse { &configs.allowed_keys } else { &configs.any_key };
     let mut stream = start.into_stream(config.clone()).await?;
     let state = stream.get_ref().1;
     require_alpn(state).map_err(io::Error::other)?;

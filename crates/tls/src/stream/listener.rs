@@ -140,6 +140,15 @@ impl Listener {
         });
     }
 
+    /// While `are_keys_current` returns false, the connection of another key is closed without the
+    /// alert `AccessDenied`, which clients take for a revocation. Only the first call has an effect.
+    pub fn set_refusal_condition(
+        &mut self,
+        are_keys_current: impl Fn() -> bool + Send + Sync + 'static,
+    ) {
+        self.configs.are_keys_current.get_or_init(|| Box::new(are_keys_current));
+    }
+
     /// Waits for an authenticated connection, and returns it with the first index of its key in
     /// `allowed_keys`. Handshakes run concurrently, and failed ones are only logged. Cancel-safe.
     pub async fn accept(&mut self) -> (usize, Connection) {
