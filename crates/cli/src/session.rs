@@ -1,9 +1,13 @@
 //! What all client commands share: their options, and a client built from `client.toml`.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context, anyhow, ensure};
-use pelham_client::{Client, ClientOptions, ReadError, ReadOptions};
+use anyhow::{anyhow, ensure};
+use pelham_client::{Client, ClientOptions, KeyLoader, ReadError, ReadOptions};
 use pelham_config::{ClientConfig, load_network, load_secret};
 use pelham_payments::{HeightTracker, Settler};
 use pelham_types::{
@@ -11,7 +15,14 @@ use pelham_types::{
     ValidatorIndex, input::parse_member,
 };
 
-use crate::{exit::Exit, output::Output, signals::cancel_on_termination};
+use crate::{
+    exit::Exit,
+    output::{Output, print_note},
+    signals::cancel_on_termination,
+};
+
+/// The longest wait of a connector for the configuration, if the genesis lists its account.
+const CONNECTOR_START_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The options of every client command.
 #[derive(clap::Args)]
@@ -46,6 +57,19 @@ pub struct Session {
     pub keys: ClientKeys,
     pub output: Output,
     pub options: ClientOptions,
+    /// Why no certified configuration could be read. `configuration` is then that of the genesis,
+    /// on which nothing is sent or refused.
+    outage: Option<ReadError>,
+    /// The time spent waiting for the configuration.
+    start_delay: Duration,
+}
+
+/// The content of a client's files.
+struct ClientFiles {
+    network: Arc<Network>,
+    keys: ClientKeys,
+    key_file: PathBuf,
+    options: ClientOptions,
 }
 
 impl ReadArguments {
@@ -55,55 +79,135 @@ impl ReadArguments {
 }
 
 impl ClientArguments {
-    /// Loads the files, and the ledger's configuration if the network answers.
+    /// Loads the files, and reads the newest configuration.
     pub async fn open_session(&self) -> anyhow::Result<Session> {
-        let config = ClientConfig::load(&self.config)?;
-        let (network, keys): (_, ClientKeys) =
-            (load_network(&config.genesis_file)?, load_secret(&config.key_file)?);
-        let mut options = ClientOptions::default();
-        if let Some(timeout) = self.timeout.map(Duration::from_secs) {
-            (options.receipt_timeout, options.read_timeout) = (timeout, timeout);
-        }
-        let client = (Client::connect(network, keys.clone(), options.clone()).await)
-            .map_err(convert_read_error)
-            .with_context(|| format!("cannot find the account of {}", config.key_file.display()))?;
-        client.follow_rotations(move || load_secret(&config.key_file).ok());
-        let (network, member) = (client.get_network().clone(), client.get_member());
-        let configuration = client.get_configuration();
-        Ok(Session { client, keys, configuration, network, member, output: self.output, options })
+        self.open_session_through(None).await
     }
 
-    /// Like [`Self::open_funding_session`], but never with an old configuration.
-    pub async fn open_operator_session(&self) -> anyhow::Result<Session> {
-        let session = self.open_funding_session().await?;
-        let certified = session.client.fetch_configuration(ReadOptions::default()).await;
-        Ok(Session {
-            configuration: certified.map_err(convert_read_error)?.configuration,
-            ..session
-        })
+    /// Like [`Self::open_session`], but needs no other validator than one that `read` names.
+    pub async fn open_read_session(&self, read: &ReadArguments) -> anyhow::Result<Session> {
+        self.open_session_through(read.validator).await
+    }
+
+    /// Like [`Self::open_session`], but waits as long as for an outcome. If no configuration arrives,
+    /// the session's submissions send nothing, and report their outcomes as unknown.
+    pub async fn open_payment_session(&self) -> anyhow::Result<Session> {
+        let files = self.load_files()?;
+        self.open_optional_session(files.options.receipt_timeout, files).await
+    }
+
+    /// Like [`Self::open_member_session`] for a connector, which also starts during an outage. It
+    /// checks each request against a recent configuration.
+    pub async fn open_connector_session(&self) -> anyhow::Result<Session> {
+        let files = self.load_files()?;
+        let timeout = match files.network.genesis_configuration.find_owner(&files.keys) {
+            Some(_) => files.options.read_timeout.min(CONNECTOR_START_TIMEOUT),
+            None => files.options.read_timeout,
+        };
+        self.open_optional_session(timeout, files).await?.require_member()
     }
 
     /// Like [`Self::open_session`], but only for an operator.
-    pub async fn open_funding_session(&self) -> anyhow::Result<Session> {
-        let session = self.open_session().await?;
-        ensure!(
-            session.member == OPERATOR,
-            "only the settlement operator funds, defunds and changes the network, but --config names \
-             member {}; a local cluster has the operator's file at DIR/operator/client.toml",
-            session.member
-        );
-        Ok(session)
+    pub async fn open_operator_session(&self) -> anyhow::Result<Session> {
+        self.open_session().await?.require_operator()
     }
 
-    /// Like [`Self::open_session`], but refuses the operator, whose payments would create money.
+    /// Like [`Self::open_payment_session`], but only for an operator.
+    pub async fn open_funding_session(&self) -> anyhow::Result<Session> {
+        self.open_payment_session().await?.require_operator()
+    }
+
+    /// Like [`Self::open_payment_session`], but refuses the operator.
     pub async fn open_member_session(&self) -> anyhow::Result<Session> {
-        let session = self.open_session().await?;
-        ensure!(
-            session.member != OPERATOR,
-            "--config names the operator, who has no account; use `pelham fund`, or a member's \
-             client.toml"
-        );
-        Ok(session)
+        self.open_payment_session().await?.require_member()
+    }
+
+    fn load_files(&self) -> anyhow::Result<ClientFiles> {
+        let ClientConfig { genesis_file, key_file, .. } = ClientConfig::load(&self.config)?;
+        let (network, keys) = (load_network(&genesis_file)?, load_secret(&key_file)?);
+        let path = key_file.clone();
+        let key_loader = Some(KeyLoader::new(move || load_secret(&path).ok()));
+        let mut options = ClientOptions { key_loader, ..ClientOptions::default() };
+        if let Some(timeout) = self.timeout.map(Duration::from_secs) {
+            (options.receipt_timeout, options.read_timeout) = (timeout, timeout);
+        }
+        Ok(ClientFiles { network, keys, key_file, options })
+    }
+
+    async fn open_session_through(
+        &self,
+        validator: Option<ValidatorIndex>,
+    ) -> anyhow::Result<Session> {
+        let files = self.load_files()?;
+        let client = files.connect_client(validator).await;
+        Ok(self.build_session(client.map_err(|error| files.explain_error(error))?, files))
+    }
+
+    async fn open_optional_session(
+        &self,
+        timeout: Duration,
+        files: ClientFiles,
+    ) -> anyhow::Result<Session> {
+        let (started_at, mut cause) = (Instant::now(), "too few validators answered".to_owned());
+        let connect = async {
+            loop {
+                match files.connect_client(None).await {
+                    Err(ReadError::Timeout { cause: last_cause, .. }) => cause = last_cause,
+                    result => return result,
+                }
+            }
+        };
+        let result = tokio::time::timeout(timeout, connect).await;
+        let owner = files.network.genesis_configuration.find_owner(&files.keys);
+        let (client, outage) =
+            match (result.unwrap_or(Err(ReadError::Timeout { timeout, cause })), owner) {
+                (Ok(client), _) => (client, None),
+                (Err(error @ ReadError::Timeout { .. }), Some(member)) => {
+                    let ClientFiles { network, keys, options, .. } = &files;
+                    (
+                        Client::new(network.clone(), member, keys.clone(), options.clone())?,
+                        Some(error),
+                    )
+                }
+                (Err(error), _) => return Err(files.explain_error(error)),
+            };
+        Ok(Session {
+            outage,
+            start_delay: started_at.elapsed(),
+            ..self.build_session(client, files)
+        })
+    }
+
+    fn build_session(&self, client: Client, files: ClientFiles) -> Session {
+        Session {
+            network: client.get_network().clone(),
+            configuration: client.get_configuration(),
+            member: client.get_member(),
+            // The file may have gained the current key while the client connected.
+            keys: load_secret(&files.key_file).unwrap_or(files.keys),
+            client,
+            output: self.output,
+            options: files.options,
+            outage: None,
+            start_delay: Duration::ZERO,
+        }
+    }
+}
+
+impl ClientFiles {
+    async fn connect_client(&self, validator: Option<ValidatorIndex>) -> Result<Client, ReadError> {
+        let Self { network, keys, options, .. } = self;
+        Client::connect_through(network.clone(), keys.clone(), options.clone(), validator).await
+    }
+
+    fn explain_error(&self, error: ReadError) -> anyhow::Error {
+        let context = match error {
+            ReadError::KeyRefused => {
+                format!("cannot find the account of {}", self.key_file.display())
+            }
+            _ => "cannot read the ledger's configuration".into(),
+        };
+        convert_read_error(error).context(context)
     }
 }
 
@@ -112,21 +216,65 @@ impl Session {
         &self.configuration
     }
 
+    /// Fails with [`Exit::Unknown`] if the session has no certified configuration.
+    pub fn require_configuration(&self) -> anyhow::Result<()> {
+        let error = self.outage.clone().map(convert_read_error);
+        error.map_or(Ok(()), |error| Err(error.context("cannot read the ledger's configuration")))
+    }
+
+    /// Returns `refusal`, which may depend on the configuration, if that is certified.
+    pub fn qualify_refusal(&self, refusal: anyhow::Error) -> anyhow::Error {
+        let Some(outage) = &self.outage else { return refusal };
+        Exit::Unknown.wrap_error(anyhow!(
+            "cannot read the ledger's configuration ({outage}), so run the command again; with the \
+             members and currencies of the genesis it would fail: {refusal:#}"
+        ))
+    }
+
+    /// Refuses the operator, whose payments would create money.
+    pub fn require_member(self) -> anyhow::Result<Self> {
+        ensure!(
+            self.member != OPERATOR,
+            "--config names the operator, who has no account; use `pelham fund`, or a member's \
+             client.toml"
+        );
+        Ok(self)
+    }
+
+    fn require_operator(self) -> anyhow::Result<Self> {
+        ensure!(
+            self.member == OPERATOR,
+            "only the settlement operator funds, defunds and changes the network, but --config names \
+             member {}; a local cluster has the operator's file at DIR/operator/client.toml",
+            self.member
+        );
+        Ok(self)
+    }
+
     /// Finds a member by index, BIC or clearing-system id.
     pub fn find_member(&self, text: &str) -> anyhow::Result<AccountId> {
-        Ok(parse_member(self.get_configuration(), text)?)
+        parse_member(self.get_configuration(), text).map_err(|x| self.qualify_refusal(x.into()))
     }
 
     /// Returns a settler whose submissions end on a termination signal.
     pub fn create_settler(&self) -> anyhow::Result<Settler> {
-        let settler = Settler::new(self.client.clone(), self.options.receipt_timeout);
+        let mut settler = Settler::new(self.client.clone(), self.options.receipt_timeout)
+            .with_start_delay(self.start_delay);
+        if let Some(outage) = &self.outage {
+            print_note(format_args!("note: nothing is sent without the configuration: {outage}"));
+            settler = settler.with_aborted_submissions();
+        }
         cancel_on_termination(&settler)?;
         Ok(settler)
     }
 
     /// Fails with a usage error if the ledger has not reached `height`.
-    pub async fn check_height(&self, height: Option<Height>) -> anyhow::Result<()> {
-        let heights = HeightTracker::new(self.client.clone());
+    pub async fn check_height(
+        &self,
+        height: Option<Height>,
+        read: &ReadArguments,
+    ) -> anyhow::Result<()> {
+        let heights = HeightTracker::new(self.client.clone()).with_validator(read.validator);
         heights.check_height(height.unwrap_or(0)).await.map_err(convert_read_error)
     }
 
@@ -135,7 +283,9 @@ impl Session {
         let configuration = self.get_configuration();
         let (_, currency) = configuration.find_currency(code).ok_or_else(|| {
             let codes: Vec<_> = configuration.currencies.iter().map(|known| known.code).collect();
-            anyhow!("the network does not settle {code}; its currencies are {codes:?}")
+            self.qualify_refusal(anyhow!(
+                "the network does not settle {code}; its currencies are {codes:?}"
+            ))
         })?;
         Ok(currency)
     }
@@ -154,6 +304,6 @@ pub fn convert_read_error(error: ReadError) -> anyhow::Error {
 /// Prints the cause of recent unknown outcomes, if a validator named one.
 pub fn explain_unknown_outcomes(client: &Client) {
     if let Some(cause) = client.explain_unknown_outcome() {
-        crate::output::print_note(format_args!("note: {cause}"));
+        print_note(format_args!("note: {cause}"));
     }
 }

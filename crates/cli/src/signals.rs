@@ -1,5 +1,6 @@
 //! Termination signals.
 
+use futures_util::future::select_all;
 use pelham_payments::Settler;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -14,19 +15,23 @@ pub async fn wait_for_termination() {
 /// From now on, SIGINT, SIGTERM, SIGHUP and SIGQUIT cancel the submissions of `settler` and do not
 /// end the process, so the command still reports its results. Call it before anything is sent.
 pub fn cancel_on_termination(settler: &Settler) -> std::io::Result<()> {
-    for kind in
-        [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup(), SignalKind::quit()]
-    {
-        if kind == SignalKind::hangup() && is_hangup_ignored() {
-            continue;
-        }
-        let (mut signals, settler) = (signal(kind)?, settler.clone());
-        tokio::spawn(async move {
-            signals.recv().await;
-            settler.cancel_submissions();
-        });
-    }
+    let (termination, settler) = (catch_termination()?, settler.clone());
+    tokio::spawn(async move {
+        termination.await;
+        settler.cancel_submissions();
+    });
     Ok(())
+}
+
+/// From now on, SIGINT, SIGTERM, SIGHUP and SIGQUIT complete the returned future and do not end
+/// the process.
+pub fn catch_termination() -> std::io::Result<impl Future<Output = ()>> {
+    let mut kinds = vec![SignalKind::interrupt(), SignalKind::terminate(), SignalKind::quit()];
+    kinds.extend((!is_hangup_ignored()).then(SignalKind::hangup));
+    let mut streams = kinds.into_iter().map(signal).collect::<std::io::Result<Vec<_>>>()?;
+    Ok(async move {
+        select_all(streams.iter_mut().map(|stream| Box::pin(stream.recv()))).await;
+    })
 }
 
 /// Returns whether the process runs under `nohup`, which a handler for SIGHUP would defeat.

@@ -128,7 +128,7 @@ fn watch_resumes_where_it_stopped() {
 
 #[test]
 fn usage_errors_exit_with_2_before_anything_is_sent() {
-    let test = TestCluster::create();
+    let test = TestCluster::start();
     fs::write(test.get_path("large"), vec![0; 65537]).unwrap();
     let cases = [
         (0, "transfer --to 6 --amount 1 --currency EUR", "an index below 6"),

@@ -10,9 +10,9 @@ use pelham_types::{
 use tokio::sync::oneshot;
 
 use crate::{
-    CertifiedBlock, CertifiedEntry, HeaderCache, KeyError, Lookup, PayloadResult, PendingTransfer,
-    ReadError, ReadOptions, ResultHandler, Statistics, StreamOptions, SubmitError, Transfer,
-    TransferContent, TransferResult, TransferStream, action,
+    CertifiedBlock, CertifiedEntry, HeaderCache, KeyError, KeyLoader, Lookup, PayloadResult,
+    PendingTransfer, ReadError, ReadOptions, ResultHandler, Statistics, StreamOptions, SubmitError,
+    Transfer, TransferContent, TransferResult, TransferStream, action,
     endpoint::Endpoint,
     read::Reader,
     submission::{Responder, Submitter},
@@ -39,6 +39,8 @@ pub struct ClientOptions {
     pub header_cache: Arc<HeaderCache>,
     /// The local address of all connections. Default: the operating system chooses.
     pub source_ip: Option<std::net::IpAddr>,
+    /// Has the effect of [`Client::follow_rotations`], also during [`Client::connect`]. Default: none.
+    pub key_loader: Option<KeyLoader>,
 }
 
 /// One member's connection to the network. Clones share everything.
@@ -49,7 +51,7 @@ pub struct ClientOptions {
 pub struct Client {
     pub(crate) endpoint: Arc<Endpoint>,
     submitter: Arc<Submitter>,
-    reader: Arc<Reader>,
+    pub(crate) reader: Arc<Reader>,
 }
 
 impl Default for ClientOptions {
@@ -62,6 +64,7 @@ impl Default for ClientOptions {
             max_bundle_transfers: Bundle::MAX_INSTRUCTIONS,
             header_cache: Arc::default(),
             source_ip: None,
+            key_loader: None,
         }
     }
 }
@@ -78,8 +81,20 @@ impl Client {
         keys: impl Into<ClientKeys>,
         options: ClientOptions,
     ) -> Result<Self, KeyError> {
-        let endpoint = Arc::new(Endpoint::new(network, member.into(), keys.into(), options)?);
-        let reader = Arc::new(Reader::new(Arc::clone(&endpoint)));
+        let member = member.into();
+        Self::start(network, member, Some(member), keys.into(), options)
+    }
+
+    /// Without an `owner`, the client only reads, and uses the current key of any account.
+    pub(crate) fn start(
+        network: Arc<Network>,
+        member: AccountId,
+        owner: Option<AccountId>,
+        keys: ClientKeys,
+        options: ClientOptions,
+    ) -> Result<Self, KeyError> {
+        let endpoint = Arc::new(Endpoint::new(network, member, keys, options)?);
+        let reader = Reader::start(Arc::clone(&endpoint), owner);
         let submitter = Arc::new(Submitter::start(&endpoint, &reader));
         Ok(Self { endpoint, submitter, reader })
     }
@@ -89,10 +104,19 @@ impl Client {
         &self.endpoint.network
     }
 
-    /// Returns the newest members, currencies and keys that this client has verified. Gateways send
-    /// each change to a client that is connected for transfers.
+    /// Returns the newest members, currencies and keys that this client has verified, or else those
+    /// of the genesis. They may be old: resolve names with [`Self::fetch_recent_configuration`].
     pub fn get_configuration(&self) -> Arc<Configuration> {
         self.endpoint.get_configuration()
+    }
+
+    /// Returns a configuration that was the newest at most `max_age` before this call. It waits for
+    /// f + k + 1 validators only if their last poll is older, and polls ahead from half that age.
+    pub async fn fetch_recent_configuration(
+        &self,
+        max_age: Duration,
+    ) -> Result<Arc<Configuration>, ReadError> {
+        self.reader.poll_ahead(max_age).await.map(|()| self.get_configuration())
     }
 
     /// Reads the newest configuration, which [`Self::get_configuration`] returns from then on.
@@ -110,11 +134,11 @@ impl Client {
         &self,
         load_keys: impl Fn() -> Option<ClientKeys> + Send + Sync + 'static,
     ) {
-        self.endpoint.key_loader.get_or_init(|| Box::new(load_keys));
+        self.endpoint.key_loader.get_or_init(|| KeyLoader::new(load_keys));
     }
 
-    /// Waits until this client learns that its key is revoked, or f + k + 1 validators refuse it,
-    /// and [`Self::follow_rotations`] gives it no other.
+    /// Waits until each key of this client, with those of [`Self::follow_rotations`], is certified as
+    /// revoked or is refused by f + k + 1 validators.
     pub async fn wait_until_refused(&self) {
         self.endpoint.wait_until_refused().await;
     }
@@ -234,6 +258,12 @@ impl Client {
             return self.reader.lookup_own_transfer(id, known.min_height).await;
         }
         Box::pin(self.reader.lookup_transfer(debtor, id, known)).await
+    }
+
+    /// Returns whether this member's `id` has an entry, on the word of f + 1 validators, or of
+    /// f + k + 1 if it has none. It needs no receipt, and so no archive.
+    pub async fn has_entry(&self, id: TransferId) -> Result<bool, ReadError> {
+        self.reader.has_entry(id, self.submitter.get_result_height()).await
     }
 
     /// Returns all balances after the block at `height`, or after the newest block.

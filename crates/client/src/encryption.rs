@@ -26,7 +26,10 @@ const NO_CREDITOR_KEY: u16 = u16::MAX;
 pub(crate) struct PayloadCipher {
     network_id: Digest,
     member: AccountId,
-    keys: ClientKeys,
+    /// The key from which new payloads are encrypted.
+    own_key: PublicKey,
+    /// The current one is the secret of `own_key`.
+    keys: Mutex<ClientKeys>,
     /// By own key and peer key. Bounded by the configuration's key histories.
     pairwise_keys: Mutex<HashMap<[PublicKey; 2], Arc<PairwiseKey>>>,
 }
@@ -49,7 +52,24 @@ struct EnvelopeKey {
 
 impl PayloadCipher {
     pub fn new(network_id: Digest, member: AccountId, keys: ClientKeys) -> Self {
-        Self { network_id, member, keys, pairwise_keys: Mutex::default() }
+        let own_key = keys.get_current().get_public_key();
+        Self { network_id, member, own_key, keys: keys.into(), pairwise_keys: Mutex::default() }
+    }
+
+    pub fn get_keys(&self) -> ClientKeys {
+        self.keys.lock().clone()
+    }
+
+    /// Also decrypts with `added_keys` from now on.
+    pub fn add_keys(&self, added_keys: &ClientKeys) {
+        let mut keys = self.keys.lock();
+        let current_key = keys.get_current().clone();
+        for key in added_keys.iter() {
+            if keys.find_key(&key.get_public_key()).is_none() {
+                keys.rotate(key.clone());
+                keys.rotate(current_key.clone());
+            }
+        }
     }
 
     /// Encrypts to the current keys in `configuration`. Also returns the digests of each transfer
@@ -59,7 +79,7 @@ impl PayloadCipher {
         configuration: &Configuration,
         transfers: &[Transfer],
     ) -> Option<(BundleContent, Vec<Option<PayloadDigests>>)> {
-        let own_key = self.keys.get_current().get_public_key();
+        let own_key = self.own_key;
         let own_records = configuration.get_keys(self.member)?.get_records();
         let debtor_key_index = own_records.iter().position(|record| record.key == own_key)? as u16;
         let select_key = |reader| {
@@ -163,7 +183,8 @@ impl PayloadCipher {
         if let Some(key) = self.pairwise_keys.lock().get(&[own_key, peer_key]) {
             return Some(Arc::clone(key));
         }
-        let key = PairwiseKey::derive(&self.network_id, self.keys.find_key(&own_key)?, &peer_key);
+        let secret = self.keys.lock().find_key(&own_key)?.clone();
+        let key = PairwiseKey::derive(&self.network_id, &secret, &peer_key);
         let key = Arc::new(key.ok()?);
         self.pairwise_keys.lock().insert([own_key, peer_key], Arc::clone(&key));
         Some(key)

@@ -11,31 +11,31 @@ use std::{
 };
 
 use pelham_tls::{
-    NetworkError, PublicKey,
+    Identity, NetworkError, PublicKey,
     stream::{self, Connection, MessageReader, MessageWriter, Protocol},
 };
 use pelham_types::{
-    AccountId, CertifiedConfiguration, ClientKeys, Configuration, HeaderProof, Height, Network,
-    ProofError, ValidatorIndex,
+    AccountId, CertifiedConfiguration, ClientKeys, Configuration, Digest, HeaderProof, Height,
+    Network, ProofError, ValidatorIndex,
     client_protocol::{ClientRequest, MAX_MESSAGE_BYTES, ServerMessage},
     wire,
 };
 use rand::seq::SliceRandom;
 use tokio::{
-    sync::{Mutex, watch},
-    time::timeout,
+    sync::watch,
+    time::{sleep, timeout},
 };
 
 use crate::{
-    ClientOptions, KeyError,
-    credentials::{Credentials, KeyLoader, find_successor},
+    ClientOptions, KeyError, KeyLoader, ReadError, credentials::Credentials,
+    key_follower::KeyStatus,
 };
 
-/// A validator may refuse a new key for this long, until it has executed the block that adds it.
-const REFUSAL_PERIOD: Duration = Duration::from_millis(700);
+/// The time after which the other keys are probed, if some validators refuse and none accepts.
+const OTHER_KEYS_DELAY: Duration = Duration::from_secs(1);
 
-/// For each validator whose last connection failed, whether it refused the key.
-type Failures = BTreeMap<ValidatorIndex, bool>;
+/// For each validator whose last handshake gave a verdict on the key, whether that was a refusal.
+type Refusals = BTreeMap<ValidatorIndex, bool>;
 
 pub(crate) struct Endpoint {
     pub network: Arc<Network>,
@@ -45,12 +45,12 @@ pub(crate) struct Endpoint {
     pub validator_order: Vec<ValidatorIndex>,
     pub key_loader: OnceLock<KeyLoader>,
     credentials: watch::Sender<Arc<Credentials>>,
-    /// Held during the search for a refused key's successor.
-    successor_lock: Mutex<()>,
-    configuration: watch::Sender<Arc<Configuration>>,
+    key_status: watch::Sender<KeyStatus>,
+    /// The newest known configuration, and its digest.
+    configuration: watch::Sender<(Arc<Configuration>, Digest)>,
     /// The highest height as of which `configuration` has been proved.
     proved_height: AtomicU64,
-    failures: watch::Sender<Failures>,
+    refusals: watch::Sender<Refusals>,
     archive_refused_at: watch::Sender<Option<tokio::time::Instant>>,
 }
 
@@ -72,19 +72,19 @@ impl Endpoint {
         validator_order.shuffle(&mut rand::rng());
         validator_order
             .sort_by_key(|&validator| AccountId::from_genesis_validator(validator) != member);
-        let (configuration, failures) =
-            (watch::Sender::new(network.genesis_configuration.clone()), watch::Sender::default());
+        let configuration = network.genesis_configuration.clone();
+        let digest = configuration.compute_digest();
         Ok(Self {
             credentials: watch::Sender::new(Credentials::new(&network, member, keys)),
             network,
             member,
+            key_loader: options.key_loader.clone().map_or_else(OnceLock::new, OnceLock::from),
             options,
             validator_order,
-            key_loader: OnceLock::new(),
-            successor_lock: Mutex::default(),
-            configuration,
+            key_status: watch::Sender::new(KeyStatus::Usable),
+            configuration: watch::Sender::new((configuration, digest)),
             proved_height: AtomicU64::new(0),
-            failures,
+            refusals: watch::Sender::default(),
             archive_refused_at: watch::Sender::default(),
         })
     }
@@ -110,12 +110,24 @@ impl Endpoint {
     }
 
     pub fn get_configuration(&self) -> Arc<Configuration> {
-        self.configuration.borrow().clone()
+        self.configuration.borrow().0.clone()
+    }
+
+    /// Waits until the known configuration satisfies `predicate`.
+    pub async fn wait_for_configuration(&self, predicate: impl Fn(&Configuration) -> bool) {
+        drop(self.configuration.subscribe().wait_for(|(known, _)| predicate(known)).await);
     }
 
     /// Returns whether the known configuration has every change up to `height`.
     pub fn is_configuration_proved(&self, height: Height) -> bool {
         height <= self.proved_height.load(Ordering::Acquire)
+    }
+
+    /// Records that the certified state at `height` commits to the configuration with `digest`.
+    pub fn record_configuration_digest(&self, height: Height, digest: Digest) {
+        if self.configuration.borrow().1 == digest {
+            self.proved_height.fetch_max(height, Ordering::Release);
+        }
     }
 
     /// Verifies `certified`, and uses it from now on unless a newer configuration is known.
@@ -125,75 +137,115 @@ impl Endpoint {
     ) -> Result<(), ProofError> {
         certified.verify_commitment()?;
         self.verify_header(&certified.proof).await?;
+        let digest = certified.state_proof.state.configuration_digest;
         self.configuration.send_modify(|known| {
-            if certified.configuration.height > known.height {
-                *known = certified.configuration.clone();
+            if certified.configuration.height > known.0.height {
+                *known = (certified.configuration.clone(), digest);
             }
         });
         self.proved_height.fetch_max(certified.proof.header.height, Ordering::Release);
         Ok(())
     }
 
-    /// Waits until a certified configuration or enough validators show that the key is not current,
-    /// and `key_loader` has no successor for it. Meanwhile, switches to each successor.
-    pub async fn wait_until_refused(&self) {
+    /// Starts from the configuration that `other` has verified.
+    pub fn inherit_configuration(&self, other: &Self) {
+        let proved_height = other.proved_height.load(Ordering::Acquire);
+        self.configuration.send_replace(other.configuration.borrow().clone());
+        self.proved_height.store(proved_height, Ordering::Release);
+    }
+
+    /// Adds the keys of `key_loader` to those that decrypt. Returns false if the loader fails.
+    pub fn reload_keys(&self) -> bool {
+        let Some(loader) = self.key_loader.get() else { return true };
+        loader.load_keys().map(|keys| self.get_credentials().cipher.add_keys(&keys)).is_some()
+    }
+
+    /// Connects and signs with the current one of `keys` from now on.
+    pub fn replace_credentials(&self, keys: ClientKeys) {
+        self.credentials.send_replace(Credentials::new(&self.network, self.member, keys));
+        self.clear_refusals();
+        self.set_key_status(KeyStatus::Usable);
+    }
+
+    /// Waits until the key in use satisfies `predicate`, and returns the predicate's value.
+    pub async fn wait_for_key<T>(
+        &self,
+        predicate: impl Fn(&Configuration, &Credentials) -> Option<T>,
+    ) -> T {
+        let (mut configurations, mut credentials) =
+            (self.configuration.subscribe(), self.credentials.subscribe());
         loop {
-            let (credentials, mut configuration) =
-                (self.get_credentials(), self.configuration.subscribe());
-            let is_revoked = |known: &Arc<Configuration>| is_revoked_key(known, &credentials);
+            if let Some(value) = predicate(&self.get_configuration(), &self.get_credentials()) {
+                return value;
+            }
             tokio::select! {
-                () = async { drop(configuration.wait_for(is_revoked).await) } => {}
-                () = self.wait_for_refusals() => {}
+                _ = configurations.changed() => {}
+                _ = credentials.changed() => {}
             }
-            let _lock = self.successor_lock.lock().await;
-            if self.is_replaced(&credentials) {
-                continue;
-            }
-            let Some(keys) = self.key_loader.get().and_then(|load_keys| load_keys()) else {
-                return;
-            };
-            let refused_key = credentials.key.get_public_key();
-            let Some(successor) = find_successor(self, keys, refused_key).await else { return };
-            self.credentials.send_replace(successor);
-            self.failures.send_replace(Failures::new());
         }
+    }
+
+    pub fn set_key_status(&self, status: KeyStatus) {
+        self.key_status.send_replace(status);
+    }
+
+    /// Waits until the member has no key that the validators accept.
+    pub async fn wait_until_refused(&self) {
+        drop(self.key_status.subscribe().wait_for(|status| *status != KeyStatus::Usable).await);
     }
 
     /// Waits until a certified configuration lists the key as revoked, and it has no successor.
     pub async fn wait_until_revoked(&self) {
-        loop {
-            self.wait_until_refused().await;
-            if is_revoked_key(&self.get_configuration(), &self.get_credentials()) {
-                return;
+        drop(self.key_status.subscribe().wait_for(|status| *status == KeyStatus::Revoked).await);
+    }
+
+    /// Returns the result of `read`, or [`ReadError::KeyRefused`] if no key is accepted.
+    pub async fn run_until_refused<T>(
+        &self,
+        read: impl Future<Output = Result<T, ReadError>>,
+    ) -> Result<T, ReadError> {
+        let mut statuses = self.key_status.subscribe();
+        let wait_for_refusal = async {
+            // An earlier `Refused` may be outdated, because the key can have been added since.
+            while *statuses.borrow_and_update() != KeyStatus::Revoked {
+                if statuses.changed().await.is_err() || *statuses.borrow() != KeyStatus::Usable {
+                    break;
+                }
             }
-        }
-    }
-
-    /// Waits until f + k + 1 validators keep refusing the key, one of which is honest and current.
-    async fn wait_for_refusals(&self) {
-        let required_count = self.network.bounds.get_unimpaired_quorum();
-        let is_refused =
-            |failures: &Failures| failures.values().filter(|x| **x).count() >= required_count;
-        let mut failures = self.failures.subscribe();
-        loop {
-            drop(failures.wait_for(is_refused).await);
-            if timeout(REFUSAL_PERIOD, failures.wait_for(|x| !is_refused(x))).await.is_err() {
-                return;
-            }
-        }
-    }
-
-    /// Returns whether any validator refused the key on the last connection to it.
-    pub fn has_key_refusal(&self) -> bool {
-        self.failures.borrow().values().any(|is_refused| *is_refused)
-    }
-
-    /// Waits until the last connection to every validator has failed, without any refusal.
-    pub async fn wait_until_unreachable(&self) {
-        let is_unreachable = |failures: &Failures| {
-            failures.values().filter(|x| !**x).count() == self.validator_order.len()
         };
-        drop(self.failures.subscribe().wait_for(is_unreachable).await);
+        tokio::select! {
+            biased;
+            result = read => result,
+            () = wait_for_refusal => Err(ReadError::KeyRefused),
+        }
+    }
+
+    /// Waits until the refusals justify a probe of the keys.
+    pub async fn wait_for_refusals(&self) {
+        let count_refusals = |refusals: &Refusals| refusals.values().filter(|x| **x).count();
+        let required_count = self.network.bounds.get_unimpaired_quorum();
+        let (mut quorum_watch, mut any_watch) =
+            (self.refusals.subscribe(), self.refusals.subscribe());
+        // A refused key learns no new address, so too few validators may be known for a quorum.
+        let wait_for_unanimity = async {
+            let is_unanimous = |x: &Refusals| !x.is_empty() && count_refusals(x) == x.len();
+            loop {
+                drop(any_watch.wait_for(is_unanimous).await);
+                sleep(OTHER_KEYS_DELAY).await;
+                if is_unanimous(&any_watch.borrow()) {
+                    return;
+                }
+            }
+        };
+        let wait_for_quorum = quorum_watch.wait_for(|x| count_refusals(x) >= required_count);
+        tokio::select! {
+            () = async { drop(wait_for_quorum.await) } => {}
+            () = wait_for_unanimity => {}
+        }
+    }
+
+    pub fn clear_refusals(&self) {
+        self.refusals.send_modify(|refusals| refusals.retain(|_, is_refused| !*is_refused));
     }
 
     pub async fn connect(
@@ -201,19 +253,41 @@ impl Endpoint {
         validator: ValidatorIndex,
     ) -> Result<(MessageReader, MessageWriter), NetworkError> {
         let credentials = self.get_credentials();
-        let mut result = self.connect_resolved_validator(validator).await;
-        if result.as_ref().is_err_and(NetworkError::is_key_mismatch) {
-            _ = timeout(self.options.read_timeout, self.discover_committee(validator)).await;
-            result = self.connect_resolved_validator(validator).await;
-        }
-        self.failures.send_modify(|failures| {
+        let result = self.connect_as(&credentials.identity, validator).await;
+        self.refusals.send_modify(|refusals| {
             _ = match &result {
-                Ok(_) => failures.remove(&validator),
-                Err(_) if self.is_replaced(&credentials) => None,
-                Err(error) => failures.insert(validator, error.is_key_refused()),
+                _ if self.is_replaced(&credentials) => None,
+                Ok(_) => refusals.insert(validator, false),
+                Err(error) if error.is_key_refused() => refusals.insert(validator, true),
+                Err(_) => refusals.remove(&validator),
             }
         });
         Ok(result?.split(MAX_MESSAGE_BYTES))
+    }
+
+    pub async fn connect_as(
+        &self,
+        identity: &Identity,
+        validator: ValidatorIndex,
+    ) -> Result<Connection, NetworkError> {
+        let connect = || async {
+            let (address, key) = self.resolve_validator(validator)?;
+            stream::connect_from(self.options.source_ip, &address, identity, &key).await
+        };
+        match connect().await {
+            Err(error) if error.is_key_mismatch() => {
+                let discovery = self.discover_committee(identity, validator);
+                _ = timeout(self.options.read_timeout, discovery).await;
+                connect().await
+            }
+            result => result,
+        }
+    }
+
+    /// Returns the TLS key of `validator` in the known configuration, unless its index is vacant.
+    pub fn find_validator_key(&self, validator: ValidatorIndex) -> Option<PublicKey> {
+        let validator_set = &self.configuration.borrow().0.committee.epoch.validator_set;
+        Some(validator_set.get_validator(validator)?.validator_key.0)
     }
 
     /// Returns the service address and the TLS key of `validator` in the known configuration.
@@ -228,29 +302,23 @@ impl Endpoint {
         ))
     }
 
-    async fn connect_resolved_validator(
-        &self,
-        validator: ValidatorIndex,
-    ) -> Result<Connection, NetworkError> {
-        let (address, key) = self.resolve_validator(validator)?;
-        let credentials = self.get_credentials();
-        stream::connect_from(self.options.source_ip, &address, &credentials.identity, &key).await
-    }
-
     /// Adopts a certified configuration from the unauthenticated listener at the address of
     /// `validator`. Otherwise no client could start once all validator keys of the genesis are rotated.
-    async fn discover_committee(&self, validator: ValidatorIndex) -> Option<()> {
+    async fn discover_committee(
+        &self,
+        identity: &Identity,
+        validator: ValidatorIndex,
+    ) -> Option<()> {
         let ((address, _), source_ip) =
             (self.resolve_validator(validator).ok()?, self.options.source_ip);
-        let credentials = self.get_credentials();
-        let connection = stream::connect_with_protocol(
-            Protocol::Stream,
-            source_ip,
-            &address,
-            &credentials.identity,
-            None,
-        );
-        let (mut reader, mut writer) = connection.await.ok()?.split(MAX_MESSAGE_BYTES);
+        let connection =
+            stream::connect_with_protocol(Protocol::Stream, source_ip, &address, identity, None);
+        self.exchange_configuration(connection.await.ok()?).await
+    }
+
+    /// Requests the configuration on `connection`, and adopts it.
+    pub async fn exchange_configuration(&self, connection: Connection) -> Option<()> {
+        let (mut reader, mut writer) = connection.split(MAX_MESSAGE_BYTES);
         let request = (0u64, ClientRequest::Configuration { min_height: 0 });
         writer.write_message(&wire::encode_message(&request)).await.ok()?;
         match wire::decode_message::<(u64, _)>(&reader.read_message().await.ok()??).ok()?.1 {
@@ -264,11 +332,6 @@ impl Endpoint {
     pub async fn verify_header(&self, proof: &HeaderProof) -> Result<(), ProofError> {
         self.options.header_cache.verify_proof(&self.network, proof).await
     }
-}
-
-fn is_revoked_key(configuration: &Configuration, credentials: &Credentials) -> bool {
-    let found = configuration.find_key(&credentials.key.get_public_key());
-    found.is_some_and(|(_, record)| record.revoked_height.is_some())
 }
 
 pub(crate) fn get_unix_time_ms() -> u64 {

@@ -27,6 +27,7 @@
 //! | `submission` | backpressure, bundling, and the connections to gateways |
 //! | `routing` | the choice of gateways and hedging, as a state machine without I/O |
 //! | `read` | verified reads with failover, and the stream of transfers |
+//! | `key_follower` | the choice of the member's own key |
 //! | `encryption` | the choice of each payload's keys |
 //! | `proof` | verification of certificates and Merkle proofs |
 
@@ -40,6 +41,7 @@ mod encryption;
 mod endpoint;
 mod error;
 mod header_cache;
+mod key_follower;
 mod proof;
 mod read;
 #[doc(hidden)]
@@ -48,6 +50,7 @@ mod submission;
 mod transfer;
 
 pub use client::{Client, ClientOptions};
+pub use credentials::KeyLoader;
 pub use error::{KeyError, ReadError, SubmitError};
 pub use header_cache::HeaderCache;
 pub use pelham_types::client_protocol::{Cursor, PayloadResult};

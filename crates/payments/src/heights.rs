@@ -7,16 +7,18 @@ use std::{
 
 use parking_lot::Mutex;
 use pelham_client::{Client, Cursor, ReadError, ReadOptions};
-use pelham_types::{Header, Height};
+use pelham_types::{Header, Height, ValidatorIndex};
 use tokio::time::{Instant, timeout};
 
-/// The wait for a height above the newest one that a validator has reported. It covers a height
-/// that the caller learned from a validator that is further ahead.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time for which a ledger that certifies new blocks must stay below a height to disprove it. It
+/// covers a height that the caller learned from a validator that is further ahead.
+const CATCH_UP_PERIOD: Duration = Duration::from_secs(1);
 
 /// The highest certified height that has been seen.
 pub struct HeightTracker {
     client: Client,
+    /// The validator whose header suffices to confirm a height.
+    validator: Option<ValidatorIndex>,
     /// With the time at which it was first seen.
     known_height: Mutex<Option<(Height, Instant)>>,
     /// The ledger's time at that height.
@@ -26,7 +28,13 @@ pub struct HeightTracker {
 impl HeightTracker {
     /// Starts at height 0.
     pub fn new(client: Client) -> Self {
-        Self { client, known_height: Mutex::default(), known_time_ms: AtomicU64::new(0) }
+        let (known_height, known_time_ms) = Default::default();
+        Self { client, validator: None, known_height, known_time_ms }
+    }
+
+    /// Asks `validator` first, so that a height which it has is confirmed during an outage too.
+    pub fn with_validator(self, validator: Option<ValidatorIndex>) -> Self {
+        Self { validator, ..self }
     }
 
     /// Returns the highest certified height that has been seen.
@@ -60,13 +68,30 @@ impl HeightTracker {
     }
 
     /// Fails with [`ReadError::InvalidRequest`] if the ledger has not reached `height`.
+    ///
+    /// A halted ledger disproves no height, because an unreachable validator may have the only
+    /// certificate. The result is then [`ReadError::Timeout`].
     pub async fn check_height(&self, height: Height) -> Result<(), ReadError> {
         let is_reached = || height <= self.get_known_height();
+        if !is_reached() && self.validator.is_some() {
+            let options = ReadOptions { validator: self.validator, min_height: 0 };
+            self.record_header(&self.client.get_header(None, options).await?.header);
+        }
         if !is_reached() {
             self.read_header(0).await?;
         }
         if !is_reached() {
-            timeout(CATCH_UP_TIMEOUT, self.read_header(height)).await.ok();
+            let polled_height = self.poll_height().await?;
+            if !is_reached() {
+                self.read_header(polled_height + 1).await?;
+            }
+        }
+        if !is_reached() {
+            // Only the poll that follows is evidence.
+            timeout(CATCH_UP_PERIOD, self.read_header(height)).await.ok();
+        }
+        if !is_reached() {
+            self.poll_height().await?;
         }
         is_reached().then_some(()).ok_or_else(|| ReadError::InvalidRequest {
             reason: format!(
@@ -74,6 +99,12 @@ impl HeightTracker {
                 self.get_known_height()
             ),
         })
+    }
+
+    /// Returns the newest height by a poll that starts now.
+    async fn poll_height(&self) -> Result<Height, ReadError> {
+        self.client.fetch_recent_configuration(Duration::ZERO).await?;
+        Ok(self.read_header(0).await?.height)
     }
 
     /// Fails with [`ReadError::InvalidRequest`] if no stream of this ledger can have returned

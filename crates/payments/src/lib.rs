@@ -15,6 +15,7 @@
 #![forbid(unsafe_code)]
 
 mod booking;
+mod configuration_check;
 mod content_queue;
 mod duplicates;
 mod heights;
@@ -32,6 +33,7 @@ mod submission;
 mod totals;
 
 pub use booking::extract_references;
+pub use configuration_check::MAX_CONFIGURATION_AGE;
 pub use duplicates::find_duplicates;
 pub use heights::HeightTracker;
 pub use resolution::ResolveError;

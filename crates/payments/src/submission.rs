@@ -4,7 +4,14 @@
 //! that was certified before the submission began cannot come from that submission. So a new
 //! payment is never reported as already settled.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    mem::take,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use futures_util::future::join;
 use pelham_client::{CertifiedEntry, Client, PendingTransfer, Transfer, TransferResult};
@@ -12,7 +19,7 @@ use pelham_iso20022::IdElement;
 use pelham_types::{Height, Outcome};
 use tokio::{
     sync::{Mutex, OnceCell},
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -27,8 +34,6 @@ use crate::{
 /// A height is used for this long after a read or a result has shown it. Under load, results arrive
 /// more often, so no submission waits for a read.
 const HEIGHT_MAX_AGE: Duration = Duration::from_millis(100);
-/// The longest that a slow read delays a submission, once any height is known.
-const HEIGHT_READ_TIMEOUT: Duration = Duration::from_millis(100);
 const HEIGHT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Begins the submissions of one process. Clones share everything.
@@ -36,11 +41,15 @@ const HEIGHT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub struct Settler {
     client: Client,
     heights: Arc<HeightTracker>,
-    /// When the last read of the height ended. It is locked during a read.
+    /// When the last successful read of the height ended. It is locked during a read.
     height_read_at: Arc<Mutex<Option<Instant>>>,
     registry: Arc<Registry>,
     stall_monitor: Arc<StallMonitor>,
     timeout: Duration,
+    /// The part of `timeout` that the process has spent before its first submission.
+    start_delay: Arc<parking_lot::Mutex<Duration>>,
+    /// Whether each submission is aborted from its start.
+    is_aborted: bool,
     cancellation: CancellationToken,
 }
 
@@ -49,6 +58,8 @@ pub struct Settler {
 pub struct Submission {
     settler: Settler,
     deadline: Instant,
+    /// Whether the input was checked against no recent configuration, so that nothing is sent or read.
+    is_aborted: AtomicBool,
     /// Set before anything is sent.
     start_height: OnceCell<Height>,
     /// The member's registered elements, read at the first conflict.
@@ -60,7 +71,29 @@ impl Settler {
     pub fn new(client: Client, timeout: Duration) -> Self {
         let heights = Arc::new(HeightTracker::new(client.clone()));
         let (height_read_at, registry, stall_monitor, cancellation) = Default::default();
-        Self { client, heights, height_read_at, registry, stall_monitor, timeout, cancellation }
+        let (start_delay, is_aborted) = Default::default();
+        Self {
+            client,
+            heights,
+            height_read_at,
+            registry,
+            stall_monitor,
+            timeout,
+            start_delay,
+            is_aborted,
+            cancellation,
+        }
+    }
+
+    /// Shortens the timeout of the first submission by `delay`.
+    pub fn with_start_delay(self, delay: Duration) -> Self {
+        Self { start_delay: Arc::new(delay.into()), ..self }
+    }
+
+    /// Makes every submission send nothing and give unknown results, for input that could not be
+    /// checked against a recent configuration.
+    pub fn with_aborted_submissions(self) -> Self {
+        Self { is_aborted: true, ..self }
     }
 
     /// Returns whether a submission has waited for over two seconds to send, and still does.
@@ -97,40 +130,37 @@ impl Settler {
 
     /// Starts the timeout.
     pub fn begin_submission(&self) -> Submission {
-        let deadline = Instant::now() + self.timeout;
+        let start_delay = take(&mut *self.start_delay.lock());
         Submission {
             settler: self.clone(),
-            deadline,
+            deadline: Instant::now() + self.timeout.saturating_sub(start_delay),
+            is_aborted: self.is_aborted.into(),
             start_height: OnceCell::new(),
             elements: OnceCell::new(),
         }
     }
 
-    /// Returns a recent certified height, and waits for as long as none is known.
+    /// Returns a recent certified height, and waits for as long as none can be read.
     async fn wait_for_height(&self) -> Height {
-        if !self.heights.is_recent(HEIGHT_MAX_AGE) {
-            timeout(HEIGHT_READ_TIMEOUT, self.refresh_height()).await.ok();
-        }
-        while self.heights.get_known_height() == 0 {
-            self.refresh_height().await;
-            if self.heights.get_known_height() == 0 {
-                sleep(HEIGHT_RETRY_DELAY).await;
-            }
+        while !self.heights.is_recent(HEIGHT_MAX_AGE) && !self.refresh_height().await {
+            sleep(HEIGHT_RETRY_DELAY).await;
         }
         self.heights.get_known_height()
     }
 
-    /// The read has a task of its own, so it completes even if the caller stops waiting.
-    async fn refresh_height(&self) {
+    /// Returns whether a read has succeeded. It has a task of its own, so it completes even if the
+    /// caller stops waiting.
+    async fn refresh_height(&self) -> bool {
         let mut read_at = Arc::clone(&self.height_read_at).lock_owned().await;
-        if read_at.is_none_or(|time| time.elapsed() > HEIGHT_MAX_AGE) {
-            let heights = Arc::clone(&self.heights);
-            let read = tokio::spawn(async move {
-                heights.read_header(0).await.ok();
-                *read_at = Some(Instant::now());
-            });
-            read.await.ok();
+        if read_at.is_some_and(|time| time.elapsed() <= HEIGHT_MAX_AGE) {
+            return true;
         }
+        let heights = Arc::clone(&self.heights);
+        let read = tokio::spawn(async move {
+            *read_at = heights.read_header(0).await.ok().map(|_| Instant::now());
+            read_at.is_some()
+        });
+        read.await.unwrap_or(false)
     }
 }
 
@@ -156,8 +186,21 @@ impl Submission {
         self.deadline = Instant::now() + self.settler.timeout;
     }
 
-    /// Returns `None` at the deadline or on cancellation, unless `future` is ready.
+    /// Returns whether the input could not be checked against a recent configuration.
+    pub fn is_aborted(&self) -> bool {
+        self.is_aborted.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn abort_submission(&self) {
+        self.is_aborted.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns `None` at the deadline or on cancellation, unless `future` is ready. An aborted
+    /// submission never polls it.
     pub async fn run_until_deadline<T>(&self, future: impl Future<Output = T>) -> Option<T> {
+        if self.is_aborted() {
+            return None;
+        }
         // Yields now and then, so that a long run of ready futures does not delay a cancellation.
         tokio::task::consume_budget().await;
         tokio::select! {

@@ -52,18 +52,16 @@ struct Account {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let session = arguments.client.open_session().await?;
+    let session = arguments.client.open_read_session(&arguments.read).await?;
     let member = match &arguments.member {
         Some(text) => Some(session.find_member(text)?),
         None => Some(session.member).filter(|member| !arguments.all && *member != OPERATOR),
     };
-    session.check_height(arguments.height).await?;
+    session.check_height(arguments.height, &arguments.read).await?;
     let balances = session.client.get_balances(arguments.height, arguments.read.to_options()).await;
-    let report = BalanceReport::new(
-        session.get_configuration(),
-        &balances.map_err(convert_read_error)?,
-        member,
-    );
+    let balances = balances.map_err(convert_read_error)?;
+    // The read has adopted any member or currency that was added since the session began.
+    let report = BalanceReport::new(&session.client.get_configuration(), &balances, member);
     session.output.print_value(&report)?;
     Ok(Exit::Success)
 }

@@ -31,9 +31,9 @@ struct BlockReport {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let session = arguments.client.open_session().await?;
+    let session = arguments.client.open_read_session(&arguments.read).await?;
     let (client, options) = (&session.client, arguments.read.to_options());
-    session.check_height(arguments.height).await?;
+    session.check_height(arguments.height, &arguments.read).await?;
     let height = match arguments.height {
         Some(height) => height,
         None => client.get_header(None, options).await.map_err(convert_read_error)?.header.height,

@@ -27,7 +27,7 @@ struct Report<'a> {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let session = arguments.client.open_session().await?;
+    let session = arguments.client.open_read_session(&arguments.read).await?;
     let certified = session.client.fetch_configuration(arguments.read.to_options()).await;
     let certified = certified.map_err(convert_read_error)?;
     let (certified_height, configuration) =

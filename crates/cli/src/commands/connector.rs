@@ -56,7 +56,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let log_format = if arguments.client.output.json { LogFormat::Json } else { LogFormat::Text };
     let _log_writer = start_logging_with_queue(log_format, MAX_QUEUED_LOG_LINES);
     raise_descriptor_limit();
-    let session = arguments.client.open_member_session().await?;
+    let session = arguments.client.open_connector_session().await?;
     let default_token_file = arguments.client.config.with_file_name("connector.token");
     let options = ServerOptions {
         listen_address: arguments.listen,

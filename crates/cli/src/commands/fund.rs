@@ -47,6 +47,9 @@ pub async fn run(arguments: Arguments, direction: Direction) -> anyhow::Result<E
         amount: transfer.amount,
         // An approved instruction cannot have an encrypted payload, and validators read any other.
     };
+    if proposal.file.is_some() {
+        session.require_configuration()?;
+    }
     if proposal.save_if_requested(&session, &reference, &action).await? {
         return Ok(Exit::Success);
     }

@@ -10,6 +10,7 @@ use serde::Serialize;
 use crate::{
     exit::Exit,
     files,
+    output::print_note,
     session::{ClientArguments, ReadArguments, convert_read_error},
     views::TransferView,
 };
@@ -42,7 +43,7 @@ struct Absent {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let (session, id) = (arguments.client.open_session().await?, arguments.id);
+    let (session, id) = (arguments.client.open_read_session(&arguments.read).await?, arguments.id);
     let debtor = match arguments.debtor.as_deref() {
         None => session.member,
         Some("operator") => OPERATOR,
@@ -62,7 +63,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     };
     if let Some(path) = &arguments.receipt {
         let receipt = session.client.get_receipt(&entry, options).await.unwrap_or_else(|error| {
-            eprintln!("warning: the receipt has no payload_opening: {error}");
+            print_note(format_args!("warning: the receipt has no payload_opening: {error}"));
             entry.to_receipt()
         });
         files::write_receipt(path, &receipt)?;

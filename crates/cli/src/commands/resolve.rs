@@ -33,7 +33,7 @@ pub async fn run(
         let path = message.expect("clap requires an id or a message");
         return super::submit::resolve_message(&client.open_member_session().await?, &path).await;
     };
-    let session = client.open_session().await?;
+    let session = client.open_payment_session().await?;
     anyhow::ensure!(
         session.member != OPERATOR || session.get_configuration().operator_threshold == 1,
         "one operator cannot use up an id; `pelham approve` submits the proposal again, and gets its outcome"

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::Context;
+use pelham_client::ReadError;
 use pelham_payments::statement::{Bound, Format, Statement, StatementError, StatementOptions};
 use pelham_types::Height;
 use serde::Serialize;
@@ -56,7 +57,7 @@ struct Summary {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let session = arguments.client.open_session().await?;
+    let session = arguments.client.open_read_session(&arguments.read).await?;
     let range = (
         arguments.from_height.map(Bound::Height).or(arguments.from_time),
         arguments.to_height.map(Bound::Height).or(arguments.to_time),
@@ -96,6 +97,9 @@ fn write_statement(statement: &Statement, format: Format, output: impl Write) ->
 fn convert_error(error: StatementError) -> anyhow::Error {
     match error {
         StatementError::Read(error) => convert_read_error(error),
+        StatementError::References(
+            ReadError::Timeout { .. } | ReadError::InvalidResponse { .. },
+        ) => Exit::Unknown.wrap_error(error),
         StatementError::Mismatch { .. } => Exit::Rejected.wrap_error(error),
         _ => error.into(),
     }

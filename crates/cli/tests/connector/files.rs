@@ -68,8 +68,8 @@ fn files_settle_once_however_often_they_are_submitted() {
 }
 
 #[test]
-fn without_validators_a_check_passes_and_a_submission_is_unknown() {
-    let cluster = TestCluster::create();
+fn a_check_sends_nothing_and_without_validators_a_submission_is_unknown() {
+    let mut cluster = TestCluster::start();
     write_files(&cluster, &[("a.csv", PAYMENTS), ("b.xml", PACS009)]);
     let report = cluster.run_as(0, "submit a.csv b.xml --check --json").expect_json(0);
     assert_eq!(report["files"][0]["valid_count"], 3);
@@ -77,6 +77,7 @@ fn without_validators_a_check_passes_and_a_submission_is_unknown() {
     let report = cluster.run_as(1, "submit b.xml --check --json").expect_json(1);
     assert_eq!(report["files"][0]["transactions"][0]["reason"], "AG01");
 
+    cluster.kill_validators(0..6);
     cluster.run_as(0, "submit a.csv b.xml --timeout 1").expect_exit(3);
     assert_eq!(select_columns(&read_file(&cluster, "a.outcomes.csv"), "outcome"), ["unknown"; 3]);
     assert_eq!(list_texts(&read_file(&cluster, "b.pacs002.xml"), "TxSts"), ["PDNG"; 2]);

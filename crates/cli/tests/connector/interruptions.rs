@@ -29,7 +29,9 @@ fn a_failure_of_the_output_exits_with_3() {
 
 #[test]
 fn a_signal_exits_with_3_and_leaves_complete_outputs() {
-    let cluster = TestCluster::create();
+    let mut cluster = TestCluster::start();
+    // The others serve the configuration, and certify nothing.
+    cluster.kill_validators(3..6);
     for (index, signal) in [Signal::INT, Signal::TERM, Signal::QUIT].into_iter().enumerate() {
         let [first, second] = ["a", "b"].map(|name| format!("{name}{index}"));
         write_files(

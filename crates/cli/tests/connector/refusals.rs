@@ -30,7 +30,7 @@ fn every_route_needs_the_token() {
 
 #[test]
 fn an_address_other_than_loopback_needs_tls() {
-    let cluster = TestCluster::create();
+    let cluster = TestCluster::start();
     cluster.run_as(0, "connector --listen 0.0.0.0:0").expect_error(2, "needs --tls-certificate");
 
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
@@ -48,7 +48,7 @@ fn an_address_other_than_loopback_needs_tls() {
 
 #[test]
 fn invalid_and_expensive_bodies_get_short_refusals() {
-    let cluster = TestCluster::create();
+    let cluster = TestCluster::start();
     let connector = TestConnector::start(&cluster, 0, "");
     let valid = json!({"id": "A", "creditor": 1, "amount": "1.50", "currency": "EUR"}).to_string();
     let nesting = "[".repeat(1_000_000);

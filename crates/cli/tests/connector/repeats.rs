@@ -11,7 +11,7 @@ use crate::{
 
 #[test]
 fn an_id_that_two_inputs_share_is_refused() {
-    let cluster = TestCluster::create();
+    let cluster = TestCluster::start();
     let (first, second) =
         (format!("{HEADER}A,1,5,EUR\n"), format!("{HEADER}B,1,5,EUR\nA,1,5,EUR\n"));
     let with_uetr = format!("{HEADER}{UETR},1,125.50,EUR\n");
@@ -24,7 +24,7 @@ fn an_id_that_two_inputs_share_is_refused() {
         ("c.csv d.xml", "d.xml repeats the id"),
         ("d.xml e.xml", "e.xml repeats the id"),
     ] {
-        cluster.run_as(0, &format!("submit {arguments} --timeout 1")).expect_error(2, expected);
+        cluster.run_as(0, &format!("submit {arguments}")).expect_error(2, expected);
     }
 }
 

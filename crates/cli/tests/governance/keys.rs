@@ -52,7 +52,7 @@ fn a_revoked_key_is_refused_even_if_most_validators_answer_late() {
         test.run_as(1, &format!("balance --validator {index} --min-height {height} --timeout 60"))
             .expect_exit(0);
     }
-    // Two refusals are one too few, until after the client's 2 s fallback to the genesis.
+    // Two refusals are one too few.
     let mut paused = [2, 3, 4, 5].map(|index| test.take_validator(index));
     paused.iter_mut().for_each(|process| process.send_signal(Signal::STOP));
     let command =

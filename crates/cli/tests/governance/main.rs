@@ -10,10 +10,14 @@ mod committee_interactions;
 #[allow(dead_code, reason = "the connector's tests use the rest")]
 #[path = "../connector/process.rs"]
 mod connector;
+mod key_changes;
 mod keys;
 mod members;
 mod operators;
+mod outages;
 mod proposals;
+mod shared_names;
+mod stale_validators;
 #[path = "../support/mod.rs"]
 mod support;
 mod upgrade;

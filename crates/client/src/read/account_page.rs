@@ -39,13 +39,16 @@ impl AccountPageQuery {
         response: ServerMessage,
     ) -> Result<Page, InvalidResponse> {
         let is_selected = |entry: &Entry| self.is_selected(reader.endpoint.member, entry);
+        let mut configuration_digest = None;
         let mut page = match response {
             ServerMessage::AccountEntries(page) => {
+                configuration_digest = Some(page.end.state.state.configuration_digest);
                 self.verify_headers(reader, &page).await?;
                 self.collect_entries(reader, *page)?
             }
             response => Page::from_whole_blocks(reader, self.from, response, is_selected).await?,
         };
+        reader.follow_configuration(page.proof.header.height, configuration_digest);
         page.is_full &= page.proof.header.time_ms + MAX_CURRENT_AGE_MS < get_unix_time_ms();
         Ok(page)
     }

@@ -10,7 +10,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use pelham_tls::stream::{MessageReader, MessageWriter};
+use pelham_tls::{
+    PublicKey,
+    stream::{MessageReader, MessageWriter},
+};
 use pelham_types::{
     ValidatorIndex,
     client_protocol::{ClientRequest, HEIGHT_WAIT, ServerMessage},
@@ -42,9 +45,15 @@ struct Waiter {
     is_subscription: bool,
 }
 
+struct ConnectionHandle {
+    requests: mpsc::Sender<Request>,
+    /// The validator's key when the connection was opened. A replaced validator may keep answering.
+    validator_key: Option<PublicKey>,
+}
+
 pub(super) struct ConnectionPool {
     endpoint: Arc<Endpoint>,
-    connections: Mutex<BTreeMap<ValidatorIndex, mpsc::Sender<Request>>>,
+    connections: Mutex<BTreeMap<ValidatorIndex, ConnectionHandle>>,
 }
 
 impl ConnectionPool {
@@ -76,12 +85,15 @@ impl ConnectionPool {
 
     fn get_connection(&self, validator: ValidatorIndex) -> mpsc::Sender<Request> {
         let mut connections = self.connections.lock();
-        if connections.get(&validator).is_none_or(mpsc::Sender::is_closed) {
+        let validator_key = self.endpoint.find_validator_key(validator);
+        let is_outdated =
+            |x: &ConnectionHandle| x.requests.is_closed() || x.validator_key != validator_key;
+        if connections.get(&validator).is_none_or(is_outdated) {
             let (sender, requests) = mpsc::channel(REQUEST_QUEUE_LENGTH);
             tokio::spawn(run_connection(Arc::clone(&self.endpoint), validator, requests));
-            connections.insert(validator, sender);
+            connections.insert(validator, ConnectionHandle { requests: sender, validator_key });
         }
-        connections[&validator].clone()
+        connections[&validator].requests.clone()
     }
 }
 

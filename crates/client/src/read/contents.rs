@@ -1,12 +1,18 @@
 //! Reads that decrypt: payloads, references and the openings of receipts.
 
-use std::slice;
+use std::{slice, time::Duration};
 
-use pelham_crypto::envelope::{OpenedPayload, PayloadOpening};
+use pelham_crypto::{
+    envelope::{OpenedPayload, PayloadOpening},
+    signature::SigningKey,
+};
 use pelham_types::{Entry, Height, Receipt, client_protocol::PayloadResult, derive_transfer_id};
+use tokio::time::{Instant, sleep};
 
 use super::{ReadOptions, Reader};
 use crate::{CertifiedEntry, ReadError};
+
+const KEY_RELOAD_DELAY: Duration = Duration::from_millis(100);
 
 /// What only a transfer's debtor, its creditor and the supervisor can read.
 #[derive(Clone, Debug, PartialEq)]
@@ -120,11 +126,32 @@ impl Reader {
             self.refresh_configuration(get_max_height(entries)).await?;
             results = open_envelopes();
         }
+        if results.iter().any(|result| matches!(result, Err(PayloadResult::MissingKey))) {
+            self.reload_keys().await?;
+            results = open_envelopes();
+        }
         let mut decryptions = Vec::from_iter(stored_payloads.into_iter().map(|x| (x, None)));
         for (index, result) in indexes.into_iter().zip(results) {
             decryptions[index].1 = Some(result);
         }
         Ok(decryptions)
+    }
+
+    /// Reads the keys again. A rotation saves its key first, so they then have every key that the
+    /// member still owns. Fails if they lack the current key: they are then an outdated copy.
+    async fn reload_keys(&self) -> Result<(), ReadError> {
+        let (endpoint, deadline) = (&self.endpoint, self.get_deadline());
+        let configuration = endpoint.get_configuration();
+        while !endpoint.reload_keys() {
+            if Instant::now() >= deadline {
+                return Err(self.build_timeout_error("the key file cannot be read"));
+            }
+            sleep(KEY_RELOAD_DELAY).await;
+        }
+        let keys = endpoint.get_credentials().cipher.get_keys();
+        let is_current = |key| configuration.is_current_key(endpoint.member, &key);
+        let has_current_key = keys.iter().map(SigningKey::get_public_key).any(is_current);
+        has_current_key.then_some(()).ok_or(ReadError::KeyRefused)
     }
 }
 

@@ -26,6 +26,9 @@ const MAX_DIRECT_LOOKUPS: usize = 32;
 /// The most concurrent look-ups of ids that a batch has found.
 const MAX_RECEIPT_LOOKUPS: usize = 64;
 
+/// The validators whose claims of an absence count were the current ones at most this long ago.
+const MAX_COMMITTEE_AGE: Duration = Duration::from_secs(10);
+
 /// Receives the height up to which an id is absent, or `None` if it has an entry.
 type Waiter = oneshot::Sender<Result<Option<Height>, ReadError>>;
 
@@ -76,7 +79,15 @@ impl Reader {
 
     async fn confirm_lookup(&self, query: LookupQuery) -> Result<Lookup, ReadError> {
         let claim_count = self.endpoint.network.bounds.get_unimpaired_quorum();
-        let lookup = self.run_lookup(query, None, claim_count).await?;
+        let lookup = tokio::select! {
+            biased;
+            result = self.poll_ahead(MAX_COMMITTEE_AGE) => {
+                result?;
+                self.run_lookup(query, None, claim_count).await?
+            }
+            // A proved entry needs no poll.
+            Ok(found @ Lookup::Found(_)) = self.run_lookup(query, None, claim_count) => found,
+        };
         if let Lookup::Absent { height } = lookup {
             self.record_height(height);
         }
@@ -148,6 +159,17 @@ impl Reader {
         result.map_err(|_| self.build_timeout_error(cause))?
     }
 
+    /// Returns whether the member's `id` has an entry, without reading that entry.
+    pub async fn has_entry(
+        self: &Arc<Self>,
+        id: TransferId,
+        min_height: Height,
+    ) -> Result<bool, ReadError> {
+        let deadline = self.get_deadline() + COLLECTION_TIME * 2;
+        let result = timeout_at(deadline, self.wait_for_batch(id, min_height)).await;
+        Ok(result.map_err(|_| self.build_timeout_error("too few validators answered"))??.is_none())
+    }
+
     async fn wait_for_batch(
         self: &Arc<Self>,
         id: TransferId,
@@ -161,7 +183,7 @@ impl Reader {
             }
             queue.push((id, min_height, waiter));
         }
-        verdict.await.unwrap_or(Ok(None))
+        verdict.await.unwrap_or_else(|_| Err(self.build_timeout_error("the runtime is stopping")))
     }
 
     async fn run_batches(self: Arc<Self>) {
@@ -185,6 +207,7 @@ impl Reader {
         ids: Vec<TransferId>,
         min_height: Height,
     ) -> Result<Vec<Option<Height>>, ReadError> {
+        self.poll_ahead(MAX_COMMITTEE_AGE).await?;
         let (id_count, bounds) = (ids.len(), self.endpoint.network.bounds);
         let verify = |response| match response {
             ServerMessage::Presence { has_entry, certified_height }

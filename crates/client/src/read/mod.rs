@@ -19,6 +19,7 @@ mod follower;
 mod lookup;
 mod page;
 mod payloads;
+mod poll;
 mod prefetch;
 mod push_cache;
 mod ranked_peers;
@@ -38,15 +39,15 @@ use pelham_flow::{
     PeerRanking,
     config::{ANNOUNCER_COUNT, REPLICA_GROUP_COUNT, ReadTiming},
 };
-use pelham_types::{HeaderProof, Height, ProofError, ValidatorIndex};
-use tokio::{sync::Semaphore, time::Instant};
+use pelham_types::{AccountId, HeaderProof, Height, ProofError, ValidatorIndex};
+use tokio::{sync::Semaphore, task::JoinSet};
 
 use self::{connection::ConnectionPool, prefetch::Prefetcher, ranked_peers::RankedPeers};
 pub use self::{
     contents::TransferContent,
     stream::{StreamOptions, StreamedTransfer, TransferStream},
 };
-use crate::{CertifiedEntry, ReadError, endpoint::Endpoint};
+use crate::{CertifiedEntry, ReadError, endpoint::Endpoint, key_follower::follow_keys};
 
 /// Where a read is answered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -93,13 +94,17 @@ pub(crate) struct Reader {
     part_permits: Semaphore,
     /// The highest height that a read has shown to be certified.
     known_height: AtomicU64,
-    /// When the last successful poll for the newest header started.
-    polled_at: tokio::sync::Mutex<Option<Instant>>,
+    poller: poll::Poller,
     lookup_batcher: lookup::LookupBatcher,
+    /// Streams and pending transfers hold the reader, so this task outlives the client as they do.
+    _key_follower: JoinSet<()>,
 }
 
 impl Reader {
-    pub fn new(endpoint: Arc<Endpoint>) -> Self {
+    /// Starts following the keys of `owner`, or of any account if that is `None`.
+    pub fn start(endpoint: Arc<Endpoint>, owner: Option<AccountId>) -> Arc<Self> {
+        let mut key_follower = JoinSet::new();
+        key_follower.spawn(follow_keys(Arc::clone(&endpoint), owner));
         let Endpoint { network, member, validator_order, .. } = &*endpoint;
         let timing = ReadTiming::new(network.genesis.timing);
         let mut validators = PeerRanking::new(validator_order.clone(), timing.query_hedge_us);
@@ -112,8 +117,9 @@ impl Reader {
         for tier in replicas.chunks_mut(ANNOUNCER_COUNT * REPLICA_GROUP_COUNT) {
             tier.rotate_left(offset % tier.len());
         }
-        Self {
-            prefetcher: Prefetcher::new(validator_order.len()),
+        let prefetcher = Prefetcher::new(validator_order.len());
+        Arc::new_cyclic(|reader| Self {
+            prefetcher,
             connections: ConnectionPool::new(Arc::clone(&endpoint)),
             endpoint,
             retry_delay: Duration::from_micros(timing.query_hedge_us),
@@ -122,9 +128,10 @@ impl Reader {
             replicas: RankedPeers::new(PeerRanking::new(replicas, timing.payload_hedge_us)),
             part_permits: Semaphore::new(payloads::MAX_CONCURRENT_PARTS),
             known_height: AtomicU64::new(0),
-            polled_at: tokio::sync::Mutex::default(),
+            poller: poll::Poller::new(reader.clone()),
             lookup_batcher: Default::default(),
-        }
+            _key_follower: key_follower,
+        })
     }
 
     pub fn get_pushed_payload_count(&self) -> u64 {

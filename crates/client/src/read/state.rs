@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use pelham_types::{
-    CertifiedBalances, CertifiedConfiguration, HeaderProof, Height, ValidatorIndex,
+    AccountId, CertifiedBalances, CertifiedConfiguration, Configuration, HeaderProof, Height,
+    ValidatorIndex,
     client_protocol::{ClientRequest, ServerMessage},
 };
 use tokio::time::{Instant, timeout_at};
 
 use super::{ReadOptions, Reader, check_height, fetch::InvalidResponse};
-use crate::ReadError;
+use crate::{ReadError, credentials::Credentials};
 
 /// A poll for the newest header serves the reads that start within this time after it.
 const MAX_POLL_AGE: Duration = Duration::from_secs(1);
@@ -63,10 +64,42 @@ impl Reader {
             }
             self.read_configuration(min_height, validator, deadline).await
         };
-        tokio::select! {
-            biased;
-            result = read => result,
-            () = self.endpoint.wait_until_refused() => Err(ReadError::KeyRefused),
+        self.endpoint.run_until_refused(read).await
+    }
+
+    /// Reads the configuration of a new client, and returns the account whose current key it has.
+    pub async fn fetch_first_configuration(
+        &self,
+        options: ReadOptions,
+    ) -> Result<AccountId, ReadError> {
+        let deadline = self.get_deadline();
+        if options.validator.is_some() {
+            // Any validator's configuration may reveal the new address of the named one.
+            let read_any = async {
+                self.read_configuration(0, None, deadline).await.ok();
+                std::future::pending().await
+            };
+            tokio::select! {
+                result = self.read_configuration(0, options.validator, deadline) => drop(result?),
+                () = read_any => {}
+            }
+        } else {
+            self.poll_validators(Duration::ZERO, deadline).await?;
+        }
+        let find_owner = |configuration: &Configuration, credentials: &Credentials| {
+            let (owner, record) = configuration.find_key(&credentials.key.get_public_key())?;
+            record.revoked_height.is_none().then_some(owner)
+        };
+        loop {
+            let (credentials, configuration) =
+                (self.endpoint.get_credentials(), self.endpoint.get_configuration());
+            if configuration.find_key(&credentials.key.get_public_key()).is_some() {
+                let owner = timeout_at(deadline, self.endpoint.wait_for_key(find_owner)).await;
+                return owner.map_err(|_| self.build_timeout_error("the key is being replaced"));
+            }
+            // A validator accepts a key once it has executed its addition, before the certificate.
+            let height = self.get_min_height(ReadOptions::default()) + 1;
+            self.read_configuration(height, options.validator, deadline).await?;
         }
     }
 
@@ -90,7 +123,7 @@ impl Reader {
         Ok(())
     }
 
-    async fn read_configuration(
+    pub(super) async fn read_configuration(
         &self,
         min_height: Height,
         validator: Option<ValidatorIndex>,
@@ -111,9 +144,6 @@ impl Reader {
     }
 
     /// Returns the `min_height` for a read of `height`, or of the newest height if that is `None`.
-    ///
-    /// No certificate can show that a header is the newest, and neither can its time, which a
-    /// Byzantine proposer may postdate. So a poll raises the known height to that of f + k + 1 claims.
     async fn select_min_height(
         &self,
         height: Option<Height>,
@@ -123,23 +153,11 @@ impl Reader {
         if height.is_some() || options.validator.is_some() {
             return check_height(height.unwrap_or(1)).map(|()| options.min_height);
         }
-        let (started_at, cause) =
-            (Instant::now(), "too few validators reported their newest header");
-        let polled_at = timeout_at(deadline, self.polled_at.lock()).await;
-        let mut polled_at = polled_at.map_err(|_| self.build_timeout_error(cause))?;
-        if polled_at.is_none_or(|time| time + MAX_POLL_AGE < started_at) {
-            let (now, request) = (Instant::now(), ClientRequest::Header { height, min_height: 0 });
-            let mut fetch = self.start_fetch(request, None).with_deadline(deadline);
-            let claim_count = self.endpoint.network.bounds.get_unimpaired_quorum();
-            for _ in 0..claim_count {
-                fetch.next_answer(claim_count, |x| self.verify_header_response(x, None, 0)).await?;
-            }
-            *polled_at = Some(now);
-        }
+        self.poll_validators(MAX_POLL_AGE, deadline).await?;
         Ok(self.get_min_height(options))
     }
 
-    async fn verify_header_response(
+    pub(super) async fn verify_header_response(
         &self,
         response: ServerMessage,
         height: Option<Height>,

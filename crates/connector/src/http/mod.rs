@@ -31,11 +31,11 @@ use axum::{
 };
 pub use openapi::build_openapi_document;
 use pelham_client::Client;
-use pelham_payments::Settler;
+use pelham_payments::{MAX_CONFIGURATION_AGE, Settler};
 use pelham_types::Configuration;
 pub use server::{Server, ServerError, ServerOptions, TlsFiles};
 use tokio_util::sync::CancellationToken;
-pub use transfer_request::{parse_batch, parse_transfer};
+pub use transfer_request::{RequestError, parse_batch, parse_transfer};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::{admission::Admission, error::ApiError, metrics::Metrics, token::Token};
@@ -54,8 +54,20 @@ struct Service {
 }
 
 impl Service {
+    /// Returns the known configuration, which may be old.
     fn get_configuration(&self) -> Arc<Configuration> {
         self.client.get_configuration()
+    }
+
+    /// Runs `check` on a recent configuration. It fails only on one that is newer than this call.
+    async fn check_configuration<T>(
+        &self,
+        check: impl Fn(&Configuration) -> Result<T, ApiError>,
+    ) -> Result<T, ApiError> {
+        match check(&*self.client.fetch_recent_configuration(MAX_CONFIGURATION_AGE).await?) {
+            Err(_) => check(&*self.client.fetch_recent_configuration(Duration::ZERO).await?),
+            result => result,
+        }
     }
 
     /// Fails with 503 if `read` takes longer than `read_timeout`.

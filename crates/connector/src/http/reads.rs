@@ -7,8 +7,9 @@ use bytes::Bytes;
 use pelham_client::{CertifiedEntry, Lookup, ReadOptions};
 use pelham_iso20022::format_time;
 use pelham_payments::settlement::describe_record;
-use pelham_types::{AccountId, Digest, Header, HeaderProof, OPERATOR, Receipt};
+use pelham_types::{AccountId, Configuration, Digest, Header, HeaderProof, OPERATOR, Receipt};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -142,13 +143,11 @@ pub(super) async fn get_receipt(
     Path(id): Path<String>,
     Query(query): Query<LookupQuery>,
 ) -> Result<Json<Receipt>, ApiError> {
-    let read_receipt = async {
-        let entry = find_entry(&service, &id, &query).await?;
-        // The proof of the outcome does not depend on the payload's availability.
-        let receipt = service.client.get_receipt(&entry, ReadOptions::default()).await;
-        Ok::<_, ApiError>(receipt.unwrap_or_else(|_| entry.to_receipt()))
-    };
-    Ok(Json(service.limit_read(read_receipt).await?))
+    let deadline = Instant::now() + service.read_timeout;
+    let entry = service.limit_read(find_entry(&service, &id, &query)).await?;
+    // The proof of the outcome does not depend on the payload's availability.
+    let read = timeout_at(deadline, service.client.get_receipt(&entry, ReadOptions::default()));
+    Ok(Json(read.await.ok().and_then(Result::ok).unwrap_or_else(|| entry.to_receipt())))
 }
 
 /// Get a transfer's payload, byte for byte
@@ -174,9 +173,14 @@ pub(super) async fn get_payload(
 async fn read_payload(service: &Service, id: &str, query: &LookupQuery) -> Result<Bytes, ApiError> {
     let certified = find_entry(service, id, query).await?;
     let entry = certified.get_entry();
-    if !service.client.get_configuration().may_read_payload(service.client.get_member(), entry) {
+    let check_access = |configuration: &Configuration| {
         let message = "only the parties and the supervisor can read a payload";
-        return Err(ApiError::new(StatusCode::FORBIDDEN, "forbidden", message));
+        let is_allowed = configuration.may_read_payload(service.client.get_member(), entry);
+        let build_error = || ApiError::new(StatusCode::FORBIDDEN, "forbidden", message);
+        is_allowed.then_some(()).ok_or_else(build_error)
+    };
+    if !entry.has_party(service.client.get_member()) {
+        service.check_configuration(check_access).await?;
     }
     let payload = service.client.get_payload(&certified, ReadOptions::default()).await?;
     payload.into_result().map_err(|x| ApiError::new(StatusCode::GONE, x.code, x.to_string()))
@@ -194,17 +198,17 @@ pub(super) async fn get_balances(
     State(service): State<Arc<Service>>,
     Query(query): Query<BalancesQuery>,
 ) -> Result<Json<Balances>, ApiError> {
-    let member = resolve_member(&service, query.member.as_ref(), "member")?;
     let options = ReadOptions { min_height: query.min_height, ..ReadOptions::default() };
     let read = service.limit_read(async {
+        let member = resolve_member(&service, query.member.as_ref(), "member").await?;
         service
             .settler
             .get_heights()
             .check_height(query.min_height.max(query.height.unwrap_or(0)))
             .await?;
-        Ok(service.client.get_balances(query.height, options).await?)
+        Ok((member, service.client.get_balances(query.height, options).await?))
     });
-    let certified = read.await?;
+    let (member, certified) = read.await?;
     if member == OPERATOR {
         return Err(ApiError::from_invalid_request("the operator has no balances"));
     }
@@ -270,10 +274,15 @@ pub(super) async fn get_status(
 /// List the members and the currencies
 #[utoipa::path(
     get, path = "/v1/network", tag = "read",
-    responses((status = 200, description = "From the certified configuration", body = NetworkInfo))
+    responses(
+        (status = 200, description = "From the newest certified configuration", body = NetworkInfo),
+        (status = 503, description = "Too few validators answered", body = ApiError),
+    )
 )]
-pub(super) async fn get_network(State(service): State<Arc<Service>>) -> Json<NetworkInfo> {
-    let configuration = &service.get_configuration();
+pub(super) async fn get_network(
+    State(service): State<Arc<Service>>,
+) -> Result<Json<NetworkInfo>, ApiError> {
+    let configuration = &service.client.fetch_recent_configuration(Duration::ZERO).await?;
     let members = (0..).zip(&configuration.members).map(|(index, member)| MemberInfo {
         index,
         name: member.name.clone(),
@@ -281,7 +290,7 @@ pub(super) async fn get_network(State(service): State<Arc<Service>>) -> Json<Net
         clearing_id: member.clearing_id.clone(),
         status: member.status.get_name(),
     });
-    Json(NetworkInfo {
+    Ok(Json(NetworkInfo {
         name: configuration.network_name.clone(),
         network_id: service.client.get_network().id,
         member: service.client.get_member().0,
@@ -291,10 +300,10 @@ pub(super) async fn get_network(State(service): State<Arc<Service>>) -> Json<Net
             .map(|c| (c.code.to_string(), c.exponent))
             .collect(),
         members: members.collect(),
-    })
+    }))
 }
 
-fn resolve_member(
+async fn resolve_member(
     service: &Service,
     name: Option<&MemberName>,
     role: &str,
@@ -304,9 +313,12 @@ fn resolve_member(
         Some(MemberName(name)) if name == "operator" || name.parse() == Ok(OPERATOR.0) => {
             Ok(OPERATOR)
         }
-        Some(name) => name
-            .find_member(&service.get_configuration(), role)
-            .map_err(ApiError::from_invalid_request),
+        Some(name) => {
+            let find_member = |configuration: &Configuration| {
+                name.find_member(configuration, role).map_err(ApiError::from_invalid_request)
+            };
+            service.check_configuration(find_member).await
+        }
     }
 }
 
@@ -315,8 +327,8 @@ async fn find_entry(
     reference: &str,
     query: &LookupQuery,
 ) -> Result<CertifiedEntry, ApiError> {
-    let debtor = resolve_member(service, query.debtor.as_ref(), "debtor")?;
     let id = parse_path_id(reference)?;
+    let debtor = resolve_member(service, query.debtor.as_ref(), "debtor").await?;
     service.settler.get_heights().check_height(query.min_height).await?;
     let options = ReadOptions { min_height: query.min_height, ..ReadOptions::default() };
     match service.client.lookup_transfer(debtor, id, options).await? {

@@ -103,6 +103,17 @@ struct PageReader {
     stream: TransferStream,
     /// Read from `stream`, but not yet returned.
     transfers: VecDeque<StreamedTransfer>,
+    cursor_status: CursorStatus,
+}
+
+/// What is known about the cursor from which an event stream starts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CursorStatus {
+    Valid,
+    /// The ledger could not be read. Nothing is read from the cursor until it is checked.
+    Unchecked,
+    /// It is beyond the ledger, so the stream ends.
+    Invalid,
 }
 
 /// The readers of recent long polls, each under the query of the next poll and with its expiry time.
@@ -168,14 +179,19 @@ pub(super) async fn stream_transfers(
     }
     let shutdown = service.shutdown.clone().cancelled_owned();
     let permit = service.admission.reserve_stream()?;
-    let from = match service.limit_read(find_start(&service, &query)).await {
+    let (from, cursor_status) = match service.limit_read(find_start(&service, &query)).await {
         // An event source does not reconnect after a 503, so the stream waits out an outage.
-        Err(error) if error.is_unavailable() => query.parse_cursor().map_err(|_| error)?,
-        result => result?,
+        Err(error) if error.is_unavailable() => {
+            (query.parse_cursor().map_err(|_| error)?, CursorStatus::Unchecked)
+        }
+        result => (result?, CursorStatus::Valid),
     };
-    let reader = PageReader::new(service, query, from);
+    let reader = PageReader { cursor_status, ..PageReader::new(service, query, from) };
     let first_event = reader.format_cursor_event();
     let jobs = stream::unfold((reader, permit), async |(mut reader, permit)| {
+        if reader.cursor_status == CursorStatus::Invalid {
+            return None;
+        }
         Some((reader.read_events().await, (reader, permit)))
     });
     let pages = jobs.map(tokio::task::spawn_blocking).buffered(FORMATTING_TASK_COUNT);
@@ -245,7 +261,13 @@ impl PageReader {
             stream.disable_pushes();
         }
         stream.set_max_window_bytes(MAX_WINDOW_BYTES);
-        Self { service, query, stream, transfers: VecDeque::new() }
+        Self {
+            service,
+            query,
+            stream,
+            transfers: VecDeque::new(),
+            cursor_status: CursorStatus::Valid,
+        }
     }
 
     fn format_cursor(&self) -> String {
@@ -259,6 +281,10 @@ impl PageReader {
         &mut self,
         max_bytes: usize,
     ) -> Result<Vec<StreamedTransfer>, ReadError> {
+        if self.cursor_status != CursorStatus::Valid {
+            self.service.settler.get_heights().check_cursor(self.stream.get_cursor()).await?;
+            self.cursor_status = CursorStatus::Valid;
+        }
         let wait_ms = self.query.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS);
         let deadline = Instant::now() + Duration::from_millis(wait_ms);
         while self.transfers.is_empty() {
@@ -283,6 +309,13 @@ impl PageReader {
         let (transfers, mut output) = match self.read_transfers(EVENT_PAGE_BYTES).await {
             Ok(transfers) if transfers.is_empty() => (transfers, self.format_cursor_event()),
             Ok(transfers) => (transfers, Vec::new()),
+            // The caller reconnects, and gets 400.
+            Err(error @ ReadError::InvalidRequest { .. })
+                if self.cursor_status == CursorStatus::Unchecked =>
+            {
+                self.cursor_status = CursorStatus::Invalid;
+                (Vec::new(), format!(": {error}\n\n").into())
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot read the transfer stream; retrying");
                 tokio::time::sleep(Duration::from_secs(1)).await;

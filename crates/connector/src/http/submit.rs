@@ -11,7 +11,7 @@ use axum::{
 use futures_util::FutureExt;
 use pelham_client::{Transfer, TransferResult};
 use pelham_iso20022::pacs002::Status;
-use pelham_types::Outcome;
+use pelham_types::{AccountId, Configuration, Outcome, TransferId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
@@ -21,7 +21,7 @@ use super::{
     error::ApiError,
     extract::{Path, Query, parse_path_id},
     request_log::RequestRecord,
-    transfer_request::{BatchRequest, TransferRequest, parse_batch, parse_transfer},
+    transfer_request::{BatchRequest, RequestError, TransferRequest, parse_batch, parse_transfer},
     views::ResultView,
 };
 use pelham_payments::{
@@ -80,12 +80,10 @@ pub(super) async fn submit_transfer(
     Extension(record): Extension<Arc<RequestRecord>>,
     request: Request,
 ) -> Result<(StatusCode, Json<ResultView>), ApiError> {
-    let (body, permit) = service.admission.read_body(request).await?;
-    let transfer = parse_transfer(&service.get_configuration(), service.client.get_member(), &body)
-        .map_err(ApiError::from_invalid_request)?;
-    let id = transfer.id;
-    let (submission, results) = settle_admitted(&service, record, vec![transfer], permit).await?;
-    let result = &results[0];
+    let parse_body: BodyParser =
+        |configuration, debtor, body| Ok(vec![parse_transfer(configuration, debtor, body)?]);
+    let (submission, results) = settle_request(&service, record, request, parse_body).await?;
+    let (id, result) = (results[0].0, &results[0].1);
     let status = match result {
         TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Settled => {
             StatusCode::OK
@@ -113,13 +111,8 @@ pub(super) async fn submit_batch(
     Extension(record): Extension<Arc<RequestRecord>>,
     request: Request,
 ) -> Result<Json<BatchResponse>, ApiError> {
-    let (body, permit) = service.admission.read_body(request).await?;
-    let transfers = parse_batch(&service.get_configuration(), service.client.get_member(), &body)
-        .map_err(ApiError::from_invalid_request)?;
-    drop(body);
-    let ids: Vec<_> = transfers.iter().map(|transfer| transfer.id).collect();
-    let (submission, results) = settle_admitted(&service, record, transfers, permit).await?;
-    let results = (ids.into_iter().zip(&results)).map(|(id, result)| {
+    let (submission, results) = settle_request(&service, record, request, parse_batch).await?;
+    let results = results.iter().map(|&(id, ref result)| {
         let is_repeat = submission.is_already_settled(result);
         ResultView::new(&service.client, id, result, is_repeat, query.receipt)
     });
@@ -175,12 +168,19 @@ async fn answer_message(
     adjust_message: fn(&mut PreparedMessage),
 ) -> Result<Response, ApiError> {
     let (body, permit) = service.admission.read_body(request).await?;
-    let mut message =
-        PreparedMessage::new(&service.get_configuration(), service.client.get_member(), &body);
-    adjust_message(&mut message);
+    let (member, bytes) = (service.client.get_member(), body.clone());
+    let prepare = move |configuration: &Configuration| {
+        let mut message = PreparedMessage::new(configuration, member, &bytes);
+        adjust_message(&mut message);
+        message
+    };
+    let configuration = service.get_configuration();
+    let message = prepare(&configuration);
     let permits = service.admission.reserve_transfers(&message.list_transfers(), permit)?;
     let settlement = async move {
-        let report = message.settle_transactions(&service.settler.begin_submission()).await;
+        let submission = service.settler.begin_submission();
+        let message = submission.confirm_message((configuration, message), &body, prepare).await;
+        let report = submission.settle_message(&message).await;
         let submitted = report.statuses.iter().flatten().filter(|item| item.inquiry.is_none());
         let statuses = submitted.map(|item| (item.status.clone(), item.is_already_settled()));
         let refusal =
@@ -225,24 +225,52 @@ pub(super) async fn resolve_transfer(
     Ok((status, Json(ResultView::new(&service.client, id, &result, false, query.receipt))))
 }
 
-async fn settle_admitted(
+/// Checks a JSON body as payments by the debtor.
+type BodyParser = fn(&Configuration, AccountId, &[u8]) -> Result<Vec<Transfer>, RequestError>;
+
+/// Returns the id and the result of each transfer of `request`. Without a recent configuration
+/// nothing is sent, and the results are unknown: an earlier request may have settled them.
+async fn settle_request(
     service: &Arc<Service>,
     record: Arc<RequestRecord>,
-    transfers: Vec<Transfer>,
-    body_permit: OwnedSemaphorePermit,
-) -> Result<(Submission, Vec<TransferResult>), ApiError> {
-    let permits = service.admission.reserve_transfers(&transfers, body_permit)?;
-    let service = Arc::clone(service);
+    request: Request,
+    parse_body: BodyParser,
+) -> Result<(Submission, Vec<(TransferId, TransferResult)>), ApiError> {
+    let (body, permit) = service.admission.read_body(request).await?;
+    let (service, member) = (Arc::clone(service), service.client.get_member());
+    let check = move |configuration: &Configuration| parse_body(configuration, member, &body);
+    let configuration = service.get_configuration();
+    let checked = match check(&configuration) {
+        Err(RequestError { message, unresolved_ids: None }) => {
+            return Err(ApiError::from_invalid_request(message));
+        }
+        checked => checked,
+    };
+    let transfers = checked.as_deref().unwrap_or_default();
+    let permits = service.admission.reserve_transfers(transfers, permit)?;
+    if checked.as_ref().is_ok_and(Vec::is_empty) {
+        return Ok((service.settler.begin_submission(), Vec::new()));
+    }
     let settlement = run_detached(permits, async move {
         let submission = service.settler.begin_submission();
-        let id = transfers.first().map(|transfer| transfer.id.to_string());
-        let results = submission.settle_transfers(transfers).await;
+        let checked = submission.confirm_check((configuration, checked), check, Result::is_err);
+        let results = match checked.await {
+            Ok(transfers) => {
+                let ids = Vec::from_iter(transfers.iter().map(|transfer| transfer.id));
+                Vec::from_iter(ids.into_iter().zip(submission.settle_transfers(transfers).await))
+            }
+            Err(RequestError { unresolved_ids: Some(ids), .. }) if submission.is_aborted() => {
+                ids.into_iter().map(|id| (id, TransferResult::Unknown)).collect()
+            }
+            Err(error) => return Err(ApiError::from_invalid_request(error.message)),
+        };
+        let first_id = results.first().map(|(id, _)| id.to_string());
         let statuses =
-            results.iter().map(|item| (get_status(item), submission.is_already_settled(item)));
-        record.record_statuses(id.unwrap_or_default(), statuses);
-        (submission, results)
+            results.iter().map(|(_, item)| (get_status(item), submission.is_already_settled(item)));
+        record.record_statuses(first_id.unwrap_or_default(), statuses);
+        Ok((submission, results))
     });
-    Ok(settlement.await)
+    settlement.await
 }
 
 /// Runs `settlement` in a task of its own, so that a caller's disconnection neither submits half of

@@ -4,10 +4,10 @@ use std::{borrow::Cow, collections::HashMap};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use pelham_client::Transfer;
-use pelham_iso20022::Payment;
+use pelham_iso20022::{Payment, Reason};
 use pelham_payments::settlement::build_transfer;
 use pelham_types::{
-    AccountId, Configuration, MAX_PAYLOAD_BYTES,
+    AccountId, Configuration, MAX_PAYLOAD_BYTES, TransferId,
     input::{Notation, parse_deadline, parse_transfer_id},
 };
 use serde::Deserialize;
@@ -49,12 +49,27 @@ pub(super) struct BatchRequest<'a> {
     transfers: Vec<TransferRequest<'a>>,
 }
 
+/// A body that is refused.
+#[derive(Debug)]
+pub struct RequestError {
+    /// The cause and the fix.
+    pub message: String,
+    /// The ids of all its transfers, if a newer configuration may accept it.
+    pub unresolved_ids: Option<Vec<TransferId>>,
+}
+
+impl From<String> for RequestError {
+    fn from(message: String) -> Self {
+        Self { message, unresolved_ids: None }
+    }
+}
+
 /// Parses and checks the body of `POST /v1/transfers` as a payment by `debtor`.
 pub fn parse_transfer(
     configuration: &Configuration,
     debtor: AccountId,
     body: &[u8],
-) -> Result<Transfer, String> {
+) -> Result<Transfer, RequestError> {
     parse_json::<TransferRequest>(body)?.to_transfer(configuration, debtor)
 }
 
@@ -63,7 +78,7 @@ pub fn parse_batch(
     configuration: &Configuration,
     debtor: AccountId,
     body: &[u8],
-) -> Result<Vec<Transfer>, String> {
+) -> Result<Vec<Transfer>, RequestError> {
     parse_json::<BatchRequest>(body)?.to_transfers(configuration, debtor)
 }
 
@@ -72,9 +87,11 @@ impl TransferRequest<'_> {
         &self,
         configuration: &Configuration,
         debtor: AccountId,
-    ) -> Result<Transfer, String> {
+    ) -> Result<Transfer, RequestError> {
         let id = parse_transfer_id(&self.id).map_err(|error| error.to_string())?;
-        let creditor = self.creditor.find_member(configuration, "creditor")?;
+        let build_unresolved = |message| RequestError { message, unresolved_ids: Some(vec![id]) };
+        let creditor =
+            self.creditor.find_member(configuration, "creditor").map_err(build_unresolved)?;
         let payment = Payment::parse(
             configuration,
             id,
@@ -84,11 +101,16 @@ impl TransferRequest<'_> {
             &self.amount,
             Notation::Plain,
         )
-        .map_err(|rejection| rejection.detail)?;
+        .map_err(|rejection| match rejection.reason {
+            Reason::UnknownCurrency => build_unresolved(rejection.detail),
+            _ => rejection.detail.into(),
+        })?;
         let payload = (BASE64_STANDARD.decode(self.payload_base64.as_bytes()))
             .map_err(|error| format!("payload_base64 is not standard Base64: {error}"))?;
         if payload.len() > MAX_PAYLOAD_BYTES {
-            return Err(format!("the payload has {} bytes; the limit is 65536", payload.len()));
+            return Err(
+                format!("the payload has {} bytes; the limit is 65536", payload.len()).into()
+            );
         }
         let deadline_ms = self
             .deadline
@@ -105,24 +127,32 @@ impl BatchRequest<'_> {
         &self,
         configuration: &Configuration,
         debtor: AccountId,
-    ) -> Result<Vec<Transfer>, String> {
+    ) -> Result<Vec<Transfer>, RequestError> {
         let count = self.transfers.len();
         if count > MAX_BATCH_TRANSFERS {
             return Err(format!(
                 "the batch has {count} transfers; the limit is {MAX_BATCH_TRANSFERS}"
-            ));
+            )
+            .into());
         }
         let mut indexes = HashMap::with_capacity(count);
         let convert = |(index, request): (usize, &TransferRequest)| {
-            let transfer = (request.to_transfer(configuration, debtor))
-                .map_err(|message| format!("transfers[{index}]: {message}"))?;
+            let transfer =
+                request.to_transfer(configuration, debtor).map_err(|error| RequestError {
+                    message: format!("transfers[{index}]: {}", error.message),
+                    unresolved_ids: error.unresolved_ids.and_then(|_| self.list_ids()),
+                })?;
             match indexes.insert(transfer.id, index) {
                 Some(first) => {
-                    Err(format!("transfers[{index}] repeats the id of transfers[{first}]"))
+                    Err(format!("transfers[{index}] repeats the id of transfers[{first}]").into())
                 }
                 None => Ok(transfer),
             }
         };
         self.transfers.iter().enumerate().map(convert).collect()
+    }
+
+    fn list_ids(&self) -> Option<Vec<TransferId>> {
+        self.transfers.iter().map(|request| parse_transfer_id(&request.id).ok()).collect()
     }
 }

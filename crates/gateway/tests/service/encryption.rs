@@ -6,8 +6,8 @@ use std::sync::{
 };
 
 use pelham_client::{
-    CertifiedEntry, Client, Lookup, PayloadResult, ReadOptions, Transfer, TransferContent,
-    TransferResult,
+    CertifiedEntry, Client, Lookup, PayloadResult, ReadError, ReadOptions, Transfer,
+    TransferContent, TransferResult,
 };
 use pelham_crypto::{
     hash_bytes,
@@ -176,7 +176,8 @@ async fn a_gateway_that_withholds_a_revocation_gets_no_payload_for_the_revoked_k
     let TransferResult::Certified(entry) = result else { panic!("{result:?}") };
     // The fixture still serves the revoked key, as a Byzantine validator would.
     let thief = fixture.create_client(CREDITOR);
-    assert_eq!(read_content(&thief, &entry).await.payload, PayloadResult::MissingKey);
+    let result = thief.get_payload(&entry, ReadOptions::default()).await;
+    assert_eq!(result, Err(ReadError::KeyRefused));
 }
 
 fn apply_operation(fixture: &Fixture, operation: Operation) {
@@ -216,7 +217,8 @@ async fn a_payment_in_flight_is_encrypted_again_when_a_readers_key_is_replaced()
         let [TransferResult::Certified(entry)] = &results[..] else { panic!("{results:?}") };
         // The fixture still serves the revoked key, as a Byzantine validator would.
         let thief = fixture.create_client(member);
-        assert_eq!(read_content(&thief, entry).await.payload, PayloadResult::MissingKey);
+        let result = thief.get_payload(entry, ReadOptions::default()).await;
+        assert_eq!(result, Err(ReadError::KeyRefused));
         assert_eq!(read_content(&debtor, entry).await.payload.into_result().unwrap(), PAYLOAD);
     }
 }
@@ -242,6 +244,27 @@ async fn a_revocation_refuses_only_the_payloads_for_that_creditor_and_leaves_the
     let lookup = debtor.lookup_transfer(DEBTOR, refused.id, ReadOptions::default()).await;
     assert!(matches!(lookup, Ok(Lookup::Absent { .. })), "{lookup:?}");
     certify_transfer(&debtor, refused).await;
+}
+
+#[tokio::test]
+async fn a_payload_is_missing_its_key_only_if_the_reloaded_keys_are_current_and_lack_it() {
+    let fixture = Fixture::start_with_blocks().await;
+    let (debtor, creditor) = (fixture.create_client(DEBTOR), fixture.create_client(CREDITOR));
+    let [lost_key, new_key] = [7, 8].map(|byte| SigningKey::from_bytes(&[byte; 32]));
+    let mut entries = Vec::new();
+    for key in [&lost_key, &new_key] {
+        let key = Some(key.get_public_key());
+        apply_operation(&fixture, Operation::ReplaceKey { member: CREDITOR, key });
+        let transfer = Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD);
+        entries.push(certify_transfer(&debtor, transfer).await);
+    }
+    // The first read of the file fails.
+    let is_readable = AtomicBool::new(false);
+    creditor.follow_rotations(move || {
+        is_readable.swap(true, Ordering::Relaxed).then(|| new_key.clone().into())
+    });
+    let payloads = creditor.get_payloads(&entries, ReadOptions::default()).await.unwrap();
+    assert_eq!(payloads, [PayloadResult::MissingKey, PayloadResult::Available(PAYLOAD.into())]);
 }
 
 /// Returns the bundles of all blocks.

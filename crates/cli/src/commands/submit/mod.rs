@@ -56,7 +56,10 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let session = arguments.client.open_member_session().await?;
+    let session = match arguments.check {
+        true => arguments.client.open_session().await?.require_member()?,
+        false => arguments.client.open_member_session().await?,
+    };
     let (configuration, signer) = (session.get_configuration(), session.member);
     let options = CheckOptions {
         configuration,
@@ -69,6 +72,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let inputs = (arguments.paths.iter())
         .map(|path| {
             Input::read(path, directory, &options)
+                .map_err(|error| session.qualify_refusal(error))
                 .with_context(|| format!("nothing was sent because of {}", path.display()))
         })
         .collect::<anyhow::Result<Vec<_>>>()?;
@@ -96,6 +100,7 @@ pub async fn resolve_message(session: &Session, path: &Path) -> anyhow::Result<E
         ignored_columns: &[],
     };
     let mut inputs = [Input::read(path, None, &options)
+        .map_err(|error| session.qualify_refusal(error))
         .with_context(|| format!("cannot use {}", path.display()))?];
     let Content::Message(message) = &mut inputs[0].content else {
         anyhow::bail!("--message {} is no ISO 20022 message", path.display());
@@ -156,7 +161,7 @@ async fn settle_input(settler: &Settler, input: &Input) -> anyhow::Result<FileRe
                 .with_context(|| format!("cannot write {}", input.output_path.display()))?;
             return Ok(FileReport::from_counts(input, counts));
         }
-        Content::Message(message) => message.settle_transactions(&submission).await,
+        Content::Message(message) => submission.settle_message(message).await,
     };
     files::write_file(&input.output_path, &render_report(&status_report))?;
     Ok(FileReport::from_statuses(input, &status_report))

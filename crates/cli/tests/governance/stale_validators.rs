@@ -1,0 +1,112 @@
+//! Clients follow the committee, and a replaced validator does not count toward a quorum.
+
+use std::{
+    io::{BufRead, BufReader},
+    process::Stdio,
+};
+
+use pelham_client::ReadOptions;
+use pelham_cluster::{ChildProcess, Signal};
+use pelham_tls::{Identity, stream::Listener};
+use pelham_types::{
+    AccountId, CertifiedConfiguration, Network, ValidatorKeys,
+    client_protocol::{ClientRequest, MAX_MESSAGE_BYTES, ServerMessage},
+    wire,
+};
+
+use crate::support::TestCluster;
+
+/// Answers like the genesis validator `index` after it has lost its peers at `certified`.
+async fn serve_old_state(
+    network: Network,
+    (index, keys): (usize, ValidatorKeys),
+    certified: CertifiedConfiguration,
+) {
+    let identity = Identity::new(&keys.identity.to_bytes(), network.id.0);
+    let members = &network.genesis.members;
+    let allowed_keys = vec![members[0].client_key.0];
+    let listener = Listener::bind(&members[index].service_address, &identity, allowed_keys);
+    let mut listener = listener.await.unwrap();
+    loop {
+        let (mut reader, mut writer) = listener.accept().await.1.split(MAX_MESSAGE_BYTES);
+        let certified = certified.clone();
+        tokio::spawn(async move {
+            while let Ok(Some(bytes)) = reader.read_message().await {
+                let (id, request): (u64, _) = wire::decode_message(&bytes).unwrap();
+                let height = certified.proof.header.height;
+                let response = match request {
+                    ClientRequest::Header { min_height, .. } if min_height <= height => {
+                        ServerMessage::Header(certified.proof.clone().into())
+                    }
+                    ClientRequest::Configuration { min_height } if min_height <= height => {
+                        ServerMessage::Configuration(certified.clone().into())
+                    }
+                    _ => continue,
+                };
+                writer.write_message(&wire::encode_message(&(id, response))).await.ok();
+            }
+        });
+    }
+}
+
+#[test]
+fn a_replaced_validator_and_two_impaired_ones_do_not_establish_the_newest_height() {
+    let (mut test, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
+    let _context = runtime.enter();
+    let client = test.cluster.create_client(AccountId(0)).unwrap();
+    let fetch_configuration =
+        || runtime.block_on(client.fetch_configuration(ReadOptions::default())).unwrap();
+    let keys = [0, 1, 2].map(|index| {
+        let path = test.get_path(&format!("cluster/members/{index}/validator.key"));
+        (index, pelham_config::load_secret::<ValidatorKeys>(&path).unwrap())
+    });
+    let before = fetch_configuration();
+    let (card, replaced) = test.start_candidate(0);
+    test.apply_change(&format!("committee change --replace {card}"));
+    test.wait_for_epoch(0..6, 1);
+    drop(replaced);
+    let after = crate::support::wait_until("the configuration has the new epoch", || {
+        Some(fetch_configuration()).filter(|x| x.configuration.committee.epoch.get_number() == 1)
+    });
+    test.kill_validators([1, 2]);
+    for (keys, certified) in keys.into_iter().zip([before, after.clone(), after]) {
+        runtime.spawn(serve_old_state(Network::clone(test.cluster.get_network()), keys, certified));
+    }
+    let payment = "transfer --to 4 --amount 1 --currency EUR";
+    let height = test.run_json("cluster/members/3", payment, 0)["height"].as_u64();
+
+    test.signal_validators(Signal::STOP);
+    test.run_as(0, "configuration --timeout 3").expect_exit(3);
+    test.signal_validators(Signal::CONT);
+    let report = test.run_json("cluster/members/0", "configuration --timeout 60", 0);
+    assert!(report["certified_height"].as_u64() >= height);
+}
+
+#[test]
+fn a_watch_follows_the_validators_to_new_addresses() {
+    let mut test = TestCluster::start();
+    let mut command = test.build_client_command(0, "watch --incoming --no-references --json");
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut watch = ChildProcess::spawn(command).unwrap();
+    let mut notes = BufReader::new(watch.get_child().stderr.take().unwrap()).lines();
+    assert!(notes.any(|line| line.unwrap().starts_with("watching")));
+    let (sender, lines) = std::sync::mpsc::channel();
+    let output = BufReader::new(watch.get_child().stdout.take().unwrap());
+    std::thread::spawn(move || output.lines().try_for_each(|line| sender.send(line.unwrap())));
+    let (card, replaced) = test.start_candidate(1);
+    test.apply_change(&format!("committee change --replace {card}"));
+    test.wait_for_epoch(0..6, 1);
+    drop(replaced);
+    assert_eq!(test.pay_one_euro(2, 0), "settled");
+    lines.recv_timeout(crate::support::TIMEOUT).unwrap();
+
+    // Only the new validator is left to serve the second payment.
+    watch.send_signal(Signal::STOP);
+    let payment = "transfer --to 0 --amount 1 --currency EUR";
+    let height = &test.run_json("cluster/members/2", payment, 0)["height"];
+    test.run_as(2, &format!("balance --validator 1 --min-height {height} --timeout 60"))
+        .expect_exit(0);
+    test.kill_validators([0, 2, 3, 4, 5]);
+    watch.send_signal(Signal::CONT);
+    lines.recv_timeout(crate::support::TIMEOUT).unwrap();
+}

@@ -1,0 +1,186 @@
+//! The one task that decides which of the member's keys a client uses, or that it has none.
+//!
+//! A revoked key cannot read the certificate of its revocation. So a key counts as unusable if a
+//! certified configuration lists it as revoked, or if f + k + 1 validators refuse it in one probe.
+//! Silence and failed connections decide nothing.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::{StreamExt, stream};
+use pelham_crypto::signature::{PublicKey, SigningKey};
+use pelham_tls::Identity;
+use pelham_types::{AccountId, ClientKeys, Configuration};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::endpoint::Endpoint;
+
+/// A validator may refuse a new key for this long, until it has executed the block that adds it.
+const REFUSAL_PERIOD: Duration = Duration::from_millis(700);
+/// A probe that lasts longer is undecided, and is repeated.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_CONCURRENT_PROBES: usize = 8;
+
+/// What is known about the member's keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum KeyStatus {
+    /// No evidence contradicts the key in use.
+    Usable,
+    /// The validators refuse every key. One may still be added to the ledger.
+    Refused,
+    /// As `Refused`, and a certified configuration lists the key in use as revoked. It is final.
+    Revoked,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ProbeResult {
+    Accepted,
+    Refused,
+    Undecided,
+}
+
+enum SearchResult {
+    /// The keys, of which the current one replaces the key in use.
+    Successor(Box<ClientKeys>),
+    /// Too few validators refuse the key in use.
+    Unchanged,
+    NoKey,
+}
+
+struct KeyFollower {
+    endpoint: Arc<Endpoint>,
+    /// The account whose keys may be used, or `None` while the client searches for its account.
+    owner: Option<AccountId>,
+}
+
+/// Switches `endpoint` to each successor of its key, and publishes its [`KeyStatus`].
+pub(crate) async fn follow_keys(endpoint: Arc<Endpoint>, owner: Option<AccountId>) {
+    let follower = KeyFollower { endpoint, owner };
+    let endpoint = &*follower.endpoint;
+    loop {
+        let key = endpoint.get_credentials().key.get_public_key();
+        let is_key_revoked = |configuration: &Configuration| is_revoked(configuration, &key);
+        tokio::select! {
+            () = endpoint.wait_for_configuration(is_key_revoked) => {}
+            () = endpoint.wait_for_refusals() => {}
+        }
+        let result = follower.search_keys(key).await;
+        endpoint.clear_refusals();
+        match result {
+            SearchResult::Successor(keys) => endpoint.replace_credentials(*keys),
+            SearchResult::Unchanged => sleep(REFUSAL_PERIOD).await,
+            SearchResult::NoKey if is_key_revoked(&endpoint.get_configuration()) => {
+                return endpoint.set_key_status(KeyStatus::Revoked);
+            }
+            SearchResult::NoKey => endpoint.set_key_status(KeyStatus::Refused),
+        }
+    }
+}
+
+impl KeyFollower {
+    /// Probes the keys until there is evidence for a result.
+    async fn search_keys(&self, used_key: PublicKey) -> SearchResult {
+        let started_at = Instant::now();
+        loop {
+            let is_conclusive = started_at.elapsed() >= REFUSAL_PERIOD;
+            let mut keys = self.load_keys();
+            let configuration = self.endpoint.get_configuration();
+            let candidates = list_candidates(&configuration, &keys);
+            let is_used_key_revoked = is_revoked(&configuration, &used_key);
+            let listed = candidates.iter().find(|key| self.is_current(&key.get_public_key()));
+            if let Some(key) = listed.filter(|_| is_used_key_revoked) {
+                keys.rotate(key.clone());
+                return SearchResult::Successor(keys.into());
+            }
+            let probe_key = |key: SigningKey| async move {
+                let probe = self.probe_key(&key, key.get_public_key() == used_key);
+                let result = timeout(PROBE_TIMEOUT, probe).await;
+                (key, result.unwrap_or(ProbeResult::Undecided))
+            };
+            let mut probes =
+                stream::iter(candidates).map(probe_key).buffer_unordered(MAX_CONCURRENT_PROBES);
+            let (mut is_used_key_refused, mut are_all_refused) = (is_used_key_revoked, true);
+            while let Some((key, result)) = probes.next().await {
+                if key.get_public_key() == used_key {
+                    is_used_key_refused = result == ProbeResult::Refused;
+                } else if result == ProbeResult::Accepted {
+                    keys.rotate(key);
+                    return SearchResult::Successor(keys.into());
+                }
+                are_all_refused &= result == ProbeResult::Refused;
+            }
+            if !is_used_key_refused {
+                return SearchResult::Unchanged;
+            }
+            // A rotation during the probes has added its key to the file.
+            let has_new_key = self.load_keys().iter().count() > keys.iter().count();
+            if are_all_refused && is_conclusive && !has_new_key {
+                return SearchResult::NoKey;
+            }
+            sleep(REFUSAL_PERIOD).await;
+        }
+    }
+
+    /// Connects to each validator once with `key`, and adopts the configurations that they send. One
+    /// acceptance suffices for a switch to `key`, but not to disprove the refusals of a key `is_used`.
+    async fn probe_key(&self, key: &SigningKey, is_used: bool) -> ProbeResult {
+        let endpoint = &*self.endpoint;
+        let identity = &Identity::new(&key.to_bytes(), endpoint.network.id.0);
+        let probe_validator = |validator| async move {
+            match endpoint.connect_as(identity, validator).await {
+                Ok(connection) => match endpoint.exchange_configuration(connection).await {
+                    Some(()) if self.is_current(&key.get_public_key()) => ProbeResult::Accepted,
+                    // The key is another account's, or its revocation has just been certified.
+                    Some(()) if self.is_listed(&key.get_public_key()) => ProbeResult::Refused,
+                    _ => ProbeResult::Undecided,
+                },
+                Err(error) if error.is_key_refused() => ProbeResult::Refused,
+                Err(_) => ProbeResult::Undecided,
+            }
+        };
+        let required_count = endpoint.network.bounds.get_unimpaired_quorum();
+        // Up to f + k validators never answer.
+        let mut results = stream::iter(endpoint.validator_order.clone())
+            .map(probe_validator)
+            .buffer_unordered(2 * required_count - 1);
+        let (mut accepted_count, mut refused_count) = (0, 0);
+        while let Some(result) = results.next().await {
+            accepted_count += usize::from(result == ProbeResult::Accepted);
+            refused_count += usize::from(result == ProbeResult::Refused);
+            if accepted_count >= if is_used { required_count } else { 1 } {
+                return ProbeResult::Accepted;
+            }
+            if refused_count >= required_count {
+                return ProbeResult::Refused;
+            }
+        }
+        ProbeResult::Undecided
+    }
+
+    /// Returns the known keys and those that the loader has now.
+    fn load_keys(&self) -> ClientKeys {
+        self.endpoint.reload_keys();
+        self.endpoint.get_credentials().cipher.get_keys()
+    }
+
+    fn is_listed(&self, key: &PublicKey) -> bool {
+        self.endpoint.get_configuration().find_key(key).is_some()
+    }
+
+    fn is_current(&self, key: &PublicKey) -> bool {
+        self.endpoint.get_configuration().find_key(key).is_some_and(|(owner, record)| {
+            record.revoked_height.is_none() && self.owner.is_none_or(|account| account == owner)
+        })
+    }
+}
+
+/// Returns the keys that are not known to be revoked: the one in use, then the newest first.
+fn list_candidates(configuration: &Configuration, keys: &ClientKeys) -> Vec<SigningKey> {
+    let mut candidates = Vec::from_iter(keys.iter().cloned());
+    candidates[1..].reverse();
+    candidates.retain(|key| !is_revoked(configuration, &key.get_public_key()));
+    candidates
+}
+
+fn is_revoked(configuration: &Configuration, key: &PublicKey) -> bool {
+    configuration.find_key(key).is_some_and(|(_, record)| record.revoked_height.is_some())
+}

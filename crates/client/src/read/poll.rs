@@ -1,0 +1,138 @@
+//! The poll that establishes the newest height, and the configuration as of that height.
+//!
+//! No certificate can show that a header is the newest, and neither can its time, which a Byzantine
+//! proposer may postdate. So a poll raises the known height to the highest of f + k + 1 claims. Only
+//! current validators count, because a replaced one is outside the fault bounds.
+
+use std::{
+    sync::{Arc, Weak, atomic::Ordering},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use pelham_types::{Digest, Height, client_protocol::ClientRequest};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout_at},
+};
+
+use super::Reader;
+use crate::ReadError;
+
+/// The most blocks that a stream reads without a proof of the configuration.
+const MAX_UNPROVED_BLOCKS: Height = 256;
+
+pub(super) struct Poller {
+    /// The owner, for background tasks.
+    reader: Weak<Reader>,
+    /// When the last successful poll started.
+    started_at: Mutex<Option<Instant>>,
+    /// Held during a poll.
+    poll_permit: Semaphore,
+    /// Held by the background poll, and by the background read of the configuration.
+    task_permits: [Arc<Semaphore>; 2],
+}
+
+impl Poller {
+    pub fn new(reader: Weak<Reader>) -> Self {
+        let task_permits = [(); 2].map(|()| Arc::new(Semaphore::new(1)));
+        Self { reader, started_at: Mutex::default(), poll_permit: Semaphore::new(1), task_permits }
+    }
+
+    /// Returns whether a successful poll started at most `max_age` before `time`.
+    fn is_recent(&self, max_age: Duration, time: Instant) -> bool {
+        self.started_at.lock().is_some_and(|started_at| time.duration_since(started_at) <= max_age)
+    }
+
+    /// Runs `task` in the background, unless an earlier one still holds `permits`.
+    fn spawn_task<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        permits: &Arc<Semaphore>,
+        task: impl FnOnce(Arc<Reader>) -> F,
+    ) {
+        if let Ok(permit) = Arc::clone(permits).try_acquire_owned()
+            && let Some(task) = self.reader.upgrade().map(task)
+        {
+            tokio::spawn(async move { (task.await, permit).0 });
+        }
+    }
+}
+
+impl Reader {
+    /// Starts from the heights, the poll and the configuration that `other` has verified.
+    pub fn inherit_state(&self, other: &Self) {
+        self.endpoint.inherit_configuration(&other.endpoint);
+        self.record_height(other.known_height.load(Ordering::Relaxed));
+        *self.poller.started_at.lock() = *other.poller.started_at.lock();
+    }
+
+    /// Like [`Self::poll_validators`]. From half of `max_age` on it polls in the background, so that
+    /// frequent callers never wait.
+    pub async fn poll_ahead(&self, max_age: Duration) -> Result<(), ReadError> {
+        let now = Instant::now();
+        if !self.poller.is_recent(max_age, now) {
+            let poll = Box::pin(self.poll_validators(max_age, self.get_deadline()));
+            return self.endpoint.run_until_refused(poll).await;
+        }
+        if !self.poller.is_recent(max_age / 2, now) {
+            self.poller.spawn_task(&self.poller.task_permits[0], |reader| async move {
+                // After a failure, callers wait for a poll of their own.
+                reader.poll_validators(max_age / 2, reader.get_deadline()).await.ok();
+            });
+        }
+        Ok(())
+    }
+
+    /// Waits for a poll that started at most `max_age` before this call. Callers share polls.
+    pub(super) async fn poll_validators(
+        &self,
+        max_age: Duration,
+        deadline: Instant,
+    ) -> Result<(), ReadError> {
+        let (called_at, cause) =
+            (Instant::now(), "too few validators reported their newest header");
+        if self.poller.is_recent(max_age, called_at) {
+            return Ok(());
+        }
+        let permit = timeout_at(deadline, self.poller.poll_permit.acquire()).await;
+        let _permit = permit.map_err(|_| self.build_timeout_error(cause))?;
+        let list_validator_keys = || {
+            let validators = self.endpoint.validator_order.iter();
+            Vec::from_iter(validators.map(|&index| self.endpoint.find_validator_key(index)))
+        };
+        while !self.poller.is_recent(max_age, called_at) {
+            if !self.endpoint.is_configuration_proved(1) {
+                // Too few validators may be left at the addresses of the genesis.
+                self.read_configuration(0, None, deadline).await?;
+            }
+            let (started_at, validator_keys) = (Instant::now(), list_validator_keys());
+            let request = ClientRequest::Header { height: None, min_height: 0 };
+            let mut fetch = self.start_fetch(request, None).with_deadline(deadline);
+            let claim_count = self.endpoint.network.bounds.get_unimpaired_quorum();
+            for _ in 0..claim_count {
+                fetch.next_answer(claim_count, |x| self.verify_header_response(x, None, 0)).await?;
+            }
+            let height = self.known_height.load(Ordering::Relaxed);
+            if !self.endpoint.is_configuration_proved(height) {
+                self.read_configuration(height, None, deadline).await?;
+            }
+            if list_validator_keys() == validator_keys {
+                *self.poller.started_at.lock() = Some(started_at);
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps the configuration, and so the validators' addresses, as current as a stream that has
+    /// reached `height`. `digest` is the configuration's at that height, if the page proves it.
+    pub(super) fn follow_configuration(&self, height: Height, digest: Option<Digest>) {
+        digest.inspect(|&digest| self.endpoint.record_configuration_digest(height, digest));
+        let height = height.saturating_sub(digest.map_or(MAX_UNPROVED_BLOCKS, |_| 0));
+        if !self.endpoint.is_configuration_proved(height) {
+            self.poller.spawn_task(&self.poller.task_permits[1], |reader| async move {
+                // After a failure, the next page starts another read.
+                reader.refresh_configuration(height).await.ok();
+            });
+        }
+    }
+}

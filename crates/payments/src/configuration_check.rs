@@ -1,0 +1,98 @@
+//! Checks of input against a configuration that is certified and recent.
+//!
+//! An old configuration lacks members, currencies and identifiers. It would reject a payment that has
+//! settled, or resolve a name to another bank.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use pelham_client::ReadError;
+use pelham_iso20022::{
+    Reason, References, Rejection, Request,
+    pacs002::{Status, StatusReport, TransactionStatus},
+};
+use pelham_types::Configuration;
+
+use crate::{Submission, message::PreparedMessage};
+
+/// Input is accepted under a configuration that was the newest at most this long ago. It is refused
+/// only under one that was the newest after the input arrived.
+pub const MAX_CONFIGURATION_AGE: Duration = Duration::from_secs(5);
+
+impl Submission {
+    /// Confirms `checked`, the result of `check` for `configuration`, or repeats `check` for a newer
+    /// one. If none is certified before the deadline, returns `checked` and aborts the submission.
+    pub async fn confirm_check<T>(
+        &self,
+        (mut configuration, mut checked): (Arc<Configuration>, T),
+        check: impl Fn(&Configuration) -> T,
+        has_refusal: impl Fn(&T) -> bool,
+    ) -> T {
+        let mut is_refused = has_refusal(&checked);
+        loop {
+            let max_age = if is_refused { Duration::ZERO } else { MAX_CONFIGURATION_AGE };
+            let Some(recent) = Box::pin(self.wait_for_configuration(max_age)).await else {
+                self.abort_submission();
+                return checked;
+            };
+            if recent.height == configuration.height {
+                return checked;
+            }
+            (checked, configuration) = (check(&recent), recent);
+            if is_refused || !has_refusal(&checked) {
+                return checked;
+            }
+            is_refused = true;
+        }
+    }
+
+    /// Like [`Self::confirm_check`] for a message that `prepare` has made from `bytes`.
+    pub async fn confirm_message(
+        &self,
+        prepared: (Arc<Configuration>, PreparedMessage),
+        bytes: &Bytes,
+        prepare: impl Fn(&Configuration) -> PreparedMessage,
+    ) -> PreparedMessage {
+        if prepared.1.list_transfers().is_empty() && Request::parse(bytes).is_err() {
+            return prepared.1;
+        }
+        let has_refusal = |message: &PreparedMessage| {
+            let is_rejected = |item: &TransactionStatus| matches!(item.status, Status::Rejected(_));
+            let statuses = message.build_local_report().statuses;
+            // A notice or a status request has no local status, and may be refused later.
+            statuses.map_or(true, |items| items.is_empty() || items.iter().any(is_rejected))
+        };
+        self.confirm_check(prepared, prepare, has_refusal).await
+    }
+
+    /// Settles `message`. After an abort, each rejection that a configuration could change is pending.
+    pub async fn settle_message(&self, message: &PreparedMessage) -> StatusReport {
+        let mut report = message.settle_transactions(self).await;
+        if !self.is_aborted() {
+            return report;
+        }
+        let is_doubtful = |rejection: &Rejection| rejection.reason != Reason::Malformed;
+        if report.statuses.as_ref().is_err_and(is_doubtful) {
+            let status = TransactionStatus::new(References::default(), None, Status::Pending);
+            report.statuses = Ok(vec![status]);
+        }
+        for item in report.statuses.iter_mut().flatten() {
+            if matches!(&item.status, Status::Rejected(rejection) if is_doubtful(rejection)) {
+                item.status = Status::Pending;
+            }
+        }
+        report
+    }
+
+    async fn wait_for_configuration(&self, max_age: Duration) -> Option<Arc<Configuration>> {
+        let read = async {
+            loop {
+                match self.get_client().fetch_recent_configuration(max_age).await {
+                    Err(ReadError::Timeout { .. }) => {}
+                    result => return result.ok(),
+                }
+            }
+        };
+        self.watch_sending(self.run_until_deadline(read)).await?
+    }
+}
