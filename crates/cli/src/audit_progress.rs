@@ -1,7 +1,6 @@
 //! Shows the progress of an audit, and saves it for the next one.
 
 use std::{
-    io::{self, Write},
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -10,7 +9,7 @@ use anyhow::Context;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pelham_execution::{Audit, AuditError, AuditReport, AuditState};
 
-use crate::files::{check_writable, read_file};
+use crate::files::{check_writable, read_file, write_file};
 
 /// The time between two saves, and between two progress lines without a terminal.
 const INTERVAL: Duration = Duration::from_secs(5);
@@ -68,8 +67,7 @@ impl AuditProgress {
             if let Some((path, state)) = self.state_file.as_deref().zip(state)
                 && (is_due || height == checkpoint_height)
             {
-                self.save_result = replace_file(path, &state.encode())
-                    .with_context(|| format!("cannot write {}", path.display()));
+                self.save_result = write_file(path, &state.encode());
             }
         })
     }
@@ -78,13 +76,4 @@ impl AuditProgress {
     pub fn check_saved(self) -> anyhow::Result<()> {
         self.save_result
     }
-}
-
-/// After a crash, `path` has either its old content or `content`.
-fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-    file.write_all(content)?;
-    file.as_file().sync_data()?;
-    file.persist(path)?;
-    Ok(())
 }

@@ -2,7 +2,6 @@
 
 use std::{
     fmt,
-    fs::File,
     io::{self, BufWriter, Write},
     path::PathBuf,
 };
@@ -80,8 +79,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         return Ok(Exit::Success);
     };
     let format = arguments.format.unwrap_or(Format::Csv);
-    (File::create(&file).and_then(|output| write_statement(&statement, format, output)))
-        .with_context(|| format!("cannot write {}", file.display()))?;
+    crate::files::write_file_with(&file, |output| write_statement(&statement, format, output))?;
     let (scope, entry_count) = (statement.get_scope(), statement.get_entry_count());
     let (opening_height, closing_height) = (scope.opening.height, scope.closing.height);
     session.output.print_value(&Summary { file, opening_height, closing_height, entry_count })?;
