@@ -274,7 +274,12 @@ impl Submission {
     /// Like [`Self::wait_for_entry`], but a conflict with a record is one with its payment, and a
     /// conflict over a reference of several payments is one with a record.
     pub(crate) async fn wait_for_result(&self, pending: Option<PendingTransfer>) -> TransferResult {
-        match self.wait_for_entry(pending).await {
+        self.resolve_conflict(self.wait_for_entry(pending).await).await
+    }
+
+    /// Turns a result of [`Self::wait_for_entry`] into one of [`Self::wait_for_result`].
+    pub(crate) async fn resolve_conflict(&self, result: TransferResult) -> TransferResult {
+        match result {
             TransferResult::Conflict(entry) => {
                 let original = Box::pin(self.find_original(entry)).await;
                 original.map_or(TransferResult::Unknown, TransferResult::Conflict)

@@ -15,10 +15,12 @@ mod lost_keys;
 mod messages;
 mod model;
 mod onboarding;
+mod output_files;
 mod process;
 mod refusals;
 mod rejections;
 mod repeats;
+mod respelling;
 mod spellings;
 #[path = "../support/mod.rs"]
 mod support;

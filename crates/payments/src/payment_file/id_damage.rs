@@ -2,46 +2,98 @@
 //!
 //! Programs use such ids legitimately, so only CSV files get this check.
 
-use std::io;
+use std::{collections::BTreeMap, io};
 
-use super::{Problems, row::CheckedRow};
+use jiff::civil::{Date, date};
+
+use super::{
+    Problems,
+    canonical_id::is_grouped,
+    dates::{DateNotation, find_dates},
+    row::CheckedRow,
+    structure::COMMENT_MARKS,
+};
 use crate::spool::Spool;
 
 /// The significant digits that spreadsheets keep of a number.
 const KEPT_DIGIT_COUNT: usize = 15;
-const MONTHS: [&str; 12] =
-    ["Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec"];
+/// The day from which spreadsheets count their date serials.
+const SERIAL_EPOCH: Date = date(1899, 12, 30);
+/// What data frames write for a missing value. Spreadsheets' error values start with `#` or `Err:`.
+const MISSING_VALUES: [&str; 5] = ["<NA>", "NA", "NaT", "(null)", "nil"];
 
 /// Reports each row whose id looks rewritten. An id that continues the sequence of an adjacent row
 /// is intact, because that row's id would have been rounded too.
 pub(super) fn find_damaged_ids(
     rows: &Spool<CheckedRow>,
+    today: Date,
     problems: &mut Problems,
 ) -> io::Result<()> {
+    find_date_serials(rows, today, problems)?;
     let (mut rows, mut previous) = (rows.iter_records().peekable(), String::new());
     while let Some(CheckedRow { line, reference, .. }) = rows.next().transpose()? {
         let next = rows.peek().and_then(|row| row.as_ref().ok()).map_or("", |row| &row.reference);
         let is_in_sequence = || [&previous, next].iter().any(|id| are_consecutive(id, &reference));
-        if let Some(damage) = detect_damage(&reference).filter(|_| !is_in_sequence()) {
-            let message = format!(
-                "id {reference:?} looks {damage} by a spreadsheet, and would pay again; restore \
-                 the id and format the column as text, or pass --intact-ids if it is right"
-            );
-            problems.add_problem(line, message);
+        if let Some(damage) = detect_damage(&reference, today).filter(|_| !is_in_sequence()) {
+            problems.add_problem(line, describe_damage(&reference, damage));
         }
         previous = reference;
     }
     Ok(())
 }
 
-fn detect_damage(id: &str) -> Option<&'static str> {
+/// Reports each id that is the serial of a date in the last, this or the next year, which is what a
+/// spreadsheet makes of `1-2`. Another id of five digits shows that the file has ordinary numbers.
+fn find_date_serials(
+    rows: &Spool<CheckedRow>,
+    today: Date,
+    problems: &mut Problems,
+) -> io::Result<()> {
+    let compute_serial = |day: Date| (day - SERIAL_EPOCH).get_days();
+    let serials = compute_serial(date(today.year() - 1, 1, 1))
+        ..=compute_serial(date(today.year() + 1, 12, 31));
+    let mut suspects = BTreeMap::new();
+    for row in rows.iter_records() {
+        let CheckedRow { line, reference, .. } = row?;
+        match reference.parse() {
+            Ok(number) if reference.len() == 5 && serials.contains(&number) => {
+                suspects.insert(reference, line);
+            }
+            Ok(10_000..=99_999) => return Ok(()),
+            _ => {}
+        }
+    }
+    for (reference, line) in suspects {
+        problems.add_problem(line, describe_damage(&reference, "converted to a date serial"));
+    }
+    Ok(())
+}
+
+fn describe_damage(id: &str, damage: &str) -> String {
+    format!(
+        "id {id:?} looks {damage} by a spreadsheet, and would pay again; restore the id and format \
+         the column as text, or pass --intact-ids if it is right"
+    )
+}
+
+fn detect_damage(id: &str, today: Date) -> Option<&'static str> {
     if is_rounded(id) {
         Some("rounded to 15 digits")
     } else if is_formatted_number(id) {
         Some("formatted as a number")
+    } else if is_error_value(id) {
+        Some("commented out, or replaced with an error value")
     } else {
-        is_date(id).then_some("converted to a date")
+        is_date(id, today).then_some("converted to a date")
     }
+}
+
+fn is_error_value(id: &str) -> bool {
+    COMMENT_MARKS.iter().any(|mark| id.starts_with(mark))
+        || MISSING_VALUES.contains(&id)
+        || id
+            .split_once(':')
+            .is_some_and(|(label, code)| ["Err", "Fehler"].contains(&label) && is_digits(code))
 }
 
 /// Accepts a sign and the digit grouping of any locale.
@@ -61,27 +113,13 @@ fn is_formatted_number(id: &str) -> bool {
     is_grouped(id, ',') || id.split_once(['.', ',']).is_some_and(has_zero_fraction)
 }
 
-fn is_grouped(id: &str, separator: char) -> bool {
-    id.split_once(separator).is_some_and(|(first, rest)| {
-        is_digits(first)
-            && first.len() <= 3
-            && rest.split(separator).all(|group| group.len() == 3 && is_digits(group))
+/// Recognizes the forms in which spreadsheets display dates, such as `02. Jan` and `1/2/2027`. A
+/// date that starts with its year is unambiguous, and has a canonical form.
+fn is_date(id: &str, today: Date) -> bool {
+    find_dates(id, today.year()).iter().any(|found| {
+        found.is_whole_text
+            && matches!(found.notation, DateNotation::Local | DateNotation::MonthAndNumber)
     })
-}
-
-/// Recognizes the forms in which spreadsheets display dates, such as `02. Jan` and `1/2/2027`.
-pub(super) fn is_date(id: &str) -> bool {
-    let is_short = |text: &str| text.len() <= 2 && is_digits(text);
-    let is_month = |text: &str| MONTHS.iter().any(|month| month.eq_ignore_ascii_case(text));
-    let is_day = |text: &str| text.len() <= 2 && matches!(text.parse(), Ok(1..=31_u8));
-    let is_year = |text: &str| matches!(text.parse(), Ok(1900..=2099_u16));
-    let parts: Vec<_> = id.split(['-', '.', '/', ' ']).filter(|part| !part.is_empty()).collect();
-    match parts[..] {
-        [left, right] => (is_short(left) && is_month(right)) || (is_month(left) && is_short(right)),
-        [day, month, year] if is_month(month) => is_day(day) && (is_short(year) || is_year(year)),
-        [left, right, year] => !id.contains('-') && is_day(left) && is_day(right) && is_year(year),
-        _ => false,
-    }
 }
 
 fn is_zeros(text: &str) -> bool {

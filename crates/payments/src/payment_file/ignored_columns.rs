@@ -4,7 +4,13 @@
 
 use std::collections::BTreeMap;
 
-use super::{FileError, MAX_LISTED_PROBLEMS, id_damage::is_date, record::Field};
+use jiff::civil::Date;
+
+use super::{
+    FileError, MAX_LISTED_PROBLEMS,
+    dates::{DateMatch, DateNotation, find_dates},
+    record::Field,
+};
 
 /// The words of the names of columns that only describe a payment or its parties.
 const DESCRIPTIVE_WORDS: &str = "note notes memo comment comments remark remarks description details \
@@ -14,6 +20,12 @@ const DESCRIPTIVE_WORDS: &str = "note notes memo comment comments remark remarks
 const STATE_WORDS: &str = "cancelled canceled cancel void voided hold held pending draft rejected \
     declined deleted revoked reversed stopped stop blocked suspended skip scheduled deferred expired \
     unapproved storniert annulé cancelado";
+/// Words that do so after a negation, as in `do not pay yet`.
+const NEGATED_WORDS: &str =
+    "pay send settle execute release approved yet before until due zahlen payer";
+const NEGATIONS: &str = "not dont never nicht pas";
+/// A later date inside a text is more likely a number such as the sort code 20-10-45.
+const MAX_FUTURE_YEARS: i16 = 10;
 /// Whole values that do, without their separators.
 const STATE_VALUES: &str = "paid donotpay onhold canc rjct pdng true false yes no ja nein oui non";
 
@@ -23,11 +35,12 @@ pub(super) struct ColumnCheck {
     columns: Vec<(usize, String)>,
     /// The description of each refused column, by index.
     refusals: BTreeMap<usize, String>,
+    today: Date,
 }
 
 impl ColumnCheck {
     /// `columns` are the indexes and names of the columns that no payment uses.
-    pub(super) fn new(columns: &[(usize, String)], ignored_names: &[String]) -> Self {
+    pub(super) fn new(columns: &[(usize, String)], ignored_names: &[String], today: Date) -> Self {
         let ignored_names =
             Vec::from_iter(ignored_names.iter().map(|name| name.trim().to_lowercase()));
         let columns =
@@ -36,7 +49,7 @@ impl ColumnCheck {
             .cloned()
             .partition(|(index, name)| is_unnamed(*index, name) || is_descriptive(name));
         let refusals = unknown.into_iter().map(|(index, name)| (index, format!("\"{name:.40}\"")));
-        Self { columns, refusals: refusals.take(MAX_LISTED_PROBLEMS).collect() }
+        Self { columns, refusals: refusals.take(MAX_LISTED_PROBLEMS).collect(), today }
     }
 
     pub(super) fn check_fields(&mut self, line: u64, fields: &[Field]) {
@@ -48,7 +61,7 @@ impl ColumnCheck {
             let value = String::from_utf8_lossy(&field.value);
             let value = value.trim();
             if self.refusals.len() < MAX_LISTED_PROBLEMS
-                && (is_unnamed(index, name) || is_condition_value(value))
+                && (is_unnamed(index, name) || is_condition_value(value, self.today))
             {
                 self.refusals
                     .entry(index)
@@ -77,21 +90,34 @@ fn is_descriptive(name: &str) -> bool {
 }
 
 pub(super) fn has_state_word(text: &str) -> bool {
-    let lower_case = text.to_lowercase();
-    let mut words = lower_case.split(|character: char| !character.is_alphabetic());
-    words.any(|word| word.len() > 3 && has_word(STATE_WORDS, word))
+    let lower_case = text.to_lowercase().replace(['\'', '’'], "");
+    let words = lower_case.split(|character: char| !character.is_alphabetic());
+    let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
+    words.iter().any(|word| word.len() > 3 && has_word(STATE_WORDS, word))
+        || (words.windows(2))
+            .any(|pair| has_word(NEGATIONS, pair[0]) && has_word(NEGATED_WORDS, pair[1]))
 }
 
-fn is_condition_value(value: &str) -> bool {
+/// A value is a condition if it has a state, is a date, or has a future day, month and year.
+fn is_condition_value(value: &str, today: Date) -> bool {
     if has_state_word(value) {
         return true;
     }
     if !value.contains(|character: char| character.is_ascii_digit()) {
         return has_word(STATE_VALUES, &join_letters(value));
     }
-    let date = value.split([' ', 'T']).next().unwrap_or(value);
-    let is_iso_date = || date.replace(['/', '.'], "-").parse::<jiff::civil::Date>().is_ok();
-    is_date(value) || is_date(date) || (date.starts_with("20") && is_iso_date())
+    let is_condition = |DateMatch { date, notation, is_whole_text }| match notation {
+        DateNotation::YearFirst | DateNotation::Local => {
+            is_whole_text || (date > today && date.year() <= today.year() + MAX_FUTURE_YEARS)
+        }
+        DateNotation::MonthAndNumber => is_whole_text,
+        // An account number of eight digits is often a date in some century.
+        DateNotation::Compact | DateNotation::UnknownMonth => {
+            is_whole_text && (date.year() - today.year()).abs() <= 1
+        }
+        DateNotation::MonthAndYear => false,
+    };
+    find_dates(value, today.year()).into_iter().any(is_condition)
 }
 
 fn join_letters(text: &str) -> String {

@@ -4,6 +4,8 @@
 //! what is sent is exactly what was checked, the input may be a pipe, and memory does not grow with
 //! the row count.
 
+mod canonical_id;
+mod dates;
 mod decimal_marks;
 mod id_damage;
 mod ignored_columns;
@@ -11,12 +13,14 @@ mod record;
 mod respelling;
 mod row;
 mod settled_transfers;
+mod spelling_guard;
 mod structure;
 mod submission;
 mod table;
 #[cfg(test)]
 mod tests;
 mod titles;
+mod total_rows;
 
 use std::{
     collections::BTreeMap,
@@ -27,11 +31,13 @@ use std::{
 pub use pelham_types::input::DecimalMark;
 use pelham_types::{AccountId, Configuration, TransferId};
 
+pub use self::submission::has_final_outcome;
 use self::{
     decimal_marks::MarkUsage,
     ignored_columns::ColumnCheck,
     row::CheckedRow,
     table::{Row, Table},
+    total_rows::TotalCheck,
 };
 use crate::{
     PaymentTotals, find_duplicates,
@@ -61,6 +67,7 @@ pub struct CheckOptions<'a> {
 pub struct PaymentFile {
     rows: Spool<CheckedRow>,
     ignored_columns: Vec<String>,
+    has_intact_ids: bool,
 }
 
 /// A file that cannot be submitted.
@@ -115,9 +122,9 @@ impl PaymentFile {
                 problems.add_problem(line, message.into());
             }
         })?;
-        let file = check_rows(&mut table, options, &mut problems)?;
+        let file = check_rows(&mut table, options, today, &mut problems)?;
         if !options.has_intact_ids {
-            id_damage::find_damaged_ids(&file.rows, &mut problems)?;
+            id_damage::find_damaged_ids(&file.rows, today, &mut problems)?;
         }
         find_duplicates(
             file.get_row_count(),
@@ -128,12 +135,38 @@ impl PaymentFile {
                 problems.add_problem(line, message);
             },
         )?;
+        if problems.count == 0 && !options.has_intact_ids {
+            let id_count = file.iter_guard_ids().count() as u64;
+            find_duplicates(
+                id_count,
+                || file.iter_guard_ids(),
+                |_, first_line, line| {
+                    let message = format!(
+                        "the row repeats line {first_line} with another spelling of its id; delete it, \
+                     or pass --intact-ids if it is another payment"
+                    );
+                    problems.add_problem(line, message);
+                },
+            )?;
+        }
         if problems.count > 0 { Err(FileError::InvalidRows(problems)) } else { Ok(file) }
     }
 
     /// Returns each payment's transfer id and line.
     pub fn iter_ids(&self) -> impl Iterator<Item = io::Result<(TransferId, u64)>> {
         self.rows.iter_records().map(|row| row.map(|row| (row.payment.id, row.line)))
+    }
+
+    /// Returns the ids that each payment shares with its respelled copies, and its line. A file with
+    /// intact ids has none.
+    pub fn iter_guard_ids(&self) -> impl Iterator<Item = io::Result<(TransferId, u64)>> {
+        self.rows.iter_records().take_while(|_| !self.has_intact_ids).flat_map(|row| match row {
+            Ok(row) => {
+                let ids = spelling_guard::list_guard_ids(&row);
+                Vec::from_iter(ids.into_iter().map(|id| Ok((id, row.line))))
+            }
+            Err(error) => vec![Err(error)],
+        })
     }
 
     /// Returns the names of the columns that have no effect on the payments.
@@ -156,10 +189,12 @@ impl PaymentFile {
 fn check_rows(
     table: &mut Table,
     options: &CheckOptions,
+    today: jiff::civil::Date,
     problems: &mut Problems,
 ) -> Result<PaymentFile, FileError> {
     let columns = table.list_ignored_columns();
-    let mut column_check = ColumnCheck::new(&columns, options.ignored_columns);
+    let mut column_check = ColumnCheck::new(&columns, options.ignored_columns, today);
+    let mut total_check = TotalCheck::default();
     let (mut writer, mut marks) = (SpoolWriter::create()?, MarkUsage::default());
     while let Some(record) = table.read_record()? {
         let row = Row { header: &table.header, fields: &record.fields };
@@ -169,6 +204,7 @@ fn check_rows(
             Ok(checked) => {
                 let amount = row.get_value("amount").unwrap_or_default();
                 marks.add_amount(record.line, amount, checked.payment.currency);
+                total_check.add_row(&checked, row.get_value("creditor").unwrap_or_default());
                 column_check.check_fields(record.line, &record.fields);
                 writer.append_record(&checked)?;
             }
@@ -178,11 +214,18 @@ fn check_rows(
     if options.decimal_mark.is_none() {
         marks.report_conflicts(table.header.delimiter, problems);
     }
+    if !options.has_intact_ids {
+        total_check.report_totals(problems);
+    }
     if problems.count == 0 {
         column_check.into_result()?;
     }
     let ignored_columns = columns.into_iter().map(|(_, name)| name).collect();
-    Ok(PaymentFile { rows: writer.finish_writing()?, ignored_columns })
+    Ok(PaymentFile {
+        rows: writer.finish_writing()?,
+        ignored_columns,
+        has_intact_ids: options.has_intact_ids,
+    })
 }
 
 impl Problems {

@@ -1,30 +1,42 @@
-//! Recognizes rows that were paid before their ids lost zeros, a sign, white space or letter case.
+//! Refuses a file before it is sent, if a row was paid under another spelling of its id.
 //!
-//! `42` is a valid id, and only the ledger shows that the same payment settled as `0042`. So every
-//! spelling of every row is looked up. A number has over 30, so for a large file a concurrent scan
-//! reads the [`SettledTransfers`], which rule out most of the remaining look-ups once it ends.
+//! A row that a CSV file paid has a [spelling guard](super::spelling_guard). Other interfaces and
+//! earlier releases wrote none, so the likely spellings of every row are looked up too. A number has
+//! about 100, so for a large file a concurrent scan reads the [`SettledTransfers`], which rule out
+//! most of the remaining look-ups once it ends.
 
 use std::{
     io, iter,
     sync::{Arc, OnceLock},
 };
 
-use futures_util::{StreamExt, future::join_all, stream};
-use pelham_client::Client;
-use pelham_iso20022::format_time;
-use pelham_types::{Outcome, derive_transfer_id};
+use futures_util::{StreamExt, future::try_join_all, stream};
+use pelham_client::{CertifiedEntry, Transfer};
+use pelham_iso20022::Payment;
+use pelham_types::{TransferId, derive_transfer_id};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::{
-    FileError, PaymentFile, Problems, id_damage::is_digits, row::CheckedRow,
+    FileError, PaymentFile, Problems,
+    canonical_id::list_number_values,
+    row::CheckedRow,
     settled_transfers::SettledTransfers,
+    spelling_guard::{
+        GuardState, describe_other_spelling, fetch_guard_state, find_payment, list_guard_ids,
+    },
 };
-use crate::{Submission, ledger::wait_for_lookup};
+use crate::{
+    Settler,
+    identity::{derive_reuse_id, replace_aliased_ids},
+    ledger::{Ledger, Unavailable},
+};
 
 /// The longest reference in an ISO 20022 message.
 const MAX_PADDED_LENGTH: usize = 35;
 /// The most trailing zeros that are appended to a decimal fraction.
 const MAX_TRAILING_ZERO_COUNT: usize = 8;
+/// The most leading zeros, and trailing zeros, of a spelling that has both or a sign.
+const MAX_COMBINED_ZERO_COUNT: usize = 4;
 /// The rows whose spellings one thread derives at a time.
 const CHUNK_ROW_COUNT: usize = 256;
 /// The chunks that are checked at a time. The client combines their look-ups.
@@ -35,13 +47,13 @@ impl PaymentFile {
     /// and not under its own. Returns `None` if the ledger gave no answer.
     pub async fn check_earlier_spellings(
         &self,
-        mut submission: Submission,
+        settler: &Settler,
     ) -> Option<Result<(), FileError>> {
-        let client = &submission.get_client().clone();
+        let client = settler.begin_submission().get_client().clone();
         // Dropping the set stops the scan. If the scan fails, all spellings are looked up.
         let (settled, mut scan) = (&Arc::new(OnceLock::new()), JoinSet::new());
         if self.get_row_count() > (CHUNK_ROW_COUNT * MAX_PENDING_CHUNKS) as u64 {
-            let (client, settled) = (client.clone(), Arc::clone(settled));
+            let settled = Arc::clone(settled);
             scan.spawn(async move {
                 SettledTransfers::scan_ledger(&client).await.map(|value| settled.set(value).is_ok())
             });
@@ -52,16 +64,17 @@ impl PaymentFile {
             let rows = rows.into_iter().collect::<io::Result<Vec<_>>>()?;
             let settled = Arc::clone(settled);
             let candidates = spawn_blocking(move || list_candidates(rows, settled.get())).await?;
+            let submission = settler.begin_submission();
+            let ledger = Ledger::new(&submission);
             let checks = candidates.iter().map(async |(row, spellings)| {
-                Some((row.line, find_problem(client, row, spellings).await?))
+                Ok(find_problem(&ledger, row, spellings).await?.map(|message| (row.line, message)))
             });
-            io::Result::Ok(join_all(checks).await)
+            io::Result::<Result<_, Unavailable>>::Ok(try_join_all(checks).await)
         });
         let (mut checks, mut problems) = (checks.buffered(MAX_PENDING_CHUNKS), Problems::default());
-        while let Some(result) = submission.run_until_deadline(checks.next()).await? {
-            submission.restart_timeout();
+        while let Some(result) = checks.next().await {
             match result {
-                Ok(results) => (results.into_iter().flatten())
+                Ok(results) => (results.ok()?.into_iter().flatten())
                     .for_each(|(line, message)| problems.add_problem(line, message)),
                 Err(error) => return Some(Err(error.into())),
             }
@@ -70,55 +83,61 @@ impl PaymentFile {
     }
 }
 
-/// Returns each of `rows` that has other spellings which `settled` does not rule out, with those.
+/// Returns each of `rows` that `settled` does not rule out, with its other spellings and their ids.
 fn list_candidates(
     rows: Vec<CheckedRow>,
     settled: Option<&SettledTransfers>,
-) -> Vec<(CheckedRow, Vec<String>)> {
+) -> Vec<(CheckedRow, Vec<(String, TransferId)>)> {
     let add_spellings = |row: CheckedRow| {
-        let mut spellings = list_spellings(&row.reference);
-        spellings.extend(row.padded_reference.clone());
-        spellings.retain(|spelling| {
-            let id = derive_transfer_id(spelling);
-            id != row.payment.id && settled.is_none_or(|settled| settled.contains_id(id))
-        });
-        (!spellings.is_empty()).then_some((row, spellings))
+        let spellings = (list_spellings(&row.reference).into_iter())
+            .chain(row.padded_reference.clone())
+            .map(|spelling| (spelling.clone(), derive_transfer_id(&spelling)))
+            .filter(|(_, id)| *id != row.payment.id)
+            .filter(|(_, id)| settled.is_none_or(|settled| settled.may_contain_id(*id)))
+            .collect();
+        (row, spellings)
     };
     rows.into_iter()
         .filter(|row| settled.is_none_or(|settled| settled.may_have_other_id(&row.payment)))
-        .filter_map(add_spellings)
+        .map(add_spellings)
         .collect()
 }
 
 /// Returns the references that a spreadsheet or an editor may have turned into `reference`.
 fn list_spellings(reference: &str) -> Vec<String> {
-    let mut spellings = list_number_spellings(reference).unwrap_or_else(|| {
-        let lowercase = reference.to_lowercase();
-        vec![reference.to_uppercase(), capitalize_words(&lowercase), lowercase]
-    });
+    let values = list_number_values(reference);
+    let mut spellings =
+        Vec::from_iter(values.iter().flat_map(|value| list_number_spellings(value)));
+    let lowercase = reference.to_lowercase();
+    spellings.extend([reference.to_uppercase(), capitalize_words(&lowercase), lowercase]);
+    spellings.sort_unstable();
     spellings.dedup();
     // Release 0.1.0 kept the white space around an id on the command line.
     spellings.extend([format!(" {reference}"), format!("{reference} "), format!("{reference}\r")]);
     spellings
 }
 
-/// Returns other notations of the same value, or `None` unless `reference` is a decimal number.
-fn list_number_spellings(reference: &str) -> Option<Vec<String>> {
-    let (sign, number) = reference.split_at(usize::from(reference.starts_with('-')));
-    let fraction = number.split_once(['.', ',']);
-    if !fraction.map_or(is_digits(number), |(whole, rest)| is_digits(whole) && is_digits(rest)) {
-        return None;
+/// Returns notations of the canonical number `value`.
+fn list_number_spellings(value: &str) -> Vec<String> {
+    let (sign, number) = value.split_at(usize::from(value.starts_with('-')));
+    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+    let mut spellings = Vec::new();
+    let mut add_spelling = |sign: &str, leading_count: usize, trailing_count: usize| {
+        let (leading, trailing) = ("0".repeat(leading_count), "0".repeat(trailing_count));
+        let marks: &[_] = if fraction.len() + trailing_count == 0 { &[""] } else { &[".", ","] };
+        let spell = |mark| format!("{sign}{leading}{whole}{mark}{fraction}{trailing}");
+        spellings.extend(marks.iter().map(spell));
+    };
+    (0..=MAX_PADDED_LENGTH.saturating_sub(value.len()))
+        .for_each(|count| add_spelling(sign, count, 0));
+    (1..=MAX_TRAILING_ZERO_COUNT).for_each(|count| add_spelling(sign, 0, count));
+    for leading_count in 0..=MAX_COMBINED_ZERO_COUNT {
+        (1..=MAX_COMBINED_ZERO_COUNT).for_each(|count| add_spelling(sign, leading_count, count));
+        if sign.is_empty() {
+            add_spelling("+", leading_count, 0);
+        }
     }
-    let zero_counts = 1..=MAX_PADDED_LENGTH.saturating_sub(reference.len());
-    let mut spellings =
-        Vec::from_iter(zero_counts.map(|count| [sign, &"0".repeat(count), number].concat()));
-    spellings.extend(sign.is_empty().then(|| format!("+{number}")));
-    if fraction.is_some() {
-        spellings.extend(
-            (1..=MAX_TRAILING_ZERO_COUNT).map(|count| [reference, &"0".repeat(count)].concat()),
-        );
-    }
-    Some(spellings)
+    spellings
 }
 
 /// Converts the first letter of each run of letters to upper case, like a spreadsheet's `PROPER`.
@@ -133,21 +152,39 @@ fn capitalize_words(text: &str) -> String {
     result
 }
 
-/// Describes the settlement of `row` under one of `spellings`, unless its own id has an outcome.
-async fn find_problem(client: &Client, row: &CheckedRow, spellings: &[String]) -> Option<String> {
-    let lookups =
-        spellings.iter().map(|spelling| wait_for_lookup(client, derive_transfer_id(spelling)));
-    let (spelling, entry) =
-        spellings.iter().zip(join_all(lookups).await).find_map(|(text, entry)| {
-            let entry = entry.filter(|entry| entry.get_outcome() == Outcome::Settled)?;
-            row.payment.has_values(&entry.get_entry().instruction).then_some((text, entry))
-        })?;
-    wait_for_lookup(client, row.payment.id).await.is_none().then(|| {
-        format!(
-            "the same payment settled with the id {spelling:?} at {}, and {:?} would pay again; \
-             restore the ids, or pass --intact-ids if they are right",
-            format_time(entry.get_header().time_ms),
-            row.reference
-        )
-    })
+/// Describes the payment of `row` under another spelling, unless its own id has an outcome.
+async fn find_problem(
+    ledger: &Ledger<'_>,
+    row: &CheckedRow,
+    spellings: &[(String, TransferId)],
+) -> Result<Option<String>, Unavailable> {
+    let template = row.to_transfer();
+    let ids = iter::once(template.id).chain(spellings.iter().map(|spelling| spelling.1));
+    let mut transfers =
+        Vec::from_iter(ids.map(|id| Transfer { id, reference: None, ..template.clone() }));
+    replace_aliased_ids(ledger, &mut transfers).await?;
+    let payment = Payment { id: transfers[0].id, ..row.payment };
+    if ledger.find_entry(payment.id, 0).await?.is_some() {
+        return Ok(None);
+    }
+    let lookups = transfers[1..].iter().map(|transfer| ledger.find_entry(transfer.id, 0));
+    let holders = spellings.iter().zip(try_join_all(lookups).await?);
+    let describe_entry = |entry: &CertifiedEntry, spelling: Option<&str>| {
+        Ok(Some(describe_other_spelling(&row.reference, entry, spelling)))
+    };
+    for ((spelling, id), holder) in holders.filter_map(|(item, holder)| Some((item, holder?))) {
+        if let Some(entry) = find_payment(ledger, &payment, holder).await? {
+            return describe_entry(&entry, Some(spelling));
+        }
+        // A `TxId` that several payments have leads to the first of them only.
+        if let Some(record) = ledger.find_entry(derive_reuse_id(*id), 0).await? {
+            return describe_entry(&record, None);
+        }
+    }
+    for guard_id in list_guard_ids(row) {
+        if let GuardState::Taken(entry) = fetch_guard_state(ledger, &payment, guard_id).await? {
+            return describe_entry(&entry, None);
+        }
+    }
+    Ok(None)
 }

@@ -1,6 +1,7 @@
 //! The checks of one row's values.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_client::Transfer;
 use pelham_iso20022::Payment;
 use pelham_types::{
     MAX_PAYLOAD_BYTES,
@@ -8,6 +9,7 @@ use pelham_types::{
 };
 
 use super::{CheckOptions, table::Row};
+use crate::settlement::build_transfer;
 
 /// A row that passed its checks.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -20,6 +22,13 @@ pub(super) struct CheckedRow {
     pub(super) payment: Payment,
     pub(super) payload: Vec<u8>,
     pub(super) deadline_ms: Option<u64>,
+}
+
+impl CheckedRow {
+    pub(super) fn to_transfer(&self) -> Transfer {
+        build_transfer(self.payment, self.payload.clone().into(), self.deadline_ms)
+            .with_reference(&self.reference)
+    }
 }
 
 /// Returns the row on `line` with its payment, or its first problem and the fix.

@@ -9,11 +9,13 @@ use pelham_types::{AccountId, CurrencyCode, Outcome, TransferId};
 /// Limits each of the two sets to about 140 MB.
 const MAX_TRANSFER_COUNT: usize = 7_000_000;
 
-/// The ids of the transfers, and separately their creditors, currencies and amounts.
+/// The ids of the transfers and of their `TxId` records, and separately their creditors, currencies and amounts.
 #[derive(Default)]
 pub(super) struct SettledTransfers {
     ids: HashSet<TransferId>,
     values: HashSet<(AccountId, CurrencyCode, i64)>,
+    /// Whether a `TxId` may have a record or an alias that `ids` lacks.
+    has_unlisted_records: bool,
 }
 
 impl SettledTransfers {
@@ -29,8 +31,15 @@ impl SettledTransfers {
         while stream.get_cursor().height <= last_height {
             for transfer in stream.next_page().await.ok()? {
                 let entry = transfer.entry.get_entry();
-                if entry.debtor == member && transfer.entry.get_outcome() == Outcome::Settled {
-                    let instruction = entry.instruction;
+                let instruction = entry.instruction;
+                if entry.debtor != member {
+                    continue;
+                } else if instruction.is_guard() {
+                    let is_reference = instruction.id.get_version() == Some(uuid::Version::Sha1);
+                    settled.ids.extend(is_reference.then_some(instruction.id));
+                } else if entry.is_record() {
+                    settled.has_unlisted_records = true;
+                } else if transfer.entry.get_outcome() == Outcome::Settled {
                     settled.ids.insert(instruction.id);
                     settled.values.insert((
                         instruction.creditor,
@@ -46,13 +55,13 @@ impl SettledTransfers {
         Some(settled)
     }
 
-    pub(super) fn contains_id(&self, id: TransferId) -> bool {
-        self.ids.contains(&id)
+    pub(super) fn may_contain_id(&self, id: TransferId) -> bool {
+        self.has_unlisted_records || self.ids.contains(&id)
     }
 
     /// Returns whether the id of `payment` has not settled, but another with its values has.
     pub(super) fn may_have_other_id(&self, payment: &Payment) -> bool {
-        !self.contains_id(payment.id)
+        !self.ids.contains(&payment.id)
             && self.values.contains(&(payment.creditor, payment.currency.code, payment.amount))
     }
 }

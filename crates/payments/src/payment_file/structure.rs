@@ -18,8 +18,8 @@ use super::{
 /// The most fields into which commas can split an amount that fits in 63 bits.
 const MAX_AMOUNT_FIELD_COUNT: usize = 10;
 
-/// What accounting exports write after an amount, apart from currency codes and symbols.
-const AMOUNT_LABELS: [&str; 5] = ["CR", "DR", "EURO", "EUROS", "YEN"];
+/// What people put before a row to disable it.
+pub(super) const COMMENT_MARKS: [&str; 4] = ["#", "//", "--", ";"];
 
 /// Returns the lines of `record`, which is the header or above it, that look like payments.
 pub(super) fn find_preamble_payments(
@@ -41,6 +41,7 @@ pub(super) fn check_structure(
     options: &CheckOptions,
 ) -> Result<(), String> {
     let row = Row { header, fields: &record.fields };
+    check_comment_mark(record, header, options)?;
     check_quoting(record, header, options.configuration)?;
     check_width(row)?;
     find_split_amount(row, options).map_or(Ok(()), |amount| {
@@ -48,6 +49,32 @@ pub(super) fn check_structure(
             "the amount may be {amount:?}, split at its comma; put the amount in double quotes"
         ))
     })
+}
+
+/// An id such as `#1001` is refused too, unless the caller vouches for the ids.
+fn check_comment_mark(
+    record: &Record,
+    header: &Header,
+    options: &CheckOptions,
+) -> Result<(), String> {
+    let Some(first) = record.fields.first().filter(|field| field.quoting == Quoting::Unquoted)
+    else {
+        return Ok(());
+    };
+    let value = first.value.trim_ascii_start();
+    let is_intact_id = |rest: &[u8]| {
+        options.has_intact_ids
+            && header.find_column("id") == Some(0)
+            && rest.first().is_some_and(u8::is_ascii_alphanumeric)
+    };
+    match COMMENT_MARKS.iter().find_map(|mark| value.strip_prefix(mark.as_bytes())) {
+        Some(rest) if !is_intact_id(rest) => {
+            Err("the row looks commented out; delete it, or if it \
+            is a payment, put its first value in double quotes and pass --intact-ids"
+                .into())
+        }
+        _ => Ok(()),
+    }
 }
 
 fn check_quoting(
@@ -75,8 +102,8 @@ fn check_quoting(
 fn check_width(Row { header, fields }: Row) -> Result<(), String> {
     let named_count = header.count_named_columns();
     let after_amount = header.find_column("amount").and_then(|index| fields.get(index + 1));
-    let may_be_shifted = fields.len() > header.names.len()
-        && after_amount.is_some_and(|field| field.value.first().is_some_and(u8::is_ascii_digit));
+    let may_be_shifted =
+        fields.len() > header.names.len() && after_amount.is_some_and(starts_with_digit);
     if may_be_shifted || !fields.iter().skip(named_count).all(Field::is_blank) {
         return Err(format!(
             "the row has {} fields, but the header names {named_count}; put values that contain \
@@ -95,14 +122,11 @@ fn find_split_amount(row: Row, options: &CheckOptions) -> Option<String> {
     let start = header.find_column("amount").filter(|_| header.delimiter == b',')?;
     let is_unquoted = |field: &&Field| field.quoting == Quoting::Unquoted;
     let mut amount = String::from_utf8_lossy(&fields.get(start).filter(is_unquoted)?.value);
-    let continuations =
-        (fields[start + 1..].iter().take(MAX_AMOUNT_FIELD_COUNT)).take_while(|field| {
-            is_unquoted(field) && field.value.first().is_some_and(u8::is_ascii_digit)
-        });
+    let continuations = (fields[start + 1..].iter().take(MAX_AMOUNT_FIELD_COUNT))
+        .take_while(|field| is_unquoted(field) && starts_with_digit(field));
     for (end, field) in (start + 2..).zip(continuations) {
         let continuation = String::from_utf8_lossy(&field.value);
-        let value =
-            format!("{amount},{}", extract_digits(&continuation, options.configuration)?).into();
+        let value = format!("{amount},{}", extract_digits(continuation.trim())?).into();
         let joined = Field { value, quoting: Quoting::Unquoted };
         let joined = [&fields[..start], &[joined], &fields[end..]].concat();
         amount = format!("{amount},{continuation}").into();
@@ -118,21 +142,25 @@ fn find_split_amount(row: Row, options: &CheckOptions) -> Option<String> {
     None
 }
 
-/// Returns the digits with which `field` may continue an amount. A fraction becomes `.0` and a label
-/// is removed, because `1,250.505` and `1,250.50-` are split amounts too, although invalid ones.
-fn extract_digits(field: &str, configuration: &Configuration) -> Option<String> {
+fn starts_with_digit(field: &Field) -> bool {
+    field.value.trim_ascii_start().first().is_some_and(u8::is_ascii_digit)
+}
+
+/// Returns the digits with which `field` may continue an amount, unless it starts like a date or a
+/// time. A fraction becomes `.0` and any label is removed, because `1,250.505` and `12,50 net` are
+/// split amounts too, although invalid ones.
+fn extract_digits(field: &str) -> Option<String> {
     let is_digit = |character: char| character.is_ascii_digit();
     let suffix = field.trim_start_matches(is_digit);
     let digits = &field[..field.len() - suffix.len()];
-    if let Some(fraction) = suffix.strip_prefix('.') {
-        return (!fraction.trim_start_matches(is_digit).contains(is_digit))
-            .then(|| format!("{digits}.0"));
+    let continues_with_number = |text: &str| {
+        text.strip_prefix(['.', '-', '/', ':']).is_some_and(|rest| rest.starts_with(is_digit))
+    };
+    match suffix.strip_prefix('.') {
+        Some(fraction) => (!continues_with_number(fraction.trim_start_matches(is_digit)))
+            .then(|| format!("{digits}.0")),
+        None => (!continues_with_number(suffix)).then(|| digits.into()),
     }
-    let label = suffix.trim().to_ascii_uppercase();
-    let is_label = !label.contains(|item: char| item.is_ascii_alphanumeric() || item == '%')
-        || AMOUNT_LABELS.contains(&label.as_str())
-        || is_currency(&label, configuration);
-    is_label.then(|| digits.into())
 }
 
 /// Returns whether one line, read without regard to quotes, is probably a payment. It may have one

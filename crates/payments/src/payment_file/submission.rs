@@ -3,16 +3,26 @@
 use std::{
     collections::VecDeque,
     io::{self, Write},
-    mem,
 };
 
-use pelham_client::{PendingTransfer, TransferResult};
+use futures_util::future::join_all;
+use pelham_client::{CertifiedEntry, PendingTransfer, TransferResult};
 use pelham_iso20022::format_time;
 
-use super::{PaymentFile, row::CheckedRow};
+use pelham_types::TransferId;
+
+use super::{
+    PaymentFile,
+    row::CheckedRow,
+    spelling_guard::{
+        add_guards, describe_other_spelling, list_guard_ids, settle_blocked_row,
+        wait_unless_blocked,
+    },
+};
 use crate::{
     OutcomeCounts, Submission,
-    settlement::{build_transfer, explain_result, get_result_name, get_status},
+    ledger::Ledger,
+    settlement::{explain_result, get_result_name, get_status},
     spreadsheet::escape_formula,
 };
 
@@ -33,6 +43,11 @@ const HEADER: [&str; 11] = [
     "time",
     "detail",
 ];
+
+/// A row's transfer, unless it was not sent, and the ids of its guards.
+type PendingRow = (Option<PendingTransfer>, Vec<TransferId>);
+/// A row's result, or the entry of the other spelling for which the ledger refused it.
+type RowResult = Result<TransferResult, CertifiedEntry>;
 
 struct OutcomeWriter<W: Write, F> {
     writer: csv::Writer<W>,
@@ -55,49 +70,93 @@ impl PaymentFile {
         let mut writer = csv::Writer::from_writer(outcomes);
         writer.write_record(HEADER)?;
         let mut output = OutcomeWriter { writer, counts: OutcomeCounts::default(), on_progress };
-        let (mut rows, mut window) = (self.rows.iter_records().fuse(), VecDeque::new());
-        let mut is_sending = true;
+        // The rows are read twice, so that the window holds no payloads.
+        let (mut unsent_rows, mut rows) = (self.rows.iter_records(), self.rows.iter_records());
+        let (mut window, mut is_sending) = (VecDeque::new(), true);
         loop {
             while is_sending && window.len() + CHUNK_ROW_COUNT <= WINDOW_ROW_COUNT {
-                let chunk = rows.by_ref().take(CHUNK_ROW_COUNT).collect::<io::Result<Vec<_>>>()?;
+                let chunk = read_chunk(&mut unsent_rows)?;
                 if chunk.is_empty() {
                     break;
                 }
                 is_sending = start_rows(&mut submission, chunk, &mut window).await;
             }
-            let Some((row, pending)) = window.pop_front() else { break };
-            let result = submission.wait_for_result(pending).await;
-            is_sending &= !matches!(result, TransferResult::Unknown);
+            if window.is_empty() {
+                break;
+            }
+            let (chunk, mut results) = (read_chunk(&mut rows)?, Vec::new());
+            for (pending, guard_ids) in window.drain(..chunk.len()) {
+                let result = wait_unless_blocked(&submission, pending, &guard_ids).await;
+                is_sending &= !matches!(result, Some(TransferResult::Unknown));
+                if is_sending {
+                    submission.restart_timeout();
+                }
+                results.push(result);
+            }
+            let results = self.settle_blocked_rows(&submission, &chunk, results).await;
+            for (row, result) in chunk.iter().zip(results) {
+                is_sending &= !matches!(result, Ok(TransferResult::Unknown));
+                let is_repeat =
+                    result.as_ref().is_ok_and(|item| submission.is_already_settled(item));
+                output.write_outcome(row, result, is_repeat)?;
+            }
             if is_sending {
                 submission.restart_timeout();
             }
-            output.write_outcome(&row, &result, submission.is_already_settled(&result))?;
         }
-        rows.try_for_each(|row| output.write_outcome(&row?, &TransferResult::Unknown, false))?;
+        rows.try_for_each(|row| output.write_outcome(&row?, Ok(TransferResult::Unknown), false))?;
         output.writer.flush()?;
         Ok(output.counts)
     }
+
+    /// Completes `results`, in which a row whose guard id was in use has none.
+    async fn settle_blocked_rows(
+        &self,
+        submission: &Submission,
+        rows: &[CheckedRow],
+        results: Vec<Option<TransferResult>>,
+    ) -> Vec<RowResult> {
+        let ledger = &Ledger::new(submission);
+        let results = rows.iter().zip(results).map(async |(row, result)| match result {
+            Some(result) => Ok(result),
+            None => Box::pin(settle_blocked_row(submission, ledger, row, self.has_intact_ids))
+                .await
+                .unwrap_or(Ok(TransferResult::Unknown)),
+        });
+        join_all(results).await
+    }
+}
+
+/// Returns whether the outcomes file `input` has any other row than an `unknown` one.
+pub fn has_final_outcome(input: impl io::Read) -> bool {
+    let index = HEADER.iter().position(|name| *name == "outcome").unwrap_or_default();
+    let mut rows = csv::Reader::from_reader(input).into_byte_records();
+    rows.any(|row| !row.is_ok_and(|row| row.get(index) == Some(b"unknown")))
+}
+
+fn read_chunk(
+    rows: &mut impl Iterator<Item = io::Result<CheckedRow>>,
+) -> io::Result<Vec<CheckedRow>> {
+    rows.take(CHUNK_ROW_COUNT).collect()
 }
 
 /// Submits `rows` until one cannot be sent, and adds all to `window`. Returns whether all were sent.
 async fn start_rows(
     submission: &mut Submission,
-    mut rows: Vec<CheckedRow>,
-    window: &mut VecDeque<(CheckedRow, Option<PendingTransfer>)>,
+    rows: Vec<CheckedRow>,
+    window: &mut VecDeque<PendingRow>,
 ) -> bool {
-    let to_transfer = |row: &mut CheckedRow| {
-        build_transfer(row.payment, mem::take(&mut row.payload).into(), row.deadline_ms)
-            .with_reference(&row.reference)
-    };
-    let mut transfers: Vec<_> = rows.iter_mut().map(to_transfer).collect();
+    let mut transfers = Vec::from_iter(rows.iter().map(CheckedRow::to_transfer));
     let mut is_sending = submission.resolve_ids(&mut transfers).await.is_some();
     for (row, transfer) in rows.into_iter().zip(transfers) {
+        let guard_ids = list_guard_ids(&row);
+        let transfer = add_guards(transfer, &guard_ids);
         let pending = if is_sending { submission.start_transfer(transfer).await } else { None };
         is_sending = pending.is_some();
         if is_sending {
             submission.restart_timeout();
         }
-        window.push_back((row, pending));
+        window.push_back((pending, guard_ids));
     }
     is_sending
 }
@@ -106,10 +165,15 @@ impl<W: Write, F: FnMut()> OutcomeWriter<W, F> {
     fn write_outcome(
         &mut self,
         row: &CheckedRow,
-        result: &TransferResult,
+        result: RowResult,
         is_already_settled: bool,
     ) -> io::Result<()> {
         let CheckedRow { line, reference, payment, .. } = row;
+        let detail = match &result {
+            Ok(result) => explain_result(result, is_already_settled).unwrap_or_default(),
+            Err(entry) => describe_other_spelling(reference, entry, None),
+        };
+        let result = &result.unwrap_or_else(TransferResult::Conflict);
         let [height, position, time] = match result {
             TransferResult::Certified(entry) => {
                 let (cursor, time_ms) = (entry.get_cursor(), entry.get_header().time_ms);
@@ -128,7 +192,7 @@ impl<W: Write, F: FnMut()> OutcomeWriter<W, F> {
             &height,
             &position,
             &time,
-            &explain_result(result, is_already_settled).unwrap_or_default(),
+            &escape_formula(&detail),
         ])?;
         self.counts.add_status(&get_status(result), is_already_settled);
         (self.on_progress)();

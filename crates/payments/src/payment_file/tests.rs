@@ -31,6 +31,10 @@ fn list_payments(bytes: impl Into<Vec<u8>>) -> Vec<Payment> {
     check_bytes(bytes).unwrap().rows.iter_records().map(|row| row.unwrap().payment).collect()
 }
 
+fn get_today() -> jiff::civil::Date {
+    jiff::Timestamp::now().to_zoned(jiff::tz::TimeZone::UTC).date()
+}
+
 fn get_error(bytes: impl Into<Vec<u8>>) -> String {
     check_bytes(bytes).err().expect("the file is invalid").to_string()
 }
@@ -245,11 +249,14 @@ fn a_split_amount_is_refused_whatever_label_or_sign_follows_it() {
         "EUR,12,50 eur",
         "JPY,4,500円",
         "JPY,4,500 yen",
+        "EUR,12,50 net",
+        "EUR,1, 250.50",
+        "EUR,100,12 Main St",
     ] {
         let message = get_error(format!("id,creditor,currency,amount,note\nA,1,{values}\n"));
         assert!(message.contains("line 2: the amount may be"), "{values}");
     }
-    for note in ["12 Main St", "07.01.2027", "250 boxes", "2nd", "10%", "000.5.1", "0"] {
+    for note in ["\"12 Main St\"", "07.01.2027", "1234 Main St", "10:30", "000.5.1", "0"] {
         let text = format!("id,creditor,currency,amount,note\nA,1,EUR,100,{note}\n");
         assert_eq!(list_payments(text)[0].amount, 10_000, "{note}");
     }
@@ -281,11 +288,28 @@ fn ids_that_a_spreadsheet_rewrote_are_refused_in_any_locale() {
         "2-Jan-27",
         "1/2/2027",
         "01.02.2027",
+        "01/05/27",
+        "06.01.27",
+        "5-1-2027",
+        "03. Mrz",
+        "1/5/2027 10:00",
+        "<NA>",
+        "\"#NV\"",
+        "\"#SPILL!\"",
+        "Err:502",
     ] {
         assert!(get_error(format!("{HEADER}{id},1,5,EUR\n")).contains("by a spreadsheet"), "{id}");
     }
-    for id in ["123.456.789", "2027-01-07", "2027/01/15", "17/345/2027", "JAN-0001", "Jan-27-rent"]
-    {
+    for id in [
+        "123.456.789",
+        "2027-01-07",
+        "2027/01/15",
+        "17/345/2027",
+        "JAN-0001",
+        "Jan-27-rent",
+        "1-2",
+        "12-ABC",
+    ] {
         assert_eq!(list_payments(format!("{HEADER}{id},1,5,EUR\n")).len(), 1, "{id}");
     }
 }
@@ -305,7 +329,7 @@ fn a_comma_before_three_zeros_is_ambiguous_in_a_file_with_semicolons() {
 
 #[test]
 fn an_unread_column_that_may_hold_a_condition_stops_the_file() {
-    let build_file = |name, value| {
+    let build_file = |name: &str, value: &str| {
         format!("id,creditor,amount,currency,{name},memo\nA,1,5,EUR,\nB,1,5,EUR,{value}\n")
     };
     for (name, value) in [
@@ -324,11 +348,18 @@ fn an_unread_column_that_may_hold_a_condition_stops_the_file() {
         assert!(message.contains(&format!("otherwise: {name:?};")), "{message}");
     }
     for (name, value) in [
-        ("remark", "20270630"),
+        ("remark", &*format!("{}0630", get_today().year())),
         ("remark", "6/30/2027 10:00"),
         ("remark", "2027-06-30T10:00:00Z"),
         ("remark", "Cancelled by customer 7"),
         ("remark", "do not pay"),
+        ("remark", "do not pay yet"),
+        ("remark", "Don't send before 9"),
+        ("remark", "30.06.28"),
+        ("remark", "6/30/28"),
+        ("remark", "30-06-2028"),
+        ("remark", "30 June 2028"),
+        ("remark", &format!("pay on 30.06.{}", get_today().year() + 1)),
         ("", "x"),
     ] {
         let message = get_error(build_file(name, value));
@@ -340,8 +371,51 @@ fn an_unread_column_that_may_hold_a_condition_stops_the_file() {
         ("account holder", "No Limits Ltd"),
         ("mandate", "M-1"),
         ("cost center", "20271399"),
-        ("description", "rent until 2027-06-30"),
+        ("description", "rent until 2026-06-30"),
+        ("description", "rent June 2099"),
+        ("account", "20-10-99 12345678"),
+        ("invoice", "INV-20990115"),
     ] {
         assert_eq!(list_payments(build_file(name, value)).len(), 2);
     }
+}
+
+#[test]
+fn a_total_or_a_comment_is_no_payment() {
+    let rows = "INV-1,BKABZZ00,100,EUR\nINV-2,BKACZZ00,250.50,EUR\n";
+    for (text, expected) in [
+        (format!("{rows}Total,2,350.50,EUR\n"), "line 4: the row looks like a total"),
+        (format!("{rows}Total,2,999,EUR\n"), "line 4: the row looks like a total"),
+        (format!("{rows}9,2,350.50,EUR\n"), "line 4: the row looks like a total"),
+        (
+            format!("{rows}Razem,BKABZZ00,350.50,EUR\nINV-3,1,5,EUR\n"),
+            "line 4: the row looks like a total",
+        ),
+        (format!("H,2,350.50,EUR\n{rows}"), "line 2: the row looks like a total"),
+        (format!("{rows}# INV-4,1,5,EUR\n"), "line 4: the row looks commented out"),
+        (format!("{rows}//INV-4,1,5,EUR\n"), "line 4: the row looks commented out"),
+        (format!("{rows}\"#INV-4\",1,5,EUR\n"), "line 4: id \"#INV-4\" looks commented out"),
+    ] {
+        let message = get_error(format!("{HEADER}{text}"));
+        assert!(message.contains(expected), "{message:?} lacks {expected:?}");
+    }
+    assert!(get_error(format!("note,{HEADER}#rent,A,1,5,EUR\n")).contains("commented out"));
+    for row in ["INV-3,BKABZZ00,350.50,EUR", "TOTAL-7,BKABZZ00,5,EUR", "rent,2,5,EUR"] {
+        assert_eq!(list_payments(format!("{HEADER}{rows}{row}\n")).len(), 3, "{row}");
+    }
+}
+
+#[test]
+fn a_date_serial_is_refused_unless_the_file_has_other_numbers_of_five_digits() {
+    let serial = (get_today() - jiff::civil::date(1899, 12, 30)).get_days();
+    let text = format!("{HEADER}{serial},1,5,EUR\n{},1,5,EUR\n", serial + 1);
+    assert!(get_error(text.clone()).contains("line 3: id"));
+    assert_eq!(list_payments(text + "12345,1,5,EUR\n").len(), 3);
+}
+
+#[test]
+fn a_row_that_repeats_another_with_a_respelled_id_is_refused() {
+    let message = get_error(format!("{HEADER}0042,1,5,EUR\n42,1,5,EUR\n"));
+    assert!(message.contains("line 3: the row repeats line 2 with another spelling"), "{message}");
+    assert_eq!(list_payments(format!("{HEADER}0042,1,5,EUR\n42,1,6,EUR\n")).len(), 2);
 }

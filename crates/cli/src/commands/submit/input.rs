@@ -4,6 +4,7 @@ use std::{
     collections::HashSet,
     fs::{self, File},
     io::{self, BufRead, BufReader, Read},
+    iter,
     path::{Path, PathBuf},
 };
 
@@ -60,45 +61,87 @@ impl Input {
         matches!(self.content, Content::Message(_))
     }
 
-    /// Returns the transfer id of each payment that would be sent.
-    fn iter_ids(&self) -> Box<dyn Iterator<Item = io::Result<TransferId>> + '_> {
+    /// Returns the transfer id of each payment that would be sent, and its line in a CSV file.
+    fn iter_ids(&self) -> IdIterator<'_> {
         match &self.content {
-            Content::Table(file) => Box::new(file.iter_ids().map(|item| Ok(item?.0))),
+            Content::Table(file) => Box::new(file.iter_ids().map(add_line)),
             Content::Message(message) => {
-                Box::new(message.list_transfers().into_iter().map(|transfer| Ok(transfer.id)))
+                Box::new(message.list_transfers().into_iter().map(|item| Ok((item.id, None))))
             }
+        }
+    }
+
+    /// Like [`Self::iter_ids`], for the ids that a CSV payment shares with its respelled copies.
+    fn iter_guard_ids(&self) -> IdIterator<'_> {
+        match &self.content {
+            Content::Table(file) => Box::new(file.iter_guard_ids().map(add_line)),
+            Content::Message(_) => Box::new(iter::empty()),
         }
     }
 }
 
-/// Refuses an id that two inputs share. The ledger would settle it once and answer both alike.
+type IdIterator<'a> = Box<dyn Iterator<Item = io::Result<(TransferId, Option<u64>)>> + 'a>;
+
+/// The first id that two inputs share, and the number of all such ids.
+struct Repeat {
+    id: TransferId,
+    first_location: String,
+    location: String,
+    count: u64,
+}
+
+fn add_line(item: io::Result<(TransferId, u64)>) -> io::Result<(TransferId, Option<u64>)> {
+    item.map(|(id, line)| (id, Some(line)))
+}
+
+/// Refuses a payment that two inputs share. The ledger would settle it once.
 pub fn check_unique_ids(inputs: &[Input]) -> anyhow::Result<()> {
     if inputs.len() < 2 {
         return Ok(());
     }
+    if let Some(Repeat { id, first_location, location, count }) =
+        find_repeat(inputs, Input::iter_ids)?
+    {
+        bail!(
+            "{location} repeats the id {id} of {first_location} (repeated ids: {count}); give each \
+             payment its own id, or remove the copy"
+        );
+    }
+    if let Some(Repeat { first_location, location, .. }) =
+        find_repeat(inputs, Input::iter_guard_ids)?
+    {
+        bail!(
+            "{location} repeats {first_location} with another spelling of its id; remove the copy, \
+             or pass --intact-ids if it is another payment"
+        );
+    }
+    Ok(())
+}
+
+fn find_repeat(
+    inputs: &[Input],
+    iter_ids: fn(&Input) -> IdIterator<'_>,
+) -> io::Result<Option<Repeat>> {
     let list_ids = || {
-        let inputs = inputs.iter().enumerate();
-        inputs.flat_map(|(index, input)| input.iter_ids().map(move |id| Ok((id?, index))))
+        inputs.iter().enumerate().flat_map(|(index, input)| {
+            iter_ids(input).map(move |item| item.map(|(id, line)| (id, (index, line))))
+        })
     };
-    let (mut duplicate_count, mut example) = (0_u64, None);
-    find_duplicates(list_ids().count() as u64, list_ids, |id, first, repeat| {
-        duplicate_count += 1;
-        example.get_or_insert((id, &inputs[first], &inputs[repeat]));
-    })?;
-    let Some((id, first, repeat)) = example else { return Ok(()) };
-    let locate_id = |input: &Input| {
-        let line = match &input.content {
-            Content::Table(file) => file.iter_ids().flatten().find(|item| item.0 == id),
-            Content::Message(_) => None,
+    let format_location = |(index, line): (usize, Option<u64>)| {
+        let line = line.map(|line| format!(" line {line}"));
+        format!("{}{}", inputs[index].path.display(), line.unwrap_or_default())
+    };
+    let mut repeat = None;
+    find_duplicates(list_ids().count() as u64, list_ids, |id, first, second| {
+        let build_repeat = || Repeat {
+            id,
+            first_location: format_location(first),
+            location: format_location(second),
+            count: 0,
         };
-        let line = line.map(|(_, line)| format!(" line {line}"));
-        format!("{}{}", input.path.display(), line.unwrap_or_default())
-    };
-    bail!(
-        "{} repeats the id {id} of {} (repeated ids: {duplicate_count}); give each payment its own id, or remove the copy",
-        locate_id(repeat),
-        locate_id(first)
-    )
+        repeat.get_or_insert_with(build_repeat).count += 1;
+    })?;
+    Ok(repeat)
 }
 
 /// Checks that each output file has a path of its own and can be written.

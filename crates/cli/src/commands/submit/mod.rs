@@ -1,28 +1,27 @@
 //! `pelham submit`: settles CSV files and ISO 20022 messages.
 
+mod earlier_outcomes;
 mod input;
 mod report;
 
-use std::{
-    fs::File,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use futures_util::{StreamExt, stream};
 use pelham_payments::{
     OutcomeCounts, Settler, Submission,
-    message::render_report,
+    message::{count_statuses, render_report},
     payment_file::{CheckOptions, DecimalMark, PaymentFile},
 };
 
 use self::{
+    earlier_outcomes::keep_final_outcomes,
     input::{Content, Input},
     report::{FileReport, Report},
 };
 use crate::{
     exit::Exit,
-    files,
+    files::{self, OutputFile},
     output::{Output, start_progress_bar},
     session::{ClientArguments, Session},
 };
@@ -128,7 +127,7 @@ async fn settle_and_report(
 async fn check_earlier_spellings(settler: &Settler, inputs: &[Input]) -> anyhow::Result<()> {
     for input in inputs {
         let Content::Table(file) = &input.content else { continue };
-        match file.check_earlier_spellings(settler.begin_submission()).await {
+        match file.check_earlier_spellings(settler).await {
             Some(result) => result
                 .with_context(|| format!("nothing was sent because of {}", input.path.display()))?,
             None => {
@@ -163,6 +162,9 @@ async fn settle_input(settler: &Settler, input: &Input) -> anyhow::Result<FileRe
         }
         Content::Message(message) => submission.settle_message(message).await,
     };
+    if count_statuses(&status_report).unknown_count > 0 {
+        keep_final_outcomes(input)?;
+    }
     files::write_file(&input.output_path, &render_report(&status_report))?;
     Ok(FileReport::from_statuses(input, &status_report))
 }
@@ -171,8 +173,13 @@ async fn settle_table(
     submission: Submission,
     input: &Input,
     file: &PaymentFile,
-) -> std::io::Result<OutcomeCounts> {
+) -> anyhow::Result<OutcomeCounts> {
     let progress = start_progress_bar(file.get_row_count(), "payments");
-    let outcomes = File::create(&input.output_path)?;
-    file.settle_rows(submission, outcomes, || progress.inc(1)).await
+    let outcomes = OutputFile::create(&input.output_path)?;
+    let counts = file.settle_rows(submission, outcomes.get_file(), || progress.inc(1)).await?;
+    if counts.unknown_count > 0 {
+        keep_final_outcomes(input)?;
+    }
+    outcomes.commit_content()?;
+    Ok(counts)
 }

@@ -1,0 +1,73 @@
+//! An output file has the whole result of one command, and no certified outcome is erased.
+
+use std::{
+    fs::{self, File},
+    io::Read,
+    os::unix::fs::{PermissionsExt, symlink},
+    process::{Command, Stdio},
+    thread,
+};
+
+use pelham_cluster::ChildProcess;
+
+use crate::{
+    PACS008, PAYMENTS,
+    files::{read_file, select_columns, write_files},
+    list_texts,
+    support::{TIMEOUT, TestCluster},
+};
+
+#[test]
+fn a_run_with_unknown_outcomes_keeps_the_earlier_final_ones() {
+    let mut cluster = TestCluster::start();
+    write_files(&cluster, &[("a.csv", PAYMENTS), ("b.xml", PACS008)]);
+    cluster.run_as(0, "submit a.csv b.xml").expect_exit(0);
+    cluster.kill_validators(0..6);
+    for _ in 0..2 {
+        cluster.run_as(0, "submit a.csv b.xml --timeout 1").expect_exit(3);
+    }
+    assert_eq!(select_columns(&read_file(&cluster, "a.outcomes.csv"), "outcome"), ["unknown"; 3]);
+    assert_eq!(select_columns(&read_file(&cluster, "a.outcomes.1.csv"), "outcome"), ["settled"; 3]);
+    assert_eq!(list_texts(&read_file(&cluster, "b.pacs002.1.xml"), "TxSts"), ["ACSC"]);
+    assert!(!cluster.get_path("a.outcomes.2.csv").exists());
+    assert!(!cluster.get_path("b.pacs002.2.xml").exists());
+}
+
+/// A command that wrote in place would change the file under its reader, as under another writer.
+#[test]
+fn an_output_file_is_replaced_at_once_and_keeps_its_link_and_mode() {
+    let cluster = TestCluster::start();
+    write_files(&cluster, &[("a.csv", PAYMENTS)]);
+    for (arguments, name) in [
+        ("submit a.csv", "a.outcomes.csv"),
+        ("statement --output statement.csv", "statement.csv"),
+        ("transfer --to 1 --amount 1 --currency EUR --receipt receipt.json", "receipt.json"),
+    ] {
+        let target = cluster.get_path(&format!("{name}.target"));
+        fs::write(&target, "earlier").unwrap();
+        fs::set_permissions(&target, fs::Permissions::from_mode(0o660)).unwrap();
+        symlink(&target, cluster.get_path(name)).unwrap();
+        let (mut reader, mut content) = (File::open(&target).unwrap(), String::new());
+        cluster.run_as(0, arguments).expect_exit(0);
+        reader.read_to_string(&mut content).unwrap();
+        assert_eq!(content, "earlier", "{arguments}");
+        let metadata = fs::metadata(&target).unwrap();
+        assert!(metadata.len() > 100 && metadata.permissions().mode() & 0o777 == 0o660);
+    }
+}
+
+#[test]
+fn a_named_pipe_gets_the_receipt_or_an_error() {
+    let cluster = TestCluster::start();
+    let path = cluster.get_path("pipe");
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let transfer = "transfer --to 1 --amount 1 --currency EUR --id A --receipt pipe";
+    let reader = thread::spawn(move || fs::read_to_string(path).unwrap());
+    let mut command = cluster.build_client_command(0, transfer);
+    command.stdout(Stdio::null());
+    let mut process = ChildProcess::spawn(command).unwrap();
+    assert!(reader.join().unwrap().contains("merkle_path"));
+    assert_eq!(process.wait_for_exit(TIMEOUT).unwrap().code(), Some(0));
+    let result = cluster.run_as(0, transfer).expect_exit(3);
+    assert!(result.stdout.contains("settled") && result.stderr.contains("no reader"), "{result:?}");
+}

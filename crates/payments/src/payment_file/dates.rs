@@ -1,0 +1,150 @@
+//! Finds the dates in free text, in the notations of people, spreadsheets and exports.
+
+use std::ops::Range;
+
+use jiff::civil::Date;
+
+/// Each month in English, German, French, Spanish, Italian, Dutch and Portuguese, in lower case.
+const MONTH_NAMES: [&str; 12] = [
+    "january januar jänner janvier enero gennaio januari janeiro",
+    "february februar février fevrier febrero febbraio februari fevereiro",
+    "march märz maerz mrz mars marzo maart mrt março",
+    "april avril abril aprile",
+    "may mai mayo maggio mei maio",
+    "june juni juin junio giugno junho",
+    "july juli juillet julio luglio julho",
+    "august août aout agosto augustus",
+    "september septembre septiembre settembre setembro",
+    "october oktober octobre octubre ottobre outubro",
+    "november novembre noviembre novembro",
+    "december dezember décembre decembre diciembre dicembre dezembro",
+];
+/// Words between the parts of a date, as in `30th of June`.
+const FILLER_WORDS: [&str; 11] =
+    ["st", "nd", "rd", "th", "of", "er", "de", "del", "年", "月", "日"];
+
+/// A part of a text that can be read as a date.
+pub(super) struct DateMatch {
+    /// The latest of its readings.
+    pub(super) date: Date,
+    pub(super) notation: DateNotation,
+    /// Whether the text has nothing else but a time of day.
+    pub(super) is_whole_text: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum DateNotation {
+    /// Three numbers, of which the first is a year of four digits.
+    YearFirst,
+    /// Any other day, month and year.
+    Local,
+    /// A day and a year of four digits around a word that may be a month in another language.
+    UnknownMonth,
+    /// Eight digits.
+    Compact,
+    /// The name of a month, and a day or a year of two digits.
+    MonthAndNumber,
+    /// The name of a month, and a year of four digits.
+    MonthAndYear,
+}
+
+/// Returns the dates in `text`. A date without a year is in `current_year`.
+pub(super) fn find_dates(text: &str, current_year: i16) -> Vec<DateMatch> {
+    let text = text.to_lowercase();
+    let (tokens, mut matches, mut covered_end) = (split_tokens(&text), Vec::new(), 0);
+    for (start, length) in (0..tokens.len()).flat_map(|start| [3, 2, 1].map(|count| (start, count)))
+    {
+        let Some(window) = tokens.get(start..start + length) else { continue };
+        let parts = Vec::from_iter(window.iter().map(|range| &text[range.clone()]));
+        let gaps = Vec::from_iter(window.windows(2).map(|pair| &text[pair[0].end..pair[1].start]));
+        if start + length > covered_end
+            && (length == 3 || start >= covered_end)
+            && let Some((date, notation)) = parse_date(&parts, &gaps, current_year)
+        {
+            covered_end = start + length;
+            let is_whole_text = window[0].start == 0 && is_time(&text[window[length - 1].end..]);
+            matches.push(DateMatch { date, notation, is_whole_text });
+        }
+    }
+    matches
+}
+
+/// Returns each run of digits, and each run of letters that is no filler word.
+fn split_tokens(text: &str) -> Vec<Range<usize>> {
+    let classify = |character: char| (character.is_ascii_digit(), character.is_alphabetic());
+    let characters = Vec::from_iter(text.char_indices());
+    let runs = characters.chunk_by(|left, right| classify(left.1) == classify(right.1));
+    runs.filter(|run| classify(run[0].1) != (false, false))
+        .map(|run| run[0].0..run[0].0 + run.iter().map(|item| item.1.len_utf8()).sum::<usize>())
+        .filter(|range| !FILLER_WORDS.contains(&&text[range.clone()]))
+        .collect()
+}
+
+fn parse_date(parts: &[&str], gaps: &[&str], current_year: i16) -> Option<(Date, DateNotation)> {
+    let is_name = |part: &str| parse_month_name(part).is_some();
+    let is_word = |part: &str| part.chars().count() >= 3 && !part.starts_with(char::is_numeric);
+    let current_year = current_year.to_string();
+    let (readings, notation) = match *parts {
+        [digits] if digits.len() == 8 && digits.is_ascii() => {
+            let (first, second, year) = (&digits[..2], &digits[2..4], &digits[4..]);
+            let year_first = [&digits[..4], &digits[4..6], &digits[6..]];
+            (vec![year_first, [year, second, first], [year, first, second]], DateNotation::Compact)
+        }
+        [month, year] if is_name(month) && year.len() == 4 => {
+            (vec![[year, month, "1"]], DateNotation::MonthAndYear)
+        }
+        [month, number] | [number, month] if is_name(month) => {
+            let is_day = build_date([&current_year, month, number]).is_some();
+            let reading =
+                if is_day { [&current_year, month, number] } else { [number, month, "1"] };
+            (vec![reading], DateNotation::MonthAndNumber)
+        }
+        [month, day, year] if is_name(month) => (vec![[year, month, day]], DateNotation::Local),
+        [year, month, day] if year.len() == 4 && is_name(month) => {
+            (vec![[year, month, day]], DateNotation::Local)
+        }
+        [day, month, year] if is_name(month) => (vec![[year, month, day]], DateNotation::Local),
+        [day, word, year] if is_word(word) && year.len() == 4 => {
+            (vec![[year, "12", day]], DateNotation::UnknownMonth)
+        }
+        [_, _, _] if !are_date_separators(gaps) => return None,
+        [year, month, day] if year.len() == 4 => {
+            (vec![[year, month, day]], DateNotation::YearFirst)
+        }
+        [first, second, year] => {
+            (vec![[year, second, first], [year, first, second]], DateNotation::Local)
+        }
+        _ => return None,
+    };
+    Some((readings.into_iter().filter_map(build_date).max()?, notation))
+}
+
+fn are_date_separators(gaps: &[&str]) -> bool {
+    let gaps = Vec::from_iter(gaps.iter().map(|gap| gap.trim()));
+    matches!(gaps[..], ["-", "-"] | [".", "."] | ["/", "/"] | ["", ""] | ["年", "月"])
+}
+
+fn build_date([year, month, day]: [&str; 3]) -> Option<Date> {
+    let year = match year.len() {
+        2 => 2000 + year.parse::<i16>().ok()?,
+        4 => year.parse().ok().filter(|year| (1900..=2099).contains(year))?,
+        _ => return None,
+    };
+    let parse_number = |text: &str| text.parse().ok().filter(|_| text.len() <= 2);
+    Date::new(year, parse_number(month).or_else(|| parse_month_name(month))?, parse_number(day)?)
+        .ok()
+}
+
+fn parse_month_name(word: &str) -> Option<i8> {
+    if word.chars().count() < 3 || word.starts_with(char::is_numeric) {
+        return None;
+    }
+    let has_word = |names: &str| names.split(' ').any(|name| name.starts_with(word));
+    (1..).zip(MONTH_NAMES).find_map(|(number, names)| has_word(names).then_some(number))
+}
+
+/// Returns whether `rest`, which follows a date, is at most punctuation or a time of day.
+fn is_time(rest: &str) -> bool {
+    let rest = rest.trim_start_matches(['.', ',', ' ', 't', '日']);
+    rest.is_empty() || rest.split_once(':').is_some_and(|(hour, _)| hour.parse::<u8>().is_ok())
+}

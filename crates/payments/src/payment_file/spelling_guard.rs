@@ -1,0 +1,149 @@
+//! Makes the ledger refuse a second spelling of a row's id.
+//!
+//! Each row is sent with a [`Guard`] whose id follows from the canonical form of the row's id, and
+//! from its creditor, currency and amount. The guard names the exact transfer id. If that transfer
+//! ends without paying, the next spelling takes the next guard id of a chain, so at most one
+//! spelling pays. See `journal/respelled-csv-ids.md`.
+
+use pelham_client::{CertifiedEntry, Guard, PendingTransfer, Transfer, TransferResult};
+use pelham_iso20022::{Payment, derive_custom_id, format_time};
+use pelham_types::{Outcome, TransferId};
+
+use super::{canonical_id::list_canonical_forms, row::CheckedRow};
+use crate::{
+    Submission,
+    identity::follow_records,
+    ledger::{Ledger, Unavailable, encode_value},
+};
+
+/// The first byte of a guard's payload, which continues with the transfer id.
+const FORMAT_VERSION: u8 = 16;
+
+/// What the ledger holds under a chain of guard ids.
+pub(super) enum GuardState {
+    /// No spelling has paid or can pay. This is the first unused id of the chain.
+    Unused(TransferId),
+    /// The guard names the row's own id.
+    Own,
+    /// The settlement of another spelling, or its guard if it may still settle.
+    Taken(CertifiedEntry),
+}
+
+/// Returns the first id of each of `row`'s chains.
+pub(super) fn list_guard_ids(row: &CheckedRow) -> Vec<TransferId> {
+    let Payment { creditor, currency, amount, .. } = row.payment;
+    let derive_id = |form: String| {
+        derive_custom_id("pelham/spelling/first", &(form, creditor, currency.code, amount))
+    };
+    list_canonical_forms(&row.reference).into_iter().map(derive_id).collect()
+}
+
+pub(super) fn add_guards(transfer: Transfer, guard_ids: &[TransferId]) -> Transfer {
+    let to_guard =
+        |id: &TransferId| Guard { id: *id, payload: encode_value(FORMAT_VERSION, &transfer.id) };
+    Transfer { guards: guard_ids.iter().map(to_guard).collect(), ..transfer }
+}
+
+/// Follows the chain that starts at `guard_id`.
+pub(super) async fn fetch_guard_state(
+    ledger: &Ledger<'_>,
+    payment: &Payment,
+    mut guard_id: TransferId,
+) -> Result<GuardState, Unavailable> {
+    while let Some(guard) = ledger.find_entry(guard_id, 0).await? {
+        // Without the payload's key, the guard may be that of any spelling.
+        if ledger.fetch_booking(&guard).await?.is_none() {
+            return Ok(GuardState::Taken(guard));
+        }
+        let holder_id = ledger.fetch_value(&guard, FORMAT_VERSION).await?;
+        if holder_id == payment.id {
+            return Ok(GuardState::Own);
+        }
+        let Some(holder) = ledger.find_entry(holder_id, 0).await? else {
+            return Ok(GuardState::Taken(guard));
+        };
+        if let Some(entry) = find_payment(ledger, payment, holder).await? {
+            return Ok(GuardState::Taken(entry));
+        }
+        guard_id = derive_custom_id("pelham/spelling/next", &guard_id);
+    }
+    Ok(GuardState::Unused(guard_id))
+}
+
+/// Returns the settlement with `payment`'s values that `holder` is or leads to, or `holder` if it
+/// is the record of a transaction that may still settle.
+pub(super) async fn find_payment(
+    ledger: &Ledger<'_>,
+    payment: &Payment,
+    holder: CertifiedEntry,
+) -> Result<Option<CertifiedEntry>, Unavailable> {
+    let Ok(entry) = follow_records(ledger, holder.clone()).await? else { return Ok(Some(holder)) };
+    let is_paid = entry.get_outcome() == Outcome::Settled
+        && payment.has_values(&entry.get_entry().instruction);
+    Ok(is_paid.then_some(entry))
+}
+
+/// Sends `row` again after one of its guard ids was in use. The inner error is the entry of another
+/// spelling that prevents that, which `has_intact_ids` rules out.
+pub(super) async fn settle_blocked_row(
+    submission: &Submission,
+    ledger: &Ledger<'_>,
+    row: &CheckedRow,
+    has_intact_ids: bool,
+) -> Result<Result<TransferResult, CertifiedEntry>, Unavailable> {
+    let mut transfers = [row.to_transfer()];
+    submission.resolve_ids(&mut transfers).await.ok_or(Unavailable)?;
+    let [transfer] = transfers;
+    let payment = Payment { id: transfer.id, ..row.payment };
+    loop {
+        // An id that has an entry cannot pay, and needs no guard to get its outcome.
+        let is_used = ledger.find_entry(payment.id, 0).await?.is_some();
+        let mut guard_ids = Vec::new();
+        for first_id in list_guard_ids(row).into_iter().filter(|_| !is_used) {
+            match fetch_guard_state(ledger, &payment, first_id).await? {
+                GuardState::Unused(id) => guard_ids.push(id),
+                GuardState::Taken(entry) if !has_intact_ids => return Ok(Err(entry)),
+                GuardState::Own | GuardState::Taken(_) => {}
+            }
+        }
+        let pending = submission.start_transfer(add_guards(transfer.clone(), &guard_ids)).await;
+        if let Some(result) = wait_unless_blocked(submission, pending, &guard_ids).await {
+            return Ok(Ok(result));
+        }
+    }
+}
+
+/// Returns the result of `pending`, or `None` if one of its `guard_ids` was in use.
+pub(super) async fn wait_unless_blocked(
+    submission: &Submission,
+    pending: Option<PendingTransfer>,
+    guard_ids: &[TransferId],
+) -> Option<TransferResult> {
+    match submission.wait_for_entry(pending).await {
+        TransferResult::Conflict(entry)
+            if guard_ids.contains(&entry.get_entry().instruction.id) =>
+        {
+            None
+        }
+        result => Some(submission.resolve_conflict(result).await),
+    }
+}
+
+/// Explains why the row with the id `reference` is not paid. `spelling` is the id of `entry`, if known.
+pub(super) fn describe_other_spelling(
+    reference: &str,
+    entry: &CertifiedEntry,
+    spelling: Option<&str>,
+) -> String {
+    let (id, time_ms) = (entry.get_entry().instruction.id, entry.get_header().time_ms);
+    let spelling = spelling.map_or(id.to_string(), |text| format!("{text:?}"));
+    let event = match entry.get_entry().is_record() {
+        true => "may have been sent with another spelling of its id".into(),
+        false => format!("settled with the id {spelling}"),
+    };
+    format!(
+        "the same payment {event} at {}, and {reference:?} would pay again; restore the ids, or \
+         pass --intact-ids if they are right",
+        format_time(time_ms)
+    )
+}
