@@ -52,10 +52,10 @@ pub(super) async fn fetch_guard_state(
 ) -> Result<GuardState, Unavailable> {
     while let Some(guard) = ledger.find_entry(guard_id, 0).await? {
         // Without the payload's key, the guard may be that of any spelling.
-        if ledger.fetch_booking(&guard).await?.is_none() {
+        let Some(holder_id) = ledger.fetch_value::<TransferId>(&guard, FORMAT_VERSION).await?
+        else {
             return Ok(GuardState::Taken(guard));
-        }
-        let holder_id = ledger.fetch_value(&guard, FORMAT_VERSION).await?;
+        };
         if holder_id == payment.id {
             return Ok(GuardState::Own);
         }
@@ -71,7 +71,7 @@ pub(super) async fn fetch_guard_state(
 }
 
 /// Returns the settlement with `payment`'s values that `holder` is or leads to, or `holder` if it
-/// is the record of a transaction that may still settle.
+/// is the record of a transaction whose outcome is unknown.
 pub(super) async fn find_payment(
     ledger: &Ledger<'_>,
     payment: &Payment,
@@ -80,7 +80,7 @@ pub(super) async fn find_payment(
     let Ok(entry) = follow_records(ledger, holder.clone()).await? else { return Ok(Some(holder)) };
     let is_paid = entry.get_outcome() == Outcome::Settled
         && payment.has_values(&entry.get_entry().instruction);
-    Ok(is_paid.then_some(entry))
+    Ok((is_paid || entry.get_entry().is_record()).then_some(entry))
 }
 
 /// Sends `row` again after one of its guard ids was in use. The inner error is the entry of another
