@@ -11,6 +11,10 @@ use crate::{
 /// The schemas allow 18 digits in all, of which up to 17 are decimal digits.
 const SCALE: usize = 17;
 
+/// No rate between two of these is quoted for 100 units. They are near parity, so that reading
+/// would accept an amount in minor units.
+const UNIT_QUOTED_CURRENCIES: [&str; 8] = ["AUD", "CAD", "CHF", "EUR", "GBP", "NZD", "SGD", "USD"];
+
 /// Checks `CtrlSum` and the total amount against `transactions`.
 pub(crate) fn check_totals(
     group_header: Node,
@@ -78,14 +82,17 @@ pub(crate) fn check_instructed_amount(
     Err(Rejection::new(Reason::WrongAmount, problem))
 }
 
-/// A charge is deducted, prepaid or billed separately, so the sum is only an upper bound. A
-/// malformed `settled` passes, because the payment's own checks give the more exact reason.
+/// A charge is deducted, prepaid or billed separately, so the sum is only an upper bound. Charges in
+/// another currency have no rate, and count as half of the instructed amount. A malformed `settled` passes, because the payment's own checks give the more exact reason.
 fn is_explained_by_charges(settled: Node, instructed: Node, charges: &[Node]) -> bool {
     let Some(settled_value) = parse_value(settled) else { return true };
-    let is_comparable = charges.iter().all(|charge| has_same_currency(*charge, settled));
-    let bound = sum_amounts(charges.iter().copied().map(Some));
-    (parse_value(instructed).zip(bound))
-        .is_some_and(|(value, bound)| !is_comparable || value.abs_diff(settled_value) <= bound)
+    let (comparable, foreign): (Vec<_>, Vec<_>) =
+        charges.iter().copied().partition(|charge| has_same_currency(*charge, settled));
+    let bound = sum_amounts(comparable.into_iter().map(Some));
+    parse_value(instructed).zip(bound).is_some_and(|(value, bound)| {
+        let foreign_bound = if foreign.is_empty() { 0 } else { value / 2 };
+        value.abs_diff(settled_value) <= bound.saturating_add(foreign_bound)
+    })
 }
 
 /// Rates are rounded, and quoted in either direction for 1 or 100 units, so this detects only a
@@ -95,8 +102,12 @@ fn is_converted(settled: Node, instructed: Node, rate: &str, charges: &[Node]) -
     let to_float = |value: Option<u128>| value.map_or(f64::NAN, |value| value as f64 / 1e17);
     let get_value = |amount: Node| to_float(parse_value(amount));
     let rate = to_float(parse_decimal(rate));
-    let mut factors = [rate, 1.0 / rate, rate / 100.0, 100.0 / rate].into_iter();
-    factors.any(|factor| {
+    let is_unit_quoted = |amount: Node| {
+        let code = get_currency(amount).unwrap_or_default();
+        UNIT_QUOTED_CURRENCIES.iter().any(|listed| listed.eq_ignore_ascii_case(code))
+    };
+    let factor_count = if is_unit_quoted(settled) && is_unit_quoted(instructed) { 2 } else { 4 };
+    [rate, 1.0 / rate, rate / 100.0, 100.0 / rate].into_iter().take(factor_count).any(|factor| {
         let convert = |amount: &Node| {
             get_value(*amount) * if has_same_currency(*amount, settled) { 1.0 } else { factor }
         };

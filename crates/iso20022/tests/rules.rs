@@ -300,6 +300,11 @@ fn amounts_that_contradict_each_other_are_refused() {
         (instruct("USD", "138.05", "<XchgRate>1.1</XchgRate>"), PAID),
         (instruct("USD", "138.05", "<XchgRate>0.9091</XchgRate>"), PAID),
         (instruct("USD", "1380.5", "<XchgRate>1.1</XchgRate>"), "AM09"),
+        (instruct("EUR", "130", &charge.replace("EUR", "USD")), PAID),
+        (instruct("EUR", "13", &charge.replace("EUR", "USD")), "AM09"),
+        (instruct("EUR", "12550", &charge.replace("EUR", "USD")), "AM09"),
+        (instruct("JPY", "20000", "<XchgRate>0.6275</XchgRate>"), PAID),
+        (instruct("USD", "13805", "<XchgRate>0.9091</XchgRate>"), "AM09"),
     ]);
 }
 
