@@ -7,7 +7,7 @@ mod support;
 use std::{fs, process::Command};
 
 use pelham_cluster::{ChildProcess, Signal};
-use pelham_types::ValidatorIndex;
+use pelham_types::{OPERATOR, ValidatorIndex};
 use serde_json::{Value, json};
 use support::{TIMEOUT, TestCluster, wait_until};
 use tempfile::TempDir;
@@ -93,11 +93,11 @@ fn post_json(url: &str, body: &Value) -> Value {
     serde_json::from_str::<Value>(&text).unwrap()["value"].take()
 }
 
-fn open_page(test: &TestCluster) -> Browser {
+fn open_page(test: &TestCluster, index: u16) -> Browser {
     let browser = Browser::start();
     browser.send_command(
         "url",
-        &json!({"url": test.cluster.get_status_url(ValidatorIndex(0)).unwrap()}),
+        &json!({"url": test.cluster.get_status_url(ValidatorIndex(index)).unwrap()}),
     );
     browser.wait_for_texts("#state", &["ready"]);
     browser
@@ -107,7 +107,7 @@ fn open_page(test: &TestCluster) -> Browser {
 #[ignore = "needs chromium and chromedriver on PATH"]
 fn page_shows_whether_payments_settle_the_margin_and_whom_to_call() {
     let mut test = TestCluster::start();
-    let browser = open_page(&test);
+    let browser = open_page(&test, 0);
     browser.wait_for_texts("#title", &["Bank 0 · validator 0"]);
     browser.wait_for_texts("#summary.ok #headline", &["Payments are settling"]);
     browser.wait_for_texts("#margin", &["6 of 6 validators vote, and 4 must. 2 more can fail."]);
@@ -146,7 +146,7 @@ fn page_shows_whether_payments_settle_the_margin_and_whom_to_call() {
 #[ignore = "needs chromium and chromedriver on PATH"]
 fn page_shows_no_stale_replayed_or_rejected_transfers_as_throughput() {
     let mut test = TestCluster::start();
-    let browser = open_page(&test);
+    let browser = open_page(&test, 0);
     let first_height = browser.read_number("#height").unwrap();
     for figure in ["#rate", "#latency", "#rate-chart .maximum"] {
         wait_until(&format!("{figure} is above zero"), || {
@@ -180,4 +180,14 @@ fn page_shows_no_stale_replayed_or_rejected_transfers_as_throughput() {
         browser.wait_for_texts("#rate", &["0"]);
     }
     assert_eq!(browser.evaluate_expression("[...rates].sort()"), json!(["0", "–"]));
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver on PATH"]
+fn page_names_its_own_validator_above_a_vacant_index() {
+    let test = TestCluster::start();
+    test.run_as(OPERATOR.0, "committee change --remove 2 --byzantine-count 0").expect_exit(0);
+    let browser = open_page(&test, 3);
+    browser.wait_for_texts("#peers b", &["Bank 0", "Bank 1", "Bank 3", "Bank 4", "Bank 5"]);
+    assert_eq!(browser.read_texts("#title"), ["Bank 3 · validator 3"]);
 }

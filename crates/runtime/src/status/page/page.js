@@ -190,7 +190,9 @@ function renderSummary(report) {
 }
 
 function renderReport(report) {
-  pageTitle = `${report.peers[report.index].name} · validator ${report.index}`;
+  // `peers` omits vacant indexes.
+  const ownName = report.peers.find((peer) => peer.index === report.index)?.name ?? report.network_name;
+  pageTitle = `${ownName} · validator ${report.index}`;
   setText("title", pageTitle);
   setText("subtitle", `Pelham ${report.version} · ${report.network_name} · up ${formatDuration(report.uptime_ms)}`);
   setText("network", `network ${report.network_id}`);
