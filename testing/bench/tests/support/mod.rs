@@ -21,13 +21,15 @@ pub fn build_command(directory: &Path, arguments: &str) -> Command {
     command
 }
 
-/// Returns the JSON report of a run that had no violation and left no transfer unanswered.
+/// Returns the JSON report of a run that had no violation, no unanswered transfer and no lagging
+/// validator.
 pub fn parse_clean_report(output: &Output) -> Value {
     let [stdout, stderr] =
         [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     assert!(output.status.success(), "{stdout}\n{stderr}");
     let report: Value = serde_json::from_str(&stdout).expect("standard output is one JSON object");
     assert_eq!(report["unanswered_count"], 0, "{report}");
+    assert_eq!(report["checks"]["lagging_validators"], serde_json::json!([]), "{report}");
     assert_eq!(report["certified_count"], report["submitted_count"]);
     report
 }
