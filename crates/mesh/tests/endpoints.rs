@@ -389,3 +389,11 @@ fn link_shrinks_its_packets_when_the_path_drops_large_ones() {
     cluster.run(4000, |_, packet| packet.bytes.len() <= 1400);
     assert_eq!(cluster.list_messages(1), [&[1; 5000]]);
 }
+
+#[test]
+fn link_shrinks_its_packets_when_the_path_drops_full_packets_of_small_messages() {
+    let mut cluster = Cluster::start_connected(2, 1450);
+    (1..=6).for_each(|topic| cluster.publish(0, topic, &[topic as u8; 600], Priority::Urgent));
+    cluster.run(4000, |_, packet| packet.bytes.len() <= 1370);
+    assert_eq!(cluster.list_messages(1).len(), 6);
+}
