@@ -55,6 +55,9 @@ pub const SILENCE_CREDIT: crate::Rate =
 /// client that all gateways refuse would upload its whole backlog in each round trip.
 pub const RETRY_RATE: crate::Rate = crate::Rate { per_second: 10, burst: 32 };
 
+/// The time constant with which a client's copy debt decays while it has no unfinished bundle.
+pub const IDLE_DEBT_MEMORY_MS: f64 = 2000.0;
+
 /// The age at which a bundle is presumed lost, and is copied whatever its client's debt.
 const LOST_AGE_MS: u64 = 6000;
 

@@ -54,6 +54,8 @@ enum Connection {
 #[derive(Clone)]
 struct Gateway {
     connection: Connection,
+    /// The highest height that it has reported, and the time at which it first did.
+    highest_height: (Height, u64),
     /// A moving average over the bundles that it was sent.
     failure_rate: f64,
     /// The time of each `Submit` that it has not acknowledged, oldest first.
@@ -84,6 +86,7 @@ impl GatewayPool {
     pub fn new(config: RouterConfig) -> Self {
         let gateway = Gateway {
             connection: Connection::Closed { retry_at_ms: 0 },
+            highest_height: (0, 0),
             failure_rate: INITIAL_FAILURE_RATE,
             upload_times_ms: VecDeque::new(),
             copy_credit: TokenBucket::new(AWAIT_CREDIT),
@@ -121,7 +124,16 @@ impl GatewayPool {
     pub fn handle_heartbeat(&mut self, now_ms: u64, index: ValidatorIndex, height: Height) -> bool {
         let connection = Connection::Open { heard_at_ms: now_ms, height };
         let previous = std::mem::replace(&mut self.get_gateway_mut(index).connection, connection);
+        if height > self.get_gateway(index).highest_height.0 {
+            self.get_gateway_mut(index).highest_height = (height, now_ms);
+        }
         matches!(previous, Connection::Connecting { .. })
+    }
+
+    /// Returns whether the gateway is below `height`, and has not advanced since `since_ms`.
+    pub fn is_stalled(&self, index: ValidatorIndex, height: Height, since_ms: u64) -> bool {
+        let (highest_height, reported_at_ms) = self.get_gateway(index).highest_height;
+        highest_height < height && reported_at_ms <= since_ms
     }
 
     pub fn handle_ack(&mut self, now_ms: u64, index: ValidatorIndex) {

@@ -513,6 +513,63 @@ fn false_requests_during_a_burst_leave_no_debt_that_delays_a_later_lost_bundle()
     assert_eq!(request_copies(&mut router, start_ms + 5400, 44..45), [44].into());
 }
 
+/// Reports a height that rises every 100 ms during `times_ms`, except that `stalled` stays at its own.
+fn advance_heights(
+    router: &mut Router,
+    times_ms: Range<u64>,
+    stalled: Option<(ValidatorIndex, u64)>,
+) {
+    for now_ms in times_ms.step_by(20) {
+        for gateway in ValidatorIndex::iter_first(7) {
+            let stalled_height = stalled.filter(|x| x.0 == gateway).map(|x| x.1);
+            let certified_height = stalled_height.unwrap_or(now_ms / 100);
+            let heartbeat = GatewayEvent::Heartbeat { certified_height, is_ready: true };
+            router.handle_event(now_ms, gateway, GatewayEvent::Received);
+            router.handle_event(now_ms, gateway, heartbeat);
+        }
+        router.poll_actions(now_ms);
+    }
+}
+
+/// Loses 30 large bundles, `pause_ms` apart, and asserts that each is copied at its first request.
+/// Its primary certifies nothing meanwhile if it `is_cut_off`.
+fn check_lost_bundles(pause_ms: u64, is_cut_off: bool) {
+    let (mut router, mut now_ms) = create_warm_router(30);
+    let find_submission = |actions: Vec<Action>| {
+        actions.into_iter().find_map(|action| match action {
+            Action::Submit { gateway, .. } => Some(gateway),
+            _ => None,
+        })
+    };
+    for bundle in 40..70 {
+        advance_heights(&mut router, now_ms..now_ms + pause_ms, None);
+        now_ms += pause_ms;
+        router.handle_bundle(now_ms, bundle, 430);
+        let primary = find_submission(router.poll_actions(now_ms)).unwrap();
+        let stalled = is_cut_off.then_some((primary, now_ms / 100));
+        advance_heights(&mut router, now_ms..now_ms + 700, stalled);
+        now_ms += 700;
+        for gateway in ValidatorIndex::iter_first(7) {
+            router.handle_event(now_ms, gateway, GatewayEvent::BundleRequest(bundle));
+        }
+        assert!(find_submission(router.poll_actions(now_ms)).is_some(), "bundle {bundle}");
+        advance_heights(&mut router, now_ms..now_ms + 200, stalled);
+        now_ms += 200;
+        router.handle_outcomes(bundle, now_ms / 100);
+        router.handle_completion(now_ms, bundle);
+    }
+}
+
+#[test]
+fn copies_of_bundles_whose_gateways_were_cut_off_leave_no_debt() {
+    check_lost_bundles(20, true);
+}
+
+#[test]
+fn debt_from_dropped_bursts_decays_between_them() {
+    check_lost_bundles(4000, false);
+}
+
 #[test]
 fn load_that_needs_every_gateway_avoids_those_that_drop_bundles() {
     let timing = Timing::from_round_trip(30);

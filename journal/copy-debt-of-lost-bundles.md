@@ -1,0 +1,22 @@
+# Lost bundles waited 6 s
+
+**Found by** earlier benchmark runs as a rare tail, and by a model tester as a certain one: cut off the gateway that a bank used last, again and again.
+
+**Symptom.** After six or seven bursts, each further one took 6.4 s.
+
+**Cause.** Copies add to a debt, which only timely bundles repaid. A bank whose bundles were mostly lost, or that sent nothing between bursts, never repaid it.
+
+**Fix.** The debt exists to keep copies from amplifying congestion, so it now ends where there is evidence of none:
+
+- A copy is repaid on completion if its primary certified nothing in the second half of the wait, although the network did. A congested gateway still follows the ledger.
+- The debt decays with a time constant of 2 s while the client has no unfinished bundle.
+
+An earlier attempt repaid every copy that was itself timely, and amplified congestion up to 1.9 times (`connector-rate.md`). With this change the highest amplification of 2,500 seeds of `congestion_at_every_gateway_is_not_amplified` was 1.40, against the limit of 1.5.
+That model never reports the height of outcomes, so it exercises only the decay.
+
+My first rule required all first primaries to be stalled, and missed the case where a small network makes the cut-off gateway a standby and a holder of a copy too.
+
+**Tests.** `copies_of_bundles_whose_gateways_were_cut_off_leave_no_debt` and `debt_from_dropped_bursts_decays_between_them`, which failed at the fifth and the sixth bundle.
+In the tester's reproduction script, `lost_bundle_waits_six_seconds`, all 14 bursts take under 1 s.
+
+**What remains.** A bank that sends without a pause, and more than half of whose bundles are dropped by Byzantine gateways that stay current, can still use up the debt until the ranking avoids them.
