@@ -2,9 +2,10 @@
 //!
 //! Ledger time never decreases, so a timestamp in the future cannot be undone. The time therefore
 //! advances with the monotonic clock, and follows a step of the wall clock only if the step is
-//! small, if the proposals of f + 1 validators confirm it, or if it has lasted for a long time.
+//! small, if the proposals of f + k + 1 validators confirm it, or if it has lasted for a long time.
+//! A validator that starts during a step cannot check it, so up to k honest ones may be wrong too.
 
-use pelham_types::{FaultBounds, MAX_CLOCK_SKEW_MS, ValidatorIndex};
+use pelham_types::{FaultBounds, ValidatorIndex};
 
 /// A step up to this size is followed at once.
 const MAX_UNCONFIRMED_STEP_MS: i128 = 2000;
@@ -14,7 +15,7 @@ const STEP_CONFIRMATION_TIMEOUT_US: u64 = 15 * 60 * 1_000_000;
 
 /// A wall clock, checked against the monotonic clock. An *offset* is Unix time minus monotonic time.
 pub(crate) struct GuardedClock {
-    weak_quorum: usize,
+    confirmation_count: usize,
     /// `None` before the first reading.
     offset_ms: Option<i128>,
     /// The timestamp of each validator's latest proposal, and the offset when it first arrived.
@@ -30,7 +31,7 @@ fn compute_offset_ms(now_us: u64, unix_ms: u64) -> i128 {
 impl GuardedClock {
     pub fn new(bounds: FaultBounds) -> Self {
         Self {
-            weak_quorum: bounds.get_weak_quorum(),
+            confirmation_count: bounds.get_unimpaired_quorum(),
             offset_ms: None,
             proposals: vec![None; bounds.validator_count],
             pending_step: None,
@@ -67,19 +68,22 @@ impl GuardedClock {
     }
 
     /// Moves `offset_ms` toward `wall_offset_ms` as far as an honest validator's clock confirms.
-    /// Timestamps are rounded down and arrive late, so each is a lower bound of its sender's time.
+    /// Timestamps are rounded down and arrive late, so each is a lower bound of its sender's time,
+    /// usually by under half of [`MAX_UNCONFIRMED_STEP_MS`].
     fn apply_confirmations(&self, offset_ms: i128, wall_offset_ms: i128) -> i128 {
         let mut offsets_ms: Vec<_> = self.proposals.iter().flatten().map(|(_, ms)| *ms).collect();
         offsets_ms.sort_unstable();
-        let Some(high_index) = offsets_ms.len().checked_sub(self.weak_quorum) else {
+        let Some(high_index) = offsets_ms.len().checked_sub(self.confirmation_count) else {
             return offset_ms;
         };
-        let (low_ms, high_ms) = (offsets_ms[self.weak_quorum - 1], offsets_ms[high_index]);
-        let skew_ms = i128::from(MAX_CLOCK_SKEW_MS);
-        if wall_offset_ms < offset_ms {
-            return if low_ms <= wall_offset_ms + skew_ms { wall_offset_ms } else { offset_ms };
+        let (low_ms, high_ms) = (offsets_ms[self.confirmation_count - 1], offsets_ms[high_index]);
+        if wall_offset_ms > offset_ms {
+            offset_ms.max(high_ms.min(wall_offset_ms))
+        } else if low_ms + MAX_UNCONFIRMED_STEP_MS < offset_ms {
+            wall_offset_ms.max(low_ms + MAX_UNCONFIRMED_STEP_MS / 2)
+        } else {
+            offset_ms
         }
-        if high_ms + skew_ms >= wall_offset_ms { wall_offset_ms } else { offset_ms.max(high_ms) }
     }
 
     /// Returns the time at which an unconfirmed step of `step_ms` to `wall_offset_ms` is followed.
@@ -105,7 +109,7 @@ mod tests {
     const YEAR_MS: u64 = 365 * 86_400_000;
     const STEPPED_MS: [u64; 2] = [START_MS + YEAR_MS, START_MS - YEAR_MS];
 
-    /// Returns a clock for f = 1 that read `START_MS` at monotonic time 0.
+    /// Returns a clock for f = 1 and k = 1 that read `START_MS` at monotonic time 0.
     fn start_clock() -> GuardedClock {
         let mut clock = GuardedClock::new(FaultBounds::from_validator_count(6).unwrap());
         assert_eq!(clock.read_unix_ms(0, START_MS), START_MS);
@@ -119,13 +123,21 @@ mod tests {
     }
 
     #[test]
-    fn large_step_needs_the_proposals_of_a_weak_quorum() {
+    fn large_step_needs_more_proposals_than_the_byzantine_and_the_restarted_validators() {
         for stepped_ms in STEPPED_MS {
             let mut clock = start_clock();
             clock.record_proposal(0, ValidatorIndex(1), stepped_ms);
-            assert_eq!(clock.read_unix_ms(1_000_000, stepped_ms + 1000), START_MS + 1000);
             clock.record_proposal(0, ValidatorIndex(2), stepped_ms);
+            assert_eq!(clock.read_unix_ms(1_000_000, stepped_ms + 1000), START_MS + 1000);
+            clock.record_proposal(0, ValidatorIndex(3), stepped_ms);
             assert_eq!(clock.read_unix_ms(1_000_000, stepped_ms + 1000), stepped_ms + 1000);
+        }
+    }
+
+    #[test]
+    fn proposals_that_have_not_stepped_confirm_no_step() {
+        for stepped_ms in [START_MS + 4000, START_MS - 4000] {
+            assert_eq!(start_clock().read_unix_ms(0, stepped_ms), START_MS);
         }
     }
 
