@@ -1,6 +1,7 @@
 //! The bearer tokens.
 
 use std::{
+    io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -12,7 +13,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use pelham_config::{PRIVATE_MODE, read_private_file, write_atomically};
+use pelham_config::{ConfigError, create_directories, read_private_file, sync_directory};
 
 use super::{ServerError, admission::discard_body, error::ApiError, request_log::RequestRecord};
 
@@ -46,8 +47,8 @@ impl Token {
     /// Reads the token from `path`. If there is no such file, writes a random one with mode 0600.
     fn load_or_generate(path: &Path) -> Result<Self, ServerError> {
         if !path.exists() {
-            let text = hex::encode(rand::random::<[u8; 32]>()) + "\n";
-            write_atomically(path, text.as_bytes(), PRIVATE_MODE)?;
+            create_token_file(path)
+                .map_err(|cause| ConfigError::Write { path: path.into(), cause })?;
         }
         let content = read_private_file(path)?;
         let text = content.trim_ascii();
@@ -63,6 +64,20 @@ impl Token {
             scheme.eq_ignore_ascii_case(b"Bearer ")
                 && blake3::hash(candidate.trim_ascii()) == self.hash
         })
+    }
+}
+
+/// Writes a random token with mode 0600 to `path`, unless another process creates the file first.
+fn create_token_file(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let directory = path.parent().unwrap_or(&path);
+    create_directories(directory, 0o777)?;
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    writeln!(file, "{}", hex::encode(rand::random::<[u8; 32]>()))?;
+    file.as_file().sync_all()?;
+    match file.persist_noclobber(&path) {
+        Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => Err(failure.error),
+        _ => sync_directory(directory),
     }
 }
 
@@ -98,6 +113,23 @@ mod tests {
     use std::{fs, os::unix::fs::PermissionsExt};
 
     use super::*;
+
+    #[test]
+    fn concurrent_starts_all_use_the_token_in_the_file() {
+        let (directory, barrier) = (tempfile::tempdir().unwrap(), std::sync::Barrier::new(8));
+        for path in (0..10).map(|index| directory.path().join(format!("{index}/token"))) {
+            let load_token = || {
+                barrier.wait();
+                Token::load_or_generate(&path)
+            };
+            let tokens = std::thread::scope(|scope| {
+                [(); 8].map(|()| scope.spawn(load_token)).map(|task| task.join().unwrap().unwrap())
+            });
+            let header = format!("Bearer {}", fs::read_to_string(&path).unwrap());
+            assert!(tokens.iter().all(|token| token.matches_header(header.as_bytes())));
+            assert_eq!(path.parent().unwrap().read_dir().unwrap().count(), 1);
+        }
+    }
 
     #[test]
     fn a_generated_token_is_private_and_survives_a_restart() {
