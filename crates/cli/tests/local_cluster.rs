@@ -109,3 +109,35 @@ fn cluster_stop_ends_a_validator_that_was_started_by_hand() {
     );
     assert!(validator.wait_for_exit(TIMEOUT).is_some());
 }
+
+#[test]
+fn commands_on_a_copy_of_a_running_cluster_leave_the_original_alone() {
+    let test = TestCluster::start();
+    let cluster = Cluster::open(&test.get_path("cluster")).unwrap();
+    let _guard = StopGuard(&test.get_path("copy"));
+    // A plain copy would race with the validators, which rename files in their data directories.
+    let names = (0..6).flat_map(|x| ["toml", "pid"].map(|y| format!("members/{x}/validator.{y}")));
+    for name in names.chain(["genesis.json".into()]) {
+        let target = test.get_path("copy").join(&name);
+        fs::create_dir_all(target.parent().unwrap()).unwrap();
+        fs::copy(test.get_path("cluster").join(&name), target).unwrap();
+    }
+    let run = |action| test.run_command(&format!("cluster {action} --directory copy --json"));
+    assert_eq!(run("status").expect_json(1)["ready_count"], 0);
+    assert_eq!(run("stop").expect_json(0)["stopped_count"], 0);
+    assert!((0..6).all(|index| cluster.find_pid(ValidatorIndex(index)).is_some()));
+    assert_eq!(count_mirrors(&cluster), 6);
+}
+
+#[test]
+fn cluster_starts_after_the_operator_threshold_was_raised() {
+    let test = TestCluster::start();
+    for name in ["second", "third"] {
+        test.run_command(&format!("ceremony operator-keygen --directory {name}")).expect_exit(0);
+    }
+    for change in ["--add second/operator.json --add third/operator.json", "--threshold 2"] {
+        let arguments = format!("operator change {change} --config cluster/operator/client.toml");
+        test.run_command(&arguments).expect_exit(0);
+    }
+    test.run_command("cluster start --directory cluster").expect_exit(0);
+}

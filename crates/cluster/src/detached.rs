@@ -41,7 +41,14 @@ impl Cluster {
     fn read_pid_file(&self, index: ValidatorIndex) -> Option<u32> {
         let recorded = fs::read_to_string(self.get_pid_file(index)).ok()?;
         let pid = recorded.split(' ').next()?.parse().ok()?;
-        (identify_process(pid)? == recorded).then_some(pid)
+        (identify_process(pid)? == recorded && !self.is_foreign_process(index, pid)).then_some(pid)
+    }
+
+    /// Returns whether `pid` runs a configuration file other than that of validator `index`, as the
+    /// original of a copied directory does.
+    pub(crate) fn is_foreign_process(&self, index: ValidatorIndex, pid: u32) -> bool {
+        let config_file = self.get_validator_config_file(index).canonicalize().ok();
+        read_config_argument(pid).is_some_and(|path| Some(path) != config_file)
     }
 
     /// Sends SIGTERM to the running validators, kills those that exceed the timeout, removes all
@@ -67,9 +74,10 @@ impl Cluster {
     }
 
     /// Removes the sequence mirrors from `/dev/shm`, as a reboot does. No validator may be running.
+    /// A copied directory shares them with its original, whose running validators keep theirs.
     pub fn remove_mirrors(&self) {
         let network = self.get_network();
-        for index in network.bounds.iter_members() {
+        for index in network.bounds.iter_members().filter(|x| !self.has_foreign_status(*x)) {
             // A validator that never started has no mirror.
             fs::remove_file(get_mirror_path(network.id, index)).ok();
         }

@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf};
 
-use pelham_client::SubmitError;
+use pelham_client::{ReadError, SubmitError};
 use pelham_config::ConfigError;
 use pelham_types::{AccountId, CurrencyCode, GenesisError, ValidatorIndex};
 use pelham_validator::ValidatorError;
@@ -19,6 +19,8 @@ pub enum ClusterError {
     Validator(#[from] ValidatorError),
     #[error(transparent)]
     Submit(#[from] SubmitError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
     #[error("the outcome of funding member {member} in {currency} is {outcome}")]
     NotFunded { member: AccountId, currency: CurrencyCode, outcome: &'static str },
     #[error("cannot {action}: {cause}")]

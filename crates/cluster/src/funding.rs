@@ -1,8 +1,9 @@
 //! Clients of a cluster, and opening balances.
 
-use pelham_client::{Client, ClientOptions, Transfer, TransferResult};
+use futures_util::future::try_join_all;
+use pelham_client::{Client, ClientOptions, Lookup, Transfer, TransferResult};
 use pelham_config::ClientCredentials;
-use pelham_types::{AccountId, CurrencyCode, OPERATOR, Outcome, derive_transfer_id};
+use pelham_types::{AccountId, CurrencyCode, OPERATOR, Outcome, TransferId, derive_transfer_id};
 
 use crate::{Cluster, ClusterError};
 
@@ -17,6 +18,12 @@ pub struct Funding {
     pub amount: i64,
 }
 
+impl Funding {
+    fn get_id(&self) -> TransferId {
+        derive_transfer_id(&format!("opening-balance-{}-{}", self.member, self.currency))
+    }
+}
+
 impl Cluster {
     /// Returns a client for a member or for [`OPERATOR`]. Must be called inside a tokio runtime.
     pub fn create_client(&self, member: AccountId) -> Result<Client, ClusterError> {
@@ -27,6 +34,24 @@ impl Cluster {
 
     /// Gives every member an opening balance of `major_units` in every currency.
     pub async fn fund_members(&self, major_units: i64) -> Result<(), ClusterError> {
+        self.fund_accounts(&self.list_fundings(major_units)).await
+    }
+
+    /// Like [`Self::fund_members`], but submits only the balances that have not settled, because the
+    /// operator's key alone may no longer have the authority.
+    pub async fn complete_funding(&self, major_units: i64) -> Result<(), ClusterError> {
+        let (operator, mut fundings) =
+            (self.create_client(OPERATOR)?, self.list_fundings(major_units));
+        let look_up =
+            |x: &Funding| operator.lookup_transfer(OPERATOR, x.get_id(), Default::default());
+        let mut lookups = try_join_all(fundings.iter().map(look_up)).await?.into_iter();
+        fundings.retain(|_| {
+            !matches!(lookups.next(), Some(Lookup::Found(x)) if x.get_outcome() == Outcome::Settled)
+        });
+        self.fund_accounts(&fundings).await
+    }
+
+    fn list_fundings(&self, major_units: i64) -> Vec<Funding> {
         let network = self.get_network();
         let fundings = network.bounds.iter_members().flat_map(|member| {
             network.genesis.currencies.iter().map(move |currency| {
@@ -38,7 +63,7 @@ impl Cluster {
                 }
             })
         });
-        self.fund_accounts(&fundings.collect::<Vec<_>>()).await
+        fundings.collect()
     }
 
     /// Settles `fundings` as the operator. An account's opening balance has a fixed transfer ID, so
@@ -46,8 +71,8 @@ impl Cluster {
     pub async fn fund_accounts(&self, fundings: &[Funding]) -> Result<(), ClusterError> {
         let operator = self.create_client(OPERATOR)?;
         let mut pending = Vec::new();
-        for &Funding { member, currency, amount } in fundings {
-            let id = derive_transfer_id(&format!("opening-balance-{member}-{currency}"));
+        for funding @ &Funding { member, currency, amount } in fundings {
+            let id = funding.get_id();
             pending
                 .push(operator.submit(Transfer::new(member, currency, amount).with_id(id)).await?);
         }

@@ -29,6 +29,15 @@ pub struct ValidatorStatus {
     pub connected_peer_count: usize,
 }
 
+/// A `/status` document and its sender.
+#[derive(Deserialize)]
+struct StatusResponse {
+    /// Releases up to 0.3.0 omit it.
+    process_id: Option<u32>,
+    #[serde(flatten)]
+    status: ValidatorStatus,
+}
+
 impl Cluster {
     /// Returns the base URL of a validator's status endpoints.
     pub fn get_status_url(&self, index: ValidatorIndex) -> Result<String, ClusterError> {
@@ -38,6 +47,20 @@ impl Cluster {
 
     /// Returns the status of a validator on this machine, or `None` if it does not answer.
     pub fn fetch_status(&self, index: ValidatorIndex) -> Option<ValidatorStatus> {
+        let response = self.request_status(index)?;
+        (!self.is_foreign_response(index, &response)).then_some(response.status)
+    }
+
+    /// Returns whether the validator of another directory answers at the address of `index`.
+    pub(crate) fn has_foreign_status(&self, index: ValidatorIndex) -> bool {
+        self.request_status(index).is_some_and(|x| self.is_foreign_response(index, &x))
+    }
+
+    fn is_foreign_response(&self, index: ValidatorIndex, response: &StatusResponse) -> bool {
+        response.process_id.is_some_and(|pid| self.is_foreign_process(index, pid))
+    }
+
+    fn request_status(&self, index: ValidatorIndex) -> Option<StatusResponse> {
         let request = ureq::get(self.get_status_url(index).ok()? + "/status");
         let request = request.config().proxy(None).timeout_global(Some(REQUEST_TIMEOUT)).build();
         serde_json::from_reader(request.call().ok()?.into_body().into_reader()).ok()

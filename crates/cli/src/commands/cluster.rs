@@ -129,7 +129,7 @@ async fn start_validators(cluster: &Cluster) -> anyhow::Result<()> {
     }
     let hint = "the cluster did not start, and `pelham cluster stop` ends its other validators";
     cluster.wait_until_ready(indexes, START_TIMEOUT).context(hint)?;
-    cluster.fund_members(OPENING_BALANCE).await.context(hint)?;
+    cluster.complete_funding(OPENING_BALANCE).await.context(hint)?;
     Ok(())
 }
 
