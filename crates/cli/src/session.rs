@@ -11,8 +11,8 @@ use pelham_client::{Client, ClientOptions, KeyLoader, ReadError, ReadOptions};
 use pelham_config::{ClientConfig, load_network, load_secret};
 use pelham_payments::{HeightTracker, Settler};
 use pelham_types::{
-    AccountId, ClientKeys, Configuration, Currency, CurrencyCode, Height, Network, OPERATOR,
-    ValidatorIndex, input::parse_member,
+    AccountId, CertifiedConfiguration, ClientKeys, Configuration, Currency, CurrencyCode, Height,
+    Network, OPERATOR, ValidatorIndex, input::parse_member,
 };
 
 use crate::{
@@ -249,6 +249,18 @@ impl Session {
             self.member
         );
         Ok(self)
+    }
+
+    /// Replaces the configuration with the newest one from no lower than `min_height`.
+    pub async fn update_configuration(
+        &mut self,
+        min_height: Height,
+    ) -> anyhow::Result<CertifiedConfiguration> {
+        let certified =
+            self.client.fetch_configuration(ReadOptions { validator: None, min_height });
+        let certified = certified.await.map_err(convert_read_error)?;
+        self.configuration = certified.configuration.clone();
+        Ok(certified)
     }
 
     /// Finds a member by index, BIC or clearing-system id.

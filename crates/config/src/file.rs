@@ -9,12 +9,17 @@ use std::{
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{ConfigError, version::VersionField};
+use crate::{
+    ConfigError,
+    version::{FORMAT_VERSION, VersionField},
+};
 
 /// The mode of a file that only its owner may access.
 pub const PRIVATE_MODE: u32 = 0o600;
 /// The mode of a file that every user may read.
 pub const PUBLIC_MODE: u32 = 0o644;
+/// Every release has given its temporary files this prefix.
+pub(crate) const TEMPORARY_PREFIX: &str = ".tmp";
 
 /// Creates the directory `path` and its missing ancestors with permissions `mode`, and syncs the
 /// directory that holds each new entry.
@@ -37,9 +42,11 @@ pub fn write_atomically(path: &Path, content: &[u8], mode: u32) -> Result<(), Co
     let write = || -> io::Result<()> {
         let directory = get_parent_directory(path);
         create_directories(directory, 0o777)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(content)?;
+        let mut file = tempfile::NamedTempFile::with_prefix_in(TEMPORARY_PREFIX, directory)?;
+        // The lock tells `remove_abandoned_secrets` that the file is in use.
+        _ = file.as_file().lock();
         keep_owner(path, file.as_file())?;
+        file.write_all(content)?;
         file.as_file().set_permissions(Permissions::from_mode(mode))?;
         file.as_file().sync_all()?;
         file.persist(path)?;
@@ -68,7 +75,8 @@ pub(crate) fn load_toml<T: DeserializeOwned>(
     kind: &'static str,
 ) -> Result<T, ConfigError> {
     let text = read_text(path)?;
-    toml::from_str::<VersionField>(&text).map_or(Ok(()), |field| field.check_version(path))?;
+    toml::from_str::<VersionField>(&text)
+        .map_or(Ok(()), |field| field.check_version(path, FORMAT_VERSION))?;
     // The error's own rendering quotes the line, which could be a key file's secret.
     toml::from_str(&text).map_err(|error| {
         let offset = error.span().map_or(0, |span| span.start);
@@ -93,6 +101,6 @@ pub(crate) fn resolve_paths<const N: usize>(config_file: &Path, paths: [&mut Pat
     }
 }
 
-fn get_parent_directory(path: &Path) -> &Path {
+pub(crate) fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

@@ -27,6 +27,8 @@ pub use error::ConfigError;
 pub use evidence::save_evidence;
 pub use file::{PRIVATE_MODE, PUBLIC_MODE, create_directories, sync_directory, write_atomically};
 pub use genesis::{load_genesis, load_network, save_genesis};
-pub use secret::{load_secret, read_private_file, save_secret};
+pub use secret::{
+    load_secret, read_private_file, remove_abandoned_secrets, save_secret, save_versioned_secret,
+};
 pub use validator::{LogFormat, ValidatorConfig};
 pub use version::check_json_version;

@@ -8,8 +8,10 @@ use serde::Deserialize;
 
 use crate::ConfigError;
 
-/// The version of the genesis, configuration, key, receipt and evidence formats.
+/// The version of the genesis, configuration, receipt and evidence formats, and of most key files.
 pub(crate) const FORMAT_VERSION: u32 = 1;
+/// Version 2 adds fields to a validator's key file.
+pub(crate) const MAX_KEY_FORMAT_VERSION: u32 = 2;
 
 /// The one field that every version of a file has in common.
 #[derive(Deserialize)]
@@ -19,14 +21,12 @@ pub(crate) struct VersionField {
 }
 
 impl VersionField {
-    pub fn check_version(self, path: &Path) -> Result<(), ConfigError> {
+    pub fn check_version(self, path: &Path, max_version: u32) -> Result<(), ConfigError> {
         match self.format_version {
-            FORMAT_VERSION => Ok(()),
-            version => Err(ConfigError::UnsupportedVersion {
-                path: path.into(),
-                version,
-                max_version: FORMAT_VERSION,
-            }),
+            version if (1..=max_version).contains(&version) => Ok(()),
+            version => {
+                Err(ConfigError::UnsupportedVersion { path: path.into(), version, max_version })
+            }
         }
     }
 }
@@ -35,8 +35,16 @@ impl VersionField {
 ///
 /// Malformed content passes, and is left to the caller's parser.
 pub fn check_json_version(path: &Path, content: &[u8]) -> Result<(), ConfigError> {
+    check_json_version_up_to(path, content, FORMAT_VERSION)
+}
+
+pub(crate) fn check_json_version_up_to(
+    path: &Path,
+    content: &[u8],
+    max_version: u32,
+) -> Result<(), ConfigError> {
     serde_json::from_slice::<VersionField>(content)
-        .map_or(Ok(()), |field| field.check_version(path))
+        .map_or(Ok(()), |field| field.check_version(path, max_version))
 }
 
 pub(crate) fn get_format_version() -> u32 {

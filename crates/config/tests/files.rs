@@ -75,3 +75,27 @@ fn key_determines_the_member() {
         );
     }
 }
+
+#[test]
+fn saving_a_secret_removes_only_abandoned_copies_of_secrets() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, key) = (directory.path().join("client.key"), SigningKey::from_bytes(&[7; 32]));
+    save_secret(&path, &key).unwrap();
+    let content = fs::read(&path).unwrap();
+    let cases = [
+        (".tmpAAAAA1", &content[..], false),
+        (".tmpAAAAA2", &content[..content.len() - 9], false),
+        (".tmpLOCKED", &content[..], true),
+        (".tmpAAAAA3", b"{\"format_version\": 1, \"proposal\": {}}", true),
+        (".tmp-backup.key", &content[..], true),
+    ];
+    for (name, content, _) in cases {
+        fs::write(directory.path().join(name), content).unwrap();
+    }
+    let other_writer = fs::File::open(directory.path().join(".tmpLOCKED")).unwrap();
+    other_writer.lock().unwrap();
+    save_secret(&path, &key).unwrap();
+    for (name, _, is_kept) in cases {
+        assert_eq!(directory.path().join(name).exists(), is_kept, "{name}");
+    }
+}

@@ -84,7 +84,7 @@ impl CommitteeClient {
     }
 
     fn open_resharing(&self, proof: &CommitteeProof) -> Option<Session> {
-        let purpose = Purpose::Reshare(proof.committee.plan.clone()?);
+        let purpose = Purpose::Reshare(proof.committee.plan.clone()?, self.key.get_public_key());
         Some(Session::new(self.network.clone(), proof.committee.epoch.clone(), purpose))
     }
 
@@ -180,6 +180,7 @@ impl SessionSender<'_> {
         let expected_key = validator_set.get_validator(recipient)?.validator_key;
         EnvelopeContext { recipient: None, ..context }
             .open_envelope(&envelope, |key| key == expected_key)
+            .map(|(_, response)| response)
     }
 }
 

@@ -89,7 +89,7 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
     /// # Panics
     /// Unless the session's purpose is [`Purpose::Reshare`].
     pub async fn reshare_key(&mut self) -> Result<Activation, SessionError> {
-        let Purpose::Reshare(plan) = &self.session.purpose else { panic!("not a resharing") };
+        let Purpose::Reshare(plan, _) = &self.session.purpose else { panic!("not a resharing") };
         self.collect_offers().await?;
         let dealers =
             self.session.epoch.validator_set.iter_validators().map(|(index, _)| index).collect();
@@ -241,7 +241,7 @@ impl<'a, T: StepSender> Coordinator<'a, T> {
             return None;
         }
         let commitment = match self.session.purpose {
-            Purpose::Reshare(_) => {
+            Purpose::Reshare(..) => {
                 let dealer_key = &self.session.epoch.share_keys[usize::from(dealer)];
                 Commitment::check_subshares(&share_keys, dealer_key, bounds.quorum)?
             }

@@ -84,16 +84,16 @@ impl EnvelopeContext {
         wire::to_bytes(&Envelope { signer: key.get_public_key(), signature, content })
     }
 
-    /// Returns the value in `bytes`, if a key that `is_expected` accepts has signed it.
+    /// Returns the signer and the value in `bytes`, if `is_expected` accepts that key.
     pub fn open_envelope<T: BorshDeserialize>(
         &self,
         bytes: &[u8],
         is_expected: impl Fn(PublicKey) -> bool,
-    ) -> Option<T> {
+    ) -> Option<(PublicKey, T)> {
         let Envelope { signer, signature, content } = borsh::from_slice(bytes).ok()?;
         let is_valid = is_expected(signer)
             && VerifyingKey::new(&signer).ok()?.verify(&self.hash_content(&content), &signature);
-        is_valid.then(|| borsh::from_slice(&content).ok())?
+        is_valid.then(|| Some((signer, borsh::from_slice(&content).ok()?)))?
     }
 
     fn hash_content(&self, content: &[u8]) -> Digest {
@@ -117,7 +117,7 @@ mod tests {
             context.open_envelope::<u8>(bytes, |signer| signer == key.get_public_key())
         };
         let mut bytes = context.seal_envelope(&key, &7u8);
-        assert_eq!(open_bytes(&context, &bytes), Some(7));
+        assert_eq!(open_bytes(&context, &bytes), Some((key.get_public_key(), 7)));
         assert_eq!(open_bytes(&context, &context.seal_envelope(&other_key, &7u8)), None);
         assert_eq!(
             open_bytes(&EnvelopeContext { recipient: Some(ValidatorIndex(2)), ..context }, &bytes),

@@ -94,8 +94,8 @@ pub enum Reply {
 /// A request to a validator.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Request {
-    /// Presents the proof of the requester's epoch, and asks for that of a later one, or else for
-    /// one with newer addresses.
+    /// Presents the requester's latest proof, and asks for that of a later epoch, or else for one
+    /// with newer addresses or a newer plan.
     ExchangeProofs(Option<Arc<CommitteeProof>>),
     /// A step of the resharing to the plan in the proof.
     Reshare(Arc<CommitteeProof>, Step),

@@ -26,10 +26,12 @@ pub enum Refusal {
     InvalidRequest,
     #[error("a later plan has replaced this one")]
     ReplacedPlan,
-    #[error("it stores too many shares for this plan; plan the change again")]
+    #[error("it stores too many shares of this operator for this plan; plan the change again")]
     TooManyAttempts,
     #[error("its key file does not hold this new share")]
     NoPendingShare,
+    #[error("its key file is still in an earlier epoch")]
+    OutdatedKeyFile,
 }
 
 /// The source of a validator's decryption keys. It exists only in memory, and is replaced with
@@ -102,7 +104,7 @@ impl Participant {
             return Err(Refusal::InvalidRequest);
         }
         let mask_dealers = match session.purpose {
-            Purpose::Reshare(_) => MemberSet::default(),
+            Purpose::Reshare(..) => MemberSet::default(),
             Purpose::Recover(_) => dealers.collect(),
         };
         let (mut values, mut complaints) = (Vec::new(), Vec::new());
@@ -121,12 +123,16 @@ impl Participant {
         }
         match &session.purpose {
             _ if !complaints.is_empty() => Ok(Reply::Complaints(complaints)),
-            Purpose::Reshare(plan) => {
+            Purpose::Reshare(plan, coordinator) => {
                 let share = resharing::combine_subshares(&values);
                 check_share_keys(session, share_keys, keys.index, &share)?;
                 // A pending share of an earlier plan may be the share of the session's epoch.
-                keys.erase_obsolete_keys(&session.epoch);
-                keys.add_pending_share(plan.height, share.clone())?;
+                if keys.epoch_number < session.epoch.get_number()
+                    && keys.find_identity(&session.epoch.validator_set).is_some()
+                {
+                    return Err(Refusal::OutdatedKeyFile);
+                }
+                keys.add_pending_share(plan.height, *coordinator, share.clone())?;
                 Ok(confirm_share(session, plan, identity, &share, share_keys))
             }
             Purpose::Recover(_) => {
@@ -149,7 +155,7 @@ fn deal_values(
     let bounds = session.get_recipients().get_bounds();
     let (count, quorum) = (bounds.validator_count, bounds.quorum);
     let values = match session.purpose {
-        Purpose::Reshare(_) => resharing::deal_subshares(rng, &keys.share, count, quorum),
+        Purpose::Reshare(..) => resharing::deal_subshares(rng, &keys.share, count, quorum),
         Purpose::Recover(lost_index) => resharing::deal_masks(rng, lost_index, count, quorum),
     };
     let share_keys: Vec<_> = values.iter().map(SecretShare::get_share_key).collect();

@@ -7,7 +7,7 @@ use pelham_crypto::{
     Digest,
     encryption::{Ciphertext, DecryptionKey, EncryptionKey},
     hash_value,
-    signature::SigningKey,
+    signature::{PublicKey, SigningKey},
     threshold::{SecretShare, ShareKey},
 };
 use pelham_types::{Epoch, MemberSet, Network, Plan, ValidatorIndex, ValidatorSet};
@@ -18,8 +18,9 @@ use crate::{KeyOffer, Subshare};
 /// What a session achieves.
 #[derive(Clone, BorshSerialize)]
 pub enum Purpose {
-    /// The validators of the plan get shares.
-    Reshare(Arc<Plan>),
+    /// The validators of the plan get shares. Every dealing covers the coordinator's key, so a new
+    /// validator, which knows no operator, can still tell their attempts apart.
+    Reshare(Arc<Plan>, PublicKey),
     /// The validator at this index, which is the coordinator, gets its share again.
     Recover(ValidatorIndex),
 }
@@ -41,7 +42,7 @@ impl Session {
 
     pub(crate) fn get_recipients(&self) -> &ValidatorSet {
         match &self.purpose {
-            Purpose::Reshare(plan) => &plan.validator_set,
+            Purpose::Reshare(plan, _) => &plan.validator_set,
             Purpose::Recover(_) => &self.epoch.validator_set,
         }
     }
@@ -50,7 +51,7 @@ impl Session {
     pub(crate) fn get_dealer_count(&self) -> usize {
         let bounds = self.epoch.validator_set.get_bounds();
         match self.purpose {
-            Purpose::Reshare(_) => bounds.quorum,
+            Purpose::Reshare(..) => bounds.quorum,
             Purpose::Recover(_) => bounds.get_weak_quorum(),
         }
     }

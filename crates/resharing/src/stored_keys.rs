@@ -2,17 +2,22 @@
 
 use pelham_crypto::{
     ring::RingSecretKey,
-    signature::SigningKey,
+    signature::{PublicKey, SigningKey},
     threshold::{SecretShare, ShareKey},
 };
-use pelham_types::{Epoch, Height, ValidatorIndex, ValidatorKeys, ValidatorSet};
+use pelham_types::{
+    CommitteeProof, Epoch, Height, ValidatorIndex, ValidatorKeys, ValidatorSet, wire,
+};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{Refusal, Session};
 
 /// A resharing stores one share for each attempt, and f Byzantine dealers cause f + 1 attempts.
+/// The limit applies to each operator key, so that no operator can use up that of the others.
 const MAX_PENDING_SHARES: usize = 512;
+/// The first byte of `epoch_proof`.
+const PROOF_VERSION: u8 = 1;
 
 /// The keys that identify a validator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +35,9 @@ pub struct IdentityKeys {
 struct PendingShares {
     plan_height: Height,
     shares: Vec<SecretShare>,
+    /// How many of `shares` each coordinator has added.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    share_counts: Vec<(PublicKey, usize)>,
 }
 
 /// A validator's secrets. With only a `share`, it has the encoding of [`ValidatorKeys`].
@@ -51,11 +59,17 @@ pub struct StoredKeys {
     /// The share of the current epoch, unless it is lost or the validator has not joined yet.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub share: Option<SecretShare>,
+    /// Whether `share` comes from a recovery, so that this file may be a backup from an earlier epoch.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_share_recovered: bool,
     /// The keys that replace `identity` and `ring` once an epoch lists them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_keys: Option<IdentityKeys>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pending: Option<PendingShares>,
+    /// The proof of `epoch_number`. The shares are useless without it, and all data disks may be lost.
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    epoch_proof: Vec<u8>,
 }
 
 impl IdentityKeys {
@@ -87,7 +101,24 @@ impl StoredKeys {
             share: None,
             next_keys: None,
             pending: None,
+            is_share_recovered: false,
+            epoch_proof: Vec::new(),
         }
+    }
+
+    /// Returns the `format_version` that the fields in use need.
+    pub fn get_format_version(&self) -> u32 {
+        let has_counts = self.pending.as_ref().is_some_and(|it| !it.share_counts.is_empty());
+        if has_counts || self.is_share_recovered || !self.epoch_proof.is_empty() { 2 } else { 1 }
+    }
+
+    /// Returns the unverified proof of `epoch_number`, unless it is absent or malformed.
+    pub(crate) fn decode_proof(&self) -> Option<CommitteeProof> {
+        wire::decode_versioned(PROOF_VERSION, &self.epoch_proof).ok()
+    }
+
+    pub(crate) fn set_proof(&mut self, proof: &CommitteeProof) {
+        self.epoch_proof = wire::to_bytes(&(PROOF_VERSION, proof));
     }
 
     /// Returns the current or next keys, whichever `validator_set` lists at this validator's index.
@@ -127,8 +158,10 @@ impl StoredKeys {
         (!is_dealer).then(|| (session.epoch.get_number() + 1, share.get_share_key()))
     }
 
-    /// Drops every share and key that `epoch` has made obsolete. Returns whether anything changed.
-    pub fn erase_obsolete_keys(&mut self, epoch: &Epoch) -> bool {
+    /// Drops every share and key that the epoch of the verified `proof` has made obsolete, and keeps
+    /// `proof` in their place. Returns whether anything changed.
+    pub fn erase_obsolete_keys(&mut self, proof: &CommitteeProof) -> bool {
+        let epoch = &proof.committee.epoch;
         let boundary_height = epoch.boundaries.last().map_or(0, |block| block.round);
         let is_obsolete = |pending: &mut PendingShares| pending.plan_height < boundary_height;
         if self.is_joining && self.find_identity(&epoch.validator_set).is_none() {
@@ -139,6 +172,8 @@ impl StoredKeys {
         }
         (self.is_joining, self.epoch_number) = (false, epoch.get_number());
         self.share = self.find_keys(epoch).map(|keys| keys.share);
+        self.is_share_recovered = false;
+        self.set_proof(proof);
         self.pending.take_if(is_obsolete);
         let listed_key = epoch
             .validator_set
@@ -152,22 +187,44 @@ impl StoredKeys {
         true
     }
 
+    /// Drops the shares of a plan that the verified `proof` shows to be replaced or cancelled.
+    /// Returns whether there were any.
+    pub(crate) fn erase_replaced_shares(&mut self, proof: &CommitteeProof) -> bool {
+        let boundary_height = proof.committee.epoch.boundaries.last().map_or(0, |it| it.round);
+        let plan_height = proof.committee.plan.as_ref().map(|plan| plan.height);
+        let is_replaced = |pending: &mut PendingShares| {
+            (boundary_height..=proof.proof.header.height).contains(&pending.plan_height)
+                && plan_height != Some(pending.plan_height)
+        };
+        self.pending.take_if(is_replaced).is_some()
+    }
+
     /// Adds a share for the plan of `plan_height`. Only a later plan, which makes the activation
     /// of this one impossible, removes it. Otherwise a coordinator could destroy the key.
     pub(crate) fn add_pending_share(
         &mut self,
         plan_height: Height,
+        coordinator: PublicKey,
         share: SecretShare,
     ) -> Result<(), Refusal> {
         self.pending.take_if(|pending| pending.plan_height < plan_height);
-        let pending = self.pending.get_or_insert(PendingShares { plan_height, shares: Vec::new() });
+        let pending = self.pending.get_or_insert(PendingShares {
+            plan_height,
+            shares: Vec::new(),
+            share_counts: Vec::new(),
+        });
         if pending.plan_height > plan_height {
             return Err(Refusal::ReplacedPlan);
         }
         // A relay can repeat a step.
+        let previous_count = pending.shares.len();
         pending.shares.retain(|stored| stored.to_bytes() != share.to_bytes());
-        if pending.shares.len() == MAX_PENDING_SHARES {
-            return Err(Refusal::TooManyAttempts);
+        if pending.shares.len() == previous_count {
+            match pending.share_counts.iter_mut().find(|(key, _)| *key == coordinator) {
+                Some((_, MAX_PENDING_SHARES..)) => return Err(Refusal::TooManyAttempts),
+                Some((_, count)) => *count += 1,
+                None => pending.share_counts.push((coordinator, 1)),
+            }
         }
         pending.shares.push(share);
         Ok(())
@@ -176,4 +233,23 @@ impl StoredKeys {
 
 fn is_zero(number: &u32) -> bool {
     *number == 0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn coordinator_that_reaches_its_limit_blocks_no_other_and_displaces_no_share() {
+        let rng = &mut rand::rng();
+        let mut keys = StoredKeys::new(ValidatorIndex(0), IdentityKeys::generate(rng));
+        let ([hostile, honest], first) =
+            ([1, 2].map(|it| PublicKey([it; 32])), SecretShare::generate(rng));
+        keys.add_pending_share(5, honest, first.clone()).unwrap();
+        let mut add_share = |key| keys.add_pending_share(5, key, SecretShare::generate(rng));
+        (0..MAX_PENDING_SHARES).for_each(|_| add_share(hostile).unwrap());
+        assert_eq!(add_share(hostile), Err(Refusal::TooManyAttempts));
+        assert_eq!(add_share(honest), Ok(()));
+        assert!(keys.holds_pending_share(&first.get_share_key()));
+    }
 }

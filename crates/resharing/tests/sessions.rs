@@ -4,6 +4,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, sync::Arc, time::Duration};
 
+use borsh::BorshDeserialize;
 use futures_util::future::BoxFuture;
 use pelham_crypto::{
     encryption::DecryptionKey,
@@ -188,12 +189,22 @@ impl Fixture {
     }
 
     fn open_resharing(&self, state: &CommitteeState) -> LocalTransport<'_> {
-        self.open_session(&state.epoch, Purpose::Reshare(state.plan.clone().unwrap()))
+        self.open_session(
+            &state.epoch,
+            Purpose::Reshare(state.plan.clone().unwrap(), PublicKey([1; 32])),
+        )
     }
 
     fn get_party(&self, epoch: &Epoch, index: ValidatorIndex) -> &Party {
         &self.parties[&epoch.validator_set.get_validator(index).unwrap().validator_key]
     }
+}
+
+/// Returns a proof of `committee` whose other fields are zero.
+fn build_proof(committee: CommitteeState) -> CommitteeProof {
+    let (content_digest, state_proof, proof) =
+        BorshDeserialize::deserialize(&mut &[0; 4096][..]).unwrap();
+    CommitteeProof { committee, content_digest, state_proof, proof }
 }
 
 impl LocalTransport<'_> {
@@ -219,14 +230,16 @@ async fn resharing_of_120_finishes_with_33_hostile_and_10_absent_validators() {
         (0..33).filter(|index| index % 5 < 3).map(ValidatorIndex).collect()
     );
 
-    let epoch = state.activate_plan(&fixture.network.id, &activation, BOUNDARY).unwrap().epoch;
+    let proof =
+        build_proof(state.activate_plan(&fixture.network.id, &activation, BOUNDARY).unwrap());
+    let epoch = proof.committee.epoch.clone();
     let network = fixture.network.with_epoch(epoch.clone()).unwrap();
     network.build_ring().unwrap();
     assert_ne!(epoch.election_seed, network.genesis.election_seed);
     let message = hash_bytes(b"header");
     let sign_message = |index| {
         let mut keys = fixture.get_party(&epoch, index).keys.borrow_mut();
-        assert!(keys.erase_obsolete_keys(&epoch) && !keys.has_pending_share());
+        assert!(keys.erase_obsolete_keys(&proof) && !keys.has_pending_share());
         assert!(keys.find_keys(&state.epoch).is_none());
         (index, keys.share.as_ref().unwrap().sign(&message))
     };
@@ -308,7 +321,13 @@ async fn validator_that_missed_a_handover_keeps_its_active_share_in_the_next_res
         silenced_count: 1,
     };
     let state = state.plan_change(&change, BOUNDARY.round + 1).unwrap();
-    fixture.open_resharing(&state).create_coordinator().reshare_key().await.unwrap();
+    let transport = fixture.open_resharing(&state);
+    let error = transport.create_coordinator().reshare_key().await.unwrap_err();
+    assert_eq!((error.reply_name, error.count), ("confirmation", 0));
+    for party in fixture.parties.values() {
+        assert!(party.keys.borrow_mut().erase_obsolete_keys(&build_proof(state.clone())));
+    }
+    transport.create_coordinator().reshare_key().await.unwrap();
     assert!(
         fixture.parties.values().all(|party| party.keys.borrow().find_keys(&state.epoch).is_some())
     );

@@ -39,11 +39,25 @@ pub enum RuntimeError {
     #[error(transparent)]
     Membership(#[from] pelham_resharing::MembershipError),
     #[error(
-        "the key file has no share of the data directory's epoch; if the file `epoch` is lost, copy it from a peer's data directory"
+        "the key file has no share of the newest known epoch; in a network restart, repeat the \
+         command with the others' files, and if that fails too, they pass --absent for this \
+         validator, which recovers its share afterwards"
     )]
     NoShare,
     #[error("{} exists; choose a new directory", .0.display())]
     FileExists(std::path::PathBuf),
     #[error(transparent)]
     InvalidValidator(#[from] pelham_types::CommitteeError),
+}
+
+impl RuntimeError {
+    /// Returns whether one of the validator's addresses is in use or not on this machine.
+    pub(crate) fn is_listen_failure(&self) -> bool {
+        matches!(
+            self,
+            Self::StatusAddress { .. }
+                | Self::Network(NetworkError::Bind { .. })
+                | Self::Mesh(pelham_mesh::MeshError::Bind { .. })
+        )
+    }
 }

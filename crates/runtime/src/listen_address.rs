@@ -1,6 +1,7 @@
 //! Chooses the local address for one of this validator's addresses in the genesis.
 
-use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
+use std::io::ErrorKind;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, UdpSocket};
 
 /// Returns `configured`, or else the address on which to receive what is sent to `advertised`.
 ///
@@ -18,6 +19,15 @@ pub(crate) fn choose_listen_address(configured: Option<&str>, advertised: &str) 
         }
         (None, Some((_, port))) => format!("0.0.0.0:{port}"),
     }
+}
+
+/// Returns the IP address of `listen_address`, if this machine has it. One that has moved may know
+/// only its earlier address, and must still reach its peers.
+pub(crate) fn choose_source_ip(listen_address: &str) -> Option<IpAddr> {
+    let ip = listen_address.parse::<SocketAddr>().ok()?.ip();
+    let is_missing =
+        UdpSocket::bind((ip, 0)).is_err_and(|it| it.kind() == ErrorKind::AddrNotAvailable);
+    (!is_missing).then_some(ip)
 }
 
 #[cfg(test)]

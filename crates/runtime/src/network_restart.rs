@@ -1,14 +1,17 @@
 //! Runs a step of a network restart on a directory of exchanged files.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     fs::{self, File},
     io::{self, Read},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use pelham_config::{ConfigError, PUBLIC_MODE, ValidatorConfig, write_atomically};
-use pelham_types::{CertifiedHeader, Network, Receipt, ValidatorIndex};
+use pelham_resharing::Membership;
+use pelham_types::{CertifiedHeader, CommitteeProof, Network, Receipt, ValidatorIndex, wire};
 use pelham_validator::{
     NetworkRestartOptions, RestartFiles, RestartStep, StartMode, advance_network_restart,
 };
@@ -23,6 +26,9 @@ use crate::{
 const MAX_FILE_BYTES: u64 = 256 << 20;
 const REPORT: &str = "report";
 const APPROVAL: &str = "approval";
+const PROOF_PREFIX: &str = "epoch-";
+/// The first byte of a file with a committee proof.
+const PROOF_VERSION: u8 = 1;
 
 /// Takes every step that the files in `directory` allow, and adds this validator's files to it.
 pub fn run_network_restart(
@@ -32,27 +38,66 @@ pub fn run_network_restart(
 ) -> Result<RestartStep, RuntimeError> {
     let member = LocalMember::open(config, open_disk)?;
     member.claim_directory()?;
+    fs::create_dir_all(directory)
+        .map_err(|cause| ConfigError::Write { path: directory.into(), cause })?;
+    exchange_proofs(&member.membership, directory)?;
     let keys = member.membership.find_keys()?.ok_or(RuntimeError::NoShare)?;
+    let options =
+        &NetworkRestartOptions { is_key_file_current: !keys.is_share_recovered, ..options.clone() };
     let file_system = member.attach_archive()?;
     let setup = Setup::new(member, keys)?.build_validator_setup(file_system, StartMode::Normal);
     let network = &setup.network;
     if let Some(index) = options.absent.iter().find(|index| !network.bounds.has_member(*index)) {
         return Err(RuntimeError::UnknownAbsentValidator(index));
     }
-    fs::create_dir_all(directory)
-        .map_err(|cause| ConfigError::Write { path: directory.into(), cause })?;
     let mut files = RestartFiles {
         reports: read_member_files(network, directory, REPORT)?,
         approvals: read_member_files(network, directory, APPROVAL)?,
         receipts: read_receipts(network, directory)?,
     };
-    let result = advance_network_restart(&setup, options, &mut files);
-    for (kind, contents) in [(REPORT, &files.reports), (APPROVAL, &files.approvals)] {
-        if let Some(content) = contents.get(&setup.own_index) {
-            write_atomically(&get_path(directory, kind, setup.own_index), content, PUBLIC_MODE)?;
+    let save_files = |files: &RestartFiles| {
+        for (kind, contents) in [(REPORT, &files.reports), (APPROVAL, &files.approvals)] {
+            if let Some(content) = contents.get(&setup.own_index) {
+                write_atomically(
+                    &get_path(directory, kind, setup.own_index),
+                    content,
+                    PUBLIC_MODE,
+                )?;
+            }
         }
+        Ok(())
+    };
+    Ok(advance_network_restart(&setup, options, &mut files, save_files)?)
+}
+
+/// Adopts the highest valid committee proof in `directory`, and adds that of the validator's epoch.
+fn exchange_proofs(membership: &Membership, directory: &Path) -> Result<(), RuntimeError> {
+    let (network, mut proofs) = (membership.get_network(), Vec::<Arc<CommitteeProof>>::new());
+    for path in
+        list_paths(directory, |name| name.starts_with(PROOF_PREFIX) && name.ends_with(".bin"))?
+    {
+        proofs.extend(wire::decode_versioned(PROOF_VERSION, &read_file(&path)?).ok());
     }
-    Ok(result?)
+    // The restart must recover the height of the proof, so the lowest one of an epoch is preferred.
+    proofs.sort_by_key(|proof| (Reverse(proof.get_epoch_number()), proof.proof.header.height));
+    if let Some(proof) = proofs.into_iter().find(|proof| proof.verify(&network).is_ok()) {
+        membership.adopt_proof(proof)?;
+    }
+    let Some(proof) = membership.get_proof() else { return Ok(()) };
+    let kind = format!("{PROOF_PREFIX}{}", proof.get_epoch_number());
+    let path = get_path(directory, &kind, membership.get_index());
+    Ok(write_atomically(&path, &wire::to_bytes(&(PROOF_VERSION, proof)), PUBLIC_MODE)?)
+}
+
+fn list_paths(
+    directory: &Path,
+    is_included: impl Fn(&str) -> bool,
+) -> Result<Vec<PathBuf>, ConfigError> {
+    let list_all = || fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect();
+    let paths: io::Result<Vec<_>> = list_all();
+    let mut paths = paths.map_err(|cause| ConfigError::Read { path: directory.into(), cause })?;
+    paths.retain(|path| is_included(&path.file_name().unwrap_or_default().to_string_lossy()));
+    Ok(paths)
 }
 
 fn get_path(directory: &Path, kind: &str, index: ValidatorIndex) -> PathBuf {
@@ -77,16 +122,12 @@ fn read_member_files(
     existing.map(|(index, path)| Ok((index, read_file(&path)?))).collect()
 }
 
-/// Verifies every file that is not a report, an approval or a temporary file as a receipt, so that
-/// no receipt is ignored because of its name.
+/// Verifies every file that is not a report, an approval, a proof or a temporary file as a receipt,
+/// so that no receipt is ignored because of its name.
 fn read_receipts(network: &Network, directory: &Path) -> Result<Vec<CertifiedHeader>, ConfigError> {
-    let list_paths = || fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect();
-    let paths: io::Result<Vec<_>> = list_paths();
-    let mut paths = paths.map_err(|cause| ConfigError::Read { path: directory.into(), cause })?;
-    paths.retain(|path| {
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let paths = list_paths(directory, |name| {
         !(name.starts_with('.') || name.ends_with(".bin") || name.ends_with(".tmp"))
-    });
+    })?;
     let read_receipt = |path: PathBuf| {
         let certified = verify_receipt(network, &read_file(&path)?);
         certified.map_err(|reason| ConfigError::Malformed { path, kind: "receipt", reason })

@@ -11,7 +11,7 @@ use pelham_types::{
 
 use crate::{
     ValidatorError, ValidatorSetup,
-    log::{Record, Summary},
+    log::{Record, ReportEvidence, Summary},
     network_restart::LogTail,
     restart::RestartState,
     statements::Statements,
@@ -33,6 +33,8 @@ pub(crate) struct Replay {
     pub executed_header: Option<Header>,
     /// Collected only for a network restart.
     pub tail: Option<LogTail>,
+    /// The evidence of the last report that had any.
+    pub report_evidence: Option<ReportEvidence>,
     /// The last notarization in any record, which shows the network that wrote the log.
     last_notarization: Option<Notarization>,
 }
@@ -59,6 +61,7 @@ impl Replay {
             proof: None,
             executed_header: None,
             tail: None,
+            report_evidence: None,
             last_notarization: None,
         }
     }
@@ -141,6 +144,7 @@ impl Replay {
                 }
                 self.apply_summary(summary);
             }
+            Record::ReportEvidence(evidence) => self.report_evidence = Some(evidence),
             Record::VotesMoved | Record::EpochStart(_) => {}
         }
     }

@@ -12,7 +12,7 @@
 //!
 //! Queries and answers are idempotent, and may be lost, repeated or reordered.
 
-use std::fmt;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_types::{Height, MemberSet, Round, ValidatorIndex};
@@ -51,26 +51,62 @@ pub enum RecoveryCause {
 }
 
 /// What the log records about earlier restarts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RestartState {
     pub recovery_cause: Option<RecoveryCause>,
     /// The first round in which this validator may sign.
     pub first_signing_round: Round,
+    /// Whether a network restart has shown that the validator had signed nothing in a later epoch.
+    pub is_epoch_confirmed: bool,
+}
+
+/// The flags in the first byte of a [`RestartState`]. Releases up to 0.3.0 wrote only the first.
+const HAS_CAUSE_FLAG: u8 = 1;
+const EPOCH_CONFIRMED_FLAG: u8 = 2;
+
+impl BorshSerialize for RestartState {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = (u8::from(self.recovery_cause.is_some()) * HAS_CAUSE_FLAG)
+            | (u8::from(self.is_epoch_confirmed) * EPOCH_CONFIRMED_FLAG);
+        flags.serialize(writer)?;
+        self.recovery_cause.iter().try_for_each(|cause| cause.serialize(writer))?;
+        self.first_signing_round.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for RestartState {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let flags = u8::deserialize_reader(reader)?;
+        if flags & !(HAS_CAUSE_FLAG | EPOCH_CONFIRMED_FLAG) != 0 {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let cause =
+            (flags & HAS_CAUSE_FLAG != 0).then(|| RecoveryCause::deserialize_reader(reader));
+        Ok(Self {
+            recovery_cause: cause.transpose()?,
+            first_signing_round: Round::deserialize_reader(reader)?,
+            is_epoch_confirmed: flags & EPOCH_CONFIRMED_FLAG != 0,
+        })
+    }
 }
 
 impl RestartState {
     /// The state of a log that key set-up created.
-    pub const FIRST: Self = Self { recovery_cause: None, first_signing_round: 1 };
+    pub const FIRST: Self =
+        Self { recovery_cause: None, first_signing_round: 1, is_epoch_confirmed: false };
     /// The state of any other new log.
     pub const LOST: Self =
-        Self { recovery_cause: Some(RecoveryCause::IncompleteLog), first_signing_round: 1 };
+        Self { recovery_cause: Some(RecoveryCause::IncompleteLog), ..Self::FIRST };
 
     /// Leaves the epoch that ended at `boundary_round`. A recovery whose bound is past that round may
     /// have begun after the handover, so it does not cover what the lost log signed in a later epoch.
     pub fn leave_epoch(&mut self, boundary_round: Round) {
+        let is_epoch_confirmed = std::mem::take(&mut self.is_epoch_confirmed);
         if self.first_signing_round > boundary_round + 1 {
             self.first_signing_round = boundary_round + 1;
-            self.recovery_cause.get_or_insert(RecoveryCause::IncompleteLog);
+            if !is_epoch_confirmed && self.recovery_cause != Some(RecoveryCause::Requested) {
+                self.mark_incomplete();
+            }
         }
     }
 
@@ -315,6 +351,7 @@ impl Restart {
                 let bound = self.answered_round + BOUND_MARGIN_ROUNDS;
                 let first_round = self.state.first_signing_round.max(bound + 1);
                 self.state.first_signing_round = first_round;
+                self.state.is_epoch_confirmed = false;
                 tracing::warn!(first_round, "the log is not current; catching up before signing");
             }
         }
@@ -360,7 +397,34 @@ mod tests {
         recovery_cause: Option<RecoveryCause>,
         first_signing_round: Round,
     ) -> RestartState {
-        RestartState { recovery_cause, first_signing_round }
+        RestartState { recovery_cause, first_signing_round, is_epoch_confirmed: false }
+    }
+
+    #[test]
+    fn state_keeps_the_encoding_of_earlier_releases() {
+        for cause in [None, Some(RecoveryCause::NetworkRestart { is_log_intact: true })] {
+            let state = build_state(cause, 7);
+            assert_eq!(borsh::to_vec(&state).unwrap(), borsh::to_vec(&(cause, 7u64)).unwrap());
+            for state in [state, RestartState { is_epoch_confirmed: true, ..state }] {
+                let bytes = borsh::to_vec(&state).unwrap();
+                assert_eq!(borsh::from_slice::<RestartState>(&bytes).unwrap(), state);
+            }
+        }
+    }
+
+    #[test]
+    fn bound_past_the_boundary_needs_a_recovery_unless_a_network_restart_has_set_it_last() {
+        let approved = RestartState { is_epoch_confirmed: true, ..build_state(None, 8) };
+        for (mode, expected_cause) in [(Normal, None), (Recover, Some(IncompleteLog))] {
+            let mut restart = start_check(approved, mode, LogIsCurrent);
+            (1..=4).for_each(|peer| restart.add_answer(ValidatorIndex(peer), true, false));
+            restart.advance_stage(&PROGRESS);
+            let progress = Progress { notarized_round: 11, ..PROGRESS };
+            restart.advance_stage(&progress);
+            assert!(restart.is_signing());
+            restart.enter_epoch(QUORUM, 8, 5);
+            assert_eq!(restart.get_state(), build_state(expected_cause, 6));
+        }
     }
 
     #[test]

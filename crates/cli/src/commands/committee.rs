@@ -6,8 +6,8 @@ use anyhow::{Context, anyhow, ensure};
 use pelham_client::{CertifiedEntry, ReadOptions};
 use pelham_crypto::{hash_value, signature::PublicKey};
 use pelham_types::{
-    Height, Network, OPERATOR, Operation, Outcome, TransferId, ValidatorIndex, ValidatorInfo,
-    ValidatorSet, ValidatorSetChange, input::parse_transfer_id,
+    CommitteeProof, Height, Network, OPERATOR, Operation, Outcome, TransferId, ValidatorIndex,
+    ValidatorInfo, ValidatorSet, ValidatorSetChange, input::parse_transfer_id,
 };
 use serde::Serialize;
 
@@ -225,15 +225,20 @@ async fn activate_plan(
     arguments: &ActivateArguments,
     own_plan: Option<(&ValidatorSetChange, Height)>,
 ) -> anyhow::Result<Exit> {
-    let session = arguments.operator.client.open_operator_session().await?;
+    let mut session = arguments.operator.client.open_operator_session().await?;
     arguments.operator.proposal.check_threshold(&session)?;
     if let Some(entry) = arguments.operator.find_earlier_entry(&session).await? {
         let has_same_plan = own_plan.is_none();
         return report_earlier_activation(&session, &arguments.operator, &entry, has_same_plan)
             .await;
     }
-    let min_height = own_plan.map_or(session.get_configuration().height, |(_, height)| height);
-    let proof = fetch_committee(&session, min_height).await?;
+    // The validators that answer first may not have executed a plan that was just certified.
+    let mut certified =
+        session.update_configuration(own_plan.map_or(0, |(_, height)| height)).await?;
+    if certified.configuration.committee.plan.is_none() {
+        certified = session.update_configuration(certified.proof.header.height + 1).await?;
+    }
+    let proof = CommitteeProof::from_configuration(certified);
     if let Some((change, height)) = own_plan
         && proof.committee.plan_change(change, height).as_ref() != Ok(&proof.committee)
     {

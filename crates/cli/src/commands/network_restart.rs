@@ -61,6 +61,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         absent: arguments.absent.into_iter().map(|index| ValidatorIndex(index.into())).collect(),
         are_receipts_complete: arguments.receipts_complete,
         is_attested: arguments.attest_current,
+        ..NetworkRestartOptions::default()
     };
     let config = ValidatorConfig::load(&arguments.config)?;
     let step =
@@ -82,7 +83,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
 fn classify_error(error: RuntimeError) -> anyhow::Error {
     match error {
         RuntimeError::NetworkRestart(
-            NetworkRestartError::ReceiptAboveBase { .. }
+            NetworkRestartError::BoundaryAboveBase { .. }
+            | NetworkRestartError::ReceiptAboveBase { .. }
             | NetworkRestartError::UnprovenBase { .. }
             | NetworkRestartError::ExecutedAboveBase { .. },
         ) => Exit::Rejected.wrap_error(error),

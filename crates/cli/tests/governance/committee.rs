@@ -1,5 +1,9 @@
 //! Validators are replaced, added, removed and moved, and rotate or lose their keys.
 
+mod moves;
+mod restart_at_handover;
+mod share_erasure;
+
 use std::{fs, net::TcpListener, time::Duration};
 
 use pelham_types::{AccountId, ValidatorIndex};

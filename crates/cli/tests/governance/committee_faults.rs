@@ -26,7 +26,7 @@ pub fn propose_activation(test: &TestCluster, options: &str) {
 }
 
 /// Restarts validator `index` at new addresses.
-fn move_validator(test: &mut TestCluster, index: u16) {
+pub fn move_validator(test: &mut TestCluster, index: u16) {
     let [mesh, service, _] = find_free_addresses();
     let report = test.apply_change(&format!(
         "committee set-addresses --index {index} --mesh-address {mesh} --service-address {service}"

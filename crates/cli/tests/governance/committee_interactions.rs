@@ -23,7 +23,7 @@ fn delete_ledger_files(test: &TestCluster, index: u16) {
     }
 }
 
-fn run_restart_step(test: &TestCluster, index: u16, options: &str) -> CommandResult {
+pub fn run_restart_step(test: &TestCluster, index: u16, options: &str) -> CommandResult {
     test.run_command(&format!(
         "validator restart-network --directory exchange --incident fire {options} \
          --config cluster/members/{index}/validator.toml"
@@ -104,7 +104,8 @@ fn network_restart_is_refused_below_the_boundary() {
     for index in 0..5 {
         run_restart_step(&test, index, "--receipts-complete").expect_exit(3);
     }
-    run_restart_step(&test, 5, "--receipts-complete").expect_error(1, "a receipt of height");
+    run_restart_step(&test, 5, "--receipts-complete")
+        .expect_error(1, "a backup from after that change");
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! A validator's epoch and keys. All I/O passes through the traits in [`MembershipSetup`].
 //!
 //! The order of the writes is fixed: the proof of an epoch is durable before any key is erased for
-//! it, and before any request learns that the validator has it.
+//! it, and before any request learns that the validator has it. The key file takes that proof as it
+//! loses the old share, and before the validator signs in the new epoch.
 
-mod addresses;
+mod keys;
+mod latest_proof;
 mod relay;
 mod requests;
 mod search;
@@ -14,10 +16,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use pelham_crypto::{
-    signature::{PublicKey, SigningKey},
-    threshold::SecretShare,
-};
+use pelham_crypto::signature::{PublicKey, SigningKey};
 use pelham_storage::{FileSystem, StorageError};
 use pelham_types::{
     CertifiedHeader, CommitteeProof, GenesisError, Network, ValidatorIndex, ValidatorKeys,
@@ -71,8 +70,12 @@ pub enum MembershipError {
     Removed(u32),
     #[error("the committee lists this validator's next keys, so the process restarts with them")]
     KeysRotated,
-    #[error("the committee has changed during the snapshot download, so the process restarts")]
-    DownloadOutdated,
+    #[error(
+        "the committee or this validator's address has changed since the start, so the process restarts"
+    )]
+    StartOutdated,
+    #[error("cannot enter epoch {0}, because the key file still has the old share: {1}")]
+    KeyFileBehind(u32, KeyStoreError),
     #[error("the committee is invalid: {0}")]
     InvalidEpoch(#[from] GenesisError),
     #[error(transparent)]
@@ -84,7 +87,7 @@ pub enum MembershipError {
 impl MembershipError {
     /// Returns whether the process must replace itself with a new one.
     pub fn is_restart_required(&self) -> bool {
-        matches!(self, Self::KeysRotated | Self::DownloadOutdated)
+        matches!(self, Self::KeysRotated | Self::StartOutdated)
     }
 }
 
@@ -115,17 +118,25 @@ pub struct EpochKeys {
     pub proof: Option<Arc<CommitteeProof>>,
     /// The keys that the epoch lists.
     pub keys: ValidatorKeys,
+    /// See [`StoredKeys::is_share_recovered`].
+    pub is_share_recovered: bool,
+}
+
+/// The verified proofs of the newest stored epoch. Epoch 0 starts without any.
+struct Proofs {
+    /// The one with which the validator has entered the epoch.
+    first: Option<Arc<CommitteeProof>>,
+    /// The one with the latest addresses and plan.
+    latest: Option<Arc<CommitteeProof>>,
 }
 
 /// One validator's keys and newest known epoch.
 pub struct Membership {
     setup: MembershipSetup,
     own_index: ValidatorIndex,
-    /// The network in the newest stored epoch, and that epoch's proof.
+    /// The network in the newest stored epoch. It changes only under the lock of `proofs`.
     network: watch::Sender<Arc<Network>>,
-    proof: Mutex<Option<Arc<CommitteeProof>>>,
-    /// A later proof of the same epoch, once a validator has moved. Lock `proof` first.
-    address_proof: Mutex<Option<Arc<CommitteeProof>>>,
+    proofs: Mutex<Proofs>,
     /// The newest verified proof that a peer has presented.
     presented_proof: watch::Sender<Option<Arc<CommitteeProof>>>,
     /// The key that authenticates requests and relayed responses.
@@ -139,12 +150,31 @@ pub struct Membership {
 }
 
 impl Membership {
-    /// Reads the keys and the stored proof.
+    /// Reads the keys and the stored proofs. The key file's proof replaces a lost or older one.
     pub fn open(setup: MembershipSetup) -> Result<Self, MembershipError> {
         let keys = setup.key_store.read_keys()?;
+        let file_system = &*setup.file_system;
         // The directory of another network is refused when its logs are opened.
-        let proof = read_committee_proof(&*setup.file_system)?.filter(|it| setup.verify_proof(it));
-        let network = match &proof {
+        let mut first = read_committee_proof(file_system)?.filter(|it| setup.verify_proof(it));
+        let get_number = |proof: &Option<Arc<CommitteeProof>>| {
+            proof.as_ref().map_or(0, |it| it.get_epoch_number())
+        };
+        if let Some(proof) = keys.decode_proof()
+            && proof.get_epoch_number() > get_number(&first)
+            && setup.verify_proof(&proof)
+        {
+            save_committee_proof(file_system, &proof)?;
+            first = Some(proof.into());
+        }
+        let latest = latest_proof::read_latest_proof(file_system)?.filter(|latest| {
+            latest.get_epoch_number() == get_number(&first)
+                && first
+                    .as_ref()
+                    .is_none_or(|it| it.proof.header.height < latest.proof.header.height)
+                && setup.verify_proof(latest)
+        });
+        let latest = latest.or(first.clone());
+        let network = match &latest {
             Some(proof) => setup.genesis_network.with_epoch(proof.committee.epoch.clone())?.into(),
             None => setup.genesis_network.clone(),
         };
@@ -154,8 +184,7 @@ impl Membership {
             setup,
             own_index: keys.index,
             network: watch::Sender::new(network),
-            proof: proof.into(),
-            address_proof: Mutex::default(),
+            proofs: Proofs { first, latest }.into(),
             presented_proof: watch::Sender::default(),
             identity: listed.map_or(keys.identity, |keys| keys.identity).into(),
             running_key: OnceLock::new(),
@@ -191,13 +220,18 @@ impl Membership {
         proof.filter(|proof| proof.get_epoch_number() > self.get_epoch_number())
     }
 
+    /// Returns the proof of the newest stored epoch, unless that is epoch 0.
+    pub fn get_proof(&self) -> Option<Arc<CommitteeProof>> {
+        self.proofs.lock().first.clone()
+    }
+
     fn get_epoch_number(&self) -> u32 {
         self.network.borrow().epoch.get_number()
     }
 
     /// Stores the verified `proof`, if it is of a later epoch.
     pub fn adopt_proof(&self, proof: Arc<CommitteeProof>) -> Result<(), MembershipError> {
-        let mut current_proof = self.proof.lock();
+        let mut proofs = self.proofs.lock();
         if proof.get_epoch_number() <= self.get_epoch_number() {
             return Ok(());
         }
@@ -208,8 +242,7 @@ impl Membership {
             first_height = network.get_first_notarization().block.round + 1,
             "the committee has changed"
         );
-        *current_proof = Some(proof);
-        *self.address_proof.lock() = None;
+        *proofs = Proofs { first: Some(proof.clone()), latest: Some(proof) };
         let participant = Participant::generate(&mut *self.setup.rng.lock());
         *self.participant.lock() = participant;
         self.network.send_replace(network.into());
@@ -220,41 +253,7 @@ impl Membership {
     /// Fails if a peer has presented a later epoch, whose validators a snapshot download must ask.
     pub fn check_download_epoch(&self) -> Result<(), MembershipError> {
         let Some(proof) = self.get_presented_proof() else { return Ok(()) };
-        self.adopt_proof(proof).and(Err(MembershipError::DownloadOutdated))
-    }
-
-    /// Erases the obsolete keys. Returns those of the newest stored epoch, if they include its share.
-    pub fn find_keys(&self) -> Result<Option<EpochKeys>, MembershipError> {
-        self.store_keys(None)
-    }
-
-    fn store_keys(
-        &self,
-        recovered_share: Option<SecretShare>,
-    ) -> Result<Option<EpochKeys>, MembershipError> {
-        let (network, proof) = (self.get_network(), self.proof.lock().clone());
-        let mut stored = self.setup.key_store.read_keys()?;
-        let result = self.setup.key_store.update_keys(Box::new(|keys| {
-            let is_changed = keys.erase_obsolete_keys(&network.epoch) || recovered_share.is_some();
-            keys.share = recovered_share.or(keys.share.take());
-            stored = keys.clone();
-            is_changed
-        }));
-        if let Err(error) = result {
-            tracing::error!(%error, "the key file keeps an obsolete share; make it writable");
-        }
-        if stored.is_joining || stored.epoch_number > network.epoch.get_number() {
-            return Ok(None);
-        }
-        let listed = stored.find_identity(&network.epoch.validator_set);
-        let listed = listed.ok_or(MembershipError::Removed(network.epoch.get_number()))?;
-        let public_key = listed.identity.get_public_key();
-        *self.identity.lock() = listed.identity;
-        let Some(keys) = stored.find_keys(&network.epoch) else { return Ok(None) };
-        if *self.running_key.get_or_init(|| public_key) != public_key {
-            return Err(MembershipError::KeysRotated);
-        }
-        Ok(Some(EpochKeys { network, proof, keys }))
+        self.adopt_proof(proof).and(Err(MembershipError::StartOutdated))
     }
 }
 

@@ -85,9 +85,10 @@ impl Membership {
     ) -> Option<Relayed> {
         let (network_id, request_id) = (self.setup.genesis_network.id, request.request_id);
         let context = EnvelopeContext { network_id, request_id, recipient: Some(self.own_index) };
-        let compact: CompactStep = context.open_envelope(&request.envelope, is_operator)?;
+        let (signer, compact) =
+            context.open_envelope::<CompactStep>(&request.envelope, is_operator)?;
         let (proof, step) = compact.expand_step(self.get_network().epoch.clone());
-        let response = self.take_resharing_step(proof, step).ok()??;
+        let response = self.take_resharing_step(signer, proof, step).ok()??;
         let envelope = EnvelopeContext { recipient: None, ..context }
             .seal_envelope(&self.get_identity(), &response);
         Some(Relayed { is_response: true, envelope, ..*request })

@@ -10,7 +10,7 @@ use pelham_types::CommitteeProof;
 use pelham_validator::record_unused_share;
 
 use super::Membership;
-use crate::{Purpose, Reply, Request, Response, Session, Step};
+use crate::{Purpose, Refusal, Reply, Request, Response, Session, Step};
 
 /// The authenticated sender of a request.
 #[derive(Clone, Copy)]
@@ -35,7 +35,7 @@ impl Membership {
             Request::ExchangeProofs(proof) => self.answer_proof(proof),
             Request::Recover(number, step) => self.take_recovery_step(requester.key, number, step),
             _ if !requester.is_operator => Err("the requester is not an operator".into()),
-            Request::Reshare(proof, step) => self.take_resharing_step(proof, step),
+            Request::Reshare(proof, step) => self.take_resharing_step(requester.key, proof, step),
             Request::Relay(request) => return self.forward_request(request, responder),
         };
         if let Some(response) = result.unwrap_or_else(|reason| Some(Response::Refused(reason))) {
@@ -45,23 +45,33 @@ impl Membership {
 
     fn answer_proof(&self, presented: Option<Arc<CommitteeProof>>) -> RequestResult {
         let number = presented.as_ref().map_or(0, |proof| proof.get_epoch_number());
-        if let Some(presented) = presented.filter(|_| number > self.get_epoch_number()) {
-            return self.accept_proof(&presented).map(|()| None);
+        let height = presented.as_ref().map_or(0, |proof| proof.proof.header.height);
+        if let Some(presented) = presented.filter(|_| height > self.get_proven_height()) {
+            self.accept_proof(&presented)?;
         }
-        let proof = self.proof.lock().clone();
-        let later_proof = proof.filter(|proof| proof.get_epoch_number() > number);
-        Ok(Some(Response::Epoch(later_proof.or_else(|| self.address_proof.lock().clone()))))
+        if number > self.get_epoch_number() {
+            return Ok(None);
+        }
+        let later_proof = self.get_proof().filter(|proof| proof.get_epoch_number() > number);
+        let latest_proof = self.get_latest_proof().filter(|it| it.proof.header.height > height);
+        Ok(Some(Response::Epoch(later_proof.or(latest_proof))))
     }
 
-    fn accept_proof(&self, proof: &Arc<CommitteeProof>) -> Result<(), String> {
-        let is_valid = self.setup.verify_proof(proof);
-        is_valid
-            .then(|| self.present_proof(proof.clone()))
-            .ok_or("the committee proof is invalid".into())
+    /// Verifies `proof`, and keeps it if it is of a later epoch or the latest of the current one.
+    pub(super) fn accept_proof(&self, proof: &Arc<CommitteeProof>) -> Result<(), String> {
+        if !self.setup.verify_proof(proof) {
+            return Err("the committee proof is invalid".into());
+        }
+        self.present_proof(proof.clone());
+        self.adopt_latest_proof(proof.clone()).map_err(|error| {
+            tracing::error!(%error, "cannot store a committee proof");
+            "it cannot store the committee proof".into()
+        })
     }
 
     pub(super) fn take_resharing_step(
         &self,
+        coordinator: PublicKey,
         proof: Arc<CommitteeProof>,
         step: Step,
     ) -> RequestResult {
@@ -75,10 +85,11 @@ impl Membership {
             .clone()
             .filter(|_| proof.get_epoch_number() == network.epoch.get_number());
         let plan = plan.ok_or("the proof has no plan for a future epoch")?;
-        self.take_step(
-            &Session::new(network, committee.epoch.clone(), Purpose::Reshare(plan)),
-            step,
-        )
+        if self.get_latest_proof().is_none_or(|latest| latest.committee.plan != committee.plan) {
+            return Err(Refusal::ReplacedPlan.to_string());
+        }
+        let purpose = Purpose::Reshare(plan, coordinator);
+        self.take_step(&Session::new(network, committee.epoch.clone(), purpose), step)
     }
 
     fn take_recovery_step(&self, requester: PublicKey, number: u32, step: Step) -> RequestResult {
@@ -98,8 +109,11 @@ impl Membership {
     }
 
     fn take_step(&self, session: &Session, step: Step) -> RequestResult {
-        let mut result = None;
+        let (mut result, proof) = (None, self.get_proof());
         let update = self.setup.key_store.update_keys(Box::new(|keys| {
+            if let Some(proof) = &proof {
+                keys.erase_obsolete_keys(proof);
+            }
             let participant = self.participant.lock().clone();
             let reply = participant.handle_step(session, keys, step, &mut *self.setup.rng.lock());
             let is_confirmed = matches!(reply, Ok(Reply::Confirmation { .. }));

@@ -84,13 +84,17 @@ impl Membership {
             };
             if stall_time >= STALL_TIMEOUT {
                 peer_position += 1;
-                let timer =
-                    self.setup.transport.start_timer(self.add_round_trips(EXCHANGE_TIMEOUT));
-                exchanges.push(run_until(timer, self.exchange_proof(peer_position)));
+                exchanges.push(self.exchange_proof(peer_position));
             }
             let mut timer = self.setup.transport.start_timer(interval);
             while run_until(&mut timer, wait_for_next(&mut exchanges)).await.is_some() {}
         }
+    }
+
+    /// Exchanges proofs once with every peer.
+    pub async fn exchange_with_all_peers(&self) {
+        let positions = 0..self.get_network().bounds.validator_count;
+        FuturesUnordered::from_iter(positions.map(|it| self.exchange_proof(it))).count().await;
     }
 
     /// Accepts any key at the peer's address, because that key may have been replaced.
@@ -104,11 +108,13 @@ impl Membership {
             let (index, validator_info) = peers[peer_position.checked_rem(peers.len())?];
             network.get_addresses(index, validator_info).service_address
         };
-        let request = Request::ExchangeProofs(self.proof.lock().clone());
-        let (_, response) = self.setup.transport.send_request(&key, &address, &request).await?;
+        let (request, transport) =
+            (Request::ExchangeProofs(self.get_latest_proof()), &self.setup.transport);
+        let timer = transport.start_timer(self.add_round_trips(EXCHANGE_TIMEOUT));
+        let (_, response) =
+            run_until(timer, transport.send_request(&key, &address, &request)).await??;
         let Response::Epoch(Some(proof)) = response else { return None };
-        self.setup.verify_proof(&proof).then(|| self.present_proof(proof.clone()))?;
-        self.adopt_address_proof(proof).ok()
+        self.accept_proof(&proof).ok()
     }
 
     /// Keeps the verified `proof` for the driver, unless a later one is kept.
@@ -129,8 +135,7 @@ impl Membership {
     /// Presents the proof until f + 1 validators have stored it. A removed validator may be its only
     /// holder, and the old committee may be unable to certify the boundary again without it.
     async fn announce_epoch(&self) {
-        let (client, request) =
-            (self.create_client(), Request::ExchangeProofs(self.proof.lock().clone()));
+        let (client, request) = (self.create_client(), Request::ExchangeProofs(self.get_proof()));
         let (network, transport) = (&client.network, &client.transport);
         let present_proof = async |address: String| loop {
             let timer = transport.start_timer(self.add_round_trips(EXCHANGE_TIMEOUT));

@@ -2,7 +2,7 @@
 
 use std::{fs::File, io, os::unix::fs::MetadataExt, path::PathBuf};
 
-use pelham_config::{ConfigError, load_secret, save_secret};
+use pelham_config::{ConfigError, load_secret, save_versioned_secret};
 use pelham_resharing::{KeyStore, KeyStoreError, StoredKeys};
 
 /// The file is read at each use, because `pelham validator rotate-keys` changes it too.
@@ -26,7 +26,7 @@ impl KeyFile {
         let mut keys = load_secret(&self.path)?;
         let (result, is_changed) = update(&mut keys);
         if is_changed {
-            save_secret(&self.path, &keys)?;
+            save_versioned_secret(&self.path, keys.get_format_version(), &keys)?;
         }
         Ok(result)
     }
@@ -59,6 +59,7 @@ impl KeyStore for KeyFile {
 
 #[cfg(test)]
 mod tests {
+    use pelham_config::save_secret;
     use pelham_resharing::IdentityKeys;
     use pelham_types::ValidatorIndex;
 

@@ -1,24 +1,31 @@
 //! Connects a validator's [`Membership`] to its files and sockets.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pelham_archive::{ArchiveOwner, ArchivedFileSystem};
-use pelham_config::{ConfigError, ValidatorConfig, load_network, load_secret};
-use pelham_resharing::{EpochKeys, Membership, MembershipSetup, StoredKeys, TlsTransport};
+use pelham_config::{
+    ConfigError, ValidatorConfig, load_network, load_secret, remove_abandoned_secrets,
+};
+use pelham_resharing::{
+    EpochKeys, Membership, MembershipError, MembershipSetup, StoredKeys, TlsTransport,
+};
 use pelham_storage::{FileSystem, StorageError};
 use pelham_tls::{Identity, stream::Listener};
-use pelham_types::{Cryptography, ValidatorCryptography};
+use pelham_types::{Cryptography, Epoch, Network, ValidatorCryptography, ValidatorIndex};
 use pelham_validator::{MirrorMemory, check_directory_owner, claim_directory};
 use rand::{TryRngCore, rngs::OsRng};
 
 use super::{CommitteeServer, Role, key_file::KeyFile};
 use crate::{
-    RuntimeError, attach_archive, listen_address::choose_listen_address, mirror::open_mirror,
+    RuntimeError, attach_archive,
+    listen_address::{choose_listen_address, choose_source_ip},
+    mirror::open_mirror,
     timing::load_timing,
 };
 
 /// What a validator process has before it knows its epoch.
+#[derive(Clone)]
 pub(crate) struct LocalMember {
     pub config: ValidatorConfig,
     pub membership: Arc<Membership>,
@@ -44,6 +51,9 @@ impl LocalMember {
         let is_founder = !keys.is_joining && keys.epoch_number == 0;
         if is_founder && keys.find_identity(&network.epoch.validator_set).is_none() {
             return Err(ConfigError::UnknownKey { key_file, genesis_file }.into());
+        }
+        if let Err(error) = remove_abandoned_secrets(&key_file) {
+            tracing::error!(%error, "a temporary copy of the key file may remain beside it");
         }
         let file_system = open_directory(&config.data_directory)?;
         check_directory_owner(&*file_system, &network, keys.index)?;
@@ -93,7 +103,7 @@ impl LocalMember {
         let advertised = listed.or_else(|| self.config.joining_service_address.clone());
         let default = advertised.map(|advertised| choose_listen_address(None, &advertised));
         let address = self.config.service_listen_address.clone().or(default)?;
-        self.transport.set_source_ip(address.parse().ok().map(|it: SocketAddr| it.ip()));
+        self.transport.set_source_ip(choose_source_ip(&address));
         Some(address)
     }
 
@@ -115,10 +125,7 @@ impl LocalMember {
                 return Err(error.into());
             }
             // Without its ledger, a validator that has moved knows only its earlier address.
-            Err(_) => {
-                self.transport.set_source_ip(None);
-                return Ok(keys.await?);
-            }
+            Err(_) => return Ok(keys.await?),
         };
         let serve_connections = async {
             loop {
@@ -130,6 +137,35 @@ impl LocalMember {
             result = serve_connections => result,
         }
     }
+
+    /// Asks the peers why the validator cannot listen. Fails if a successor has taken its place, or
+    /// if the next start would have another epoch or other addresses than `start_epoch`.
+    pub async fn check_start(
+        &self,
+        start_epoch: Option<Arc<Epoch>>,
+    ) -> Result<(), MembershipError> {
+        self.select_service_address();
+        self.membership.exchange_with_all_peers().await;
+        if let Some(proof) = self.membership.get_presented_proof() {
+            self.membership.adopt_proof(proof)?;
+        }
+        self.membership.find_keys()?;
+        let is_current = self.membership.get_proven_epoch() == start_epoch;
+        is_current.then_some(()).ok_or(MembershipError::StartOutdated)
+    }
+}
+
+/// Returns the local mesh and service addresses of the validator at `index`, unless that is vacant.
+pub(crate) fn list_listen_addresses(
+    config: &ValidatorConfig,
+    network: &Network,
+    index: ValidatorIndex,
+) -> Option<[String; 2]> {
+    let listed = network.get_addresses(index, network.epoch.validator_set.get_validator(index)?);
+    Some([
+        choose_listen_address(config.mesh_listen_address.as_deref(), &listed.mesh_address),
+        choose_listen_address(config.service_listen_address.as_deref(), &listed.service_address),
+    ])
 }
 
 pub(crate) fn build_cryptography(keys: &EpochKeys) -> Result<Arc<dyn Cryptography>, RuntimeError> {

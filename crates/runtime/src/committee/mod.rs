@@ -7,6 +7,6 @@ mod server;
 
 pub use self::keygen::{NewValidator, prepare_key_rotation};
 pub(crate) use self::{
-    membership::{LocalMember, build_cryptography},
+    membership::{LocalMember, build_cryptography, list_listen_addresses},
     server::{CommitteeServer, Role},
 };

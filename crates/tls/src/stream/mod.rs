@@ -29,7 +29,7 @@ impl Protocol {
     pub(crate) fn get_name(self) -> String {
         match self {
             Self::Stream => format!("pelham-stream/{}", pelham_types::wire::WIRE_VERSION),
-            Self::Committee => "pelham-committee/1".into(),
+            Self::Committee => "pelham-committee/2".into(),
         }
     }
 }

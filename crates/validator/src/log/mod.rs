@@ -21,7 +21,7 @@ pub(crate) use self::{
     batches::{BatchLog, BatchPositions},
     manifest::{MANIFEST_NAME, Manifest},
     positions::ReplayPositions,
-    record::{FrameState, Record, Summary},
+    record::{FrameState, Record, ReportEvidence, Summary},
     votes::{VoteLog, VotesSynced},
 };
 

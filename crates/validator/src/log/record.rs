@@ -31,6 +31,15 @@ pub(crate) enum Record {
     EpochSummary(u32, Summary),
     /// In the batch log: the batches before this record belong to earlier epochs than this one.
     EpochStart(u32),
+    ReportEvidence(ReportEvidence),
+}
+
+/// States that the log was confirmed to be current when it was reported for a network restart. The
+/// report clears the mirror, and may have to be written again in the same incident.
+#[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReportEvidence {
+    pub incident: String,
+    pub sequence: u64,
 }
 
 /// What a frame's statement, batch and ACKs depend on.
@@ -71,6 +80,7 @@ impl Summary<RestartStateV1> {
         let restart = RestartState {
             recovery_cause: restart.is_recovering.then_some(cause),
             first_signing_round: restart.first_signing_round,
+            is_epoch_confirmed: false,
         };
         Summary { round, notarization, restart, sequence, statements }
     }

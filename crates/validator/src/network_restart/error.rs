@@ -16,8 +16,15 @@ pub enum NetworkRestartError {
     TooFewParticipants { count: usize, quorum: usize },
     #[error("the report of validator {0} is invalid; copy it again, or pass --absent {0}")]
     InvalidReport(ValidatorIndex),
-    #[error("the report of validator {0} is for the incident {1:?}")]
+    #[error("the report of validator {0} is for the incident {1:?}; each needs its own directory")]
     OtherIncident(ValidatorIndex, String),
+    #[error(
+        "the report of validator {0} is for epoch {1}, of which the directory has no valid proof; \
+         copy its file epoch-{1}-{0}.bin too, or pass --absent {0}"
+    )]
+    UnprovenEpoch(ValidatorIndex, u32),
+    #[error(transparent)]
+    FilesNotSaved(Box<dyn std::error::Error + Send + Sync>),
     #[error(
         "this validator has signed or changed its data directory since its report; all operators \
          must start again with a new --incident and an empty directory"
@@ -29,8 +36,15 @@ pub enum NetworkRestartError {
     )]
     ApprovedLongerPlan,
     #[error(
-        "a member presents a receipt of height {receipt}, but the reported disks recover only \
-         height {base}; find a disk or a backup that holds the missing blocks"
+        "the committee changed at height {boundary}, but the reported disks recover only height \
+         {base}, whose committee has erased its shares; find a disk or a backup from after that \
+         change"
+    )]
+    BoundaryAboveBase { boundary: Height, base: Height },
+    #[error(
+        "a member presents a receipt of height {receipt}, or has a committee proof of it, but the \
+         reported disks recover only height {base}; find a disk or a backup that holds the missing \
+         blocks"
     )]
     ReceiptAboveBase { receipt: Height, base: Height },
     #[error(

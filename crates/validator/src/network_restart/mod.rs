@@ -15,13 +15,16 @@
 //! above H + 1 is notarized, and no lost validator has signed above H + 2. The result is an
 //! ordinary notarization, so a validator that takes no part follows it like any other.
 //! Every certified batch is recoverable if fewer than q - k are lost, absent or Byzantine.
+//!
+//! All of that holds within one epoch. The caller first adopts the highest committee proof that any
+//! operator presents, and a report of an earlier epoch is written again.
 
 mod error;
 mod holdings;
 mod plan;
 mod report;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, error::Error};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use error::NetworkRestartError;
@@ -30,11 +33,11 @@ use pelham_crypto::{Digest, threshold::SignatureShare};
 use pelham_types::{BlockId, CertifiedHeader, MemberSet, Notarization, ValidatorIndex, wire};
 pub use plan::RestartPlan;
 pub(crate) use report::LogTail;
-use report::Report;
+use report::{Report, Scope};
 
 use crate::{
     RecoveryCause, ValidatorError, ValidatorSetup,
-    log::{Record, Summary, VoteLog},
+    log::{Record, ReportEvidence, Summary, VoteLog},
     mirror::MirrorCheck,
     replay::Replay,
     restart::RestartState,
@@ -42,9 +45,9 @@ use crate::{
 };
 
 /// The version of reports and approvals.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
-/// The operator's choices.
+/// The operator's choices, and what the key file shows.
 #[derive(Clone, Debug, Default)]
 pub struct NetworkRestartOptions {
     /// A name that all operators use for this restart, and for no other.
@@ -57,6 +60,9 @@ pub struct NetworkRestartOptions {
     /// Whether the operator states that this data directory was never restored. Without that or a
     /// current mirror, the log may be a backup, and so does not count as intact.
     pub is_attested: bool,
+    /// Whether the key file has held its share since the epoch began. It loses that share before its
+    /// validator signs in a later epoch, so no lost log then has such a signature.
+    pub is_key_file_current: bool,
 }
 
 /// The files that the operators exchange.
@@ -86,6 +92,7 @@ pub enum RestartStep {
 /// A vote for the last block of a plan.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Approval {
+    scope: Scope,
     tip: BlockId,
     share: SignatureShare,
 }
@@ -94,16 +101,23 @@ fn encode_file(content: &impl BorshSerialize) -> Vec<u8> {
     wire::to_bytes(&(FORMAT_VERSION, content))
 }
 
+fn strip_version(bytes: &[u8]) -> Option<&[u8]> {
+    bytes.strip_prefix(&FORMAT_VERSION.to_le_bytes())
+}
+
 fn decode_file<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
-    borsh::from_slice(bytes.strip_prefix(&FORMAT_VERSION.to_le_bytes())?).ok()
+    borsh::from_slice(strip_version(bytes)?).ok()
 }
 
 /// Takes every step that `files` allows on a stopped validator's data directory, and adds that
-/// validator's report and approval to `files`, also if it then fails. It may be repeated.
+/// validator's report and approval to `files`. It may be repeated.
+///
+/// `save_files` must make each addition durable. An applied plan cannot be approved again.
 pub fn advance_network_restart(
     setup: &ValidatorSetup,
     options: &NetworkRestartOptions,
     files: &mut RestartFiles,
+    save_files: impl Fn(&RestartFiles) -> Result<(), Box<dyn Error + Send + Sync>>,
 ) -> Result<RestartStep, NetworkRestartError> {
     options.check_participants(setup)?;
     let OpenDirectory { replay, vote_log: log, executor, .. } = open_directory(setup, true)?;
@@ -111,10 +125,15 @@ pub fn advance_network_restart(
     // The epoch starts on its boundary block, so no plan may drop that.
     let proof = replay.proof.as_ref();
     files.receipts.extend(proof.and_then(|it| it.proof.follow_chain(&setup.network.id).ok()));
-    let mut participant = Participant { setup, options, replay, log, executed };
-    if !files.reports.contains_key(&setup.own_index) {
+    let scope = Scope {
+        incident: options.incident.clone(),
+        epoch_number: setup.network.epoch.get_number(),
+    };
+    let mut participant = Participant { setup, options, scope, replay, log, executed };
+    if !participant.has_report(setup.own_index, files)? {
         let report = participant.report_log(&files.receipts)?;
         files.reports.insert(setup.own_index, report);
+        save_files(files).map_err(NetworkRestartError::FilesNotSaved)?;
     } else if participant.has_applied(files) {
         return Ok(RestartStep::AlreadyApplied);
     }
@@ -127,6 +146,7 @@ pub fn advance_network_restart(
     }
     let plan = RestartPlan::from_reports(setup, &reports, &files.receipts, options)?;
     files.approvals.insert(setup.own_index, participant.approve_plan(&plan)?);
+    save_files(files).map_err(NetworkRestartError::FilesNotSaved)?;
     match participant.combine_approvals(plan.get_tip(), files) {
         Ok(notarization) => participant.apply_plan(&plan, notarization)?,
         Err(missing_count) => return Ok(RestartStep::AwaitingApprovals(plan, missing_count)),
@@ -155,6 +175,7 @@ impl NetworkRestartOptions {
 struct Participant<'a> {
     setup: &'a ValidatorSetup,
     options: &'a NetworkRestartOptions,
+    scope: Scope,
     replay: Replay,
     log: VoteLog,
     executed: BlockId,
@@ -165,10 +186,29 @@ impl Participant<'_> {
         matches!(self.replay.restart.recovery_cause, Some(RecoveryCause::NetworkRestart { .. }))
     }
 
+    /// Returns whether `files` has an unverified report of `index`, other than of an earlier epoch.
+    fn has_report(
+        &self,
+        index: ValidatorIndex,
+        files: &RestartFiles,
+    ) -> Result<bool, NetworkRestartError> {
+        let Some(bytes) = files.reports.get(&index) else { return Ok(false) };
+        let Scope { incident, epoch_number } =
+            Scope::from_file(bytes).ok_or(NetworkRestartError::InvalidReport(index))?;
+        if incident != self.scope.incident {
+            Err(NetworkRestartError::OtherIncident(index, incident))
+        } else if epoch_number > self.scope.epoch_number {
+            Err(NetworkRestartError::UnprovenEpoch(index, epoch_number))
+        } else {
+            Ok(epoch_number == self.scope.epoch_number)
+        }
+    }
+
     fn has_applied(&self, files: &RestartFiles) -> bool {
         let approval = files.approvals.get(&self.setup.own_index);
         approval.and_then(|bytes| decode_file::<Approval>(bytes)).is_some_and(|approval| {
-            self.replay.restart.recovery_cause.is_none()
+            approval.scope == self.scope
+                && self.replay.restart.recovery_cause.is_none()
                 && self.replay.consensus.get_round() > approval.tip.round
         })
     }
@@ -181,14 +221,27 @@ impl Participant<'_> {
             Some(RecoveryCause::NetworkRestart { is_log_intact }) => is_log_intact,
             Some(RecoveryCause::Requested | RecoveryCause::IncompleteLog) => false,
         } && mirror_check != MirrorCheck::LogIsOlder;
-        let has_evidence = self.options.is_attested || mirror_check == MirrorCheck::LogIsCurrent;
-        self.replay.restart.recovery_cause = Some(RecoveryCause::NetworkRestart { is_log_intact });
+        let sequence = self.replay.statements.get_sequence();
+        let evidence = ReportEvidence { incident: self.scope.incident.clone(), sequence };
+        let has_evidence = self.options.is_attested
+            || mirror_check == MirrorCheck::LogIsCurrent
+            || (self.is_reported() && self.replay.report_evidence.as_ref() == Some(&evidence));
+        if has_evidence {
+            self.log.append_record(Record::ReportEvidence(evidence));
+        }
+        let state = &mut self.replay.restart;
+        // An intact log has every signature, unless its recovery may have followed a handover.
+        let has_safe_bound =
+            state.is_epoch_confirmed || state.first_signing_round <= self.executed.round + 1;
+        state.is_epoch_confirmed =
+            self.options.is_key_file_current || (is_log_intact && has_evidence && has_safe_bound);
+        state.recovery_cause = Some(RecoveryCause::NetworkRestart { is_log_intact });
         self.sync_summary()?;
         let report = Report {
-            incident: self.options.incident.clone(),
+            scope: self.scope.clone(),
             log_id: self.log.get_id(),
             is_log_intact: is_log_intact && has_evidence,
-            sequence: self.replay.statements.get_sequence(),
+            sequence,
             closed_round: self.replay.restart.first_signing_round.saturating_sub(1),
             statements: self.replay.statements.list_all(),
             executed: self.executed,
@@ -205,12 +258,9 @@ impl Participant<'_> {
     ) -> Result<BTreeMap<ValidatorIndex, Report>, NetworkRestartError> {
         let mut reports = BTreeMap::new();
         for (&index, bytes) in &files.reports {
-            if !self.options.absent.contains(index) {
+            if !self.options.absent.contains(index) && self.has_report(index, files)? {
                 let report = Report::decode_verified(self.setup, index, bytes)
                     .ok_or(NetworkRestartError::InvalidReport(index))?;
-                if report.incident != self.options.incident {
-                    return Err(NetworkRestartError::OtherIncident(index, report.incident));
-                }
                 reports.insert(index, report);
             }
         }
@@ -235,7 +285,7 @@ impl Participant<'_> {
         state.first_signing_round = tip.round + 1;
         self.sync_summary()?;
         let share = self.setup.cryptography.sign_share(&self.get_vote_message(tip));
-        Ok(encode_file(&Approval { tip, share }))
+        Ok(encode_file(&Approval { scope: self.scope.clone(), tip, share }))
     }
 
     fn get_vote_message(&self, tip: BlockId) -> Digest {

@@ -49,6 +49,10 @@ impl RestartPlan {
         let highest = notarized.last().map_or(0, |block| block.round);
         let holdings = Holdings::new(reports, genesis);
         let base = holdings.find_base(notarized).unwrap_or(genesis);
+        let boundary = network.get_first_notarization().block.round;
+        if boundary > base.round {
+            return Err(NetworkRestartError::BoundaryAboveBase { boundary, base: base.round });
+        }
         if let Some(receipt) = certified.last().filter(|receipt| receipt.round > base.round) {
             let (receipt, base) = (receipt.round, base.round);
             return Err(NetworkRestartError::ReceiptAboveBase { receipt, base });

@@ -15,7 +15,7 @@ use pelham_types::{
     ValidatorIndex,
 };
 
-use super::{decode_file, encode_file};
+use super::{decode_file, encode_file, strip_version};
 use crate::ValidatorSetup;
 
 /// What a log holds from its checkpoint on.
@@ -36,9 +36,24 @@ impl LogTail {
     }
 }
 
+/// The restart to which a report or an approval belongs. It starts both files, so that it can be
+/// read without the keys of its epoch.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Scope {
+    pub incident: String,
+    pub epoch_number: u32,
+}
+
+impl Scope {
+    /// Returns the unverified scope of the file `bytes`.
+    pub fn from_file(bytes: &[u8]) -> Option<Self> {
+        Self::deserialize(&mut strip_version(bytes)?).ok()
+    }
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Report {
-    pub incident: String,
+    pub scope: Scope,
     pub log_id: Digest,
     /// Whether the mirror or the operator confirms that the log holds all that its validator signed.
     pub is_log_intact: bool,

@@ -93,11 +93,15 @@ impl Simulation {
                 result.map_err(|error| Violation::RestartRefused(error.to_string()))?;
             }
             let setup = self.create_setup(index);
+            options.is_key_file_current = !self.load_keys(index).is_share_recovered;
             options.is_attested = self.get_machine(index).is_log_current;
-            let mut step = advance_network_restart(&setup, &options, &mut files);
+            // Each run is first interrupted before it saves a file.
+            let interrupt = |_: &RestartFiles| Err("interrupted".into());
+            _ = advance_network_restart(&setup, &options, &mut files.clone(), interrupt);
+            let mut step = advance_network_restart(&setup, &options, &mut files, |_| Ok(()));
             if let Err(NetworkRestartError::UnprovenBase { .. }) = step {
                 options.are_receipts_complete = true;
-                step = advance_network_restart(&setup, &options, &mut files);
+                step = advance_network_restart(&setup, &options, &mut files, |_| Ok(()));
             }
             let step = step.map_err(|error| Violation::RestartRefused(error.to_string()))?;
             if let RestartStep::Applied(applied_plan) = step {

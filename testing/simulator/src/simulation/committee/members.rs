@@ -219,7 +219,7 @@ impl Simulation {
         self.schedule_start(index);
     }
 
-    fn enter_epoch(&mut self, EpochKeys { network, proof, keys }: EpochKeys) {
+    fn enter_epoch(&mut self, EpochKeys { network, proof, keys, .. }: EpochKeys) {
         let (index, timing) = (keys.index, TimingPolicy::new(self.scenario.timing));
         let config = transport::build_endpoint_config(network.bounds, &timing, index);
         let cryptography = self.create_cryptography(&network, index);

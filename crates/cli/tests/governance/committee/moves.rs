@@ -1,0 +1,70 @@
+//! Crashes, lost disks and backups after validators have moved to other addresses.
+
+use std::fs;
+
+use pelham_config::{ValidatorConfig, load_genesis, save_genesis};
+use pelham_types::ValidatorIndex;
+use serde_json::Value;
+
+use crate::{
+    committee_faults::move_validator,
+    support::{TestCluster, copy_directory, wait_until},
+};
+
+/// Makes the genesis address of validator `index`, in its own files, one that no machine has.
+fn remove_genesis_address(test: &TestCluster, index: u16) {
+    let config_file = test.cluster.get_validator_config_file(ValidatorIndex(index));
+    let mut config = ValidatorConfig::load(&config_file).unwrap();
+    let mut genesis = load_genesis(&config.genesis_file).unwrap();
+    let member = &mut genesis.members[usize::from(index)];
+    (member.mesh_address, member.service_address) =
+        ("192.0.2.1:7400".into(), "192.0.2.1:7401".into());
+    config.genesis_file = test.get_path("moved-genesis.json");
+    save_genesis(&config.genesis_file, &genesis).unwrap();
+    config.save(&config_file).unwrap();
+}
+
+#[test]
+fn moved_addresses_survive_a_crash_of_all_validators() {
+    let mut test = TestCluster::start();
+    (3..6).for_each(|index| move_validator(&mut test, index));
+    test.kill_validators(0..6);
+    test.start_validators(0..6);
+    assert_eq!(test.pay_one_euro(0, 1), "settled");
+}
+
+#[test]
+fn moved_validator_restores_a_backup_or_an_empty_disk_whether_or_not_its_old_address_exists() {
+    let mut test = TestCluster::start();
+    let directory = test.cluster.get_data_directory(ValidatorIndex(3));
+    test.kill_validators([3]);
+    copy_directory(&directory, &test.get_path("backup")).unwrap();
+    test.start_validators([3]);
+    move_validator(&mut test, 3);
+    for (is_old_address_gone, has_backup) in [(false, true), (true, true), (true, false)] {
+        test.kill_validators([3]);
+        fs::remove_dir_all(&directory).unwrap();
+        if has_backup {
+            copy_directory(&test.get_path("backup"), &directory).unwrap();
+        }
+        if is_old_address_gone {
+            remove_genesis_address(&test, 3);
+        }
+        test.spawn_validator(3, &["--recover"]);
+        test.wait_for_epoch([3], 0);
+    }
+}
+
+#[test]
+fn download_follows_the_addresses_that_it_learns_after_its_start() {
+    let mut test = TestCluster::start();
+    (4..6).for_each(|index| move_validator(&mut test, index));
+    // Only validator 1 is at its genesis address, and the download needs two peers.
+    test.kill_validators([0, 2, 3]);
+    fs::remove_dir_all(test.cluster.get_data_directory(ValidatorIndex(0))).unwrap();
+    test.spawn_validator(0, &[]);
+    wait_until("validator 0 has finished its download", || {
+        let status: Value = serde_json::from_str(&test.fetch_page(0, "/status")?.1).ok()?;
+        (status["phase"] == "recovering").then_some(())
+    });
+}
