@@ -3,13 +3,16 @@
 use std::{collections::BTreeMap, fmt, io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use pelham_storage::{ArchiveFailure, BoundedCache, File};
 
 use crate::{
-    ArchiveBackend,
+    ArchiveBackend, ArchiveOwner,
     backend::ArchiveResult,
-    object::{BLOCK_BYTES, Block, ENCODED_BLOCK_BYTES, PART_BLOCK_COUNT, SegmentObjects},
+    catalog::Catalog,
+    object::{
+        BLOCK_BYTES, Block, ENCODED_BLOCK_BYTES, PART_BLOCK_COUNT, PROBE_NAME, SegmentObjects,
+    },
     read_ahead::{Extent, ReadAhead},
 };
 
@@ -19,6 +22,8 @@ const MAX_FAILED_READS: usize = 256;
 /// The state that all handles of one data directory share.
 pub struct BlockReader {
     backend: Option<Arc<dyn ArchiveBackend>>,
+    owner: ArchiveOwner,
+    catalog: Arc<RwLock<Arc<Catalog>>>,
     /// By segment id and block index.
     cache: Mutex<BoundedCache<(u64, u64), Block>>,
     /// The reads that found damage, by file name and part. A missing object is not requested again.
@@ -35,10 +40,52 @@ impl fmt::Debug for BlockReader {
 }
 
 impl BlockReader {
-    pub fn new(backend: Option<Arc<dyn ArchiveBackend>>) -> Self {
+    pub fn new(
+        backend: Option<Arc<dyn ArchiveBackend>>,
+        owner: ArchiveOwner,
+        catalog: Arc<RwLock<Arc<Catalog>>>,
+    ) -> Self {
         let cache = Mutex::new(BoundedCache::new(CACHE_BYTES));
         let (failed_reads, read_ahead, segment_blocks) = Default::default();
-        Self { backend, cache, failed_reads, read_ahead, segment_blocks }
+        Self { backend, owner, catalog, cache, failed_reads, read_ahead, segment_blocks }
+    }
+
+    /// Returns the key of the object that marks the archive of this directory's segments. Once one
+    /// has moved, it names a generation, so that an earlier probe of an empty mount point is no mark.
+    pub fn get_probe_key(&self) -> String {
+        let generation = self.catalog.read().entries.first().map(|entry| entry.get_generation(0));
+        let prefix =
+            generation.map_or_else(String::new, |generation| format!("{generation:016x}."));
+        self.owner.get_key(&format!("{prefix}{PROBE_NAME}"))
+    }
+
+    /// Fails unless the archive answers, and is the one that holds this directory's segments, and so
+    /// neither an empty mount point nor a mistyped bucket.
+    pub fn check_archive(&self) -> ArchiveResult<()> {
+        let (backend, catalog) = (self.get_backend()?, self.catalog.read().clone());
+        let latest_keys = catalog.entries.iter().map(|entry| {
+            let index = entry.segment_count - 1;
+            SegmentObjects::new(self.owner, &entry.series, entry.get_generation(index), index)
+                .get_key(0)
+        });
+        let probe_key = self.get_probe_key();
+        for key in [probe_key.clone()].into_iter().chain(latest_keys) {
+            if backend.has_object(&key)? {
+                return Ok(());
+            }
+        }
+        Err(ArchiveFailure::Unavailable(format!(
+            "it has none of this validator's latest objects; check archive_url and the mount, or \
+             create the object {probe_key} to confirm that it has lost them"
+        )))
+    }
+
+    /// Runs `read`. Damage counts only if it recurs after [`Self::check_archive`].
+    pub fn confirm_damage<T>(&self, read: impl Fn() -> ArchiveResult<T>) -> ArchiveResult<T> {
+        match read() {
+            Err(ArchiveFailure::Damaged { .. }) => self.check_archive().and_then(|()| read()),
+            result => result,
+        }
     }
 
     /// Returns the names of the files in which reads have found damage since the last call.
@@ -63,7 +110,7 @@ impl BlockReader {
         let needed = Extent { segment_index: objects.index, blocks: indices.clone() };
         let segment_blocks = self.segment_blocks.lock().get(&series_id).copied().unwrap_or(0);
         let extents = self.read_ahead.lock().plan_extents(series_id, needed, segment_blocks);
-        let bytes = self.fetch_extents(objects, &extents);
+        let bytes = self.confirm_damage(|| self.fetch_extents(objects, &extents));
         let is_damage = |x: &ArchiveFailure| matches!(x, ArchiveFailure::Damaged { .. });
         let absence = bytes.clone().err().filter(is_damage);
         bytes.and_then(|bytes| objects.decode_blocks(indices, &bytes)).inspect_err(|failure| {

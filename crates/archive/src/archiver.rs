@@ -7,15 +7,16 @@ use pelham_execution::{
     CHUNK_LOG_NAMES, ID_CHAIN_NAME, INDEX_NAME, SealedCounts, Store, StoreError,
 };
 use pelham_storage::{
-    Access, ArchiveFailure, FileSystem, IoContext, Log, Result, Series, StorageError,
+    Access, ArchiveFailure, FileSystem, IoContext, Log, PAGE_BYTES, Result, SegmentedFile, Series,
+    StorageError,
 };
 
 use crate::{
     ArchivedFileSystem,
-    backend::create_damage_error,
+    backend::{create_damage_error, read_new_object},
     concurrency::map_concurrently,
     generations::LogGeneration,
-    object::{PART_BYTES, PROBE_NAME, SegmentObjects, count_parts},
+    object::{PART_BYTES, SegmentObjects, count_parts},
 };
 
 const RESERVE_NAME: &str = "archive.reserve";
@@ -64,6 +65,8 @@ pub struct Archiver {
     max_upload_count: u32,
     /// By series name, the generations that the catalog does not have yet.
     new_generations: BTreeMap<String, u64>,
+    /// What [`Self::report_damage`] has not reported yet.
+    damage_errors: Vec<StorageError>,
 }
 
 impl Archiver {
@@ -74,6 +77,7 @@ impl Archiver {
             target_bytes: max_hot_bytes / 4 * 3,
             max_upload_count: 1,
             new_generations: BTreeMap::new(),
+            damage_errors: Vec::new(),
         }
     }
 
@@ -85,25 +89,26 @@ impl Archiver {
     /// Fails unless the archive answers, and is the one that holds this directory's segments. So
     /// nothing moves to an empty mount point or to a mistyped bucket.
     pub fn check_archive(&self) -> Result<()> {
-        let file_system = &self.file_system;
-        let (backend, catalog) = (file_system.reader.get_backend()?, file_system.get_catalog());
-        let probe_key = file_system.owner.get_key(PROBE_NAME);
-        if catalog.entries.is_empty() {
-            backend.create_object(&probe_key, Bytes::from_static(b"Pelham archive\n"))?;
-            return Ok(backend.read_object(&probe_key).map(drop)?);
-        }
-        let latest_keys = (catalog.entries.iter())
-            .map(|entry| file_system.locate_segment(entry, entry.segment_count - 1).get_key(0));
-        for key in latest_keys.chain([probe_key.clone()]) {
-            if backend.has_object(&key)? {
+        let reader = &self.file_system.reader;
+        let (backend, probe_key) = (reader.get_backend()?, reader.get_probe_key());
+        if !self.file_system.get_catalog().entries.is_empty() {
+            if backend.has_object(&probe_key)? {
                 return Ok(());
             }
+            reader.check_archive()?;
         }
-        let reason = format!(
-            "it has none of this validator's latest objects; check archive_url and the mount, or \
-             create the object {probe_key} to confirm that it has lost them"
-        );
-        Err(ArchiveFailure::Unavailable(reason).into())
+        backend.create_object(&probe_key, Bytes::from_static(b"Pelham archive\n"))?;
+        Ok(read_new_object(backend, &probe_key)?.map(drop)?)
+    }
+
+    /// Reports to `store` the damaged and missing segments that the moves have found.
+    pub fn report_damage(&mut self, store: &Store) {
+        for error in self.damage_errors.drain(..) {
+            let name = error.get_unreadable_file().unwrap_or_default();
+            if store.damage.get_file_state(name).is_none() {
+                store.damage.report_error(&error);
+            }
+        }
     }
 
     /// Brings back one archived segment of the ID chain. Returns whether any was archived.
@@ -127,15 +132,24 @@ impl Archiver {
             (measure_files(&*self.file_system.local)?, self.file_system.get_catalog());
         let is_move_due = sizes.values().sum::<u64>() > self.target_bytes
             || sizes.keys().any(|name| catalog.find_segment(name).is_some());
-        if is_move_due && self.free_space(&store.count_sealed_segments()?)? {
-            store.close_segments();
+        if is_move_due && self.free_store_space(store)? {
             return Ok(true);
         }
         Ok(self.recall_id_segment(store)?)
     }
 
+    /// Calls [`Self::free_space`] for the open `store`.
+    pub fn free_store_space(&mut self, store: &Store) -> std::result::Result<bool, StoreError> {
+        let result = self.free_space(&store.count_sealed_segments()?);
+        self.report_damage(store);
+        if !matches!(result, Ok(false)) {
+            store.close_segments();
+        }
+        Ok(result?)
+    }
+
     /// Moves one sealed segment, or several while the directory is too large.
-    /// Returns whether there was one. An open store must then close its segments.
+    /// Returns whether there was one.
     ///
     /// The segments are the oldest of the series that has the most sealed data. So the small files
     /// that locate a transfer stay local for the longest time.
@@ -170,7 +184,9 @@ impl Archiver {
     pub fn move_sealed_segments(&mut self, series: &Series, indexes: Range<u32>) -> Result<()> {
         self.check_archive()?;
         self.archive_segments(series, indexes.clone())?;
-        self.remove_local_files(&Vec::from_iter(indexes.map(|index| series.get_file_name(index))))
+        self.remove_local_files(&Vec::from_iter(indexes.map(|index| series.get_file_name(index))))?;
+        // The first move changes the probe's key.
+        self.check_archive()
     }
 
     /// Creates the file whose removal makes room for the catalog on a full disk, unless it exists.
@@ -197,7 +213,8 @@ impl Archiver {
             return Ok(false);
         }
         let objects = self.file_system.locate_segment(entry, index);
-        self.upload_segment(&objects)?;
+        self.check_archive()?;
+        self.upload_segment(&objects, false)?;
         self.remove_local_files(&[objects.file_name])?;
         Ok(true)
     }
@@ -211,13 +228,21 @@ impl Archiver {
             entry.map_or_else(|| file_system.generate_salt(), |entry| entry.get_generation(index))
         });
         let upload_segment = |index| {
-            self.upload_segment(&SegmentObjects::new(file_system.owner, series, generation, index))
+            let objects = SegmentObjects::new(file_system.owner, series, generation, index);
+            let damage = self.find_damage(series, index)?;
+            match file_system.local.open_file(&objects.file_name, Access::Buffered) {
+                // The segment is listed without objects, so that the later ones can move.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok((0, damage)),
+                _ => Ok((self.upload_segment(&objects, damage.is_some())?, damage)),
+            }
         };
-        let lengths_bytes = map_concurrently(indexes, upload_segment).inspect_err(|error| {
+        let uploads = map_concurrently(indexes, upload_segment).inspect_err(|error| {
             if matches!(error, StorageError::Archive(ArchiveFailure::Damaged { .. })) {
                 self.new_generations.insert(series.name.clone(), file_system.generate_salt());
             }
         })?;
+        // The mount may have gone during the uploads.
+        self.check_archive()?;
         let last_generation = catalog.get_entry(series).map(|entry| entry.get_generation(index));
         if CHUNK_LOG_NAMES.contains(&&*series.name) && last_generation != Some(generation) {
             file_system.append_generation(&LogGeneration {
@@ -227,30 +252,60 @@ impl Archiver {
                 log_format: Log::export_format(&*file_system.local, &series.name)?,
             })?;
         }
-        for length_bytes in lengths_bytes {
+        for (length_bytes, damage) in uploads {
+            self.damage_errors.extend(damage);
             file_system.add_segment(series, generation, length_bytes);
         }
         self.new_generations.remove(&series.name);
         Ok(())
     }
 
-    /// Writes and verifies every part, and returns the segment's length.
-    fn upload_segment(&self, objects: &SegmentObjects) -> Result<u64> {
+    /// Returns the error that shows a local segment to be damaged or missing, if it is. It moves
+    /// all the same, because its other records may hold the only copies of some chunks.
+    fn find_damage(&self, series: &Series, index: u32) -> Result<Option<StorageError>> {
+        let (local, name) = (self.file_system.local.clone(), &series.name);
+        let result = match *series == Series::from_log_name(name) {
+            true => Log::verify_segment(local, name, index),
+            false => SegmentedFile::verify_segment(local, name, index),
+        };
+        match result {
+            Err(error) if error.get_unreadable_file() == Some(&series.get_file_name(index)) => {
+                Ok(Some(error))
+            }
+            result => result.map(|()| None),
+        }
+    }
+
+    /// Writes and verifies every part, and returns the segment's length. If `is_damaged`, zeros
+    /// replace the pages that the disk cannot read.
+    fn upload_segment(&self, objects: &SegmentObjects, is_damaged: bool) -> Result<u64> {
         let (name, backend) = (&objects.file_name, self.file_system.reader.get_backend()?);
         let file = self.file_system.local.open_file(name, Access::Direct).for_file(name)?;
-        let length_bytes = file.get_length().for_file(name)?;
+        let (length_bytes, mut result) = (file.get_length().for_file(name)?, Ok(()));
         for part in 0..count_parts(length_bytes) {
             let mut data = vec![0; (length_bytes - part * PART_BYTES).min(PART_BYTES) as usize];
-            file.read_exact_at(&mut data, part * PART_BYTES).for_file(name)?;
+            let step_bytes = if is_damaged { PAGE_BYTES } else { PART_BYTES as usize };
+            let offsets = (part * PART_BYTES..).step_by(step_bytes);
+            for (bytes, offset) in data.chunks_mut(step_bytes).zip(offsets) {
+                match file.read_exact_at(bytes, offset).for_file(name) {
+                    Err(error) if is_damaged && error.get_unreadable_file().is_some() => {}
+                    result => result?,
+                }
+            }
             let (key, object) =
                 (objects.get_key(part), objects.encode_part(part, &data, length_bytes));
             backend.create_object(&key, object.clone())?;
-            if backend.read_object(&key)? != object {
-                let reason = "it differs from the local segment, which is kept";
-                return Err(create_damage_error(&key, reason).into());
+            match read_new_object(backend, &key)? {
+                Ok(stored) if stored == object => {}
+                Ok(_) => {
+                    let reason = "it differs from the local segment, which is kept";
+                    return Err(create_damage_error(&key, reason).into());
+                }
+                // The later parts are written first, so that one retry finds them all.
+                Err(delay) => result = Err(delay),
             }
         }
-        Ok(length_bytes)
+        Ok(result.map(|()| length_bytes)?)
     }
 
     fn remove_local_files(&self, names: &[String]) -> Result<()> {

@@ -33,3 +33,17 @@ pub trait ArchiveBackend: Debug + Send + Sync {
 pub(crate) fn create_damage_error(key: &str, reason: &str) -> ArchiveFailure {
     ArchiveFailure::Damaged { key: key.into(), reason: reason.into() }
 }
+
+/// Reads the object `key`, which has just been created. The inner error means that it is not visible
+/// yet, which is no damage.
+pub(crate) fn read_new_object(
+    backend: &dyn ArchiveBackend,
+    key: &str,
+) -> ArchiveResult<ArchiveResult<Bytes>> {
+    match backend.read_object(key) {
+        Err(ArchiveFailure::Damaged { .. }) => {
+            Ok(Err(ArchiveFailure::Unavailable(format!("the new object {key} is not visible yet"))))
+        }
+        result => result.map(Ok),
+    }
+}

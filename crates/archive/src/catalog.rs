@@ -46,8 +46,11 @@ impl Catalog {
     }
 
     pub fn write_files(&self, file_system: &dyn FileSystem) -> Result<()> {
-        let write_file = |name| state_file::write_value(file_system, name, FORMAT_VERSION, self);
-        FILE_NAMES.into_iter().try_for_each(write_file)
+        FILE_NAMES.into_iter().try_for_each(|name| self.write_file(file_system, name))
+    }
+
+    pub fn write_file(&self, file_system: &dyn FileSystem, name: &str) -> Result<()> {
+        state_file::write_value(file_system, name, FORMAT_VERSION, self)
     }
 
     pub fn get_entry(&self, series: &Series) -> Option<&CatalogEntry> {

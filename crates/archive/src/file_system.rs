@@ -14,9 +14,8 @@ use pelham_storage::{Access, File, FileSystem, IoContext, Result, Series};
 use crate::{
     ArchiveBackend, ArchiveOwner,
     archived_file::{ArchivedFile, BlockReader},
-    backend::ArchiveResult,
     catalog::{Catalog, CatalogEntry},
-    object::{PROBE_NAME, SegmentObjects},
+    object::SegmentObjects,
 };
 
 /// A [`FileSystem`] that also opens archived segments. It lists only local files.
@@ -28,7 +27,7 @@ pub struct ArchivedFileSystem {
     pub(crate) local: Arc<dyn FileSystem>,
     pub(crate) reader: Arc<BlockReader>,
     pub(crate) owner: ArchiveOwner,
-    catalog: RwLock<Arc<Catalog>>,
+    catalog: Arc<RwLock<Arc<Catalog>>>,
     /// Whether the files hold `catalog`. The lock also serializes updates.
     is_catalog_saved: Mutex<bool>,
     is_following: AtomicBool,
@@ -42,11 +41,12 @@ impl ArchivedFileSystem {
         owner: ArchiveOwner,
     ) -> Result<Arc<Self>> {
         let (catalog, is_saved) = Catalog::read_files(&*local)?;
+        let catalog = Arc::new(RwLock::new(Arc::new(catalog)));
         let file_system = Self {
             local,
-            reader: Arc::new(BlockReader::new(backend)),
+            reader: Arc::new(BlockReader::new(backend, owner, catalog.clone())),
             owner,
-            catalog: RwLock::new(Arc::new(catalog)),
+            catalog,
             is_catalog_saved: Mutex::new(is_saved),
             is_following: AtomicBool::new(false),
         };
@@ -98,11 +98,6 @@ impl ArchivedFileSystem {
         self.save_catalog()
     }
 
-    /// Fails unless the archive answers a request.
-    pub(crate) fn check_availability(&self) -> ArchiveResult<()> {
-        self.reader.get_backend()?.has_object(&self.owner.get_key(PROBE_NAME)).map(drop)
-    }
-
     fn forget_ended_series(&self) -> io::Result<()> {
         let mut is_saved = self.is_catalog_saved.lock();
         let mut catalog = Catalog::clone(&self.get_catalog());
@@ -150,6 +145,11 @@ impl FileSystem for ArchivedFileSystem {
         if Series::is_format_name(to) {
             // This may start a series, whose predecessor must not return after a crash.
             self.save_catalog().map_err(io::Error::other)?;
+        }
+        if self.get_catalog().entries.iter().any(|entry| entry.series.get_format_name() == from) {
+            // Only the catalog locates the objects of the series that is set aside.
+            let name = format!("{to}.catalog");
+            self.get_catalog().write_file(&*self.local, &name).map_err(io::Error::other)?;
         }
         self.local.rename_file(from, to)?;
         self.handle_removal(from)

@@ -7,7 +7,10 @@ use bytes::Bytes;
 use pelham_storage::ArchiveFailure;
 use pelham_types::wire;
 
-use crate::{ArchivedFileSystem, backend::ArchiveResult};
+use crate::{
+    ArchivedFileSystem,
+    backend::{ArchiveResult, read_new_object},
+};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -46,8 +49,12 @@ impl ArchivedFileSystem {
         }
         let (backend, key) = (self.reader.get_backend()?, self.get_generation_key(number));
         let content = Bytes::from(wire::to_bytes(&(FORMAT_VERSION, generation)));
+        // An earlier attempt's object may have become visible since.
+        if number > 0 && backend.read_object(&self.get_generation_key(number - 1))? == content {
+            return backend.create_object(&self.get_generation_key(number - 1), content);
+        }
         backend.create_object(&key, content.clone())?;
-        match backend.read_object(&key)? == content {
+        match read_new_object(backend, &key)?? == content {
             true => Ok(()),
             false => Err(ArchiveFailure::Unavailable(format!("it did not store all of {key}"))),
         }

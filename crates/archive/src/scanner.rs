@@ -195,8 +195,8 @@ impl Scanner {
                 Some(failure) => tracing::error!("{failure}; its data is restored from the peers"),
                 None => tracing::info!("the archived segment {name} is intact again"),
             }
-            self.store.archive.set_segment_lost(&entry.series.name, index, failure.is_some())?;
             self.loss_count += u64::from(failure.is_some());
+            self.store.archive.set_segment_lost(&entry.series.name, index, failure.is_some())?;
             let next_index = match was_lost {
                 true => index + 1,
                 false => self.store.archive.find_intact_segment(&entry.series.name, index),
@@ -230,12 +230,17 @@ impl Scanner {
         depth: Depth,
     ) -> ArchiveResult<ArchiveResult<u64>> {
         let mut result = self.check_part(objects, part, depth);
-        for _ in 0..READ_ATTEMPT_COUNT {
-            if !matches!(result, Err(ArchiveFailure::Unavailable(_))) {
-                return Ok(result);
+        for attempt_index in 0..READ_ATTEMPT_COUNT {
+            match result {
+                Ok(_) => break,
+                Err(ArchiveFailure::Damaged { .. }) if attempt_index > 0 => break,
+                Err(_) => self.file_system.reader.check_archive()?,
             }
-            self.file_system.check_availability()?;
             result = self.check_part(objects, part, Depth::Verify);
+        }
+        // The archive may have gone during the last read.
+        if result.is_err() {
+            self.file_system.reader.check_archive()?;
         }
         Ok(result)
     }

@@ -20,6 +20,8 @@ pub enum ArchiveFault {
     PartialWrite,
     /// A write stores its object, and reports a failure.
     LostResponse,
+    /// A new object is visible only after it is removed from [`MemoryBackend::hidden_keys`].
+    DelayedVisibility,
 }
 
 /// An [`ArchiveBackend`] in memory.
@@ -29,6 +31,8 @@ pub struct MemoryBackend {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     /// The objects that exist, but whose reads fail.
     pub unreadable_keys: Mutex<Vec<String>>,
+    /// The objects that exist, but that requests do not find.
+    pub hidden_keys: Mutex<Vec<String>>,
     /// The number of bytes that each call of `read_ranges` has returned.
     pub read_lengths: Mutex<Vec<usize>>,
     /// The current fault.
@@ -42,6 +46,11 @@ impl std::fmt::Debug for MemoryBackend {
 }
 
 impl MemoryBackend {
+    fn find_object(&self, key: &str) -> Option<Bytes> {
+        let is_hidden = self.hidden_keys.lock().iter().any(|hidden| hidden == key);
+        self.objects.lock().get(key).filter(|_| !is_hidden).cloned()
+    }
+
     fn fail_during(&self, fault: ArchiveFault) -> ArchiveResult<()> {
         match *self.fault.lock() == Some(fault) {
             true => Err(ArchiveFailure::Unavailable(format!("{fault:?} is injected"))),
@@ -56,13 +65,16 @@ impl ArchiveBackend for MemoryBackend {
         if *self.fault.lock() == Some(ArchiveFault::PartialWrite) {
             content.truncate(content.len() / 2);
         }
+        if *self.fault.lock() == Some(ArchiveFault::DelayedVisibility) && !self.has_object(key)? {
+            self.hidden_keys.lock().push(key.into());
+        }
         self.objects.lock().entry(key.into()).or_insert(content);
         self.fail_during(ArchiveFault::LostResponse)
     }
 
     fn has_object(&self, key: &str) -> ArchiveResult<bool> {
         self.fail_during(ArchiveFault::Outage)?;
-        Ok(self.objects.lock().contains_key(key))
+        Ok(self.find_object(key).is_some())
     }
 
     fn read_object(&self, key: &str) -> ArchiveResult<Bytes> {
@@ -70,8 +82,7 @@ impl ArchiveBackend for MemoryBackend {
         if self.unreadable_keys.lock().iter().any(|unreadable| unreadable == key) {
             return Err(ArchiveFailure::Unavailable(format!("access to {key} is denied")));
         }
-        let object = self.objects.lock().get(key).cloned();
-        object.ok_or_else(|| create_damage_error(key, "it does not exist"))
+        self.find_object(key).ok_or_else(|| create_damage_error(key, "it does not exist"))
     }
 
     fn read_ranges(

@@ -31,11 +31,19 @@ impl ArchiveState {
         self.restored.get_progress().lost_segments.find_intact_index(series_name, index)
     }
 
-    /// Durably records that an archived segment is lost, or is intact again.
+    /// Returns the name of the replaced segment to which the archive object `key` belongs, if any.
+    pub(crate) fn find_replaced_segment(&self, key: &str) -> Option<String> {
+        let (name, _) = key.rsplit('/').next()?.rsplit_once(".part")?;
+        let state = self.restored.get_progress().lost_segments.get_file_state(name);
+        (state == Some(LossState::Replaced)).then(|| name.into())
+    }
+
+    /// Records that an archived segment is lost, or is intact again. That takes effect even if it
+    /// cannot be made durable.
     pub fn set_segment_lost(&self, series_name: &str, index: u32, is_lost: bool) -> Result<()> {
         let state = is_lost.then_some(LossState::Detected);
-        Ok(self.restored.update_progress(|progress| {
-            progress.lost_segments.set_state(series_name, index..index + 1, state);
+        Ok(self.restored.update_lost_segments(|segments| {
+            segments.set_state(series_name, index..index + 1, state);
         })?)
     }
 

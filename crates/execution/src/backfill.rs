@@ -62,7 +62,7 @@ impl Store {
         };
         Ok(Some(BackfillWriter {
             store: self.clone(),
-            history_writer: self.detect_damage(open_writer)?,
+            history_writer: self.detect_write_damage(open_writer)?,
             progress,
             log,
             batch_writer: BatchWriter::default(),
@@ -77,7 +77,7 @@ impl BlockSink for BackfillWriter {
     }
 
     fn append_block(&mut self, block: BackfillBlock) -> Result<()> {
-        self.store.clone().detect_damage(|| {
+        self.store.clone().detect_write_damage(|| {
             self.write_block(block)?;
             if self.is_save_due() {
                 self.save_progress()?;

@@ -2,13 +2,16 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_ledger::Ledger;
-use pelham_storage::{FileSystem, IdIndex, LogPosition, StorageError};
+use pelham_storage::{FileSystem, IdIndex, LogPosition, StorageError, state_file};
 use pelham_types::{BlockId, Height, Network, ValidatorIndex, wire};
 
 use crate::{StoreError, error::Result};
 
 /// The name of the ID index, whose checkpoint is the store's.
 pub const INDEX_NAME: &str = "store.ids";
+/// A copy of the newest checkpoint, with which the ID index can be computed from the ID chain.
+pub const COPY_NAME: &str = "store.checkpoint";
+const COPY_FORMAT_VERSION: u32 = 1;
 /// The version of the checkpoint and of the history files. Release 0.1.0 wrote version 1.
 const FORMAT_VERSION: u32 = 2;
 
@@ -106,4 +109,17 @@ pub fn read_checkpoint_height(
 ) -> Result<Option<Height>> {
     let state = SavedState::read_file(file_system, network, own_index)?;
     Ok(state.map(|state| state.get_executed_height()))
+}
+
+/// Returns the encoded state in [`COPY_NAME`], unless that is absent or damaged.
+pub fn read_copy(file_system: &dyn FileSystem) -> pelham_storage::Result<Option<Vec<u8>>> {
+    match state_file::read(file_system, COPY_NAME, COPY_FORMAT_VERSION) {
+        Err(StorageError::Damaged { .. }) => Ok(None),
+        result => result,
+    }
+}
+
+/// Writes [`COPY_NAME`]. The history must be durable up to the encoded `state`.
+pub fn write_copy(file_system: &dyn FileSystem, state: &[u8]) -> pelham_storage::Result<()> {
+    state_file::write_atomically(file_system, COPY_NAME, COPY_FORMAT_VERSION, state)
 }

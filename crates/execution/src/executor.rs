@@ -1,6 +1,9 @@
 //! The single writer of the store.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering},
+};
 
 use pelham_ledger::Ledger;
 use pelham_storage::{IdIndex, Job, LogPosition, StorageError};
@@ -9,7 +12,7 @@ use pelham_types::{BlockId, CertifiedHeader, FullBlock, Header, Height};
 use crate::{
     Checkpoint, ExecutedBlock, Store, StoreConfig, StoreError, StoredBatch,
     branch::{Branch, PreparedBlock},
-    checkpoint::SavedState,
+    checkpoint::{SavedState, write_copy},
     error::Result,
     history::{BatchReference, HistoryWriter, MAX_CERTIFICATE_LAG_HEIGHTS},
     recent_batches::RecentBatches,
@@ -126,7 +129,7 @@ impl Executor {
 
     /// Carries out `task`, and returns the header if it was a block.
     pub fn handle_task(&mut self, task: ExecutionTask) -> Result<Option<ExecutionResult>> {
-        self.store.clone().detect_damage(|| match task {
+        self.store.clone().detect_write_damage(|| match task {
             ExecutionTask::Prepare { block, .. } if self.follows_boundary(block.block.round) => {
                 Ok(None)
             }
@@ -162,10 +165,12 @@ impl Executor {
     pub fn start_checkpoint(&mut self) -> Result<()> {
         let (store, point) = (self.store.clone(), SealingPoint::from(&self.state));
         self.checkpoint_segment_index = point.replay_position.get_segment_index();
-        let sealing_store = store.clone();
+        let (sealing_store, bytes) = (store.clone(), self.state.encode());
         Ok(self.index.checkpoint_with_listener(
-            self.state.encode(),
-            move || store.history.sync_files(),
+            bytes.clone(),
+            move || {
+                store.history.sync_files().and_then(|()| write_copy(&*store.file_system, &bytes))
+            },
             move || *sealing_store.durable_checkpoint.lock() = point,
         )?)
     }
@@ -201,7 +206,11 @@ impl Executor {
         // Only a checkpoint lets log segments move to the archive.
         let can_seal_segments = self.config.segment_bytes.is_some()
             && replay_position.get_segment_index() > self.checkpoint_segment_index + 1;
-        if can_seal_segments || self.compute_checkpoint_interval() > previous_interval {
+        let is_requested = self.store.is_checkpoint_requested.swap(false, Ordering::Relaxed);
+        if is_requested
+            || can_seal_segments
+            || self.compute_checkpoint_interval() > previous_interval
+        {
             self.start_checkpoint()?;
         }
         Ok(header)
@@ -226,8 +235,21 @@ impl Executor {
         if !std::mem::replace(&mut self.has_restored_ids, true) {
             self.index.restore_retained(self.store.iter_retained_ids(height));
         }
-        self.index.retain_values_from(self.store.get_first_retained_sequence(height)?);
+        if let Some(sequence) = self.skip_damage(self.store.get_first_retained_sequence(height))? {
+            self.index.retain_values_from(sequence);
+        }
         Ok(())
+    }
+
+    /// Reports the damage in the `result` of a read without which execution can continue.
+    fn skip_damage<T>(&self, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(StoreError::Storage(error)) if error.get_unreadable_file().is_some() => {
+                self.store.damage.report_error(&error);
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
     }
 
     /// Uses the records with chunks that have arrived since the task was created.
@@ -300,13 +322,11 @@ impl Executor {
         block: &FullBlock,
         new_batches: &[StoredBatch],
     ) -> Result<Header> {
-        // A referenced record may precede the replay position, so only a full replay finds its damage.
-        let contents =
-            self.store.load_batches(block.block.round, new_batches).inspect_err(|error| {
-                if matches!(error, StoreError::Storage(StorageError::Damaged { .. })) {
-                    self.store.request_rebuild(error);
-                }
-            })?;
+        let contents = self.store.load_batches(block.block.round, new_batches);
+        if matches!(contents, Err(StoreError::Storage(StorageError::Damaged { .. }))) {
+            self.store.damage.report_unexecutable_batches(new_batches)?;
+        }
+        let contents = contents?;
         let batch_ids = new_batches.iter().map(|batch| batch.id).collect();
         let lookups = self.store.pending.id_lookups.finish_lookups(&contents)?;
         self.execution_count += 1;
@@ -364,7 +384,8 @@ impl Executor {
             return Ok(());
         }
         let Store { history, network, .. } = &*self.store;
-        let own_header = history.read_summary(height)?.header;
+        let summary = self.skip_damage(history.read_summary(height).map_err(Into::into))?;
+        let Some(own_header) = summary.map(|summary| summary.header) else { return Ok(()) };
         if own_header != certified.header {
             let [own_digest, certified_digest] =
                 [own_header, certified.header].map(|header| header.compute_digest(&network.id));
@@ -387,6 +408,6 @@ impl Executor {
 impl StoreJob {
     /// Works until nothing is pending. An error must stop the validator.
     pub fn run(self) -> Result<()> {
-        self.store.detect_damage(|| Ok(self.job.run()?))
+        self.store.detect_write_damage(|| Ok(self.job.run()?))
     }
 }

@@ -1,23 +1,21 @@
-//! Opening and discarding the store's files.
+//! Opening the store's files.
 
 use std::sync::Arc;
 
-use pelham_storage::{FileSystem, IdIndex, IdIndexConfig, IoContext, Log, StorageError};
+use pelham_ledger::IdChain;
+use pelham_storage::{
+    Access, File, FileSystem, IdIndex, IdIndexConfig, IoContext, Series, StorageError,
+};
 use pelham_types::{Network, ValidatorIndex};
 
 use crate::{
-    Executor, Store, StoreError,
-    checkpoint::{INDEX_NAME, SavedState},
+    DamageReport, Executor, ID_CHAIN_NAME, LOG_NAME, Store, StoreError,
+    checkpoint::{INDEX_NAME, SavedState, read_copy, write_copy},
     error::Result,
-    history::{HISTORY_PREFIX, History},
-    overflow,
-    repair::{CHUNK_LOG_NAME, LOCATIONS_NAME, PROGRESS_NAME, REPAIR_PREFIX},
+    history::{BackfillProgress, RestoredHistory},
+    rebuild::discard_ledger,
+    repair::CHUNK_LOG_NAME,
 };
-
-/// The prefix of the names of all of the store's files.
-pub const STORE_PREFIX: &str = "store.";
-/// A file that exists if a running validator found damage, so that the next start rebuilds.
-pub const DAMAGE_MARKER_NAME: &str = "store.damaged";
 
 /// Tuning parameters, which may change between restarts.
 #[derive(Clone, Copy, Debug)]
@@ -80,8 +78,8 @@ impl StoreConfig {
     }
 }
 
-/// Opens the store at its last checkpoint. Without one, or if its files are damaged, the store
-/// starts again from height 0.
+/// Opens the store at its last checkpoint. If that is damaged, the store rebuilds its ID index, or
+/// else starts again from its snapshot or from height 0.
 pub fn open_store(
     file_system: Arc<dyn FileSystem>,
     network: Arc<Network>,
@@ -97,57 +95,122 @@ pub fn open_store_with_config(
     own_index: ValidatorIndex,
     config: StoreConfig,
 ) -> Result<(Arc<Store>, Executor)> {
-    let open_files = || {
-        if file_system.list_files().for_file(STORE_PREFIX)?.contains(&DAMAGE_MARKER_NAME.into()) {
-            return Err(StorageError::damaged(DAMAGE_MARKER_NAME, "a read found damage").into());
+    let damage = Arc::new(DamageReport::open(file_system.clone())?);
+    let files = StoreFiles { file_system, network, own_index, config, damage };
+    let mut result = files.open_store();
+    for rebuild in
+        [StoreFiles::rebuild_index, StoreFiles::return_to_snapshot, StoreFiles::return_to_genesis]
+    {
+        let Err(StoreError::Storage(error @ StorageError::Damaged { .. })) = &result else { break };
+        if rebuild(&files, error)? {
+            result = files.open_store();
         }
-        let (index, saved) =
-            IdIndex::open_with_config(file_system.clone(), INDEX_NAME, config.index)?;
-        let state = match saved {
-            Some(bytes) => SavedState::decode(&network, own_index, &bytes)?,
-            None => {
-                remove_files(&*file_system, HISTORY_PREFIX)?;
-                remove_files(&*file_system, REPAIR_PREFIX)?;
-                SavedState::new(&network, own_index)
-            }
-        };
+    }
+    result
+}
+
+/// A store that is not open.
+pub(crate) struct StoreFiles {
+    pub file_system: Arc<dyn FileSystem>,
+    pub network: Arc<Network>,
+    pub own_index: ValidatorIndex,
+    pub config: StoreConfig,
+    pub damage: Arc<DamageReport>,
+}
+
+impl StoreFiles {
+    fn open_store(&self) -> Result<(Arc<Store>, Executor)> {
+        let Self { file_system, network, config, damage, .. } = self;
+        if damage.is_index_damaged() {
+            return Err(StorageError::damaged(INDEX_NAME, "a read found damage").into());
+        }
+        let state = self.read_state()?;
+        let (index, _) = IdIndex::open_with_config(file_system.clone(), INDEX_NAME, config.index)?;
+        match RestoredHistory::check_files(file_system) {
+            Err(error @ StorageError::Damaged { .. }) => self.discard_copies(&error)?,
+            result => result?,
+        }
         let (file_system, network) = (file_system.clone(), network.clone());
-        let store = Store::open(file_system, network, &state, index.get_reader(), config);
+        let store =
+            Store::open(file_system, network, &state, index.get_reader(), *config, damage.clone());
         let store = Arc::new(store?);
-        Ok((store.clone(), Executor::open(store, state, index, config)?))
-    };
-    match open_files() {
-        Err(StoreError::Storage(error @ StorageError::Damaged { .. })) => {
-            tracing::warn!("{error}; the ledger is rebuilt from height 0");
-            discard_store(file_system.clone())?;
-            open_files()
+        store.check_id_chain(&state)?;
+        store.check_backfilled_history()?;
+        let executor = Executor::open(store.clone(), state, index, *config)?;
+        store.report_missing_segments()?;
+        Ok((store, executor))
+    }
+
+    /// Returns the checkpoint, and makes its copy equal to it before the history is truncated to it.
+    fn read_state(&self) -> Result<SavedState> {
+        let file_system = &*self.file_system;
+        let (saved, copy) =
+            (IdIndex::read_user_state(file_system, INDEX_NAME)?, read_copy(file_system)?);
+        let Some(bytes) = saved else {
+            if copy.is_some() || BackfillProgress::read_file(file_system)?.is_some() {
+                return Err(StorageError::damaged(INDEX_NAME, "its manifest is missing").into());
+            }
+            discard_ledger(file_system)?;
+            return Ok(SavedState::new(&self.network, self.own_index));
+        };
+        let state = SavedState::decode(&self.network, self.own_index, &bytes)?;
+        // The upgrade reads every height, and no pass can run before it.
+        if let (false, Some(name)) =
+            (state.has_accumulator, self.damage.list_unrestored_files().first())
+        {
+            return Err(StorageError::damaged(name, "release 0.1.0 wrote this history").into());
         }
-        result => result,
+        if copy.as_ref() != Some(&bytes) {
+            write_copy(file_system, &bytes)?;
+        }
+        Ok(state)
     }
 }
 
-/// Removes the files of a store that is not open. A crash leaves the old store or an empty one.
-pub fn discard_store(file_system: Arc<dyn FileSystem>) -> Result<()> {
-    IdIndex::remove(&*file_system, INDEX_NAME)?;
-    Ok(remove_files(&*file_system, STORE_PREFIX)?)
-}
-
-/// Returns whether the store creates a file `name`. A state file is first written as `NAME.tmp`.
-fn is_store_file(name: &str) -> bool {
-    const FIXED_NAMES: [&str; 4] =
-        [DAMAGE_MARKER_NAME, LOCATIONS_NAME, PROGRESS_NAME, overflow::FILE_NAME];
-    let name = name.strip_suffix(".tmp").unwrap_or(name);
-    FIXED_NAMES.contains(&name)
-        || History::owns_file(name)
-        || IdIndex::owns_file(INDEX_NAME, name)
-        || Log::owns_file(CHUNK_LOG_NAME, name)
-}
-
-/// Durably removes the store's own files whose names start with `prefix`.
-pub fn remove_files(file_system: &dyn FileSystem, prefix: &str) -> pelham_storage::Result<()> {
-    let names = file_system.list_files().for_file(prefix)?;
-    for name in names.iter().filter(|name| name.starts_with(prefix) && is_store_file(name)) {
-        file_system.remove_file(name).for_file(name)?;
+impl Store {
+    /// Reports the missing parts of the ID chain, and creates their files for a pass to fill.
+    fn check_id_chain(&self, state: &SavedState) -> pelham_storage::Result<()> {
+        let (file_system, id_count) = (&*self.file_system, state.ledger.get_entry_count());
+        let names = file_system.list_files().for_file(ID_CHAIN_NAME)?;
+        let missing = Series::from_file_name(ID_CHAIN_NAME).list_missing_files(file_system, &names);
+        let length = self.history.id_chain.get_length().for_file(ID_CHAIN_NAME)?;
+        if state.has_accumulator
+            && id_count > 0
+            && (length < IdChain::count_bytes(id_count) || !missing.is_empty())
+        {
+            self.damage.report_error(&StorageError::damaged(ID_CHAIN_NAME, "it is incomplete"));
+            self.damage.save_report()?;
+        }
+        (missing.iter()).try_for_each(|name| {
+            file_system.create_file(name, Access::Buffered).for_file(name).map(drop)
+        })
     }
-    file_system.sync_directory().for_file(prefix)
+
+    /// Reads the last backfilled height. An unfinished backfill cannot continue without it.
+    fn check_backfilled_history(&self) -> pelham_storage::Result<()> {
+        let history = &self.history;
+        let Some(height @ 1..) = history.get_backfill_progress().map(|x| x.get_height()) else {
+            return Ok(());
+        };
+        match history.read_summary(height).and_then(|summary| history.read_record(&summary)) {
+            Err(error @ StorageError::Damaged { .. }) if height < history.get_base_height() => {
+                return Err(error);
+            }
+            Err(error) => self.damage.report_error(&error),
+            Ok(_) => {}
+        }
+        Ok(())
+    }
+
+    fn report_missing_segments(&self) -> pelham_storage::Result<()> {
+        let names = self.file_system.list_files().for_file("the data directory")?;
+        let logs = [LOG_NAME, CHUNK_LOG_NAME].map(Series::from_log_name);
+        for series in self.history.list_series().into_iter().chain(logs) {
+            let missing = series.list_missing_files(&*self.file_system, &names).into_iter();
+            for name in missing.filter(|name| self.damage.get_file_state(name).is_none()) {
+                self.damage.report_error(&StorageError::damaged(&name, "the file does not exist"));
+            }
+        }
+        Ok(())
+    }
 }

@@ -12,7 +12,9 @@ use pelham_types::{
     },
 };
 
-use crate::{Store, StoredBatch, batch_record::read_batches, error::Result};
+use crate::{
+    Store, StoredBatch, batch_record::read_batches, error::Result, history::BatchReference,
+};
 
 /// A response takes no further item once it has reached this size.
 pub const MAX_RESPONSE_BYTES: usize = 2 << 20;
@@ -49,7 +51,7 @@ pub(crate) struct BatchFinder<'a> {
     read_budget: ResponseBudget,
     height: Height,
     /// The batches of `height`, in ascending order.
-    batches: Vec<StoredBatch>,
+    batches: Vec<BatchReference>,
     first_sequence: u64,
 }
 
@@ -75,7 +77,7 @@ impl<'a> BatchFinder<'a> {
         &mut self,
         height: Height,
         id: &BatchId,
-    ) -> Result<Option<(StoredBatch, u64)>> {
+    ) -> Result<Option<(BatchReference, u64)>> {
         if !(1..=self.store.get_executed_height()).contains(&height) {
             return Ok(None);
         }
@@ -84,19 +86,19 @@ impl<'a> BatchFinder<'a> {
             if !self.read_budget.try_spend(summary.record_length as usize) {
                 return Ok(None);
             }
-            self.batches = self.store.history.read_record(&summary)?.list_batches();
+            self.batches = self.store.history.read_record(&summary)?.batches;
             self.first_sequence = summary.totals.batch_count - self.batches.len() as u64;
             self.height = height;
         }
         let index = self.batches.binary_search_by_key(id, |batch| batch.id).ok();
-        Ok(index.map(|index| (self.batches[index].clone(), self.first_sequence + index as u64)))
+        Ok(index.map(|index| (self.batches[index], self.first_sequence + index as u64)))
     }
 
     /// Returns the batch `id` if the budget allows reading it.
     fn find_batch(&mut self, height: Height, id: &BatchId) -> Result<Option<StoredBatch>> {
         let batch = match self.find_pending(height, id) {
             Some(batch) => Some(batch),
-            None => self.find_executed(height, id)?.map(|(batch, _)| batch),
+            None => self.find_executed(height, id)?.map(|(batch, _)| (&batch).into()),
         };
         Ok(batch.filter(|batch| self.read_budget.try_spend(batch.location.get_length())))
     }
@@ -106,7 +108,12 @@ impl<'a> BatchFinder<'a> {
         let batch = match self.find_pending(height, id).filter(|batch| batch.has_chunks) {
             Some(batch) => batch,
             None => match self.find_executed(height, id)? {
-                Some((batch, _)) if batch.has_chunks => batch,
+                Some((batch, _)) if batch.has_chunks => (&batch).into(),
+                Some((batch, sequence))
+                    if batch.is_skipped && self.store.repair.locate_chunks(sequence)?.is_none() =>
+                {
+                    return Ok(Vec::new());
+                }
                 Some((_, sequence)) => {
                     let chunks =
                         self.store.repair.read_chunks(height, sequence, &mut self.read_budget)?;

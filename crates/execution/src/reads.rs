@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use pelham_crypto::threshold::Certificate;
 use pelham_ledger::Balances;
+use pelham_storage::StorageError;
 use pelham_types::{CertifiedBalances, Digest, Header, HeaderProof, Height, Outcome, StateProof};
 
 use crate::{
@@ -90,8 +91,17 @@ impl Store {
     pub(crate) fn find_certificate(&self, height: Height) -> Result<(Height, Certificate)> {
         let (certified_height, distance) = (self.get_certified_height(), MAX_CERTIFICATE_DISTANCE);
         for candidate in height..=certified_height.min(height + distance) {
-            if let Some(certificate) = self.history.read_certificate(candidate)? {
-                return Ok((candidate, certificate));
+            let read_certificate = || self.history.read_intact_certificate(candidate);
+            let mut result = read_certificate();
+            // The executor may have been writing the slot.
+            if matches!(result, Err(StorageError::Damaged { .. })) {
+                result = read_certificate();
+            }
+            match result {
+                Ok(Some(certificate)) => return Ok((candidate, certificate)),
+                Ok(None) => {}
+                Err(error @ StorageError::Damaged { .. }) => self.damage.report_error(&error),
+                Err(error) => return Err(error.into()),
             }
         }
         Err(match certified_height > height + distance {
@@ -144,6 +154,10 @@ impl Store {
     /// digest of the state.
     fn replay_balances(&self, height: Height) -> Result<(Arc<Balances>, Option<Digest>)> {
         let summary @ BlockSummary { header, totals, .. } = self.history.read_summary(height)?;
+        if summary.record_length == 0 {
+            // It is the summary of a snapshot, whose totals locate no balances.
+            return Err(StorageError::NotBackfilled.into());
+        }
         let create_error = || create_damage_error(RECORDS_NAME, height);
         let mut balances = match totals.snapshot_height {
             0 => Balances::new(&self.network.genesis_configuration),

@@ -1,16 +1,17 @@
 //! Executes old blocks again, from the genesis.
 //!
 //! That needs no ID index. The ID chain lists the IDs in ledger order, each once, so an instruction
-//! is new exactly if its ID is the next of that list.
+//! is new exactly if its ID is the next of that list. Where the chain's file is damaged, the index
+//! decides instead, and the file is corrected.
 
-use std::{iter::Peekable, vec};
+use std::{borrow::Cow, iter::Peekable, vec};
 
 use pelham_ledger::{Execution, IdChain, Ledger, TransferIndex};
-use pelham_storage::{Result, StorageError};
+use pelham_storage::{IdIndexReader, IoContext, Result, StorageError};
 use pelham_types::{AccountId, TransferId};
 
 use crate::{
-    BackfillBlock, Store,
+    BackfillBlock, INDEX_NAME, Store,
     executed_block::iter_bundles,
     history::{ID_CHAIN_NAME, create_damage_error},
     recent_batches::RecentBatches,
@@ -32,6 +33,9 @@ struct ListedIds<'a> {
     next_ids: &'a mut IdBuffer,
 }
 
+/// The ID index, which has every entry of an executed block.
+struct IndexedIds<'a>(&'a IdIndexReader);
+
 impl Replayer {
     pub fn new() -> Self {
         let next_ids = Vec::new().into_iter().peekable();
@@ -50,11 +54,21 @@ impl Replayer {
         let are_skipped = block.batches.iter().map(|id| may_skip(*id)).collect();
         let mut batches = batches.clone();
         batches.retain(|batch| !may_skip(batch.id));
+        let parent = ledger.clone();
         let mut index = ListedIds { store, next_ids: &mut self.next_ids };
-        let execution = ledger.execute_block(block, iter_bundles(&batches), &mut index)?;
+        let execution = match ledger.execute_block(block, iter_bundles(&batches), &mut index) {
+            Ok(execution) if execution.header == *header => execution,
+            Err(error) if error.get_unreadable_file().is_none() => return Err(error),
+            _ => {
+                (*ledger, self.next_ids) = (parent, Self::new().next_ids);
+                let index = &mut IndexedIds(&store.index);
+                ledger.execute_block(block, iter_bundles(&batches), index)?
+            }
+        };
         if execution.header != *header {
-            return Err(create_damage_error(ID_CHAIN_NAME, header.height));
+            return Err(create_damage_error(INDEX_NAME, header.height));
         }
+        correct_id_chain(store, ledger, &execution)?;
         let executed = RecentBatches::from_execution(&batches, &execution);
         self.recent_batches.record_block(header.height, executed);
         Ok((execution, are_skipped))
@@ -82,4 +96,35 @@ impl TransferIndex for ListedIds<'_> {
         }
         Ok(self.next_ids.next_if_eq(&(debtor, id)).is_some())
     }
+}
+
+impl TransferIndex for IndexedIds<'_> {
+    type Error = StorageError;
+
+    fn insert_if_absent(
+        &mut self,
+        debtor: AccountId,
+        id: TransferId,
+        sequence: u64,
+    ) -> Result<bool> {
+        Ok(self.0.get(debtor.0, id.as_u128())? == Some(sequence))
+    }
+}
+
+/// Durably writes the ID chain's bytes of `execution`, after which the state is `ledger`, unless the
+/// file has them.
+fn correct_id_chain(store: &Store, ledger: &Ledger, execution: &Execution) -> Result<()> {
+    let mut expected = Cow::from(&execution.id_chain_bytes);
+    let end = IdChain::count_bytes(ledger.get_entry_count());
+    if execution.header.height == 1 {
+        // The first link's digest is zero.
+        expected.to_mut().splice(0..0, IdChain::default().get_last_link().iter().copied());
+    }
+    let (file, start) = (&store.history.id_chain, end - expected.len() as u64);
+    match store.history.read_id_chain(start..end) {
+        Ok(stored) if stored == *expected => return Ok(()),
+        Err(error) if error.get_unreadable_file().is_none() => return Err(error),
+        _ => tracing::warn!(height = execution.header.height, "correcting {ID_CHAIN_NAME}"),
+    }
+    file.write_range_durably(&expected, start).for_file(ID_CHAIN_NAME)
 }

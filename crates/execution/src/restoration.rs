@@ -1,23 +1,28 @@
-//! Replaces what the archive has lost.
+//! Replaces what the archive has lost, and what is damaged in the data directory.
 //!
 //! A segment's bytes are specific to one validator, so no peer can provide them. Instead, a *pass*
-//! executes the history from the genesis, and writes a new copy of each height that depends on a
-//! lost segment. It takes a block from the peers only if it is unreadable here. Readable chunks of
-//! such a height are copied to the repair log, and the others are queued for repair. Nothing is
-//! removed, so any number of validators may run a pass at once.
+//! executes the history from the genesis, and writes a new copy of each height that is unreadable or
+//! depends on a lost segment. It takes a block from the peers only if it is unreadable here. Readable
+//! chunks of such a height are copied to the repair log, and the others are queued for repair, as are
+//! repaired chunks that do not match their roots. Nothing is removed, so any number of validators may
+//! run a pass at once.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+};
 
 use pelham_crypto::erasure::Chunk;
 use pelham_ledger::{Execution, Ledger};
 use pelham_storage::LogLocation;
-use pelham_types::{BatchId, Height, wire};
+use pelham_types::{BatchId, HashedBatch, Height, wire};
 
 use crate::{
     BackfillBlock, BatchWriter, BlockSink, RepairedBatch, ResponseBudget, Store, StoreError,
     batch_record::read_batches,
     error::Result,
     history::{BatchReference, BlockRecord, BlockSummary, LossState, RestoredHeight, Totals},
+    repair::are_chunks_valid,
     replay::Replayer,
 };
 
@@ -40,6 +45,45 @@ impl Store {
         let batch = batches.iter().find(|batch| batch.id == *id && batch.has_chunks)?;
         budget.try_spend(batch.location.get_length()).then_some(())?;
         Some(read_batches(self.get_log_at(height).ok()?, &[batch], budget).ok()?.pop()?.chunks)
+    }
+
+    /// Returns whether the durable checkpoint is at or above `height`, and otherwise requests one.
+    fn require_checkpoint(&self, height: Height) -> bool {
+        let is_reached = self.get_checkpoint_height() >= height;
+        if !is_reached && self.get_executed_height() >= height {
+            self.is_checkpoint_requested.store(true, Ordering::Relaxed);
+        }
+        is_reached
+    }
+
+    /// Assigns the known losses to a new pass. That starts once a durable checkpoint covers the
+    /// heights that they may affect, because a restart writes all later heights again.
+    fn prepare_pass(&self) -> Result<()> {
+        let (restored, mut min_height) =
+            (&self.history.restored, self.min_restoration_height.lock());
+        if !self.needs_restoration() || !self.get_missing_heights().is_empty() {
+            *min_height = None;
+            return Ok(());
+        }
+        if min_height.is_none() {
+            let (detected, restoring) = (LossState::Detected, LossState::Restoring);
+            self.damage.replace_states(detected, restoring)?;
+            restored
+                .update_lost_segments(|segments| segments.replace_states(detected, restoring))?;
+        }
+        if !self.require_checkpoint(*min_height.get_or_insert(self.get_executed_height().max(1))) {
+            return Ok(());
+        }
+        let last_height = self.get_checkpoint_height();
+        *min_height = Some(last_height + 1);
+        let last_totals = self.history.read_original_totals(last_height)?;
+        drop(restored.lock_log(self.config.segment_bytes)?);
+        restored.update_progress(|progress| {
+            (progress.last_height, progress.last_totals) = (last_height, last_totals);
+            progress.cursor = Some((Ledger::new(&self.network), 0));
+        })?;
+        *min_height = None;
+        Ok(())
     }
 }
 
@@ -67,27 +111,17 @@ struct UnsavedChanges {
 }
 
 impl HistoryRestorer {
-    /// Resumes the saved pass or starts one. Returns `None` if none is needed, and during a backfill.
+    /// Resumes the saved pass or starts one. Returns `None` if none is needed, during a backfill, and
+    /// until the executor has written the checkpoint that this call requests.
     pub fn start(store: &Arc<Store>) -> Result<Option<Self>> {
         let restored = &store.history.restored;
-        if restored.get_progress().cursor.is_none()
-            && store.archive.count_lost_segments() > 0
-            && store.get_missing_heights().is_empty()
-        {
-            drop(restored.lock_log(store.config.segment_bytes)?);
-            // Each segment of the pass must have been sealed at `last_height`.
-            let detected = restored.get_progress();
-            let last_height = store.get_executed_height();
-            let last_totals = store.history.read_totals(last_height)?;
-            restored.update_progress(|progress| {
-                if progress.lost_segments == detected.lost_segments {
-                    progress
-                        .lost_segments
-                        .replace_states(LossState::Detected, LossState::Restoring);
-                    (progress.last_height, progress.last_totals) = (last_height, last_totals);
-                    progress.cursor = Some((Ledger::new(&store.network), 0));
-                }
-            })?;
+        store.damage.save_report()?;
+        if restored.get_progress().cursor.is_none() {
+            store.prepare_pass()?;
+        }
+        // Release 0.3.0 started passes above the checkpoint.
+        if !store.require_checkpoint(restored.get_progress().last_height) {
+            return Ok(None);
         }
         Ok(restored.get_progress().cursor.clone().map(|(ledger, batch_count)| Self {
             store: store.clone(),
@@ -131,21 +165,26 @@ impl HistoryRestorer {
         let read_block = || -> Result<BackfillBlock> {
             let summary = history.read_summary(height)?;
             let record = history.read_record(&summary)?;
+            if let Some(last_position) = summary.header.entry_count.checked_sub(1) {
+                history.read_entry_groups(&summary, 0..=last_position)?;
+            }
             Ok(BackfillBlock {
                 header: summary.header,
-                certificate: history.read_certificate(height)?,
+                certificate: history.read_intact_certificate(height)?,
                 block: Arc::new(record.to_full_block()),
                 batches: self.store.load_batches(height, &record.list_batches())?,
             })
         };
-        match read_block() {
-            Err(StoreError::Storage(error))
-                if error.is_damage() || history.depends_on_lost_segment(height)? =>
-            {
-                Ok(None)
-            }
-            result => result.map(Some),
+        let error = match read_block() {
+            Err(StoreError::Storage(error)) => error,
+            result => return result.map(Some),
+        };
+        if let Some(name) = error.get_unreadable_file() {
+            self.store.damage.add_covered_file(name);
+        } else if !error.is_damage() && !history.depends_on_lost_segment(height)? {
+            return Err(error.into());
         }
+        Ok(None)
     }
 
     fn write_copy(
@@ -195,10 +234,13 @@ impl HistoryRestorer {
     /// Copies the chunks of a batch to the repair log, or queues its height for repair.
     fn preserve_chunks(&mut self, height: Height, id: &BatchId, sequence: u64) {
         let (store, budget) = (&self.store, &mut ResponseBudget::new(usize::MAX));
-        let repaired = store.repair.read_chunks(height, sequence, budget).ok();
-        let chunks = repaired.filter(|chunks| !chunks.is_empty()).or_else(|| {
-            Some(store.read_original_chunks(height, id, budget)?.into_iter().map(Some).collect())
-        });
+        let location = store.repair.locate_chunks(sequence).ok().flatten();
+        let chunks =
+            location.and_then(|x| store.repair.read_record(sequence, x).ok()).or_else(|| {
+                Some(
+                    store.read_original_chunks(height, id, budget)?.into_iter().map(Some).collect(),
+                )
+            });
         match chunks {
             Some(chunks) => {
                 self.unsaved.size_bytes += borsh::object_length(&chunks).unwrap_or(0);
@@ -206,6 +248,26 @@ impl HistoryRestorer {
             }
             None => self.unsaved.chunkless_heights.push(height),
         }
+    }
+
+    /// Returns whether the repair log has valid chunks of `batch`. Invalid ones are forgotten.
+    fn check_repaired_chunks(&self, sequence: u64, batch: &HashedBatch) -> Result<bool> {
+        let Store { repair, network, own_index, damage, .. } = &*self.store;
+        let Some(location) = repair.locate_chunks(sequence)? else { return Ok(false) };
+        if self.store.get_chunk_repair().are_repaired_chunks_lost(location) {
+            return Ok(false);
+        }
+        match repair.read_record(sequence, location) {
+            Ok(chunks) if are_chunks_valid(network, *own_index, &batch.batch.bundles, &chunks) => {
+                return Ok(true);
+            }
+            Ok(_) => {}
+            Err(error) => match error.get_unreadable_file() {
+                Some(name) => damage.add_covered_file(name),
+                None => return Err(error.into()),
+            },
+        }
+        repair.forget_chunks(sequence).map(|()| false)
     }
 
     fn save_progress(&mut self) -> Result<()> {
@@ -220,12 +282,17 @@ impl HistoryRestorer {
             .for_each(|height| store.repair.requeue_height(height));
         store.get_chunk_repair().save_repair_progress()?;
         let cursor = (!self.is_finished()).then(|| (self.ledger.clone(), self.batch_count));
-        Ok(restored.update_progress(|progress| {
+        store.damage.save_report()?;
+        restored.update_progress(|progress| {
             if cursor.is_none() {
                 progress.lost_segments.replace_states(LossState::Restoring, LossState::Replaced);
             }
             (progress.cursor, progress.log_position) = (cursor, log_position);
-        })?)
+        })?;
+        if self.is_finished() {
+            store.damage.replace_states(LossState::Restoring, LossState::Replaced)?;
+        }
+        Ok(())
     }
 }
 
@@ -241,8 +308,9 @@ impl BlockSink for HistoryRestorer {
 
     fn append_block(&mut self, block: BackfillBlock) -> Result<()> {
         let (store, height) = (self.store.clone(), block.header.height);
-        let (execution, are_skipped) =
-            self.replayer.replay_block(&store, &mut self.ledger, &block)?;
+        let (execution, are_skipped) = store.detect_write_damage(|| {
+            Ok(self.replayer.replay_block(&store, &mut self.ledger, &block)?)
+        })?;
         let first_sequence = self.batch_count;
         self.batch_count += block.batches.len() as u64;
         let needs_copy =
@@ -250,15 +318,18 @@ impl BlockSink for HistoryRestorer {
         if needs_copy {
             self.write_copy(&block, execution, &are_skipped)?;
         }
-        let has_copy = needs_copy || store.history.restored.locate_height(height)?.is_some();
-        let batches = block.block.batches.iter().zip(are_skipped);
-        for (sequence, (id, is_skipped)) in (first_sequence..).zip(batches) {
-            let needs_chunks = match store.repair.locate_chunks(sequence)? {
-                Some(location) => store.get_chunk_repair().are_repaired_chunks_lost(location),
-                None => has_copy && !is_skipped,
-            };
-            if needs_chunks {
-                self.preserve_chunks(height, id, sequence);
+        let needs_repair: Vec<_> = match needs_copy || block.batches.is_empty() {
+            true => are_skipped.iter().map(|is_skipped| !is_skipped).collect(),
+            false => {
+                let record = store.history.read_record(&store.history.read_summary(height)?)?;
+                record.batches.iter().map(BatchReference::needs_repair).collect()
+            }
+        };
+        for (sequence, (batch, needs_repair)) in
+            (first_sequence..).zip(block.batches.iter().zip(needs_repair))
+        {
+            if needs_repair && !self.check_repaired_chunks(sequence, batch)? {
+                self.preserve_chunks(height, &batch.id, sequence);
             }
         }
         self.unsaved.height_count += 1;

@@ -15,7 +15,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_ledger::{IdChain, Ledger};
 use pelham_storage::{
-    File, FileSystem, IdIndexImporter, IoContext, Log, LogPosition, SegmentedFile,
+    File, FileSystem, IdIndexImporter, IoContext, Log, LogPosition, SegmentedFile, StorageError,
 };
 use pelham_types::{
     CertifiedHeader, Network, ValidatorIndex,
@@ -26,9 +26,9 @@ use pelham_types::{
 use crate::{
     INDEX_NAME, Store, StoreConfig,
     checkpoint::SavedState,
-    discard_store,
     error::Result,
     history::{BACKFILL_LOG_NAME, BackfillProgress, ID_CHAIN_NAME, Totals, open_history_file},
+    rebuild::discard_ledger,
 };
 
 /// The number of executed heights that can become the served snapshot when their certificate arrives.
@@ -101,14 +101,20 @@ impl Store {
             return Ok(PeerResponse::Unavailable);
         }
         let [start, end] = [indexes.start, indexes.end].map(|x| x * IdChain::LINK_BYTES as u64);
-        Ok(PeerResponse::IdLinks(self.history.read_id_chain(start..end)?.into()))
+        let mut links = self.history.read_id_chain(start..end + IdChain::count_bytes(0))?;
+        let next_digest = IdChain::get_first_digest(&links.split_off((end - start) as usize));
+        if IdChain::compute_next_digest(&links) != next_digest {
+            let reason = format!("the links {indexes:?} do not match their digests");
+            return Err(StorageError::damaged(ID_CHAIN_NAME, reason).into());
+        }
+        Ok(PeerResponse::IdLinks(links.into()))
     }
 }
 
 impl SnapshotInstaller {
-    /// Discards the store in `file_system`, which must not be open.
+    /// Discards the ledger of the store in `file_system`, which must not be open.
     pub fn create(file_system: Arc<dyn FileSystem>, config: StoreConfig) -> Result<Self> {
-        discard_store(file_system.clone())?;
+        discard_ledger(&*file_system)?;
         let segment_bytes = config.get_history_segment_bytes();
         let id_chain = open_history_file(&file_system, ID_CHAIN_NAME, segment_bytes)?;
         let importer = IdIndexImporter::create(file_system.clone(), INDEX_NAME, config.index)?;

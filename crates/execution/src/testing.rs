@@ -1,6 +1,10 @@
 //! Fixtures that build a certified chain without consensus, and execute it on a store.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 use pelham_crypto::{
     erasure::{Chunk, EncodedData},
@@ -18,9 +22,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    BackfillBlock, BatchWriter, BlockSink, ExecutionResult, ExecutionTask, Executor, LOG_NAME,
-    ResponseBudget, SnapshotInstaller, Store, StoreConfig, StoredBatch, batch_record::read_batches,
-    decode_batch_record_id, error::Result, open_store_with_config,
+    BackfillBlock, BatchWriter, BlockSink, ExecutionResult, ExecutionTask, Executor,
+    HistoryRestorer, LOG_NAME, MissingBatch, RepairedBatch, ResponseBudget, SnapshotInstaller,
+    Store, StoreConfig, StoredBatch, batch_record::read_batches, decode_batch_record_id,
+    error::Result, open_store_with_config,
 };
 
 /// The currency of the generated transfers.
@@ -269,6 +274,7 @@ impl TestValidator {
             Err(StorageError::Missing { .. }) => Log::create(file_system, LOG_NAME)?,
             result => result?,
         };
+        store.check_unexecutable_batches(&log.get_reader())?;
         let log = log.resize_segments(config.segment_bytes)?;
         store.pending.insert_batches(logged_batches.values().cloned());
         store.attach_log(log.get_reader());
@@ -329,6 +335,40 @@ impl TestValidator {
         self.run_task(chain.certify_height(chain.get_height())).map(drop)
     }
 
+    /// Runs restoration passes while one can start. Returns the number of heights that came from
+    /// `chain`, which stands for the peers and has the certificate of every 50th height.
+    pub fn restore_history(&self, chain: &TestChain) -> Result<usize> {
+        let mut downloaded_count = 0;
+        while let Some(mut restorer) = HistoryRestorer::start(&self.store)? {
+            while !restorer.is_finished() {
+                restorer.process_local_height()?;
+                for height in restorer.get_remaining_heights() {
+                    restorer.append_block(chain.build_backfill_block(height, height % 50 == 0))?;
+                    downloaded_count += 1;
+                }
+            }
+        }
+        Ok(downloaded_count)
+    }
+
+    /// Takes the missing chunks from `chain`, and returns their heights.
+    pub fn repair_chunks(&self, chain: &TestChain) -> Result<BTreeSet<Height>> {
+        let (repair, mut heights) = (self.store.get_chunk_repair(), BTreeSet::new());
+        while repair.get_unrepaired_batch_count()? > 0 {
+            for MissingBatch { height, sequence, bundles } in repair.plan_repair(1)? {
+                let author = usize::from(bundles[0].address.batch.name.author);
+                let bundles = chain.get_block(height).batches[author].1.iter();
+                let chunks = bundles.map(|x| Some(x.chunks.get_validator_chunk(self.own_index)));
+                repair.write_repaired_chunks(&[RepairedBatch {
+                    sequence,
+                    chunks: chunks.collect(),
+                }])?;
+                heights.insert(height);
+            }
+        }
+        repair.save_repair_progress().map(|()| heights)
+    }
+
     /// Makes the current state durable.
     pub fn write_checkpoint(&mut self) -> Result<()> {
         self.executor.start_checkpoint()?;
@@ -354,8 +394,8 @@ pub fn audit_directory(
     crate::Audit::open(file_system, network, own_index)?.run(|_, _| ())
 }
 
-/// Installs the snapshot of `source` in `file_system`, and backfills it from `chain`.
-pub fn copy_store_by_snapshot(
+/// Installs the snapshot of `source` in `file_system`.
+pub fn install_snapshot(
     chain: &TestChain,
     source: &Store,
     file_system: Arc<dyn FileSystem>,
@@ -365,9 +405,20 @@ pub fn copy_store_by_snapshot(
     let head = source.snapshot_source.lock().head.clone().expect("source has a certified height");
     let links =
         source.history.read_id_chain(0..head.count_full_links() * IdChain::LINK_BYTES as u64)?;
-    let mut installer = SnapshotInstaller::create(file_system.clone(), config)?;
+    let mut installer = SnapshotInstaller::create(file_system, config)?;
     installer.add_links(0, &links)?;
-    installer.finish(&chain.network, own_index, (*head).clone())?;
+    installer.finish(&chain.network, own_index, (*head).clone())
+}
+
+/// Calls [`install_snapshot`], and backfills the store from `chain`.
+pub fn copy_store_by_snapshot(
+    chain: &TestChain,
+    source: &Store,
+    file_system: Arc<dyn FileSystem>,
+    own_index: ValidatorIndex,
+    config: StoreConfig,
+) -> Result<()> {
+    install_snapshot(chain, source, file_system.clone(), own_index, config)?;
     let validator = TestValidator::open(file_system, chain.network.clone(), own_index, config)?;
     let mut writer = validator.store.take_backfill_writer()?.expect("heights are missing");
     (writer.get_remaining_heights())

@@ -1,6 +1,5 @@
-//! The threads that find the objects that the archive has lost, and replace their data.
-//!
-//! No error of either thread stops the validator.
+//! The threads that find the objects that the archive has lost, and replace their data and that of
+//! damaged local files. Only a failure of the local disk stops the validator.
 
 use std::{sync::Arc, thread, time::Duration};
 
@@ -11,7 +10,7 @@ use pelham_snapshot::{Backfill, DownloadSetup};
 
 use crate::{
     RuntimeError,
-    archiving::{StorageReport, wait_for_archiver},
+    archiving::{StorageReport, can_retry, wait_for_archiver},
     download::DownloadDriver,
     inbox::Inbox,
     process,
@@ -27,12 +26,14 @@ pub(crate) fn start_archive_scan(
     inbox: &Arc<Inbox>,
 ) -> Result<(), RuntimeError> {
     store.archive.set_unreachable(file_system.get_archived_bytes() > 0);
-    let mut scanner = Scanner::new(file_system, store);
+    let mut scanner = Scanner::new(file_system, store.clone());
     let run_scan = move || {
         loop {
             let error = scanner.run_step().err();
             report.lock().scan_error = error.map(|error| error.to_string());
             report.lock().detected_loss_count = scanner.get_loss_count();
+            report.lock().damaged_file_count = store.damage.list_unrestored_files().len()
+                + usize::from(store.damage.is_index_damaged());
             thread::sleep(SCAN_STEP_INTERVAL);
         }
     };
@@ -48,8 +49,11 @@ pub(crate) fn start_restoration(
     let run_passes = move || {
         loop {
             thread::sleep(RESTORATION_POLL_INTERVAL);
-            if let Err(error) = run_pass(&store, &create_download) {
-                tracing::warn!("cannot restore the data of the lost archive objects: {error}");
+            match run_pass(&store, &create_download) {
+                Err(RuntimeError::Store(error)) if can_retry(&error) => {
+                    tracing::warn!("cannot restore the lost or damaged data: {error}");
+                }
+                result => result?,
             }
         }
     };
@@ -65,7 +69,7 @@ fn run_pass(
         wait_for_archiver(store);
         if !restorer.process_local_height()? {
             let heights = restorer.get_remaining_heights();
-            tracing::info!(?heights, "fetching heights that the archive has lost");
+            tracing::info!(?heights, "fetching heights that are lost or damaged");
             let (driver, setup) = create_download();
             if driver.inbox.is_stop_requested() {
                 return Ok(());
@@ -75,6 +79,8 @@ fn run_pass(
             restorer = download.into_writer();
         }
     }
-    tracing::info!("restored the history of the lost archive objects; their chunks are next");
+    tracing::info!(
+        "restored the history of the lost archive objects and damaged files; their chunks are next"
+    );
     Ok(())
 }

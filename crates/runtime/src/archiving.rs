@@ -14,7 +14,7 @@ use pelham_archive::{
 };
 use pelham_config::ValidatorConfig;
 use pelham_execution::{Store, StoreError, read_sealed_counts};
-use pelham_storage::FileSystem;
+use pelham_storage::{FileSystem, StorageError};
 use pelham_types::{Network, ValidatorIndex};
 use serde::Serialize;
 
@@ -52,6 +52,8 @@ pub(crate) struct StorageReport {
     pub detected_loss_count: u64,
     /// The segments that the archive has lost, and that are not yet replaced.
     pub lost_segment_count: u64,
+    /// The local files that are damaged or missing, and whose data is not yet restored.
+    pub damaged_file_count: usize,
     pub disk_free_bytes: u64,
     pub disk_size_bytes: u64,
 }
@@ -70,6 +72,18 @@ pub(crate) fn describe_loss(lost_segment_count: u64) -> String {
         "{lost_segment_count} archived segments are missing or unreadable, and the validator is \
          restoring their data from its peers; remove any expiry rule, and replace no other disk"
     )
+}
+
+/// Returns the damage in the data directory that is not yet repaired, and its remedy.
+pub(crate) fn describe_damage(store: &Store) -> Option<String> {
+    if store.damage.is_index_damaged() {
+        return Some("the ID index is damaged; check the disk, and restart the validator".into());
+    }
+    let name = store.damage.list_unrestored_files().into_iter().next()?;
+    Some(format!(
+        "{name} is damaged or missing, and the validator is checking its history and restoring it \
+         from its peers; check the disk, and replace no other disk"
+    ))
 }
 
 /// Wraps the data directory `local`, so that segments in the archive at `archive_url` can be read.
@@ -200,18 +214,16 @@ impl ArchiveLoop {
     fn run_step(&mut self, store: &Store, is_check_due: bool) -> Result<bool, StoreError> {
         let is_space_low = self.is_space_low();
         let Some(archiver) = &mut self.archiver else { return Ok(false) };
+        archiver.report_damage(store);
         // This fails on a full disk, from which segments must still move.
         _ = archiver.reserve_space();
         if is_check_due {
             archiver.check_archive()?;
         }
         let has_moved = match is_space_low {
-            true => archiver.free_space(&store.count_sealed_segments()?)?,
+            true => archiver.free_store_space(store)?,
             false => archiver.move_segment(store)?,
         };
-        if has_moved && is_space_low {
-            store.close_segments();
-        }
         if self.report.lock().archive_error.take().is_some() {
             tracing::info!("the archive works again");
         }
@@ -244,7 +256,7 @@ pub(crate) fn wait_for_archiver(store: &Store) {
     }
 }
 
-/// Returns once `importer` has finished. Chunk repair does not wait for it, so any error is retried.
+/// Returns once `importer` has finished or a write has failed. Chunk repair does not wait for it.
 pub(crate) fn import_archived_chunks(mut importer: ChunkImporter, store: &Store) {
     loop {
         wait_for_archiver(store);
@@ -253,8 +265,22 @@ pub(crate) fn import_archived_chunks(mut importer: ChunkImporter, store: &Store)
             Ok(false) => return,
             Err(error) => {
                 tracing::warn!("cannot restore chunks from the archive: {error}");
+                if !can_retry(&error) {
+                    return;
+                }
                 thread::sleep(IMPORT_RETRY_INTERVAL);
             }
         }
     }
+}
+
+/// Returns whether a task that writes to the store may continue after `error`. After a failed write
+/// or sync it may not, because a second sync succeeds without the data.
+pub(crate) fn can_retry(error: &StoreError) -> bool {
+    !matches!(
+        error,
+        StoreError::Storage(
+            StorageError::Io { .. } | StorageError::DiskFull { .. } | StorageError::Poisoned { .. }
+        )
+    )
 }

@@ -102,6 +102,19 @@ impl StorageError {
         matches!(self, Self::Damaged { .. } | Self::Archive(ArchiveFailure::Damaged { .. }))
     }
 
+    /// Returns the local file that a read has found damaged, missing or on an unreadable sector.
+    pub fn get_unreadable_file(&self) -> Option<&str> {
+        /// `EIO`, and the `EBADMSG` and `EUCLEAN` of a file system's own checks.
+        const MEDIA_ERRORS: [i32; 3] = [5, 74, 117];
+        match self {
+            Self::Damaged { file, .. } => Some(file),
+            Self::Io { file, cause } => {
+                MEDIA_ERRORS.contains(&cause.raw_os_error()?).then_some(file)
+            }
+            _ => None,
+        }
+    }
+
     /// Converts the error of a file that other data refers to.
     pub fn treat_missing_as_damaged(self) -> Self {
         match self {

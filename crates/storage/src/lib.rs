@@ -17,6 +17,7 @@ mod id_index;
 mod log;
 mod segment_name;
 mod segmented_file;
+mod set_aside;
 pub mod state_file;
 
 pub use archive_wait::{add_archive_wait, measure_archive_wait};
@@ -30,3 +31,4 @@ pub use id_index::{
 pub use log::{Log, LogLocation, LogPosition, LogReader, SyncJob, Synced};
 pub use segment_name::Series;
 pub use segmented_file::SegmentedFile;
+pub use set_aside::set_aside_files;

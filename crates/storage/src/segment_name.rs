@@ -1,5 +1,12 @@
 //! The file names of a *series*: the segments of one log or of one segmented file.
 
+use std::io::ErrorKind;
+
+use crate::{Access, FileSystem};
+
+/// Bounds the result of [`Series::list_missing_files`].
+const MAX_MISSING_COUNT: usize = 1024;
+
 /// Returns the name of the state file whose removal ends the series `series_name`.
 pub fn get_format_name(series_name: &str) -> String {
     format!("{series_name}.format")
@@ -53,6 +60,28 @@ impl Series {
             0 => self.first_file_name.clone(),
             _ => get_segment_name(&self.name, index),
         }
+    }
+
+    /// Returns the segments before the last local one that are neither local nor archived.
+    /// `local_names` is the result of [`FileSystem::list_files`].
+    pub fn list_missing_files(
+        &self,
+        file_system: &dyn FileSystem,
+        local_names: &[String],
+    ) -> Vec<String> {
+        let is_missing = |name: &String| {
+            local_names.binary_search(name).is_err()
+                && (file_system.open_file(name, Access::Buffered))
+                    .is_err_and(|error| error.kind() == ErrorKind::NotFound)
+        };
+        let indexes = local_names.iter().filter_map(|name| self.parse_file_name(name));
+        let Some((first, last)) = indexes.clone().min().zip(indexes.max()) else {
+            return Vec::new();
+        };
+        // The archive holds a prefix of the series.
+        let earlier = (0..first).rev().map(|x| self.get_file_name(x)).take_while(is_missing);
+        let gaps = (first..last).map(|x| self.get_file_name(x)).filter(is_missing);
+        gaps.chain(earlier).take(MAX_MISSING_COUNT).collect()
     }
 
     /// The inverse of [`Self::get_file_name`].

@@ -17,7 +17,10 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
-use crate::{Access, File, FileSystem, IoContext, Result, Series, state_file};
+use crate::{
+    Access, File, FileSystem, IoContext, ReadOnlyFileSystem, Result, Series, StorageError,
+    state_file,
+};
 
 const FORMAT_VERSION: u32 = 1;
 const MAX_OPEN_SEGMENTS: usize = 8;
@@ -106,6 +109,17 @@ impl SegmentedFile {
         Ok(file)
     }
 
+    /// Verifies the length of the complete segment `index` of the file `name`.
+    pub fn verify_segment(file_system: Arc<dyn FileSystem>, name: &str, index: u32) -> Result<()> {
+        let file = Self::open(Arc::new(ReadOnlyFileSystem::new(file_system)), name)?;
+        let (range, segment_name) = (file.get_range(index), file.series.get_file_name(index));
+        let length = file.open_segment(index).and_then(|segment| segment.get_length());
+        match length.for_file(&segment_name)? < range.end - range.start {
+            true => Err(StorageError::damaged(&segment_name, "the file is truncated")),
+            false => Ok(()),
+        }
+    }
+
     /// Returns whether the file `name` owns the directory entry `file_name`.
     pub fn owns_file(name: &str, file_name: &str) -> bool {
         let series = Series::from_file_name(name);
@@ -132,6 +146,16 @@ impl SegmentedFile {
     /// Makes the next sync cover everything from `offset`, which an earlier process may have written.
     pub fn mark_unsynced(&self, offset: u64) {
         self.first_unsynced_index.fetch_min(self.layout.find_segment(offset), Ordering::AcqRel);
+    }
+
+    /// Overwrites existing bytes at `offset`, and syncs them. It may run beside the file's writer.
+    pub fn write_range_durably(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.visit_segments(offset, bytes.len(), |index, offset, range| {
+            // A handle of its own leaves the report of a failed write-back to the writer's too.
+            let name = self.series.get_file_name(index);
+            let file = self.file_system.open_file(&name, Access::Buffered)?;
+            file.write_all_at(&bytes[range], offset).and_then(|()| file.sync_data())
+        })
     }
 
     /// Drops the cached handles, which would retain the disk space of removed segments.

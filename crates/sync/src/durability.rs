@@ -22,8 +22,8 @@ const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// The state of the chunks on this validator and on its peers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Durability {
-    /// Whether this validator has caught up, and has every height and chunk that a lost disk or
-    /// archive object may have held.
+    /// Whether this validator has caught up, and has every height and chunk that a lost disk, a
+    /// damaged file or a lost archive object may have held.
     pub is_repaired: bool,
     /// Whether it is repaired and reaches its archive, so that its chunks count toward the margin.
     pub is_complete: bool,
@@ -75,7 +75,7 @@ impl SyncService {
         let (reports, bounds) = (self.repair_reports.lock(), self.network.genesis_bounds);
         let is_repaired = reports.lost_batch_count == Some(0)
             && self.store.get_missing_heights().is_empty()
-            && self.store.archive.count_lost_segments() == 0;
+            && !self.store.has_unrestored_data();
         let is_complete = is_repaired && !self.store.archive.is_unreachable();
         let is_incomplete = |&index: &_| match index == self.own_index {
             true => !is_complete,

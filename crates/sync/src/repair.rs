@@ -156,7 +156,7 @@ impl SyncService {
     ) -> std::convert::Infallible {
         loop {
             // A pass that ends after this read has queued its heights before the next count.
-            let is_restoring = self.store.archive.count_lost_segments() > 0;
+            let is_restoring = self.store.has_unrestored_data();
             let end_height = get_first_signing_round().map(|round| {
                 // The lost disk ACKed only earlier batches, which blocks up to here may include.
                 let end_height = if round > 1 { round + 2 * BATCH_WINDOW_ROUNDS } else { 0 };

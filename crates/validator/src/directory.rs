@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use pelham_execution::{LOG_NAME, discard_store};
-use pelham_storage::{FileSystem, IoContext, Log, LogPosition, StorageError, state_file};
+use pelham_storage::{
+    FileSystem, IoContext, Log, LogPosition, StorageError, set_aside_files, state_file,
+};
 use pelham_types::{CommitteeProof, Digest, Notarization, ValidatorIndex};
 
 use crate::{
@@ -70,18 +72,7 @@ pub(crate) fn replace_vote_log(file_system: &Arc<dyn FileSystem>) -> Result<(), 
 
 /// Keeps the files of `log_name`, which hold chunks or blocks, under a prefix that overwrites none.
 fn rename_damaged_log(file_system: &dyn FileSystem, log_name: &str) -> Result<(), StorageError> {
-    let names = file_system.list_files().for_file(log_name)?;
-    let is_unused = |prefix: &String| {
-        !names.iter().any(|name| name.starts_with(&format!("{prefix}{log_name}")))
-    };
-    let numbered = (2..=names.len() + 1).map(|number| format!("damaged-{number}-"));
-    let prefix = std::iter::once("damaged-".to_owned()).chain(numbered).find(is_unused);
-    let prefix = prefix.expect("there are more prefixes than files");
-    for name in Log::list_files(file_system, log_name)? {
-        file_system.rename_file(&name, &format!("{prefix}{name}")).for_file(&name)?;
-        file_system.sync_directory().for_file(&name)?;
-    }
-    Ok(())
+    set_aside_files(file_system, log_name, &Log::list_files(file_system, log_name)?)
 }
 
 /// Returns the proof of the newest epoch that the directory knows. Epoch 0 has none, and peers

@@ -96,6 +96,11 @@ pub(crate) fn open_directory(
                     false => replace_batch_log(&setup.file_system)?,
                 }
             }
+            // Only a rebuilt store replays archived segments.
+            Err(ValidatorError::Storage(error)) if error.is_damage() => {
+                tracing::warn!(%error, "the log is unusable; recovering from peers");
+                replace_batch_log(&setup.file_system)?;
+            }
             result => return result,
         }
     }
@@ -114,6 +119,7 @@ fn replay_directory(
     let mut replay = Replay::new(setup, store.clone(), checkpoint.block);
     replay.tail = is_tail_needed.then(LogTail::default);
     let mut batches = replay_batches(setup, &mut replay, checkpoint.replay_position)?;
+    store.check_unexecutable_batches(&batches.log.get_reader())?;
     if batches.needs_migration {
         migration::copy_votes(file_system, &batches.log, checkpoint.replay_position)?;
     }

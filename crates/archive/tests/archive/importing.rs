@@ -7,10 +7,11 @@ use pelham_archive::{
     testing::{ArchiveFault, MemoryBackend},
 };
 use pelham_execution::{
-    BatchWriter, LOG_NAME, StoreConfig, StoreError, testing::copy_store_by_snapshot,
+    BatchWriter, CHUNK_LOG_NAMES, LOG_NAME, StoreConfig, StoreError,
+    testing::{TestValidator, copy_store_by_snapshot},
 };
 use pelham_faultfs::MemoryFileSystem;
-use pelham_storage::{Log, LogPosition};
+use pelham_storage::{Log, LogPosition, LogReader};
 use pelham_types::{
     HashedBatch, Height,
     peer_protocol::{BundleAddress, PeerRequest, PeerResponse},
@@ -126,4 +127,24 @@ fn a_record_that_resolves_to_other_bundles_is_not_imported() {
             store.get_chunk_repair().import_chunks(LOG_NAME, &log.get_reader(), LogPosition::START);
         assert_eq!(result.unwrap(), expected_count);
     }
+}
+
+#[test]
+fn repaired_chunks_of_abandoned_blocks_are_not_imported() {
+    let (disk, backend) = replace_disk();
+    let process = Process::open(&disk, backend).unwrap();
+    let mut abandoned = CHAIN.copy_prefix(30, 7);
+    abandoned.add_random_blocks(30);
+    let (old_disk, config) = (MemoryFileSystem::new(3), StoreConfig::with_small_limits());
+    let mut old =
+        TestValidator::open(old_disk.clone(), CHAIN.network.clone(), OWN_INDEX, config).unwrap();
+    old.catch_up(&abandoned, false).unwrap();
+    old.repair_chunks(&abandoned).unwrap();
+
+    let (name, start) = (CHUNK_LOG_NAMES[1], LogPosition::START);
+    let log = LogReader::open(old_disk, name, start, |_, _| ()).unwrap();
+    let count = process.validator.store.get_chunk_repair().import_chunks(name, &log, start);
+    let common_count: usize = (1..=30).map(|height| CHAIN.get_block(height).batches.len()).sum();
+    assert_eq!(count.unwrap(), common_count);
+    assert!(list_chunkless_heights(&process)[0] > 30);
 }

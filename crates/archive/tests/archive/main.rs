@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
+mod damage;
 mod importing;
 mod moving;
 mod remote;
@@ -17,7 +18,7 @@ use pelham_archive::{
     ArchiveBackend, ArchiveOwner, ArchivedFileSystem, Archiver, testing::MemoryBackend,
 };
 use pelham_execution::{
-    RepairedBatch, StoreConfig, StoreError,
+    StoreConfig, StoreError,
     testing::{TestChain, TestValidator},
 };
 use pelham_faultfs::MemoryFileSystem;
@@ -99,20 +100,7 @@ impl Process {
 
     /// Takes the missing chunks from the chain, and returns their heights.
     fn repair_chunks(&self) -> BTreeSet<Height> {
-        let (store, mut heights) = (&self.validator.store, BTreeSet::new());
-        while store.get_chunk_repair().get_unrepaired_batch_count().unwrap() > 0 {
-            for missing in store.get_chunk_repair().plan_repair(1).unwrap() {
-                let author = usize::from(missing.bundles[0].address.batch.name.author);
-                let bundles = CHAIN.get_block(missing.height).batches[author].1.iter();
-                let chunks =
-                    bundles.map(|x| Some(x.chunks.get_validator_chunk(OWN_INDEX))).collect();
-                let batch = RepairedBatch { sequence: missing.sequence, chunks };
-                store.get_chunk_repair().write_repaired_chunks(&[batch]).unwrap();
-                heights.insert(missing.height);
-            }
-        }
-        store.get_chunk_repair().save_repair_progress().unwrap();
-        heights
+        self.validator.repair_chunks(&CHAIN).unwrap()
     }
 
     fn has_local_file(&self, name: &str) -> bool {

@@ -104,7 +104,7 @@ fn outage_stops_only_moves_and_reads_of_old_heights() {
     assert_unavailable(store.get_receipt(entry.debtor, entry.instruction.id));
     assert_unavailable(store.get_header_proof(height));
     assert!(!process.has_chunks(height));
-    assert!(!process.has_local_file("store.damaged"));
+    assert!(!process.validator.store.has_unrestored_data());
 
     *backend.fault.lock() = None;
     process.move_segments().unwrap();
@@ -129,7 +129,7 @@ fn damage_to_any_object_is_an_error_that_changes_no_local_file() {
             backend.objects.lock().extend(content.map(|content| (key.clone(), content.into())));
             let process = Process::open(&disk, backend.clone()).unwrap();
             assert_damaged(process.check_heights(1..=20));
-            assert!(!process.has_local_file("store.damaged"));
+            assert!(!process.validator.store.has_unrestored_data());
         }
         backend.objects.lock().insert(key.clone(), object.clone());
     }

@@ -6,9 +6,7 @@ use pelham_archive::{
     Scanner,
     testing::{ArchiveFault, MemoryBackend},
 };
-use pelham_execution::{
-    BlockSink, HistoryRestorer, ID_CHAIN_NAME, StoreError, testing::audit_directory,
-};
+use pelham_execution::{ID_CHAIN_NAME, StoreError, testing::audit_directory};
 use pelham_storage::Series;
 use pelham_types::{
     AccountId, Height,
@@ -20,26 +18,11 @@ use crate::{CHAIN, OWN_INDEX, Process, assert_unavailable, create_archived_ledge
 
 impl Process {
     /// Runs enough steps for both cursors to reach every object.
-    fn scan_archive(&self, backend: &MemoryBackend) -> Result<u64, StoreError> {
+    pub fn scan_archive(&self, backend: &MemoryBackend) -> Result<u64, StoreError> {
         let (store, object_count) = (&self.validator.store, backend.objects.lock().len());
         let mut scanner = Scanner::new(self.file_system.clone(), store.clone());
         (0..2 * object_count + 2).try_for_each(|_| scanner.run_step())?;
         Ok(store.archive.count_lost_segments())
-    }
-
-    /// Returns the number of heights that came from the chain, which stands for the peers.
-    fn restore_history(&self) -> Result<usize, StoreError> {
-        let mut downloaded_count = 0;
-        while let Some(mut restorer) = HistoryRestorer::start(&self.validator.store)? {
-            while !restorer.is_finished() {
-                restorer.process_local_height()?;
-                for height in restorer.get_remaining_heights() {
-                    restorer.append_block(CHAIN.build_backfill_block(height, height % 50 == 0))?;
-                    downloaded_count += 1;
-                }
-            }
-        }
-        Ok(downloaded_count)
     }
 
     fn read_states(&self, heights: RangeInclusive<Height>) -> Vec<u8> {
@@ -52,7 +35,7 @@ impl Process {
         borsh::to_vec(&Vec::from_iter(heights.step_by(7).map(read_state))).unwrap()
     }
 
-    fn check_all_data(&self, last_height: Height) {
+    pub fn check_all_data(&self, last_height: Height) {
         self.check_heights(1..=last_height).unwrap();
         assert!((1..=last_height).all(|height| self.has_chunks(height)));
         let report = audit_directory(self.file_system.clone(), CHAIN.network.clone(), OWN_INDEX);
@@ -108,7 +91,9 @@ fn repeated_losses_are_restored_across_power_losses() {
             disk.lose_power(rng.random());
             process = Process::open(&disk, backend.clone()).unwrap();
             disk.fail_after_operations(is_interrupted.then(|| rng.random_range(0..3000)));
-            let result = process.scan_archive(&backend).and_then(|_| process.restore_history());
+            let result = process
+                .scan_archive(&backend)
+                .and_then(|_| process.validator.restore_history(&CHAIN));
             assert!(is_interrupted || result.is_ok(), "{result:?}");
         }
         process.repair_chunks();
@@ -130,18 +115,19 @@ fn only_the_heights_of_an_unreadable_object_come_from_the_peers() {
     let lost_count = (1..=200).filter(|height| !process.has_chunks(*height)).count();
     assert!(lost_count > 0);
     assert_eq!(process.scan_archive(&backend).unwrap(), 1);
-    assert_eq!(process.restore_history().unwrap(), lost_count);
+    assert_eq!(process.validator.restore_history(&CHAIN).unwrap(), lost_count);
     assert_eq!(process.repair_chunks().len(), lost_count);
     process.check_all_data(200);
 }
 
-/// An unmounted directory looks like a lost one. No peer may have the chunks when it returns.
+/// No peer may have the chunks of objects that return.
 #[test]
 fn a_copy_hides_no_chunk_of_an_object_that_returns() {
     let (_, backend, process) = create_archived_ledger(200);
-    let objects = std::mem::take(&mut *backend.objects.lock());
+    let objects = backend.objects.lock().clone();
+    backend.objects.lock().retain(|key, _| key.ends_with("probe"));
     assert!(process.scan_archive(&backend).unwrap() > 5);
-    assert!(process.restore_history().unwrap() > 50);
+    assert!(process.validator.restore_history(&CHAIN).unwrap() > 50);
     *backend.objects.lock() = objects;
     assert_eq!(process.scan_archive(&backend).unwrap(), 0);
     assert!((1..=200).all(|height| process.has_chunks(height)));

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_crypto::erasure::Chunk;
-use pelham_types::{Bundle, CertifiedHeader, HashedBatch, Height};
+use pelham_types::{CertifiedHeader, HashedBatch, Height};
 
 use super::{AuditError, require, source::Source};
 use crate::{
@@ -12,6 +11,7 @@ use crate::{
     batch_record::{RecordedBatch, read_batches},
     executed_block::iter_bundles,
     history::{BlockRecord, BlockSummary},
+    repair::are_chunks_valid,
 };
 
 /// A height whose batches, chunks, signatures and certificate are verified.
@@ -77,7 +77,9 @@ impl VerifiedHeight {
             };
             match chunks {
                 Some(chunks) => {
-                    check_chunks(source, height, &batch.batch.bundles, &chunks)?;
+                    let (index, bundles) = (source.checkpoint.own_index, &batch.batch.bundles);
+                    let is_valid = are_chunks_valid(&source.network, index, bundles, &chunks);
+                    require(is_valid, height, "a chunk does not match its bundle's chunk_root")?;
                     self.holdings.chunk_count += chunks.iter().flatten().count() as u64;
                 }
                 None => self.holdings.unrepaired_batch_count += 1,
@@ -99,23 +101,4 @@ impl VerifiedHeight {
             .filter_map(|(id, outcome)| outcome.and(Some(id)))
             .collect()
     }
-}
-
-/// A chunk is `None` if its repair found that the debtor signed a bad encoding.
-fn check_chunks(
-    source: &Source,
-    height: Height,
-    bundles: &[Bundle],
-    chunks: &[Option<Chunk>],
-) -> Result<(), AuditError> {
-    require(bundles.len() == chunks.len(), height, "a batch has a wrong number of chunks")?;
-    let index = source.network.get_chunk_index(source.checkpoint.own_index);
-    for (bundle, chunk) in bundles.iter().zip(chunks) {
-        let Some(chunk) = chunk else { continue };
-        let code = source.network.get_erasure_code(bundle.data_chunk_count);
-        let is_valid =
-            code.verify_chunk(&bundle.chunk_root, index, bundle.get_payload_length(), chunk);
-        require(is_valid, height, "a chunk does not match its bundle's chunk_root")?;
-    }
-    Ok(())
 }

@@ -8,13 +8,13 @@ use std::{
 
 use pelham_storage::{
     File, FileSystem, IdIndex, IdIndexConfig, IdIndexReader, LogLocation, LogPosition, LogReader,
-    ReadOnlyFileSystem, StorageError,
+    ReadOnlyFileSystem, Series, StorageError,
 };
 use pelham_types::{BatchId, Height, Network, ValidatorIndex};
 
 use super::AuditError;
 use crate::{
-    LOG_NAME, LossState, StoreError,
+    DamageReport, LOG_NAME, LossState, StoreError,
     checkpoint::{INDEX_NAME, SavedState},
     decode_batch_record_id,
     history::{BACKFILL_LOG_NAME, History},
@@ -38,6 +38,7 @@ pub struct Source {
     pub logged_batches: BTreeSet<BatchId>,
     pub repaired_chunks: RepairedChunks,
     backfill_log: Option<LogReader>,
+    damage: DamageReport,
 }
 
 impl Source {
@@ -47,6 +48,7 @@ impl Source {
         own_index: ValidatorIndex,
     ) -> Result<Self, AuditError> {
         let file_system: Arc<dyn FileSystem> = Arc::new(ReadOnlyFileSystem::new(file_system));
+        let damage = DamageReport::read_file(file_system.clone())?;
         let config = IdIndexConfig { max_filter_bytes: MAX_FILTER_BYTES, ..Default::default() };
         let (index, saved) = IdIndex::open_with_config(file_system.clone(), INDEX_NAME, config)?;
         let last_height = History::open(&file_system, None)?.read_last_height()?;
@@ -84,6 +86,7 @@ impl Source {
             checkpoint,
             log,
             logged_batches,
+            damage,
             backfill_log: backfill_log.transpose()?,
             repaired_chunks: RepairedChunks::open(file_system)?,
         })
@@ -100,7 +103,11 @@ impl Source {
     /// Verifies the checksums of the log in `range`, except in the segments that are replaced.
     pub fn scan_log(&self, range: Range<LogPosition>) -> Result<(), StorageError> {
         let lost = &self.history.restored.get_progress().lost_segments;
-        let is_replaced = |index| lost.get_state(LOG_NAME, index) == Some(LossState::Replaced);
+        let is_replaced = |index| {
+            let name = Series::from_log_name(LOG_NAME).get_file_name(index);
+            [lost.get_state(LOG_NAME, index), self.damage.get_file_state(&name)]
+                .contains(&Some(LossState::Replaced))
+        };
         let visit_record =
             |location: LogLocation, _: &[u8]| match location.get_end_position() < range.end {
                 true => ControlFlow::Continue(()),

@@ -10,6 +10,7 @@ use pelham_types::{CertifiedHeader, Height};
 
 use super::{BlockSummary, HistoryPart, PartNames, Totals};
 
+pub const BACKFILL_PREFIX: &str = "store.history.backfill.";
 /// The name of the log that holds the batches of the backfilled heights.
 pub const BACKFILL_LOG_NAME: &str = "store.history.backfill.log";
 const PROGRESS_NAME: &str = "store.history.backfill.progress";
@@ -51,6 +52,10 @@ impl BackfillProgress {
         BlockSummary { header, totals, record_length: 0, record_checksum: 0 }
     }
 
+    pub fn read_file(file_system: &dyn FileSystem) -> Result<Option<Self>> {
+        state_file::read_value(file_system, PROGRESS_NAME, FORMAT_VERSION)
+    }
+
     pub fn write_file(&self, file_system: &dyn FileSystem) -> Result<()> {
         state_file::write_value(file_system, PROGRESS_NAME, FORMAT_VERSION, self)
     }
@@ -66,8 +71,7 @@ impl BackfilledHistory {
             let part = HistoryPart::open(file_system, PART_NAMES, 0, segment_bytes)?;
             Ok(Self { part, log: OnceLock::new(), progress: Mutex::new(Arc::new(progress)) })
         };
-        let progress = state_file::read_value(&**file_system, PROGRESS_NAME, FORMAT_VERSION)?;
-        progress.map(open_files).transpose()
+        BackfillProgress::read_file(&**file_system)?.map(open_files).transpose()
     }
 
     pub fn owns_file(name: &str) -> bool {

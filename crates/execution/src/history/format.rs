@@ -48,7 +48,7 @@ pub struct BlockRecord {
     pub outcome_codes: Vec<u8>,
     /// The balances after the block, if it is a snapshot height.
     pub balances: Option<Balances>,
-    /// The state after the block, if its header has version 2 and a new `balances_root`.
+    /// The state after the block, if its header has version 2, and it has changed or is due again.
     #[borsh(deserialize_with = "deserialize_added_field")]
     pub state_proof: Option<StateProof>,
     /// Locates each account's entries in the entry table.

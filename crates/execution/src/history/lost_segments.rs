@@ -7,7 +7,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_storage::LogLocation;
+use pelham_storage::{LogLocation, Series};
 use rangemap::RangeMap;
 
 /// How far the replacement of a lost segment is.
@@ -30,6 +30,13 @@ impl LostSegments {
         self.0.get(series_name)?.get(&index).copied()
     }
 
+    pub fn get_file_state(&self, file_name: &str) -> Option<LossState> {
+        self.0.iter().find_map(|(name, states)| {
+            let series = [Series::from_log_name(name), Series::from_file_name(name)];
+            states.get(&series.iter().find_map(|x| x.parse_file_name(file_name))?).copied()
+        })
+    }
+
     pub fn set_state(&mut self, series_name: &str, indexes: Range<u32>, state: Option<LossState>) {
         let states = self.0.entry(series_name.into()).or_default();
         match state {
@@ -47,7 +54,7 @@ impl LostSegments {
     }
 
     pub fn contains_any(&self, series_name: &str, indexes: RangeInclusive<u32>) -> bool {
-        let indexes = *indexes.start()..indexes.end() + 1;
+        let indexes = *indexes.start()..indexes.end().saturating_add(1);
         self.0.get(series_name).is_some_and(|states| states.overlaps(&indexes))
     }
 

@@ -29,13 +29,13 @@ use pelham_types::{Height, StateProof};
 use twox_hash::XxHash3_64;
 
 pub use self::{
-    backfilled::{BACKFILL_LOG_NAME, BackfillProgress, BackfilledHistory},
+    backfilled::{BACKFILL_LOG_NAME, BACKFILL_PREFIX, BackfillProgress, BackfilledHistory},
     entry_table::GROUP_ENTRIES,
     format::{BatchReference, BlockRecord, BlockSummary, Totals},
     height_finder::HeightFinder,
     lost_segments::{LossState, LostSegments},
     part::{HistoryPart, PartNames, open_history_file},
-    restored::{RestoredHeight, RestoredHistory},
+    restored::{RESTORED_PREFIX, RestoredHeight, RestoredHistory},
     writer::HistoryWriter,
 };
 use self::{entry_table::EntryGroups, restored::RESTORED_LOG_NAME};
@@ -53,6 +53,9 @@ const PART_NAMES: PartNames =
 
 /// At each multiple of this height, the last snapshot holds the current balances.
 pub const SNAPSHOT_INTERVAL_HEIGHTS: u64 = 64;
+
+/// The record at each multiple of this height has the state, so the newest state is never archived.
+const STATE_INTERVAL_HEIGHTS: u64 = 256;
 
 /// A certificate further below the certified height than this is not stored, which bounds the slots
 /// that a power loss can tear.
@@ -87,11 +90,18 @@ impl History {
         })
     }
 
-    pub fn owns_file(name: &str) -> bool {
+    /// Returns whether `name` is a file of the heights that the store has executed from its log.
+    pub fn owns_executed_file(name: &str) -> bool {
         PART_NAMES.owns_file(name)
-            || SegmentedFile::owns_file(ID_CHAIN_NAME, name)
-            || BackfilledHistory::owns_file(name)
-            || RestoredHistory::owns_file(name)
+    }
+
+    /// Returns the series of all files but the ID chain's.
+    pub fn list_series(&self) -> Vec<Series> {
+        let parts = [Some(&self.executed), self.backfilled.as_ref().map(|x| &x.part)];
+        let names = parts.into_iter().flatten().map(|part| part.names);
+        let names = names.flat_map(|names| [names.summaries, names.records, names.certificates]);
+        let logs = [BACKFILL_LOG_NAME, RESTORED_LOG_NAME].map(Series::from_log_name);
+        names.map(Series::from_file_name).chain(logs).collect()
     }
 
     /// Returns the height of the snapshot from which the store started, or 0.
@@ -217,11 +227,22 @@ impl History {
         if let Some(progress) = self.get_snapshot_at(height) {
             return Ok(Some(progress.snapshot.certificate));
         }
-        if let Some(restored) = self.restored.read_height(height)? {
-            return Ok(restored.certificate);
-        }
         let part = self.get_readable_part(height)?;
-        part.certificates.read_intact_slot(part.get_slot_index(height))
+        let (certificates, index) = (&part.certificates, part.get_slot_index(height));
+        let Some(copy) = self.restored.read_height(height)? else {
+            return certificates.read_intact_slot(index);
+        };
+        let lost = &self.restored.get_progress().lost_segments;
+        if copy.certificate.is_some()
+            || lost.contains_any(part.names.certificates, certificates.find_segments(index))
+        {
+            return Ok(copy.certificate);
+        }
+        // The certificate may have arrived after the copy was written.
+        match certificates.read_slot(index) {
+            Err(error) if error.get_unreadable_file().is_some() => Ok(None),
+            result => result,
+        }
     }
 
     pub fn write_certificate(&self, height: Height, certificate: &Certificate) -> Result<()> {
@@ -242,6 +263,14 @@ impl History {
             (_, Some(progress)) => Ok(progress.snapshot_totals),
             (0, _) => Ok(Totals::default()),
             _ => Ok(self.read_summary(height)?.totals),
+        }
+    }
+
+    /// Like [`Self::read_totals`], but ignores a restored copy, whose lengths may be unknown.
+    pub fn read_original_totals(&self, height: Height) -> Result<Totals> {
+        match height == 0 || height == self.get_base_height() {
+            true => self.read_totals(height),
+            false => Ok(self.read_original_summary(height)?.totals),
         }
     }
 
@@ -292,9 +321,16 @@ impl History {
         let has_same_root =
             |x: &BlockSummary| x.header.balances_root == summary.header.balances_root;
         let height = summary.header.height;
-        let first =
-            self.find_first_summary(self.get_part(height).base_height + 1..height, has_same_root)?;
-        Ok(self.read_record(first.as_ref().unwrap_or(summary))?.state_proof)
+        let read_from = |first_height: Height| {
+            let first = self.find_first_summary(first_height..height, has_same_root)?;
+            Ok(self.read_record(first.as_ref().unwrap_or(summary))?.state_proof)
+        };
+        let first_height = self.get_part(height).base_height + 1;
+        match read_from(first_height.max(height - height % STATE_INTERVAL_HEIGHTS))? {
+            // Releases up to 0.3.0 stored only a changed state.
+            None => read_from(first_height),
+            proof => Ok(proof),
+        }
     }
 
     /// Returns the bytes in `range` of the ID chain's links, which have no checksum of their own.

@@ -1,4 +1,4 @@
-//! New copies of the heights that depended on a lost segment. They take precedence on reads.
+//! New copies of the heights that were unreadable or depended on a lost segment. They take precedence on reads.
 //!
 //! A copy is a sequence of log records: the batches without chunks, a [`BlockRecord`] with the
 //! balances and the state, and a [`RestoredHeight`]. A sparse array, indexed by height, locates the last.
@@ -10,13 +10,15 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
 use pelham_crypto::threshold::Certificate;
 use pelham_ledger::Ledger;
 use pelham_storage::{
-    FileSystem, Log, LogLocation, LogPosition, LogReader, Result, StorageError, state_file,
+    FileSystem, IoContext, Log, LogLocation, LogPosition, LogReader, ReadOnlyFileSystem, Result,
+    StorageError, state_file,
 };
 use pelham_types::Height;
 
 use super::{BlockRecord, BlockSummary, LostSegments, Totals};
 use crate::slot_file::SlotFile;
 
+pub const RESTORED_PREFIX: &str = "store.history.restored.";
 pub const RESTORED_LOG_NAME: &str = "store.history.restored.log";
 const LOCATIONS_NAME: &str = "store.history.restored.locations";
 const PROGRESS_NAME: &str = "store.history.restored.progress";
@@ -124,6 +126,37 @@ impl RestoredHistory {
         Ok(())
     }
 
+    /// Makes the result of `update` visible, and then durable.
+    pub fn update_lost_segments(&self, update: impl FnOnce(&mut LostSegments)) -> Result<()> {
+        let guard = self.update_lock.lock();
+        update(&mut Arc::make_mut(&mut self.progress.write()).lost_segments);
+        drop(guard);
+        self.update_progress(|_| ())
+    }
+
+    /// Forgets the lost segments of `series_name`, whose next files are those of a new series.
+    pub fn forget_lost_series(&self, series_name: &str) -> Result<()> {
+        match self.get_progress().lost_segments.contains_any(series_name, 0..=u32::MAX) {
+            true => self.update_lost_segments(|x| x.set_state(series_name, 0..u32::MAX, None)),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails if the files in `file_system` cannot be opened, or only some of them exist.
+    pub fn check_files(file_system: &Arc<dyn FileSystem>) -> Result<()> {
+        let (restored, names) = (
+            Self::open(Arc::new(ReadOnlyFileSystem::new(file_system.clone())))?,
+            file_system.list_files().for_file(PROGRESS_NAME)?,
+        );
+        let has_locations = names.iter().any(|name| name == LOCATIONS_NAME);
+        match (restored.has_files(), has_locations) {
+            (true, true) => restored.open_reader().map_err(StorageError::treat_missing_as_damaged),
+            (true, false) => Err(StorageError::damaged(LOCATIONS_NAME, "it is missing")),
+            (false, true) => Err(StorageError::damaged(PROGRESS_NAME, "it is missing or outdated")),
+            (false, false) => Ok(()),
+        }
+    }
+
     /// Durably publishes the synced [`RestoredHeight`] records at `locations`.
     pub fn write_locations(&self, locations: &[(Height, LogLocation)]) -> Result<()> {
         let Some(files) = self.files.get() else { return Ok(()) };
@@ -151,7 +184,13 @@ impl RestoredHistory {
 
     fn read_value<T: BorshDeserialize>(&self, location: Option<LogLocation>) -> Result<Option<T>> {
         let Some((location, reader)) = location.zip(self.get_reader()) else { return Ok(None) };
-        (borsh::from_slice(&reader.read(location)?).map(Some))
+        let record = reader.read(location).map_err(|error| match error {
+            StorageError::InvalidRequest { reason, .. } => {
+                StorageError::damaged(LOCATIONS_NAME, reason)
+            }
+            error => error,
+        })?;
+        (borsh::from_slice(&record).map(Some))
             .map_err(|error| StorageError::damaged(RESTORED_LOG_NAME, error.to_string()))
     }
 }

@@ -8,8 +8,8 @@ use twox_hash::XxHash3_64;
 
 use super::{
     BatchReference, BlockRecord, BlockSummary, CERTIFICATES_NAME, History, HistoryPart,
-    ID_CHAIN_NAME, MAX_CERTIFICATE_LAG_HEIGHTS, SNAPSHOT_INTERVAL_HEIGHTS, Totals,
-    create_damage_error,
+    ID_CHAIN_NAME, MAX_CERTIFICATE_LAG_HEIGHTS, SNAPSHOT_INTERVAL_HEIGHTS, STATE_INTERVAL_HEIGHTS,
+    Totals, create_damage_error,
     entry_table::{AccountGroups, append_table},
 };
 use crate::checkpoint::SavedState;
@@ -37,12 +37,7 @@ impl HistoryWriter {
         let part = &history.executed;
         let writer = Self::open_part(history, part, height)?;
         let id_count = if state.has_accumulator { writer.totals.entry_count } else { 0 };
-        let id_chain_length = IdChain::count_bytes(id_count);
-        if id_count > 0 && history.id_chain.get_length().for_file(ID_CHAIN_NAME)? < id_chain_length
-        {
-            return Err(create_damage_error(ID_CHAIN_NAME, height));
-        }
-        history.id_chain.set_length(id_chain_length).for_file(ID_CHAIN_NAME)?;
+        history.id_chain.set_length(IdChain::count_bytes(id_count)).for_file(ID_CHAIN_NAME)?;
         let first_unsynced =
             part.get_slot_index(certified_height).saturating_sub(MAX_CERTIFICATE_LAG_HEIGHTS);
         let slot_bytes = SlotFile::<Certificate>::SLOT_BYTES;
@@ -55,7 +50,7 @@ impl HistoryWriter {
 
     /// Checks `height` in `part`, and removes everything after it.
     pub fn open_part(history: &History, part: &HistoryPart, height: Height) -> Result<Self> {
-        let (totals, mut balances_root) = (history.read_totals(height)?, Digest::ZERO);
+        let (totals, mut balances_root) = (history.read_original_totals(height)?, Digest::ZERO);
         if height > part.base_height {
             let summary = history.read_summary(height)?;
             history.read_record(&summary)?;
@@ -108,7 +103,10 @@ impl HistoryWriter {
                 .map(BlockRecord::encode_outcome)
                 .collect(),
             balances: is_snapshot.then(|| balances.clone()),
-            state_proof: execution.state_proof.clone().filter(|_| has_new_root),
+            state_proof: execution
+                .state_proof
+                .clone()
+                .filter(|_| has_new_root || header.height.is_multiple_of(STATE_INTERVAL_HEIGHTS)),
             account_groups: AccountGroups::new(&execution.entries, balances.iter_members().count()),
         };
         self.buffer.clear();

@@ -1,21 +1,24 @@
 //! Takes missing chunks from the logs of this validator's earlier disks.
 //!
-//! Those chunks were verified before they were logged, and checksums have protected them since.
+//! A network restart may have abandoned the blocks of an earlier disk, and later ones reuse their
+//! sequence numbers. So a chunk counts only if its batch's digest or its bundle's root matches.
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
+    iter,
     ops::ControlFlow,
 };
 
 use pelham_storage::{LogPosition, LogReader};
 use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, HashedBatch, Height};
 
-use super::{CHUNK_LOG_NAME, ChunkRepair, RepairedBatch};
+use super::{CHUNK_LOG_NAME, ChunkRepair, RepairedBatch, are_chunks_valid};
 use crate::{
-    LOG_NAME, ResponseBudget, StoreError, StoredBatch,
+    LOG_NAME, ResponseBudget, Store, StoreError, StoredBatch,
     batch_record::{RecordedBatch, read_batches},
     decode_batch_record_id,
     error::Result,
+    history::BlockSummary,
 };
 
 /// The logs that hold chunks.
@@ -81,11 +84,48 @@ impl ChunkRepair<'_> {
                 sequence < end_sequence
                     && matches!(self.files.locations.read_slot(sequence), Ok(None))
             });
+            if log_name == CHUNK_LOG_NAME {
+                repaired = self.select_verified_batches(repaired)?;
+            }
             self.write_repaired_chunks(&repaired)?;
             imported_count += repaired.len();
         }
         self.save_repair_progress()?;
         Ok(imported_count)
+    }
+
+    /// Returns those of `batches` whose chunks all match the backfilled batch of their sequence
+    /// number. The verdict of a bad encoding cannot be verified, so the peers provide it.
+    fn select_verified_batches(
+        &self,
+        mut batches: Vec<RepairedBatch>,
+    ) -> Result<Vec<RepairedBatch>> {
+        let Store { history, network, own_index, .. } = self.store;
+        batches.retain(|batch| batch.chunks.iter().all(Option::is_some));
+        batches.sort_by_key(|batch| batch.sequence);
+        let (mut batches, mut verified) = (batches.into_iter().peekable(), Vec::new());
+        while let Some(&RepairedBatch { sequence, .. }) = batches.peek() {
+            let heights = 1..self.store.get_snapshot_height() + 1;
+            let summary =
+                history.find_first_summary(heights, |x| x.totals.batch_count > sequence)?;
+            let Some(summary @ BlockSummary { header, totals, .. }) = summary else { break };
+            let stored = history.read_record(&summary)?.list_batches();
+            let first_sequence = totals.batch_count - stored.len() as u64;
+            let group = Vec::from_iter(iter::from_fn(|| {
+                batches.next_if(|x| x.sequence < totals.batch_count)
+            }));
+            let find_stored =
+                |x: &RepairedBatch| stored[(x.sequence - first_sequence) as usize].clone();
+            let contents = self
+                .store
+                .load_batches(header.height, &Vec::from_iter(group.iter().map(find_stored)))?;
+            for (batch, content) in group.into_iter().zip(contents) {
+                if are_chunks_valid(network, *own_index, &content.batch.bundles, &batch.chunks) {
+                    verified.push(batch);
+                }
+            }
+        }
+        Ok(verified)
     }
 
     /// Returns the sequence number of the batch `id`, if a backfilled height includes it.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pelham_crypto::erasure::Chunk;
-use pelham_storage::{FileSystem, LogLocation, LogReader, Result, StorageError};
+use pelham_storage::{FileSystem, LogLocation, LogReader, Result};
 
-use super::{CHUNK_LOG_NAME, LOCATIONS_NAME, read_replay_position};
+use super::{CHUNK_LOG_NAME, LOCATIONS_NAME, decode_record, read_replay_position};
 use crate::slot_file::SlotFile;
 
 /// The repair files of a validator.
@@ -42,12 +42,6 @@ impl RepairedChunks {
     pub fn read_chunks(&self, sequence: u64) -> Result<Option<Vec<Option<Chunk>>>> {
         let Some(location) = self.locations.read_intact_slot(sequence)? else { return Ok(None) };
         let record = self.open_reader(location)?.read(location)?;
-        match borsh::from_slice::<(u64, _)>(&record).ok() {
-            Some((found, chunks)) if found == sequence => Ok(Some(chunks)),
-            _ => {
-                let reason = format!("the chunks of batch {sequence} are absent or invalid");
-                Err(StorageError::damaged(CHUNK_LOG_NAME, reason))
-            }
-        }
+        decode_record(sequence, &record).map(Some)
     }
 }

@@ -15,17 +15,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use pelham_crypto::erasure::Chunk;
 use pelham_storage::{
-    ArchiveFailure, FileSystem, Log, LogLocation, LogPosition, LogReader, StorageError, state_file,
+    ArchiveFailure, FileSystem, Log, LogLocation, LogPosition, LogReader, StorageError,
+    set_aside_files, state_file,
 };
-use pelham_types::{Height, wire};
+use pelham_types::{Bundle, Height, Network, ValidatorIndex, wire};
 
 pub use self::import::CHUNK_LOG_NAMES;
 pub use self::inspection::RepairedChunks;
 use self::queue::RepairQueue;
 use crate::{
-    PayloadCommitment, ResponseBudget, Store,
+    DamageReport, PayloadCommitment, ResponseBudget, Store,
     error::Result,
-    open::remove_files,
+    rebuild::{list_files, remove_files},
     slot_file::{SlotFile, SlotValue},
 };
 
@@ -68,6 +69,8 @@ struct Writer {
     /// `None` until the first repair, so that most validators never allocate a segment.
     log: Option<Log>,
     saved_progress: Progress,
+    /// Whether a sync of the locations has failed. A later one would succeed without their data.
+    is_poisoned: bool,
 }
 
 /// Finds the executed batches that lack their chunks, and stores those.
@@ -93,22 +96,46 @@ impl SlotValue for LogLocation {
 }
 
 impl Repair {
-    /// Opens the files. If they are damaged, all repairs start again.
+    /// Opens the files. If they are damaged, they are set aside, and all repairs start again.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
         executed_height: Height,
         segment_bytes: Option<u32>,
+        damage: &DamageReport,
     ) -> Result<Self> {
-        let mut result = Self::open_files(file_system.clone(), executed_height, segment_bytes);
-        if let Err(error @ (StorageError::Damaged { .. } | StorageError::Missing { .. })) = &result
-        {
-            tracing::warn!("{error}; the repaired chunks are recomputed");
-            remove_files(&*file_system, PROGRESS_NAME)?;
-            remove_files(&*file_system, LOCATIONS_NAME)?;
-            remove_files(&*file_system, REPAIR_PREFIX)?;
-            result = Self::open_files(file_system, executed_height, segment_bytes);
+        let has_log = !Log::list_files(&*file_system, CHUNK_LOG_NAME)?.is_empty();
+        if has_log && list_files(&*file_system, |name| name == LOCATIONS_NAME)?.is_empty() {
+            damage.report_error(&StorageError::damaged(LOCATIONS_NAME, "it is missing"));
+            damage.save_report()?;
         }
-        Ok(result?)
+        let open_files = || Self::open_files(file_system.clone(), executed_height, segment_bytes);
+        match open_files().map_err(StorageError::treat_missing_as_damaged) {
+            Err(error @ StorageError::Damaged { .. }) => {
+                damage.report_error(&error);
+                damage.forget_restored_files(REPAIR_PREFIX)?;
+                Self::discard_files(&*file_system)?;
+                Ok(open_files()?)
+            }
+            result => Ok(result?),
+        }
+    }
+
+    /// Sets aside the files, which must not be open. Without a log they are removed.
+    pub fn discard_files(file_system: &dyn FileSystem) -> pelham_storage::Result<()> {
+        let log_names = Log::list_files(file_system, CHUNK_LOG_NAME)?;
+        let is_other_file = |name: &str| [LOCATIONS_NAME, PROGRESS_NAME].contains(&name);
+        if log_names.is_empty() {
+            return remove_files(file_system, is_other_file);
+        }
+        // No crash may leave the locations without their log.
+        let mut names = list_files(file_system, is_other_file)?;
+        names.splice(names.len().min(1)..names.len().min(1), log_names);
+        set_aside_files(file_system, REPAIR_PREFIX, &names)
+    }
+
+    /// Returns false until the first repair.
+    pub fn has_log(&self) -> bool {
+        self.reader.get().is_some()
     }
 
     fn open_files(
@@ -136,39 +163,63 @@ impl Repair {
             segment_bytes,
             reader: log.as_ref().map_or_else(OnceLock::new, |log| log.get_reader().into()),
             queue: Mutex::new(progress.queue.clone()),
-            writer: Mutex::new(Writer { log, saved_progress: progress }),
+            writer: Mutex::new(Writer { log, saved_progress: progress, is_poisoned: false }),
         })
     }
 
     /// Returns the repaired chunks of the batch `sequence` of `height`, or an empty list. A batch
-    /// whose chunks are absent or damaged is queued again.
+    /// whose chunks have been damaged is queued again, and gives an error once.
     pub fn read_chunks(
         &self,
         height: Height,
         sequence: u64,
         budget: &mut ResponseBudget,
     ) -> Result<Vec<Option<Chunk>>> {
-        if let (Some(location), Some(reader)) =
-            (self.locations.read_slot(sequence)?, self.reader.get())
-        {
-            if !budget.try_spend(location.get_length()) {
-                return Ok(Vec::new());
-            }
-            let record = match reader.read(location) {
-                Err(error @ StorageError::Archive(ArchiveFailure::Unavailable(_))) => {
-                    return Err(error.into());
-                }
-                // The object may return. The archive's scan decides whether to replace it.
-                Err(StorageError::Archive(_)) => return Ok(Vec::new()),
-                result => result.ok(),
-            };
-            match record.and_then(|record| borsh::from_slice::<(u64, _)>(&record).ok()) {
-                Some((found, chunks)) if found == sequence => return Ok(chunks),
-                _ => self.locations.clear_slot(sequence)?,
-            }
+        if self.locate_chunks(sequence)?.is_none() && self.queue.lock().contains_height(height) {
+            return Ok(Vec::new());
         }
+        // A repair writes the location before it finishes the height, so this read cannot miss it.
+        let error = match self.locate_chunks(sequence)? {
+            None => StorageError::damaged(LOCATIONS_NAME, format!("slot {sequence} is invalid")),
+            Some(location) if !budget.try_spend(location.get_length()) => return Ok(Vec::new()),
+            Some(location) => match self.read_record(sequence, location) {
+                // The object may return. The archive's scan decides whether to replace it.
+                Err(StorageError::Archive(ArchiveFailure::Damaged { .. })) => return Ok(Vec::new()),
+                Err(error) if error.get_unreadable_file().is_some() => {
+                    self.forget_chunks(sequence)?;
+                    error
+                }
+                result => return Ok(result?),
+            },
+        };
         self.requeue_height(height);
-        Ok(Vec::new())
+        Err(error.into())
+    }
+
+    /// Returns the chunks of the batch `sequence`, which are at `location`.
+    pub fn read_record(
+        &self,
+        sequence: u64,
+        location: LogLocation,
+    ) -> pelham_storage::Result<Vec<Option<Chunk>>> {
+        let record = match self.reader.get().map(|reader| reader.read(location)) {
+            None | Some(Err(StorageError::InvalidRequest { .. })) => Default::default(),
+            Some(result) => result?,
+        };
+        decode_record(sequence, &record)
+    }
+
+    /// Makes the batch `sequence` count as unrepaired.
+    pub fn forget_chunks(&self, sequence: u64) -> Result<()> {
+        self.locations.clear_slot(sequence)?;
+        self.sync_locations(&mut self.writer.lock())
+    }
+
+    fn sync_locations(&self, writer: &mut Writer) -> Result<()> {
+        if writer.is_poisoned {
+            return Err(StorageError::Poisoned { file: LOCATIONS_NAME.into() }.into());
+        }
+        Ok(self.locations.sync_data().inspect_err(|_| writer.is_poisoned = true)?)
     }
 
     pub fn requeue_height(&self, height: Height) {
@@ -215,8 +266,8 @@ impl Repair {
             queue: self.queue.lock().clone(),
             log_position: writer.log.as_ref().map_or(LogPosition::START, Log::get_end_position),
         };
-        if progress != writer.saved_progress {
-            self.locations.sync_data()?;
+        if progress != writer.saved_progress || writer.is_poisoned {
+            self.sync_locations(&mut writer)?;
             state_file::write_value(&*self.file_system, PROGRESS_NAME, FORMAT_VERSION, &progress)?;
             writer.saved_progress = progress;
         }
@@ -228,4 +279,31 @@ impl Repair {
 pub fn read_replay_position(file_system: &dyn FileSystem) -> pelham_storage::Result<LogPosition> {
     let progress = state_file::read_value::<Progress>(file_system, PROGRESS_NAME, FORMAT_VERSION)?;
     Ok(progress.unwrap_or_default().log_position)
+}
+
+fn decode_record(sequence: u64, record: &[u8]) -> pelham_storage::Result<Vec<Option<Chunk>>> {
+    match borsh::from_slice::<(u64, _)>(record) {
+        Ok((found, chunks)) if found == sequence => Ok(chunks),
+        _ => {
+            let reason = format!("the chunks of batch {sequence} are absent or invalid");
+            Err(StorageError::damaged(CHUNK_LOG_NAME, reason))
+        }
+    }
+}
+
+/// Returns whether `chunks` has one element for each of `bundles`, and each that is not the verdict
+/// of a bad encoding is the chunk of `validator` under its bundle's root.
+pub fn are_chunks_valid(
+    network: &Network,
+    validator: ValidatorIndex,
+    bundles: &[Bundle],
+    chunks: &[Option<Chunk>],
+) -> bool {
+    let index = network.get_chunk_index(validator);
+    let is_valid = |(bundle, chunk): (&Bundle, &Option<Chunk>)| {
+        let (code, length) =
+            (network.get_erasure_code(bundle.data_chunk_count), bundle.get_payload_length());
+        chunk.as_ref().is_none_or(|x| code.verify_chunk(&bundle.chunk_root, index, length, x))
+    };
+    bundles.len() == chunks.len() && bundles.iter().zip(chunks).all(is_valid)
 }

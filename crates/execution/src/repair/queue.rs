@@ -39,9 +39,14 @@ impl RepairQueue {
         });
     }
 
+    /// Returns whether `height` is unfinished.
+    pub fn contains_height(&self, height: Height) -> bool {
+        self.iter_ranges(height).any(|range| range.contains(&height))
+    }
+
     /// Queues `height` again, behind all others.
     pub fn requeue_height(&mut self, height: Height) {
-        if self.iter_ranges(height).any(|range| range.contains(&height)) {
+        if self.contains_height(height) {
             return;
         }
         let is_full = self.ranges.len() >= MAX_RANGE_COUNT;

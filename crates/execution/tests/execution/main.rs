@@ -4,6 +4,7 @@
 
 mod audit;
 mod configuration;
+mod damage;
 mod old_entries;
 mod old_ids;
 mod peer_requests;

@@ -67,23 +67,6 @@ fn a_corrupt_byte_in_any_file_gives_an_error_or_the_right_answer() {
 }
 
 #[test]
-fn damage_that_a_read_finds_is_rebuilt_at_the_next_start() {
-    let chain = build_chain(30);
-    for name in ["store.history.records", "store.history.summaries"] {
-        let (disk, validator) = execute_chain(&chain, true);
-        assert!(disk.corrupt_byte(name, 230));
-        let error = (1..=30).find_map(|x| check_height(&validator.store, &chain, x).err()).unwrap();
-        assert!(error.to_string().contains(name), "{error}");
-        drop(validator);
-
-        let mut validator = open_validator(&disk, &chain).unwrap();
-        assert_eq!(validator.store.get_executed_height(), 0);
-        validator.catch_up(&chain, true).unwrap();
-        check_certified_heights(&validator.store, &chain);
-    }
-}
-
-#[test]
 fn a_missing_file_is_rebuilt_at_the_start() {
     let chain = build_chain(30);
     for name in ["store.history.records", "store.history.summaries", "store.history.certificates"] {

@@ -95,6 +95,11 @@ impl IdIndexReader {
             .collect())
     }
 
+    /// Verifies the checksums of all entries on disk.
+    pub fn verify_entries(&self) -> Result<()> {
+        self.iter_slices().try_for_each(|slice| slice.map(drop))
+    }
+
     /// Iterates over ascending ranges of `Key::high`: the end of each, and its entries.
     fn iter_slices(&self) -> impl Iterator<Item = Result<(u64, Vec<Entry>)>> {
         let mut cursors = open_cursors(&self.list_runs());

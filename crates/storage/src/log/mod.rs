@@ -19,6 +19,7 @@ mod scanner;
 mod watermark;
 mod writer;
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -170,6 +171,15 @@ impl Log {
     /// Returns what [`LogReader::open_foreign_segment`] needs to read segments of the log `name`.
     pub fn export_format(file_system: &dyn FileSystem, name: &str) -> Result<Vec<u8>> {
         borsh::to_vec(&Format::read_file(file_system, name)?).for_file(name)
+    }
+
+    /// Verifies every checksum of the complete segment `index` of the log `name`.
+    pub fn verify_segment(file_system: Arc<dyn FileSystem>, name: &str, index: u32) -> Result<()> {
+        let format = Format::read_file(&*file_system, name)?;
+        let reader = LogReader { segments: Segments::new(file_system, name, format).into() };
+        *reader.segments.synced_position.lock() = LogPosition { segment: index + 1, offset: 0 };
+        let start = LogPosition { segment: index, offset: 0 };
+        reader.scan(start, |_, _| ControlFlow::Continue(())).map(drop)
     }
 
     /// Returns whether the log `name` owns the file `file_name`.

@@ -1,0 +1,159 @@
+//! Local damage, rebuilds and outages of a store that has an archive.
+
+use std::sync::Arc;
+
+use pelham_archive::testing::{ArchiveFault, MemoryBackend};
+use pelham_execution::testing::TestChain;
+use pelham_faultfs::MemoryFileSystem;
+use pelham_storage::{Access, FileSystem};
+
+use crate::{CHAIN, Process, assert_unavailable, create_archived_ledger};
+
+fn restore_all_data(process: &Process, backend: &MemoryBackend) {
+    process.scan_archive(backend).unwrap();
+    process.validator.restore_history(&CHAIN).unwrap();
+    process.repair_chunks();
+    assert!(!process.validator.store.has_unrestored_data());
+}
+
+#[test]
+fn damaged_segment_is_reported_and_does_not_stop_the_moves() {
+    const NAME: &str = "log.00000001.segment";
+    let damages: [fn(&MemoryFileSystem); 3] = [
+        |disk| disk.remove_file(NAME).unwrap(),
+        |disk| disk.open_file(NAME, Access::Buffered).unwrap().set_length(8192).unwrap(),
+        |disk| assert!(disk.corrupt_byte(NAME, 100)),
+    ];
+    for apply_damage in damages {
+        let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
+        let mut process = Process::open(&disk, backend.clone()).unwrap();
+        process.execute_to(200).unwrap();
+        apply_damage(&disk);
+        process.move_segments().unwrap();
+        assert!(!process.has_local_file("log.00000005.segment"));
+        assert_eq!(process.validator.store.damage.list_unrestored_files(), [NAME]);
+        restore_all_data(&process, &backend);
+        process.check_all_data(200);
+    }
+}
+
+#[test]
+fn missing_segment_is_found_at_the_start_and_an_archived_one_is_not_missing() {
+    let (disk, backend, mut process) = create_archived_ledger(200);
+    process.execute_to(400).unwrap();
+    assert!(!Process::open(&disk, backend.clone()).unwrap().validator.store.has_unrestored_data());
+    let names = disk.list_files().unwrap();
+    let oldest = names.iter().find(|name| name.starts_with("log.0")).unwrap();
+    disk.remove_file(oldest).unwrap();
+    let process = Process::open(&disk, backend.clone()).unwrap();
+    assert_eq!(process.validator.store.damage.list_unrestored_files(), [oldest.as_str()]);
+    restore_all_data(&process, &backend);
+    let process = Process::open(&disk, backend).unwrap();
+    assert!(!process.validator.store.has_unrestored_data());
+    process.check_all_data(400);
+}
+
+/// Returns a ledger of 200 heights that has replaced a lost segment of its log.
+fn create_restored_ledger() -> (Arc<MemoryFileSystem>, Arc<MemoryBackend>) {
+    let (disk, backend, process) = create_archived_ledger(200);
+    backend.objects.lock().retain(|key, _| !key.contains("/log.00000003.segment"));
+    restore_all_data(&process, &backend);
+    (disk, backend)
+}
+
+#[test]
+fn damaged_index_is_rebuilt_after_a_restored_object_and_during_an_outage() {
+    let (disk, backend) = create_restored_ledger();
+    assert!(disk.corrupt_byte("store.ids.manifest", 100));
+    *backend.fault.lock() = Some(ArchiveFault::Outage);
+    let process = Process::open(&disk, backend.clone()).unwrap();
+    *backend.fault.lock() = None;
+    assert_eq!(process.validator.store.get_executed_height(), 200);
+    process.check_all_data(200);
+}
+
+#[test]
+fn lost_copy_is_restored_again() {
+    let (disk, backend) = create_restored_ledger();
+    let restored = disk.take_snapshot();
+    let damages: [fn(&MemoryFileSystem); 4] = [
+        |disk| disk.remove_file("store.history.restored.locations").unwrap(),
+        |disk| disk.remove_file("store.history.restored.progress").unwrap(),
+        |disk| assert!(disk.corrupt_byte("store.history.restored.progress", 20)),
+        |disk| _ = disk.create_file("store.history.restored.locations", Access::Buffered).unwrap(),
+    ];
+    for apply_damage in damages {
+        disk.restore_snapshot(&restored);
+        apply_damage(&disk);
+        let process = Process::open(&disk, backend.clone()).unwrap();
+        assert!(process.check_heights(1..=200).is_err());
+        assert!(process.validator.store.has_unrestored_data());
+        restore_all_data(&process, &backend);
+        process.check_all_data(200);
+    }
+}
+
+#[test]
+fn new_repair_log_inherits_no_lost_segments() {
+    let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
+    let mut process = Process::open(&disk, backend.clone()).unwrap();
+    crate::execute_to(&mut process.validator, 60, false).unwrap();
+    for _ in 0..2 {
+        restore_all_data(&process, &backend);
+        process.move_segments().unwrap();
+        backend.objects.lock().retain(|key, _| !key.contains("repair.log.00000000.segment"));
+        assert_eq!(process.scan_archive(&backend).unwrap(), 1);
+        restore_all_data(&process, &backend);
+        assert!(disk.corrupt_byte("store.repair.progress", 10));
+        process = Process::open(&disk, backend.clone()).unwrap();
+    }
+    assert!(process.has_local_file("damaged-store.repair.log.format.catalog"));
+}
+
+#[test]
+fn unmounted_archive_is_an_outage_and_no_loss() {
+    let (disk, backend, _) = create_archived_ledger(200);
+    // A start before the first move has probed the empty mount point.
+    backend.objects.lock().retain(|key, _| key.ends_with("/probe"));
+    let mut process = Process::open(&disk, backend.clone()).unwrap();
+    process.execute_to(300).unwrap();
+    assert_unavailable(process.move_segments());
+    assert_unavailable(process.check_heights(1..=20));
+    assert_unavailable(process.scan_archive(&backend));
+    assert!(process.validator.store.archive.is_unreachable());
+    assert!(!process.validator.store.has_unrestored_data());
+}
+
+#[test]
+fn objects_that_become_visible_late_move_once() {
+    let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
+    let mut process = Process::open(&disk, backend.clone()).unwrap();
+    process.execute_to(200).unwrap();
+    *backend.fault.lock() = Some(ArchiveFault::DelayedVisibility);
+    let has_moved_all = (0..100).any(|_| {
+        backend.hidden_keys.lock().clear();
+        process.move_segments().is_ok()
+    });
+    assert!(has_moved_all);
+    let count_objects = |x| backend.objects.lock().keys().filter(|key| key.contains(x)).count();
+    assert_eq!(["/log.00000000.segment", "/generations/"].map(count_objects), [1, 1]);
+    process.check_heights(1..=200).unwrap();
+}
+
+#[test]
+fn configuration_of_an_idle_ledger_needs_no_archive() {
+    let mut chain = CHAIN.copy_prefix(20, 1);
+    (0..1700).for_each(|_| chain.add_block(Vec::new()));
+    let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
+    let execute_chain = |chain: &TestChain| {
+        let mut process = Process::open(&disk, backend.clone()).unwrap();
+        process.validator.catch_up(chain, true).unwrap();
+        process.validator.write_checkpoint().unwrap();
+        process.move_segments().unwrap();
+        assert!(!process.has_local_file("store.history.records"));
+    };
+    execute_chain(&chain);
+    *backend.fault.lock() = Some(ArchiveFault::Outage);
+    let store = Process::open(&disk, backend.clone()).unwrap().validator.store;
+    store.get_certified_configuration().unwrap().unwrap().verify(&chain.network).unwrap();
+}

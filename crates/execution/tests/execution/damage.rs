@@ -1,0 +1,257 @@
+//! Damage is reported and restored, and no rebuild deletes what exists nowhere else.
+
+use std::sync::Arc;
+
+use pelham_execution::{
+    BlockSink, HistoryRestorer, RepairedBatch, StoreConfig, StoreError, discard_store,
+    testing::{
+        TestChain, TestValidator, audit_directory, copy_store_by_snapshot, install_snapshot,
+    },
+};
+use pelham_faultfs::MemoryFileSystem;
+use pelham_storage::{Access, FileSystem, StorageError, state_file};
+use pelham_types::{
+    Height,
+    peer_protocol::{BundleAddress, PeerRequest, PeerResponse},
+};
+
+use crate::{
+    OWN_INDEX, build_chain, check_certified_heights, check_height, execute_chain, open_validator,
+};
+
+const SNAPSHOT_HEIGHT: Height = 50;
+
+/// Makes each kind of read of each height, and returns the number of those that fail.
+fn count_failed_reads(validator: &TestValidator, chain: &TestChain) -> usize {
+    let (store, mut failed_count) = (&validator.store, 0);
+    for height in 1..=store.get_certified_height() {
+        failed_count += usize::from(check_height(store, chain, height).is_err());
+        for (batch, bundles) in &chain.get_block(height).batches {
+            let address = BundleAddress { height, batch: batch.id, bundle_index: 0 };
+            let expected = Some(bundles[0].chunks.get_validator_chunk(OWN_INDEX));
+            let response = store.handle_peer_request(&PeerRequest::Chunks(vec![address]));
+            failed_count += usize::from(response != PeerResponse::Chunks(vec![expected]));
+        }
+    }
+    let links = store.handle_peer_request(&PeerRequest::IdLinks(0..1));
+    failed_count + usize::from(links == PeerResponse::Unavailable)
+}
+
+/// Returns a replaced disk that has backfilled 50 heights, has executed the others, and has all chunks.
+fn create_replaced_disk(chain: &TestChain) -> Arc<MemoryFileSystem> {
+    let source = execute_chain(&chain.copy_prefix(SNAPSHOT_HEIGHT, 1), true).1.store;
+    let (disk, config) = (MemoryFileSystem::new(2), StoreConfig::with_small_limits());
+    copy_store_by_snapshot(chain, &source, disk.clone(), OWN_INDEX, config).unwrap();
+    let mut validator = open_validator(&disk, chain).unwrap();
+    validator.catch_up(chain, true).unwrap();
+    validator.write_checkpoint().unwrap();
+    validator.repair_chunks(chain).unwrap();
+    disk
+}
+
+#[track_caller]
+fn assert_complete(disk: &Arc<MemoryFileSystem>, chain: &TestChain, context: &str) {
+    let validator = open_validator(disk, chain).unwrap();
+    assert_eq!(validator.store.get_certified_height(), chain.get_height(), "{context}");
+    assert_eq!(count_failed_reads(&validator, chain), 0, "{context}");
+    assert!(!validator.store.has_unrestored_data(), "{context}");
+    let report = audit_directory(disk.clone(), chain.network.clone(), OWN_INDEX);
+    assert_eq!(report.expect(context).unrepaired_batch_count, 0, "{context}");
+}
+
+#[test]
+fn damage_that_a_read_finds_survives_a_restart_and_is_restored_in_place() {
+    let chain = build_chain(100);
+    let disk = create_replaced_disk(&chain);
+    let intact = disk.take_snapshot();
+    let damages = [
+        ("log.00000000.segment", 4096 + 100),
+        ("store.history.records", 230),
+        ("store.history.summaries", 230),
+        ("store.history.certificates", 56 * 3),
+        ("store.history.ids", 3),
+        ("store.history.ids", 100),
+        ("store.history.backfill.records", 230),
+        ("store.history.backfill.summaries", 230),
+        ("store.history.backfill.log.00000000.segment", 4096 + 100),
+        ("store.repair.log.00000000.segment", 4096 + 100),
+        ("store.repair.locations", 30),
+    ];
+    for (name, offset) in damages {
+        disk.restore_snapshot(&intact);
+        let validator = open_validator(&disk, &chain).unwrap();
+        assert!(disk.corrupt_byte(name, offset));
+        count_failed_reads(&validator, &chain);
+        drop(validator);
+        disk.lose_power(1);
+        let validator = open_validator(&disk, &chain).unwrap();
+        assert!(validator.store.has_unrestored_data(), "{name}");
+        assert_eq!(validator.store.get_executed_height(), 100, "{name}");
+        assert!(validator.restore_history(&chain).unwrap() < 5, "{name}");
+        validator.repair_chunks(&chain).unwrap();
+        assert_complete(&disk, &chain, name);
+    }
+}
+
+#[test]
+fn missing_file_is_found_at_the_start_and_restored() {
+    let chain = build_chain(100);
+    let disk = create_replaced_disk(&chain);
+    let intact = disk.take_snapshot();
+    for name in [
+        "store.history.ids",
+        "store.history.backfill.records",
+        "store.history.backfill.summaries",
+        "store.repair.locations",
+        "store.repair.log.format",
+    ] {
+        disk.restore_snapshot(&intact);
+        disk.remove_file(name).unwrap();
+        let validator = open_validator(&disk, &chain).unwrap();
+        assert!(validator.store.has_unrestored_data(), "{name}");
+        validator.restore_history(&chain).unwrap();
+        validator.repair_chunks(&chain).unwrap();
+        assert_complete(&disk, &chain, name);
+    }
+}
+
+#[test]
+fn damage_counts_although_the_disk_is_full() {
+    let chain = build_chain(30);
+    let (disk, validator) = execute_chain(&chain, true);
+    assert!(disk.corrupt_byte("store.history.summaries", 230));
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    assert!(count_failed_reads(&validator, &chain) > 0 && validator.store.has_unrestored_data());
+    assert!(validator.store.archive.set_segment_lost("log", 0, true).is_err());
+    assert_eq!(validator.store.archive.count_lost_segments(), 1);
+}
+
+#[test]
+fn pass_waits_for_a_checkpoint_above_the_damage() {
+    let chain = build_chain(40);
+    let disk = MemoryFileSystem::new(1);
+    let (network, config) = (chain.network.clone(), StoreConfig::default());
+    let mut validator = TestValidator::open(disk.clone(), network, OWN_INDEX, config).unwrap();
+    validator.execute_heights(&chain, 1..=39, true).unwrap();
+    validator.run_task(chain.certify_height(39)).unwrap();
+    let summaries = disk.open_file("store.history.summaries", Access::Buffered).unwrap();
+    summaries.write_all_at(&[0xff; 8], 216 * 38).unwrap();
+    assert!(validator.store.get_header_proof(38).is_err());
+    assert!(HistoryRestorer::start(&validator.store).unwrap().is_none());
+    validator.catch_up(&chain, true).unwrap();
+    assert_eq!(validator.store.get_checkpoint_height(), 40);
+    assert_eq!(validator.restore_history(&chain).unwrap(), 1);
+    validator.repair_chunks(&chain).unwrap();
+    validator.write_checkpoint().unwrap();
+    assert_complete(&disk, &chain, "the summary of height 38");
+}
+
+#[test]
+fn damaged_index_is_rebuilt_from_the_id_chain_whichever_operation_is_the_last() {
+    let chain = build_chain(60);
+    let disk = create_replaced_disk(&chain);
+    let (intact, names) = (disk.take_snapshot(), disk.list_files().unwrap());
+    let run_name = names.iter().find(|name| name.ends_with(".run")).unwrap();
+    for name in ["store.ids.manifest", run_name] {
+        disk.restore_snapshot(&intact);
+        disk.remove_file(name).unwrap();
+        assert_complete(&disk, &chain, name);
+    }
+    for operation_count in 0.. {
+        disk.restore_snapshot(&intact);
+        assert!(disk.corrupt_byte("store.ids.manifest", 100));
+        disk.fail_after_operations(Some(operation_count));
+        let is_finished = open_validator(&disk, &chain).is_ok();
+        disk.fail_after_operations(None);
+        disk.lose_power(operation_count);
+        let validator = open_validator(&disk, &chain).unwrap();
+        assert_eq!(validator.store.get_executed_height(), 60, "{operation_count}");
+        if is_finished {
+            break;
+        }
+    }
+    assert_complete(&disk, &chain, "store.ids.manifest");
+}
+
+#[test]
+fn marker_of_an_earlier_release_deletes_nothing() {
+    let chain = build_chain(60);
+    let disk = create_replaced_disk(&chain);
+    for reason in ["store.history.records is damaged", "store.ids.00000001.run is damaged"] {
+        state_file::write_value(&*disk, "store.damaged", 1, &reason.to_owned()).unwrap();
+        let validator = open_validator(&disk, &chain).unwrap();
+        assert_eq!(validator.restore_history(&chain).unwrap(), 0);
+        assert!(validator.repair_chunks(&chain).unwrap().is_empty());
+        assert_complete(&disk, &chain, reason);
+        assert!(disk.open_file("store.damaged", Access::Buffered).is_err());
+    }
+}
+
+#[test]
+fn rebuild_of_the_executed_history_keeps_the_backfilled_one_and_the_repaired_chunks() {
+    let chain = build_chain(60);
+    let disk = create_replaced_disk(&chain);
+    disk.remove_file("store.history.summaries").unwrap();
+    let mut validator = open_validator(&disk, &chain).unwrap();
+    assert_eq!(validator.store.get_executed_height(), SNAPSHOT_HEIGHT);
+    validator.catch_up(&chain, true).unwrap();
+    validator.write_checkpoint().unwrap();
+    assert_complete(&disk, &chain, "store.history.summaries");
+}
+
+#[test]
+fn files_that_no_log_reproduces_are_set_aside() {
+    let chain = build_chain(60);
+    let disk = create_replaced_disk(&chain);
+    let list_names = |prefix: &str| {
+        let names = disk.list_files().unwrap().into_iter();
+        Vec::from_iter(names.filter_map(|name| Some(name.strip_prefix(prefix)?.to_owned())))
+    };
+    let expected = ["store.history.backfill.", "store.repair."].map(list_names);
+    assert!(disk.corrupt_byte("store.history.backfill.progress", 20));
+    let mut validator = open_validator(&disk, &chain).unwrap();
+    assert_eq!(list_names("damaged-store.history.backfill."), expected[0]);
+    validator.catch_up(&chain, false).unwrap();
+    check_certified_heights(&validator.store, &chain);
+    assert_eq!(count_failed_reads(&validator, &chain), 0);
+    drop(validator);
+    discard_store(disk.clone()).unwrap();
+    assert_eq!(list_names("damaged-store.repair."), expected[1]);
+}
+
+#[test]
+fn balances_of_a_snapshot_that_awaits_its_backfill_are_unavailable_and_no_damage() {
+    let mut chain = build_chain(10);
+    (10..64).for_each(|_| chain.add_block(Vec::new()));
+    let (source, disk) = (execute_chain(&chain, true).1.store, MemoryFileSystem::new(2));
+    let config = StoreConfig::with_small_limits();
+    install_snapshot(&chain, &source, disk.clone(), OWN_INDEX, config).unwrap();
+    let store = open_validator(&disk, &chain).unwrap().store;
+    let mut writer = store.take_backfill_writer().unwrap().unwrap();
+    for height in 1..=64 {
+        let result = store.get_balances(Some(64));
+        let is_unavailable =
+            matches!(result, Err(StoreError::Storage(StorageError::NotBackfilled)));
+        assert!(is_unavailable, "before height {height}: {result:?}");
+        writer.append_block(chain.build_backfill_block(height, false)).unwrap();
+    }
+    assert!(!store.has_unrestored_data());
+    check_certified_heights(&store, &chain);
+}
+
+#[test]
+fn failed_sync_of_the_repair_locations_is_never_retried() {
+    let chain = build_chain(20);
+    let (disk, validator) = execute_chain(&chain, false);
+    let repair = validator.store.get_chunk_repair();
+    let sequence = repair.plan_repair(1).unwrap()[0].sequence;
+    repair.write_repaired_chunks(&[RepairedBatch { sequence, chunks: Vec::new() }]).unwrap();
+    disk.set_sync_failing(true);
+    assert!(repair.save_repair_progress().is_err());
+    disk.set_sync_failing(false);
+    let result = repair.save_repair_progress();
+    assert!(
+        matches!(result, Err(StoreError::Storage(StorageError::Poisoned { .. }))),
+        "{result:?}"
+    );
+}
