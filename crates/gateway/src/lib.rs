@@ -41,7 +41,7 @@ use pelham_storage::StorageError;
 use pelham_sync::{SyncService, Throttle};
 use pelham_types::{
     AccountId, BatchId, CertifiedConfiguration, Configuration, Digest, EncodedBundle, HeaderProof,
-    Height, Network, ValidatorIndex,
+    Height, Network, Round, ValidatorIndex,
     client_protocol::{Refusal, ServerMessage},
 };
 use tokio::{sync::watch, task::JoinSet, time::Instant};
@@ -163,6 +163,11 @@ impl Gateway {
         let heights = gateway.certified_height.clone();
         tokio::spawn(outcomes::push_outcomes(Arc::downgrade(&gateway), heights));
         gateway
+    }
+
+    /// See [`GatewayState::record_round`].
+    pub fn record_round(&self, round: Round) {
+        self.state.record_round(round);
     }
 
     /// Records that the batches `ids` have 2f + 1 READYs.

@@ -113,6 +113,8 @@ pub struct Output {
     pub evidence: Vec<Evidence>,
     /// The batches that have just got 2f + 1 READYs, for the gateway's reports to clients.
     pub proposable_batches: Vec<BatchId>,
+    /// The current round, for the gateway.
+    pub round: Round,
     /// The bundles that still wait, for [`BundleInbox::replace_replica`](crate::BundleInbox::replace_replica).
     pub bundle_queue: Option<BundleQueue>,
     /// The proof of a later epoch. The driver enters it after sending `transmissions`.

@@ -12,14 +12,20 @@ mod progress;
 mod receipts;
 mod waiters;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use parking_lot::Mutex;
 use pelham_execution::Store;
 use pelham_flow::DebtorShares;
 use pelham_types::{
     AccountId, AuthorityError, BatchId, Bundle, BundleError, Configuration, Digest, EncodedBundle,
-    HashedBatch, Network, OPERATOR, TransferId, ValidatorIndex,
+    HashedBatch, Network, OPERATOR, Round, TransferId, ValidatorIndex,
     client_protocol::{Refusal, ServerMessage},
 };
 use tokio::sync::Semaphore;
@@ -30,6 +36,10 @@ pub use self::{
     waiters::Waiter,
 };
 use crate::{BundleSink, quota::get_quota_id};
+
+/// An older batch arrives because the validator catches up. Its debtors sent it in a period for
+/// which their rate limits have no tokens left, so a charge would be a debt that they never repay.
+const MAX_CHARGED_AGE_ROUNDS: Round = 8;
 
 /// The most transfer ids that a member awaits.
 const MAX_AWAITED_IDS: usize = 128 * 1024;
@@ -77,6 +87,8 @@ pub struct GatewayState<R> {
     /// Locked before `debtors`.
     waiters: Mutex<Waiters<R>>,
     debtors: Mutex<DebtorShares>,
+    /// The validator's current round.
+    round: AtomicU64,
 }
 
 impl<R: Recipient> GatewayState<R> {
@@ -94,6 +106,7 @@ impl<R: Recipient> GatewayState<R> {
             awaited_ids: Mutex::default(),
             waiters: Mutex::new(Waiters::new(Arc::clone(&sink), network.genesis.timing)),
             debtors: Mutex::new(DebtorShares::new(network.bounds.validator_count)),
+            round: AtomicU64::default(),
             store,
             sink,
         };
@@ -242,9 +255,16 @@ impl<R: Recipient> GatewayState<R> {
         Ok(Admission::Waiting)
     }
 
+    /// Records the validator's current round.
+    pub fn record_round(&self, round: Round) {
+        self.round.store(round, Ordering::Relaxed);
+    }
+
     /// Records that the validator has stored `batch`, which may be its own.
     pub fn record_stored_batch(&self, now_ms: u64, batch: &HashedBatch) {
         let configuration = self.store.get_configuration();
+        let is_current =
+            batch.id.name.round + MAX_CHARGED_AGE_ROUNDS >= self.round.load(Ordering::Relaxed);
         let (mut waiters, mut debtors) = (self.waiters.lock(), self.debtors.lock());
         for (bundle, digest) in batch.batch.bundles.iter().zip(&batch.bundle_digests) {
             // Anyone can sign a bundle that names a debtor and an unknown key.
@@ -253,7 +273,14 @@ impl<R: Recipient> GatewayState<R> {
             {
                 let debtor = get_quota_id(&configuration, bundle.debtor, &key);
                 let transfer_count = bundle.instructions.len() as u64;
-                debtors.record_stored(1000 * now_ms, debtor, bundle.get_weight(), transfer_count);
+                if is_current {
+                    debtors.record_stored(
+                        1000 * now_ms,
+                        debtor,
+                        bundle.get_weight(),
+                        transfer_count,
+                    );
+                }
                 if batch.id.name.author == self.own_index {
                     waiters.record_first_seal(digest);
                 }

@@ -109,3 +109,17 @@ fn credit_returns_if_another_authors_copy_executes_first_but_was_stored_later() 
         assert_eq!(state.check_submission(0, MEMBER, &bundle).is_ok(), is_returned);
     }
 }
+
+#[test]
+fn batches_that_are_stored_to_catch_up_do_not_count_toward_a_rate_limit() {
+    let limit = Operation::SetRateLimit { member: MEMBER, max_transfers_per_second: Some(100) };
+    let (mut chain, _, state) = create_gateway_after(limit);
+    state.record_round(20);
+    for (round, is_admitted) in [(2, true), (19, false)] {
+        let bundle = chain.generate_bundle(MEMBER, 250, 0).bundle;
+        let name = BatchName { round, author: ValidatorIndex(3) };
+        let batch = Batch { name, bundles: vec![bundle.clone()] };
+        state.record_stored_batch(0, &HashedBatch::new(&chain.network.id, batch.into()));
+        assert_eq!(state.check_submission(0, MEMBER, &bundle).is_ok(), is_admitted, "{round}");
+    }
+}
