@@ -4,6 +4,8 @@
 //! pay again. So the parser repairs nothing: it refuses a reference that is probably a damaged
 //! copy of another, and a placeholder that unrelated payments would share.
 
+use icu_properties::{CodePointSetData, props::DefaultIgnorableCodePoint};
+
 use super::is_scientific_notation;
 use crate::{TransferId, derive_transfer_id};
 
@@ -87,19 +89,9 @@ pub fn is_placeholder(text: &str) -> bool {
 fn is_invisible(character: char) -> bool {
     character.is_control()
         || (character.is_whitespace() && character != ' ')
-        || matches!(
-            character,
-            '\u{ad}'
-                | '\u{34f}'
-                | '\u{61c}'
-                | '\u{180e}'
-                | '\u{200b}'..='\u{200f}'
-                | '\u{202a}'..='\u{202e}'
-                | '\u{2060}'..='\u{206f}'
-                | '\u{fe00}'..='\u{fe0f}'
-                | '\u{feff}'
-                | '\u{fffd}'..='\u{ffff}'
-        )
+        || ('\u{fffd}'..='\u{ffff}').contains(&character)
+        || (!character.is_ascii()
+            && CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character))
 }
 
 /// Returns whether `text` is a UUID for a person, but a reference for [`derive_transfer_id`].
@@ -144,6 +136,8 @@ mod tests {
             ("INV\u{a0}1", "invisible"),
             ("\u{feff}INV-1", "invisible"),
             ("INV-1\u{200b}", "invisible"),
+            ("INV-1\u{3164}", "invisible"),
+            ("INV-1\u{e0100}", "invisible"),
             ("M\u{fffd}ller", "replacement"),
             (&"x".repeat(141), "140 bytes"),
             ("NotProvided", "placeholder"),
