@@ -12,7 +12,7 @@ use pelham_cluster::ChildProcess;
 
 use crate::{
     PACS008, PAYMENTS,
-    files::{read_file, select_columns, write_files},
+    files::{HEADER, read_file, select_columns, write_files},
     list_texts,
     support::{TIMEOUT, TestCluster},
 };
@@ -70,4 +70,15 @@ fn a_named_pipe_gets_the_receipt_or_an_error() {
     assert_eq!(process.wait_for_exit(TIMEOUT).unwrap().code(), Some(0));
     let result = cluster.run_as(0, transfer).expect_exit(3);
     assert!(result.stdout.contains("settled") && result.stderr.contains("no reader"), "{result:?}");
+}
+
+#[test]
+fn inputs_that_differ_in_a_numbered_suffix_have_their_own_outcomes() {
+    let cluster = TestCluster::start();
+    for suffix in ["001", "002"] {
+        let name = format!("payments.{suffix}");
+        write_files(&cluster, &[(&name, &format!("{HEADER}A-{suffix},1,5,EUR\n"))]);
+        cluster.run_as(0, &format!("submit {name}")).expect_exit(0);
+    }
+    assert_eq!(select_columns(&read_file(&cluster, "payments.001.outcomes.csv"), "id"), ["A-001"]);
 }

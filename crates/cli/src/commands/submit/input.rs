@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashSet,
+    ffi::OsStr,
     fs::{self, File},
     io::{self, BufRead, BufReader, Read},
     iter,
@@ -52,7 +53,14 @@ impl Input {
         };
         // A pipe such as /dev/stdin has no directory of its own to write to.
         let directory = output_directory.or(path.parent().filter(|_| path.is_file()));
-        let name = Path::new(path.file_name().unwrap_or_default()).with_extension(extension);
+        // A suffix with digits, as in `payments.001`, is what tells two inputs apart.
+        let is_type =
+            |suffix: &OsStr| suffix.as_encoded_bytes().iter().all(u8::is_ascii_alphabetic);
+        let name = Path::new(path.file_name().unwrap_or_default());
+        let name = match name.extension().is_none_or(is_type) {
+            true => name.with_extension(extension),
+            false => name.with_added_extension(extension),
+        };
         let output_path = directory.unwrap_or(Path::new("")).join(name);
         Ok(Self { path: path.into(), output_path, content })
     }
