@@ -23,7 +23,7 @@ pub enum Operation {
     ReplaceKey { member: AccountId, key: Option<PublicKey> },
     /// Opens an account, or reopens the removed one that `identity` names.
     AddMember { identity: MemberIdentity, key: PublicKey },
-    /// Replaces `member`'s name, BIC and clearing id.
+    /// Replaces `member`'s name, BIC and clearing id. Only releases before 0.4.0 submit it.
     RenameMember { member: AccountId, identity: MemberIdentity },
     /// Suspends, resumes or removes `member`. Removal needs zero balances, and revokes its key.
     SetStatus { member: AccountId, status: AccountStatus },
@@ -43,6 +43,14 @@ pub enum Operation {
     ActivateCommittee(Activation),
     /// Moves the validator with `validator_key`, and cancels any planned committee.
     SetValidatorAddresses { validator_key: PublicKey, addresses: ValidatorAddresses },
+    /// Replaces those of `member`'s names that are given, and keeps the others as they are when the
+    /// operation executes.
+    ChangeNames {
+        member: AccountId,
+        name: Option<String>,
+        bic: Option<String>,
+        clearing_id: Option<String>,
+    },
 }
 
 /// The names of a bank.

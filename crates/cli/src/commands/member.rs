@@ -5,7 +5,7 @@ use std::{num::NonZeroU32, path::PathBuf};
 use anyhow::Context;
 use pelham_ceremony::{AccountCard, Report};
 use pelham_crypto::signature::PublicKey;
-use pelham_types::{Account, AccountId, AccountStatus, MemberIdentity, Operation};
+use pelham_types::{AccountId, AccountStatus, MemberIdentity, Operation};
 
 use crate::{exit::Exit, output::Output, proposal::OperatorArguments};
 
@@ -122,49 +122,40 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
             };
             target.set_status(status).await
         }
-        Action::Rename { target, names } => {
-            let build_operation = |member, account: &Account| {
-                let identity = MemberIdentity {
-                    name: names.name.unwrap_or_else(|| account.name.clone()),
-                    bic: names.bic.or_else(|| account.bic.clone()),
-                    clearing_id: names.clearing_id.or_else(|| account.clearing_id.clone()),
-                };
-                Operation::RenameMember { member, identity }
-            };
-            target.change_account(build_operation).await
+        Action::Rename { target, names: NameArguments { name, bic, clearing_id } } => {
+            target
+                .change_account(|member| Operation::ChangeNames { member, name, bic, clearing_id })
+                .await
         }
         Action::Limit { target, transfers_per_second, .. } => {
             let max_transfers_per_second = transfers_per_second.map(NonZeroU32::get);
             target
-                .change_account(|member, _| Operation::SetRateLimit {
+                .change_account(|member| Operation::SetRateLimit {
                     member,
                     max_transfers_per_second,
                 })
                 .await
         }
         Action::RevokeKey(target) => {
-            target.change_account(|member, _| Operation::ReplaceKey { member, key: None }).await
+            target.change_account(|member| Operation::ReplaceKey { member, key: None }).await
         }
         Action::ReplaceKey { target, key } => {
-            target
-                .change_account(|member, _| Operation::ReplaceKey { member, key: Some(key) })
-                .await
+            target.change_account(|member| Operation::ReplaceKey { member, key: Some(key) }).await
         }
     }
 }
 
 impl Target {
     async fn set_status(&self, status: AccountStatus) -> anyhow::Result<Exit> {
-        self.change_account(|member, _| Operation::SetStatus { member, status }).await
+        self.change_account(|member| Operation::SetStatus { member, status }).await
     }
 
     async fn change_account(
         &self,
-        build_operation: impl FnOnce(AccountId, &Account) -> Operation,
+        build_operation: impl FnOnce(AccountId) -> Operation,
     ) -> anyhow::Result<Exit> {
         let session = self.operator.client.open_operator_session().await?;
         let member = session.find_member(&self.member)?;
-        let account = &session.get_configuration().members[usize::from(member)];
-        self.operator.run_operation(&session, build_operation(member, account)).await
+        self.operator.run_operation(&session, build_operation(member)).await
     }
 }

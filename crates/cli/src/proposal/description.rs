@@ -30,6 +30,14 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
     };
     Ok(match operation {
         Operation::RotateKey { key, .. } => format!("rotate the client key to {key}"),
+        Operation::ReplaceKey { member, key: None }
+            if configuration.supervisor == Some(*member) =>
+        {
+            format!(
+                "revoke the key of the supervisor {}, who can never read the payloads that settle before it has a new key",
+                name(member)
+            )
+        }
         Operation::ReplaceKey { member, key: None } => {
             format!("revoke the key of {}", name(member))
         }
@@ -52,6 +60,23 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
         }
         Operation::RenameMember { member, identity } => {
             format!("rename {} to {}", name(member), describe_identity(identity)?)
+        }
+        Operation::ChangeNames { member, name: new_name, bic, clearing_id } => {
+            // An offline approver may not know the account.
+            let identity = match configuration.get_account(*member) {
+                Some(account) => account.merge_names(new_name, bic, clearing_id),
+                None => MemberIdentity {
+                    name: new_name.clone().unwrap_or(member.to_string()),
+                    bic: bic.clone(),
+                    clearing_id: clearing_id.clone(),
+                },
+            };
+            pelham_ceremony::check_identity(&identity)?;
+            let fields = [("name", new_name), ("BIC", bic), ("clearing id", clearing_id)];
+            let changes = fields
+                .iter()
+                .filter_map(|(label, value)| Some(format!("{label} {:?}", value.as_ref()?)));
+            format!("rename {}: new {}", name(member), Vec::from_iter(changes).join(", "))
         }
         Operation::SetStatus { member, status } => {
             let verb = match status {

@@ -51,3 +51,24 @@ fn operator_reshares_after_a_proposal_has_rotated_its_key() {
     test.apply_change("approve rotation.json");
     test.apply_change("committee change");
 }
+
+#[test]
+fn pending_rename_keeps_a_name_that_changed_after_it_was_written() {
+    let test = TestCluster::start();
+    let rename = "member rename --member 2 --name Renamed --id rename";
+    test.run_as(OPERATOR, &format!("{rename} --proposal name.json")).expect_exit(0);
+    test.apply_change("member rename --member 2 --bic NEWBDEFF");
+    test.apply_change("approve name.json");
+    let member = &test.run_as(OPERATOR, "configuration --json").expect_json(0)["members"][2];
+    assert_eq!([&member["name"], &member["bic"]], ["Renamed", "NEWBDEFF"]);
+    test.apply_change("member rename --member 2 --clearing-id 555");
+    test.apply_change(rename);
+}
+
+#[test]
+fn revocation_of_the_supervisors_key_states_that_it_loses_payloads() {
+    let test = TestCluster::start();
+    test.apply_change("supervisor set --member 5");
+    let result = test.run_as(OPERATOR, "member revoke-key --member 5 --proposal revocation.json");
+    assert!(result.expect_exit(0).stdout.contains("can never read the payloads"));
+}

@@ -88,6 +88,10 @@ impl Configuration {
             Operation::RenameMember { member, identity } => {
                 next.rename_member(*member, identity)?
             }
+            Operation::ChangeNames { member, name, bic, clearing_id } => {
+                let identity = next.get_open_account(*member)?.merge_names(name, bic, clearing_id);
+                next.rename_member(*member, &identity)?
+            }
             &Operation::SetStatus { member, status } => {
                 if status == AccountStatus::Removed {
                     next.replace_key(member, None)?;
@@ -223,6 +227,22 @@ impl Configuration {
         find_member_by_clearing_id(self, text)
             .or_else(|| find_member_by_bic(self, text))
             .or_else(|| AccountId::iter_first(self.members.len()).find(|id| id.to_string() == text))
+    }
+}
+
+impl Account {
+    /// Returns the account's names after an [`Operation::ChangeNames`] with these fields.
+    pub fn merge_names(
+        &self,
+        name: &Option<String>,
+        bic: &Option<String>,
+        clearing_id: &Option<String>,
+    ) -> MemberIdentity {
+        MemberIdentity {
+            name: name.as_ref().unwrap_or(&self.name).clone(),
+            bic: bic.clone().or_else(|| self.bic.clone()),
+            clearing_id: clearing_id.clone().or_else(|| self.clearing_id.clone()),
+        }
     }
 }
 
