@@ -5,8 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use pelham_mesh::LinkStatus;
 use pelham_types::{
-    Round, ValidatorIndex,
+    FaultBounds, Round, ValidatorIndex,
     frame::{ConsensusMessage, Message},
 };
 use pelham_validator::{Phase, Status};
@@ -22,7 +23,8 @@ pub(super) enum PeerState {
     Voting,
     /// It is reachable, and its latest proposal or vote is for an old round.
     Behind,
-    /// It is reachable, and has not proposed or voted since its start.
+    /// It is reachable, and has not proposed or voted since its start. This validator is also not
+    /// voting while its packets do not arrive.
     NotVoting,
     Unreachable,
 }
@@ -55,6 +57,13 @@ impl RestartedPeers {
     }
 }
 
+/// Returns whether this validator's packets are lost, although those of its peers arrive. That takes
+/// more peers that acknowledge nothing than may be Byzantine or impaired themselves.
+pub(super) fn is_unheard(links: &[LinkStatus], bounds: FaultBounds) -> bool {
+    let one_way_count = links.iter().filter(|link| link.is_up && link.is_dormant).count();
+    one_way_count >= bounds.get_unimpaired_quorum()
+}
+
 /// Each validator's state, this one's included.
 #[derive(Clone)]
 pub(super) struct PeerStates {
@@ -77,6 +86,7 @@ impl PeerStates {
         own_index: ValidatorIndex,
         status: &Status,
         restarted: &RestartedPeers,
+        is_unheard: bool,
     ) {
         if now - self.round_sample.1 >= MAX_LAG {
             (self.required_round, self.round_sample) = (self.round_sample.0, (status.round, now));
@@ -85,6 +95,7 @@ impl PeerStates {
             let round = status.peer_rounds.get(usize::from(peer)).copied().unwrap_or(0);
             let state = match status.phase {
                 Phase::Asking | Phase::Recovering if peer == own_index => PeerState::NotVoting,
+                _ if peer == own_index && is_unheard => PeerState::NotVoting,
                 _ if peer == own_index => PeerState::Voting,
                 _ if !status.links.contains(peer) => PeerState::Unreachable,
                 _ if round == 0 || restarted.contains(peer) => PeerState::NotVoting,
@@ -100,5 +111,32 @@ impl PeerStates {
 
     pub fn count_validators(&self, state: PeerState) -> usize {
         self.states.iter().filter(|entry| entry.0 == state).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_validator_whose_packets_are_lost_does_not_count_itself_as_voting() {
+        let (bounds, now) = (FaultBounds::from_validator_count(6).unwrap(), Instant::now());
+        let status = Status { phase: Phase::Ready, ..Status::default() };
+        let one_way = LinkStatus { is_up: true, is_dormant: true, ..LinkStatus::default() };
+        let down = LinkStatus { is_up: false, ..one_way };
+        for (links, expected) in [
+            ([one_way, one_way, down, down], PeerState::Voting),
+            ([one_way, one_way, one_way, down], PeerState::NotVoting),
+        ] {
+            let (mut peers, restarted) = (PeerStates::new(6, now), RestartedPeers::new(6));
+            peers.update_states(
+                now,
+                ValidatorIndex(0),
+                &status,
+                &restarted,
+                is_unheard(&links, bounds),
+            );
+            assert_eq!(peers.states[0].0, expected);
+        }
     }
 }
