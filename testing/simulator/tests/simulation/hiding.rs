@@ -2,8 +2,10 @@
 //! Unless the round is split, neither do those of any other frame before its notarization.
 
 use pelham_adversary::{Control, Strategy};
-use pelham_simulator::{Burst, BurstKind, Election, Family, Fault, Report, Scenario, Silencing};
-use pelham_types::{MemberSet, Round, ValidatorIndex};
+use pelham_simulator::{
+    Burst, BurstKind, Election, Family, Fault, Report, Scenario, Silencing, search::Testbed,
+};
+use pelham_types::{FaultBounds, MemberSet, Round, ValidatorIndex};
 
 use crate::{SECOND_US, run_scenario};
 
@@ -138,4 +140,52 @@ fn both_controls_leak_in_every_round() {
         let scenario = Scenario { control: Some(control), ..create_scenario(0) };
         assert_eq!(find_leaks(&scenario), [true; 4], "{control:?}");
     }
+}
+
+/// For each seed and round under a rotation of 15 ms in which other tags change a proposal or a first
+/// vote, yields the number of first votes that precede the change.
+fn iter_changes_under_rotation(bounds: FaultBounds) -> impl Iterator<Item = usize> {
+    let testbed = Testbed {
+        bounds,
+        duration_us: 3 * SECOND_US / 2,
+        has_sites: true,
+        packet_bytes: 60_000,
+        traffic: None,
+        cpu_percent: None,
+    };
+    let attack = serde_json::from_str(include_str!("../../attacks/rotation.json")).unwrap();
+    (0..6).flat_map(move |seed| {
+        let scenario = testbed.build_attack_scenario(&attack, seed);
+        let scenario = Scenario { strategy: Some(Strategy::Silent), ..scenario };
+        let baseline = run_scenario(scenario.clone());
+        (9..=12).filter_map(move |round| {
+            let election = Election { exception: Some((round, 1000)), ..scenario.election };
+            let changed = run_scenario(Scenario { election, ..scenario.clone() });
+            let [before, after] = [&baseline, &changed].map(|report| {
+                Vec::from_iter(report.bursts.iter().filter(|burst| {
+                    burst.round == round
+                        && matches!(burst.kind, BurstKind::Proposal | BurstKind::FirstVote)
+                }))
+            });
+            assert!(!before.is_empty(), "round {round} was not reached");
+            let common = before.iter().zip(&after).take_while(|(left, right)| left == right);
+            let vote_count = common.filter(|pair| pair.0.kind == BurstKind::FirstVote).count();
+            (before != after).then_some(vote_count)
+        })
+    })
+}
+
+#[test]
+fn tags_change_nothing_under_a_fast_rotation_before_an_adoption_is_possible() {
+    let bounds = FaultBounds::from_validator_count(24).unwrap();
+    for vote_count in iter_changes_under_rotation(bounds) {
+        assert!(vote_count >= bounds.get_unimpaired_quorum(), "changed after {vote_count} votes");
+    }
+}
+
+#[test]
+#[should_panic(expected = "tags changed a first vote")]
+fn known_issue_tags_change_late_first_votes_under_a_fast_rotation() {
+    let mut changes = iter_changes_under_rotation(FaultBounds::from_validator_count(24).unwrap());
+    assert_eq!(changes.next(), None, "tags changed a first vote");
 }
