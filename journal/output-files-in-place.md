@@ -15,4 +15,7 @@ a scheduler that retries through an outage makes one copy.
 
 Merging the earlier outcomes into the new file was rejected: the command would report outcomes that it has not verified, perhaps of another input with the same name.
 
-**Tests.** `crates/cli/tests/connector/output_files.rs`. **Cost.** The output's directory must be writable. A killed run leaves a hidden temporary file, and no partial outcomes.
+My first version lost the file's owner and group, and failed after paying if the file was a mount point (`output_replacement_changes_owner`, by a model tester). The replacement now takes
+the owner. Where no replacement is possible, the finished content is copied in place under a lock, which is whole but not atomic.
+
+**Tests.** `crates/cli/tests/connector/output_files.rs`. **Cost.** A killed run leaves a hidden temporary file, and no partial outcomes.

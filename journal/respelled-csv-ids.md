@@ -30,6 +30,11 @@ ledger confirms it while the original waits at a gateway.
 - *Guards in the command line and JSON.* Programs use `42` and `0042` as different ids, and it would double the entries of the main path.
 - *The full product of signs and zeros in the look-up*: about 1,000 look-ups a row.
 
+## What the first version missed
+
+A model tester paid `2027-01-05 10:30` and then `2027-01-05 10:30:00` (`timestamp_id_spellings_pay_again`): I had given a date and a time a canonical form, but not both together.
+The form now covers that, months and `AM`. `1-2` before `2027-01-02` is found by a look-up only, because a guard must not depend on the current year.
+
 ## Still open
 
 An original without a guard, under a spelling that is not listed, pays again: `transfer --id iNv-1`, then the row `INV-1`. Only reading the reference of

@@ -2,8 +2,8 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read, Write},
-    os::unix::fs::{FileTypeExt, PermissionsExt},
+    io::{self, Read, Seek, Write},
+    os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
@@ -29,38 +29,68 @@ const DESCRIPTOR_PATHS: [&str; 4] = ["/dev/stdout", "/dev/stderr", "/dev/fd", "/
 /// is written in place.
 pub struct OutputFile {
     file: File,
-    /// The path of `file`, and the path that it replaces.
-    replacement: Option<(TempPath, PathBuf)>,
+    /// The regular file that gets the content of `file`.
+    target: Option<PathBuf>,
+    /// The path of `file`, if it can take the place of `target`.
+    temporary_path: Option<TempPath>,
 }
 
 impl OutputFile {
     pub fn create(path: &Path) -> io::Result<Self> {
         let Some(target) = find_replaceable_path(path)? else {
-            return Ok(Self { file: open_in_place(path)?, replacement: None });
+            return Ok(Self { file: open_in_place(path)?, target: None, temporary_path: None });
         };
-        let directory = Path::new(".").join(target.parent().unwrap_or(Path::new("")));
-        let earlier = fs::metadata(&target).ok().map(|metadata| metadata.permissions());
-        let (file, temporary_path) = tempfile::Builder::new()
-            .prefix(".pelham-")
-            .permissions(earlier.clone().unwrap_or(fs::Permissions::from_mode(0o666)))
-            .tempfile_in(directory)?
-            .into_parts();
-        earlier.map(|permissions| file.set_permissions(permissions)).transpose()?;
-        Ok(Self { file, replacement: Some((temporary_path, target)) })
+        let (file, temporary_path) = match create_replacement(&target) {
+            Ok((file, path)) => (file, Some(path)),
+            // A full disk is an error, because the copy would then destroy the earlier content.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied && target.exists() => {
+                (tempfile::tempfile()?, None)
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(Self { file, target: Some(target), temporary_path })
     }
 
     pub fn get_file(&self) -> &File {
         &self.file
     }
 
-    /// Replaces the path's content. After a crash, it has either the earlier or the new content.
-    pub fn commit_content(self) -> io::Result<()> {
-        let Some((temporary_path, target)) = self.replacement else { return Ok(()) };
-        if target.exists() {
-            self.file.sync_data()?;
+    /// Replaces the path's content by a rename. A file that is a mount point, or whose directory or
+    /// owner permits no replacement, gets a copy under a lock.
+    pub fn commit_content(mut self) -> io::Result<()> {
+        let Some(target) = self.target else { return Ok(()) };
+        if let Some(temporary_path) = self.temporary_path {
+            if target.exists() {
+                self.file.sync_data()?;
+            }
+            match temporary_path.persist(&target) {
+                Err(failure) if failure.error.kind() == io::ErrorKind::ResourceBusy => {}
+                result => return Ok(result?),
+            }
         }
-        Ok(temporary_path.persist(target)?)
+        let mut output = File::options().write(true).open(target)?;
+        output.lock()?;
+        self.file.rewind()?;
+        let length = io::copy(&mut self.file, &mut output)?;
+        output.set_len(length)
     }
+}
+
+/// Creates a file beside `target`, with the owner, group and mode of an existing one.
+fn create_replacement(target: &Path) -> io::Result<(File, TempPath)> {
+    let directory = Path::new(".").join(target.parent().unwrap_or(Path::new("")));
+    let earlier = fs::metadata(target).ok();
+    let mode = if earlier.is_some() { 0o600 } else { 0o666 };
+    let (file, path) = tempfile::Builder::new()
+        .prefix(".pelham-")
+        .permissions(fs::Permissions::from_mode(mode))
+        .tempfile_in(directory)?
+        .into_parts();
+    if let Some(earlier) = earlier {
+        fchown(&file, Some(earlier.uid()), Some(earlier.gid()))?;
+        file.set_permissions(earlier.permissions())?;
+    }
+    Ok((file, path))
 }
 
 /// Returns the regular or absent file that `path` leads to, or `None` if it is written in place.

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::Read,
-    os::unix::fs::{PermissionsExt, symlink},
+    os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink},
     process::{Command, Stdio},
     thread,
 };
@@ -81,4 +81,16 @@ fn inputs_that_differ_in_a_numbered_suffix_have_their_own_outcomes() {
         cluster.run_as(0, &format!("submit {name}")).expect_exit(0);
     }
     assert_eq!(select_columns(&read_file(&cluster, "payments.001.outcomes.csv"), "id"), ["A-001"]);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn replacement_by_root_keeps_the_owner_of_an_output_file() {
+    let cluster = TestCluster::start();
+    write_files(&cluster, &[("a.csv", PAYMENTS), ("a.outcomes.csv", "earlier")]);
+    let path = cluster.get_path("a.outcomes.csv");
+    chown(&path, Some(4321), Some(4322)).unwrap();
+    cluster.run_as(0, "submit a.csv").expect_exit(0);
+    let metadata = fs::metadata(path).unwrap();
+    assert_eq!((metadata.uid(), metadata.gid()), (4321, 4322));
 }

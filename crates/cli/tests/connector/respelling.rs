@@ -29,7 +29,13 @@ fn an_unlisted_spelling_of_a_paid_row_is_refused() {
 #[test]
 fn a_spelling_of_an_id_that_another_interface_paid_is_refused() {
     let cluster = TestCluster::start();
-    for (original, copy) in [("4711.00", "4711"), ("01.10", "1.1"), ("+0049", "49"), ("7", "007")] {
+    for (original, copy) in [
+        ("4711.00", "4711"),
+        ("01.10", "1.1"),
+        ("+0049", "49"),
+        ("7", "007"),
+        ("1-2", "2027-01-02"),
+    ] {
         let transfer = format!("transfer --to 1 --amount 5 --currency EUR --id {original}");
         cluster.run_as(0, &transfer).expect_exit(0);
         submit_row(&cluster, &format!("{copy},1,5"), "").expect_error(2, &format!("{original:?}"));

@@ -158,13 +158,12 @@ fn replaced_client_key_is_found_although_too_few_validators_can_refuse_the_old_o
 }
 
 #[test]
+#[ignore = "needs root"]
 fn key_rotation_by_root_keeps_the_owner_of_the_key_file() {
     let test = TestCluster::create();
     let key_file = test.get_path("cluster/members/1/validator.key");
-    // Only root can change an owner, and only root can run the command on another user's file.
-    if chown(&key_file, Some(4321), Some(4321)).is_ok() {
-        test.run_command(ROTATE_KEYS).expect_exit(0);
-        let metadata = fs::metadata(key_file).unwrap();
-        assert_eq!((metadata.uid(), metadata.gid()), (4321, 4321));
-    }
+    chown(&key_file, Some(4321), Some(4321)).unwrap();
+    test.run_command(ROTATE_KEYS).expect_exit(0);
+    let metadata = fs::metadata(key_file).unwrap();
+    assert_eq!((metadata.uid(), metadata.gid()), (4321, 4321));
 }

@@ -17,7 +17,7 @@ pub(super) fn list_canonical_forms(id: &str) -> Vec<String> {
         Vec::from_iter(text.replace('’', "'").split_whitespace().map(String::from)).join(" ");
     let mut forms = list_number_values(&text);
     if forms.is_empty() {
-        forms.push(format_date(&text).or_else(|| format_time(&text)).unwrap_or(text));
+        forms.push(format_timestamp(&text).or_else(|| format_time(&text)).unwrap_or(text));
     }
     forms
 }
@@ -56,23 +56,52 @@ fn format_number(number: &str, mark: char) -> Option<String> {
     })
 }
 
-/// Formats a date that starts with its year. Any other date is ambiguous, and is refused.
-fn format_date(text: &str) -> Option<String> {
-    let parts = Vec::from_iter(text.split(['-', '/', '.']));
-    let [year, month, day] = parts[..] else { return None };
-    let is_short = |part: &str| part.len() <= 2 && is_digits(part);
-    (year.len() == 4 && is_digits(year) && is_short(month) && is_short(day))
-        .then(|| format!("{year}-{month:0>2}-{day:0>2}"))
+/// Formats a month or a date that starts with its year, and its time unless that is midnight. Any
+/// other date is ambiguous, and is refused.
+fn format_timestamp(text: &str) -> Option<String> {
+    let (date, time) = text.split_once([' ', 't']).unwrap_or((text, "0:0"));
+    let (year, month, day) = split_date(date)?;
+    let date = format!("{year}-{month:0>2}-{day:0>2}");
+    Some(match format_time(time)? {
+        time if time == "0:0:0" => date,
+        time => format!("{date} {time}"),
+    })
 }
 
-/// Formats a time such as `1:30`, which a spreadsheet may save as `01:30:00`.
+/// Returns the year, the month and the day of `text`. A month without a day has its first.
+pub(super) fn split_date(text: &str) -> Option<(&str, u8, u8)> {
+    let parse_part = |part: &str, limit| {
+        part.parse().ok().filter(|number| part.len() <= 2 && (1..=limit).contains(number))
+    };
+    let (year, month, day) = match Vec::from_iter(text.split(['-', '/', '.']))[..] {
+        [year, month] => (year, month, "1"),
+        [year, month, day] => (year, month, day),
+        _ => return None,
+    };
+    (year.len() == 4 && is_digits(year)).then_some((
+        year,
+        parse_part(month, 12)?,
+        parse_part(day, 31)?,
+    ))
+}
+
+/// Formats a time such as `1:30`, which a spreadsheet may save as `01:30:00` or `1:30:00 AM`.
 fn format_time(text: &str) -> Option<String> {
-    let mut parts = Vec::from_iter(text.split(':'));
-    if !(2..=3).contains(&parts.len()) || !parts.iter().copied().all(is_digits) {
-        return None;
-    }
-    parts.resize(3, "0");
-    Some(Vec::from_iter(parts.into_iter().map(strip_leading_zeros)).join(":"))
+    let (clock, suffix) = text.split_once(' ').unwrap_or((text, ""));
+    let parse_part = |part: &str| part.parse::<u32>().ok().filter(|_| is_digits(part));
+    let (hour, minute, second) =
+        match clock.split(':').map(parse_part).collect::<Option<Vec<_>>>()?[..] {
+            [hour, minute] => (hour, minute, 0),
+            [hour, minute, second] => (hour, minute, second),
+            _ => return None,
+        };
+    let hour = match suffix {
+        "" => hour,
+        "am" => hour % 12,
+        "pm" => hour % 12 + 12,
+        _ => return None,
+    };
+    Some(format!("{hour}:{minute}:{second}"))
 }
 
 fn strip_leading_zeros(digits: &str) -> &str {
@@ -103,7 +132,9 @@ mod tests {
             (&["iNv-1", "INV–1"], &["inv-1"]),
             (&["Straße  7", "STRASSE 7"], &["strasse 7"]),
             (&["2027-01-05", "2027/1/5"], &["2027-01-05"]),
-            (&["1:30", "01:30:00"], &["1:30:0"]),
+            (&["2027-01", "2027-01-01", "2027-01-01 00:00:00"], &["2027-01-01"]),
+            (&["2027-01-05T21:30:00", "2027/1/5 9:30 PM"], &["2027-01-05 21:30:0"]),
+            (&["1:30", "01:30:00", "1:30:00 AM"], &["1:30:0"]),
             (&["INV-007"], &["inv-007"]),
             (&["1e99"], &["1e99"]),
             (&["f75270bc-95b9-5d43-9db8-398fb8267a24"], &[]),

@@ -40,7 +40,9 @@ pub(super) enum DateNotation {
     Local,
     /// A day and a year of four digits around a word that may be a month in another language.
     UnknownMonth,
-    /// Eight digits.
+    /// Eight digits, of which the first four are the year.
+    CompactYearFirst,
+    /// Eight digits, of which the last four are the year.
     Compact,
     /// The name of a month, and a day or a year of two digits.
     MonthAndNumber,
@@ -88,7 +90,10 @@ fn parse_date(parts: &[&str], gaps: &[&str], current_year: i16) -> Option<(Date,
         [digits] if digits.len() == 8 && digits.is_ascii() => {
             let (first, second, year) = (&digits[..2], &digits[2..4], &digits[4..]);
             let year_first = [&digits[..4], &digits[4..6], &digits[6..]];
-            (vec![year_first, [year, second, first], [year, first, second]], DateNotation::Compact)
+            match build_date(year_first) {
+                Some(_) => (vec![year_first], DateNotation::CompactYearFirst),
+                None => (vec![[year, second, first], [year, first, second]], DateNotation::Compact),
+            }
         }
         [month, year] if is_name(month) && year.len() == 4 => {
             (vec![[year, month, "1"]], DateNotation::MonthAndYear)

@@ -98,7 +98,7 @@ pub(super) fn has_state_word(text: &str) -> bool {
             .any(|pair| has_word(NEGATIONS, pair[0]) && has_word(NEGATED_WORDS, pair[1]))
 }
 
-/// A value is a condition if it has a state, is a date, or has a future day, month and year.
+/// A value is a condition if it has a state, starts with a date, or has a future day, month and year.
 fn is_condition_value(value: &str, today: Date) -> bool {
     if has_state_word(value) {
         return true;
@@ -108,8 +108,10 @@ fn is_condition_value(value: &str, today: Date) -> bool {
     }
     let is_condition = |DateMatch { date, notation, is_whole_text }| match notation {
         DateNotation::YearFirst | DateNotation::Local => {
-            is_whole_text || (date > today && date.year() <= today.year() + MAX_FUTURE_YEARS)
+            (is_whole_text || date > today) && date.year() <= today.year() + MAX_FUTURE_YEARS
+                || (is_whole_text && value.contains(&date.year().to_string()))
         }
+        DateNotation::CompactYearFirst => is_whole_text && date.year() >= 2000,
         DateNotation::MonthAndNumber => is_whole_text,
         // An account number of eight digits is often a date in some century.
         DateNotation::Compact | DateNotation::UnknownMonth => {
@@ -117,7 +119,11 @@ fn is_condition_value(value: &str, today: Date) -> bool {
         }
         DateNotation::MonthAndYear => false,
     };
-    find_dates(value, today.year()).into_iter().any(is_condition)
+    let first_word = value.split([' ', 'T']).next().unwrap_or(value);
+    [value, first_word]
+        .into_iter()
+        .flat_map(|text| find_dates(text, today.year()))
+        .any(is_condition)
 }
 
 fn join_letters(text: &str) -> String {

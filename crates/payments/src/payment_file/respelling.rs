@@ -18,7 +18,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use super::{
     FileError, PaymentFile, Problems,
-    canonical_id::list_number_values,
+    canonical_id::{list_number_values, split_date},
     row::CheckedRow,
     settled_transfers::SettledTransfers,
     spelling_guard::{
@@ -108,6 +108,15 @@ fn list_spellings(reference: &str) -> Vec<String> {
     let values = list_number_values(reference);
     let mut spellings =
         Vec::from_iter(values.iter().flat_map(|value| list_number_spellings(value)));
+    // A spreadsheet completes `1-2` with the current year.
+    if let Some((_, month, day)) = split_date(reference) {
+        for (left, right) in [(month, day), (day, month)] {
+            for mark in ['-', '/', '.'] {
+                spellings
+                    .extend([format!("{left}{mark}{right}"), format!("{left:02}{mark}{right:02}")]);
+            }
+        }
+    }
     let lowercase = reference.to_lowercase();
     spellings.extend([reference.to_uppercase(), capitalize_words(&lowercase), lowercase]);
     spellings.sort_unstable();

@@ -348,7 +348,12 @@ fn an_unread_column_that_may_hold_a_condition_stops_the_file() {
         assert!(message.contains(&format!("otherwise: {name:?};")), "{message}");
     }
     for (name, value) in [
-        ("remark", &*format!("{}0630", get_today().year())),
+        ("remark", "20270630"),
+        ("remark", "20990318"),
+        ("remark", "20270207T100000Z"),
+        ("remark", "20270207 1000"),
+        ("remark", "07-Feb 10h"),
+        ("remark", "30.06.2099"),
         ("remark", "6/30/2027 10:00"),
         ("remark", "2027-06-30T10:00:00Z"),
         ("remark", "Cancelled by customer 7"),
