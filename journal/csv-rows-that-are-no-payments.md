@@ -26,6 +26,9 @@ expected `100,1600 Main St` to be certain, but `100,1600` is a valid 100.16.
 My first version paid notes such as `20270207T100000Z` and `20290318`, which the release had refused (`future_compact_date_in_note_is_paid`, by a model tester). I had limited
 compact dates to a year from today, for the sake of account numbers, and had changed the existing test's date to fit. That test has its date back, and the first word of a note is checked by itself again.
 
+The same tester found that month names in seven languages refused the ordinary ids `OUT-1` and `GEN-01`, and the title `Q1 Payments 2027`. Those pass now.
+`Batch 12 Payroll 2027` still stops a file, because `Payroll` may be a month in an unknown language.
+
 These rules remain heuristics: a total with an id and a creditor like those of the payments cannot be told from one.
 
 **Tests.** `a_total_or_a_comment_is_no_payment`, `a_split_amount_is_refused_whatever_label_or_sign_follows_it`, `an_unread_column_that_may_hold_a_condition_stops_the_file`

@@ -10,4 +10,6 @@
 decimal point. Counting them as zero was rejected, because it refuses correct messages. A rate is read for 100 units only if one currency is not among eight
 near parity. The Danish krone is such a currency, although it has a minor unit, so the exponent could not decide.
 
+A second tester found two gaps in that: a charge of 0.00 USD still counted, and beside an exchange rate a charge in a third currency was taken for one in the instructed currency.
+
 **Test.** `amounts_that_contradict_each_other_are_refused`. **Cost.** A message whose foreign charges exceed half of its amount gets AM09.

@@ -58,6 +58,7 @@ pub(crate) fn check_instructed_amount(
     let charges: Vec<_> = iter_children(transaction, "ChrgsInf")
         .filter_map(|charge| find_element(charge, "Amt").or(find_element(charge, "ChrgsAmt")))
         .chain(find_amount("CompstnAmt"))
+        .filter(|charge| parse_value(*charge) != Some(0))
         .collect();
     let AmountNames { settled: settled_name, instructed: instructed_name, .. } = names;
     let problem = match (has_same_currency(settled, instructed), rate) {
@@ -106,13 +107,17 @@ fn is_converted(settled: Node, instructed: Node, rate: &str, charges: &[Node]) -
         let code = get_currency(amount).unwrap_or_default();
         UNIT_QUOTED_CURRENCIES.iter().any(|listed| listed.eq_ignore_ascii_case(code))
     };
+    let (comparable, foreign): (Vec<_>, Vec<_>) = (charges.iter().copied()).partition(|charge| {
+        has_same_currency(*charge, settled) || has_same_currency(*charge, instructed)
+    });
     let factor_count = if is_unit_quoted(settled) && is_unit_quoted(instructed) { 2 } else { 4 };
     [rate, 1.0 / rate, rate / 100.0, 100.0 / rate].into_iter().take(factor_count).any(|factor| {
         let convert = |amount: &Node| {
             get_value(*amount) * if has_same_currency(*amount, settled) { 1.0 } else { factor }
         };
         let rounding = 1.0 + get_value(settled) * RELATIVE_TOLERANCE;
-        let tolerance = rounding + charges.iter().map(convert).sum::<f64>();
+        let foreign_bound = if foreign.is_empty() { 0.0 } else { convert(&instructed) / 2.0 };
+        let tolerance = rounding + foreign_bound + comparable.iter().map(convert).sum::<f64>();
         (convert(&instructed) - get_value(settled)).abs() <= tolerance
     })
 }

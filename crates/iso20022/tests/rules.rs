@@ -303,6 +303,18 @@ fn amounts_that_contradict_each_other_are_refused() {
         (instruct("EUR", "130", &charge.replace("EUR", "USD")), PAID),
         (instruct("EUR", "13", &charge.replace("EUR", "USD")), "AM09"),
         (instruct("EUR", "12550", &charge.replace("EUR", "USD")), "AM09"),
+        (instruct("EUR", "130", &charge.replace("EUR", "USD").replace("4.50", "0")), "AM09"),
+        (
+            instruct(
+                "USD",
+                "13.80",
+                &format!(
+                    "<XchgRate>1.1</XchgRate>{}",
+                    charge.replace("EUR", "JPY").replace("4.50", "900")
+                ),
+            ),
+            "AM09",
+        ),
         (instruct("JPY", "20000", "<XchgRate>0.6275</XchgRate>"), PAID),
         (instruct("USD", "13805", "<XchgRate>0.9091</XchgRate>"), "AM09"),
     ]);

@@ -59,9 +59,12 @@ pub(super) fn find_dates(text: &str, current_year: i16) -> Vec<DateMatch> {
         let Some(window) = tokens.get(start..start + length) else { continue };
         let parts = Vec::from_iter(window.iter().map(|range| &text[range.clone()]));
         let gaps = Vec::from_iter(window.windows(2).map(|pair| &text[pair[0].end..pair[1].start]));
+        // The number in `Q1` is no day.
+        let is_suffix = text[..window[0].start].ends_with(char::is_alphabetic);
         if start + length > covered_end
             && (length == 3 || start >= covered_end)
             && let Some((date, notation)) = parse_date(&parts, &gaps, current_year)
+            && !(is_suffix && notation == DateNotation::UnknownMonth)
         {
             covered_end = start + length;
             let is_whole_text = window[0].start == 0 && is_time(&text[window[length - 1].end..]);
@@ -138,6 +141,12 @@ fn build_date([year, month, day]: [&str; 3]) -> Option<Date> {
     let parse_number = |text: &str| text.parse().ok().filter(|_| text.len() <= 2);
     Date::new(year, parse_number(month).or_else(|| parse_month_name(month))?, parse_number(day)?)
         .ok()
+}
+
+/// Returns whether `text` has the English name of a month, or its abbreviation.
+pub(super) fn has_english_month(text: &str) -> bool {
+    let text = text.to_lowercase();
+    MONTH_NAMES.iter().any(|names| text.contains(&names[..3]))
 }
 
 fn parse_month_name(word: &str) -> Option<i8> {

@@ -9,7 +9,7 @@ use jiff::civil::{Date, date};
 use super::{
     Problems,
     canonical_id::is_grouped,
-    dates::{DateNotation, find_dates},
+    dates::{DateNotation, find_dates, has_english_month},
     row::CheckedRow,
     structure::COMMENT_MARKS,
 };
@@ -116,6 +116,14 @@ fn is_formatted_number(id: &str) -> bool {
 /// Recognizes the forms in which spreadsheets display dates, such as `02. Jan` and `1/2/2027`. A
 /// date that starts with its year is unambiguous, and has a canonical form.
 fn is_date(id: &str, today: Date) -> bool {
+    // No spreadsheet writes `OUT-1` or `GEN-01`, which are months in Portuguese and Italian.
+    if id.contains(char::is_uppercase)
+        && !id.contains(char::is_lowercase)
+        && id.starts_with(char::is_alphabetic)
+        && !has_english_month(id)
+    {
+        return false;
+    }
     find_dates(id, today.year()).iter().any(|found| {
         found.is_whole_text
             && matches!(found.notation, DateNotation::Local | DateNotation::MonthAndNumber)

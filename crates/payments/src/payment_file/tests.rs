@@ -292,6 +292,7 @@ fn ids_that_a_spreadsheet_rewrote_are_refused_in_any_locale() {
         "06.01.27",
         "5-1-2027",
         "03. Mrz",
+        "gen-27",
         "1/5/2027 10:00",
         "<NA>",
         "\"#NV\"",
@@ -309,6 +310,8 @@ fn ids_that_a_spreadsheet_rewrote_are_refused_in_any_locale() {
         "Jan-27-rent",
         "1-2",
         "12-ABC",
+        "OUT-1",
+        "GEN-01",
     ] {
         assert_eq!(list_payments(format!("{HEADER}{id},1,5,EUR\n")).len(), 1, "{id}");
     }
@@ -404,6 +407,7 @@ fn a_total_or_a_comment_is_no_payment() {
         let message = get_error(format!("{HEADER}{text}"));
         assert!(message.contains(expected), "{message:?} lacks {expected:?}");
     }
+    assert!(get_error(format!("{HEADER}A-1,1,5,EUR\nTotal 2027-01,1,5,EUR\n")).contains("total"));
     assert!(get_error(format!("note,{HEADER}#rent,A,1,5,EUR\n")).contains("commented out"));
     for row in ["INV-3,BKABZZ00,350.50,EUR", "TOTAL-7,BKABZZ00,5,EUR", "rent,2,5,EUR"] {
         assert_eq!(list_payments(format!("{HEADER}{rows}{row}\n")).len(), 3, "{row}");

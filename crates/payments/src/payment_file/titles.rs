@@ -75,6 +75,7 @@ mod tests {
             "Holding AG",
             "1. Januar 2027",
             "Run 3 of 2027",
+            "Q1 Payments 2027",
         ] {
             assert_eq!(check(title), Ok(()), "{title}");
         }

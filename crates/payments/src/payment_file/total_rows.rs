@@ -103,7 +103,6 @@ impl RowGroup {
         let has_other_form = (!row.has_digit_in_id && !self.has_id_without_digit)
             || (row.has_numeric_creditor && !self.has_numeric_creditor);
         self.sum == i128::from(row.amount)
-            && self.row_count >= 2
-            && (has_other_form || row.has_total_word)
+            && (row.has_total_word || (has_other_form && self.row_count >= 2))
     }
 }
