@@ -1,9 +1,12 @@
 //! Slices of this validator's chunks. Every creditor asks for the same recent batches, so their
 //! chunks are cached when they are written. The log bypasses the page cache.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    cell::Cell,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use bytes::Bytes;
@@ -25,6 +28,11 @@ type BatchChunks = Arc<[Bytes]>;
 type AbsenceKey = (u64, Height, BatchId);
 
 const ABSENCE_CACHE_BYTES: usize = 256 << 10;
+
+thread_local! {
+    /// The batches that this thread has looked up in the log for slices.
+    static MISS_COUNT: Cell<u64> = const { Cell::new(0) };
+}
 
 /// The chunks that were recently written or read.
 pub struct ChunkCaches {
@@ -61,6 +69,12 @@ impl ChunkCaches {
         select_slices(queries, |address| self.get_chunks(address).ok_or(())).ok()
     }
 
+    /// Returns the result of `work`, and the number of batches that its slices needed from the log.
+    pub fn count_misses<T>(&self, work: impl FnOnce() -> T) -> (T, u64) {
+        let previous_count = MISS_COUNT.get();
+        (work(), MISS_COUNT.get() - previous_count)
+    }
+
     pub(crate) fn invalidate_absences(&self) {
         self.repair_count.fetch_add(1, Ordering::SeqCst);
     }
@@ -88,6 +102,10 @@ impl Store {
             if let Some(chunks) = self.chunk_caches.get_chunks(address) {
                 return Ok(chunks);
             }
+            if !finder.has_budget() {
+                return Ok(BatchChunks::default());
+            }
+            MISS_COUNT.set(MISS_COUNT.get() + 1);
             let absence_key = self.chunk_caches.get_absence_key(address);
             let is_executed = address.height <= self.get_executed_height();
             let chunks = finder.read_chunks(address.height, &address.batch)?;

@@ -209,6 +209,14 @@ pub const FAULT_MEMORY_US: u64 = 10_000_000;
 /// Up to this many bytes of payloads are requested again while a request for them is pending, which
 /// hides a cut-off of its replica. More would saturate the machine of a large creditor.
 pub const MAX_COPY_BYTES: usize = 32 << 10;
+/// The payload bytes that a client requests before it knows its rate: under a second at 10 Mbit/s.
+pub(crate) const INITIAL_DOWNLOAD_BYTES: usize = 1 << 20;
+/// The most payload bytes that a client has requested at a time. That carries 150 MB/s.
+pub(crate) const MAX_DOWNLOAD_BYTES: usize = 16 << 20;
+/// A window is divided among at least this many requests, so that it spreads over replicas.
+pub(crate) const PARTS_PER_WINDOW: usize = 4;
+/// A request is not split below this size, at which its fixed costs dominate.
+pub const MIN_PART_BYTES: usize = 16 << 10;
 /// From this many of the member's entries in a page, further sources are only asked for a header.
 pub const LARGE_PAGE_ENTRIES: u64 = 64;
 
@@ -222,6 +230,9 @@ pub struct ReadTiming {
     /// The same for payloads, which take a round trip to the replica, its wait for a request batch,
     /// and two round trips to holders.
     pub payload_hedge_us: u64,
+    /// The time that a full window of payloads should take. It stays below the longest hedge delay,
+    /// so that replicas on a saturated link keep their rank.
+    pub download_horizon_us: u64,
     /// The least time between a replica's announcements, each of which causes a request batch.
     pub announcement_interval_us: u64,
 }
@@ -234,6 +245,7 @@ impl ReadTiming {
             slice_hedge_us: 40_000 + 2 * round_trip_us,
             query_hedge_us: 150_000 + 4 * round_trip_us,
             payload_hedge_us: 100_000 + 4 * round_trip_us,
+            download_horizon_us: 400_000 + 4 * round_trip_us,
             announcement_interval_us: 1000 * timing.get_round_ms() + round_trip_us,
         }
     }

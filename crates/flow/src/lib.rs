@@ -7,6 +7,7 @@
 
 mod author_limit;
 pub mod config;
+mod download_window;
 mod fair_share;
 mod hedged_fetch;
 mod peer_ranking;
@@ -14,6 +15,7 @@ mod shared_budget;
 mod token_bucket;
 
 pub use author_limit::AuthorLimit;
+pub use download_window::{DownloadWindow, SendMark};
 pub use fair_share::DebtorShares;
 pub use hedged_fetch::{HedgedFetch, Redundancy};
 pub use peer_ranking::{PeerRanking, Verdict};

@@ -138,7 +138,7 @@ impl SyncService {
         }
     }
 
-    /// Returns the class of `request`, and its number of disk reads.
+    /// Returns the class of `request`, and its number of disk reads if that is known beforehand.
     fn classify_request(&self, request: &PeerRequest) -> (&RequestClass, u64) {
         let Server { ledger, recent_slices, recent_chunks, history, downloads, .. } = &self.server;
         let first_height = self.store.get_executed_height().saturating_sub(RECENT_HEIGHT_COUNT);
@@ -148,10 +148,7 @@ impl SyncService {
             PeerRequest::Slices(queries) if queries.iter().all(|x| is_recent(&x.address)) => {
                 (recent_slices, 0)
             }
-            PeerRequest::Slices(queries) => {
-                let batches = queries.chunk_by(|x, y| x.address.batch == y.address.batch);
-                (history, batches.count() as u64)
-            }
+            PeerRequest::Slices(_) => (history, 0),
             PeerRequest::Chunks(addresses) => {
                 let class = if addresses.iter().all(is_recent) { recent_chunks } else { downloads };
                 let batches = addresses.chunk_by(|x, y| x.batch == y.batch);
@@ -190,9 +187,13 @@ impl SyncService {
             return encode_response(&mut permit, &request, response);
         }
         let store = self.store.clone();
+        let is_history = std::ptr::eq(self.classify_request(&request).0, &self.server.history);
         permit
             .run_job(move |permit| {
-                encode_response(permit, &request, store.handle_peer_request(&request))
+                let (response, miss_count) =
+                    store.chunk_caches.count_misses(|| store.handle_peer_request(&request));
+                permit.add_cost(if is_history { miss_count * DISK_READ_COST_NS } else { 0 });
+                encode_response(permit, &request, response)
             })
             .await
     }

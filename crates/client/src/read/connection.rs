@@ -5,7 +5,10 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -23,7 +26,7 @@ use tokio::{sync::mpsc, time::timeout};
 
 use crate::endpoint::Endpoint;
 
-/// A connection that delivers nothing for this long is closed, unless it only awaits pushes.
+/// A connection that delivers no byte for this long is closed, unless it only awaits pushes.
 const IDLE_TIMEOUT: Duration = HEIGHT_WAIT.saturating_mul(3);
 /// The most requests that wait to be written to one connection.
 const REQUEST_QUEUE_LENGTH: usize = 256;
@@ -49,6 +52,8 @@ struct ConnectionHandle {
     requests: mpsc::Sender<Request>,
     /// The validator's key when the connection was opened. A replaced validator may keep answering.
     validator_key: Option<PublicKey>,
+    /// The bytes that have arrived of an incomplete message.
+    partial_bytes: Arc<AtomicUsize>,
 }
 
 pub(super) struct ConnectionPool {
@@ -83,6 +88,13 @@ impl ConnectionPool {
         receiver
     }
 
+    /// Returns whether a large message of `validator` has partly arrived.
+    pub fn is_receiving(&self, validator: ValidatorIndex) -> bool {
+        self.connections.lock().get(&validator).is_some_and(|connection| {
+            !connection.requests.is_closed() && connection.partial_bytes.load(Ordering::Relaxed) > 0
+        })
+    }
+
     fn get_connection(&self, validator: ValidatorIndex) -> mpsc::Sender<Request> {
         let mut connections = self.connections.lock();
         let validator_key = self.endpoint.find_validator_key(validator);
@@ -90,8 +102,12 @@ impl ConnectionPool {
             |x: &ConnectionHandle| x.requests.is_closed() || x.validator_key != validator_key;
         if connections.get(&validator).is_none_or(is_outdated) {
             let (sender, requests) = mpsc::channel(REQUEST_QUEUE_LENGTH);
-            tokio::spawn(run_connection(Arc::clone(&self.endpoint), validator, requests));
-            connections.insert(validator, ConnectionHandle { requests: sender, validator_key });
+            let (endpoint, partial_bytes) = (Arc::clone(&self.endpoint), Arc::default());
+            tokio::spawn(run_connection(endpoint, validator, requests, Arc::clone(&partial_bytes)));
+            connections.insert(
+                validator,
+                ConnectionHandle { requests: sender, validator_key, partial_bytes },
+            );
         }
         connections[&validator].requests.clone()
     }
@@ -101,11 +117,12 @@ async fn run_connection(
     endpoint: Arc<Endpoint>,
     validator: ValidatorIndex,
     mut requests: mpsc::Receiver<Request>,
+    partial_bytes: Arc<AtomicUsize>,
 ) {
     let waiters = Waiters::default();
     let Err(cause) = match endpoint.connect(validator).await {
         Ok((reader, writer)) => tokio::select! {
-            result = read_responses(reader, &waiters) => result,
+            result = read_responses(reader, &waiters, partial_bytes) => result,
             result = write_requests(writer, &mut requests, &waiters) => result,
         },
         Err(error) => Err(error.into()),
@@ -117,9 +134,21 @@ async fn run_connection(
     }
 }
 
-async fn read_responses(mut reader: MessageReader, waiters: &Waiters) -> ConnectionEnd {
+async fn read_responses(
+    mut reader: MessageReader,
+    waiters: &Waiters,
+    partial_bytes: Arc<AtomicUsize>,
+) -> ConnectionEnd {
+    reader.set_progress_gauge(Arc::clone(&partial_bytes));
+    let mut checked_bytes = 0;
     loop {
-        let Ok(bytes) = timeout(IDLE_TIMEOUT, reader.read_message()).await else {
+        let result = timeout(IDLE_TIMEOUT, reader.read_message()).await;
+        let received_bytes = if result.is_ok() { 0 } else { partial_bytes.load(Ordering::Relaxed) };
+        // On a slow link, one message can take longer than the timeout.
+        if std::mem::replace(&mut checked_bytes, received_bytes) < received_bytes {
+            continue;
+        }
+        let Ok(bytes) = result else {
             let waiters = waiters.lock();
             let is_subscribed = |x: &Waiter| x.is_subscription && !x.sender.is_closed();
             if !waiters.is_empty() && waiters.values().all(is_subscribed) {

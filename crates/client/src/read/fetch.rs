@@ -17,9 +17,13 @@ use tokio::time::{Instant, timeout_at};
 use super::{
     Reader,
     connection::Response,
+    download::Part,
     ranked_peers::{RankedPeers, RequestTracker},
 };
 use crate::ReadError;
+
+/// The time between two checks whether a postponed hedge is due.
+const PACING_INTERVAL_US: u64 = 25_000;
 
 /// A response that no honest validator sends.
 #[derive(Debug, thiserror::Error)]
@@ -38,6 +42,9 @@ pub(super) struct Fetch<'a> {
     hedging: HedgedFetch,
     /// The only validator to ask.
     pinned: Option<ValidatorIndex>,
+    /// Paces the hedges of a large read.
+    part: Option<&'a Part<'a>>,
+    requested_at_us: u64,
     deadline: Instant,
     responses: FuturesUnordered<BoxFuture<'a, (ValidatorIndex, Response, RequestTracker<'a>)>>,
     /// The validators that have sent a valid answer. They are not asked again.
@@ -80,8 +87,24 @@ impl<'a> Fetch<'a> {
         hedging: HedgedFetch,
     ) -> Self {
         let (deadline, cause) = (reader.get_deadline(), "no validator answered".into());
-        let (pinned, responses, answered) = Default::default();
-        Self { reader, request, peers, hedging, pinned, deadline, responses, answered, cause }
+        let (pinned, part, requested_at_us, responses, answered) = Default::default();
+        Self {
+            reader,
+            request,
+            peers,
+            hedging,
+            pinned,
+            part,
+            requested_at_us,
+            deadline,
+            responses,
+            answered,
+            cause,
+        }
+    }
+
+    pub fn with_part(self, part: Option<&'a Part<'a>>) -> Self {
+        Self { part, ..self }
     }
 
     /// Makes this fetch part of a read that started earlier.
@@ -117,6 +140,7 @@ impl<'a> Fetch<'a> {
                 match result {
                     Ok(answer) => {
                         self.answered.insert(validator);
+                        self.part.inspect(|part| part.record_answer(validator));
                         return Ok(answer);
                     }
                     Err((Verdict::Invalid, reason)) if self.pinned.is_some() => {
@@ -135,22 +159,41 @@ impl<'a> Fetch<'a> {
         &mut self,
         missing_count: usize,
     ) -> (ValidatorIndex, Response, RequestTracker<'a>) {
-        let Self { reader, request, peers, hedging, responses, answered, .. } = self;
+        let mut poll_at_us = self.send_requests(missing_count);
         loop {
-            let (now_us, is_useful) = (peers.get_time_us(), |peer| !answered.contains(peer));
-            let validators =
-                hedging.poll_requests(now_us, &peers.ranking.lock(), missing_count, is_useful);
-            for validator in validators {
-                let response = reader.connections.send_request(validator, request.clone());
-                let tracker = peers.track_request(validator);
-                responses.push(response.map(move |x| (validator, x, tracker)).boxed());
-            }
             tokio::select! {
                 biased;
-                Some(result) = responses.next() => return result,
-                () = peers.wait_until(hedging.get_deadline_us(now_us)) => {}
+                Some(result) = self.responses.next() => return result,
+                () = self.peers.wait_until(poll_at_us) => {}
             }
+            let now_us = self.peers.get_time_us();
+            let is_postponed =
+                |x: &Part| !x.is_retired() && !x.may_hedge(now_us, self.requested_at_us);
+            poll_at_us = match self.part.is_some_and(is_postponed) && !self.responses.is_empty() {
+                // The delay shrinks as other parts arrive.
+                true => Some(now_us + PACING_INTERVAL_US),
+                false => self.send_requests(missing_count),
+            };
         }
+    }
+
+    /// Returns the time at which further requests may be due.
+    fn send_requests(&mut self, missing_count: usize) -> Option<u64> {
+        let Self { reader, request, peers, hedging, responses, answered, part, .. } = self;
+        if part.is_some_and(Part::is_retired) {
+            return None;
+        }
+        let (now_us, is_useful) = (peers.get_time_us(), |peer| !answered.contains(peer));
+        let validators =
+            hedging.poll_requests(now_us, &peers.ranking.lock(), missing_count, is_useful);
+        for validator in validators {
+            let response = reader.connections.send_request(validator, request.clone());
+            let tracker = peers.track_request(validator);
+            responses.push(response.map(move |x| (validator, x, tracker)).boxed());
+            part.inspect(|part| part.record_request(validator));
+            self.requested_at_us = now_us;
+        }
+        hedging.get_deadline_us(now_us)
     }
 }
 

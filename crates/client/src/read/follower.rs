@@ -34,6 +34,8 @@ use crate::ReadError;
 /// A source that has sent an invalid page waits this many times longer than one that has failed.
 const INVALID_DELAY_FACTOR: u32 = 32;
 const MAX_EXPLORATION_INTERVAL: Duration = Duration::from_secs(1);
+/// The same while a page is arriving. On a slow link, a copy each second would keep all from ending.
+const MAX_RECEIVING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// A page, or an error and its time.
 pub(super) type PageResult = Result<Page, (ReadError, Instant)>;
@@ -55,6 +57,8 @@ struct Follower {
     in_flight: MemberSet,
     next_allowed_at: BTreeMap<ValidatorIndex, Instant>,
     explored_at: Instant,
+    /// Whether a probe may lead to a copy of a page that is arriving. Each exploration allows one.
+    may_copy: bool,
     exploration_interval: Duration,
 }
 
@@ -76,6 +80,7 @@ pub(super) async fn follow_ledger(
         in_flight: MemberSet::default(),
         next_allowed_at: BTreeMap::new(),
         explored_at: Instant::now(),
+        may_copy: false,
         exploration_interval: reader.retry_delay,
         reader: reader.clone(),
     };
@@ -128,7 +133,7 @@ impl Follower {
             };
             self.in_flight.remove(validator);
             if is_probe && matches!(response, Ok(ServerMessage::Header(_))) {
-                if from == next {
+                if from == next && (!self.is_receiving() || std::mem::take(&mut self.may_copy)) {
                     self.start_request(validator, next, false);
                 }
                 continue;
@@ -165,9 +170,16 @@ impl Follower {
         }
     }
 
+    fn is_receiving(&self) -> bool {
+        self.in_flight.iter().any(|source| self.reader.connections.is_receiving(source))
+    }
+
     /// Asks one more validator. The interval doubles until a page arrives.
     fn explore_validator(&mut self) {
-        let max_interval = self.exploration_interval.max(MAX_EXPLORATION_INTERVAL);
+        self.may_copy = true;
+        let max_interval =
+            if self.is_receiving() { MAX_RECEIVING_INTERVAL } else { MAX_EXPLORATION_INTERVAL };
+        let max_interval = self.exploration_interval.max(max_interval);
         self.exploration_interval = max_interval.min(2 * self.exploration_interval);
         self.explored_at = Instant::now();
         if let Some(&validator) = self.sources.get(self.source_count) {

@@ -14,6 +14,7 @@
 mod account_page;
 mod connection;
 mod contents;
+mod download;
 mod fetch;
 mod follower;
 mod lookup;
@@ -40,7 +41,7 @@ use pelham_flow::{
     config::{ANNOUNCER_COUNT, REPLICA_GROUP_COUNT, ReadTiming},
 };
 use pelham_types::{AccountId, HeaderProof, Height, ProofError, ValidatorIndex};
-use tokio::{sync::Semaphore, task::JoinSet};
+use tokio::task::JoinSet;
 
 use self::{connection::ConnectionPool, prefetch::Prefetcher, ranked_peers::RankedPeers};
 pub use self::{
@@ -91,7 +92,7 @@ pub(crate) struct Reader {
     /// The validators that read payloads from slices, in an order that a group of members shares.
     replicas: RankedPeers,
     prefetcher: Prefetcher,
-    part_permits: Semaphore,
+    downloads: download::Downloads,
     /// The highest height that a read has shown to be certified.
     known_height: AtomicU64,
     poller: poll::Poller,
@@ -126,7 +127,7 @@ impl Reader {
             pinned_validators: RankedPeers::new(validators.clone()),
             validators: RankedPeers::new(validators),
             replicas: RankedPeers::new(PeerRanking::new(replicas, timing.payload_hedge_us)),
-            part_permits: Semaphore::new(payloads::MAX_CONCURRENT_PARTS),
+            downloads: download::Downloads::new(timing.download_horizon_us),
             known_height: AtomicU64::new(0),
             poller: poll::Poller::new(reader.clone()),
             lookup_batcher: Default::default(),

@@ -3,22 +3,19 @@
 use std::{future::ready, sync::atomic::Ordering};
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
 use pelham_flow::{HedgedFetch, Redundancy, config::MAX_COPY_BYTES};
 use pelham_types::{
     Instruction, ValidatorIndex,
-    client_protocol::{ClientRequest, PayloadResult, ServerMessage, split_payload_requests},
+    client_protocol::{ClientRequest, MAX_PAGE_PAYLOAD_BYTES, PayloadResult, ServerMessage},
 };
 
 use super::{
     Reader,
+    download::{Part, get_charged_bytes},
     fetch::{Fetch, InvalidResponse},
 };
 use crate::{CertifiedEntry, ReadError};
 
-/// The most requests for large reads of payloads that a client has in flight, without their hedges.
-/// That carries 150 MB/s. On a saturated link, more would only become overdue and be repeated.
-pub(super) const MAX_CONCURRENT_PARTS: usize = 16;
 /// After this many claims of a bad encoding, the claim is probably true.
 const CREDIBLE_CLAIM_COUNT: usize = 3;
 /// Bounds the download that false claims of that many replicas can cause at once.
@@ -130,37 +127,37 @@ impl Reader {
         }
     }
 
-    /// Reads `entries` in parts that each fit in one request.
+    /// Reads few `entries` at once, and more within the client's window.
     async fn fetch_payloads(
         &self,
         entries: &[CertifiedEntry],
         validator: Option<ValidatorIndex>,
     ) -> Result<Vec<PayloadResult>, ReadError> {
-        let parts = split_payload_requests(entries, |entry| &entry.get_entry().instruction);
-        let is_urgent = parts.len() == 1 && !self.prefetcher.cache.lock().announcers.is_empty();
-        let fetch_part = async |part: &[CertifiedEntry]| {
-            let is_large = count_payload_bytes(part) > MAX_COPY_BYTES;
-            let is_idle = self.part_permits.available_permits() == MAX_CONCURRENT_PARTS;
-            let _permit = if is_large { self.part_permits.acquire().await.ok() } else { None };
-            self.fetch_part(part, validator, is_urgent && (!is_large || is_idle)).await
-        };
-        let fetches = Vec::from_iter(parts.iter().map(|part| fetch_part(part)));
-        Ok(try_join_all(fetches).await?.into_iter().flatten().collect())
+        let charged_bytes: usize = entries.iter().map(get_charged_bytes).sum();
+        let is_urgent = charged_bytes <= MAX_PAGE_PAYLOAD_BYTES
+            && !self.prefetcher.cache.lock().announcers.is_empty()
+            && (count_payload_bytes(entries) <= MAX_COPY_BYTES || self.downloads.is_idle());
+        match charged_bytes {
+            0 => Ok(Vec::new()),
+            1..=MAX_COPY_BYTES => self.fetch_part(entries, validator, is_urgent, None).await,
+            _ => self.download_payloads(entries, validator, is_urgent).await,
+        }
     }
 
     /// A claim that a payload is badly encoded needs f + 1 replicas. One of them is honest, and its
     /// verdict holds however far behind it is.
-    async fn fetch_part(
+    pub(super) async fn fetch_part(
         &self,
         entries: &[CertifiedEntry],
         validator: Option<ValidatorIndex>,
         is_urgent: bool,
+        part: Option<&Part<'_>>,
     ) -> Result<Vec<PayloadResult>, ReadError> {
-        let mut first = match validator {
+        let first = match validator {
             Some(_) => self.start_fetch(build_request(entries), validator),
             None => self.start_replica_fetch(entries, is_urgent),
         };
-        let deadline = self.get_deadline();
+        let (mut first, deadline) = (first.with_part(part), self.get_deadline());
         let mut payloads = first.next_answer(1, |x| ready(verify_payloads(entries, x))).await?;
         let (entries, mut disputed): (Vec<_>, Vec<_>) = (entries.iter().zip(&mut payloads))
             .filter(|(_, payload)| **payload == PayloadResult::BadEncoding)
@@ -169,7 +166,8 @@ impl Reader {
         if disputed.is_empty() {
             return Ok(payloads);
         }
-        let mut fetch = self.start_replica_fetch(&entries, true).with_deadline(deadline);
+        let mut fetch =
+            self.start_replica_fetch(&entries, true).with_deadline(deadline).with_part(part);
         fetch.answered = first.answered;
         drop(first);
         let (size_bytes, bounds) = (count_payload_bytes(&entries), self.endpoint.network.bounds);

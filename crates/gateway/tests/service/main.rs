@@ -12,3 +12,4 @@ mod freshness;
 mod protocol;
 mod pushes;
 mod sessions;
+mod slow_links;

@@ -147,6 +147,25 @@ async fn flooding_peers_are_refused_while_another_peer_is_served() {
     }
 }
 
+/// Charged as 400 reads of the log, each request would exceed the peer's budget.
+#[tokio::test]
+async fn old_slices_in_the_cache_cost_no_reads_of_the_log() {
+    let mut chain = build_chain(6, 1);
+    (0..3 * pelham_sync::LIVE_HEIGHT_COUNT).for_each(|_| chain.add_block(Vec::new()));
+    let cluster = Cluster::start(&chain, &[]).await;
+    let build_query = |index: usize| {
+        let batch = chain.get_block(1).block.batches[index % 2];
+        // The small cache holds one batch, and the absence of the other at height 2.
+        let address = BundleAddress { height: 1 + index as u64 % 2, batch, bundle_index: 0 };
+        SliceQuery { address, ranges: std::iter::once(0..2).collect() }
+    };
+    let request = PeerRequest::Slices((0..400).map(build_query).collect());
+    for request_index in 0..3 {
+        let response = cluster.nodes[1].sync.send_request(ValidatorIndex(0), request.clone()).await;
+        assert!(matches!(response, PeerResponse::Slices(_)), "request {request_index}");
+    }
+}
+
 /// The handshake and the first request together take longer than the request timeout.
 #[tokio::test]
 async fn payloads_are_read_over_links_far_slower_than_the_genesis_states() {

@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -97,6 +98,7 @@ impl Connection {
             budget: self.receive_budget,
             permit: None,
             progressed_at: Instant::now(),
+            progress_gauge: None,
         };
         (reader, MessageWriter { output, buffer: BytesMut::new() })
     }
@@ -113,6 +115,7 @@ pub struct MessageReader {
     permit: Option<OwnedSemaphorePermit>,
     /// The time at which `permit` was acquired, or at which bytes have last arrived under it.
     progressed_at: Instant,
+    progress_gauge: Option<Arc<AtomicUsize>>,
 }
 
 /// A message that counts toward its sender's budget until it is dropped.
@@ -137,6 +140,9 @@ impl MessageReader {
             if let Some(message) = self.take_message()? {
                 return Ok(Some(message));
             }
+            if let Some(gauge) = &self.progress_gauge {
+                gauge.store(self.buffer.len(), Ordering::Relaxed);
+            }
             let announced_bytes = self.buffer.first_chunk().map_or(0, |x| u32::from_le_bytes(*x));
             if let (Some(budget), None) = (&self.budget, &self.permit)
                 && announced_bytes as usize > READ_BYTES
@@ -154,6 +160,11 @@ impl MessageReader {
                 _ => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
             }
         }
+    }
+
+    /// Keeps `gauge` at the number of bytes that have arrived of an incomplete message.
+    pub fn set_progress_gauge(&mut self, gauge: Arc<AtomicUsize>) {
+        self.progress_gauge = Some(gauge);
     }
 
     async fn read_bytes(&mut self) -> io::Result<usize> {

@@ -1,0 +1,327 @@
+//! Reads many payloads in *parts*, which share the client's [`DownloadWindow`].
+//!
+//! The oldest read gets the window first. A part that outlasts both its hedge delay and the stall
+//! timeout *expires*: it leaves the window, and its payloads are requested again in smaller parts.
+//! Its late response still counts. A smallest part goes on hedging instead, and only its own read
+//! waits for it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use pelham_flow::{DownloadWindow, SendMark, config::MIN_PART_BYTES};
+use pelham_types::{
+    ValidatorIndex,
+    client_protocol::{Cursor, MAX_PAGE_PAYLOAD_BYTES, MAX_PAGE_PAYLOADS, PayloadResult},
+};
+use tokio::{sync::Notify, time::sleep};
+
+use super::Reader;
+use crate::{CertifiedEntry, ReadError};
+
+/// A smaller payload counts as this much, because it can cost each holder a read of its log.
+const MIN_PAYLOAD_BYTES: usize = MAX_PAGE_PAYLOAD_BYTES / MAX_PAGE_PAYLOADS;
+/// The payloads of interrupted reads are dropped once they exceed this.
+const MAX_RETAINED_BYTES: usize = 32 << 20;
+/// The time between two checks for expired parts.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The read timeout leaves time for at least this many requests of a part.
+const MIN_REQUESTS_PER_TIMEOUT: u32 = 3;
+
+/// What a client's large reads share.
+pub(super) struct Downloads {
+    state: Mutex<SharedState>,
+    /// Signals that another read may get the window.
+    window_signal: Notify,
+}
+
+struct SharedState {
+    window: DownloadWindow,
+    /// The numbers of the reads that have a part to send.
+    waiting_reads: BTreeSet<u64>,
+    read_count: u64,
+    delivered_at_us: u64,
+    /// What failed or cancelled reads had received, for their next attempts.
+    retained: BTreeMap<Cursor, PayloadResult>,
+    retained_bytes: usize,
+}
+
+/// One request's payloads.
+pub(super) struct Part<'a> {
+    reader: &'a Reader,
+    indexes: Vec<usize>,
+    size_bytes: usize,
+    started_at_us: u64,
+    state: Mutex<PartState>,
+}
+
+#[derive(Default)]
+struct PartState {
+    has_left_window: bool,
+    /// Whether other parts have replaced it.
+    is_retired: bool,
+    marks: BTreeMap<ValidatorIndex, SendMark>,
+    /// That of the request with the latest valid answer.
+    answer_mark: Option<SendMark>,
+}
+
+/// One read.
+struct Download<'a> {
+    reader: &'a Reader,
+    number: u64,
+    entries: &'a [CertifiedEntry],
+    results: Vec<Option<PayloadResult>>,
+    missing_count: usize,
+    /// The indexes of the missing payloads that are in none of `parts`.
+    unsent: BTreeSet<usize>,
+    /// Those that are neither finished nor retired.
+    parts: Vec<Arc<Part<'a>>>,
+    max_part_bytes: usize,
+}
+
+/// Returns the bytes that `entry` takes in the window.
+pub(super) fn get_charged_bytes(entry: &CertifiedEntry) -> usize {
+    MIN_PAYLOAD_BYTES.max(entry.get_entry().instruction.payload_length as usize)
+}
+
+impl Downloads {
+    pub fn new(horizon_us: u64) -> Self {
+        let state = SharedState {
+            window: DownloadWindow::new(horizon_us),
+            waiting_reads: BTreeSet::new(),
+            read_count: 0,
+            delivered_at_us: 0,
+            retained: BTreeMap::new(),
+            retained_bytes: 0,
+        };
+        Self { state: Mutex::new(state), window_signal: Notify::new() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.state.lock().window.is_idle()
+    }
+}
+
+impl Reader {
+    /// Returns the stored payloads of `entries`. Fails if one part takes the read timeout, or if no
+    /// read of this client receives anything for that long.
+    pub(super) async fn download_payloads(
+        &self,
+        entries: &[CertifiedEntry],
+        validator: Option<ValidatorIndex>,
+        is_urgent: bool,
+    ) -> Result<Vec<PayloadResult>, ReadError> {
+        let mut download = Download::new(self, entries, validator.is_none());
+        let (mut fetches, started_at_us) = (FuturesUnordered::new(), self.replicas.get_time_us());
+        while download.missing_count > 0 {
+            let window_change = self.downloads.window_signal.notified();
+            download.expire_parts();
+            while let Some(part) = download.start_part() {
+                fetches.push(async move {
+                    let selected = Vec::from_iter(part.indexes.iter().map(|&x| entries[x].clone()));
+                    (self.fetch_part(&selected, validator, is_urgent, Some(&part)).await, part)
+                });
+            }
+            let active_at_us = started_at_us.max(self.downloads.state.lock().delivered_at_us);
+            let idle_time = Duration::from_micros(self.replicas.get_time_us() - active_at_us);
+            if download.parts.is_empty() && idle_time >= self.endpoint.options.read_timeout {
+                return Err(self.build_timeout_error("no validator has sent any payload"));
+            }
+            tokio::select! {
+                biased;
+                Some((result, part)) = fetches.next() => download.finish_part(&part, result)?,
+                () = window_change => {}
+                () = sleep(POLL_INTERVAL) => {}
+            }
+        }
+        Ok(download.results.drain(..).flatten().collect())
+    }
+}
+
+impl<'a> Download<'a> {
+    fn new(reader: &'a Reader, entries: &'a [CertifiedEntry], uses_retained: bool) -> Self {
+        let state = &mut *reader.downloads.state.lock();
+        let take_retained = |entry: &CertifiedEntry| {
+            let result = uses_retained.then(|| state.retained.remove(&entry.get_cursor()))??;
+            state.retained_bytes -= get_charged_bytes(entry);
+            Some(result)
+        };
+        let results = Vec::from_iter(entries.iter().map(take_retained));
+        let unsent = BTreeSet::from_iter((0..entries.len()).filter(|&x| results[x].is_none()));
+        state.read_count += 1;
+        Self {
+            reader,
+            number: state.read_count,
+            entries,
+            results,
+            missing_count: unsent.len(),
+            unsent,
+            parts: Vec::new(),
+            max_part_bytes: MAX_PAGE_PAYLOAD_BYTES,
+        }
+    }
+
+    /// Returns the next part, if it is this read's turn and the window has room.
+    fn start_part(&mut self) -> Option<Arc<Part<'a>>> {
+        let Self { reader, number, entries, .. } = *self;
+        let is_blocked = self.parts.iter().any(|part| part.state.lock().has_left_window);
+        let mut state = reader.downloads.state.lock();
+        if self.unsent.is_empty() || is_blocked {
+            if state.waiting_reads.remove(&number) {
+                reader.downloads.window_signal.notify_waiters();
+            }
+            return None;
+        }
+        state.waiting_reads.insert(number);
+        if state.waiting_reads.first() != Some(&number) {
+            return None;
+        }
+        let max_bytes = state.window.get_part_bytes().min(self.max_part_bytes);
+        let (mut indexes, mut size_bytes) = (Vec::new(), 0);
+        for &index in &self.unsent {
+            let entry_bytes = get_charged_bytes(&entries[index]);
+            if size_bytes > 0 && size_bytes + entry_bytes > max_bytes {
+                break;
+            }
+            indexes.push(index);
+            size_bytes += entry_bytes;
+        }
+        let started_at_us = reader.replicas.get_time_us();
+        state.window.try_reserve_bytes(started_at_us, size_bytes).then_some(())?;
+        indexes.iter().for_each(|index| _ = self.unsent.remove(index));
+        let state = Mutex::default();
+        self.parts.push(Arc::new(Part { reader, indexes, size_bytes, started_at_us, state }));
+        self.parts.last().cloned()
+    }
+
+    fn expire_parts(&mut self) {
+        let now_us = self.reader.replicas.get_time_us();
+        let stall_timeout_us = self.reader.downloads.state.lock().window.get_stall_timeout_us();
+        let is_expired = |part: &&Arc<Part>| {
+            now_us >= part.started_at_us + stall_timeout_us.max(part.get_min_hedge_delay_us())
+        };
+        let expired = Vec::from_iter(self.parts.iter().filter(is_expired).cloned());
+        self.reader.downloads.state.lock().window.detect_stall(now_us);
+        for part in expired {
+            part.leave_window();
+            if part.is_splittable() {
+                part.retire();
+                self.max_part_bytes = MIN_PART_BYTES.max(part.size_bytes / 4);
+                self.unsent.extend(part.indexes.iter().filter(|&&x| self.results[x].is_none()));
+                self.parts.retain(|other| !Arc::ptr_eq(other, &part));
+            }
+        }
+    }
+
+    fn finish_part(
+        &mut self,
+        part: &Arc<Part<'a>>,
+        result: Result<Vec<PayloadResult>, ReadError>,
+    ) -> Result<(), ReadError> {
+        let PartState { is_retired, has_left_window, answer_mark, .. } = *part.state.lock();
+        self.parts.retain(|other| !Arc::ptr_eq(other, part));
+        let payloads = match result {
+            Err(_) if is_retired => return Ok(()),
+            result => result?,
+        };
+        let mut new_bytes = 0;
+        for (&index, payload) in part.indexes.iter().zip(payloads) {
+            if self.results[index].replace(payload).is_none() {
+                new_bytes += get_charged_bytes(&self.entries[index]);
+                self.missing_count -= 1;
+                self.unsent.remove(&index);
+            }
+        }
+        // Smaller parts for the same payloads need no further request.
+        for other in
+            self.parts.extract_if(.., |x| x.indexes.iter().all(|&x| self.results[x].is_some()))
+        {
+            other.retire();
+        }
+        if let Some(mark) = answer_mark.filter(|_| new_bytes > 0) {
+            let mut state = self.reader.downloads.state.lock();
+            let now_us = self.reader.replicas.get_time_us();
+            state.window.record_delivery(now_us, mark, new_bytes);
+            state.delivered_at_us = now_us;
+        }
+        if !has_left_window {
+            self.max_part_bytes = MAX_PAGE_PAYLOAD_BYTES.min(2 * self.max_part_bytes);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Download<'_> {
+    fn drop(&mut self) {
+        let mut state = self.reader.downloads.state.lock();
+        if state.waiting_reads.remove(&self.number) {
+            self.reader.downloads.window_signal.notify_waiters();
+        }
+        if state.retained_bytes > MAX_RETAINED_BYTES && self.results.iter().any(Option::is_some) {
+            (state.retained, state.retained_bytes) = Default::default();
+        }
+        for (entry, result) in self.entries.iter().zip(self.results.drain(..)) {
+            if result.is_some_and(|x| state.retained.insert(entry.get_cursor(), x).is_none()) {
+                state.retained_bytes += get_charged_bytes(entry);
+            }
+        }
+    }
+}
+
+impl Part<'_> {
+    /// Returns whether the part must send no further request.
+    pub fn is_retired(&self) -> bool {
+        self.state.lock().is_retired
+    }
+
+    fn retire(&self) {
+        self.state.lock().is_retired = true;
+        self.leave_window();
+    }
+
+    fn is_splittable(&self) -> bool {
+        self.indexes.len() > 1 && self.size_bytes > MIN_PART_BYTES
+    }
+
+    /// Returns whether a hedge is due for a request from `requested_at_us`. A part that will soon be
+    /// split gets none.
+    pub fn may_hedge(&self, now_us: u64, requested_at_us: u64) -> bool {
+        let stall_timeout_us = self.reader.downloads.state.lock().window.get_stall_timeout_us();
+        now_us >= requested_at_us + self.get_min_hedge_delay_us()
+            && (now_us < self.started_at_us + stall_timeout_us / 2 || !self.is_splittable())
+    }
+
+    fn get_min_hedge_delay_us(&self) -> u64 {
+        let max_delay = self.reader.endpoint.options.read_timeout / MIN_REQUESTS_PER_TIMEOUT;
+        let window = &self.reader.downloads.state.lock().window;
+        u128::from(window.get_min_hedge_delay_us(self.size_bytes)).min(max_delay.as_micros()) as u64
+    }
+
+    pub fn record_request(&self, validator: ValidatorIndex) {
+        let now_us = self.reader.replicas.get_time_us();
+        let mark = self.reader.downloads.state.lock().window.mark_request(now_us);
+        self.state.lock().marks.insert(validator, mark);
+    }
+
+    pub fn record_answer(&self, validator: ValidatorIndex) {
+        let mut state = self.state.lock();
+        state.answer_mark = state.marks.get(&validator).copied();
+    }
+
+    fn leave_window(&self) {
+        if !std::mem::replace(&mut self.state.lock().has_left_window, true) {
+            self.reader.downloads.state.lock().window.release_bytes(self.size_bytes);
+            self.reader.downloads.window_signal.notify_waiters();
+        }
+    }
+}
+
+impl Drop for Part<'_> {
+    fn drop(&mut self) {
+        self.leave_window();
+    }
+}

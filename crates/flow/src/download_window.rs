@@ -1,0 +1,183 @@
+//! How many bytes of payloads a client requests at a time.
+//!
+//! The window holds what was recently delivered within a *horizon* of about half a second, whether
+//! the link or the validators limit that. So a response takes about that long at any bandwidth, and
+//! one that takes twice as long is worth a hedge.
+
+use std::collections::VecDeque;
+
+use crate::config::{
+    INITIAL_DOWNLOAD_BYTES, MAX_DOWNLOAD_BYTES, MAX_HEDGE_FACTOR, MIN_PART_BYTES, PARTS_PER_WINDOW,
+};
+
+/// The state of a [`DownloadWindow`] when a request was sent.
+#[derive(Clone, Copy, Debug)]
+pub struct SendMark {
+    sent_at_us: u64,
+    delivered_bytes: u64,
+}
+
+/// The bytes in flight of a client's large reads, and the rate at which they arrive.
+#[derive(Debug)]
+pub struct DownloadWindow {
+    bytes_per_us: f64,
+    min_horizon_us: f64,
+    min_latency_us: Option<u64>,
+    in_flight_bytes: usize,
+    delivered_bytes: u64,
+    /// The time and the size of those within the horizon.
+    recent_deliveries: VecDeque<(u64, usize)>,
+    /// The last delivery or stall, or the time since which bytes are in flight if that is later.
+    waiting_since_us: u64,
+}
+
+impl DownloadWindow {
+    /// Creates a window whose horizon is at least `min_horizon_us`.
+    pub fn new(min_horizon_us: u64) -> Self {
+        Self {
+            bytes_per_us: INITIAL_DOWNLOAD_BYTES as f64 / min_horizon_us as f64,
+            min_horizon_us: min_horizon_us as f64,
+            min_latency_us: None,
+            in_flight_bytes: 0,
+            delivered_bytes: 0,
+            recent_deliveries: VecDeque::new(),
+            waiting_since_us: 0,
+        }
+    }
+
+    /// Exceeds the least latency, so that the window of a distant client grows too.
+    fn get_horizon_us(&self) -> f64 {
+        let horizon_us = 1.5 * self.min_latency_us.unwrap_or(0) as f64;
+        horizon_us.clamp(self.min_horizon_us, MAX_HEDGE_FACTOR * self.min_horizon_us)
+    }
+
+    fn get_limit_bytes(&self) -> usize {
+        let limit_bytes = (self.bytes_per_us * self.get_horizon_us()).round() as usize;
+        limit_bytes.clamp(MIN_PART_BYTES, MAX_DOWNLOAD_BYTES)
+    }
+
+    /// Returns the rate without the part that the largest window cannot use.
+    fn get_usable_rate(&self) -> f64 {
+        self.bytes_per_us.min(MAX_DOWNLOAD_BYTES as f64 / self.get_horizon_us())
+    }
+
+    /// Returns the size that the next request should have at most.
+    pub fn get_part_bytes(&self) -> usize {
+        (self.get_limit_bytes() / PARTS_PER_WINDOW).max(MIN_PART_BYTES)
+    }
+
+    /// Returns whether no bytes are in flight.
+    pub fn is_idle(&self) -> bool {
+        self.in_flight_bytes == 0
+    }
+
+    /// Adds `size_bytes` to those in flight if they fit, or if there are none.
+    pub fn try_reserve_bytes(&mut self, now_us: u64, size_bytes: usize) -> bool {
+        if self.is_idle() {
+            self.waiting_since_us = now_us;
+        } else if self.in_flight_bytes + size_bytes > self.get_limit_bytes() {
+            return false;
+        }
+        self.in_flight_bytes += size_bytes;
+        true
+    }
+
+    /// Ends a reservation.
+    pub fn release_bytes(&mut self, size_bytes: usize) {
+        self.in_flight_bytes -= size_bytes;
+    }
+
+    /// Returns twice the time that the bytes in flight need, or `size_bytes` if that is more.
+    /// An earlier hedge would only compete with the response.
+    pub fn get_min_hedge_delay_us(&self, size_bytes: usize) -> u64 {
+        (2.0 * self.in_flight_bytes.max(size_bytes) as f64 / self.bytes_per_us) as u64
+    }
+
+    /// Returns the time without any delivery after which the window shrinks.
+    pub fn get_stall_timeout_us(&self) -> u64 {
+        (2.0 * self.get_horizon_us()) as u64
+    }
+
+    /// Shrinks the window to a quarter if it has stalled. Silence may be an outage, so it never
+    /// lowers the rate below one smallest request in a horizon.
+    pub fn detect_stall(&mut self, now_us: u64) {
+        if !self.is_idle() && now_us >= self.waiting_since_us + self.get_stall_timeout_us() {
+            let min_rate = self.bytes_per_us.min(MIN_PART_BYTES as f64 / self.get_horizon_us());
+            self.bytes_per_us = min_rate.max(self.get_usable_rate() / 4.0);
+            self.waiting_since_us = now_us;
+        }
+    }
+
+    /// Returns the mark of a request that is sent now.
+    pub fn mark_request(&self, now_us: u64) -> SendMark {
+        SendMark { sent_at_us: now_us, delivered_bytes: self.delivered_bytes }
+    }
+
+    /// Records a verified response, whose request has `mark`, and of which `size_bytes` were still
+    /// missing. Copies thus lower the rate, and a slow validator that loses against a hedge does not.
+    pub fn record_delivery(&mut self, now_us: u64, mark: SendMark, size_bytes: usize) {
+        let latency_us = now_us.saturating_sub(mark.sent_at_us).max(1);
+        self.delivered_bytes += size_bytes as u64;
+        self.waiting_since_us = now_us;
+        self.min_latency_us = Some(self.min_latency_us.unwrap_or(u64::MAX).min(latency_us));
+        let horizon_us = self.get_horizon_us();
+        self.recent_deliveries.push_back((now_us, size_bytes));
+        while self.recent_deliveries.pop_front_if(|x| x.0 + (horizon_us as u64) < now_us).is_some()
+        {
+        }
+        if latency_us as f64 > 1.5 * horizon_us {
+            let rate = (self.delivered_bytes - mark.delivered_bytes) as f64 / latency_us as f64;
+            self.bytes_per_us = self.bytes_per_us.min(rate.max(self.get_usable_rate() / 2.0));
+        } else {
+            // Responses arrive in bursts, so a shorter period would overestimate the rate.
+            let recent_bytes: usize = self.recent_deliveries.iter().map(|x| x.1).sum();
+            self.bytes_per_us = self.bytes_per_us.max(recent_bytes as f64 / horizon_us);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Keeps the window full for a minute over a link that sends one response at a time. Returns
+    /// the link's utilization, and the longest time for which a response queued in the last half.
+    fn simulate_link(bytes_per_second: u64, base_latency_us: u64) -> (f64, u64) {
+        let (mut window, mut responses) =
+            (DownloadWindow::new(500_000), VecDeque::<(u64, SendMark, usize)>::new());
+        let (mut link_free_at_us, mut max_queue_us) = (0, 0);
+        for now_us in (0..60_000_000).step_by(1000) {
+            window.detect_stall(now_us);
+            while let Some((_, mark, size_bytes)) = responses.pop_front_if(|(x, ..)| *x <= now_us) {
+                window.record_delivery(now_us, mark, size_bytes);
+                window.release_bytes(size_bytes);
+            }
+            let size_bytes = window.get_part_bytes();
+            while window.try_reserve_bytes(now_us, size_bytes) {
+                let transfer_us = size_bytes as u64 * 1_000_000 / bytes_per_second;
+                link_free_at_us = link_free_at_us.max(now_us) + transfer_us;
+                let mark = window.mark_request(now_us);
+                responses.push_back((link_free_at_us + base_latency_us, mark, size_bytes));
+                if now_us > 30_000_000 {
+                    max_queue_us = max_queue_us.max(link_free_at_us - now_us);
+                }
+            }
+        }
+        (window.delivered_bytes as f64 / (60 * bytes_per_second) as f64, max_queue_us)
+    }
+
+    #[test]
+    fn window_fills_a_link_of_any_rate_with_a_short_queue() {
+        for bytes_per_second in [100_000, 1_000_000, 10_000_000, 100_000_000] {
+            let (utilization, max_queue_us) = simulate_link(bytes_per_second, 50_000);
+            assert!(utilization > 0.9, "{bytes_per_second} B/s: {utilization}");
+            assert!(max_queue_us <= 2_000_000, "{bytes_per_second} B/s: {max_queue_us} µs");
+        }
+    }
+
+    #[test]
+    fn window_of_a_distant_client_grows() {
+        let (utilization, _) = simulate_link(5_000_000, 1_200_000);
+        assert!(utilization > 0.4, "{utilization}");
+    }
+}

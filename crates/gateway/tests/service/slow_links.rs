@@ -1,0 +1,125 @@
+//! Large reads over a slow link, and beside replicas that trickle.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use pelham_client::{CertifiedEntry, Client, ClientOptions, ReadOptions};
+use pelham_types::{AccountId, Network, client_protocol::PayloadResult};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, copy},
+    net::{TcpListener, TcpStream},
+    time::{Instant, sleep_until, timeout},
+};
+
+use crate::fixture::{Fixture, TIMEOUT};
+
+const MEMBER: AccountId = AccountId(2);
+const PAYLOAD_BYTES: usize = 2048;
+
+/// The downlink of some connections, which they share equally.
+struct Link {
+    bytes_per_second: f64,
+    /// The time from which the link is free, and the bytes that it has carried.
+    state: Mutex<(Instant, usize)>,
+}
+
+impl Link {
+    fn new(bytes_per_second: f64) -> Arc<Self> {
+        Arc::new(Self { bytes_per_second, state: Mutex::new((Instant::now(), 0)) })
+    }
+
+    fn get_byte_count(&self) -> usize {
+        self.state.lock().1
+    }
+
+    async fn forward_connection(self: Arc<Self>, mut client: TcpStream, address: String) {
+        let mut server = TcpStream::connect(address).await.unwrap();
+        let ((mut requests, mut client), (mut responses, mut server)) =
+            (client.split(), server.split());
+        let forward_responses = async {
+            let mut buffer = vec![0; 8192];
+            while let Ok(length @ 1..) = responses.read(&mut buffer).await {
+                let sent_at = {
+                    let (free_at, byte_count) = &mut *self.state.lock();
+                    let duration = Duration::from_secs_f64(length as f64 / self.bytes_per_second);
+                    *byte_count += length;
+                    *free_at = Instant::now().max(*free_at) + duration;
+                    *free_at
+                };
+                sleep_until(sent_at).await;
+                client.write_all(&buffer[..length]).await.ok();
+            }
+        };
+        tokio::select! {
+            _ = copy(&mut requests, &mut server) => {}
+            () = forward_responses => {}
+        }
+    }
+}
+
+/// Returns a client that reaches each validator over its element of `links`.
+async fn create_remote_client(fixture: &Fixture, links: [&Arc<Link>; 6]) -> Client {
+    let mut genesis = fixture.network.genesis.clone();
+    for (member, link) in genesis.members.iter_mut().zip(links.map(Arc::clone)) {
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let proxy_address = proxy.local_addr().unwrap().to_string();
+        let address = std::mem::replace(&mut member.service_address, proxy_address);
+        tokio::spawn(async move {
+            while let Ok((client, _)) = proxy.accept().await {
+                tokio::spawn(link.clone().forward_connection(client, address.clone()));
+            }
+        });
+    }
+    let key = fixture.chain.lock().keys.client_keys[usize::from(MEMBER)].clone();
+    let options = ClientOptions { read_timeout: TIMEOUT, ..Default::default() };
+    Client::new(Arc::new(Network::new(genesis).unwrap()), MEMBER, key, options).unwrap()
+}
+
+/// Certifies `bundle_count` bundles of 512 KiB, and returns their entries.
+async fn certify_backlog(fixture: &Fixture, bundle_count: usize) -> Vec<CertifiedEntry> {
+    let generate_bundle = |_| fixture.chain.lock().generate_bundle(MEMBER, 256, PAYLOAD_BYTES);
+    fixture.certify_block((0..bundle_count).map(generate_bundle).collect());
+    fixture.create_client(MEMBER).get_block(1, ReadOptions::default()).await.unwrap().entries
+}
+
+async fn check_payloads(client: &Client, entries: &[CertifiedEntry]) {
+    let payloads = client.get_payloads(entries, ReadOptions::default()).await.unwrap();
+    assert_eq!(payloads.len(), entries.len());
+    for (payload, entry) in payloads.iter().zip(entries) {
+        let PayloadResult::Available(bytes) = payload else { panic!("{payload:?}") };
+        assert!(entry.get_entry().instruction.matches_payload(bytes));
+    }
+}
+
+#[tokio::test]
+async fn backlog_crosses_a_slow_link_with_few_copies() {
+    let (fixture, link) = (Fixture::start().await, Link::new(500_000.0));
+    let entries = certify_backlog(&fixture, 6).await;
+    check_payloads(&create_remote_client(&fixture, [&link; 6]).await, &entries).await;
+    let factor = link.get_byte_count() as f64 / (entries.len() * PAYLOAD_BYTES) as f64;
+    assert!(factor < 3.0, "each payload was downloaded {factor} times");
+}
+
+/// Waiting for a trickling replica's smallest response would exceed the read timeout.
+#[tokio::test]
+async fn replicas_that_trickle_do_not_hold_up_a_backlog() {
+    let fixture = Fixture::start().await;
+    let entries = certify_backlog(&fixture, 6).await;
+    let (fast, [first, second]) = (Link::new(1e9), [(); 2].map(|()| Link::new(500.0)));
+    let links = [&first, &fast, &fast, &fast, &second, &fast];
+    check_payloads(&create_remote_client(&fixture, links).await, &entries).await;
+    assert!(first.get_byte_count() + second.get_byte_count() > 0);
+}
+
+#[tokio::test]
+async fn read_that_is_cancelled_again_and_again_completes() {
+    let (fixture, link) = (Fixture::start().await, Link::new(1_000_000.0));
+    let entries = certify_backlog(&fixture, 8).await;
+    let client = create_remote_client(&fixture, [&link; 6]).await;
+    for _ in 0..20 {
+        if timeout(Duration::from_secs(3), check_payloads(&client, &entries)).await.is_ok() {
+            return;
+        }
+    }
+    panic!("20 attempts have downloaded {} bytes", link.get_byte_count());
+}
