@@ -63,9 +63,34 @@ pub fn check_plan(plan: &Plan) -> Result<(), CeremonyError> {
             return refuse(format!("the name {:?} occurs more than once", profile.name));
         }
     }
+    check_ip_versions(profiles().map(|it| [&*it.mesh_address, &*it.service_address]))?;
     check_addresses(
         profiles().flat_map(|profile| [&profile.mesh_address, &profile.service_address]),
     )
+}
+
+/// Checks that the validators' mesh addresses, and their service addresses, do not mix IPv4 and
+/// IPv6. A validator sends from its own IP address, which reaches none of the other version.
+pub fn check_ip_versions<'a>(
+    validator_addresses: impl Iterator<Item = [&'a str; 2]> + Clone,
+) -> Result<(), CeremonyError> {
+    for kind_index in 0..2 {
+        let [ipv4, ipv6] = [true, false].map(|is_ipv4| {
+            let has_version = |address: &&str| {
+                address
+                    .parse::<SocketAddr>()
+                    .is_ok_and(|it| it.ip().to_canonical().is_ipv4() == is_ipv4)
+            };
+            validator_addresses.clone().map(|addresses| addresses[kind_index]).find(has_version)
+        });
+        if let Some((ipv4, ipv6)) = ipv4.zip(ipv6) {
+            return refuse(format!(
+                "the validators at {ipv4:?} and {ipv6:?} could not reach each other; use one IP \
+                 version, or DNS names of machines that have both"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// A clearing id takes precedence over a branch's BIC and over `index:N`, so its member would get

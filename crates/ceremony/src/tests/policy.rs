@@ -40,7 +40,7 @@ fn nonstandard_currencies_and_no_byzantine_tolerance_need_an_option() {
 
 #[test]
 fn plan_refuses_cards_that_an_older_program_accepted() {
-    let cases: [(ProfileChange, &str); 20] = [
+    let cases: [(ProfileChange, &str); 22] = [
         (|profile| profile.bic = Some("examdeff".into()), "upper-case"),
         (|profile| profile.bic = Some("EXAM12FF".into()), "country code"),
         (|profile| profile.name = "Bank\u{ffff}".into(), "printable"),
@@ -61,6 +61,8 @@ fn plan_refuses_cards_that_an_older_program_accepted() {
         (|profile| profile.mesh_address = "127.1:7401".into(), "unicast"),
         (|profile| profile.mesh_address = "tcp://bank.example:7400".into(), "DNS name"),
         (|profile| profile.mesh_address = "bank.example:7400".into(), "loopback"),
+        (|profile| profile.mesh_address = "[::1]:7000".into(), "one IP version"),
+        (|profile| profile.service_address = "[::1]:7001".into(), "one IP version"),
     ];
     let fixture = create_unplanned_fixture();
     fixture.generate_keys(1, "--bic BANKDEFF").unwrap();

@@ -75,6 +75,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     );
     if find_entry(&session, file.proposed.to_instruction().id).await?.is_none() {
         file.check_spare_key(configuration)?;
+        file.check_moved_validators(configuration)?;
         file.check_reopened_account(configuration)?;
         if let Action::Change(Operation::ActivateCommittee(activation)) = &file.proposed.action {
             arguments.shares.check_shares(&session, activation).await?;

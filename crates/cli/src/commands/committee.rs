@@ -3,11 +3,12 @@
 use std::{collections::BTreeMap, fmt, path::PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
+use pelham_ceremony::check_ip_versions;
 use pelham_client::{CertifiedEntry, ReadOptions};
 use pelham_crypto::{hash_value, signature::PublicKey};
 use pelham_types::{
-    CommitteeProof, Height, Network, OPERATOR, Operation, Outcome, TransferId, ValidatorIndex,
-    ValidatorInfo, ValidatorSet, ValidatorSetChange, input::parse_transfer_id,
+    CommitteeProof, Height, Network, OPERATOR, Operation, Outcome, TransferId, ValidatorAddresses,
+    ValidatorIndex, ValidatorInfo, ValidatorSet, ValidatorSetChange, input::parse_transfer_id,
 };
 use serde::Serialize;
 
@@ -89,8 +90,9 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
         Action::Activate(arguments) => activate_plan(&arguments, None).await,
         Action::SetAddresses { index, addresses, operator } => {
             let session = operator.client.open_operator_session().await?;
-            let (validator_key, addresses) =
+            let (validator_key, addresses): (_, ValidatorAddresses) =
                 (get_validator(&session, index)?.validator_key, addresses.into());
+            check_new_addresses(&session, &[(index, Some(addresses.clone()))])?;
             operator
                 .run_operation(
                     &session,
@@ -144,6 +146,25 @@ async fn report_earlier_activation(
 fn get_validator(session: &Session, index: ValidatorIndex) -> anyhow::Result<&ValidatorInfo> {
     let validator_set = &session.get_configuration().committee.epoch.validator_set;
     validator_set.get_validator(index).with_context(|| format!("index {index} has no validator"))
+}
+
+/// Fails if `changes`, in which `None` removes a validator, would begin to mix IPv4 and IPv6.
+fn check_new_addresses(
+    session: &Session,
+    changes: &[(ValidatorIndex, Option<ValidatorAddresses>)],
+) -> anyhow::Result<()> {
+    let validators = session.get_configuration().committee.epoch.validator_set.iter_validators();
+    let current = BTreeMap::from_iter(
+        validators.map(|(index, it)| (index, Some(session.network.get_addresses(index, it)))),
+    );
+    let mut next = current.clone();
+    next.extend(changes.iter().cloned());
+    let [current, next] = [&current, &next].map(|addresses| {
+        check_ip_versions(
+            addresses.values().flatten().map(|it| [&*it.mesh_address, &*it.service_address]),
+        )
+    });
+    Ok(if current.is_ok() { next } else { Ok(()) }?)
 }
 
 impl ChangeArguments {
@@ -210,6 +231,10 @@ impl ChangeArguments {
             validators.push((index, Some(validator_info.into())));
         }
         validators.sort_by_key(|(index, _)| *index);
+        let resolve_change = |(index, validator_info): &(_, Option<Box<ValidatorInfo>>)| {
+            (*index, validator_info.as_ref().map(|it| session.network.get_addresses(*index, it)))
+        };
+        check_new_addresses(session, &Vec::from_iter(validators.iter().map(resolve_change)))?;
         let epoch = &session.get_configuration().committee.epoch;
         Ok(ValidatorSetChange {
             epoch_number: epoch.get_number() + 1,

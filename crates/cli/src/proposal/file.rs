@@ -151,6 +151,26 @@ impl ProposalFile {
         }
     }
 
+    /// Fails if the action plans addresses from which a validator has moved since the proposal.
+    pub fn check_moved_validators(&self, configuration: &Configuration) -> anyhow::Result<()> {
+        let Action::Change(Operation::PlanCommittee(change)) = &self.proposed.action else {
+            return Ok(());
+        };
+        for (index, planned) in &change.validators {
+            let [earlier, current] = [&self.certified.configuration, configuration].map(|it| {
+                it.committee.epoch.validator_set.get_validator(*index).map(|it| &it.addresses)
+            });
+            ensure!(
+                earlier == current
+                    || earlier.is_none()
+                    || planned.as_ref().map(|it| &it.addresses) != earlier,
+                "validator {index} has moved since this proposal, which would move it back; nothing \
+                 was submitted; propose the change again"
+            );
+        }
+        Ok(())
+    }
+
     pub fn has_all_approvals(&self) -> bool {
         self.proposed.approvals.len() >= self.certified.configuration.operator_threshold.into()
     }

@@ -37,7 +37,9 @@ impl Membership {
                 Ok(None) => {}
                 Err(error @ MembershipError::Removed(_)) => {
                     self.announce_epoch().await;
-                    return Err(error);
+                    // A later epoch may list the validator again.
+                    self.adopt_proof(self.get_presented_proof().ok_or(error)?)?;
+                    continue;
                 }
                 Err(error) => return Err(error),
             }
@@ -140,7 +142,9 @@ impl Membership {
         let present_proof = async |address: String| loop {
             let timer = transport.start_timer(self.add_round_trips(EXCHANGE_TIMEOUT));
             match run_until(timer, transport.send_request(&client.key, &address, &request)).await {
-                Some(Some((_, Response::Epoch(_)))) => break,
+                Some(Some((_, Response::Epoch(proof)))) => {
+                    break proof.map(|it| self.accept_proof(&it));
+                }
                 _ => transport.start_timer(WAITING_EXCHANGE_INTERVAL).await,
             }
         };

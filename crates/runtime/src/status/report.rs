@@ -183,7 +183,6 @@ impl SharedStatus {
     fn describe_peers(&self, status: &Status, snapshot: Option<&Snapshot>) -> Vec<PeerReport> {
         let Durability { incomplete_validators: incomplete, known_validators, .. } =
             self.get_durability();
-        let signers = self.evidence.get_signers();
         let network = self.get_network();
         let configuration = self.services.get().map(|(store, _)| store.get_configuration());
         let configuration = configuration.as_ref().unwrap_or(&network.genesis_configuration);
@@ -212,7 +211,7 @@ impl SharedStatus {
                 is_link_up: link.is_up,
                 is_faulty: status.faulty.contains(index)
                     || self.malformed_messages.has_sender(index),
-                has_evidence: signers.contains(index),
+                has_evidence: self.evidence.has_evidence(&validator_info.validator_key),
                 sent_bytes: link.sent_bytes,
                 retransmitted_bytes: link.retransmitted_bytes,
                 received_bytes: link.received_bytes,

@@ -148,7 +148,7 @@ pub fn advance_network_restart(
     files.approvals.insert(setup.own_index, participant.approve_plan(&plan)?);
     save_files(files).map_err(NetworkRestartError::FilesNotSaved)?;
     match participant.combine_approvals(plan.get_tip(), files) {
-        Ok(notarization) => participant.apply_plan(&plan, notarization)?,
+        Ok(notarization) => participant.apply_plan(&plan, notarization, &reports)?,
         Err(missing_count) => return Ok(RestartStep::AwaitingApprovals(plan, missing_count)),
     }
     Ok(RestartStep::Applied(plan))
@@ -314,7 +314,13 @@ impl Participant<'_> {
         &mut self,
         plan: &RestartPlan,
         notarization: Notarization,
+        reports: &BTreeMap<ValidatorIndex, Report>,
     ) -> Result<(), ValidatorError> {
+        let statements = reports.values().flat_map(|report| &report.statements);
+        for (signer, statement) in statements.filter(|(signer, _)| *signer == self.setup.own_index)
+        {
+            self.replay.statements.check_own_statement(*signer, statement);
+        }
         let blocks = plan.recovered_blocks.iter().chain(&plan.blocks);
         for block in blocks.filter(|full| full.block.round > self.executed.round) {
             self.log.append_record(Record::Block(block.clone()));

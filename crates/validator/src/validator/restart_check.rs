@@ -52,8 +52,9 @@ impl Validator {
         if answer.nonces.iter().any(|nonce| self.restart.is_answer_expected(peer, *nonce))
             && self.consensus.handle_notarization(now_us, peer, answer.notarization)
         {
-            let is_newer = |statement| self.statements.is_newer_than_log(self.own_index, statement);
-            let has_newer_statement = answer.statement.as_ref().is_some_and(is_newer);
+            let has_newer_statement = answer
+                .statement
+                .is_some_and(|it| self.statements.check_own_statement(self.own_index, &it));
             self.restart.add_answer(peer, answer.is_log_confirmed, has_newer_statement);
             self.follow_round();
         }

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use pelham_execution::Store;
 use pelham_faultfs::MemoryFileSystem;
 use pelham_types::{
-    FaultBounds, Network, Notarization, ValidatorCryptography, ValidatorIndex, ValidatorKeys,
+    FaultBounds, Network, Notarization, Statement, ValidatorCryptography, ValidatorIndex,
+    ValidatorKeys,
     development::DevelopmentNetwork,
     frame::{Message, RestartAnswer},
 };
@@ -94,6 +95,10 @@ impl Scenario {
     }
 
     fn answer_restart_query(&mut self) {
+        self.answer_with_statement(None);
+    }
+
+    fn answer_with_statement(&mut self, statement: Option<Statement>) {
         let links = Links {
             heard: ValidatorIndex::iter_range(1..6).collect(),
             responsive: ValidatorIndex::iter_range(1..6).collect(),
@@ -108,7 +113,7 @@ impl Scenario {
         let answer = RestartAnswer {
             nonces: vec![nonce.unwrap()],
             notarization,
-            statement: None,
+            statement,
             is_log_confirmed: true,
         };
         for peer in 1..6 {

@@ -1,6 +1,9 @@
 //! Restart answers while consensus is stalled.
 
-use pelham_types::{Statement, TimingPolicy, ValidatorIndex, frame::Message};
+use pelham_types::{
+    BlockId, Digest, Notarization, Statement, TimingPolicy, ValidatorIndex,
+    frame::{ConsensusMessage, Message},
+};
 
 use crate::{POLL_INTERVAL_US, Scenario};
 
@@ -49,4 +52,38 @@ fn replayed_queries_of_earlier_starts_do_not_displace_the_current_one() {
         });
         assert!(is_answered, "{old_count} old queries displaced the current one");
     }
+}
+
+#[test]
+fn recovered_validator_passes_a_lost_statement_from_above_the_current_round() {
+    let mut scenario = Scenario::create_stalled();
+    scenario.reopen_validator();
+    let Scenario { network, dealt, .. } = &scenario;
+    let lost = Statement::sign(&network.epoch_id, &dealt.validator_keys[0].identity, 50 << 20, &[]);
+    let block = BlockId { round: 2, digest: Digest([1; 32]) };
+    let message = block.get_vote_message(&network.epoch_id);
+    let shares =
+        Vec::from_iter(dealt.validator_keys.iter().map(|it| (it.index, it.share.sign(&message))));
+    let certificate = network.committee.combine_shares(&message, &shares).unwrap();
+    scenario.answer_with_statement(Some(lost));
+    scenario.poll_messages();
+    let notarization = ConsensusMessage::Notarization(Notarization { block, certificate });
+    scenario.receive_message(ASKER, Message::Consensus(notarization));
+    let sequence = scenario.poll_for_ms(3000).into_iter().find_map(|message| match message {
+        Message::Statement(signed) => Some(signed.statement.sequence),
+        _ => None,
+    });
+    assert!(sequence.unwrap() > lost.sequence);
+}
+
+/// The second validator has the disk of the first from before its vote, no mirror, and only peers
+/// that never got that vote. See `journal/silent-restore.md`.
+#[test]
+#[should_panic(expected = "signs again in round 1")]
+fn known_issue_disk_restored_after_a_reboot_signs_again() {
+    let [original, restored] = [(); 2].map(|()| {
+        let messages = Scenario::create_signing(ValidatorIndex(0)).poll_for_ms(3000);
+        messages.iter().any(|message| matches!(message, Message::Consensus(_)))
+    });
+    assert!(!(original && restored), "the restored validator signs again in round 1");
 }

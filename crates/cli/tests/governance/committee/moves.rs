@@ -7,6 +7,7 @@ use pelham_types::ValidatorIndex;
 use serde_json::Value;
 
 use crate::{
+    OPERATOR,
     committee_faults::move_validator,
     support::{TestCluster, copy_directory, wait_until},
 };
@@ -67,4 +68,33 @@ fn download_follows_the_addresses_that_it_learns_after_its_start() {
         let status: Value = serde_json::from_str(&test.fetch_page(0, "/status")?.1).ok()?;
         (status["phase"] == "recovering").then_some(())
     });
+}
+
+const ROTATE_KEYS: &str =
+    "validator rotate-keys --config cluster/members/3/validator.toml --card card.json";
+
+#[test]
+fn pending_key_rotation_does_not_undo_a_move() {
+    let mut test = TestCluster::start();
+    test.run_command(ROTATE_KEYS).expect_exit(0);
+    test.run_as(OPERATOR, "committee change --replace card.json --proposal plan.json")
+        .expect_exit(0);
+    move_validator(&mut test, 3);
+    test.run_as(OPERATOR, "approve plan.json").expect_error(2, "would move it back");
+    test.apply_change("committee change --replace card.json");
+    test.wait_for_epoch(0..6, 1);
+}
+
+#[test]
+fn ipv6_validator_among_ipv4_ones_is_refused() {
+    let test = TestCluster::start();
+    let addresses = "--index 3 --mesh-address [::1]:7400 --service-address [::1]:7401";
+    test.run_command(&format!(
+        "validator keygen --genesis cluster/genesis.json --name New --directory new {addresses}"
+    ))
+    .expect_exit(0);
+    for change in [&format!("set-addresses {addresses}"), "change --replace new/validator.json"] {
+        test.run_as(OPERATOR, &format!("committee {change} --proposal change.json"))
+            .expect_error(2, "one IP version");
+    }
 }

@@ -6,6 +6,7 @@ use pelham_client::ReadOptions;
 use pelham_config::ValidatorConfig;
 use pelham_resharing::CommitteeClient;
 use pelham_types::{CommitteeProof, ValidatorIndex};
+use serde_json::Value;
 
 use crate::{
     OPERATOR,
@@ -78,4 +79,27 @@ fn replaced_plan_loses_its_shares_and_gets_no_new_ones_even_after_a_crash() {
     test.kill_validators(0..6);
     (0..6).for_each(|index| test.spawn_validator(index, &[]));
     assert_eq!(reshare_key(&test).unwrap_err().count, 0);
+}
+
+#[test]
+fn replaced_validator_returns_if_a_later_epoch_lists_its_keys_again() {
+    let mut test = TestCluster::start();
+    let config_file = test.cluster.get_validator_config_file(ValidatorIndex(2));
+    let config = fs::read(&config_file).unwrap();
+    let original =
+        test.run_json("cluster/operator", "committee show", 0)["roster"]["seats"][2].take();
+    let (card, predecessor) = test.start_candidate(2);
+    test.apply_change(&format!("committee change --replace {card}"));
+    assert_eq!(predecessor.unwrap().wait_for_exit(TIMEOUT).unwrap().code(), Some(1));
+    test.wait_for_epoch(0..6, 1);
+
+    let mut content: Value =
+        serde_json::from_slice(&fs::read(test.get_path(&card)).unwrap()).unwrap();
+    content["seat"] = original;
+    fs::write(test.get_path("original.json"), content.to_string()).unwrap();
+    test.apply_change("committee change --replace original.json --step-timeout 3");
+    test.wait_for_epoch([0, 1, 3, 4, 5], 2);
+    fs::write(&config_file, config).unwrap();
+    test.spawn_validator(2, &[]);
+    test.wait_for_epoch([2], 2);
 }
