@@ -36,6 +36,19 @@ pub fn measure_hot_bytes(file_system: &ArchivedFileSystem) -> Result<u64> {
     Ok(measure_files(&*file_system.local)?.values().sum())
 }
 
+/// Creates the file whose removal makes room for the catalog on a full disk, unless it exists.
+pub fn reserve_space(file_system: &ArchivedFileSystem) -> Result<()> {
+    let local = &file_system.local;
+    let length = local.open_file(RESERVE_NAME, Access::Buffered).and_then(|x| x.get_length());
+    if length.is_ok_and(|length| length == RESERVE_BYTES as u64) {
+        return Ok(());
+    }
+    // A compressing file system would allocate nothing for zeros.
+    let bytes = std::iter::repeat_with(|| local.generate_salt().to_le_bytes()).flatten();
+    let file = local.create_file(RESERVE_NAME, Access::Buffered).for_file(RESERVE_NAME)?;
+    file.write_all_at(&Vec::from_iter(bytes.take(RESERVE_BYTES)), 0).for_file(RESERVE_NAME)
+}
+
 fn measure_files(local: &dyn FileSystem) -> Result<FileSizes> {
     let mut sizes = FileSizes::new();
     let names = local.list_files().for_file("the data directory")?;
@@ -187,19 +200,6 @@ impl Archiver {
         self.remove_local_files(&Vec::from_iter(indexes.map(|index| series.get_file_name(index))))?;
         // The first move changes the probe's key.
         self.check_archive()
-    }
-
-    /// Creates the file whose removal makes room for the catalog on a full disk, unless it exists.
-    pub fn reserve_space(&self) -> Result<()> {
-        let local = &self.file_system.local;
-        let length = local.open_file(RESERVE_NAME, Access::Buffered).and_then(|x| x.get_length());
-        if length.is_ok_and(|length| length == RESERVE_BYTES as u64) {
-            return Ok(());
-        }
-        // A compressing file system would allocate nothing for zeros.
-        let bytes = std::iter::repeat_with(|| local.generate_salt().to_le_bytes()).flatten();
-        let file = local.create_file(RESERVE_NAME, Access::Buffered).for_file(RESERVE_NAME)?;
-        file.write_all_at(&Vec::from_iter(bytes.take(RESERVE_BYTES)), 0).for_file(RESERVE_NAME)
     }
 
     /// Removes a file that the catalog already lists, as after a crash. It is verified again,

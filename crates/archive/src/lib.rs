@@ -39,7 +39,7 @@ mod scanner;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use archiver::{Archiver, choose_segment_bytes, measure_hot_bytes};
+pub use archiver::{Archiver, choose_segment_bytes, measure_hot_bytes, reserve_space};
 pub use backend::ArchiveBackend;
 pub use chunk_importer::ChunkImporter;
 pub use file_system::ArchivedFileSystem;

@@ -133,3 +133,20 @@ fn validator_in_a_later_epoch_writes_nothing_into_another_networks_directory() {
         assert_unchanged(&directory, &read_files(&source), "the refused validator");
     }
 }
+
+#[test]
+fn file_of_a_later_release_is_refused_with_exit_code_2() {
+    let test = TestCluster::create();
+    let directory = test.cluster.get_data_directory(ValidatorIndex(0));
+    let commands =
+        ["audit", "validator run", "validator restart-network --directory x --incident y"];
+    for name in ["owner", "store.ids.manifest", "archive.catalog"] {
+        let (path, files) = (directory.join(name), read_files(&directory));
+        fs::write(&path, pelham_storage::state_file::encode_contents(99, &[])).unwrap();
+        for command in commands {
+            test.run_command(&format!("{command} --config cluster/members/0/validator.toml"))
+                .expect_error(2, &format!("{name} has format version 99"));
+        }
+        files.get(name).map_or_else(|| fs::remove_file(&path), |x| fs::write(&path, x)).unwrap();
+    }
+}

@@ -16,6 +16,14 @@ fn fetch_status(test: &TestCluster, index: u16) -> Option<Value> {
 }
 
 #[test]
+fn validator_without_an_archive_reserves_the_space_for_a_catalog() {
+    let mut test = TestCluster::create();
+    test.spawn_validator(0, &[]);
+    let path = test.cluster.get_data_directory(ValidatorIndex(0)).join("archive.reserve");
+    wait_until("the reserve exists", || fs::metadata(&path).ok().filter(|file| file.len() > 0));
+}
+
+#[test]
 fn damaged_old_log_record_fails_readiness_until_the_peers_have_replaced_it() {
     let mut test = TestCluster::start();
     let log_file = test.cluster.get_data_directory(ValidatorIndex(0)).join("log.00000000.segment");

@@ -13,12 +13,14 @@ use crate::{LossState, error::Result, history::RestoredHistory};
 pub struct ArchiveState {
     restored: Arc<RestoredHistory>,
     has_backlog: AtomicBool,
+    is_freeing_space: AtomicBool,
     is_unreachable: AtomicBool,
 }
 
 impl ArchiveState {
     pub(crate) fn new(restored: Arc<RestoredHistory>) -> Self {
-        Self { restored, has_backlog: false.into(), is_unreachable: false.into() }
+        let (has_backlog, is_freeing_space, is_unreachable) = Default::default();
+        Self { restored, has_backlog, is_freeing_space, is_unreachable }
     }
 
     /// Returns the state of an archived segment, or `None` if it is not known to be lost.
@@ -71,6 +73,17 @@ impl ArchiveState {
     /// lost disk's history must then wait, or it would outrun the archive and fill the disk.
     pub fn has_backlog(&self) -> bool {
         self.has_backlog.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the disk is nearly full, and segments are moving. Unlike a backlog, that ends
+    /// with an outage, so a catch-up may wait for it.
+    pub fn is_freeing_space(&self) -> bool {
+        self.is_freeing_space.load(Ordering::Relaxed)
+    }
+
+    /// Sets the result of [`Self::is_freeing_space`].
+    pub fn set_freeing_space(&self, is_freeing_space: bool) {
+        self.is_freeing_space.store(is_freeing_space, Ordering::Relaxed);
     }
 
     /// Sets the result of [`Self::has_backlog`].

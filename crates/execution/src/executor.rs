@@ -96,7 +96,11 @@ impl Executor {
         config: StoreConfig,
     ) -> Result<Self> {
         Ok(Self {
-            history_writer: HistoryWriter::open(&store.history, &state)?,
+            history_writer: HistoryWriter::open(
+                &store.history,
+                &state,
+                store.file_system.generate_salt(),
+            )?,
             epoch_number: store.network.epoch.get_number(),
             checkpoint_segment_index: state.replay_position.get_segment_index(),
             store,
@@ -361,6 +365,7 @@ impl Executor {
         self.recent_batches.record_block(header.height, executed_batches);
         self.index.commit_staged(new_ids)?;
         let (history, FullBlock { block, batches: batch_ids }) = (&self.store.history, block);
+        self.history_writer.min_certificate_count = self.state.min_certificate_count;
         self.history_writer.append_block(history, block, references, &execution, &balances)?;
         self.index.publish();
         let executed = ExecutedBlock::new(execution, &contents, Some(balances));

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use pelham_ledger::IdChain;
 use pelham_storage::{
-    Access, File, FileSystem, IdIndex, IdIndexConfig, IoContext, Series, StorageError,
+    Access, File, FileSystem, IdIndex, IdIndexConfig, IoContext, SegmentedFile, Series,
+    StorageError,
 };
 use pelham_types::{Network, ValidatorIndex};
 
@@ -186,20 +187,30 @@ impl Store {
         })
     }
 
-    /// Reads the last backfilled height. An unfinished backfill cannot continue without it.
+    /// Reads the last backfilled height, unless it may be archived. An unfinished backfill cannot
+    /// continue without it.
     fn check_backfilled_history(&self) -> pelham_storage::Result<()> {
         let history = &self.history;
-        let Some(height @ 1..) = history.get_backfill_progress().map(|x| x.get_height()) else {
-            return Ok(());
+        let Some(backfilled) = &history.backfilled else { return Ok(()) };
+        let (height, part) = (backfilled.get_progress().get_height(), &backfilled.part);
+        let is_ended = |file: &SegmentedFile| {
+            file.get_length().is_ok_and(|length| length > 0)
+                && file.is_last_segment_empty().unwrap_or(false)
         };
-        match history.read_summary(height).and_then(|summary| history.read_record(&summary)) {
-            Err(error @ StorageError::Damaged { .. }) if height < history.get_base_height() => {
-                return Err(error);
+        let has_ended = height == history.get_base_height()
+            && is_ended(&part.records)
+            && is_ended(&part.summaries.file);
+        if height > 0 && !has_ended {
+            match history.read_summary(height).and_then(|summary| history.read_record(&summary)) {
+                Err(error @ StorageError::Damaged { .. }) if height < history.get_base_height() => {
+                    return Err(error);
+                }
+                Err(error) => self.damage.report_error(&error),
+                Ok(_) => {}
             }
-            Err(error) => self.damage.report_error(&error),
-            Ok(_) => {}
         }
-        Ok(())
+        let mut log = self.backfill_log.lock();
+        log.iter_mut().try_for_each(|log| backfilled.end_segments(&*self.file_system, log))
     }
 
     fn report_missing_segments(&self) -> pelham_storage::Result<()> {

@@ -212,6 +212,8 @@ impl HistoryRestorer {
             balances: Some((**self.ledger.get_balances()).clone()),
             state_proof: execution.state_proof,
             account_groups: Default::default(),
+            min_certificate_count: 0,
+            writer_id: 0,
         };
         let record_location = log.append_with(|buffer| wire::append_value(buffer, &record));
         let original_totals = history.read_original_summary(header.height).map(|x| x.totals);

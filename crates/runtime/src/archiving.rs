@@ -10,7 +10,7 @@ use std::{
 use parking_lot::Mutex;
 use pelham_archive::{
     ArchiveBackend, ArchiveOwner, ArchivedFileSystem, Archiver, ChunkImporter, RemoteBackend,
-    measure_hot_bytes,
+    measure_hot_bytes, reserve_space,
 };
 use pelham_config::ValidatorConfig;
 use pelham_execution::{Store, StoreError, read_sealed_counts};
@@ -169,7 +169,7 @@ impl ArchiveLoop {
             && archiver.free_space(&sealed_counts)?
         {
             // The next segment's space may be needed too.
-            _ = archiver.reserve_space();
+            _ = reserve_space(&self.file_system);
             self.measure_disk();
         }
         Ok(())
@@ -189,6 +189,7 @@ impl ArchiveLoop {
             // Without a sealed segment to move, waiting would free nothing.
             let is_full = self.is_near_limit() || self.is_space_low();
             store.archive.set_backlog(is_full && !matches!(result, Ok(false)));
+            store.archive.set_freeing_space(self.is_space_low() && matches!(result, Ok(true)));
             match result {
                 Ok(has_moved) => {
                     (delay, unchecked_time) = (
@@ -213,10 +214,10 @@ impl ArchiveLoop {
     /// Returns whether a segment has moved.
     fn run_step(&mut self, store: &Store, is_check_due: bool) -> Result<bool, StoreError> {
         let is_space_low = self.is_space_low();
+        // An archive may be added once the disk is full. There this fails, and segments must still move.
+        _ = reserve_space(&self.file_system);
         let Some(archiver) = &mut self.archiver else { return Ok(false) };
         archiver.report_damage(store);
-        // This fails on a full disk, from which segments must still move.
-        _ = archiver.reserve_space();
         if is_check_due {
             archiver.check_archive()?;
         }

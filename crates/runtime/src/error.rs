@@ -51,6 +51,23 @@ pub enum RuntimeError {
 }
 
 impl RuntimeError {
+    /// Returns whether a file of the data directory has the format of a later release.
+    pub fn is_unsupported_version(&self) -> bool {
+        let error = match self {
+            Self::Storage(error)
+            | Self::Store(StoreError::Storage(error))
+            | Self::Membership(pelham_resharing::MembershipError::Storage(error)) => error,
+            Self::Validator(error)
+            | Self::NetworkRestart(NetworkRestartError::Validator(error)) => match error {
+                ValidatorError::Storage(error)
+                | ValidatorError::Store(StoreError::Storage(error)) => error,
+                error => return matches!(error, ValidatorError::UnreadableRecord),
+            },
+            _ => return false,
+        };
+        matches!(error, StorageError::UnsupportedVersion { .. })
+    }
+
     /// Returns whether one of the validator's addresses is in use or not on this machine.
     pub(crate) fn is_listen_failure(&self) -> bool {
         matches!(

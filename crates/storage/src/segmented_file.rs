@@ -133,6 +133,20 @@ impl SegmentedFile {
         (self.series.clone(), self.layout.find_segment(offset).min(last_index))
     }
 
+    /// Starts an empty segment, so that all data of a file that no longer grows can be sealed.
+    pub fn end_last_segment(&self) -> io::Result<()> {
+        if self.layout.first_segment_bytes == u64::MAX || self.is_last_segment_empty()? {
+            return Ok(());
+        }
+        self.extend_to_segment(self.last_index.load(Ordering::Acquire) + 1)?;
+        self.sync_data()
+    }
+
+    /// Returns whether the last segment holds no data.
+    pub fn is_last_segment_empty(&self) -> io::Result<bool> {
+        Ok(self.open_segment(self.last_index.load(Ordering::Acquire))?.get_length()? == 0)
+    }
+
     /// Returns the offsets that the segment `index` holds when it is full.
     pub fn get_range(&self, index: u32) -> Range<u64> {
         self.layout.get_range(index)

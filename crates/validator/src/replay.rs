@@ -99,9 +99,10 @@ impl Replay {
             self.reset_availability(setup);
             self.reset_consensus(setup);
             self.restart.leave_epoch(boundary.round);
-            if self.statements.get_sequence() == 0 {
-                // A new validator repairs the earlier chunks of its index like those of a lost
-                // disk.
+            let has_skipped_epoch = epoch.get_number() > self.logged_epoch_number + 1;
+            if self.statements.get_sequence() == 0 || has_skipped_epoch {
+                // Another key may have held the index, whose chunks are repaired like those of a
+                // lost disk.
                 self.restart.first_signing_round = self.consensus.get_round();
             }
         }

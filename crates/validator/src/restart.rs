@@ -261,6 +261,13 @@ impl Restart {
         }
     }
 
+    /// Records that the validator has missed a whole epoch, in which another key may have held its
+    /// index. It then repairs the chunks before `first_round` like those of a lost disk.
+    pub fn record_skipped_epoch(&mut self, first_round: Round) {
+        self.state.first_signing_round = first_round;
+        self.logged_state.first_signing_round = first_round;
+    }
+
     /// Returns the state to log. An attestation applies to one start, so the log keeps a withdrawn
     /// recovery until the check has passed.
     pub fn get_state(&self) -> RestartState {

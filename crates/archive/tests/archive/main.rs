@@ -4,6 +4,7 @@
 
 mod damage;
 mod importing;
+mod late_archive;
 mod moving;
 mod remote;
 mod restoring;

@@ -68,7 +68,7 @@ fn sequential_reads_take_few_round_trips_and_a_single_read_stays_small() {
 #[test]
 fn full_disk_is_freed_without_opening_the_store() {
     let (disk, backend, mut process) = create_archived_ledger(10);
-    process.archiver.reserve_space().unwrap();
+    pelham_archive::reserve_space(&process.file_system).unwrap();
     process.execute_to(300).unwrap();
     disk.set_capacity(Some(disk.get_used_bytes() + 10_000));
     assert!(process.execute_to(400).is_err());

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt, path::PathBuf, sync::Arc};
 use anyhow::ensure;
 use pelham_config::{ValidatorConfig, load_network, load_secret};
 use pelham_execution::{Audit, AuditError, AuditReport, StoreError};
-use pelham_runtime::{ArchiveOwner, attach_archive};
+use pelham_runtime::{ArchiveOwner, attach_archive, check_directory_owner};
 use pelham_storage::{ArchiveFailure, DiskFileSystem, StorageError};
 use pelham_types::{CurrencyCode, ValidatorIndex};
 use serde::Serialize;
@@ -84,6 +84,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         DiskFileSystem::open_read_only(&directory)?,
         ArchiveOwner { network_id: network.id, index },
     );
+    check_directory_owner(&local, &network, index)?;
     let file_system =
         attach_archive(Arc::new(local), archive_url.as_deref(), key_file.as_deref(), owner)?;
     file_system.follow_catalog();
@@ -98,13 +99,23 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             error @ (AuditError::NoLedger
             | AuditError::Threads(_)
             | AuditError::Store(
-                StoreError::WrongNetwork { .. } | StoreError::WrongValidator { .. },
+                StoreError::WrongNetwork { .. }
+                | StoreError::WrongValidator { .. }
+                | StoreError::Storage(StorageError::UnsupportedVersion { .. }),
             )),
         ) => return Err(error.into()),
+        // A missing permission or descriptor says nothing about the ledger.
+        Err(AuditError::Store(StoreError::Storage(error @ StorageError::Io { .. })))
+            if error.get_unreadable_file().is_none() =>
+        {
+            return Err(error.into());
+        }
         Err(AuditError::Store(StoreError::Storage(StorageError::Archive(
             error @ ArchiveFailure::Unavailable(_),
         )))) => return Err(Exit::Unknown.wrap_error(error)),
-        Err(error @ AuditError::Incomplete(_)) => return Err(Exit::Unknown.wrap_error(error)),
+        Err(error @ (AuditError::Incomplete(_) | AuditError::Unstable)) => {
+            return Err(Exit::Unknown.wrap_error(error));
+        }
         Err(error) => Detail::Failed { reason: error.to_string() },
     };
     let valid = matches!(detail, Detail::Passed { .. });

@@ -49,6 +49,7 @@ pub fn run(action: Action) -> anyhow::Result<Exit> {
     let exit = match run_validator(ValidatorConfig::load(&config)?, options, Hooks::default()) {
         Ok(()) => Exit::Success,
         Err(RuntimeError::Config(_) | RuntimeError::InvalidArchive(_)) => Exit::Usage,
+        Err(error) if error.is_unsupported_version() => Exit::Usage,
         Err(_) => Exit::Rejected,
     };
     pelham_runtime::exit_process(exit as i32)

@@ -17,6 +17,7 @@ mod operators;
 mod outages;
 mod proposals;
 mod shared_names;
+mod skipped_epoch;
 mod stale_validators;
 #[path = "../support/mod.rs"]
 mod support;

@@ -21,6 +21,8 @@ pub struct VerifiedHeight {
     /// The batches that were not skipped.
     pub batches: Vec<Arc<HashedBatch>>,
     pub holdings: Holdings,
+    /// Whether it is a restored copy.
+    pub is_copy: bool,
 }
 
 /// The data of a height that a validator may still add after executing it.
@@ -40,8 +42,9 @@ impl VerifiedHeight {
         if let Some(last_position) = summary.header.entry_count.checked_sub(1) {
             history.read_entry_groups(&summary, 0..=last_position)?;
         }
-        let mut verified =
-            Self { summary, record, batches: Vec::new(), holdings: Holdings::default() };
+        let (holdings, is_copy) =
+            (Holdings::default(), history.restored.locate_height(height)?.is_some());
+        let mut verified = Self { summary, record, batches: Vec::new(), holdings, is_copy };
         verified.read_batches(source, height)?;
         let digests = verified.batches.iter().flat_map(|batch| &batch.bundle_digests);
         let is_signed = network.verify_bundles(

@@ -28,6 +28,8 @@ use crate::{StoreError, recent_batches::is_includable_after};
 
 /// More threads would wait for the sequential execution, or exceed the archive's limit on reads.
 const MAX_THREAD_COUNT: usize = 8;
+/// The most times that one audit opens the directory.
+const MAX_VIEW_COUNT: usize = 5;
 
 /// What a successful audit has verified.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
@@ -78,6 +80,8 @@ pub enum AuditError {
          loss, start the validator, stop it normally and repeat the audit"
     )]
     UnreadableTail { height: Height, cause: StoreError },
+    #[error("the validator keeps rewriting the data directory; stop it, and repeat the audit")]
+    Unstable,
     #[error("cannot start the audit's threads: {0}")]
     Threads(#[from] ThreadPoolBuildError),
     #[error("the audit failed at height {height}: {reason}")]
@@ -95,6 +99,7 @@ impl From<StorageError> for AuditError {
 /// It checks every batch log record's checksum, the ID index, and every bundle signature, batch
 /// digest, chunk, block link, outcome, root, certificate and per-currency total.
 pub struct Audit {
+    file_system: Arc<dyn FileSystem>,
     source: Arc<Source>,
     state: AuditState,
     later_ids: LaterIds,
@@ -114,6 +119,7 @@ impl Audit {
             ThreadPoolBuilder::new().num_threads(core_count.min(MAX_THREAD_COUNT)).build()?;
         Ok(Self {
             state: AuditState::new(&source),
+            file_system,
             source: source.into(),
             later_ids: LaterIds::new(),
             threads: threads.into(),
@@ -121,7 +127,7 @@ impl Audit {
     }
 
     /// Continues from the `state` of an earlier audit. Returns false, and changes nothing, if the
-    /// directory is another one, or has since been rebuilt or restored to before that state, or
+    /// directory is another one, or has since been rebuilt or written that height again, or
     /// if the state lacks a batch that a later block may skip.
     pub fn resume(&mut self, state: AuditState) -> Result<bool, AuditError> {
         let (source, height) = (&self.source, state.report.executed_height);
@@ -131,13 +137,19 @@ impl Audit {
             return Ok(false);
         }
         if height > 0 {
-            let block = source.history.read_summary(height)?.header.get_block_id();
-            let is_same = block == state.ledger.get_last_block();
+            let summary = source.history.read_summary(height)?;
+            let is_same = summary.header.get_block_id() == state.ledger.get_last_block();
             require(
                 is_same,
                 height,
                 "the block differs from the one that the last audit verified",
             )?;
+            let writer_id = source.history.read_record(&summary)?.writer_id;
+            if writer_id != state.evidence.unwrap_or_default().writer_id
+                || (state.evidence.is_none() && source.history.restored.has_files())
+            {
+                return Ok(false);
+            }
         }
         if !state.id_digest.belongs_to(&source.index) || !self.has_recent_batches(&state)? {
             return Ok(false);
@@ -176,10 +188,38 @@ impl Audit {
 
     /// Runs the audit, and calls `on_progress` after every few heights. Up to the validator's last
     /// checkpoint it also passes a state from which a later audit can resume.
+    ///
+    /// A validator that restarts meanwhile writes the heights above its checkpoint again. So a
+    /// failure there counts only if it recurs in a new view of the directory.
     pub fn run(
         mut self,
         mut on_progress: impl FnMut(&AuditReport, Option<&AuditState>),
     ) -> Result<AuditReport, AuditError> {
+        let (resumed_height, mut last_failure) = (self.state.report.resumed_height, None);
+        for _ in 0..MAX_VIEW_COUNT {
+            self.check_durable_heights(&mut on_progress)?;
+            let state = self.state.is_resumable().then(|| self.state.encode());
+            let error = match self.check_remaining_files(&mut on_progress) {
+                Ok(report) => return Ok(AuditReport { resumed_height, ..report }),
+                Err(error) => error,
+            };
+            if last_failure.replace(error.to_string()) == last_failure {
+                return Err(error);
+            }
+            let Source { network, checkpoint, .. } = &*self.source;
+            self = Self::open(self.file_system.clone(), network.clone(), checkpoint.own_index)?;
+            if let Some(bytes) = state {
+                self.resume(AuditState::decode("the audit's state", &bytes)?)?;
+            }
+        }
+        Err(AuditError::Unstable)
+    }
+
+    /// Checks the heights up to the checkpoint, and the checkpoint.
+    fn check_durable_heights(
+        &mut self,
+        mut on_progress: impl FnMut(&AuditReport, Option<&AuditState>),
+    ) -> Result<(), AuditError> {
         let incomplete_heights = Vec::from_iter(self.state.incomplete_heights.keys().copied());
         for heights in incomplete_heights.chunks(WINDOW_HEIGHTS) {
             let window =
@@ -191,9 +231,7 @@ impl Audit {
         self.check_heights(self.get_checkpoint_height(), |state| {
             on_progress(&state.report, state.is_resumable().then_some(state));
         })?;
-        self.check_checkpoint()?;
-        self.check_heights(self.get_last_height(), |state| on_progress(&state.report, None))?;
-        self.check_remaining_files()
+        self.check_checkpoint()
     }
 
     /// Returns the height of the last state that [`Self::run`] passes on.
@@ -235,7 +273,9 @@ impl Audit {
 
     fn describe_error(&self, height: Height, error: AuditError) -> AuditError {
         match error {
-            AuditError::Store(StoreError::Storage(StorageError::Archive(_))) => error,
+            AuditError::Store(StoreError::Storage(
+                StorageError::Archive(_) | StorageError::Io { .. },
+            )) => error,
             AuditError::Store(cause) if height > self.get_checkpoint_height() => {
                 AuditError::UnreadableTail { height, cause }
             }
@@ -243,18 +283,25 @@ impl Audit {
         }
     }
 
-    /// Checks the end of the log and the whole ID index.
-    fn check_remaining_files(self) -> Result<AuditReport, AuditError> {
+    /// Checks the heights above the checkpoint, the end of the log and the whole ID index.
+    fn check_remaining_files(
+        &mut self,
+        mut on_progress: impl FnMut(&AuditReport, Option<&AuditState>),
+    ) -> Result<AuditReport, AuditError> {
+        self.check_heights(self.get_last_height(), |state| on_progress(&state.report, None))?;
+        let reason = "certificates above the last checkpoint are missing. After a power loss, start \
+                      the validator, stop it normally and repeat the audit";
+        require(self.has_all_certificates(), self.get_last_height(), reason)?;
         let Self { source, state, later_ids, .. } = self;
         source.scan_log(get_scan_start(state.last_log_record)..source.log.get_synced_position())?;
-        let later_ids = Vec::from_iter(later_ids.into_keys());
+        let later_ids = Vec::from_iter(later_ids.keys().copied());
         let is_exact = state.id_digest.verify_index(&source.index, &later_ids)?;
         let reason = "the ID index differs from the entries, or a transfer ID has two entries";
         require(is_exact, source.last_height, reason)?;
         let is_includable = |id: &&BatchId| is_includable_after(id, source.last_height);
         let pending =
             source.logged_batches.difference(&state.included_batches).filter(is_includable);
-        Ok(AuditReport { pending_batch_count: pending.count() as u64, ..state.report })
+        Ok(AuditReport { pending_batch_count: pending.count() as u64, ..state.report.clone() })
     }
 }
 

@@ -9,7 +9,7 @@ use crate::{executed_block::iter_bundles, recent_batches::RecentBatches};
 impl Audit {
     /// Executes the next height, and compares the results with the stored ones.
     pub(super) fn replay_height(&mut self, verified: &VerifiedHeight) -> Result<(), AuditError> {
-        let VerifiedHeight { summary, record, batches, holdings } = verified;
+        let VerifiedHeight { summary, record, batches, holdings, is_copy } = verified;
         let (source, state) = (&self.source, &mut self.state);
         state.report.executed_height += 1;
         let height = state.report.executed_height;
@@ -44,6 +44,15 @@ impl Audit {
         state.report.bundle_count += iter_bundles(batches).count() as u64;
         state.report.unauthorized_bundle_count += execution.unauthorized_bundle_count;
         state.record_holdings(source, height, *holdings);
+        let evidence = state.evidence.get_or_insert_default();
+        evidence.writer_id = record.writer_id;
+        evidence.uncertified_copy_count += u64::from(*is_copy && !holdings.has_certificate);
+        let count = match height <= source.history.get_base_height() {
+            true => &mut evidence.backfilled_certificate_count,
+            false => &mut evidence.executed_certificate_count,
+        };
+        *count = record.min_certificate_count.max(*count)
+            + u64::from(height == source.history.get_base_height());
         self.check_totals(&execution.entries)?;
         self.check_record(verified, &execution)
     }
@@ -58,10 +67,17 @@ impl Audit {
         require(ledger == checkpoint.ledger, height, "the checkpoint differs from the replay")?;
         let has_certificate = report.certified_height >= checkpoint.certified_height;
         require(has_certificate, height, "the checkpoint's certified height has no certificate")?;
-        // A restored height has the certificate of a peer, which may have lacked it.
-        let has_all = report.certificate_count >= checkpoint.min_certificate_count
-            || self.source.history.restored.has_files();
-        require(has_all, height, "certificates that the checkpoint counts are missing")
+        let reason = "certificates that the checkpoint counts are missing";
+        require(self.has_all_certificates(), height, reason)
+    }
+
+    /// Returns whether the audited heights have as many certificates as the validator has counted.
+    pub(super) fn has_all_certificates(&self) -> bool {
+        let evidence = self.state.evidence.unwrap_or_default();
+        let executed_count =
+            evidence.executed_certificate_count.max(self.source.checkpoint.min_certificate_count);
+        self.state.report.certificate_count + evidence.uncertified_copy_count
+            >= evidence.backfilled_certificate_count + executed_count
     }
 
     fn check_record(

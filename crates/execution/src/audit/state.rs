@@ -10,8 +10,8 @@ use pelham_types::{BatchId, Height};
 use super::{AuditReport, height::Holdings, source::Source};
 use crate::{history::MAX_CERTIFICATE_LAG_HEIGHTS, recent_batches::RecentBatches};
 
-/// Version 2 has appended the incomplete batches.
-const FORMAT_VERSION: u32 = 2;
+/// Version 2 has appended the incomplete batches, and version 3 the [`RecordEvidence`].
+const FORMAT_VERSION: u32 = 3;
 /// Bounds the state to about 25 MB. An audit that meets more cannot be resumed beyond them.
 const MAX_INCOMPLETE_HEIGHTS: usize = 1_000_000;
 
@@ -28,6 +28,22 @@ pub struct AuditState {
     pub(super) last_log_record: Option<LogLocation>,
     /// The heights that may still gain chunks or a certificate, which the next audit reads again.
     pub(super) incomplete_heights: BTreeMap<Height, Holdings>,
+    /// `None` in a state of version 1 or 2.
+    #[borsh(skip)]
+    pub(super) evidence: Option<RecordEvidence>,
+}
+
+/// What the audited records say about the directory.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct RecordEvidence {
+    /// The `writer_id` of the last record.
+    pub writer_id: u64,
+    /// The number of certificates that the backfill has stored, with that of the snapshot.
+    pub backfilled_certificate_count: u64,
+    /// A lower bound on the number of certificates of the later heights.
+    pub executed_certificate_count: u64,
+    /// The restored heights without a certificate. The lost originals may have had one.
+    pub uncertified_copy_count: u64,
 }
 
 impl AuditState {
@@ -41,26 +57,38 @@ impl AuditState {
             id_digest: EntrySetDigest::new(index, rand::random()),
             last_log_record: None,
             incomplete_heights: BTreeMap::new(),
+            evidence: Some(RecordEvidence::default()),
         }
     }
 
     /// Returns the content of a state file.
     pub fn encode(&self) -> Vec<u8> {
-        let bytes = pelham_types::wire::to_bytes(&(self, &self.recent_batches.incomplete));
+        let bytes =
+            pelham_types::wire::to_bytes(&(self, &self.recent_batches.incomplete, self.evidence));
         state_file::encode_contents(FORMAT_VERSION, &bytes)
     }
 
     /// Decodes the content of the state file `name`.
     pub fn decode(name: &str, contents: &[u8]) -> Result<Self, StorageError> {
-        let decoded = match state_file::decode_contents(name, 1, contents) {
-            Ok(bytes) => borsh::from_slice(bytes).map(|state: Self| (state, BTreeMap::new())),
-            Err(_) => {
-                borsh::from_slice(state_file::decode_contents(name, FORMAT_VERSION, contents)?)
+        let (version, mut bytes) = match state_file::decode_contents(name, FORMAT_VERSION, contents)
+        {
+            Err(StorageError::UnsupportedVersion { found: found @ 1..FORMAT_VERSION, .. }) => {
+                (found, state_file::decode_contents(name, found, contents)?)
             }
+            result => (FORMAT_VERSION, result?),
         };
-        let (mut state, incomplete) =
-            decoded.map_err(|error| StorageError::damaged(name, error.to_string()))?;
-        state.recent_batches.incomplete = incomplete;
+        let mut decode_state = || {
+            let mut state = Self::deserialize(&mut bytes)?;
+            if version >= 2 {
+                state.recent_batches.incomplete = BorshDeserialize::deserialize(&mut bytes)?;
+            }
+            if version >= 3 {
+                state.evidence = BorshDeserialize::deserialize(&mut bytes)?;
+            }
+            borsh::from_slice::<()>(bytes).map(|()| state)
+        };
+        let state =
+            decode_state().map_err(|error| StorageError::damaged(name, error.to_string()))?;
         Ok(state)
     }
 

@@ -94,6 +94,22 @@ impl BackfilledHistory {
         Ok(log)
     }
 
+    /// Lets the last segments of a finished backfill move, which may hold all of it if it ran without
+    /// an archive.
+    pub fn end_segments(&self, file_system: &dyn FileSystem, log: &mut Log) -> Result<()> {
+        let progress = self.get_progress();
+        if progress.get_height() < progress.snapshot.header.height {
+            return Ok(());
+        }
+        self.part.end_segments()?;
+        log.end_oversized_segment()?;
+        let log_position = log.get_synced_position();
+        if log_position == progress.log_position {
+            return Ok(());
+        }
+        self.save_progress(file_system, BackfillProgress { log_position, ..(*progress).clone() })
+    }
+
     pub fn get_progress(&self) -> Arc<BackfillProgress> {
         self.progress.lock().clone()
     }

@@ -54,9 +54,15 @@ pub struct BlockRecord {
     /// Locates each account's entries in the entry table.
     #[borsh(deserialize_with = "deserialize_added_field")]
     pub account_groups: AccountGroups,
+    /// A lower bound on the certificates that this record's files held when it was written.
+    #[borsh(deserialize_with = "deserialize_added_field")]
+    pub min_certificate_count: u64,
+    /// Random for each start, by which an audit notices that the height was written again.
+    #[borsh(deserialize_with = "deserialize_added_field")]
+    pub writer_id: u64,
 }
 
-/// Returns the default value at the end of the input, as in a record of 0.1.0.
+/// Returns the default value at the end of the input, as in a record of an earlier release.
 fn deserialize_added_field<R: Read, T: BorshDeserialize + Default>(
     reader: &mut R,
 ) -> io::Result<T> {

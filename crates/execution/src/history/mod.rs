@@ -149,11 +149,15 @@ impl History {
         let segment_index = self.restored.get_progress().log_position.get_segment_index();
         counts.push((Series::from_log_name(RESTORED_LOG_NAME), segment_index));
         if let Some(backfilled) = &self.backfilled {
-            // A restart reads the last backfilled height.
             let progress = backfilled.get_progress();
-            let height = progress.get_height().saturating_sub(1);
-            let record_bytes = self.read_totals(height)?.record_bytes;
-            counts.extend(backfilled.part.count_segments_before(height, record_bytes));
+            if height > self.get_base_height() && self.get_missing_heights().is_empty() {
+                counts.extend(backfilled.part.count_ended_segments());
+            } else {
+                // A restart reads the last backfilled height.
+                let height = progress.get_height().saturating_sub(1);
+                let record_bytes = self.read_totals(height)?.record_bytes;
+                counts.extend(backfilled.part.count_segments_before(height, record_bytes));
+            }
             let segment_index = progress.log_position.get_segment_index();
             counts.push((Series::from_log_name(BACKFILL_LOG_NAME), segment_index));
         }

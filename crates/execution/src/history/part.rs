@@ -68,6 +68,18 @@ impl HistoryPart {
         ]
     }
 
+    /// Lets all segments be sealed, once no height remains to be written.
+    pub fn end_segments(&self) -> Result<()> {
+        let files = [&self.records, &self.summaries.file, &self.certificates.file];
+        files.into_iter().try_for_each(|file| file.end_last_segment().for_file(self.names.records))
+    }
+
+    /// Returns the segments before the last one of each file.
+    pub fn count_ended_segments(&self) -> [(Series, u32); 3] {
+        [&self.records, &self.summaries.file, &self.certificates.file]
+            .map(|file| file.count_segments_before(u64::MAX - 1))
+    }
+
     pub fn close_segments(&self) {
         for file in [&self.records, &self.summaries.file, &self.certificates.file] {
             file.close_segments();

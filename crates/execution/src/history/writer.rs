@@ -24,18 +24,22 @@ pub struct HistoryWriter {
     totals: Totals,
     /// That of the last record, or zero if there is none.
     balances_root: Digest,
+    /// See [`BlockRecord::min_certificate_count`].
+    pub min_certificate_count: u64,
+    id: u64,
     buffer: Vec<u8>,
 }
 
 impl HistoryWriter {
     /// Checks the end of `history`, and removes torn certificates and everything after `state`.
-    pub fn open(history: &History, state: &SavedState) -> Result<Self> {
+    pub fn open(history: &History, state: &SavedState, id: u64) -> Result<Self> {
         let (height, certified_height) = (state.get_executed_height(), state.certified_height);
         if certified_height > 0 && history.read_certificate(certified_height)?.is_none() {
             return Err(create_damage_error(CERTIFICATES_NAME, certified_height));
         }
         let part = &history.executed;
-        let writer = Self::open_part(history, part, height)?;
+        let min_certificate_count = state.min_certificate_count;
+        let writer = Self { min_certificate_count, id, ..Self::open_part(history, part, height)? };
         let id_count = if state.has_accumulator { writer.totals.entry_count } else { 0 };
         history.id_chain.set_length(IdChain::count_bytes(id_count)).for_file(ID_CHAIN_NAME)?;
         let first_unsynced =
@@ -51,15 +55,17 @@ impl HistoryWriter {
     /// Checks `height` in `part`, and removes everything after it.
     pub fn open_part(history: &History, part: &HistoryPart, height: Height) -> Result<Self> {
         let (totals, mut balances_root) = (history.read_original_totals(height)?, Digest::ZERO);
+        let mut min_certificate_count = 0;
         if height > part.base_height {
             let summary = history.read_summary(height)?;
-            history.read_record(&summary)?;
+            min_certificate_count = history.read_record(&summary)?.min_certificate_count
+                + u64::from(history.read_certificate(height)?.is_some());
             balances_root = summary.header.balances_root;
         }
         part.records.set_length(totals.record_bytes).for_file(part.names.records)?;
         part.summaries.set_slot_count(part.get_slot_index(height) + 1)?;
         part.certificates.set_slot_count(part.get_slot_index(height) + 1)?;
-        Ok(Self { totals, balances_root, buffer: Vec::new() })
+        Ok(Self { totals, balances_root, min_certificate_count, id: 0, buffer: Vec::new() })
     }
 
     /// Writes the next height without syncing it. `balances` are those after the block.
@@ -108,6 +114,8 @@ impl HistoryWriter {
                 .clone()
                 .filter(|_| has_new_root || header.height.is_multiple_of(STATE_INTERVAL_HEIGHTS)),
             account_groups: AccountGroups::new(&execution.entries, balances.iter_members().count()),
+            min_certificate_count: self.min_certificate_count,
+            writer_id: self.id,
         };
         self.buffer.clear();
         append_table(&mut self.buffer, execution);

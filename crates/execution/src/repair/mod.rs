@@ -146,10 +146,11 @@ impl Repair {
         let progress = state_file::read_value(&*file_system, PROGRESS_NAME, FORMAT_VERSION)?;
         let mut progress: Progress = progress.unwrap_or_default();
         let position = progress.log_position;
-        let log = match Log::open(file_system.clone(), CHUNK_LOG_NAME, position, |_, _| ()) {
+        let mut log = match Log::open(file_system.clone(), CHUNK_LOG_NAME, position, |_, _| ()) {
             Err(StorageError::Missing { .. }) if position == LogPosition::START => None,
             result => Some(result?.resize_segments(segment_bytes)?),
         };
+        log.iter_mut().try_for_each(Log::end_oversized_segment)?;
         // Heights that are executed again may lack other chunks than before the crash, so the
         // saved queue must not cover them at the next start either.
         let saved_queue = progress.queue.clone();

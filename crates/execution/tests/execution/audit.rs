@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use pelham_execution::{
-    Audit, AuditError, AuditReport, AuditState, ExecutionTask, INDEX_NAME, RepairedBatch,
-    testing::{EUR, TestBundle, TestChain, audit_directory},
+    Audit, AuditError, AuditReport, AuditState, BlockSink, ExecutionTask, INDEX_NAME,
+    RepairedBatch, StoreConfig,
+    testing::{EUR, TestBundle, TestChain, TestValidator, audit_directory, install_snapshot},
 };
 use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::{Access, FileSystem, IdIndex};
@@ -267,4 +268,95 @@ fn a_transfer_id_with_two_entries_fails() {
     validator.write_checkpoint().unwrap();
     assert_eq!(validator.store.get_executed_entry_count(), 3);
     assert_failure(disk, &chain, "a transfer ID has two entries");
+}
+
+fn erase_certificate(disk: &MemoryFileSystem, name: &str, slot_index: u64) {
+    disk.open_file(name, Access::Buffered)
+        .unwrap()
+        .write_all_at(&[0; 56], 56 * slot_index)
+        .unwrap();
+}
+
+fn execute_certified_heights(validator: &mut TestValidator, chain: &TestChain, last_height: u64) {
+    for height in validator.store.get_executed_height() + 1..=last_height {
+        validator.execute_heights(chain, height..=height, true).unwrap();
+        validator.run_task(chain.certify_height(height)).unwrap();
+    }
+}
+
+fn open_without_checkpoints(disk: &Arc<MemoryFileSystem>, chain: &TestChain) -> TestValidator {
+    TestValidator::open(disk.clone(), chain.network.clone(), OWN_INDEX, StoreConfig::default())
+        .unwrap()
+}
+
+#[test]
+fn an_erased_certificate_above_the_checkpoint_fails() {
+    let (chain, disk) = (build_chain(20), MemoryFileSystem::new(1));
+    execute_certified_heights(&mut open_without_checkpoints(&disk, &chain), &chain, 20);
+    run_audit(disk.clone(), &chain).unwrap();
+    // No record counts the last certificate.
+    (9..=10).for_each(|height| erase_certificate(&disk, "store.history.certificates", height));
+    assert_failure(disk, &chain, "certificates above the last checkpoint are missing");
+}
+
+#[test]
+fn an_erased_certificate_fails_after_a_backfill_and_after_a_restoration() {
+    let (chain, disk) = (build_chain(40), MemoryFileSystem::new(2));
+    let source = execute_chain(&chain.copy_prefix(20, 1), true).1.store;
+    install_snapshot(&chain, &source, disk.clone(), OWN_INDEX, StoreConfig::with_small_limits())
+        .unwrap();
+    // A restart interrupts the backfill.
+    for last_height in [15, 20] {
+        let store = open_validator(&disk, &chain).unwrap().store;
+        let mut writer = store.take_backfill_writer().unwrap().unwrap();
+        for height in writer.get_remaining_heights().start..=last_height {
+            writer.append_block(chain.build_backfill_block(height, true)).unwrap();
+        }
+    }
+    let mut validator = open_validator(&disk, &chain).unwrap();
+    execute_certified_heights(&mut validator, &chain, 40);
+    validator.write_checkpoint().unwrap();
+    // The copy of this height has no certificate.
+    assert!(disk.corrupt_byte("store.history.certificates", 56 * 5));
+    validator.store.get_header_proof(25).unwrap();
+    assert_eq!(validator.restore_history(&chain).unwrap(), 1);
+    assert_eq!(run_audit(disk.clone(), &chain).unwrap().certificate_count, 39);
+
+    let intact = disk.take_snapshot();
+    for name in ["store.history.backfill.certificates", "store.history.certificates"] {
+        disk.restore_snapshot(&intact);
+        erase_certificate(&disk, name, 3);
+        assert_failure(disk.clone(), &chain, "certificates that the checkpoint counts");
+    }
+}
+
+#[test]
+fn a_restart_during_an_audit_is_no_failure() {
+    let (chain, disk) = (build_chain(20), MemoryFileSystem::new(1));
+    let mut validator = open_without_checkpoints(&disk, &chain);
+    execute_certified_heights(&mut validator, &chain, 10);
+    validator.write_checkpoint().unwrap();
+    execute_certified_heights(&mut validator, &chain, 20);
+    let audit = Audit::open(disk.clone(), chain.network.clone(), OWN_INDEX).unwrap();
+    execute_certified_heights(&mut open_without_checkpoints(&disk, &chain), &chain, 14);
+    assert_eq!(audit.run(|_, _| ()).unwrap().executed_height, 14);
+}
+
+#[test]
+fn an_audit_does_not_resume_at_a_height_that_was_written_again() {
+    let (mut chain, disk, state) = (build_chain(10), MemoryFileSystem::new(1), &mut None);
+    (0..20).for_each(|_| chain.add_block(Vec::new()));
+    let mut validator = open_validator(&disk, &chain).unwrap();
+    execute_certified_heights(&mut validator, &chain, 10);
+    validator.write_checkpoint().unwrap();
+    let backup = disk.take_snapshot();
+    execute_certified_heights(&mut validator, &chain, 30);
+    validator.write_checkpoint().unwrap();
+    resume_audit(&disk, &chain, state);
+
+    disk.restore_snapshot(&backup);
+    let mut validator = open_validator(&disk, &chain).unwrap();
+    validator.catch_up(&chain, true).unwrap();
+    validator.write_checkpoint().unwrap();
+    assert_eq!(resume_audit(&disk, &chain, state), 0);
 }

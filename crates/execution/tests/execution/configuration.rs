@@ -123,13 +123,18 @@ fn a_resumed_audit_accepts_a_skip_across_its_height_with_either_state_version() 
     let backup = disk.take_snapshot();
     validator.write_checkpoint().unwrap();
     let state = encode_audit_state(disk.clone(), &chain);
-    let bytes = state_file::decode_contents("state", 2, &state).unwrap();
+    let bytes = state_file::decode_contents("state", 3, &state).unwrap();
+    // Version 3 has appended an `Option` of four integers.
+    let bytes = &bytes[..bytes.len() - 33];
     let incomplete = wire::to_bytes(&vec![(chain.get_block(1).batches[0].0.id, 1u64)]);
     let old_state = state_file::encode_contents(1, bytes.strip_suffix(&incomplete[..]).unwrap());
     drop(validator);
 
     disk.restore_snapshot(&backup);
     let mut validator = open_validator(&disk, &chain).unwrap();
+    validator.execute_heights(&chain, 1..=1, true).unwrap();
+    validator.write_checkpoint().unwrap();
+    let state = encode_audit_state(disk.clone(), &chain);
     validator.catch_up(&chain, true).unwrap();
     validator.write_checkpoint().unwrap();
     assert_eq!(validator.store.get_block(2).unwrap().unwrap().bundles, []);

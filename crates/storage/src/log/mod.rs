@@ -168,6 +168,18 @@ impl Log {
         Ok(self)
     }
 
+    /// Starts a new segment if the last one exceeds the segment size, as after a resize, so that a
+    /// log that no longer grows can seal it. No record may await a sync.
+    pub fn end_oversized_segment(&mut self) -> Result<()> {
+        let end = self.last_end_frame;
+        let is_oversized = end.offset >= self.segments.format.get_segment_bytes(self.group_start);
+        while is_oversized && self.last_end_frame.segment == end.segment {
+            self.append_frame(GROUP_START_TAG);
+            self.sync()?;
+        }
+        Ok(())
+    }
+
     /// Returns what [`LogReader::open_foreign_segment`] needs to read segments of the log `name`.
     pub fn export_format(file_system: &dyn FileSystem, name: &str) -> Result<Vec<u8>> {
         borsh::to_vec(&Format::read_file(file_system, name)?).for_file(name)

@@ -79,6 +79,9 @@ impl Validator {
         self.certifier = Certifier::new(network.clone(), self.own_index, cryptography);
         self.statements.enter_epoch(network.clone());
         self.restart.enter_epoch(bounds.quorum, self.sampling_rng.random(), boundary.round);
+        if number > self.network.epoch.get_number() + 1 {
+            self.restart.record_skipped_epoch(network.get_first_notarization().block.round + 1);
+        }
         let rng = ChaCha12Rng::from_rng(&mut self.sampling_rng);
         self.fetcher.replace_peers(bounds, rng);
         self.early_messages = EarlyMessages::new(bounds.validator_count);
