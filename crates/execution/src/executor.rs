@@ -143,7 +143,9 @@ impl Executor {
                 Ok(None)
             }
             ExecutionTask::Prepare { block, batches } => {
-                Ok(Some(ExecutionResult::Prepared(self.prepare_block(&block, &batches)?)))
+                let header = self.prepare_block(&block, &batches)?;
+                self.store.prepared_height.fetch_max(header.height, Ordering::AcqRel);
+                Ok(Some(ExecutionResult::Prepared(header)))
             }
             ExecutionTask::Block { block, batches, replay_position } => {
                 let header = self.handle_block(&block, batches, replay_position)?;
