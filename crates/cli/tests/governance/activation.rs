@@ -81,6 +81,7 @@ fn each_of_two_concurrent_changes_reports_its_own_effect() {
         command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
     });
     let results = commands.map(|child| CommandResult::from(child.wait_with_output().unwrap()));
+    test.wait_for_epoch(0..6, results.iter().filter(|it| it.exit_code == Some(0)).count() as u32);
     let committee = test.run_json("cluster/operator", "committee show", 0);
     for ((index, key), result) in [3, 4].into_iter().zip(new_keys).zip(results) {
         let is_replaced = committee["roster"]["seats"][index]["validator_key"] == key;
