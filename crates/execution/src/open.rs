@@ -206,7 +206,14 @@ impl Store {
                     return Err(error);
                 }
                 Err(error) => self.damage.report_error(&error),
-                Ok(_) => {}
+                Ok(record) => {
+                    let name = part.names.certificates;
+                    if part.certificates.read_slot_count()? < record.min_certificate_count
+                        && self.damage.get_file_state(name).is_none()
+                    {
+                        self.damage.report_error(&StorageError::damaged(name, "it is truncated"));
+                    }
+                }
             }
         }
         let mut log = self.backfill_log.lock();

@@ -68,8 +68,11 @@ impl<'a> BatchFinder<'a> {
 
     /// Ignores a batch that is in another log than those of the block at `height`.
     fn find_pending(&self, height: Height, id: &BatchId) -> Option<StoredBatch> {
-        let is_backfilled = self.store.history.get_backfilled(height).is_some();
-        self.store.pending.get_batch(id).filter(|_| !is_backfilled)
+        let history = &self.store.history;
+        self.store.pending.get_batch(id).filter(|_| {
+            history.get_backfilled(height).is_none()
+                && matches!(history.restored.locate_height(height), Ok(None))
+        })
     }
 
     /// Returns the batch `id` of the block at `height`, and its sequence number.

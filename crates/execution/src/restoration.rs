@@ -21,7 +21,10 @@ use crate::{
     BackfillBlock, BatchWriter, BlockSink, RepairedBatch, ResponseBudget, Store, StoreError,
     batch_record::read_batches,
     error::Result,
-    history::{BatchReference, BlockRecord, BlockSummary, LossState, RestoredHeight, Totals},
+    history::{
+        BatchReference, BlockRecord, BlockSummary, LossState, RestoredHeight, Totals,
+        create_damage_error,
+    },
     repair::are_chunks_valid,
     replay::Replayer,
 };
@@ -45,6 +48,18 @@ impl Store {
         let batch = batches.iter().find(|batch| batch.id == *id && batch.has_chunks)?;
         budget.try_spend(batch.location.get_length()).then_some(())?;
         Some(read_batches(self.get_log_at(height).ok()?, &[batch], budget).ok()?.pop()?.chunks)
+    }
+
+    /// Returns whether the backfill has stored a certificate for `height`, which has `record`.
+    fn has_backfilled_certificate(&self, height: Height, record: &BlockRecord) -> Result<bool> {
+        let history = &self.history;
+        if height >= history.get_base_height() || history.restored.locate_height(height)?.is_some()
+        {
+            return Ok(false);
+        }
+        // An unreadable record is found when the pass reaches it.
+        let next = history.read_summary(height + 1).and_then(|next| history.read_record(&next));
+        Ok(next.is_ok_and(|next| next.min_certificate_count > record.min_certificate_count))
     }
 
     /// Returns whether the durable checkpoint is at or above `height`, and otherwise requests one.
@@ -168,9 +183,14 @@ impl HistoryRestorer {
             if let Some(last_position) = summary.header.entry_count.checked_sub(1) {
                 history.read_entry_groups(&summary, 0..=last_position)?;
             }
+            let certificate = history.read_intact_certificate(height)?;
+            if certificate.is_none() && self.store.has_backfilled_certificate(height, &record)? {
+                let name = history.get_part(height).names.certificates;
+                return Err(create_damage_error(name, height).into());
+            }
             Ok(BackfillBlock {
                 header: summary.header,
-                certificate: history.read_intact_certificate(height)?,
+                certificate,
                 block: Arc::new(record.to_full_block()),
                 batches: self.store.load_batches(height, &record.list_batches())?,
             })

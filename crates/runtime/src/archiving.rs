@@ -4,7 +4,7 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -18,7 +18,10 @@ use pelham_storage::{FileSystem, StorageError};
 use pelham_types::{Network, ValidatorIndex};
 use serde::Serialize;
 
-use crate::RuntimeError;
+use crate::{
+    RuntimeError,
+    backlog::{Backlog, BacklogWait},
+};
 
 /// A directory may grow by a quarter of its limit between two steps.
 const FAST_DISK_BYTES_PER_SECOND: u64 = 200 << 20;
@@ -182,13 +185,19 @@ impl ArchiveLoop {
 
     pub fn run(mut self, store: &Store) -> ! {
         let (mut delay, mut unchecked_time) = (self.step_interval, CHECK_INTERVAL);
+        let mut wait = BacklogWait::default();
         loop {
             self.measure_disk();
             let is_check_due = unchecked_time >= CHECK_INTERVAL;
             let result = self.run_step(store, is_check_due);
             // Without a sealed segment to move, waiting would free nothing.
             let is_full = self.is_near_limit() || self.is_space_low();
-            store.archive.set_backlog(is_full && !matches!(result, Ok(false)));
+            let StorageReport { hot_bytes, disk_free_bytes, disk_size_bytes, .. } =
+                *self.report.lock();
+            let may_grow = result.is_ok() && disk_free_bytes > disk_size_bytes / 2;
+            let backlog = (is_full && !matches!(result, Ok(false)))
+                .then_some(Backlog { hot_bytes, may_grow });
+            store.archive.set_backlog(wait.update_state(Instant::now(), backlog));
             store.archive.set_freeing_space(self.is_space_low() && matches!(result, Ok(true)));
             match result {
                 Ok(has_moved) => {

@@ -255,3 +255,41 @@ fn failed_sync_of_the_repair_locations_is_never_retried() {
         "{result:?}"
     );
 }
+
+#[test]
+fn missing_file_of_backfilled_certificates_is_restored() {
+    let chain = build_chain(60);
+    let (source, disk) = (execute_chain(&chain, true).1.store, MemoryFileSystem::new(2));
+    install_snapshot(&chain, &source, disk.clone(), OWN_INDEX, StoreConfig::with_small_limits())
+        .unwrap();
+    let store = open_validator(&disk, &chain).unwrap().store;
+    let mut writer = store.take_backfill_writer().unwrap().unwrap();
+    for height in 1..=60 {
+        writer.append_block(chain.build_backfill_block(height, height == 50)).unwrap();
+    }
+    disk.remove_file("store.history.backfill.certificates").unwrap();
+    let validator = open_validator(&disk, &chain).unwrap();
+    assert_eq!(validator.restore_history(&chain).unwrap(), 1);
+    validator.repair_chunks(&chain).unwrap();
+    assert!(validator.store.get_header_proof(50).unwrap().unwrap().later_headers.is_empty());
+    assert_complete(&disk, &chain, "store.history.backfill.certificates");
+}
+
+#[test]
+fn request_that_mixes_restored_and_pending_batches_reports_no_damage() {
+    let mut chain = build_chain(20);
+    let (disk, mut validator) = execute_chain(&chain, true);
+    let height = (1..).find(|height| !chain.get_block(*height).batches.is_empty()).unwrap();
+    assert!(disk.corrupt_byte("store.history.summaries", 216 * height));
+    assert!(validator.store.get_header_proof(height).is_err());
+    validator.restore_history(&chain).unwrap();
+    let bundle = chain.generate_bundle(pelham_types::AccountId(0), 2, 10);
+    chain.add_block(vec![vec![bundle]]);
+    validator.log_block(chain.get_block(21), true).unwrap();
+
+    // After a restart the pending batch is not cached.
+    let store = open_validator(&disk, &chain).unwrap().store;
+    let ids = [height, 21].map(|height| chain.get_block(height).block.batches[0]).to_vec();
+    let response = store.handle_peer_request(&PeerRequest::Batches { height: Some(height), ids });
+    assert!(matches!(response, PeerResponse::Batches(_)) && !store.has_unrestored_data());
+}
