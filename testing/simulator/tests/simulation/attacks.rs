@@ -11,7 +11,8 @@ use pelham_types::FaultBounds;
 
 use crate::SECOND_US;
 
-/// One run has 100 bundles, so its p99 is its maximum, which the election's geometric tail does not bound.
+/// One run has 100 bundles, so its p99 is its maximum, which has a geometric tail. One run in this
+/// many may be late under the attacks that allow any.
 const RUN_COUNT: usize = 48;
 
 fn read_file(name: &str) -> String {
@@ -37,23 +38,27 @@ fn create_testbed(bounds: FaultBounds, duration_us: u64) -> Testbed {
 fn named_attacks_keep_the_deadline() {
     // A victim of a rotation is free for a fifth of the time.
     let testbed = create_testbed(FaultBounds::new(18, 3, 4).unwrap(), 4 * SECOND_US);
-    for (name, max_late_count, mean_limit_ms) in [
-        ("fast-rotation", 1, 1350),
-        ("fast-partial-rotation", 1, 1350),
-        ("fast-random", 4, 1550),
-        ("inbound-then-pause", 0, 700),
+    // About one run in 500 is late under `fast-rotation`, so it needs more runs for a stable share.
+    for (name, group_count, max_late_count, mean_limit_ms) in [
+        ("fast-rotation", 4, 4, 1350),
+        ("fast-partial-rotation", 1, 1, 1350),
+        ("fast-random", 1, 1, 1350),
+        ("inbound-then-pause", 1, 0, 700),
     ] {
         let measure_run = || {
             let seed = rand::random();
             let result = testbed.measure_attack(&read_attack(name), seed);
             (seed, result.unwrap_or_else(|error| panic!("{name}, seed {seed}: {error}")))
         };
-        let runs = thread::scope(|scope| {
-            [(); RUN_COUNT].map(|()| scope.spawn(measure_run)).map(|run| run.join().unwrap())
-        });
+        let measure_group = |_| {
+            thread::scope(|scope| {
+                [(); RUN_COUNT].map(|()| scope.spawn(measure_run)).map(|run| run.join().unwrap())
+            })
+        };
+        let runs = Vec::from_iter((0..group_count).flat_map(measure_group));
         let (mut total, mut late_seeds) = (Measurement::default(), Vec::new());
         let maximum_sum_ms: u64 = runs.iter().map(|(_, run)| run.get_percentile_ms(100)).sum();
-        let mean_maximum_ms = maximum_sum_ms / RUN_COUNT as u64;
+        let mean_maximum_ms = maximum_sum_ms / runs.len() as u64;
         for (seed, run) in runs {
             late_seeds.extend((run.get_percentile_ms(100) >= 2000).then_some(seed));
             total.merge_runs(run);
