@@ -1,7 +1,7 @@
 //! The connector's timeouts and limits hold, whatever its callers and the network do.
 
 use std::{
-    io::{BufRead, BufReader, Write},
+    io::{BufRead, BufReader, Read, Write},
     net::TcpStream,
     thread,
     time::{Duration, Instant},
@@ -49,6 +49,127 @@ fn stalled_stream_consumers_do_not_block_reads_and_are_evicted() {
     wait_until("a consumer is evicted", || (read_status(&open_stream()) == 200).then_some(()));
 }
 
+/// An HTTP/2 client that answers pings, but grants no window for any response.
+struct BlockedClient {
+    socket: TcpStream,
+    next_stream_id: u32,
+}
+
+impl BlockedClient {
+    const HEADERS: u8 = 1;
+    const RST_STREAM: u8 = 3;
+    const SETTINGS: u8 = 4;
+    const PING: u8 = 6;
+
+    fn connect(connector: &TestConnector) -> Self {
+        let mut socket = TcpStream::connect(connector.url.trim_start_matches("http://")).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        socket.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").unwrap();
+        let mut client = Self { socket, next_stream_id: 1 };
+        let zero_initial_window = [0, 4, 0, 0, 0, 0];
+        client.write_frame(Self::SETTINGS, 0, 0, &zero_initial_window);
+        client
+    }
+
+    fn write_frame(&mut self, kind: u8, flags: u8, stream_id: u32, payload: &[u8]) {
+        let length = (payload.len() as u32).to_be_bytes();
+        let frame = [&length[1..], &[kind, flags], &stream_id.to_be_bytes(), payload].concat();
+        self.socket.write_all(&frame).unwrap();
+    }
+
+    fn send_request(&mut self, connector: &TestConnector, path: &str) {
+        let fields = [(":method", "GET"), (":scheme", "http"), (":path", path)];
+        let mut block = Vec::new();
+        for (name, value) in
+            fields.into_iter().chain([("authorization", &*connector.authorization)])
+        {
+            let lengths = [name, value].map(|text| text.len() as u8);
+            block.extend(
+                [&[0, lengths[0]], name.as_bytes(), &[lengths[1]], value.as_bytes()].concat(),
+            );
+        }
+        let end_of_stream_and_headers = 5;
+        self.write_frame(Self::HEADERS, end_of_stream_and_headers, self.next_stream_id, &block);
+        self.next_stream_id += 2;
+    }
+
+    /// Reads until `frame_count` frames of `expected_kind` have arrived.
+    fn wait_for_frames(&mut self, expected_kind: u8, mut frame_count: usize) {
+        let deadline = Instant::now() + TIMEOUT;
+        while frame_count > 0 {
+            assert!(Instant::now() < deadline, "{frame_count} of type {expected_kind} are missing");
+            let mut head = [0; 9];
+            self.socket.read_exact(&mut head).unwrap();
+            let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
+            self.socket.read_exact(&mut payload).unwrap();
+            match (head[3], head[4]) {
+                (Self::SETTINGS, 0) => self.write_frame(Self::SETTINGS, 1, 0, &[]),
+                (Self::PING, 0) => self.write_frame(Self::PING, 1, 0, &payload),
+                (kind, _) => frame_count -= usize::from(kind == expected_kind),
+            }
+        }
+    }
+}
+
+fn read_gauge(connector: &TestConnector, name: &str) -> usize {
+    let metrics = connector.get_path("/metrics").expect_text(200);
+    let mut values = metrics.lines().filter_map(|line| line.split_once(name));
+    values.find_map(|(_, value)| value.trim().parse().ok()).unwrap()
+}
+
+#[test]
+fn unread_http2_responses_hold_their_permits_until_their_streams_are_reset() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let mut client = BlockedClient::connect(&connector);
+    for path in ["/v1/blocks/1", "/v1/transfers", "/v1/statement"] {
+        connector.get_path(path).expect_json(200);
+    }
+    let paths = ["/v1/blocks/1", "/v1/transfers", "/v1/statement"].into_iter().cycle().take(64);
+    paths.chain(["/v1/stream"]).for_each(|path| client.send_request(&connector, path));
+    client.wait_for_frames(BlockedClient::HEADERS, 65);
+    connector.get_path("/v1/blocks/1").expect_json(429);
+    client.wait_for_frames(BlockedClient::RST_STREAM, 65);
+    connector.get_path("/v1/blocks/1").expect_json(200);
+    assert_eq!(read_gauge(&connector, "open_streams"), 0);
+    client.send_request(&connector, "/v1/network");
+    client.wait_for_frames(BlockedClient::HEADERS, 1);
+}
+
+#[test]
+fn stream_of_a_consumer_that_has_vanished_is_closed() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let socket = send_head(&connector, "GET /v1/stream?wait_ms=1000", "");
+    assert_eq!((read_status(&socket), read_gauge(&connector, "open_streams")), (200, 1));
+    let drop_every_packet = socket2::SockFilter::new(0x06, 0, 0, 0);
+    socket2::SockRef::from(&socket).attach_filter(&[drop_every_packet]).unwrap();
+    wait_until("the stream is closed", || {
+        (read_gauge(&connector, "open_streams") == 0).then_some(())
+    });
+}
+
+#[test]
+fn callers_leave_the_connector_descriptors_for_its_validators() {
+    let cluster = TestCluster::start();
+    let command = cluster.build_client_command(0, "connector --timeout 30");
+    let mut limited = std::process::Command::new("sh");
+    limited.args(["-c", r#"ulimit -n 200 && exec "$@""#, "sh"]).arg(command.get_program());
+    limited.args(command.get_args()).current_dir(command.get_current_dir().unwrap());
+    limited.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let mut connector = TestConnector::spawn(limited);
+    let socket = send_head(&connector, "GET /v1/network", "");
+    assert_eq!(read_status(&socket), 200);
+    let idle_sockets =
+        Vec::from_iter((0..250).map(|_| send_head(&connector, "GET /openapi.json", "")));
+    assert!(idle_sockets[..80].iter().all(|socket| read_status(socket) == 200));
+    // A connector without a limit accepts the rest within milliseconds.
+    thread::sleep(Duration::from_secs(1));
+    let descriptors = std::fs::read_dir(format!("/proc/{}/fd", connector.process.get_pid()));
+    assert!(descriptors.unwrap().count() < 180);
+    assert!(connector.process.get_exit_status().is_none());
+}
+
 #[test]
 fn stalled_uploads_do_not_block_submissions() {
     let cluster = TestCluster::create();
@@ -72,9 +193,16 @@ fn a_batch_that_waits_during_an_overload_ends_at_the_timeout() {
         // A backlog of overdue transfers makes the client admit no others.
         let overdue = build_batch(3000, 512).to_string().replace("T-", "overdue-");
         scope.spawn(|| connector.post_body("/v1/batches", overdue).expect_json(200));
+        wait_until("the first batch is admitted", || {
+            (read_gauge(&connector, "pending_transfers") == 3000).then_some(())
+        });
         thread::sleep(Duration::from_secs(3));
-        let started_at = Instant::now();
-        (connector.post_body("/v1/batches", batch).expect_json(200), started_at.elapsed())
+        // On a busy machine the first batch can itself be stalled, and a 429 has sent nothing.
+        wait_until("the second batch is admitted", || {
+            let (started_at, response) =
+                (Instant::now(), connector.post_body("/v1/batches", &batch));
+            (response.status != 429).then(|| (response.expect_json(200), started_at.elapsed()))
+        })
     });
     assert!(elapsed < Duration::from_secs(17), "{elapsed:?} is about three timeouts or more");
     let results = response["results"].as_array().unwrap();

@@ -4,6 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
+    Extension,
     body::{Body, HttpBody},
     extract::Request,
     http::{StatusCode, header},
@@ -17,7 +18,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::error::ApiError;
+use super::{error::ApiError, response::ResponsePermit};
 
 /// Two seconds of the ledger's rated throughput.
 pub const DEFAULT_MAX_PENDING_TRANSFERS: u32 = 60_000;
@@ -81,8 +82,9 @@ impl Admission {
         ])
     }
 
-    pub(super) fn reserve_bulk_read(&self) -> Result<OwnedSemaphorePermit, ApiError> {
-        acquire_permits(&self.bulk_reads, 1, "page and block reads")
+    /// The handler returns the permit with its response.
+    pub(super) fn reserve_bulk_read(&self) -> Result<ResponsePermit, ApiError> {
+        acquire_permits(&self.bulk_reads, 1, "page and block reads").map(|x| Extension(x.into()))
     }
 
     pub(super) fn reserve_stream(&self) -> Result<OwnedSemaphorePermit, ApiError> {

@@ -11,6 +11,7 @@ mod metrics;
 mod openapi;
 mod reads;
 mod request_log;
+mod response;
 mod server;
 mod statement;
 mod stream;

@@ -16,6 +16,7 @@ use super::{
     Service,
     error::ApiError,
     extract::{MemberName, Path, Query, parse_path_id},
+    response::ResponsePermit,
     views::TransferView,
 };
 
@@ -232,8 +233,8 @@ pub(super) async fn get_balances(
 pub(super) async fn get_block(
     State(service): State<Arc<Service>>,
     Path(height): Path<u64>,
-) -> Result<Json<Block>, ApiError> {
-    let _permit = service.admission.reserve_bulk_read()?;
+) -> Result<(ResponsePermit, Json<Block>), ApiError> {
+    let permit = service.admission.reserve_bulk_read()?;
     let read = service.limit_read(async {
         service.settler.get_heights().check_height(height).await?;
         Ok(service.client.get_block(height, ReadOptions::default()).await?)
@@ -242,7 +243,7 @@ pub(super) async fn get_block(
     let transfers =
         block.entries.iter().map(|entry| TransferView::new(&service.get_configuration(), entry));
     let transfers = transfers.collect();
-    Ok(Json(Block { block: (&block.proof.header).into(), proof: block.proof, transfers }))
+    Ok((permit, Json(Block { block: (&block.proof.header).into(), proof: block.proof, transfers })))
 }
 
 /// Get the latest certified height, if the ledger is making progress

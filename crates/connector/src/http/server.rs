@@ -3,6 +3,7 @@
 use std::{io, net::SocketAddr, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
+use futures_util::TryFutureExt;
 use hyper::{
     Request,
     body::Incoming,
@@ -10,7 +11,7 @@ use hyper::{
     service::{Service as _, service_fn},
 };
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioIo, TokioTimer},
     server::graceful::{GracefulShutdown, Watcher},
     service::TowerToHyperService,
 };
@@ -18,6 +19,10 @@ use pelham_client::Client;
 use pelham_config::{ConfigError, read_private_file};
 use pelham_payments::Settler;
 use pelham_types::OPERATOR;
+use rustix::{
+    net::sockopt::set_tcp_user_timeout,
+    process::{Resource, getrlimit},
+};
 use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader},
     net::{TcpListener, TcpSocket, TcpStream},
@@ -35,10 +40,19 @@ use tokio_rustls::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{Service, Token, admission::Admission, build_router, metrics::Metrics};
+use super::{
+    Service, Token,
+    admission::Admission,
+    build_router,
+    metrics::Metrics,
+    response::{ChunkedBody, StreamExecutor, WRITE_TIMEOUT},
+};
 
 /// In HTTP/1.1, each pending request occupies a connection.
-const MAX_CONNECTION_COUNT: usize = 20_000;
+const MAX_CONNECTION_COUNT: u64 = 20_000;
+/// The file descriptors that callers cannot take, unless that is over half of all. The client needs
+/// two connections to each validator.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 1024;
 /// The most pending requests on one HTTP/2 connection.
 const MAX_CONCURRENT_STREAMS: u32 = 2048;
 /// The start of HTTP/2's connection preface, and of no route's method.
@@ -47,8 +61,6 @@ const BACKLOG_LENGTH: u32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Also the time after which an idle connection is closed.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(75);
-/// A connection that accepts no byte for this long is closed, which frees its stream and buffers.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Without a limit the kernel buffers megabytes, and hides a consumer that has stopped reading.
 const SEND_BUFFER_BYTES: u32 = 256 * 1024;
 const MAX_READ_BUFFER_BYTES: usize = 64 * 1024;
@@ -162,7 +174,7 @@ impl Server {
     /// Serves until `stop` completes, and then lets pending requests finish for up to 10 seconds.
     pub async fn serve_until(self, stop: impl Future<Output = ()>) {
         let (slots, graceful) =
-            (Arc::new(Semaphore::new(MAX_CONNECTION_COUNT)), GracefulShutdown::new());
+            (Arc::new(Semaphore::new(get_max_connection_count())), GracefulShutdown::new());
         let mut stop = pin!(stop);
         loop {
             let (socket, slot) = tokio::select! {
@@ -217,6 +229,11 @@ impl TlsFiles {
     }
 }
 
+fn get_max_connection_count() -> usize {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (limit - RESERVED_DESCRIPTOR_COUNT.min(limit / 2)).min(MAX_CONNECTION_COUNT) as usize
+}
+
 fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_reuseaddr(true)?;
@@ -233,6 +250,8 @@ async fn serve_socket(
     watcher: Watcher,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    // The send buffer of a slow stream would hide a consumer that has vanished for minutes.
+    set_tcp_user_timeout(&socket, WRITE_TIMEOUT.as_millis() as u32)?;
     let peer = socket.peer_addr()?;
     let mut socket = TimeoutStream::new(socket);
     socket.set_write_timeout(Some(WRITE_TIMEOUT));
@@ -255,14 +274,13 @@ async fn serve_http(
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer);
-        router.call(request)
+        router.call(request).map_ok(ChunkedBody::wrap_response)
     });
     let mut stream = BufReader::with_capacity(HTTP2_PREFIX.len(), stream);
     if timeout(HEADER_TIMEOUT, stream.fill_buf()).await?? == HTTP2_PREFIX {
-        let connection = http2::Builder::new(TokioExecutor::new())
+        let connection = http2::Builder::new(StreamExecutor)
             .timer(TokioTimer::new())
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
-            // Flow control hides a stopped consumer from the socket's write timeout.
             .keep_alive_interval(WRITE_TIMEOUT)
             .keep_alive_timeout(WRITE_TIMEOUT)
             .serve_connection(TokioIo::new(stream), service);

@@ -83,7 +83,7 @@ pub(super) async fn get_statement(
         include_references: query.references.unwrap_or(true),
         page_limit: Some(PageLimit { entry_count, deadline }),
     };
-    let _permit = service.admission.reserve_bulk_read()?;
+    let permit = service.admission.reserve_bulk_read()?;
     let fetch = async { Ok(Statement::fetch(&service.client, options, |_, _| {}).await?) };
     let (statement, mut body) = (service.limit_read(fetch).await?, Vec::new());
     let format = query.format.unwrap_or(Format::Json);
@@ -94,7 +94,7 @@ pub(super) async fn get_statement(
         Format::Json => "application/json",
     };
     let next_cursor = statement.get_next_cursor().map(|cursor| ("next-cursor", cursor));
-    Ok(([(header::CONTENT_TYPE, content_type)], AppendHeaders(next_cursor), body))
+    Ok((permit, [(header::CONTENT_TYPE, content_type)], AppendHeaders(next_cursor), body))
 }
 
 impl StatementQuery {

@@ -24,7 +24,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Service, error::ApiError, extract::Query, views::TransferView};
+use super::{
+    Service, error::ApiError, extract::Query, response::ResponsePermit, views::TransferView,
+};
 
 const DEFAULT_WAIT_MS: u64 = 5000;
 const MIN_LONG_WAIT_MS: u64 = 1000;
@@ -133,8 +135,8 @@ pub(super) struct IdleReaders(Mutex<VecDeque<(PageReader, Instant)>>);
 pub(super) async fn list_transfers(
     State(service): State<Arc<Service>>,
     Query(query): Query<StreamQuery>,
-) -> Result<Json<Page>, ApiError> {
-    let _permit = service.admission.reserve_bulk_read()?;
+) -> Result<(ResponsePermit, Json<Page>), ApiError> {
+    let permit = service.admission.reserve_bulk_read()?;
     let mut reader = match service.idle_readers.take_reader(&query) {
         Some(reader) => reader,
         None => {
@@ -155,7 +157,7 @@ pub(super) async fn list_transfers(
             service.idle_readers.0.lock().retain(|(_, expires_at)| *expires_at > Instant::now());
         });
     }
-    Ok(Json(page))
+    Ok((permit, Json(page)))
 }
 
 /// Follow the member's transfers as server-sent events

@@ -1,0 +1,13 @@
+# Consumers that had vanished kept their streams
+
+**Found by** a model tester, by dropping the packets of 64 consumers of a slow stream.
+
+**Symptom.** Every new stream got 429, for as long as TCP retransmitted: about 15 minutes.
+
+**Cause.** The write timeout starts when the send buffer is full, which takes minutes at one transfer a second.
+
+**Fix.** `TCP_USER_TIMEOUT` of 10 s. A stream writes a cursor at least once a minute, so a silent peer is always noticed.
+
+**Test.** `stream_of_a_consumer_that_has_vanished_is_closed`, which drops packets with a socket filter and so needs no root. It failed before. The tester's reproduction script is `stalled_consumers_hold_streams`.
+
+**Cost.** A caller whose path is down for 10 s while it is sent a response has to reconnect.
