@@ -8,4 +8,6 @@
 
 **Test.** `crates/iso20022/tests/chains.rs` compares all 2,187 chains of seven roles, as a pacs.009 and as a pacs.004, with a model. It failed before the fix.
 
+The first fix also appended `OrgnlTxRef/Dbtr` to a return's chain, and looked for an earlier settlement only after AGNT. A model tester's script `return_to_own_bank_chain_rejected` showed valid and settled returns that then got AG01. That chain again ends at the original's `DbtrAgt`, and every refusal first searches the returns to each bank that the message names: `a_return_keeps_the_status_that_an_earlier_release_gave_its_chain`.
+
 The signer's last position alone cannot decide: a bank that funds its own account at another bank is both `Dbtr` and `Cdtr`.

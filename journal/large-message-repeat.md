@@ -1,6 +1,6 @@
 # A large message never got its outcomes after a key rotation
 
-**Found** by a model tester, with the reproduction script `large_message_stays_pending`. At a round trip of 30 ms, three repeats of 10,000 transactions each left almost all PDNG.
+**Found** by a model tester, with the reproduction script `large_message_stays_pending`. At a round trip of 30 ms, three repeats of 10,000 transactions each left almost all PDNG. The script `reused_txids_stay_pending` showed the same for a message whose `TxId` values were in use.
 
 **Cause.** Guards that are encrypted again conflict with their first copies. Each transaction then made five look-ups and three reads of one payload, 32 at a time and in one queue, so none finished before all did.
 

@@ -54,7 +54,7 @@ None with equal amounts paid twice. With `EndToEndId` registered, up to 8 did th
 `crates/cli/tests/connector/model` runs random copies, resolutions, status requests and returns at the same time through the command line, two connectors and the library, on new
 networks and on those of both releases. Its two ignored tests first pay with the released programs. The library is left out for payments of those releases: it has never read aliases.
 With the program of 0.1.0 it found that a transfer under the `TxId` of a `UETR` payment of that release pays again, as it did in 0.2.0. Only a scan of all of a member's payloads could see that,
-so it remains an upgrade step, and the test no longer generates it.
+so it remained an upgrade step, and the test stopped generating it, until [that scan](first-release-references.md) was built.
 
 At a load average above 200 on 32 cores, one transfer ended as `unknown` although most of its 60 s remained. One failed read of 10 s ended a whole submission, so reads are now repeated
 until its deadline. The run did not record which step had failed, so that cause is inferred.

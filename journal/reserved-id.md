@@ -1,6 +1,6 @@
 # A copy could settle under another message's UETR
 
-**Found** by a model tester who read the code, and then reproduced by the test below.
+**Found** by a model tester who read the code, and then reproduced by the test below, and as a race by the script `payment_settles_under_rejected_id`.
 
 **Cause.** If a record named a payment that the ledger had skipped, a copy was paid under that id, even if the copy had another `UETR`. Its creditor could then not name it in a return.
 

@@ -258,6 +258,20 @@ fn outage_delays_neither_a_snapshot_nor_the_new_ids_beside_an_archived_one() {
 }
 
 #[test]
+fn outage_stops_no_message_of_a_member_whose_registration_is_archived() {
+    let (mut cluster, _) = ArchivedCluster::start(1);
+    cluster.test.run_as(0, "register UETR").expect_exit(0);
+    cluster.wait_for_moved_segments("store.history.records");
+    *cluster.server.fault.lock() = Some(ServerFault::Disconnect);
+    // A restart empties the caches.
+    cluster.test.kill_validators(0..6);
+    cluster.test.start_validators(0..6);
+    let message = include_str!("../../../examples/messages/pacs008.xml");
+    fs::write(cluster.test.get_path("a.xml"), message).unwrap();
+    cluster.test.run_as(0, "submit a.xml").expect_exit(0);
+}
+
+#[test]
 fn invalid_archive_url_is_a_configuration_error() {
     let test = TestCluster::create();
     configure_archive(&test, 0, "archive", 1 << 30);

@@ -45,6 +45,8 @@ impl Store {
 
     /// Returns the sealed segments. Their numbers never fall while a series exists.
     pub fn count_sealed_segments(&self) -> Result<SealedCounts> {
+        // The caller is about to archive them. A failure must not keep a full disk from that.
+        self.save_first_balances().ok();
         let point = *self.durable_checkpoint.lock();
         let repair_position = self.repair.get_replay_position();
         self.detect_damage(|| point.count_segments(&self.history, repair_position))

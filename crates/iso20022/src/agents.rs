@@ -118,13 +118,12 @@ impl Agents {
         let agents = group.clone().add_direct_agents(element, MessageType::Return);
         let chain = find_element(element, "RtrChain");
         let [debtor, _] = Institution::parse_end_agents(chain);
-        let alternatives = [
-            Institution::parse_all(chain, ["CdtrAgt", "Cdtr"]),
-            Institution::parse_all(find_element(element, "OrgnlTxRef"), ["DbtrAgt", "Dbtr"]),
-            Vec::from_iter(agents.receivers.first().cloned()),
-        ];
-        let creditors = alternatives.into_iter().find(|banks| !banks.is_empty());
-        agents.add_chain(chain, debtor, creditors.unwrap_or_default())
+        let mut creditors = Institution::parse_all(chain, ["CdtrAgt", "Cdtr"]);
+        if creditors.is_empty() {
+            let [original_debtor, _] = Institution::parse_original_agents(element);
+            creditors.extend(original_debtor.or(agents.receivers.first().cloned()));
+        }
+        agents.add_chain(chain, debtor, creditors)
     }
 
     /// Adds the banks in `parent`, which stand in for an absent `InstgAgt` or `InstdAgt`.

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 use crate::{
     References,
-    document::{find_text, parse_document},
+    document::{find_element, find_text, get_text, parse_document},
     envelope::Envelope,
     message_type::MessageType,
     original::find_identifier,
@@ -38,11 +38,17 @@ pub struct BankReferences {
     pub return_id: Option<String>,
     /// The reason code of a return, a cancellation request or its refusal.
     pub reason: Option<String>,
+    /// Whether `reason` is no ISO 20022 code.
+    #[schema(ignore)]
+    pub has_proprietary_reason: bool,
     /// In a return: the transfer id of the original payment, whose debtor is this creditor.
     pub original_id: Option<String>,
     /// `IntrBkSttlmDt`.
     #[schema(ignore)]
     pub settlement_date: Option<String>,
+    /// `PmtId/ClrSysRef`.
+    #[schema(ignore)]
+    pub clearing_reference: Option<String>,
 }
 
 impl BankReferences {
@@ -56,14 +62,18 @@ impl BankReferences {
             .filter(|text| parse_transfer_id(text) == Ok(entry.instruction.id));
         let parsed = Self::parse_message(entry.instruction.id, payload).unwrap_or_default();
         let original_id = (reference.filter(|_| parsed.is_return()))
-            .and_then(|text| parse_return_reference(text, entry.instruction.creditor));
+            .and_then(|text| parse_return_reference(text, entry.instruction.creditor))
+            .map(|(id, _)| id.to_string());
         Self { reference: reference.map(str::to_owned), original_id, ..parsed }
     }
 
     /// Returns whether the payload is a pacs.004.
     pub fn is_return(&self) -> bool {
-        let return_name = MessageType::Return.get_name();
-        self.message_type.as_ref().is_some_and(|name| name.starts_with(return_name))
+        self.has_type(MessageType::Return)
+    }
+
+    pub(crate) fn has_type(&self, message_type: MessageType) -> bool {
+        self.message_type.as_ref().is_some_and(|name| name.starts_with(message_type.get_name()))
     }
 
     /// Returns the elements of `PmtId`.
@@ -102,6 +112,9 @@ impl BankReferences {
                 .find(|element| parse_references(*element).derive_unchecked_id() == Some(id)),
         };
         let find_own = |path| find_text(element?, path);
+        let own_reasons = REASON_PATHS.into_iter().filter_map(|path| find_element(element?, path));
+        let reason = (own_reasons.chain(find_element(envelope.body, "OrgnlGrpInf/RtrRsnInf/Rsn")))
+            .find(|item| get_text(*item).is_some());
         let References { instruction_id, end_to_end_id, transaction_id, uetr } =
             element.map(parse_references).unwrap_or_default();
         Some(Self {
@@ -111,10 +124,12 @@ impl BankReferences {
             transaction_id,
             uetr,
             return_id: element.and_then(|element| find_identifier(element, "RtrId")),
-            reason: (REASON_PATHS.into_iter().find_map(find_own))
-                .or_else(|| find_text(envelope.body, "OrgnlGrpInf/RtrRsnInf/Rsn")),
+            reason: reason.and_then(get_text),
+            has_proprietary_reason: reason
+                .is_some_and(|item| find_element(item, "Prtry").is_some()),
             settlement_date: find_own("IntrBkSttlmDt")
                 .or_else(|| find_text(envelope.group_header, "IntrBkSttlmDt")),
+            clearing_reference: find_own("PmtId/ClrSysRef"),
             message_type: Some(envelope.name),
             ..Self::default()
         })
@@ -134,8 +149,12 @@ pub fn format_return_reference(debtor: AccountId, id: TransferId, number: u32) -
     format!("pacs.004/{debtor}/{id}/{number}")
 }
 
-fn parse_return_reference(reference: &str, original_debtor: AccountId) -> Option<String> {
+/// Returns the payment's id and the return's number, if `reference` is that of a return to `original_debtor`.
+pub fn parse_return_reference(
+    reference: &str,
+    original_debtor: AccountId,
+) -> Option<(TransferId, u32)> {
     let mut parts = reference.rsplit('/');
     let (number, id) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
-    (format_return_reference(original_debtor, id, number) == reference).then(|| id.to_string())
+    (format_return_reference(original_debtor, id, number) == reference).then_some((id, number))
 }

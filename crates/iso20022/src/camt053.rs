@@ -1,6 +1,6 @@
 //! The statement, camt.053.001.08, with one `Stmt` for each currency.
 
-use std::io::{Result, Write};
+use std::io::{BufWriter, Result, Write};
 
 use pelham_crypto::hash_value;
 use pelham_types::{
@@ -10,6 +10,7 @@ use pelham_types::{
 
 use crate::{
     BankReferences, format_ledger_reference, format_time,
+    message_type::MessageType,
     writer::{MAX_REFERENCE_LENGTH, XmlWriter},
 };
 
@@ -52,8 +53,6 @@ pub struct Scope<'a> {
     pub closing: &'a Boundary,
     /// The first and the last Unix millisecond of the period that the statement is for.
     pub period_ms: (u64, u64),
-    /// Whether the bookings have the banks' references.
-    pub has_references: bool,
 }
 
 impl Booking {
@@ -69,29 +68,46 @@ impl Booking {
     }
 }
 
-/// Writes the document. `read_bookings` is called once for each currency and returns the bookings
+/// Hashes what is written to it.
+struct HashWriter(Digest);
+
+impl Write for HashWriter {
+    fn write(&mut self, bytes: &[u8]) -> Result<usize> {
+        self.0 = hash_value("pelham/statement", &(self.0, bytes));
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// Writes the document. Its `MsgId` ends in a hash of everything else, which also depends on the
+/// reader's keys and release. `read_bookings` is called twice for each currency and returns the bookings
 /// of all currencies in ledger order, so they need not fit in memory.
 pub fn write_statement<I: Iterator<Item = Result<Booking>>>(
     output: impl Write,
     scope: Scope,
     read_bookings: impl Fn() -> I,
 ) -> Result<()> {
-    let Scope {
-        configuration,
-        member,
-        opening,
-        closing,
-        period_ms: (start_ms, end_ms),
-        has_references,
-    } = scope;
+    let mut hasher = BufWriter::new(HashWriter(Digest::ZERO));
+    write_document(&mut hasher, scope, "", &read_bookings)?;
+    let hash = hasher.into_inner()?.0.to_string();
+    write_document(output, scope, &hash[..8], &read_bookings)
+}
+
+fn write_document<I: Iterator<Item = Result<Booking>>>(
+    output: impl Write,
+    scope: Scope,
+    content_hash: &str,
+    read_bookings: impl Fn() -> I,
+) -> Result<()> {
+    let Scope { configuration, member, opening, closing, period_ms: (start_ms, end_ms) } = scope;
     let id = format!("{member}-{}-{}", opening.height + 1, closing.height);
     let mut xml = XmlWriter::start_document(output, "camt.053.001.08")?;
     xml.open_path("BkToCstmrStmt")?;
     // The period's end, not the clock, makes a range's statement reproducible.
-    let is_default = has_references && (start_ms, end_ms) == (opening.time_ms, closing.time_ms);
-    let variant = hash_value("pelham/statement", &(start_ms, end_ms, has_references)).to_string();
-    let message_id = if is_default { id.clone() } else { format!("{id}-{}", &variant[..8]) };
-    xml.write_group_header(&message_id, end_ms)?;
+    xml.write_group_header(&format!("{id}-{content_hash}"), end_ms)?;
     for (index, &currency) in configuration.currencies.iter().enumerate() {
         xml.open_path("Stmt")?;
         xml.write_limited("Id", &format!("{id}-{}", currency.code), 35)?;
@@ -159,6 +175,12 @@ fn write_entry(
     let indicator = if change < 0 { "DBIT" } else { "CRDT" };
     // A return has the family of the payment that it reverses.
     let family = if (change < 0) == is_return { "RCDT" } else { "ICDT" };
+    // Nothing tells whether a customer's payment is domestic, cross-border or in a scheme.
+    let sub_family = match references.has_type(MessageType::CustomerTransfer) {
+        true => "OTHR",
+        false if is_return => "RRTN",
+        false => "FICT",
+    };
     let time = format_time(booking.time_ms);
     // A transfer id is unique only for its debtor, so the location is the ledger's reference.
     let reference = format_ledger_reference(booking.location);
@@ -178,7 +200,7 @@ fn write_entry(
             xml.write_text("Cd", "PMNT")?;
             xml.write_nested("Fmly", |xml| {
                 xml.write_text("Cd", family)?;
-                xml.write_text("SubFmlyCd", if is_return { "RRTN" } else { "FICT" })
+                xml.write_text("SubFmlyCd", sub_family)
             })
         })?,
     }
@@ -188,7 +210,8 @@ fn write_entry(
         xml.write_text("CdtDbtInd", indicator)?;
         write_agents(xml, scope.configuration, &booking.entry)?;
         if let Some(reason) = references.reason.as_ref().filter(|_| is_return) {
-            let path = if reason.len() == 4 { "RtrInf/Rsn/Cd" } else { "RtrInf/Rsn/Prtry" };
+            let is_code = reason.len() == 4 && !references.has_proprietary_reason;
+            let path = if is_code { "RtrInf/Rsn/Cd" } else { "RtrInf/Rsn/Prtry" };
             xml.write_reference(path, &references.reason)?;
         }
         references.reference.iter().try_for_each(|text| xml.write_limited("AddtlTxInf", text, 500))

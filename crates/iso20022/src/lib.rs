@@ -29,7 +29,7 @@ mod structure;
 mod transaction;
 mod writer;
 
-pub use bank_references::{BankReferences, format_return_reference};
+pub use bank_references::{BankReferences, format_return_reference, parse_return_reference};
 pub use document::MAX_MESSAGE_BYTES;
 pub use envelope::scan_identity;
 pub use message::{Message, MessageError};
@@ -38,7 +38,7 @@ pub use notice::Notice;
 pub use original::OriginalPayment;
 pub use payment::Payment;
 pub use reason::{Reason, Rejection};
-pub use references::{IdElement, References, derive_custom_id};
+pub use references::{IdElement, References, derive_custom_id, derive_fallback_id};
 pub use request::Request;
 pub use status_request::{StatusQuery, StatusRequest};
 pub use transaction::Transaction;

@@ -32,8 +32,10 @@ pub struct Message<'a> {
     /// Why none of the transactions may be paid. They are still listed, because an earlier release
     /// may have paid them.
     pub rejection: Option<Rejection>,
-    /// Present if there are several transactions.
-    frame: Option<Frame>,
+    /// Present if there are several transactions: the frames for several creditors and for one.
+    frames: Option<[Frame; 2]>,
+    /// Whether all transactions name their creditor in the same words.
+    has_equal_receivers: bool,
     bytes: &'a [u8],
 }
 
@@ -94,15 +96,29 @@ impl<'a> Message<'a> {
         let transactions: Vec<_> = (elements.iter())
             .map(|element| Transaction::parse(*element, &group, originals.next()))
             .collect();
-        let frame = build_frame(&envelope, &transactions);
+        let frames = build_frames(&envelope, &transactions);
+        let has_equal_receivers = transactions.windows(2).all(|pair| {
+            let [left, right] =
+                [&pair[0], &pair[1]].map(|x| x.agents.as_ref().map(Agents::get_receivers));
+            left == right
+        });
         let (name, id) = (envelope.name, group.id.clone());
-        Ok(Self { name, id, transactions, rejection, frame, bytes })
+        Ok(Self { name, id, transactions, rejection, frames, has_equal_receivers, bytes })
     }
 
     /// Returns the parts that, concatenated, are the message with only the transaction at `index`.
     /// A message with one transaction is unchanged.
     pub fn extract_transaction(&self, index: usize) -> [&[u8]; 3] {
-        match &self.frame {
+        self.frame_transaction(index, self.has_equal_receivers)
+    }
+
+    /// Like [`Self::extract_transaction`] if all transactions pay one member, however they name it.
+    pub fn extract_for_sole_creditor(&self, index: usize) -> [&[u8]; 3] {
+        self.frame_transaction(index, true)
+    }
+
+    fn frame_transaction(&self, index: usize, has_one_creditor: bool) -> [&[u8]; 3] {
+        match self.frames.as_ref().map(|frames| &frames[usize::from(has_one_creditor)]) {
             Some(Frame { prefix, suffix }) => {
                 [prefix, &self.bytes[self.transactions[index].range.clone()], suffix]
             }
@@ -111,13 +127,12 @@ impl<'a> Message<'a> {
     }
 }
 
-fn build_frame(envelope: &Envelope, transactions: &[Transaction]) -> Option<Frame> {
+fn build_frames(envelope: &Envelope, transactions: &[Transaction]) -> Option<[Frame; 2]> {
     let [first, .., last] = transactions else { return None };
-    let receivers = first.agents.as_ref().map(Agents::get_receivers);
-    let has_one_creditor = transactions
-        .iter()
-        .all(|item| item.agents.as_ref().map(Agents::get_receivers) == receivers);
-    Some(Frame::new(envelope, first.range.start..last.range.end, has_one_creditor))
+    let build = |has_one_creditor| {
+        Frame::new(envelope, first.range.start..last.range.end, has_one_creditor)
+    };
+    Some([false, true].map(build))
 }
 
 fn check_transaction_count(header: Node, actual: usize) -> Result<(), MessageError> {

@@ -102,9 +102,12 @@ impl References {
         parse_transfer_id(self.get_text(element)?).ok()
     }
 
-    /// Iterates over the usable elements and their ids, in the order of precedence.
+    /// Iterates over the usable elements and their ids, in the order of precedence. `EndToEndId` also
+    /// has its [fallback id](derive_fallback_id).
     pub fn iter_ids(&self) -> impl Iterator<Item = (IdElement, TransferId)> {
-        IdElement::ALL.into_iter().filter_map(|element| Some((element, self.derive_id(element)?)))
+        let fallback_id = self.derive_id(IdElement::EndToEndId).map(derive_fallback_id);
+        let ids = IdElement::ALL.into_iter().filter_map(|item| Some((item, self.derive_id(item)?)));
+        ids.chain(fallback_id.map(|id| (IdElement::EndToEndId, id)))
     }
 
     /// Returns the present element with the highest precedence, and its text.
@@ -115,6 +118,12 @@ impl References {
     pub(crate) fn get_text(&self, element: IdElement) -> Option<&str> {
         [&self.uetr, &self.transaction_id, &self.end_to_end_id][element as usize].as_deref()
     }
+}
+
+/// Returns the transfer id of a payment whose `EndToEndId` gives `id`, if that records another
+/// payment's `TxId`. This is a stored format.
+pub fn derive_fallback_id(id: TransferId) -> TransferId {
+    derive_custom_id("pelham/fallback", &id)
 }
 
 /// Returns the version 8 UUID of `key` in `domain`. No reference maps to such an id.

@@ -82,7 +82,7 @@ impl StatusQuery {
             other.as_ref().is_some_and(|other| text.eq_ignore_ascii_case(other))
         };
         let return_ids = [transaction_id, &mut *instruction_id]
-            .map(|text| text.take_if(|text| is_equal(text, &actual.return_id)));
+            .map(|text| text.take_if(|text| actual.return_id.as_ref() == Some(text)));
         // Any other `OrgnlInstrId` is the `RtrId` of another return.
         let has_other_id = instruction_id.as_ref().is_some_and(|text| {
             !is_equal(text, &payment.references.instruction_id)

@@ -103,14 +103,7 @@ fn render_statement(amount: i64) -> std::io::Result<Vec<u8>> {
         balances: vec![euros, 0, 0, 0],
     });
     let (mut output, period_ms) = (Vec::new(), (1000, 1999));
-    let scope = Scope {
-        configuration,
-        member: AccountId(0),
-        opening,
-        closing,
-        period_ms,
-        has_references: true,
-    };
+    let scope = Scope { configuration, member: AccountId(0), opening, closing, period_ms };
     write_statement(&mut output, scope, || bookings.clone().into_iter().map(Ok)).map(|()| output)
 }
 

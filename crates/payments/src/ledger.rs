@@ -1,6 +1,6 @@
 //! The submissions and reads for one message, or for one list of transfers.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -10,11 +10,11 @@ use pelham_client::{
 };
 use pelham_iso20022::camt053::Booking;
 use pelham_types::{
-    AccountId, Configuration, Header, Height, TransferId,
+    AccountId, Configuration, Entry, Header, Height, OPERATOR, TransferId,
     client_protocol::{Cursor, PayloadResult},
 };
 use tokio::{
-    sync::{Mutex, Semaphore},
+    sync::{Mutex, OnceCell, Semaphore},
     time::{Instant, sleep},
 };
 
@@ -23,7 +23,9 @@ use crate::{Submission, booking::build_booking, content_queue::ContentQueue, ide
 /// The most concurrent look-ups of its own ids for one message. The client combines them.
 const MAX_PENDING_LOOKUPS: u32 = 2048;
 /// Any other read counts as this many.
-const READ_WEIGHT: u32 = 64;
+const READ_WEIGHT: u32 = 16;
+/// The read of a whole block counts as this many.
+const BLOCK_WEIGHT: u32 = 128;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The longest wait for the ledger's time to reach a start that the local clock has passed.
 const START_TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,6 +35,9 @@ const TIME_POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Unavailable;
 
+/// The debtor and the id of the member's entries in one block, by position.
+type BlockIds = HashMap<u32, (AccountId, TransferId)>;
+
 /// A submission, with a limit on concurrent reads.
 pub(crate) struct Ledger<'a> {
     submission: &'a Submission,
@@ -40,6 +45,7 @@ pub(crate) struct Ledger<'a> {
     /// Closed after a failed read, so that the queued ones do not each wait for their timeout.
     read_permits: Semaphore,
     content_queue: ContentQueue,
+    block_ids: parking_lot::Mutex<HashMap<Height, Arc<OnceCell<BlockIds>>>>,
     created_at: Instant,
     /// The newest header that was read for its time. It is locked during such a read.
     time_header: Mutex<Option<Header>>,
@@ -49,8 +55,8 @@ impl<'a> Ledger<'a> {
     pub fn new(submission: &'a Submission) -> Self {
         let read_permits = Semaphore::new(MAX_PENDING_LOOKUPS as usize);
         let (client, created_at) = (submission.get_client(), Instant::now());
-        let (content_queue, time_header) = Default::default();
-        Self { submission, client, read_permits, content_queue, created_at, time_header }
+        let (content_queue, block_ids, time_header) = Default::default();
+        Self { submission, client, read_permits, content_queue, block_ids, created_at, time_header }
     }
 
     pub fn get_member(&self) -> AccountId {
@@ -88,10 +94,32 @@ impl<'a> Ledger<'a> {
 
     /// Submits `transfer`, and returns the first entry with its id.
     pub async fn write_once(&self, transfer: Transfer) -> Result<CertifiedEntry, Unavailable> {
+        let (Ok(entry) | Err(entry)) = self.try_write(transfer).await?;
+        Ok(entry)
+    }
+
+    /// Like [`Self::write_once`]. The inner error is an entry that is not known to be `transfer`.
+    pub async fn try_write(
+        &self,
+        transfer: Transfer,
+    ) -> Result<Result<CertifiedEntry, CertifiedEntry>, Unavailable> {
+        let id = transfer.id;
         match self.settle_transfer(transfer).await {
-            TransferResult::Certified(entry) | TransferResult::Conflict(entry) => Ok(entry),
-            _ => Err(Unavailable),
+            TransferResult::Certified(entry) => Ok(Ok(entry)),
+            TransferResult::Conflict(entry) => Ok(Err(entry)),
+            // The client cannot compare it with an entry whose key is lost.
+            _ => Box::pin(self.find_entry(id, 0)).await?.map(Err).ok_or(Unavailable),
         }
+    }
+
+    /// Returns an instruction that moves no money, and whose presence under `id` is all it states.
+    pub fn build_marker(&self, id: TransferId) -> Transfer {
+        Transfer::new(OPERATOR, self.get_configuration().currencies[0].code, 0).with_id(id)
+    }
+
+    /// Submits a marker that only saves later processes work, and does not wait for its entry.
+    pub async fn send_marker(&self, id: TransferId) {
+        Box::pin(self.submission.start_transfer(self.build_marker(id))).await;
     }
 
     /// Uses up `id` unless it has an entry, and returns its entry.
@@ -124,10 +152,18 @@ impl<'a> Ledger<'a> {
         self.find_debtor_entry(self.get_member(), id, min_height).await
     }
 
-    /// Returns whether the member's `id` has an entry. Repeats a failed read until the deadline.
+    /// Returns whether the member's `id` has an entry, without reading that from an archive. Repeats a
+    /// failed read until the deadline.
     pub async fn wait_for_presence(&self, id: TransferId) -> Result<bool, Unavailable> {
-        self.run_until_deadline(async { Ok(wait_for_lookup(self.client, id).await.is_some()) })
-            .await
+        self.run_until_deadline(async {
+            loop {
+                match self.client.has_entry(id).await {
+                    Ok(has_entry) => return Ok(has_entry),
+                    Err(_) => sleep(RETRY_DELAY).await,
+                }
+            }
+        })
+        .await
     }
 
     pub async fn find_debtor_entry(
@@ -144,15 +180,37 @@ impl<'a> Ledger<'a> {
         }
     }
 
+    /// Returns the entry at `location`, if it is to or from the member. Reads each block once.
     pub async fn find_entry_at(
         &self,
         location: Cursor,
     ) -> Result<Option<CertifiedEntry>, Unavailable> {
-        if location.height > self.fetch_latest_header().await?.height {
+        if location.height > self.fetch_recent_header().await?.height
+            && location.height > self.fetch_latest_header().await?.height
+        {
             return Ok(None);
         }
-        let read = || self.client.get_block(location.height, ReadOptions::default());
-        Ok(self.run_read(READ_WEIGHT, read).await?.entries.get(location.position as usize).cloned())
+        // A certified entry would keep its whole block in memory, so only the ids are kept.
+        let read_ids = || async {
+            let read = || self.client.get_block(location.height, ReadOptions::default());
+            let block = self.run_read(BLOCK_WEIGHT, read).await?;
+            let own = block.entries.iter().filter(|x| x.get_entry().has_party(self.get_member()));
+            Ok(BlockIds::from_iter(own.map(|item| {
+                let Entry { debtor, instruction, .. } = *item.get_entry();
+                (item.get_cursor().position, (debtor, instruction.id))
+            })))
+        };
+        let cell = Arc::clone(self.block_ids.lock().entry(location.height).or_default());
+        match cell.get_or_try_init(read_ids).await?.get(&location.position) {
+            Some(&(debtor, id)) => self.find_debtor_entry(debtor, id, 0).await,
+            None => Ok(None),
+        }
+    }
+
+    /// Returns whether the header at `height` has version 1, which only release 0.1.0 made.
+    pub async fn is_first_release_block(&self, height: Height) -> Result<bool, Unavailable> {
+        let read = || self.client.get_balances(Some(height), ReadOptions::default());
+        Ok(self.run_read(READ_WEIGHT, read).await?.state_digest.is_none())
     }
 
     /// Returns `entry` with the references in its payload, or `None` if no key decrypts that.
@@ -266,15 +324,4 @@ impl<'a> Ledger<'a> {
 /// Returns the payload of an entry that holds `value` in the format `version`.
 pub(crate) fn encode_value(version: u8, value: &impl BorshSerialize) -> Bytes {
     borsh::to_vec(&(version, value)).expect("writing to a Vec cannot fail").into()
-}
-
-/// Returns the entry of the member's `id`, and waits for as long as no validator answers.
-pub(crate) async fn wait_for_lookup(client: &Client, id: TransferId) -> Option<CertifiedEntry> {
-    loop {
-        match client.lookup_transfer(client.get_member(), id, ReadOptions::default()).await {
-            Ok(Lookup::Found(entry)) => return Some(entry),
-            Ok(Lookup::Absent { .. }) => return None,
-            Err(_) => tokio::time::sleep(RETRY_DELAY).await,
-        }
-    }
 }

@@ -9,7 +9,7 @@ use pelham_types::{AccountId, OPERATOR, Outcome, TransferId};
 
 use crate::{
     Settler,
-    identity::{History, fetch_record, is_reused},
+    identity::{fetch_record, finish_upgrade, is_reused},
     ledger::{Ledger, Unavailable},
 };
 
@@ -54,12 +54,13 @@ async fn find_or_close_id(
     id: TransferId,
     is_transfer_id: bool,
 ) -> Result<Result<CertifiedEntry, ResolveError>, Unavailable> {
+    finish_upgrade(ledger).await?;
     let (registry, member) = (ledger.get_registry(), ledger.get_member());
     let may_be_reference = !is_transfer_id && member != OPERATOR;
     let is_ambiguous = || async {
         Ok(may_be_reference
             && (!registry.list_elements(ledger, member, None).await?.is_empty()
-                || registry.fetch_history(ledger, member).await? == History::Messages))
+                || registry.has_unregistered_messages(ledger, member).await?))
     };
     let known = if may_be_reference { ledger.find_entry(id, 0).await? } else { None };
     if may_be_reference

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::{
     exit::Exit,
-    output::start_progress_bar,
+    output::{print_note, start_progress_bar},
     session::{ClientArguments, ReadArguments, convert_read_error},
 };
 
@@ -71,6 +71,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let statement =
         Statement::fetch(&session.client, options, on_progress).await.map_err(convert_error)?;
     progress.finish_and_clear();
+    if let count @ 1.. = statement.get_unreadable_count() {
+        print_note(format_args!(
+            "warning: {count} entries have no references, because the key file lacks their key"
+        ));
+    }
 
     let Some(file) = arguments.output else {
         let default_format = if session.output.json { Format::Json } else { Format::Csv };

@@ -82,7 +82,7 @@ fn both_banks_see_the_references_in_streams_and_statements() {
         assert_eq!(list_texts(&xml, "Refs/TxId"), ["CSV-1", "=CLI", "JSON-1", "TX-1"]);
         assert_eq!(list_texts(&xml, "Refs/EndToEndId"), ["ORDER-4471"; 2]);
         assert_eq!(list_texts(&xml, "Refs/UETR"), [UETR; 2]);
-        assert_eq!(list_texts(&xml, "SubFmlyCd"), ["FICT", "FICT", "FICT", "FICT", "RRTN"]);
+        assert_eq!(list_texts(&xml, "SubFmlyCd"), ["FICT", "FICT", "FICT", "OTHR", "RRTN"]);
         assert_eq!(list_texts(&xml, "RtrInf/Rsn/Cd"), ["FOCR"]);
     }
 }

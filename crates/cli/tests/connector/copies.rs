@@ -6,7 +6,7 @@ use pelham_types::{AccountId, CurrencyCode, OPERATOR, TransferId, derive_transfe
 
 use crate::{
     PACS008, UETR,
-    exceptions::{PACS004, PACS028, assert_statuses, format_agent, replace_element},
+    exceptions::{PACS004, PACS028, assert_statuses, build_return, format_agent, replace_element},
     files::write_files,
     identity::{convert_to_pacs009, name_original},
     list_texts,
@@ -15,7 +15,7 @@ use crate::{
     support::TestCluster,
 };
 
-const EUR: CurrencyCode = CurrencyCode(*b"EUR");
+pub const EUR: CurrencyCode = CurrencyCode(*b"EUR");
 
 /// Returns the record that a submitter writes for the transaction `id` of the message `M-1`, with
 /// a `UETR` and the `EndToEndId` `ORDER-1`, and the key of that record's content.
@@ -26,7 +26,7 @@ fn build_record(id: TransferId, cents: i64) -> (Vec<u8>, [TransferId; 2]) {
     (record, hashes)
 }
 
-fn send_transfer(cluster: &TestCluster, transfer: Transfer) {
+pub fn send_transfer(cluster: &TestCluster, transfer: Transfer) {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         cluster.cluster.create_client(AccountId(0)).unwrap().transfer(transfer).await.unwrap();
     });
@@ -63,6 +63,97 @@ fn a_transaction_that_is_split_from_its_message_and_changes_its_type_pays_nothin
         ],
     );
     assert_payment_count(&cluster, 3);
+}
+
+#[test]
+fn a_copy_pays_nothing_although_a_third_payment_had_its_transaction_id_first() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register EndToEndId").expect_exit(0);
+    // Each has its own `EndToEndId` and `UETR`, and the `TxId` TX-0.
+    let build = |index: u32, names, message_id, amount| {
+        let message = build_message(index, names).replace(&format!("TX-{index}"), "TX-0");
+        message.replace(&format!("M-{index}"), message_id).replace("125.50", amount)
+    };
+    let duplicate = "RJCT AM05 ORIGINAL-ACSC";
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [
+            (build(1, "TxId UETR", "A", "1"), "ACSC"),
+            (build(2, "TxId UETR", "B", "2"), "ACSC"),
+            (build(3, "TxId", "B", "2"), duplicate),
+            (build(4, "TxId", "C", "2"), duplicate),
+            (build(5, "TxId UETR", "B", "5"), "ACSC"),
+            (build(6, "TxId UETR", "B", "5"), duplicate),
+            (build(7, "TxId", "D", "7"), "ACSC"),
+            (build(8, "TxId UETR", "E", "7"), duplicate),
+            (build(9, "TxId", "F", "9"), duplicate),
+            (build(10, "TxId UETR", "G", "2"), "ACSC"),
+        ],
+    );
+    assert_payment_count(&cluster, 5);
+}
+
+#[test]
+fn an_end_to_end_id_may_be_the_transaction_id_of_another_payment() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register EndToEndId").expect_exit(0);
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    let build = |index: u32, names, transaction_index: u32| {
+        let message = build_message(index, names).replace("125.50", &(200 + index).to_string());
+        message.replace(&format!("TX-{index}"), &format!("ORDER-{transaction_index}"))
+    };
+    let bulk = combine_messages((3..8).map(|index| build(index, "TxId UETR", index + 1)));
+    let uetr = list_texts(&build(2, "UETR", 0), "UETR").remove(0);
+    assert_statuses(
+        &debtor,
+        [
+            (build(1, "TxId UETR", 2), "ACSC"),
+            (build(2, "TxId UETR", 3), "ACSC"),
+            (build(2, "TxId UETR", 3), "ACSC"),
+            (build(2, "", 3), "ACSC"),
+            (build(2, "", 3).replace("202", "1"), "RJCT AM05 ORIGINAL-ACSC"),
+            (build(2, "UETR", 3).replace("ORDER-2", "OTHER"), "RJCT AM05 ORIGINAL-ACSC"),
+            (bulk.clone(), "ACSC ACSC ACSC ACSC ACSC"),
+            (bulk, "ACSC ACSC ACSC ACSC ACSC"),
+            (build(20, "TxId", 30), "ACSC"),
+            (build(21, "TxId", 20), "ACSC"),
+            (name_original(PACS028, "EndToEndId=ORDER-2 Amount=202"), "ACSC"),
+        ],
+    );
+    let items = format!("EndToEndId=ORDER-2 UETR={uetr} Amount=202");
+    assert_statuses(&creditor, [(name_original(PACS004, &items), "ACSC")]);
+    assert_payment_count(&cluster, 9);
+}
+
+#[test]
+fn a_debtors_own_clearing_reference_may_look_like_a_location() {
+    let cluster = TestCluster::start();
+    let payment = PACS008.replace("</PmtId>", "<ClrSysRef>20270108-17</ClrSysRef></PmtId>");
+    let add_reference = |text| {
+        PACS004.replace(
+            "</OrgnlUETR>",
+            &format!("</OrgnlUETR><OrgnlClrSysRef>{text}</OrgnlClrSysRef>"),
+        )
+    };
+    assert_statuses(&TestConnector::start(&cluster, 0, ""), [(payment, "ACSC")]);
+    assert_statuses(
+        &TestConnector::start(&cluster, 1, ""),
+        [(add_reference("20270108-18"), "RJCT AG09"), (add_reference("20270108-17"), "ACSC")],
+    );
+}
+
+#[test]
+fn return_ids_that_differ_in_letter_case_are_one_only_with_one_amount() {
+    let cluster = TestCluster::start();
+    assert_statuses(&TestConnector::start(&cluster, 0, ""), [(PACS008.into(), "ACSC")]);
+    assert_statuses(
+        &TestConnector::start(&cluster, 1, ""),
+        [
+            (build_return("R0A", "10"), "ACSC"),
+            (build_return("R0a", "20"), "ACSC"),
+            (build_return("r0a", "10"), "RJCT AM05 ORIGINAL-ACSC"),
+        ],
+    );
 }
 
 #[test]
@@ -146,19 +237,52 @@ fn a_return_cannot_be_returned() {
 }
 
 #[test]
-fn a_return_with_an_ambiguous_chain_keeps_the_status_that_an_earlier_release_gave_it() {
+fn a_return_keeps_the_status_that_an_earlier_release_gave_its_chain() {
     let cluster = TestCluster::start();
     assert_statuses(&TestConnector::start(&cluster, 0, ""), [(PACS008.into(), "ACSC")]);
-    let chain = [("DbtrAgt", 'B'), ("IntrmyAgt1", 'C'), ("IntrmyAgt2", 'B'), ("CdtrAgt", 'A')]
-        .map(|(role, letter)| format_agent(role, &format!("BKA{letter}ZZ00")));
-    let message =
-        replace_element(PACS004, "InstdAgt", &format!("<RtrChain>{}</RtrChain>", chain.concat()));
-    write_files(&cluster, &[("payload", &message)]);
-    let values = "--to 0 --amount 120 --currency EUR --payload payload";
-    cluster.run_as(1, &format!("transfer --id pacs.004/0/{UETR}/1 {values}")).expect_exit(0);
+    let creditor = TestConnector::start(&cluster, 1, "");
+    let build = |number: u32, parent: &str, banks: &str| {
+        let format_bank = |(role, letter)| match format_agent(role, &format!("BKA{letter}ZZ00")) {
+            bank if role.len() > "Cdtr".len() => bank,
+            bank => format!("<{role}>{}</{role}>", bank.replace(role, "Agt")),
+        };
+        let banks = banks.split(' ').map(|bank| format_bank(bank.split_once('=').unwrap()));
+        let element = format!("<{parent}>{}</{parent}>", String::from_iter(banks));
+        replace_element(&build_return(&format!("R-{number}"), "1"), "InstdAgt", &element)
+    };
+    for (number, (banks, refusal)) in (1..).zip([
+        ("DbtrAgt=B IntrmyAgt1=C IntrmyAgt2=B CdtrAgt=A", "RJCT AGNT"),
+        ("CdtrAgt=A Cdtr=B", "RJCT AG01"),
+        ("IntrmyAgt1=A CdtrAgt=B Cdtr=Z", "RJCT CNOR"),
+        ("IntrmyAgt1=A CdtrAgt=B Cdtr=C", "RJCT AG09"),
+    ]) {
+        let message = build(number, "RtrChain", banks);
+        write_files(&cluster, &[("payload", &message)]);
+        let values = "--to 0 --amount 1 --currency EUR --payload payload";
+        cluster
+            .run_as(1, &format!("transfer --id pacs.004/0/{UETR}/{number} {values}"))
+            .expect_exit(0);
+        assert_statuses(&creditor, [(build(9, "RtrChain", banks), refusal), (message, "ACSC")]);
+    }
+    assert_statuses(&creditor, [(build(5, "OrgnlTxRef", "Dbtr=B DbtrAgt=A"), "ACSC")]);
+}
+
+#[test]
+fn a_transaction_that_is_not_yet_due_keeps_its_index_among_equal_ones() {
+    let cluster = TestCluster::start();
+    let build_part = |index: u32, names| {
+        build_message(index, names).replace(&format!("ORDER-{index}"), "ORDER-1")
+    };
+    let future = "<IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt><ChrgBr>";
+    let original = [build_part(1, "UETR").replace("<ChrgBr>", future), build_part(2, "UETR")];
+    let copy = [1, 2].map(|index| convert_to_pacs009(&build_part(index, "TxId")));
+    let copy = combine_messages(copy.map(|part| part.replace("FICdtTrf>", "FIToFIBody>")));
     assert_statuses(
-        &TestConnector::start(&cluster, 1, ""),
-        [(message.replace("RETURN-1", "RETURN-2"), "RJCT AGNT"), (message, "ACSC")],
+        &TestConnector::start(&cluster, 0, ""),
+        [
+            (combine_messages(original), "RJCT ACSC DT01"),
+            (copy.replace("FIToFIBody>", "FICdtTrf>"), "ACSC RJCT AM05 ORIGINAL-ACSC"),
+        ],
     );
 }
 

@@ -91,17 +91,19 @@ fn a_copy_of_the_other_message_type_pays_nothing_whatever_each_type_has_register
         [("UETR", ""), ("UETR", "TxId"), ("TxId UETR", ""), ("TxId", "")]
     {
         let cluster = TestCluster::start();
-        if bank_names.is_empty() {
-            cluster.run_as(0, "register EndToEndId --message-type pacs.009").expect_exit(0);
-        }
         let build_pacs008 = |index| build_message(index, customer_names);
         let build_pacs009 = |index| convert_to_pacs009(&build_message(index, bank_names));
         // This differs from `build_pacs008(1)` only in its `UETR` and `TxId`.
         let other_payment = build_pacs008(3).replace("M-3", "M-1").replace("ORDER-3", "ORDER-1");
+        let connector = TestConnector::start(&cluster, 0, "");
+        assert_statuses(&connector, [(build_pacs008(1), "ACSC")]);
+        if bank_names.is_empty() {
+            assert_statuses(&connector, [(build_pacs009(1), "RJCT CH21")]);
+            cluster.run_as(0, "register EndToEndId --message-type pacs.009").expect_exit(0);
+        }
         assert_statuses(
-            &TestConnector::start(&cluster, 0, ""),
+            &connector,
             [
-                (build_pacs008(1), "ACSC"),
                 (build_pacs009(1), "RJCT AM05 ORIGINAL-ACSC"),
                 (build_pacs009(2), "ACSC"),
                 (build_pacs008(2), "RJCT AM05 ORIGINAL-ACSC"),
@@ -412,7 +414,7 @@ fn only_the_other_party_of_a_matched_payment_gets_a_notice() {
 fn a_closed_statement_keeps_its_bytes_when_the_configuration_changes() {
     let cluster = TestCluster::start();
     let transfer =
-        cluster.run_as(0, "transfer --to 1 --amount 1 --currency EUR --json").expect_json(0);
+        cluster.run_as(0, "transfer --id A --to 1 --amount 1 --currency EUR --json").expect_json(0);
     let arguments = format!("statement --format camt053 --to-height {}", transfer["height"]);
     let expected = cluster.run_as(0, &arguments).expect_exit(0).stdout;
     for change in [

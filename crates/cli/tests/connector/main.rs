@@ -22,8 +22,10 @@ mod rejections;
 mod repeats;
 mod respelling;
 mod spellings;
+mod statements;
 #[path = "../support/mod.rs"]
 mod support;
+mod upgrade;
 
 const PACS008: &str = include_str!("../../../../examples/messages/pacs008.xml");
 const PACS009: &str = include_str!("../../../../examples/messages/pacs009.xml");

@@ -67,13 +67,10 @@ fn a_resolved_transaction_never_pays_once_it_has_become_valid() {
     let connector = TestConnector::start(&cluster, 0, "");
     let start = SystemTime::now() + Duration::from_secs(3);
     let messages = [
-        build_message(1, ""),
         build_message(2, "TxId UETR").replace("EUR", "CHF"),
         build_message(3, "TxId UETR").replace("BKABZZ00", "NEWBZZ00"),
         add_element(&build_message(4, "TxId UETR"), &format_start(start)),
     ];
-    assert_eq!(resolve_message(&connector, &messages[0]), "RJCT AB03");
-    cluster.run_as(0, "register EndToEndId").expect_exit(0);
     for message in &messages {
         assert_eq!(resolve_message(&connector, message), "RJCT AB03", "{message}");
     }
@@ -94,6 +91,37 @@ fn a_resolved_transaction_never_pays_once_it_has_become_valid() {
         assert_eq!(status, "RJCT AB03", "{message}");
     }
     assert_payment_count(&cluster, 1);
+}
+
+#[test]
+fn resolving_an_invalid_transaction_never_contradicts_a_corrected_copy() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    assert_eq!(resolve_message(&debtor, &build_message(1, "")), "RJCT CH21");
+    assert_statuses(&debtor, [(build_message(1, "UETR"), "ACSC"), (PACS008.into(), "ACSC")]);
+
+    let misaddress = |index| build_message(index, "TxId UETR").replace("BKABZZ00", "NONEZZ00");
+    let pay = |id| {
+        cluster.run_as(0, &format!("transfer --id {id} --to 1 --amount 125.50 --currency EUR"))
+    };
+    pay("TX-2").expect_exit(0);
+    assert_eq!(resolve_message(&debtor, &misaddress(2)), "RJCT CNOR");
+    assert_eq!(resolve_message(&debtor, &misaddress(3)), "RJCT AB03");
+    pay("TX-3").expect_exit(1);
+    assert_statuses(&debtor, [(build_message(4, "TxId UETR").replace("TX-4", "TX-3"), "ACSC")]);
+
+    let corrected = build_return("R-1", "10");
+    let invalid = [
+        (corrected.replace("BKAAZZ00", "NONEZZ00"), "RJCT CNOR"),
+        (replace_element(&corrected, "OrgnlUETR", ""), "RJCT CH21"),
+        (corrected.replace("EXAMPLE-0008", "OTHER"), "RJCT AG09"),
+    ];
+    for _ in 0..2 {
+        for (message, expected) in &invalid {
+            assert_eq!(resolve_message(&creditor, message), *expected);
+        }
+        assert_statuses(&creditor, [(corrected.clone(), "ACSC")]);
+    }
 }
 
 #[test]

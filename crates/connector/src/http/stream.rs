@@ -16,9 +16,11 @@ use axum::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 use futures_util::{StreamExt, future::ready, stream};
 use parking_lot::Mutex;
-use pelham_client::{ReadError, StreamOptions, StreamedTransfer, TransferContent, TransferStream};
+use pelham_client::{
+    ReadError, ReadOptions, StreamOptions, StreamedTransfer, TransferContent, TransferStream,
+};
 use pelham_iso20022::{BankReferences, format_ledger_reference};
-use pelham_payments::extract_references;
+use pelham_payments::{extract_references, remove_false_returns};
 use pelham_types::{Configuration, Entry, Outcome, client_protocol::Cursor};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -302,6 +304,10 @@ impl PageReader {
             page_bytes <= max_bytes
         };
         let count = self.transfers.iter().take_while(is_fitting).count();
+        if self.query.references != Some(false) {
+            let page = &mut self.transfers.make_contiguous()[..count];
+            remove_false_returns(&self.service.client, page, ReadOptions::default()).await?;
+        }
         Ok(self.transfers.drain(..count).collect())
     }
 

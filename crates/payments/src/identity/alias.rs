@@ -11,7 +11,11 @@ use pelham_crypto::{Digest, hash_value};
 use pelham_iso20022::{IdElement, Payment, References, derive_custom_id};
 use pelham_types::{Outcome, TransferId};
 
-use super::record::{Values, get_values};
+use super::{
+    finish_upgrade,
+    record::{Values, get_values},
+    upgrade::count_transfers,
+};
 use crate::ledger::{Ledger, Unavailable};
 
 /// The ids that have an entry if the member has an alias of a `TxId` that is a UUID, and a reference.
@@ -168,14 +172,15 @@ impl Claim {
 }
 
 /// Gives each of `transfers` whose id and values are the `TxId` and the values of an aliased
-/// transaction that transaction's transfer id.
+/// transaction that transaction's transfer id. Afterwards, records guard every other `TxId`.
 pub(crate) async fn replace_aliased_ids(
     ledger: &Ledger<'_>,
     transfers: &mut [Transfer],
 ) -> Result<(), Unavailable> {
     let read_markers = || Box::pin(try_join_all(MARKER_IDS.map(|id| ledger.wait_for_presence(id))));
     let markers = ledger.get_registry().alias_markers.get_or_try_init(read_markers);
-    let has_marker = ledger.wait_for_setup(markers).await?;
+    let (has_marker, ()) = try_join(ledger.wait_for_setup(markers), finish_upgrade(ledger)).await?;
+    count_transfers(ledger, transfers.len()).await;
     let mut replacements = Vec::new();
     for transfer in transfers {
         if has_marker[usize::from(transfer.id.get_version() == Some(uuid::Version::Sha1))] {

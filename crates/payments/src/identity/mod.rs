@@ -9,6 +9,8 @@
 //! | --- | --- |
 //! | `registry` | each member's registered elements |
 //! | `history` | what a member sent before it registered |
+//! | `upgrade` | records the references of the first release's messages |
+//! | `scan` | reads a member's outgoing entries, resumably |
 //! | `record` | the format of a record |
 //! | `search` | the earlier entry of a transaction whose id or guard is in use |
 //! | `alias` | reads the aliases that an earlier release wrote |
@@ -17,12 +19,15 @@ mod alias;
 mod history;
 mod record;
 mod registry;
+mod scan;
 mod search;
+mod upgrade;
 
 pub(crate) use self::{
     alias::{Claim, replace_aliased_ids},
     history::History,
     record::{Record, fetch_record, follow_records},
     registry::{Registration, Registry},
-    search::{Identity, derive_reuse_id, is_reused},
+    search::{Identity, MAX_ATTEMPT_COUNT, derive_reuse_id, is_reused},
+    upgrade::finish_upgrade,
 };

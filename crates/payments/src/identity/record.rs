@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_client::{CertifiedEntry, Guard, Transfer};
-use pelham_iso20022::{IdElement, References, camt053::Booking, derive_custom_id};
+use pelham_iso20022::{
+    IdElement, References, camt053::Booking, derive_custom_id, derive_fallback_id,
+};
 use pelham_types::{AccountId, CurrencyCode, Instruction, OPERATOR, TransferId};
 
 use crate::ledger::{Ledger, Unavailable, encode_value};
@@ -73,13 +75,17 @@ impl Record {
         self.message_hash == other.message_hash
     }
 
+    pub(super) fn has_same_end_to_end_id(&self, other: &Self) -> bool {
+        self.end_to_end_hash == other.end_to_end_hash
+    }
+
     /// Returns whether both have a `UETR` or both a `TxId`, so that this reference tells them apart.
     pub(super) fn has_common_element(&self, other: &Self) -> bool {
         (self.has_uetr && other.has_uetr) || (self.has_transaction_id && other.has_transaction_id)
     }
 
     /// Returns the id that follows from `MsgId`, `EndToEndId` and the values. `repeat_index` is the
-    /// number of earlier valid transactions in the message with this `EndToEndId` and these values.
+    /// number of earlier transactions in the message with this `EndToEndId` and these values.
     pub(super) fn derive_content_id(&self, repeat_index: u32) -> TransferId {
         let key = (self.message_hash, self.end_to_end_hash, repeat_index, self.values);
         let domain = if repeat_index == 0 { CONTENT_DOMAIN } else { "pelham/record/repeat" };
@@ -103,6 +109,22 @@ impl Record {
         };
         let key = (transaction_id, message_hash, end_to_end_hash, values);
         [transaction_id, second, derive_custom_id("pelham/record/transaction", &key)]
+    }
+
+    /// Returns the further ids that a transaction records if another payment holds `transaction_id`.
+    /// With them, it has an id in common with each for which [`Self::is_same_payment`] holds.
+    pub(super) fn list_copy_ids(&self, transaction_id: TransferId) -> Vec<TransferId> {
+        let Self { message_hash, end_to_end_hash, values, .. } = self;
+        let key = (transaction_id, message_hash, end_to_end_hash);
+        let mut ids = vec![derive_custom_id("pelham/record/end-to-end", &key)];
+        if self.has_uetr {
+            let key = (transaction_id, message_hash, values);
+            ids.push(derive_custom_id("pelham/record/message-values", &key));
+            ids.push(Self { has_uetr: false, ..*self }.list_guard_ids(transaction_id)[1]);
+        } else {
+            ids.push(derive_custom_id("pelham/record/without-uetr", &transaction_id));
+        }
+        ids
     }
 
     pub fn to_guard(self, id: TransferId) -> Guard {
@@ -136,7 +158,7 @@ pub(crate) async fn follow_records(
     ledger: &Ledger<'_>,
     first: CertifiedEntry,
 ) -> Result<Result<CertifiedEntry, TransferId>, Unavailable> {
-    let (mut entry, mut values) = (first.clone(), None);
+    let (mut entry, mut values, mut previous) = (first.clone(), None, None::<Record>);
     for _ in 0..MAX_CHAIN_LENGTH {
         let instruction = entry.get_entry().instruction;
         if !entry.get_entry().is_record() {
@@ -145,7 +167,16 @@ pub(crate) async fn follow_records(
             return Ok(Ok(if is_own { entry } else { first }));
         }
         let record = fetch_record(ledger, &entry).await?;
+        // The previous record's payment may have found its id in use as another payment's `TxId`.
+        if previous
+            .is_some_and(|item| record.is_none_or(|other| !item.has_same_end_to_end_id(&other)))
+            && let Some(payment) = ledger.find_entry(derive_fallback_id(instruction.id), 0).await?
+        {
+            entry = payment;
+            continue;
+        }
         let Some(record) = record.filter(|record| record.id != instruction.id) else { break };
+        previous = Some(record);
         values = values.or(Some(record.values));
         match ledger.find_entry(record.id, 0).await? {
             Some(next) => entry = next,

@@ -1,9 +1,11 @@
 //! The element from which each member's transfer ids follow.
 //!
 //! A registration is a write-once entry that moves no money. Its value is its currency code, which
-//! every member can read without a key. The ids and the codes are stored formats.
+//! every member can read without a key. Its receipt may be in an unavailable archive, so a *summary*
+//! repeats the value in an id, whose presence every validator knows. The ids and the codes are stored
+//! formats.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::atomic::AtomicUsize};
 
 use futures_util::future::{try_join, try_join_all};
 use parking_lot::Mutex;
@@ -12,7 +14,11 @@ use pelham_iso20022::{CREDIT_TRANSFER_TYPES, IdElement, derive_custom_id};
 use pelham_types::{AccountId, CurrencyCode, OPERATOR, TransferId};
 use tokio::sync::OnceCell;
 
-use super::history::{History, HistoryScan};
+use super::{
+    finish_upgrade,
+    history::{History, has_released_messages, scan_or_assume_messages},
+    upgrade::has_first_release_messages,
+};
 use crate::ledger::{Ledger, Unavailable};
 
 const ELEMENT_CODES: Codes<IdElement> = [
@@ -26,6 +32,8 @@ const HISTORY_CODES: Codes<History> =
 /// The values of a write-once entry, each with its currency code.
 type Codes<T> = [(T, [u8; 3]); 3];
 
+/// A message type, its element, and the member's history.
+type Summary = (&'static str, IdElement, History);
 /// The currency code and the location of a write-once entry.
 type Marker = (CurrencyCode, Cursor);
 
@@ -34,8 +42,9 @@ type Marker = (CurrencyCode, Cursor);
 pub(crate) struct Registration {
     pub element: IdElement,
     pub history: History,
-    /// Whether every message type had `element` when this process first read it.
-    pub is_uniform: bool,
+    /// Whether a copy may have no `UETR` or `TxId` in common with its original: the other message type
+    /// lacked `element` when this process first read it, or release 0.1.0 sent messages.
+    pub needs_content_guard: bool,
 }
 
 /// What a process knows of the write-once entries.
@@ -45,7 +54,11 @@ pub(crate) struct Registry {
     known_markers: Mutex<HashMap<(AccountId, TransferId), Marker>>,
     /// In the order of [`CREDIT_TRANSFER_TYPES`].
     own_registrations: [OnceCell<Registration>; 2],
-    history_scan: HistoryScan,
+    has_released_messages: OnceCell<bool>,
+    /// The number of transfers, other than those of messages, that this process has sent.
+    pub(super) transfer_count: AtomicUsize,
+    /// Set once the member needs no upgrade.
+    pub(super) upgrade: OnceCell<()>,
     /// Whether the member has aliases of `TxId` values that are UUIDs, and that are references.
     pub(super) alias_markers: OnceCell<Vec<bool>>,
 }
@@ -65,19 +78,24 @@ impl Registry {
         }
         // The error `None` leaves the cell empty for a message that has an element to register.
         let register = || async {
-            let (member, id) = (ledger.get_member(), derive_registration_id(type_name));
-            let element = match self.read_value(ledger, member, id, ELEMENT_CODES).await? {
-                Some(element) => element,
-                None => {
+            let (mut summaries, ()) =
+                try_join(list_summaries(ledger), finish_upgrade(ledger)).await?;
+            let find_own =
+                |summaries: &[Summary]| summaries.iter().copied().find(|x| x.0 == type_name);
+            if find_own(&summaries).is_none() {
+                let (member, id) = (ledger.get_member(), derive_registration_id(type_name));
+                if self.read_value(ledger, member, id, ELEMENT_CODES).await?.is_none() {
                     let element = select_element().await?.ok_or(None)?;
-                    write_value(ledger, id, element, ELEMENT_CODES).await?
+                    write_value(ledger, id, element, ELEMENT_CODES).await?;
                 }
-            };
-            let (history, elements) =
-                try_join(self.record_history(ledger), self.list_elements(ledger, member, None))
-                    .await?;
-            let is_uniform = elements == [element; CREDIT_TRANSFER_TYPES.len()];
-            Ok::<_, Option<Unavailable>>(Registration { element, history, is_uniform })
+                summaries = self.write_summaries(ledger).await?;
+            }
+            let (_, element, history) = find_own(&summaries).ok_or(Unavailable)?;
+            let is_uniform = summaries.iter().filter(|summary| summary.1 == element).count()
+                == CREDIT_TRANSFER_TYPES.len();
+            let needs_content_guard = !is_uniform
+                || (history == History::Messages && has_first_release_messages(ledger).await?);
+            Ok::<_, Option<Unavailable>>(Registration { element, history, needs_content_guard })
         };
         let setup = async {
             match cell.get_or_try_init(register).await {
@@ -117,17 +135,23 @@ impl Registry {
         Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 
-    /// Returns what `debtor` sent before its first registration, or until now if it has none. Only
-    /// the debtor itself can find that out, so for another one the answer is then the worst case.
-    pub async fn fetch_history(
+    /// Returns whether `debtor` may have sent a message without a registration. Until it has one, only
+    /// the debtor itself can find that out, so for another member the answer is then true.
+    pub async fn has_unregistered_messages(
         &self,
         ledger: &Ledger<'_>,
         debtor: AccountId,
-    ) -> Result<History, Unavailable> {
+    ) -> Result<bool, Unavailable> {
         match self.read_value(ledger, debtor, derive_history_id(), HISTORY_CODES).await? {
-            Some(history) => Ok(history),
-            None if debtor == ledger.get_member() => self.history_scan.scan_entries(ledger).await,
-            None => Ok(History::Messages),
+            Some(history) => Ok(history == History::Messages),
+            None if debtor == ledger.get_member() => {
+                let scan = || Box::pin(has_released_messages(ledger));
+                ledger
+                    .run_until_deadline(self.has_released_messages.get_or_try_init(scan))
+                    .await
+                    .copied()
+            }
+            None => Ok(true),
         }
     }
 
@@ -142,13 +166,25 @@ impl Registry {
         Ok(history.is_some_and(|(_, location)| location < entry.get_cursor()))
     }
 
+    /// Commits and returns the summary of each message type that has a registration.
+    async fn write_summaries(&self, ledger: &Ledger<'_>) -> Result<Vec<Summary>, Unavailable> {
+        let (history, mut summaries) = (self.record_history(ledger).await?, Vec::new());
+        for type_name in CREDIT_TRANSFER_TYPES {
+            let elements = self.list_elements(ledger, ledger.get_member(), Some(type_name)).await?;
+            summaries.extend(elements.into_iter().map(|element| (type_name, element, history)));
+        }
+        let markers = summaries.iter().map(|item| ledger.build_marker(derive_summary_id(*item)));
+        try_join_all(Vec::from_iter(markers).into_iter().map(|x| ledger.write_once(x))).await?;
+        Ok(summaries)
+    }
+
     /// This follows the registration, so a concurrent resolution either sees that or is seen here.
     async fn record_history(&self, ledger: &Ledger<'_>) -> Result<History, Unavailable> {
         let id = derive_history_id();
         match self.read_value(ledger, ledger.get_member(), id, HISTORY_CODES).await? {
             Some(history) => Ok(history),
             None => {
-                let history = self.history_scan.scan_or_assume_messages(ledger).await;
+                let history = scan_or_assume_messages(ledger).await;
                 write_value(ledger, id, history, HISTORY_CODES).await
             }
         }
@@ -184,6 +220,25 @@ impl Registry {
         let index = CREDIT_TRANSFER_TYPES.iter().position(|name| *name == type_name)?;
         Some(&self.own_registrations[index])
     }
+}
+
+/// Returns the member's summaries. It reads no entry.
+async fn list_summaries(ledger: &Ledger<'_>) -> Result<Vec<Summary>, Unavailable> {
+    let mut reads = Vec::new();
+    for type_name in CREDIT_TRANSFER_TYPES {
+        for (element, _) in ELEMENT_CODES {
+            for (history, _) in HISTORY_CODES {
+                let summary = (type_name, element, history);
+                let read = ledger.wait_for_presence(derive_summary_id(summary));
+                reads.push(async move { Ok(read.await?.then_some(summary)) });
+            }
+        }
+    }
+    Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+}
+
+fn derive_summary_id((type_name, element, history): Summary) -> TransferId {
+    derive_custom_id("pelham/registration/summary", &(type_name, element as u8, history as u8))
 }
 
 /// Returns the first value that was written under `id`.

@@ -1,15 +1,20 @@
 //! Reads who holds a transaction's references. A new payment with unused references never needs it.
 
-use futures_util::future::{try_join_all, try_join3};
+use futures_util::future::{try_join, try_join_all, try_join3};
 use pelham_client::{CertifiedEntry, Transfer};
-use pelham_iso20022::{IdElement, References, derive_custom_id};
-use pelham_types::{Height, OPERATOR, TransferId};
+use pelham_iso20022::{
+    IdElement, References, camt053::Booking, derive_custom_id, derive_fallback_id,
+};
+use pelham_types::{Height, TransferId};
 
 use super::{Record, fetch_record, follow_records};
 use crate::{
     booking::build_booking,
     ledger::{Ledger, Unavailable},
 };
+
+/// Each further attempt needs a concurrent submission that took one of a transaction's nine ids.
+pub(crate) const MAX_ATTEMPT_COUNT: usize = 10;
 
 /// A transaction's transfer id, and the ids of its other references.
 pub(crate) struct Identity {
@@ -33,6 +38,8 @@ pub(crate) struct SearchResult {
     pub unused_ids: Vec<TransferId>,
     /// The id of this transaction's `TxId`, if another payment has it as its transfer id or `TxId`.
     reused_id: Option<TransferId>,
+    /// With `reused_id`: the unused ones of [`Record::list_copy_ids`].
+    unused_copy_ids: Vec<TransferId>,
 }
 
 impl Identity {
@@ -48,7 +55,7 @@ impl Identity {
     /// registered elements, a copy of the other type may have nothing else in common.
     ///
     /// `reference_index` counts the message's earlier transactions with this `EndToEndId`, and
-    /// `repeat_index` those of them that are valid and have these values.
+    /// `repeat_index` those of them that are no advices and have these values.
     pub async fn with_content_guard(
         self,
         ledger: &Ledger<'_>,
@@ -63,17 +70,33 @@ impl Identity {
         Ok(Self { content_id: Some(id), ..self })
     }
 
+    /// Changes to the fallback id if the transfer id follows from `EndToEndId`, and records a
+    /// reference of a payment with another one. Both elements map to the same ids.
+    pub async fn with_unused_id(self, ledger: &Ledger<'_>) -> Result<Self, Unavailable> {
+        let id = self.record.id;
+        let holder =
+            if self.end_to_end_id == Some(id) { ledger.find_entry(id, 0).await? } else { None };
+        let Some(holder) = holder.filter(|entry| entry.get_entry().is_record()) else {
+            return Ok(self);
+        };
+        let is_taken = match fetch_record(ledger, &holder).await? {
+            Some(other) => !self.record.has_same_end_to_end_id(&other),
+            None => ledger.find_entry(derive_fallback_id(id), 0).await?.is_some(),
+        };
+        let id = if is_taken { derive_fallback_id(id) } else { id };
+        Ok(Self { record: self.record.with_id(id), ..self })
+    }
+
     /// Returns `transfer` as it is sent if no reference is in use, or else after `search`.
     pub fn guard_transfer(&self, transfer: Transfer, search: Option<&SearchResult>) -> Transfer {
         let id = search.and_then(|search| search.reserved_id).unwrap_or(self.record.id);
-        let ids = match search {
-            Some(search) => search.unused_ids.clone(),
-            None => {
-                [self.uetr, self.transaction_id, self.content_id].into_iter().flatten().collect()
-            }
-        };
+        let ids = search.map_or_else(|| self.list_other_ids(), |search| search.unused_ids.clone());
         let (record, ids) = (self.record.with_id(id), ids.into_iter().filter(|other| *other != id));
         Transfer { id, guards: ids.map(|other| record.to_guard(other)).collect(), ..transfer }
+    }
+
+    fn list_other_ids(&self) -> Vec<TransferId> {
+        [self.uetr, self.transaction_id, self.content_id].into_iter().flatten().collect()
     }
 
     /// Reads the holders of all ids, as of `min_height` or later.
@@ -91,11 +114,17 @@ impl Identity {
         let by_content = self.find_content_holder(ledger, min_height);
         let (holders, by_transaction, by_content) =
             try_join3(try_join_all(reads), by_transaction, by_content).await?;
-        for (id, holder) in holders.into_iter().chain(by_transaction).chain(by_content) {
+        let copies = self.find_copy_holders(ledger, &mut result).await?;
+        for (id, holder) in
+            holders.into_iter().chain(by_transaction).chain(by_content).chain(copies)
+        {
             let Some(holder) = holder else {
                 result.unused_ids.push(id);
                 continue;
             };
+            if self.is_first_attempt(ledger, &holder).await? {
+                continue;
+            }
             match follow_records(ledger, holder.clone()).await? {
                 Ok(entry) => result.entries.push(entry),
                 Err(id) if self.has_reference(id) => {
@@ -107,6 +136,70 @@ impl Identity {
         }
         result.entries.dedup_by_key(|entry| entry.get_cursor());
         Ok(result)
+    }
+
+    /// Returns whether `holder` is a record that this transaction wrote before it took its fallback id.
+    async fn is_first_attempt(
+        &self,
+        ledger: &Ledger<'_>,
+        holder: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        Ok(self.end_to_end_id.map(derive_fallback_id) == Some(self.record.id)
+            && holder.get_entry().is_record()
+            && fetch_record(ledger, holder).await?.is_some_and(|other| {
+                Some(other.id) == self.end_to_end_id && self.record.has_same_end_to_end_id(&other)
+            }))
+    }
+
+    /// If `result` has a reused `TxId`, returns the records of copies that took another guard id.
+    async fn find_copy_holders(
+        &self,
+        ledger: &Ledger<'_>,
+        result: &mut SearchResult,
+    ) -> Result<Vec<(TransferId, Option<CertifiedEntry>)>, Unavailable> {
+        let Some(transaction_id) = result.reused_id else { return Ok(Vec::new()) };
+        let copy_ids = self.record.list_copy_ids(transaction_id);
+        // Release 0.3.0 recorded no copy ids, so this is all that shows its payment with a `UETR`.
+        let released_id = self.record.with_uetr().list_guard_ids(transaction_id)[1];
+        let ids = copy_ids.iter().copied().chain((!self.record.has_uetr).then_some(released_id));
+        let reads = ids.map(|id| async move { Ok((id, ledger.find_entry(id, 0).await?)) });
+        let mut holders = Vec::new();
+        for (id, holder) in try_join_all(Vec::from_iter(reads)).await? {
+            match &holder {
+                Some(entry) if self.may_be_held_by(ledger, entry).await? => {
+                    holders.push((id, holder))
+                }
+                None if copy_ids.contains(&id) => result.unused_copy_ids.push(id),
+                _ => {}
+            }
+        }
+        Ok(holders)
+    }
+
+    /// Returns whether `holder`, of an id that follows from the `TxId`, may be this payment or stops it.
+    async fn may_be_held_by(
+        &self,
+        ledger: &Ledger<'_>,
+        holder: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        let entry = holder.get_entry();
+        let other = if entry.is_closed_id() {
+            None
+        } else if entry.is_record() {
+            fetch_record(ledger, holder).await?
+        } else {
+            let booking = fetch_values(ledger, holder).await?;
+            // Its id follows from its `EndToEndId`, and it has another `TxId`.
+            let (references, id) = (booking.references.to_references(), entry.instruction.id);
+            if references.derive_id(IdElement::EndToEndId) == Some(id)
+                && references.derive_id(IdElement::TransactionId).is_some_and(|other| other != id)
+            {
+                return Ok(false);
+            }
+            Some(Record::from_booking(&booking))
+        };
+        Ok(other
+            .is_none_or(|other| other.id == self.record.id || self.record.is_same_payment(&other)))
     }
 
     fn has_reference(&self, id: TransferId) -> bool {
@@ -150,19 +243,12 @@ impl Identity {
         let Some(transaction_id) = self.transaction_id else { return Ok(None) };
         for id in self.record.list_guard_ids(transaction_id) {
             let holder = ledger.find_entry(id, min_height).await?;
-            let Some(entry) = holder.as_ref().filter(|entry| !entry.get_entry().is_closed_id())
-            else {
-                return Ok(Some((id, holder)));
-            };
-            let other = match entry.get_entry().is_record() {
-                true => fetch_record(ledger, entry).await?,
-                false => Some(describe_payment(ledger, entry).await?),
-            };
-            // An unreadable record may be this payment's.
-            if other.is_none_or(|x| x.id == self.record.id || self.record.is_same_payment(&x)) {
-                return Ok(Some((id, holder)));
+            match &holder {
+                Some(entry) if !self.may_be_held_by(ledger, entry).await? => {
+                    *reused_id = Some(transaction_id);
+                }
+                _ => return Ok(Some((id, holder))),
             }
-            *reused_id = Some(transaction_id);
         }
         Err(Unavailable)
     }
@@ -222,15 +308,50 @@ impl Identity {
             .iter()
             .all(|entry| entry.get_entry().instruction.amount == 0))
     }
+
+    /// If the `TxId` alone no longer names one payment, publishes that and records the copy ids.
+    /// Returns false if another instruction took one of those first.
+    pub async fn record_reuse(
+        &self,
+        ledger: &Ledger<'_>,
+        search: &SearchResult,
+    ) -> Result<bool, Unavailable> {
+        let Some(id) = search.reused_id else { return Ok(true) };
+        let record = self.record.with_id(search.reserved_id.unwrap_or(self.record.id));
+        let marker = ledger.write_once(ledger.build_marker(derive_reuse_id(id)));
+        Ok(try_join(write_records(ledger, record, &search.unused_copy_ids), marker).await?.0)
+    }
+
+    /// Commits the records of the first attempt's guards. Returns false if one of their ids is in use.
+    pub async fn record_other_ids(&self, ledger: &Ledger<'_>) -> Result<bool, Unavailable> {
+        write_records(ledger, self.record, &self.list_other_ids()).await
+    }
+
+    /// Commits the records that the guards of this payment, which has an entry, would have made.
+    pub(super) async fn record_all_ids(&self, ledger: &Ledger<'_>) -> Result<(), Unavailable> {
+        if self.record_other_ids(ledger).await? {
+            return Ok(());
+        }
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let search =
+                SearchResult { reserved_id: None, ..self.search_entries(ledger, 0).await? };
+            let write = write_records(ledger, self.record, &search.unused_ids);
+            if try_join(write, self.record_reuse(ledger, &search)).await? == (true, true) {
+                return Ok(());
+            }
+        }
+        Err(Unavailable)
+    }
 }
 
-impl SearchResult {
-    /// Publishes that the `TxId` alone no longer names one payment, if that is so.
-    pub async fn record_reuse(&self, ledger: &Ledger<'_>) -> Result<(), Unavailable> {
-        let Some(id) = self.reused_id else { return Ok(()) };
-        let transfer = Transfer::new(OPERATOR, ledger.get_configuration().currencies[0].code, 0);
-        ledger.write_once(transfer.with_id(derive_reuse_id(id))).await.map(drop)
-    }
+/// Commits `record` under each of `ids`. Returns false if another instruction has one of them.
+async fn write_records(
+    ledger: &Ledger<'_>,
+    record: Record,
+    ids: &[TransferId],
+) -> Result<bool, Unavailable> {
+    let writes = Vec::from_iter(ids.iter().map(|id| ledger.try_write(record.to_transfer(*id))));
+    Ok(try_join_all(writes).await?.iter().all(Result::is_ok))
 }
 
 impl Record {
@@ -258,11 +379,14 @@ pub(crate) fn derive_reuse_id(id: TransferId) -> TransferId {
     derive_custom_id("pelham/record/reuse", &id)
 }
 
-/// Without the payload's key, only the values are known.
 async fn describe_payment(
     ledger: &Ledger<'_>,
     entry: &CertifiedEntry,
 ) -> Result<Record, Unavailable> {
-    let booking = ledger.fetch_booking(entry).await?;
-    Ok(Record::from_booking(&booking.unwrap_or_else(|| build_booking(entry, None))))
+    Ok(Record::from_booking(&fetch_values(ledger, entry).await?))
+}
+
+/// Without the payload's key, only the values are known.
+async fn fetch_values(ledger: &Ledger<'_>, entry: &CertifiedEntry) -> Result<Booking, Unavailable> {
+    Ok(ledger.fetch_booking(entry).await?.unwrap_or_else(|| build_booking(entry, None)))
 }

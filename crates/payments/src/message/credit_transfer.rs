@@ -6,16 +6,16 @@ use pelham_iso20022::{
     IdElement, Payment, Reason, Rejection,
     pacs002::{Status, TransactionStatus},
 };
-use pelham_types::{Height, Outcome, TransferId};
+use pelham_types::{Height, OPERATOR, Outcome, TransferId};
 
 use super::transaction::{PreparedTransaction, Similarity, describe_original};
 use crate::{
-    identity::{Claim, History, Identity, Record, Registration, follow_records},
+    identity::{
+        Claim, History, Identity, MAX_ATTEMPT_COUNT, Record, Registration, finish_upgrade,
+        follow_records,
+    },
     ledger::{Ledger, Unavailable},
 };
-
-/// Each further attempt needs a concurrent submission that took one of the transaction's six ids.
-const MAX_ATTEMPT_COUNT: usize = 7;
 
 impl PreparedTransaction {
     /// Pays a valid transaction at most once. With unused references, that is one commit and no read.
@@ -27,12 +27,9 @@ impl PreparedTransaction {
         payment: &Payment,
     ) -> Result<TransactionStatus, Unavailable> {
         self.confirm_start(ledger).await?;
-        let Some(Registration { element, history, is_uniform }) = registration? else {
-            let refusal = self.reject_unregistered();
-            return match self.is_resolution {
-                true => Box::pin(self.close_unsent(ledger, refusal)).await,
-                false => Box::pin(self.find_earlier_status(ledger, refusal, true)).await,
-            };
+        let Some(Registration { element, history, needs_content_guard }) = registration? else {
+            return Box::pin(self.find_earlier_status(ledger, self.reject_unregistered(), true))
+                .await;
         };
         let Some(mut id) = self.transaction.references.derive_id(element) else {
             let refusal = self.reject_missing_element(element);
@@ -42,7 +39,7 @@ impl PreparedTransaction {
             id = Box::pin(self.find_unregistered_id(ledger, payment)).await?.unwrap_or(id);
         }
         let mut identity = self.build_identity(id, payment);
-        if !is_uniform {
+        if needs_content_guard {
             let Self { reference_index, repeat_index, .. } = *self;
             identity = identity.with_content_guard(ledger, reference_index, repeat_index).await?;
         }
@@ -68,7 +65,7 @@ impl PreparedTransaction {
         {
             return Ok(status);
         }
-        Box::pin(self.settle_after_conflict(ledger, &identity, transfer)).await
+        Box::pin(self.settle_after_conflict(ledger, identity, transfer)).await
     }
 
     /// Returns the member's registration, which this transaction makes if it is the first of its type
@@ -125,10 +122,11 @@ impl PreparedTransaction {
     async fn settle_after_conflict(
         &self,
         ledger: &Ledger<'_>,
-        identity: &Identity,
+        mut identity: Identity,
         transfer: Transfer,
     ) -> Result<TransactionStatus, Unavailable> {
         for _ in 0..MAX_ATTEMPT_COUNT {
+            identity = identity.with_unused_id(ledger).await?;
             let search = identity.search_entries(ledger, 0).await?;
             if let Some((entry, is_copy)) = self.select_entry(ledger, &search.entries, true).await?
             {
@@ -142,7 +140,9 @@ impl PreparedTransaction {
                     (false, false) => Ok(self.report_result(id, &TransferResult::Conflict(entry))),
                 };
             }
-            search.record_reuse(ledger).await?;
+            if !identity.record_reuse(ledger, &search).await? {
+                continue;
+            }
             let transfer = identity.guard_transfer(transfer.clone(), Some(&search));
             let id = transfer.id;
             match ledger.settle_transfer(transfer).await {
@@ -154,8 +154,9 @@ impl PreparedTransaction {
         Err(Unavailable)
     }
 
-    /// Resolves a transaction that `refusal` stops only until the configuration or the registration
-    /// changes. It cannot be sent, so this uses up the id under which it would settle.
+    /// Resolves a transaction that `refusal` stops only until the configuration changes. It cannot be
+    /// sent, so this records its references, and uses up the id under which it would settle. If
+    /// another instruction has one of those references, that may be a corrected copy, and `refusal` stays.
     pub async fn close_unsent(
         &self,
         ledger: &Ledger<'_>,
@@ -167,10 +168,15 @@ impl PreparedTransaction {
         let (registry, member) = (ledger.get_registry(), ledger.get_member());
         let id = match registry.list_elements(ledger, member, Some(type_name)).await?.pop() {
             Some(element) => references.derive_id(element),
-            None => references.get_transfer_id().ok(),
+            None => references.iter_ids().find(|x| x.0 != IdElement::EndToEndId).map(|(_, id)| id),
         };
         let is_answered = earlier.is_repeat || earlier.original.is_some_and(|x| x.reason.is_none());
         let Some(id) = id.filter(|_| !is_answered) else { return Ok(earlier) };
+        let values = (OPERATOR, ledger.get_configuration().currencies[0].code, 0);
+        let record = Record::new(id, self.transaction.get_message_id(), references, values);
+        if !Identity::new(record, references).record_other_ids(ledger).await? {
+            return Ok(earlier);
+        }
         let holder = ledger.close_id(id).await?;
         let entry = follow_records(ledger, holder).await?.map_err(|_| Unavailable)?;
         match entry.get_entry().is_closed_id() {
@@ -191,6 +197,7 @@ impl PreparedTransaction {
         let Some(own_id) = own_id.filter(|_| self.may_have_been_sent(reason)) else {
             return Ok(refusal);
         };
+        finish_upgrade(ledger).await?;
         let final_height = self.find_final_height(ledger).await?;
         let entries = self.list_earlier_entries(ledger, own_id, final_height.unwrap_or(0)).await?;
         match self.select_entry(ledger, &entries, accepts_copy).await? {
@@ -220,7 +227,8 @@ impl PreparedTransaction {
     ) -> Result<Vec<CertifiedEntry>, Unavailable> {
         if let Some(payment) = &self.payment {
             let id = self.find_unregistered_id(ledger, payment).await?.unwrap_or(own_id);
-            return self.build_identity(id, payment).list_originals(ledger, min_height).await;
+            let identity = self.build_identity(id, payment).with_unused_id(ledger).await?;
+            return identity.list_originals(ledger, min_height).await;
         }
         let Some(entry) = ledger.find_entry(own_id, min_height).await? else {
             return Ok(Vec::new());

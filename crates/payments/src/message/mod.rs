@@ -28,6 +28,7 @@ use pelham_iso20022::{
 };
 use pelham_types::{AccountId, Configuration};
 
+pub(crate) use self::returns::{MAX_RETURN_COUNT, iter_return_references};
 use self::{
     notice::PreparedNotice,
     prepare::{prepare_transactions, reject_repeat},

@@ -11,7 +11,7 @@ use pelham_types::{AccountId, client_protocol::Cursor};
 
 use crate::{
     booking::build_booking,
-    identity::{History, derive_reuse_id},
+    identity::derive_reuse_id,
     ledger::{Ledger, Unavailable},
 };
 
@@ -42,9 +42,31 @@ impl OriginalSearch<'_> {
     }
 
     pub async fn find_payment(&self, ledger: &Ledger<'_>) -> Result<Match, Unavailable> {
-        if let Some(location) = self.original.location {
-            return self.find_at_location(ledger, location).await;
+        let Some(location) = self.original.location else {
+            return self.find_by_references(ledger).await;
+        };
+        // A look-up costs far less than the location's block.
+        let mut has_other_payment = false;
+        for (_, id) in Vec::from_iter(self.original.references.iter_ids()) {
+            let entry = ledger.find_debtor_entry(self.debtor, id, 0).await?;
+            match entry.filter(|entry| is_own_payment(ledger, entry)) {
+                Some(entry) if entry.get_cursor() == location => {
+                    return self.compare_entry(ledger, entry, true).await;
+                }
+                entry => has_other_payment |= entry.is_some(),
+            }
         }
+        // The debtor's own `ClrSysRef` may have the form of a location.
+        if has_other_payment
+            && let Ok(found) = self.find_by_references(ledger).await?
+            && found.1.references.clearing_reference == Some(format_ledger_reference(location))
+        {
+            return Ok(Ok(found));
+        }
+        self.find_at_location(ledger, location).await
+    }
+
+    async fn find_by_references(&self, ledger: &Ledger<'_>) -> Result<Match, Unavailable> {
         let (mut mismatch, mut closed_entry) = (None, None);
         for (index, (element, id)) in
             Vec::from_iter(self.original.references.iter_ids().enumerate())
@@ -158,7 +180,7 @@ impl OriginalSearch<'_> {
         // An earlier release closed any reference, also of a payment that had settled under another.
         let registry = ledger.get_registry();
         Ok(is_identity
-            && (registry.fetch_history(ledger, self.debtor).await? < History::Messages
+            && (!registry.has_unregistered_messages(ledger, self.debtor).await?
                 || (element == IdElement::Uetr
                     && registry.is_after_registration(ledger, closed).await?)))
     }

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use pelham_crypto::hash_bytes;
-use pelham_iso20022::{Message, MessageError, Reason, Rejection, Transaction};
+use pelham_iso20022::{Message, MessageError, Payment, Reason, Rejection, Transaction};
 use pelham_types::{AccountId, Configuration, MAX_PAYLOAD_BYTES, TransferId};
 
 use super::transaction::{Order, PreparedTransaction};
@@ -22,10 +22,14 @@ pub(super) fn prepare_transactions(
     (message, bytes): (&Message, &Bytes),
     now_ms: u64,
 ) -> Result<Vec<PreparedTransaction>, MessageError> {
-    let payloads = build_payloads(message, bytes)?;
+    let payments = message.transactions.iter().map(|x| x.resolve_payment(configuration, signer));
+    let payments = Vec::from_iter(payments);
+    let payloads = build_payloads(message, bytes, Message::extract_transaction)?;
+    let mut full_payloads = build_full_payloads(message, bytes, &payments).into_iter();
     let (whole_hash, shared_ids) = (hash_bytes(bytes), find_shared_ids(message));
     let (mut used_ids, mut reference_counts, mut repeat_counts) = Default::default();
-    let transactions = message.transactions.iter().zip(payloads).map(|(transaction, payload)| {
+    let transactions = message.transactions.iter().zip(payments).zip(payloads);
+    let transactions = transactions.map(|((transaction, payment), mut payload)| {
         let references = &transaction.references;
         let mut payload_hashes =
             Vec::from_iter(payload.as_deref().map(|x| (x.len(), hash_bytes(x))));
@@ -34,7 +38,10 @@ pub(super) fn prepare_transactions(
         {
             payload_hashes.push((bytes.len(), whole_hash));
         }
-        let payment = transaction.resolve_payment(configuration, signer);
+        if let Some(full_payload) = full_payloads.next() {
+            payload_hashes.extend(full_payload.as_deref().map(|x| (x.len(), hash_bytes(x))));
+            payload = full_payload;
+        }
         // Whatever else refuses a transaction now, the same bytes may pass that check later.
         let reservation = reserve_ids(&mut used_ids, transaction);
         let mut early_payload = None;
@@ -49,7 +56,7 @@ pub(super) fn prepare_transactions(
             Ok(Order { deadline_ms: conditions?, payload: payload? })
         });
         let (payment, end_to_end_id) = (payment.ok(), &references.end_to_end_id);
-        let values = (payment.filter(|_| order.is_ok()))
+        let values = (payment.filter(|_| !transaction.is_advice()))
             .map(|payment| (payment.creditor, payment.currency.code, payment.amount));
         PreparedTransaction {
             transaction: transaction.clone(),
@@ -71,14 +78,32 @@ fn count_key<K: Hash + Eq>(counts: &mut HashMap<K, u32>, key: K) -> u32 {
     std::mem::replace(count, *count + 1)
 }
 
-/// Returns, for each transaction, the message without the others.
-fn build_payloads(
+/// Returns the payloads of a message whose transactions name one creditor in several ways, if they
+/// are longer than those for several creditors. Earlier releases sent the shorter ones.
+fn build_full_payloads(
     message: &Message,
     bytes: &Bytes,
+    payments: &[Result<Payment, Rejection>],
+) -> Vec<Result<Bytes, Rejection>> {
+    let has_one_creditor = payments
+        .windows(2)
+        .all(|pair| matches!(pair, [Ok(left), Ok(right)] if left.creditor == right.creditor));
+    if !has_one_creditor || message.extract_transaction(0) == message.extract_for_sole_creditor(0) {
+        return Vec::new();
+    }
+    build_payloads(message, bytes, Message::extract_for_sole_creditor)
+        .unwrap_or_else(|error| vec![Err(error.into()); payments.len()])
+}
+
+/// Returns, for each transaction, the message without the others.
+fn build_payloads<'a, 'input>(
+    message: &'a Message<'input>,
+    bytes: &Bytes,
+    extract_transaction: fn(&'a Message<'input>, usize) -> [&'a [u8]; 3],
 ) -> Result<Vec<Result<Bytes, Rejection>>, MessageError> {
     let mut total_bytes = 0;
     let build_payload = |index| {
-        let parts = message.extract_transaction(index);
+        let parts = extract_transaction(message, index);
         let length: usize = parts.iter().map(|part| part.len()).sum();
         if let Err(rejection) = check_payload_length(length) {
             return Ok(Err(rejection));

@@ -8,9 +8,9 @@
 use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
-use pelham_client::{CertifiedEntry, Cursor, Transfer};
+use pelham_client::{CertifiedEntry, Cursor};
 use pelham_iso20022::{IdElement, Transaction, derive_custom_id};
-use pelham_types::{OPERATOR, TransferId};
+use pelham_types::TransferId;
 
 use crate::ledger::{Ledger, Unavailable};
 
@@ -33,9 +33,8 @@ pub(super) async fn close_return(
         Some(name) => vec![name, ReturnName::MessageWithReturnId(message_id)],
         None => vec![ReturnName::MessageWithoutReturnId(message_id)],
     };
-    let transfer = Transfer::new(OPERATOR, ledger.get_configuration().currencies[0].code, 0);
     let ids = derive_closure_ids(&list_stated_originals(transaction), &names).into_iter();
-    try_join_all(ids.map(|id| ledger.write_once(transfer.clone().with_id(id)))).await.map(drop)
+    try_join_all(ids.map(|id| ledger.write_once(ledger.build_marker(id)))).await.map(drop)
 }
 
 /// Returns whether the return `transaction` of `original`, if that is known, has a closure.
@@ -50,6 +49,7 @@ pub(super) async fn is_return_closed(
         ReturnName::MessageWithoutReturnId(message_id),
     ];
     let mut originals = list_stated_originals(transaction);
+    originals.extend(transaction.references.derive_id(IdElement::EndToEndId));
     if let Some(entry) = original {
         originals
             .extend([entry.get_entry().instruction.id, derive_location_id(entry.get_cursor())]);

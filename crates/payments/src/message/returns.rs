@@ -8,7 +8,7 @@
 use futures_util::future::{join, try_join_all};
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_iso20022::{
-    BankReferences, Payment, Reason, Rejection,
+    Payment, Reason, Rejection,
     camt053::Booking,
     format_ledger_reference, format_return_reference,
     pacs002::{Status, TransactionStatus},
@@ -24,7 +24,7 @@ use super::{
 use crate::ledger::{Ledger, Unavailable};
 
 /// The most returns of one payment, including those that the ledger rejected.
-const MAX_RETURN_COUNT: u32 = 100;
+pub(crate) const MAX_RETURN_COUNT: u32 = 100;
 
 /// Iterates over the references of the possible returns of the payment `id` by `debtor`, in order.
 pub(crate) fn iter_return_references(
@@ -42,7 +42,14 @@ impl PreparedTransaction {
         ledger: &Ledger<'_>,
     ) -> Result<TransactionStatus, Unavailable> {
         let Some((payment, original)) = self.payment.zip(self.transaction.get_original()) else {
-            return self.answer_unaddressed_return(ledger).await;
+            use Reason::{Forbidden, IncorrectAgent, UnknownCreditor};
+            let earlier = match self.get_reason() {
+                Some(Forbidden | IncorrectAgent | UnknownCreditor) => {
+                    self.find_copy_to_any_bank(ledger).await?
+                }
+                _ => None,
+            };
+            return Ok(earlier.map_or_else(|| self.get_local_status(), |x| self.report_repeat(x)));
         };
         if self.order.is_ok() {
             self.confirm_start(ledger).await?;
@@ -51,10 +58,14 @@ impl PreparedTransaction {
         let debtor = payment.creditor;
         let search = OriginalSearch { original, debtor, counterparty: Some(debtor) };
         let mut found = search.find_payment_with_retry(ledger).await?;
-        let may_match_later = found.as_ref().is_err_and(|rejection| {
-            matches!(rejection.reason, Reason::UnknownOriginal | Reason::MissingElement)
-        });
-        if may_match_later && self.is_resolution && self.order.is_ok() {
+        // With a candidate, or without the registered element, the original may exist, and a copy
+        // that names it correctly may have settled.
+        let is_unknown = |x: &Rejection| x.reason == Reason::UnknownOriginal;
+        if self.is_resolution
+            && self.order.is_ok()
+            && found.as_ref().is_err_and(is_unknown)
+            && search.list_candidates(ledger).await?.is_empty()
+        {
             close_return(ledger, &self.transaction).await?;
             found = search.find_payment(ledger).await?;
         }
@@ -75,34 +86,26 @@ impl PreparedTransaction {
             Err(rejection) => rejection,
         };
         let candidates = search.list_candidates(ledger).await?;
-        for Entry { debtor, instruction, .. } in candidates.iter().map(CertifiedEntry::get_entry) {
-            if let Some(entry) = self.find_copy(ledger, *debtor, instruction.id).await? {
-                return Ok(self.report_repeat(entry));
-            }
+        if let Some(entry) = self.find_copy_to_any_bank(ledger).await? {
+            return Ok(self.report_repeat(entry));
         }
         final_height.ok_or(Unavailable)?;
-        // With a candidate, a copy that names it correctly may have settled.
-        let is_expired = is_closed && candidates.is_empty();
+        let is_expired = is_closed && candidates.is_empty() && is_unknown(&rejection);
         Ok(if is_expired { self.report_closure() } else { self.reject_return(rejection) })
     }
 
-    /// Answers a return that describes no payment. An earlier release settled one whose chain of
-    /// agents is ambiguous.
-    async fn answer_unaddressed_return(
+    /// Returns the entry of this return against any payment that it names, by any bank in its chain.
+    /// Earlier releases compared fewer references, and read some chains differently.
+    async fn find_copy_to_any_bank(
         &self,
         ledger: &Ledger<'_>,
-    ) -> Result<TransactionStatus, Unavailable> {
-        let may_have_settled = self.get_reason() == Some(Reason::IncorrectAgent);
-        let original = self.transaction.get_original();
-        let Some(original) = original.filter(|_| may_have_settled || self.needs_closing()) else {
-            return Ok(self.get_local_status());
-        };
-        if self.needs_closing() {
-            close_return(ledger, &self.transaction).await?;
-        }
-        let mut originals = Vec::new();
-        for (_, id) in original.references.iter_ids() {
-            originals.extend(ledger.list_other_members().map(|debtor| (debtor, id)));
+    ) -> Result<Option<CertifiedEntry>, Unavailable> {
+        let Some(original) = self.transaction.get_original() else { return Ok(None) };
+        let (configuration, mut originals) = (ledger.get_configuration(), Vec::new());
+        for debtor in ledger.list_other_members() {
+            if self.transaction.may_name_member(&configuration, debtor) {
+                originals.extend(original.references.iter_ids().map(|(_, id)| (debtor, id)));
+            }
         }
         if let Some(location) = original.location
             && let Some(entry) = ledger.find_entry_at(location).await?
@@ -110,15 +113,10 @@ impl PreparedTransaction {
             originals.push((entry.get_entry().debtor, entry.get_entry().instruction.id));
         }
         let searches = originals.into_iter().map(|(debtor, id)| self.find_copy(ledger, debtor, id));
-        Ok(match try_join_all(searches).await?.into_iter().flatten().next() {
-            Some(entry) => self.report_repeat(entry),
-            None if self.needs_closing() => self.report_closure(),
-            None => self.get_local_status(),
-        })
+        Ok(try_join_all(searches).await?.into_iter().flatten().next())
     }
 
-    /// Returns the entry of this return among those of the payment `id` by `debtor`. An earlier
-    /// release, which compared fewer references, may have booked it against one that is refused now.
+    /// Returns the entry of this return among those of the payment `id` by `debtor`.
     async fn find_copy(
         &self,
         ledger: &Ledger<'_>,
@@ -192,7 +190,7 @@ impl PreparedTransaction {
                 ambiguity = ambiguity.or_else(|| Some(reject_unreadable(&holder)));
                 continue;
             };
-            if self.is_same_return(&booking.references) {
+            if self.is_same_return(&payment, &booking) {
                 return self.report_submitted(ledger, id, TransferResult::Conflict(holder)).await;
             }
             if holder.get_outcome() == Outcome::Settled {
@@ -214,10 +212,15 @@ impl PreparedTransaction {
         self.build_status(Status::Rejected(self.order.as_ref().err().cloned().unwrap_or(rejection)))
     }
 
-    /// Decides for an earlier return of the same payment.
-    fn is_same_return(&self, earlier: &BankReferences) -> bool {
+    /// Decides for an earlier return of the same payment. Some systems change the letter case of a
+    /// `RtrId`, and others count with it, so the amount then decides.
+    fn is_same_return(&self, payment: &Payment, booking: &Booking) -> bool {
+        let (earlier, instruction) = (&booking.references, &booking.entry.instruction);
         match self.transaction.references.transaction_id.as_ref().zip(earlier.return_id.as_ref()) {
-            Some((own_id, earlier_id)) => own_id.eq_ignore_ascii_case(earlier_id),
+            Some((own_id, earlier_id)) => {
+                own_id == earlier_id
+                    || (own_id.eq_ignore_ascii_case(earlier_id) && payment.has_values(instruction))
+            }
             None => {
                 earlier.is_return()
                     && self.transaction.get_message_id() == earlier.message_id.as_deref()

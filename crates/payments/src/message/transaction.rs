@@ -30,7 +30,7 @@ pub(super) struct PreparedTransaction {
     pub payload_hashes: Vec<(usize, Digest)>,
     /// The number of earlier transactions in the message with this `EndToEndId`.
     pub reference_index: u32,
-    /// The number of those that are valid and have this creditor, currency and amount.
+    /// The number of those that are no advices and have this creditor, currency and amount.
     pub repeat_index: u32,
 }
 
@@ -72,7 +72,7 @@ impl PreparedTransaction {
         self.order.as_ref().err().map(|rejection| rejection.reason)
     }
 
-    /// Returns whether this resolves a transaction that a new member or currency would make valid.
+    /// Returns whether this resolves a credit transfer that a new member or currency would make valid.
     pub fn needs_closing(&self) -> bool {
         self.is_resolution
             && !self.transaction.is_advice()
@@ -194,7 +194,8 @@ impl PreparedTransaction {
         if !accepts_copy && self.payload_hashes.iter().all(|own| own.0 != length) {
             return Ok(Similarity::Different);
         }
-        let has_id = |element| own.references.derive_id(element) == Some(instruction.id);
+        let has_id =
+            |element| own.references.iter_ids().any(|item| item == (element, instruction.id));
         let Some(payload) = ledger.fetch_payload(entry).await? else {
             let is_copy = accepts_copy
                 && length > 0

@@ -1,6 +1,6 @@
 //! Reads the entries of a statement.
 
-use pelham_client::{CertifiedEntry, Client, StreamOptions};
+use pelham_client::{CertifiedEntry, Client, PayloadResult, StreamOptions};
 use pelham_iso20022::camt053::Booking;
 use pelham_types::{Height, Outcome, client_protocol::Cursor};
 use tokio::time::Instant;
@@ -8,6 +8,7 @@ use tokio::time::Instant;
 use super::{StatementError, StatementOptions};
 use crate::{
     booking::build_booking,
+    return_check::remove_false_references,
     spool::{Spool, SpoolWriter},
 };
 
@@ -21,16 +22,18 @@ struct BookingWriter<'a> {
     spool: SpoolWriter<Booking>,
     queue: Vec<CertifiedEntry>,
     queued_bytes: usize,
+    unreadable_count: u64,
 }
 
 /// Returns the settled entries above `opening`, and the height up to which they are complete. That
-/// is `closing`, unless the page limit ends them after an earlier block.
+/// is `closing`, unless the page limit ends them after an earlier block. Also returns the number
+/// of entries whose payload no key decrypts.
 pub(super) async fn fetch_bookings(
     client: &Client,
     (opening, mut closing): (Height, Height),
     options: &StatementOptions,
     on_progress: impl Fn(u64, u64),
-) -> Result<(Spool<Booking>, Height), StatementError> {
+) -> Result<(Spool<Booking>, Height, u64), StatementError> {
     let (from, read) = (Cursor { height: opening + 1, position: 0 }, options.read);
     let mut stream = client.stream_transfers(StreamOptions {
         from,
@@ -39,7 +42,14 @@ pub(super) async fn fetch_bookings(
         ..Default::default()
     });
     let spool = SpoolWriter::create()?;
-    let mut writer = BookingWriter { client, options, spool, queue: Vec::new(), queued_bytes: 0 };
+    let mut writer = BookingWriter {
+        client,
+        options,
+        spool,
+        queue: Vec::new(),
+        queued_bytes: 0,
+        unreadable_count: 0,
+    };
     let is_full = |entry_count| {
         (options.page_limit).is_some_and(|limit| {
             entry_count >= limit.entry_count || Instant::now() >= limit.deadline
@@ -66,7 +76,7 @@ pub(super) async fn fetch_bookings(
         }
     }
     writer.flush_queue().await?;
-    Ok((writer.spool.finish_writing()?, closing))
+    Ok((writer.spool.finish_writing()?, closing, writer.unreadable_count))
 }
 
 impl BookingWriter<'_> {
@@ -89,6 +99,12 @@ impl BookingWriter<'_> {
         if self.options.include_references {
             let read = self.client.get_contents(&self.queue, self.options.read);
             contents = read.await.map_err(StatementError::References)?;
+            let references = contents.iter_mut().map(|content| &mut content.reference);
+            let items = self.queue.iter().zip(references).collect();
+            let check = remove_false_references(self.client, items, self.options.read);
+            check.await.map_err(StatementError::References)?;
+            let unreadable = contents.iter().filter(|x| x.payload == PayloadResult::MissingKey);
+            self.unreadable_count += unreadable.count() as u64;
         }
         for (index, entry) in self.queue.drain(..).enumerate() {
             self.spool.append_record(&build_booking(&entry, contents.get(index)))?;

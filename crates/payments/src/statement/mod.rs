@@ -61,7 +61,7 @@ pub enum Format {
 
 /// A reconciled statement.
 pub struct Statement {
-    has_references: bool,
+    unreadable_count: u64,
     configuration: Arc<Configuration>,
     /// What no later change affects: the members as the genesis names them, and the currencies as of
     /// the closing height. A camt.053 uses it, so that its `MsgId` always has the same content.
@@ -84,6 +84,13 @@ pub enum StatementError {
     NoAccount,
     #[error("the range starts at height {first}, after its end at height {last}")]
     ReversedRange { first: Height, last: Height },
+    #[error("the range starts at {}, after its end at {}", format_time(*.start_ms), format_time(*.end_ms))]
+    ReversedTimes { start_ms: u64, end_ms: u64 },
+    #[error(
+        "the range starts after the latest certified block (height {height}, {})",
+        format_time(*.time_ms)
+    )]
+    StartNotReached { height: Height, time_ms: u64 },
     #[error(
         "the range ends after the latest certified block (height {height}, {}); omit the end to \
          get everything up to that block",
@@ -118,7 +125,7 @@ impl Statement {
             return Err(StatementError::NoAccount);
         }
         let heights @ (opening, last_height) = range::resolve_range(client, *range, *read).await?;
-        let (bookings, closing) =
+        let (bookings, closing, unreadable_count) =
             bookings::fetch_bookings(client, heights, &options, on_progress).await?;
         let mut opening = fetch_boundary(client, opening, *read).await?;
         let mut closing = fetch_boundary(client, closing, *read).await?;
@@ -131,7 +138,7 @@ impl Statement {
         fixed_configuration.currencies =
             configuration.currencies.iter().copied().take(currency_count).collect();
         let statement = Self {
-            has_references: options.include_references,
+            unreadable_count,
             member,
             range: *range,
             opening,
@@ -160,19 +167,17 @@ impl Statement {
             _ => opening.time_ms,
         };
         let period_ms = (start_ms.min(end_ms), end_ms);
-        Scope {
-            configuration,
-            member: *member,
-            opening,
-            closing,
-            period_ms,
-            has_references: self.has_references,
-        }
+        Scope { configuration, member: *member, opening, closing, period_ms }
     }
 
     /// Returns the number of settled entries.
     pub fn get_entry_count(&self) -> u64 {
         self.bookings.get_record_count()
+    }
+
+    /// Returns the number of entries that lack their references, because their key is lost.
+    pub fn get_unreadable_count(&self) -> u64 {
+        self.unreadable_count
     }
 
     /// Returns the text from which [`Bound::parse_cursor`] gets the rest of the range, if there is any.
@@ -273,7 +278,7 @@ mod tests {
             let bookings = writer.finish_writing().unwrap();
             let configuration = Arc::new(configuration.clone());
             Statement {
-                has_references: true,
+                unreadable_count: 0,
                 fixed_configuration: Configuration::clone(&configuration),
                 configuration,
                 member: AccountId(0),

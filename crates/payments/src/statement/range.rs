@@ -27,12 +27,13 @@ impl Bound {
     /// Parses a time, or a date as its midnight in UTC. A time of day without an offset is refused,
     /// because it could be local time or UTC.
     pub fn parse_time(text: &str) -> Result<Self, &'static str> {
-        let parse_date = || Date::strptime("%Y-%m-%d", text)?.to_zoned(TimeZone::UTC);
-        let time =
-            text.parse::<Timestamp>().or_else(|_| parse_date().map(|start| start.timestamp()));
-        time.map(|time| Self::TimeMs(time.as_millisecond().max(0).cast_unsigned())).map_err(|_| {
-            "expected a date such as 2027-01-04, or a time with an offset such as 2027-01-04T09:00:00Z"
-        })
+        // `%Y` also reads the day of 09-01-27 as a year.
+        let date = Date::strptime("%Y-%m-%d", text).ok().filter(|date| date.to_string() == text);
+        let midnight = date.and_then(|date| date.to_zoned(TimeZone::UTC).ok());
+        let time = text.parse::<Timestamp>().ok().or(midnight.map(|start| start.timestamp()));
+        time.map(|time| Self::TimeMs(time.as_millisecond().max(0).cast_unsigned())).ok_or(
+            "expected a date such as 2027-01-04, or a time with an offset such as 2027-01-04T09:00:00Z",
+        )
     }
 
     /// Returns the first and the last height in the cursor of a statement's next page.
@@ -48,7 +49,12 @@ pub(super) async fn resolve_range(
     (start, end): (Option<Bound>, Option<Bound>),
     read: ReadOptions,
 ) -> Result<(Height, Height), StatementError> {
-    let latest = fetch_latest_header(client, end, read).await?;
+    if let (Some(Bound::TimeMs(start_ms)), Some(Bound::TimeMs(end_ms))) = (start, end)
+        && start_ms > end_ms
+    {
+        return Err(StatementError::ReversedTimes { start_ms, end_ms });
+    }
+    let latest = fetch_latest_header(client, (start, end), read).await?;
     let closing = match end {
         None => latest.height,
         Some(Bound::Height(height)) => height,
@@ -65,23 +71,35 @@ pub(super) async fn resolve_range(
     Ok((opening, closing))
 }
 
-/// Returns a header at or after `end`. Before there is one, the range could still gain entries.
+/// Returns a header at or after `end`, and after a start time. Before there is one, the range could
+/// still gain entries, and the opening balances could change.
 async fn fetch_latest_header(
     client: &Client,
-    end: Option<Bound>,
-    read: ReadOptions,
+    (start, end): (Option<Bound>, Option<Bound>),
+    mut read: ReadOptions,
 ) -> Result<Header, StatementError> {
-    let deadline = Instant::now() + END_TIMEOUT;
+    let (deadline, mut is_last_read) = (Instant::now() + END_TIMEOUT, false);
     loop {
-        let header = client.get_header(None, read).await?.header;
-        match end {
-            Some(Bound::Height(height)) if header.height < height => {}
-            Some(Bound::TimeMs(time_ms)) if header.time_ms < time_ms => {}
+        let header @ Header { height, time_ms, .. } = client.get_header(None, read).await?.header;
+        let error = match (start, end) {
+            (_, Some(Bound::Height(last))) if height < last => {
+                StatementError::EndNotReached { height, time_ms }
+            }
+            (_, Some(Bound::TimeMs(end_ms))) if time_ms < end_ms => {
+                StatementError::EndNotReached { height, time_ms }
+            }
+            (Some(Bound::TimeMs(start_ms)), _) if time_ms < start_ms => {
+                StatementError::StartNotReached { height, time_ms }
+            }
             _ => return Ok(header),
+        };
+        if is_last_read {
+            return Err(error);
         }
-        if Instant::now() >= deadline {
-            let Header { height, time_ms, .. } = header;
-            return Err(StatementError::EndNotReached { height, time_ms });
+        // A halted ledger disproves no range, so the last read waits for a new block or times out.
+        is_last_read = Instant::now() >= deadline;
+        if is_last_read {
+            read.min_height = height + 1;
         }
         sleep(POLL_INTERVAL).await;
     }

@@ -13,7 +13,7 @@ use anyhow::Context;
 use futures_util::future::{Either, select};
 use pelham_client::{ReadError, StreamOptions, StreamedTransfer, TransferContent};
 use pelham_iso20022::BankReferences;
-use pelham_payments::{HeightTracker, extract_references};
+use pelham_payments::{HeightTracker, extract_references, remove_false_returns};
 use pelham_types::{
     Height,
     client_protocol::{Cursor, PayloadResult},
@@ -160,15 +160,16 @@ async fn queue_transfers(
     while remaining_count > 0 {
         let cursor = stream.get_cursor();
         queue.queue_job(move || Ok(Some(cursor))).await;
-        let page = match stream.next_page().await {
-            Ok(page) => page,
-            Err(error @ (ReadError::Timeout { .. } | ReadError::InvalidResponse { .. })) => {
-                queue.queue_note(format!("retrying: {error}")).await;
-                tokio::time::sleep(RETRY_DELAY).await;
-                continue;
+        let mut page = loop {
+            match stream.next_page().await {
+                Ok(page) => break page,
+                Err(error) => wait_for_retry(error, queue).await?,
             }
-            Err(error) => return Err(convert_read_error(error)),
         };
+        let read = arguments.read.to_options();
+        while let Err(error) = remove_false_returns(&session.client, &mut page, read).await {
+            wait_for_retry(error, queue).await?;
+        }
         let configuration = session.client.get_configuration();
         for transfer in page.into_iter().take(remaining_count) {
             let view = TransferView::from_entry(&configuration, &transfer.entry);
@@ -186,6 +187,16 @@ async fn queue_transfers(
             remaining_count -= 1;
         }
     }
+    Ok(())
+}
+
+/// Fails unless a further read can succeed after `error`.
+async fn wait_for_retry(error: ReadError, queue: &JobQueue) -> anyhow::Result<()> {
+    if !matches!(error, ReadError::Timeout { .. } | ReadError::InvalidResponse { .. }) {
+        return Err(convert_read_error(error));
+    }
+    queue.queue_note(format!("retrying: {error}")).await;
+    tokio::time::sleep(RETRY_DELAY).await;
     Ok(())
 }
 

@@ -79,9 +79,7 @@ fn run_released_network(release: Release, has_aliases: bool) {
         |(index, message_id, creditor, cents, uetr, [has_uetr, has_transaction_id])| {
             let generated = Payment::generate(index, rng);
             let original = Elements { has_uetr, has_transaction_id };
-            // Only aliases link a copy that has none of the original's unique references.
-            let fixed =
-                if has_aliases { generated.fixed.intersect_with(original) } else { original };
+            let fixed = generated.fixed.intersect_with(original);
             Payment {
                 type_name: "pacs.008",
                 message_id: message_id.into(),
@@ -182,9 +180,7 @@ fn run_released_program(release: Release, program: &str, has_returns: bool) {
         original.has_transaction_id |= !has_returns && !original.has_uetr;
         submit_message(0, Driver::format_payment(cluster, &payment, original, &payment.message_id));
         if !has_returns {
-            // Release 0.1.0 recorded no other reference than the transfer id.
-            let payment = payment.fix_references(original, rng);
-            return Payment { transfer_element: original.list_elements().pop(), ..payment };
+            return payment;
         }
         if rng.random() {
             let item = Return {
