@@ -173,7 +173,7 @@ async fn find_problem(
         Vec::from_iter(ids.map(|id| Transfer { id, reference: None, ..template.clone() }));
     replace_aliased_ids(ledger, &mut transfers).await?;
     let payment = Payment { id: transfers[0].id, ..row.payment };
-    if ledger.find_entry(payment.id, 0).await?.is_some() {
+    if ledger.wait_for_presence(payment.id).await? {
         return Ok(None);
     }
     let lookups = transfers[1..].iter().map(|transfer| ledger.find_entry(transfer.id, 0));
