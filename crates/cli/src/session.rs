@@ -18,7 +18,7 @@ use pelham_types::{
 use crate::{
     exit::Exit,
     output::{Output, print_note},
-    signals::cancel_on_termination,
+    signals::{cancel_on_termination, run_until_termination},
 };
 
 /// The longest wait of a connector for the configuration, if the genesis lists its account.
@@ -93,7 +93,15 @@ impl ClientArguments {
     /// the session's submissions send nothing, and report their outcomes as unknown.
     pub async fn open_payment_session(&self) -> anyhow::Result<Session> {
         let files = self.load_files()?;
-        self.open_optional_session(files.options.receipt_timeout, files).await
+        let started_at = Instant::now();
+        let result =
+            run_until_termination(files.retry_connection(files.options.receipt_timeout)).await?;
+        let start_delay = started_at.elapsed();
+        let build_error =
+            || ReadError::Timeout { timeout: start_delay, cause: "interrupted".into() };
+        let session =
+            self.build_optional_session(result.unwrap_or_else(|| Err(build_error())), files)?;
+        Ok(Session { start_delay, ..session })
     }
 
     /// Like [`Self::open_member_session`] for a connector, which also starts during an outage. It
@@ -104,7 +112,7 @@ impl ClientArguments {
             Some(_) => files.options.read_timeout.min(CONNECTOR_START_TIMEOUT),
             None => files.options.read_timeout,
         };
-        self.open_optional_session(timeout, files).await?.require_member()
+        self.build_optional_session(files.retry_connection(timeout).await, files)?.require_member()
     }
 
     /// Like [`Self::open_session`], but only for an operator.
@@ -143,39 +151,21 @@ impl ClientArguments {
         Ok(self.build_session(client.map_err(|error| files.explain_error(error))?, files))
     }
 
-    async fn open_optional_session(
+    /// After a timeout of `connection`, a member of the genesis gets a session without a configuration.
+    fn build_optional_session(
         &self,
-        timeout: Duration,
+        connection: Result<Client, ReadError>,
         files: ClientFiles,
     ) -> anyhow::Result<Session> {
-        let (started_at, mut cause) = (Instant::now(), "too few validators answered".to_owned());
-        let connect = async {
-            loop {
-                match files.connect_client(None).await {
-                    Err(ReadError::Timeout { cause: last_cause, .. }) => cause = last_cause,
-                    result => return result,
-                }
+        let ClientFiles { network, keys, options, .. } = &files;
+        match (connection, network.genesis_configuration.find_owner(keys)) {
+            (Ok(client), _) => Ok(self.build_session(client, files)),
+            (Err(error @ ReadError::Timeout { .. }), Some(member)) => {
+                let client = Client::new(network.clone(), member, keys.clone(), options.clone())?;
+                Ok(Session { outage: Some(error), ..self.build_session(client, files) })
             }
-        };
-        let result = tokio::time::timeout(timeout, connect).await;
-        let owner = files.network.genesis_configuration.find_owner(&files.keys);
-        let (client, outage) =
-            match (result.unwrap_or(Err(ReadError::Timeout { timeout, cause })), owner) {
-                (Ok(client), _) => (client, None),
-                (Err(error @ ReadError::Timeout { .. }), Some(member)) => {
-                    let ClientFiles { network, keys, options, .. } = &files;
-                    (
-                        Client::new(network.clone(), member, keys.clone(), options.clone())?,
-                        Some(error),
-                    )
-                }
-                (Err(error), _) => return Err(files.explain_error(error)),
-            };
-        Ok(Session {
-            outage,
-            start_delay: started_at.elapsed(),
-            ..self.build_session(client, files)
-        })
+            (Err(error), _) => Err(files.explain_error(error)),
+        }
     }
 
     fn build_session(&self, client: Client, files: ClientFiles) -> Session {
@@ -198,6 +188,20 @@ impl ClientFiles {
     async fn connect_client(&self, validator: Option<ValidatorIndex>) -> Result<Client, ReadError> {
         let Self { network, keys, options, .. } = self;
         Client::connect_through(network.clone(), keys.clone(), options.clone(), validator).await
+    }
+
+    async fn retry_connection(&self, timeout: Duration) -> Result<Client, ReadError> {
+        let mut cause = "too few validators answered".to_owned();
+        let connect = async {
+            loop {
+                match self.connect_client(None).await {
+                    Err(ReadError::Timeout { cause: last_cause, .. }) => cause = last_cause,
+                    result => return result,
+                }
+            }
+        };
+        let result = tokio::time::timeout(timeout, connect).await;
+        result.unwrap_or(Err(ReadError::Timeout { timeout, cause }))
     }
 
     fn explain_error(&self, error: ReadError) -> anyhow::Error {

@@ -258,7 +258,10 @@ impl Endpoint {
             _ = match &result {
                 _ if self.is_replaced(&credentials) => None,
                 Ok(_) => refusals.insert(validator, false),
-                Err(error) if error.is_key_refused() => refusals.insert(validator, true),
+                // After a mismatch, the validator has refused to reveal its new key.
+                Err(error) if error.is_key_refused() || error.is_key_mismatch() => {
+                    refusals.insert(validator, true)
+                }
                 Err(_) => refusals.remove(&validator),
             }
         });
@@ -271,8 +274,20 @@ impl Endpoint {
         validator: ValidatorIndex,
     ) -> Result<Connection, NetworkError> {
         let connect = || async {
-            let (address, key) = self.resolve_validator(validator)?;
-            stream::connect_from(self.options.source_ip, &address, identity, &key).await
+            loop {
+                let target @ (address, key) = &self.resolve_validator(validator)?;
+                let mut configurations = self.configuration.subscribe();
+                // The old address may never answer.
+                let wait_for_move = async {
+                    while self.resolve_validator(validator).is_ok_and(|known| known == *target) {
+                        configurations.changed().await.ok();
+                    }
+                };
+                tokio::select! {
+                    result = stream::connect_from(self.options.source_ip, address, identity, key) => return result,
+                    () = wait_for_move => {}
+                }
+            }
         };
         match connect().await {
             Err(error) if error.is_key_mismatch() => {

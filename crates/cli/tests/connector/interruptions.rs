@@ -64,3 +64,18 @@ fn a_signal_exits_with_3_and_leaves_complete_outputs() {
         );
     }
 }
+
+#[test]
+fn a_signal_during_the_wait_for_the_configuration_leaves_complete_outputs() {
+    let cluster = TestCluster::create();
+    write_files(&cluster, &[("a.csv", PAYMENTS)]);
+    let address = &cluster.cluster.get_network().genesis.members[0].service_address;
+    let silent_validator = std::net::TcpListener::bind(address).unwrap();
+    let mut process =
+        ChildProcess::spawn(cluster.build_client_command(0, "submit a.csv --timeout 3600"))
+            .unwrap();
+    let _connection = silent_validator.accept().unwrap();
+    process.send_signal(Signal::TERM);
+    assert_eq!(process.wait_for_exit(TIMEOUT).unwrap().code(), Some(3));
+    assert_eq!(select_columns(&read_file(&cluster, "a.outcomes.csv"), "outcome"), ["unknown"; 3]);
+}

@@ -116,3 +116,18 @@ fn many_retired_keys_delay_neither_a_refusal_nor_the_current_key() {
     test.run_as(0, "balance --timeout 30").expect_error(2, KEY_REFUSED);
     assert!(started_at.elapsed() < Duration::from_secs(60));
 }
+
+#[test]
+fn a_replaced_key_is_found_after_every_validator_has_rotated_its_keys() {
+    let test = TestCluster::start();
+    let key = test.run_as(0, "key generate").expect_exit(0).stdout;
+    test.apply_change(&format!("member replace-key --member 0 --key {key}"));
+    for index in 0..6 {
+        let config = format!("--config cluster/members/{index}/validator.toml");
+        test.run_command(&format!("validator rotate-keys {config} --card {index}.json"))
+            .expect_exit(0);
+        test.apply_change(&format!("committee change --replace {index}.json"));
+        test.wait_for_epoch(0..6, index + 1);
+    }
+    assert_eq!(test.pay_one_euro(0, 1), "settled");
+}

@@ -110,3 +110,15 @@ fn a_watch_follows_the_validators_to_new_addresses() {
     watch.send_signal(Signal::CONT);
     lines.recv_timeout(crate::support::TIMEOUT).unwrap();
 }
+
+#[test]
+fn a_read_from_a_replaced_index_does_not_wait_for_its_old_address() {
+    let mut test = TestCluster::start();
+    let (card, replaced) = test.start_candidate(2);
+    test.apply_change(&format!("committee change --replace {card}"));
+    test.wait_for_epoch(0..6, 1);
+    drop(replaced);
+    let old_address = &test.cluster.get_network().genesis.members[2].service_address;
+    let _silent_host = std::net::TcpListener::bind(old_address).unwrap();
+    test.run_as(0, "balance --validator 2").expect_exit(0);
+}
