@@ -18,6 +18,8 @@ use crate::endpoint::Endpoint;
 const REFUSAL_PERIOD: Duration = Duration::from_millis(700);
 /// A probe that lasts longer is undecided, and is repeated.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A key file that stays unreadable for this long has no further key.
+const KEY_FILE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_PROBES: usize = 8;
 
 /// What is known about the member's keys.
@@ -82,7 +84,8 @@ impl KeyFollower {
         let started_at = Instant::now();
         loop {
             let is_conclusive = started_at.elapsed() >= REFUSAL_PERIOD;
-            let mut keys = self.load_keys();
+            self.endpoint.reload_keys();
+            let mut keys = self.get_keys();
             let configuration = self.endpoint.get_configuration();
             let candidates = list_candidates(&configuration, &keys);
             let is_used_key_revoked = is_revoked(&configuration, &used_key);
@@ -111,9 +114,11 @@ impl KeyFollower {
             if !is_used_key_refused {
                 return SearchResult::Unchanged;
             }
-            // A rotation during the probes has added its key to the file.
-            let has_new_key = self.load_keys().iter().count() > keys.iter().count();
-            if are_all_refused && is_conclusive && !has_new_key {
+            // The file may be unreadable while it is copied, and a rotation may have added a key.
+            let is_file_read =
+                self.endpoint.reload_keys() || started_at.elapsed() >= KEY_FILE_TIMEOUT;
+            let has_new_key = self.get_keys().iter().count() > keys.iter().count();
+            if are_all_refused && is_conclusive && is_file_read && !has_new_key {
                 return SearchResult::NoKey;
             }
             sleep(REFUSAL_PERIOD).await;
@@ -156,9 +161,7 @@ impl KeyFollower {
         ProbeResult::Undecided
     }
 
-    /// Returns the known keys and those that the loader has now.
-    fn load_keys(&self) -> ClientKeys {
-        self.endpoint.reload_keys();
+    fn get_keys(&self) -> ClientKeys {
         self.endpoint.get_credentials().cipher.get_keys()
     }
 
