@@ -1,6 +1,6 @@
 //! Submits a [`ProposedAction`]. Actions are rare, so each uses connections of its own.
 
-use std::time::Duration;
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use pelham_types::{
@@ -8,16 +8,23 @@ use pelham_types::{
     client_protocol::{ClientRequest, ServerMessage},
     wire,
 };
-use tokio::time::{interval, timeout};
+use tokio::time::{interval, sleep, timeout};
 
-use crate::{CertifiedEntry, TransferResult, endpoint::Endpoint, proof::ProvedRange};
+use crate::{
+    CertifiedEntry, Lookup, TransferResult, endpoint::Endpoint, proof::ProvedRange, read::Reader,
+};
 
 /// The time without an outcome after which one more gateway gets the bundle.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(500);
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest wait for one gateway.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub(crate) async fn submit_action(endpoint: &Endpoint, action: &ProposedAction) -> TransferResult {
+pub(crate) async fn submit_action(
+    endpoint: &Endpoint,
+    reader: &Arc<Reader>,
+    action: &ProposedAction,
+) -> TransferResult {
     let key = &endpoint.get_credentials().key;
     let (bundle, payloads) = action.sign_bundle(&endpoint.network, endpoint.member, key);
     let instruction = bundle.instructions[0];
@@ -26,8 +33,10 @@ pub(crate) async fn submit_action(endpoint: &Endpoint, action: &ProposedAction) 
     let wait_for_entry = async {
         let (mut attempts, mut hedge_timer) = (FuturesUnordered::new(), interval(HEDGE_INTERVAL));
         let mut gateways = endpoint.validator_order.iter().copied().cycle();
+        let mut lookup = pin!(wait_for_lookup(reader, instruction.id));
         loop {
             tokio::select! {
+                entry = &mut lookup => return entry,
                 Some(result) = attempts.next() => if let Some(entry) = result { return entry },
                 _ = hedge_timer.tick() => attempts.extend(
                     gateways.next().map(|gateway| send_bundle(endpoint, gateway, &message, instruction.id)),
@@ -41,6 +50,17 @@ pub(crate) async fn submit_action(endpoint: &Endpoint, action: &ProposedAction) 
         }
         Ok(entry) => TransferResult::Conflict(entry),
         Err(_) => TransferResult::Unknown,
+    }
+}
+
+/// An action may revoke the key that signed it. Gateways then refuse each further copy, and only a
+/// look-up with the next key finds its entry.
+async fn wait_for_lookup(reader: &Arc<Reader>, id: TransferId) -> CertifiedEntry {
+    loop {
+        sleep(LOOKUP_INTERVAL).await;
+        if let Ok(Lookup::Found(entry)) = Box::pin(reader.lookup_own_transfer(id, 0)).await {
+            return entry;
+        }
     }
 }
 

@@ -15,7 +15,7 @@ use crate::{
     Transfer, TransferContent, TransferResult, TransferStream, action,
     endpoint::Endpoint,
     read::Reader,
-    submission::{Responder, Submitter},
+    submission::{MarkerSet, Responder, Submitter},
 };
 
 /// A client's limits and timeouts.
@@ -146,7 +146,7 @@ impl Client {
     /// Submits funding or a change with its approvals, and waits for its result. An action with
     /// too few approvals gets no entry, so its result is [`TransferResult::Unknown`].
     pub async fn submit_action(&self, action: &ProposedAction) -> TransferResult {
-        action::submit_action(&self.endpoint, action).await
+        action::submit_action(&self.endpoint, &self.reader, action).await
     }
 
     /// Returns the member whose transfers this client signs.
@@ -173,8 +173,8 @@ impl Client {
         Statistics { pushed_payload_count, ..self.submitter.get_statistics() }
     }
 
-    /// Returns the Unix time from which [`ClientOptions::expiry`] counts now: the later of the
-    /// local clock and the certified ledger time. Call [`Self::wait_until_connected`] first.
+    /// Returns the Unix time from which [`ClientOptions::expiry`] counts now: the latest of the local
+    /// clock, the validators' clocks and the ledger time. Call [`Self::wait_until_connected`] first.
     pub fn get_time_ms(&self) -> u64 {
         self.submitter.get_time_ms()
     }
@@ -216,6 +216,28 @@ impl Client {
         let (sender, receiver) = oneshot::channel();
         self.submitter.submit(transfer, Responder::Future(sender)).await?;
         Ok(PendingTransfer(receiver))
+    }
+
+    /// Like [`Self::submit`], for a caller that needs [`Self::is_own_entry`]. Each bundle with such
+    /// transfers gets one further entry, a record with a random id, which is added to `markers`.
+    pub async fn submit_marked(
+        &self,
+        transfer: Transfer,
+        markers: &MarkerSet,
+    ) -> Result<PendingTransfer, SubmitError> {
+        let (sender, receiver) = oneshot::channel();
+        self.submitter.submit(transfer, Responder::MarkedFuture(sender, markers.clone())).await?;
+        Ok(PendingTransfer(receiver))
+    }
+
+    /// Returns whether a transfer's `entry` was made by a call of [`Self::submit_marked`] with
+    /// `markers`, and not by another submission. Normally only a repeat needs a read.
+    pub async fn is_own_entry(
+        &self,
+        entry: &CertifiedEntry,
+        markers: &MarkerSet,
+    ) -> Result<bool, ReadError> {
+        markers.has_preceding_marker(&self.reader, entry.get_cursor()).await
     }
 
     /// Like [`Self::submit`], but fails with [`SubmitError::Overloaded`] instead of waiting.
@@ -334,7 +356,16 @@ impl Client {
         entry: &CertifiedEntry,
         options: ReadOptions,
     ) -> Result<Receipt, ReadError> {
-        self.reader.get_receipt(entry, options).await
+        Ok(self.add_opening(entry, options).await?.to_receipt())
+    }
+
+    /// Returns `entry` in the form whose [`CertifiedEntry::to_receipt`] is [`Self::get_receipt`].
+    pub async fn add_opening(
+        &self,
+        entry: &CertifiedEntry,
+        options: ReadOptions,
+    ) -> Result<CertifiedEntry, ReadError> {
+        self.reader.add_opening(entry, options).await
     }
 
     /// Returns the stream of this member's transfers, in ledger order.

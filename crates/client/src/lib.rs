@@ -60,4 +60,5 @@ pub use read::{
     TransferStream,
 };
 pub use routing::Statistics;
+pub use submission::MarkerSet;
 pub use transfer::{Guard, PendingTransfer, Reference, ResultHandler, Transfer, TransferResult};

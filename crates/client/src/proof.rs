@@ -75,6 +75,10 @@ impl CertifiedEntry {
         &self.range.proof.header
     }
 
+    pub(crate) fn has_opening(&self) -> bool {
+        self.opening.is_some()
+    }
+
     pub(crate) fn with_opening(self, opening: Option<PayloadOpening>) -> Self {
         Self { opening, ..self }
     }

@@ -82,6 +82,8 @@ pub struct Gateway {
     sync: Arc<SyncService>,
     sink: Arc<dyn BundleSink>,
     certified_height: watch::Receiver<Height>,
+    /// The last signed height whose certificate a read has awaited, and the end of that wait.
+    signed_height_wait: Mutex<(Height, Instant)>,
     state: Arc<GatewayState<Requester>>,
     submission_budget: Mutex<SharedBudget>,
     /// Whether the task that resolves overdue `Await` requests is running.
@@ -154,6 +156,7 @@ impl Gateway {
             sync,
             sink,
             certified_height,
+            signed_height_wait: Mutex::new((0, started_at)),
             state,
             is_polling_overdue: Mutex::default(),
             subscribed_header: Mutex::default(),

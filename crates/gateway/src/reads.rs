@@ -6,7 +6,7 @@
 
 use std::{
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use pelham_sync::{PayloadLocation, Permit};
@@ -17,7 +17,7 @@ use pelham_types::{
         MAX_PAGE_PAYLOAD_BYTES, MAX_PAGE_PAYLOADS, MAX_PRESENCE_IDS, Refusal, ServerMessage,
     },
 };
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
 use crate::{
     Gateway, report_store_error,
@@ -28,6 +28,8 @@ use crate::{
 const MAX_PAGE_CHAIN_HEADERS: usize = 2048;
 /// A page of one account ends after this time, which reads from the archive can take.
 const MAX_ACCOUNT_PAGE_TIME: Duration = Duration::from_millis(200);
+/// The longest wait for the certificate of a signed header.
+const SIGNED_HEIGHT_WAIT: Duration = Duration::from_secs(1);
 
 impl Gateway {
     pub(crate) async fn handle_read(
@@ -43,9 +45,27 @@ impl Gateway {
             // `execute_read` refuses the request if the height is still missing.
             drop(timeout(HEIGHT_WAIT, heights.wait_for(|&height| height >= required_height)).await);
         }
+        if matches!(request, ClientRequest::SignedHeader) && self.sink.is_ready() {
+            self.wait_for_signed_height().await;
+        }
         let slot = Arc::clone(&quota.active_reads).acquire_owned().await;
         let response = self.run_read(&requester, request).await;
         requester.send_with_permit(&response.unwrap_or_else(ServerMessage::Refused), slot.ok());
+    }
+
+    /// All requests for one height share a deadline, so a halted ledger delays only the first.
+    async fn wait_for_signed_height(&self) {
+        let signed_height = self.store.get_executed_height();
+        let deadline = {
+            let (height, deadline) = &mut *self.signed_height_wait.lock();
+            if *height < signed_height {
+                (*height, *deadline) =
+                    (signed_height, tokio::time::Instant::now() + SIGNED_HEIGHT_WAIT);
+            }
+            *deadline
+        };
+        let mut heights = self.certified_height.clone();
+        drop(timeout_at(deadline, heights.wait_for(|&height| height >= signed_height)).await);
     }
 
     async fn run_read(
@@ -139,6 +159,13 @@ impl Gateway {
                 ServerMessage::Entries(self.read_page(from, last_height)?)
             }
             ClientRequest::AccountEntries { from, .. } => self.read_account_page(member, from)?,
+            ClientRequest::SignedHeader => {
+                self.execute_read(member, ClientRequest::Header { height: None, min_height: 0 })?
+            }
+            ClientRequest::Clock => {
+                let time_ms = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+                ServerMessage::Clock { time_ms }
+            }
             _ => return Err(Refusal::Invalid("the request is not a read".into())),
         })
     }

@@ -80,9 +80,9 @@ impl<'a> Ledger<'a> {
         self.submission.get_registry()
     }
 
-    /// Returns whether the block at `height` was certified before this submission sent anything.
-    pub fn is_earlier(&self, height: Height) -> bool {
-        self.submission.is_earlier(height)
+    /// Returns whether `entry` is known to have been made by another submission.
+    pub fn is_repeat(&self, entry: &CertifiedEntry) -> bool {
+        self.submission.is_repeat(entry)
     }
 
     pub async fn settle_transfer(&self, transfer: Transfer) -> TransferResult {

@@ -1,10 +1,11 @@
 //! Submission under a deadline, with the means to tell a repeat from a new payment.
 //!
 //! The ledger answers a repeated transfer with its original entry. An entry at or below a height
-//! that was certified before the submission began cannot come from that submission. So a new
-//! payment is never reported as already settled.
+//! that was certified before the submission began cannot come from that submission. For a later
+//! entry, the marker of its bundle decides.
 
 use std::{
+    collections::{BTreeSet, HashMap},
     mem::take,
     sync::{
         Arc,
@@ -14,9 +15,11 @@ use std::{
 };
 
 use futures_util::future::join;
-use pelham_client::{CertifiedEntry, Client, PendingTransfer, Transfer, TransferResult};
+use pelham_client::{
+    CertifiedEntry, Client, Cursor, MarkerSet, PendingTransfer, ReadError, Transfer, TransferResult,
+};
 use pelham_iso20022::IdElement;
-use pelham_types::{Height, Outcome};
+use pelham_types::{Height, OPERATOR, Outcome, TransferId};
 use tokio::{
     sync::{Mutex, OnceCell},
     time::{Instant, sleep, timeout_at},
@@ -62,6 +65,10 @@ pub struct Submission {
     is_aborted: AtomicBool,
     /// Set before anything is sent.
     start_height: OnceCell<Height>,
+    /// The markers of all attempts at each payment that has no certified result yet.
+    markers: parking_lot::Mutex<HashMap<TransferId, MarkerSet>>,
+    /// The results above `start_height` whose entries an overlapping submission has made.
+    foreign_cursors: parking_lot::Mutex<BTreeSet<Cursor>>,
     /// The member's registered elements, read at the first conflict.
     elements: OnceCell<Vec<IdElement>>,
 }
@@ -136,6 +143,8 @@ impl Settler {
             deadline: Instant::now() + self.timeout.saturating_sub(start_delay),
             is_aborted: self.is_aborted.into(),
             start_height: OnceCell::new(),
+            markers: Default::default(),
+            foreign_cursors: Default::default(),
             elements: OnceCell::new(),
         }
     }
@@ -170,15 +179,17 @@ impl Submission {
         &self.settler.client
     }
 
-    /// Returns whether the block at `height` was certified before this submission sent anything.
-    pub fn is_earlier(&self, height: Height) -> bool {
-        self.start_height.get().is_none_or(|start_height| height <= *start_height)
+    /// Returns whether `entry` is known to have been made by another submission.
+    pub fn is_repeat(&self, entry: &CertifiedEntry) -> bool {
+        let cursor = entry.get_cursor();
+        self.start_height.get().is_none_or(|start_height| cursor.height <= *start_height)
+            || self.foreign_cursors.lock().contains(&cursor)
     }
 
     /// Returns whether `result` is the settlement of an earlier submission.
     pub fn is_already_settled(&self, result: &TransferResult) -> bool {
         matches!(result, TransferResult::Certified(entry)
-            if entry.get_outcome() == Outcome::Settled && self.is_earlier(entry.get_cursor().height))
+            if entry.get_outcome() == Outcome::Settled && self.is_repeat(entry))
     }
 
     /// Starts the timeout again, for a file that takes longer than one timeout but makes progress.
@@ -258,7 +269,13 @@ impl Submission {
             return None;
         }
         self.run_until_deadline(self.read_start_height()).await?;
-        self.run_until_deadline(self.settler.client.submit(transfer)).await?.ok()
+        let client = &self.settler.client;
+        // Nobody asks which submission has made a record.
+        if transfer.creditor == OPERATOR {
+            return self.run_until_deadline(client.submit(transfer)).await?.ok();
+        }
+        let markers = self.markers.lock().entry(transfer.id).or_default().clone();
+        self.run_until_deadline(client.submit_marked(transfer, &markers)).await?.ok()
     }
 
     /// Returns the time of a recent certified block.
@@ -310,6 +327,29 @@ impl Submission {
         if let Some(TransferResult::Certified(entry) | TransferResult::Conflict(entry)) = &result {
             self.settler.heights.record_header(entry.get_header());
         }
+        if let Some(TransferResult::Certified(entry)) = &result
+            && self.classify_origin(entry).await.is_none()
+        {
+            return TransferResult::Unknown;
+        }
         result.map_or(TransferResult::Unknown, accept_closed_id)
+    }
+
+    /// Makes [`Self::is_repeat`] exact for `entry`. Returns `None` if the ledger gave no answer.
+    async fn classify_origin(&self, entry: &CertifiedEntry) -> Option<()> {
+        let markers = self.markers.lock().remove(&entry.get_entry().instruction.id);
+        let Some(markers) = markers.filter(|_| !self.is_repeat(entry)) else { return Some(()) };
+        let read = async {
+            loop {
+                match self.settler.client.is_own_entry(entry, &markers).await {
+                    Err(ReadError::Timeout { .. }) => {}
+                    result => return result.ok(),
+                }
+            }
+        };
+        if !self.run_until_deadline(tokio::task::unconstrained(read)).await?? {
+            self.foreign_cursors.lock().insert(entry.get_cursor());
+        }
+        Some(())
     }
 }

@@ -108,6 +108,11 @@ pub enum ClientRequest {
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
         indexes: Vec<u16>,
     },
+    /// Returns the validator's Unix time, which no certificate covers.
+    Clock,
+    /// Like a `Header` without a height, but first waits up to 1 s for the certificates of the
+    /// headers that the validator has signed. Another validator may have combined them already.
+    SignedHeader,
 }
 
 impl ClientRequest {
@@ -214,6 +219,8 @@ pub enum ServerMessage {
     ArchivedIds(Vec<TransferId>),
     /// Tells a subscriber that all bytes of a `Submit` have arrived. Its other responses follow.
     Received,
+    /// Answers `Clock`.
+    Clock { time_ms: u64 },
 }
 
 impl ServerMessage {

@@ -2,7 +2,7 @@
 
 use std::{fmt, path::PathBuf};
 
-use pelham_client::Lookup;
+use pelham_client::{CertifiedEntry, Lookup, ReadOptions};
 use pelham_payments::settlement::describe_record;
 use pelham_types::{Height, OPERATOR, Outcome, TransferId, input::parse_transfer_id};
 use serde::Serialize;
@@ -11,7 +11,7 @@ use crate::{
     exit::Exit,
     files,
     output::print_note,
-    session::{ClientArguments, ReadArguments, convert_read_error},
+    session::{ClientArguments, ReadArguments, Session, convert_read_error},
     views::TransferView,
 };
 
@@ -62,11 +62,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         }
     };
     if let Some(path) = &arguments.receipt {
-        let receipt = session.client.get_receipt(&entry, options).await.unwrap_or_else(|error| {
-            print_note(format_args!("warning: the receipt has no payload_opening: {error}"));
-            entry.to_receipt()
-        });
-        files::write_receipt(path, &receipt)?;
+        files::write_receipt(path, &add_opening(&session, &entry, options).await.to_receipt())?;
     }
     if let Some(path) = &arguments.payload {
         let result = session.client.get_payload(&entry, options).await;
@@ -76,6 +72,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     session.output.print_value(&TransferView::from_entry(session.get_configuration(), &entry))?;
     let is_success = matches!(entry.get_outcome(), Outcome::Settled | Outcome::Applied);
     Ok(Exit::from_success(is_success || entry.get_entry().is_notice()))
+}
+
+/// Returns `entry` with the opening of its payload, or without it after a warning.
+pub(super) async fn add_opening(
+    session: &Session,
+    entry: &CertifiedEntry,
+    options: ReadOptions,
+) -> CertifiedEntry {
+    session.client.add_opening(entry, options).await.unwrap_or_else(|error| {
+        print_note(format_args!("warning: the receipt has no payload_opening: {error}"));
+        entry.clone()
+    })
 }
 
 impl fmt::Display for Absent {

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use pelham_client::{ReadOptions, TransferResult};
 use pelham_types::{OPERATOR, TransferId, input::parse_transfer_id};
 
 use crate::{
@@ -42,11 +43,14 @@ pub async fn run(
     let spinner = start_spinner(format!("waiting for the outcome of {id}"));
     let result = session.create_settler()?.resolve_id(id, transfer_id).await;
     drop(spinner);
-    let result = result.map_err(|error| {
+    let mut result = result.map_err(|error| {
         anyhow::anyhow!(
             "{error}; resolve a message with --message FILE, or a transfer id with --transfer-id"
         )
     })?;
+    if let (TransferResult::Certified(entry), Some(_)) = (&mut result, &receipt) {
+        *entry = super::lookup::add_opening(&session, entry, ReadOptions::default()).await;
+    }
     Reporter { session: &session, id, receipt_file: receipt.as_deref() }
         .report_result(&result, false)
 }

@@ -86,7 +86,8 @@ fn a_transfer_settles_once_and_both_parties_can_read_it() {
     }
     assert_eq!(debtor.get_path("/v1/transfers/absent").expect_json(404)["error"], "not_found");
     let block = other.get_path(&format!("/v1/blocks/{height}")).expect_json(200);
-    assert_eq!(block["transfers"], json!([transfer]));
+    // The bundle's marker precedes the transfer.
+    assert_eq!(block["transfers"].as_array().unwrap()[1..], *std::slice::from_ref(transfer));
 }
 
 #[test]

@@ -72,6 +72,53 @@ fn a_later_submission_is_reported_as_already_settled_with_its_time() {
 }
 
 #[test]
+fn of_overlapping_submissions_exactly_one_reports_a_new_payment() {
+    let cluster = TestCluster::start();
+    let connectors = [(); 2].map(|()| TestConnector::start(&cluster, 0, ""));
+    let post_twice = |path, body: String| {
+        std::thread::scope(|scope| {
+            let requests = connectors.each_ref().map(|x| scope.spawn(|| x.post_body(path, &body)));
+            requests.map(|request| request.join().unwrap().expect_text(200))
+        })
+    };
+    for index in 0..10 {
+        let transfer =
+            json!({"id": format!("A{index}"), "creditor": 1, "amount": "5", "currency": "EUR"});
+        let results = post_twice("/v1/transfers", transfer.to_string());
+        assert_eq!(
+            results.iter().filter(|x| x.contains("already settled")).count(),
+            1,
+            "{results:?}"
+        );
+        let reports =
+            post_twice("/v1/iso20022", PACS008.replace("3f6c1b52", &format!("{index:08}")));
+        assert!(reports.iter().all(|report| report.contains(">ACSC<")), "{reports:?}");
+        assert_eq!(
+            reports.iter().filter(|x| x.contains("already settled")).count(),
+            1,
+            "{reports:?}"
+        );
+    }
+}
+
+#[test]
+fn the_receipt_of_a_resolved_payment_proves_its_payload() {
+    let cluster = TestCluster::start();
+    write_files(&cluster, &[("invoice", "invoice 4711")]);
+    cluster
+        .run_as(0, "transfer --to 1 --amount 5 --currency EUR --id A --payload invoice")
+        .expect_exit(0);
+    cluster.run_as(0, "resolve A --receipt a.json").expect_exit(0);
+    let connector = TestConnector::start(&cluster, 0, "");
+    let result = connector.post_body("/v1/transfers/A/resolve?receipt=true", "").expect_json(200);
+    write_files(&cluster, &[("b.json", &result["receipt"].to_string())]);
+    for name in ["a.json", "b.json"] {
+        let arguments = format!("verify {name} --genesis cluster/genesis.json --payload invoice");
+        cluster.run_command(&arguments).expect_exit(0);
+    }
+}
+
+#[test]
 fn a_paid_file_is_recognized_after_its_ids_were_respelled() {
     let cluster = TestCluster::start();
     let submit = |ids: &str, options: &str| {

@@ -6,7 +6,7 @@ use pelham_crypto::{
     envelope::{OpenedPayload, PayloadOpening},
     signature::SigningKey,
 };
-use pelham_types::{Entry, Height, Receipt, client_protocol::PayloadResult, derive_transfer_id};
+use pelham_types::{Entry, Height, client_protocol::PayloadResult, derive_transfer_id};
 use tokio::time::{Instant, sleep};
 
 use super::{ReadOptions, Reader};
@@ -48,20 +48,19 @@ impl Reader {
         Ok(entries.iter().zip(decryptions).map(build_content).collect())
     }
 
-    pub async fn get_receipt(
+    pub async fn add_opening(
         &self,
         entry: &CertifiedEntry,
         options: ReadOptions,
-    ) -> Result<Receipt, ReadError> {
-        let mut receipt = entry.to_receipt();
-        if receipt.payload_opening.is_none()
-            && receipt.entry.instruction.payload_length > 0
-            && self.check_access(slice::from_ref(entry)).is_ok()
+    ) -> Result<CertifiedEntry, ReadError> {
+        if entry.has_opening()
+            || entry.get_entry().instruction.payload_length == 0
+            || self.check_access(slice::from_ref(entry)).is_err()
         {
-            let payloads = self.get_opened_payloads(slice::from_ref(entry), options).await?;
-            receipt.payload_opening = payloads[0].1;
+            return Ok(entry.clone());
         }
-        Ok(receipt)
+        let payloads = self.get_opened_payloads(slice::from_ref(entry), options).await?;
+        Ok(entry.clone().with_opening(payloads[0].1))
     }
 
     /// Returns each entry's plaintext, with its opening if it was encrypted.
@@ -149,9 +148,11 @@ impl Reader {
             sleep(KEY_RELOAD_DELAY).await;
         }
         let keys = endpoint.get_credentials().cipher.get_keys();
+        // A configuration that does not list the key in use is older than that key.
+        let is_listed = configuration.find_key(&keys.get_current().get_public_key()).is_some();
         let is_current = |key| configuration.is_current_key(endpoint.member, &key);
         let has_current_key = keys.iter().map(SigningKey::get_public_key).any(is_current);
-        has_current_key.then_some(()).ok_or(ReadError::KeyRefused)
+        (has_current_key || !is_listed).then_some(()).ok_or(ReadError::KeyRefused)
     }
 }
 

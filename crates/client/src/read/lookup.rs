@@ -16,7 +16,7 @@ use tokio::{
     time::{sleep, timeout_at},
 };
 
-use super::{Lookup, ReadOptions, Reader, fetch::InvalidResponse};
+use super::{Lookup, ReadOptions, Reader, count_required_claims, fetch::InvalidResponse};
 use crate::{ReadError, proof::ProvedRange};
 
 /// The time for which a batch collects ids.
@@ -78,7 +78,7 @@ impl Reader {
     }
 
     async fn confirm_lookup(&self, query: LookupQuery) -> Result<Lookup, ReadError> {
-        let claim_count = self.endpoint.network.bounds.get_unimpaired_quorum();
+        let claim_count = count_required_claims(self.endpoint.network.bounds);
         let lookup = tokio::select! {
             biased;
             result = self.poll_ahead(MAX_COMMITTEE_AGE) => {
@@ -221,7 +221,7 @@ impl Reader {
         let (mut present_counts, mut lowest_height) = (vec![0; id_count], Height::MAX);
         while !is_decided(&present_counts, fetch.answered.len(), bounds) {
             let (has_entry, height) =
-                fetch.next_answer(bounds.get_unimpaired_quorum(), verify).await?;
+                fetch.next_answer(count_required_claims(bounds), verify).await?;
             present_counts.iter_mut().zip(has_entry).for_each(|(sum, x)| *sum += usize::from(x));
             lowest_height = lowest_height.min(height);
         }
@@ -233,11 +233,11 @@ impl Reader {
 }
 
 /// An id is present once f + 1 validators say so, so that Byzantine ones cannot force a look-up of
-/// each. 2f + k + 1 <= q answers always decide.
+/// each. q answers always decide.
 fn is_decided(present_counts: &[usize], claim_count: usize, bounds: FaultBounds) -> bool {
     present_counts.iter().all(|&present_count| {
         present_count >= bounds.get_weak_quorum()
-            || claim_count - present_count >= bounds.get_unimpaired_quorum()
+            || claim_count - present_count >= count_required_claims(bounds)
     })
 }
 
@@ -253,5 +253,16 @@ mod tests {
         assert!((0..=77).all(|present_count| is_decided(present_count, 77)));
         assert!(is_decided(0, 44) && is_decided(34, 44));
         assert!(!is_decided(0, 43) && !is_decided(1, 44) && !is_decided(33, 76));
+    }
+
+    #[test]
+    fn validators_outside_a_quorum_never_decide_an_absence() {
+        for bounds in (4..=256).flat_map(FaultBounds::from_validator_count) {
+            assert!(
+                !is_decided(&[0], bounds.validator_count - bounds.quorum, bounds),
+                "{bounds:?}"
+            );
+            assert!((0..=bounds.quorum).all(|count| is_decided(&[count], bounds.quorum, bounds)));
+        }
     }
 }

@@ -12,6 +12,7 @@
 //! Unless it names a validator, no read returns a state below one that the client has seen.
 
 mod account_page;
+mod clock;
 mod connection;
 mod contents;
 mod download;
@@ -40,7 +41,7 @@ use pelham_flow::{
     PeerRanking,
     config::{ANNOUNCER_COUNT, REPLICA_GROUP_COUNT, ReadTiming},
 };
-use pelham_types::{AccountId, HeaderProof, Height, ProofError, ValidatorIndex};
+use pelham_types::{AccountId, FaultBounds, HeaderProof, Height, ProofError, ValidatorIndex};
 use tokio::task::JoinSet;
 
 use self::{connection::ConnectionPool, prefetch::Prefetcher, ranked_peers::RankedPeers};
@@ -154,6 +155,12 @@ impl Reader {
             None => options.min_height.max(self.known_height.load(Ordering::Relaxed)),
         }
     }
+}
+
+/// Returns the number of claims that show an absence or the newest height. One of them is honest and
+/// not cut off, and one is from the quorum that certifies blocks, however the network is partitioned.
+fn count_required_claims(bounds: FaultBounds) -> usize {
+    bounds.get_unimpaired_quorum().max(bounds.validator_count - bounds.quorum + 1)
 }
 
 fn check_height(height: Height) -> Result<(), ReadError> {

@@ -16,9 +16,11 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::Reader;
+use super::{Reader, count_required_claims};
 use crate::ReadError;
 
+/// The wait of a strict poll for more claims than it needs. It ends only in an outage.
+const FURTHER_CLAIMS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most blocks that a stream reads without a proof of the configuration.
 const MAX_UNPROVED_BLOCKS: Height = 256;
 
@@ -27,6 +29,9 @@ pub(super) struct Poller {
     reader: Weak<Reader>,
     /// When the last successful poll started.
     started_at: Mutex<Option<Instant>>,
+    /// The same for a *strict* poll, which serves callers that accept no age. Its validators first
+    /// await the certificates of what they have signed, so it covers receipts that others have just sent.
+    strict_started_at: Mutex<Option<Instant>>,
     /// Held during a poll.
     poll_permit: Semaphore,
     /// Held by the background poll, and by the background read of the configuration.
@@ -36,12 +41,14 @@ pub(super) struct Poller {
 impl Poller {
     pub fn new(reader: Weak<Reader>) -> Self {
         let task_permits = [(); 2].map(|()| Arc::new(Semaphore::new(1)));
-        Self { reader, started_at: Mutex::default(), poll_permit: Semaphore::new(1), task_permits }
+        let (started_at, strict_started_at) = Default::default();
+        Self { reader, started_at, strict_started_at, poll_permit: Semaphore::new(1), task_permits }
     }
 
     /// Returns whether a successful poll started at most `max_age` before `time`.
     fn is_recent(&self, max_age: Duration, time: Instant) -> bool {
-        self.started_at.lock().is_some_and(|started_at| time.duration_since(started_at) <= max_age)
+        let started_at = if max_age.is_zero() { &self.strict_started_at } else { &self.started_at };
+        started_at.lock().is_some_and(|started_at| time.duration_since(started_at) <= max_age)
     }
 
     /// Runs `task` in the background, unless an earlier one still holds `permits`.
@@ -106,18 +113,35 @@ impl Reader {
                 self.read_configuration(0, None, deadline).await?;
             }
             let (started_at, validator_keys) = (Instant::now(), list_validator_keys());
-            let request = ClientRequest::Header { height: None, min_height: 0 };
+            let request = match max_age.is_zero() {
+                true => ClientRequest::SignedHeader,
+                false => ClientRequest::Header { height: None, min_height: 0 },
+            };
             let mut fetch = self.start_fetch(request, None).with_deadline(deadline);
-            let claim_count = self.endpoint.network.bounds.get_unimpaired_quorum();
-            for _ in 0..claim_count {
-                fetch.next_answer(claim_count, |x| self.verify_header_response(x, None, 0)).await?;
+            let bounds = self.endpoint.network.bounds;
+            let required_count = count_required_claims(bounds);
+            // That many include an honest signer of every certificate, and q always suffice.
+            let signer_count = bounds.validator_count - bounds.quorum + bounds.get_weak_quorum();
+            let target_count = if max_age.is_zero() { signer_count } else { required_count };
+            let verify = |response| self.verify_header_response(response, None, 0);
+            for _ in 0..required_count {
+                fetch.next_answer(target_count, verify).await?;
             }
+            let now = Instant::now();
+            let wait = FURTHER_CLAIMS_TIMEOUT.min(deadline.duration_since(now) / 2);
+            fetch = fetch.with_deadline(now + wait);
+            while fetch.answered.len() < target_count
+                && fetch.next_answer(target_count, verify).await.is_ok()
+            {}
             let height = self.known_height.load(Ordering::Relaxed);
             if !self.endpoint.is_configuration_proved(height) {
                 self.read_configuration(height, None, deadline).await?;
             }
             if list_validator_keys() == validator_keys {
                 *self.poller.started_at.lock() = Some(started_at);
+                if max_age.is_zero() {
+                    *self.poller.strict_started_at.lock() = Some(started_at);
+                }
             }
         }
         Ok(())

@@ -49,7 +49,11 @@ pub(super) async fn run_bundler(
         next_bundle_at = Instant::now() + interval;
         let others = (0..transfers.len()).map_while(|_| transfers.try_recv().ok());
         let now_ms = clock.borrow().get_time_ms();
-        for group in split_into_groups(iter::once(first).chain(others), max_transfers, now_ms) {
+        let items = Vec::from_iter(iter::once(first).chain(others));
+        let marker_count =
+            usize::from(items.iter().any(|(_, caller)| caller.get_markers().is_some()));
+        let max_count = max_transfers.min(Bundle::MAX_INSTRUCTIONS - marker_count);
+        for group in split_into_groups(items, max_count, now_ms) {
             let Ok(worker) = Arc::clone(&workers).acquire_owned().await else { return };
             let Ok(slot) = bundles.clone().reserve_owned().await else { return };
             let (endpoint, shared, id) = (Arc::clone(&endpoint), Arc::clone(&shared), next_id);
@@ -70,13 +74,12 @@ pub(super) async fn run_bundler(
 /// Splits `items` into the fewest groups that each make a valid bundle, whose expiry time is that of
 /// its first transfer. Transfers with equal expiry times keep their order.
 fn split_into_groups<T>(
-    items: impl Iterator<Item = (Transfer, T)>,
+    mut items: Vec<(Transfer, T)>,
     max_transfers: usize,
     now_ms: u64,
 ) -> Vec<Vec<(Transfer, T)>> {
     let mut groups: Vec<Vec<(Transfer, T)>> = Vec::new();
     let (mut payload_bytes, mut instruction_count) = (0, 0);
-    let mut items: Vec<_> = items.collect();
     items.sort_by_key(|item| item.0.expires_at_ms);
     for item in items {
         instruction_count += 1 + item.0.guards.len();
@@ -108,7 +111,7 @@ mod tests {
     use super::*;
 
     fn get_group_lengths(transfers: Vec<Transfer>) -> Vec<usize> {
-        let items = transfers.into_iter().map(|transfer| (transfer, ()));
+        let items = transfers.into_iter().map(|transfer| (transfer, ())).collect();
         split_into_groups(items, Bundle::MAX_INSTRUCTIONS, 1000).iter().map(Vec::len).collect()
     }
 

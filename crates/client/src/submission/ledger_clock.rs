@@ -3,6 +3,8 @@
 //! An expired transfer uses up its ID, so the client signs nothing until it knows that time. A
 //! gateway cannot forge a certified header, but it can send an old one. The time is therefore
 //! *established* once it agrees with the local clock, or f + 1 gateways have reported.
+//!
+//! A halted ledger's time jumps to the validators' clocks when it resumes, so those count too.
 
 use pelham_types::{Height, MemberSet, ValidatorIndex};
 use tokio::time::Instant;
@@ -16,6 +18,8 @@ const MAX_SKEW_MS: u64 = 30_000;
 pub(super) struct LedgerClock {
     /// The latest time in a verified header, and when it arrived.
     header_time: (u64, Instant),
+    /// The time that the validators have reported, and when it arrived.
+    validator_time: (u64, Instant),
     /// The highest height of a verified header.
     header_height: Height,
     reporters: MemberSet,
@@ -26,7 +30,14 @@ pub(super) struct LedgerClock {
 impl LedgerClock {
     pub fn new(weak_quorum: usize) -> Self {
         let (header_time, reporters) = ((0, Instant::now()), MemberSet::default());
-        Self { header_time, header_height: 0, reporters, weak_quorum, is_established: false }
+        Self {
+            header_time,
+            validator_time: header_time,
+            header_height: 0,
+            reporters,
+            weak_quorum,
+            is_established: false,
+        }
     }
 
     /// Records the `time_ms` of `gateway`'s newest header, which is 0 if it has none.
@@ -36,8 +47,15 @@ impl LedgerClock {
         }
         // Only a gateway's first header counts, or it could search for the local clock's time.
         self.is_established |= self.reporters.insert(gateway)
-            && (self.reporters.len() >= self.weak_quorum
-                || self.header_time.0.abs_diff(get_unix_time_ms()) <= MAX_SKEW_MS);
+            && (self.reporters.len() >= self.weak_quorum || self.has_current_header());
+    }
+
+    pub fn record_validator_time(&mut self, time_ms: u64) {
+        self.validator_time = (time_ms, Instant::now());
+    }
+
+    pub fn has_current_header(&self) -> bool {
+        agrees_with_local_clock(self.header_time.0)
     }
 
     pub fn record_height(&mut self, height: Height) {
@@ -57,12 +75,20 @@ impl LedgerClock {
         if self.is_established || self.reporters.is_empty() { 0 } else { 2 * self.weak_quorum }
     }
 
-    /// Returns the later of the local clock and the ledger's time, which is presumed to advance
-    /// also while no block is certified.
+    /// Returns the latest of the local clock, the validators' clocks and the ledger's time, which is
+    /// presumed to advance also while no block is certified.
     pub fn get_time_ms(&self) -> u64 {
-        let (time_ms, received_at) = self.header_time;
-        get_unix_time_ms().max(time_ms.saturating_add(received_at.elapsed().as_millis() as u64))
+        let extrapolate_time = |(time_ms, received_at): (u64, Instant)| {
+            time_ms.saturating_add(received_at.elapsed().as_millis() as u64)
+        };
+        let remote_ms =
+            extrapolate_time(self.header_time).max(extrapolate_time(self.validator_time));
+        get_unix_time_ms().max(remote_ms)
     }
+}
+
+pub(super) fn agrees_with_local_clock(time_ms: u64) -> bool {
+    time_ms.abs_diff(get_unix_time_ms()) <= MAX_SKEW_MS
 }
 
 #[cfg(test)]

@@ -14,6 +14,7 @@ mod guards;
 mod key_refresh;
 mod ledger_clock;
 mod link;
+mod marker;
 mod pending_bundle;
 mod stale_keys;
 
@@ -32,6 +33,7 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
+pub use self::marker::MarkerSet;
 use self::{comparison::Comparator, ledger_clock::LedgerClock, stale_keys::StaleKeyHandler};
 use crate::{
     Guard, ResultHandler, Statistics, SubmitError, Transfer, TransferResult, endpoint::Endpoint,
@@ -50,6 +52,8 @@ const MAX_RECEIPT_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
 /// The destination of a transfer's result.
 pub(crate) enum Responder {
     Future(oneshot::Sender<TransferResult>),
+    /// Also collects a marker of each bundle that holds the transfer.
+    MarkedFuture(oneshot::Sender<TransferResult>, MarkerSet),
     Handler(u64, Arc<dyn ResultHandler>),
 }
 
@@ -96,7 +100,9 @@ impl Caller {
     fn send_result(&mut self, result: TransferResult) {
         match self.responder.take() {
             // The caller may have dropped the future.
-            Some(Responder::Future(sender)) => drop(sender.send(result)),
+            Some(Responder::Future(sender) | Responder::MarkedFuture(sender, _)) => {
+                drop(sender.send(result))
+            }
             Some(Responder::Handler(tag, handler)) => handler.handle_result(tag, result),
             None => {}
         }
@@ -105,6 +111,13 @@ impl Caller {
     /// Moves the duty to answer into the returned caller.
     fn take_caller(&mut self) -> Self {
         Self { responder: self.responder.take(), deadline: self.deadline }
+    }
+
+    fn get_markers(&self) -> Option<&MarkerSet> {
+        match &self.responder {
+            Some(Responder::MarkedFuture(_, markers)) => Some(markers),
+            _ => None,
+        }
     }
 
     fn is_waiting(&self) -> bool {

@@ -12,6 +12,7 @@ use super::{
     comparison::Comparison,
     get_reserved_bytes,
     guards::{SentGuards, expand_guards},
+    marker::Marker,
 };
 use crate::{
     CertifiedEntry, Transfer, TransferResult, credentials::Credentials, encryption::BundleContent,
@@ -34,6 +35,8 @@ pub(super) struct PendingBundle {
     /// Sorted by transfer id, which need not be unique.
     transfers: Vec<SentTransfer>,
     guards: SentGuards,
+    /// The first instruction, if any transfer is marked.
+    marker: Option<Arc<Marker>>,
     /// No waiting caller has an earlier deadline.
     next_deadline: Instant,
     unanswered_count: usize,
@@ -88,7 +91,7 @@ impl PendingBundle {
         let (credentials, configuration) =
             (endpoint.get_credentials(), endpoint.get_configuration());
         let recipients = configuration.get_recipients();
-        let (content, digests) = credentials
+        let (mut content, digests) = credentials
             .cipher
             .seal_transfers(&configuration, &expand_guards(&transfers))
             .ok_or(reserved_bytes)?;
@@ -102,6 +105,7 @@ impl PendingBundle {
                 caller,
             })
             .collect();
+        let marker = add_marker(endpoint, &transfers, &mut content);
         let (weight, submit_message, await_message) =
             sign_requests(endpoint, &credentials, id, expires_at_ms, recipients, content);
         transfers.sort_by_key(|transfer| transfer.instruction.id);
@@ -120,6 +124,7 @@ impl PendingBundle {
             unanswered_count: transfers.len(),
             transfers,
             guards,
+            marker,
         })
     }
 
@@ -181,9 +186,11 @@ impl PendingBundle {
                 content.payloads.extend_from_slice(&payloads[range]);
             }
         }
-        if content.instructions.len() == bundle.instructions.len() {
+        if content.instructions.len() + self.marker.iter().len() == bundle.instructions.len() {
             return false;
         }
+        // The old marker may have an entry, or may still get one.
+        self.marker = add_marker(endpoint, &self.transfers, &mut content);
         (self.weight, self.submit_message, self.await_message) = sign_requests(
             endpoint,
             &self.credentials,
@@ -198,6 +205,11 @@ impl PendingBundle {
     /// Answers every transfer with the id of `entry`, or adds it to `comparisons`. The debtor of
     /// `entry` must be the client's member.
     pub fn answer_transfers(&mut self, entry: &CertifiedEntry, comparisons: &mut Vec<Comparison>) {
+        if let Some(marker) =
+            self.marker.as_ref().filter(|x| x.id == entry.get_entry().instruction.id)
+        {
+            return marker.record_entry(entry);
+        }
         for blocked in self.guards.handle_entry(&entry.get_entry().instruction) {
             let is_blocked =
                 |x: &&mut SentTransfer| x.instruction == blocked && x.caller.is_waiting();
@@ -231,6 +243,23 @@ impl PendingBundle {
     pub fn is_answered(&self) -> bool {
         self.unanswered_count == 0
     }
+}
+
+/// Puts a new marker at the start of `content`, if any of its `transfers` is marked.
+fn add_marker(
+    endpoint: &Endpoint,
+    transfers: &[SentTransfer],
+    content: &mut BundleContent,
+) -> Option<Arc<Marker>> {
+    let mut marker_sets = transfers.iter().filter_map(|x| x.caller.get_markers()).peekable();
+    let marker = marker_sets.peek().map(|_| Marker::generate())?;
+    marker_sets.for_each(|markers| markers.add_marker(&marker));
+    content
+        .instructions
+        .insert(0, marker.to_instruction(endpoint.network.genesis.currencies[0].code));
+    content.envelope_lengths.resize(content.instructions.len() - 1, 0);
+    content.envelope_lengths.insert(0, 0);
+    Some(marker)
 }
 
 /// Signs a bundle, and returns its weight, its encoded `Submit` and its `Await`.

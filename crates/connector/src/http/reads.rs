@@ -146,9 +146,18 @@ pub(super) async fn get_receipt(
 ) -> Result<Json<Receipt>, ApiError> {
     let deadline = Instant::now() + service.read_timeout;
     let entry = service.limit_read(find_entry(&service, &id, &query)).await?;
-    // The proof of the outcome does not depend on the payload's availability.
-    let read = timeout_at(deadline, service.client.get_receipt(&entry, ReadOptions::default()));
-    Ok(Json(read.await.ok().and_then(Result::ok).unwrap_or_else(|| entry.to_receipt())))
+    Ok(Json(add_opening(&service, &entry, deadline).await.to_receipt()))
+}
+
+/// Returns `entry` with the opening of its payload, if that can be read before `deadline`. The proof of
+/// the outcome does not depend on the payload's availability.
+pub(super) async fn add_opening(
+    service: &Service,
+    entry: &CertifiedEntry,
+    deadline: Instant,
+) -> CertifiedEntry {
+    let read = timeout_at(deadline, service.client.add_opening(entry, ReadOptions::default()));
+    read.await.ok().and_then(Result::ok).unwrap_or_else(|| entry.clone())
 }
 
 /// Get a transfer's payload, byte for byte
@@ -318,7 +327,13 @@ async fn resolve_member(
             let find_member = |configuration: &Configuration| {
                 name.find_member(configuration, role).map_err(ApiError::from_invalid_request)
             };
-            service.check_configuration(find_member).await
+            match find_member(&service.get_configuration()) {
+                // Only a bare number can come to name a second member.
+                Ok(member) if !name.0.trim().bytes().all(|byte| byte.is_ascii_digit()) => {
+                    Ok(member)
+                }
+                _ => service.check_configuration(find_member).await,
+            }
         }
     }
 }

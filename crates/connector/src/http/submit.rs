@@ -13,13 +13,14 @@ use pelham_client::{Transfer, TransferResult};
 use pelham_iso20022::pacs002::Status;
 use pelham_types::{AccountId, Configuration, Outcome, TransferId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Service,
     error::ApiError,
     extract::{Path, Query, parse_path_id},
+    reads::add_opening,
     request_log::RequestRecord,
     transfer_request::{BatchRequest, RequestError, TransferRequest, parse_batch, parse_transfer},
     views::ResultView,
@@ -216,10 +217,13 @@ pub(super) async fn resolve_transfer(
     Query(query): Query<ResolveQuery>,
 ) -> Result<(StatusCode, Json<ResultView>), ApiError> {
     let (id, _permit) = (parse_path_id(&id)?, service.admission.reserve_one_transfer()?);
-    let result = service.settler.resolve_id(id, query.transfer_id).await.map_err(|error| {
+    let mut result = service.settler.resolve_id(id, query.transfer_id).await.map_err(|error| {
         let fix = "POST a message to /v1/iso20022/resolve, or resolve a transfer id with ?transfer_id=true";
         ApiError::new(StatusCode::CONFLICT, "ambiguous_id", format!("{error}; {fix}"))
     })?;
+    if let (TransferResult::Certified(entry), true) = (&mut result, query.receipt) {
+        *entry = add_opening(&service, entry, Instant::now() + service.read_timeout).await;
+    }
     let is_final = !matches!(result, TransferResult::Unknown);
     let status = if is_final { StatusCode::OK } else { StatusCode::GATEWAY_TIMEOUT };
     Ok((status, Json(ResultView::new(&service.client, id, &result, false, query.receipt))))

@@ -1,23 +1,28 @@
 //! What a gateway receives of a payload, and what the client library makes of it.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
 };
 
 use pelham_client::{
-    CertifiedEntry, Client, Lookup, PayloadResult, ReadError, ReadOptions, Transfer,
+    CertifiedEntry, Client, Lookup, PayloadResult, ReadError, ReadOptions, StreamOptions, Transfer,
     TransferContent, TransferResult,
 };
 use pelham_crypto::{
+    envelope::hash_envelopes,
     hash_bytes,
     signature::{PublicKey, SigningKey},
 };
 use pelham_execution::testing::{EUR, TestBundle};
 use pelham_types::{
-    AccountId, Instruction, MAX_PAYLOAD_BYTES, Network, OPERATOR, Operation,
-    client_protocol::ServerMessage, wire,
+    AccountId, Action, Bundle, Instruction, MAX_PAYLOAD_BYTES, Network, OPERATOR, Operation,
+    ProposedAction, TransferId, client_protocol::ServerMessage, wire,
 };
+use tokio::time::sleep;
 
 use crate::{
     client_submission::advance_ledger_time,
@@ -134,6 +139,90 @@ async fn only_the_plaintext_tells_a_retry_from_a_conflict() {
     }
 }
 
+/// Returns a client of member 0 that can authenticate only the dishonest validator.
+fn create_isolated_client(fixture: &Fixture) -> Client {
+    let mut genesis = fixture.network.genesis.clone();
+    let address = genesis.members[0].service_address.clone();
+    genesis.members.iter_mut().for_each(|member| member.service_address.clone_from(&address));
+    let (network, key) =
+        (Network::new(genesis).unwrap(), fixture.chain.lock().keys.client_keys[0].clone());
+    Client::new(Arc::new(network), AccountId(0), key, Default::default()).unwrap()
+}
+
+/// One gateway could replay the same header and configuration for ever.
+#[tokio::test]
+async fn a_client_signs_nothing_after_a_minute_without_a_poll_of_the_configuration() {
+    let fixture = Fixture::start().await;
+    advance_ledger_time(&fixture, 0);
+    let [isolated, connected] = [create_isolated_client(&fixture), fixture.create_client(DEBTOR)];
+    for client in [&isolated, &connected] {
+        client.wait_until_connected().await;
+    }
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(61)).await;
+    tokio::time::resume();
+    sleep(Duration::from_millis(100)).await;
+    let build_transfer = || Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD);
+    let _pending = isolated.submit(build_transfer()).await.unwrap();
+    fixture.start_certifying();
+    certify_transfer(&connected, build_transfer()).await;
+    sleep(Duration::from_secs(3)).await;
+    assert!(list_bundles(&fixture).iter().all(|item| item.bundle.debtor == DEBTOR));
+}
+
+#[tokio::test]
+async fn a_stream_reports_each_envelope_of_a_dishonest_debtor_and_continues() {
+    let fixture = Fixture::start().await;
+    advance_ledger_time(&fixture, 0);
+    // The version, the debtor's and the creditor's key indexes, and the supervisor's flag.
+    let headers: [&[u8]; 7] = [
+        &[1, 0, 0, 0, 0, 0],
+        &[1, 9, 0, 0, 0, 0],
+        &[1, 0, 0, 9, 0, 0],
+        &[1, 0, 0, 255, 255, 0],
+        &[1, 0, 0, 0, 0, 1],
+        &[7, 0, 0, 0, 0, 0],
+        &[],
+    ];
+    for header in headers {
+        let envelope = [&[5; 32], header, PAYLOAD.as_bytes()].concat();
+        let instruction = Instruction {
+            payload_hash: hash_envelopes(&[&envelope])[0],
+            ..Instruction::new(TransferId::now_v7(), CREDITOR, EUR, 1, PAYLOAD.as_bytes())
+        };
+        let key = fixture.chain.lock().keys.client_keys[usize::from(DEBTOR)].clone();
+        let recipients = fixture.network.genesis_configuration.get_recipients();
+        let lengths = (vec![32 + header.len() as u8], Some(recipients));
+        let (network, instructions) = (&fixture.network, vec![instruction]);
+        let bundle = Bundle::sign_encrypted(
+            network,
+            DEBTOR,
+            &key,
+            u64::MAX,
+            instructions,
+            lengths,
+            &envelope,
+        );
+        let chunks = network.erasure_code.encode(&envelope);
+        fixture.certify_block(vec![TestBundle { bundle, chunks, payloads: envelope }]);
+    }
+    fixture.start_certifying();
+    let honest = Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD);
+    certify_transfer(&fixture.create_client(DEBTOR), honest).await;
+
+    let options = StreamOptions { include_payloads: true, ..StreamOptions::default() };
+    let (mut stream, mut payloads) =
+        (fixture.create_client(CREDITOR).stream_transfers(options), Vec::new());
+    while payloads.len() <= headers.len() {
+        payloads
+            .extend(stream.next_page().await.unwrap().into_iter().flat_map(|item| item.payload));
+    }
+    let mut expected = vec![PayloadResult::BadEncoding; headers.len()];
+    expected[3] = PayloadResult::MissingKey;
+    expected.push(PayloadResult::Available(PAYLOAD.into()));
+    assert_eq!(payloads, expected);
+}
+
 /// Gives the creditor `key`, and submits a payload through a gateway that withholds that change once.
 async fn pay_through_withholding_gateway(key: Option<PublicKey>) -> (Arc<Fixture>, TransferResult) {
     let fixture = Fixture::start().await;
@@ -149,13 +238,7 @@ async fn pay_through_withholding_gateway(key: Option<PublicKey>) -> (Arc<Fixture
             *message = ServerMessage::BundleRequest;
         }
     });
-    // The debtor can authenticate only the dishonest validator.
-    let mut genesis = fixture.network.genesis.clone();
-    let address = genesis.members[0].service_address.clone();
-    genesis.members.iter_mut().for_each(|member| member.service_address.clone_from(&address));
-    let (network, key) =
-        (Network::new(genesis).unwrap(), fixture.chain.lock().keys.client_keys[0].clone());
-    let debtor = Client::new(Arc::new(network), AccountId(0), key, Default::default()).unwrap();
+    let debtor = create_isolated_client(&fixture);
     let transfer = Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD);
     let result = debtor.transfer(transfer).await.unwrap();
     // The fixture certifies every bundle that the gateway receives.
@@ -183,6 +266,26 @@ async fn a_gateway_that_withholds_a_revocation_gets_no_payload_for_the_revoked_k
 fn apply_operation(fixture: &Fixture, operation: Operation) {
     let bundle = fixture.chain.lock().sign_operation(operation);
     fixture.certify_block(vec![bundle]);
+}
+
+/// Gateways refuse the copies of an action that has revoked its own key.
+#[tokio::test]
+async fn an_action_is_found_although_no_gateway_answers_its_bundle() {
+    let fixture = Fixture::start_with_blocks().await;
+    let is_answer = |message: &ServerMessage| matches!(message, ServerMessage::Outcomes(_));
+    fixture
+        .gateway
+        .set_message_filter(Arc::new(move |x| (!is_answer(x)).then_some(Duration::ZERO)));
+    let operation =
+        Operation::build_rotation(&fixture.network.id, DEBTOR, &SigningKey::from_bytes(&[7; 32]));
+    let action = ProposedAction {
+        reference: "rotation".into(),
+        expires_at_ms: u64::MAX,
+        action: Action::Change(operation),
+        approvals: Vec::new(),
+    };
+    let result = fixture.create_client(DEBTOR).submit_action(&action).await;
+    assert!(matches!(result, TransferResult::Certified(_)), "{result:?}");
 }
 
 /// Submits `transfers`, and applies `operation` after they are signed and before they execute.

@@ -47,6 +47,8 @@ pub struct Fixture {
     mutation: Mutex<Mutation>,
     /// Whether [`DISHONEST_VALIDATOR`] answers a request for an account's entries with whole blocks.
     pub sends_whole_blocks: Mutex<bool>,
+    /// Whether the mutation applies to new connections of every validator but [`HONEST_VALIDATOR`].
+    pub mutates_majority: Mutex<bool>,
 }
 
 #[derive(Default)]
@@ -126,6 +128,7 @@ impl Fixture {
             holder: Mutex::new(holder),
             holder_sync,
             sends_whole_blocks: Mutex::default(),
+            mutates_majority: Mutex::default(),
             mutation: Mutex::new(Box::new(|_| {})),
         });
         for (index, listener) in (0..).zip(listeners) {
@@ -230,12 +233,14 @@ impl Fixture {
             let (fixture, member) = (Arc::clone(&self), ValidatorIndex::from_position(member));
             tokio::spawn(async move {
                 let is_peer = usize::from(member) == fixture.network.bounds.validator_count;
+                let is_mutated = index == DISHONEST_VALIDATOR
+                    || (index != HONEST_VALIDATOR && *fixture.mutates_majority.lock());
                 match index {
                     HONEST_VALIDATOR if is_peer => {
                         fixture.holder_sync.serve_connection(ValidatorIndex(0), connection).await;
                     }
                     _ if is_peer => {}
-                    DISHONEST_VALIDATOR => {
+                    _ if is_mutated => {
                         fixture
                             .relay_with_mutation(
                                 AccountId::from_genesis_validator(member),

@@ -1,15 +1,21 @@
 //! Reads of member 0, whose own validator answers with genuine but old or incomplete data.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
-use pelham_client::{Client, Lookup, ReadOptions, StreamOptions};
+use pelham_client::{Client, ClientOptions, Lookup, ReadOptions, StreamOptions};
 use pelham_types::{
     AccountId, Height, TransferId, ValidatorIndex,
-    client_protocol::{Refusal, ServerMessage},
+    client_protocol::{ClientRequest, Refusal, ServerMessage},
 };
 use tokio::time::timeout;
 
-use crate::fixture::{Fixture, TIMEOUT};
+use crate::fixture::{Fixture, TIMEOUT, wait_until};
 
 const ANY: ReadOptions = ReadOptions { validator: None, min_height: 0 };
 
@@ -87,6 +93,58 @@ async fn no_read_goes_below_a_height_that_any_read_has_shown() {
             clients[2].get_header(None, ANY).await.unwrap().header.height,
         ];
         assert_eq!(heights, [3; 3], "after a read of kind {first_read}");
+    }
+}
+
+/// Another validator may have combined the certificate, and sent a receipt.
+#[tokio::test]
+async fn a_new_client_waits_for_the_certificate_of_a_signed_header() {
+    let fixture = Fixture::start().await;
+    certify_recent_blocks(&fixture, 1);
+    let key = fixture.chain.lock().keys.client_keys[2].clone();
+    let mut witness = fixture.connect_raw(AccountId(2)).await;
+    fixture.store_batch(vec![fixture.generate_bundle(AccountId(0), 1)]);
+    // The first wait ends without a certificate, as in an outage.
+    let response = witness.exchange_request(ClientRequest::SignedHeader).await;
+    assert!(matches!(response, ServerMessage::Header(proof) if proof.header.height == 1));
+
+    fixture.store_batch(vec![fixture.generate_bundle(AccountId(0), 1)]);
+    let read_count = fixture.gateway.get_metrics().read_count;
+    let connect = Client::connect(fixture.network.clone(), key.into(), Default::default());
+    let certify = async {
+        // The configuration, and the first header.
+        wait_until(|| fixture.gateway.get_metrics().read_count >= read_count + 2).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        fixture.certify_block(Vec::new());
+    };
+    let read = async { connect.await.unwrap().get_header(None, ANY).await.unwrap().header.height };
+    assert_eq!(tokio::join!(read, certify).0, 4);
+}
+
+/// They may be a replaced validator, a cut-off one and a Byzantine one.
+#[tokio::test]
+async fn a_new_client_asks_more_than_three_validators_of_six() {
+    let fixture = Fixture::start().await;
+    certify_recent_blocks(&fixture, 1);
+    let old = fixture.validator.lock().store.get_certified_configuration().unwrap().unwrap();
+    certify_recent_blocks(&fixture, 1);
+    *fixture.mutates_majority.lock() = true;
+    for _ in 0..10 {
+        let (old, header_count) = (old.clone(), AtomicUsize::new(0));
+        fixture.set_mutation(move |message| match message {
+            ServerMessage::Header(proof) if header_count.fetch_add(1, Ordering::Relaxed) < 3 => {
+                **proof = old.proof.clone();
+            }
+            ServerMessage::Configuration(x) if header_count.load(Ordering::Relaxed) == 0 => {
+                **x = old.clone();
+            }
+            _ => {}
+        });
+        let key = fixture.chain.lock().keys.client_keys[0].clone();
+        let options = ClientOptions { read_timeout: TIMEOUT, ..Default::default() };
+        let client = Client::connect(fixture.network.clone(), key.into(), options).await.unwrap();
+        serve_old_state(&fixture, 1);
+        assert_eq!(client.get_header(None, ANY).await.unwrap().header.height, 2);
     }
 }
 

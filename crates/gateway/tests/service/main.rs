@@ -5,10 +5,12 @@
 mod account_pages;
 mod authority;
 mod client_submission;
+mod clocks;
 mod dishonest_validator;
 mod encryption;
 mod fixture;
 mod freshness;
+mod markers;
 mod protocol;
 mod pushes;
 mod sessions;

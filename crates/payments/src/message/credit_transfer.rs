@@ -49,8 +49,7 @@ impl PreparedTransaction {
                 TransferResult::Certified(entry) if entry.get_entry().is_closed_id() => None,
                 // The references of an earlier release's payment have no records yet.
                 TransferResult::Certified(entry)
-                    if history == History::Messages
-                        && ledger.is_earlier(entry.get_cursor().height) =>
+                    if history == History::Messages && ledger.is_repeat(&entry) =>
                 {
                     None
                 }
@@ -109,8 +108,8 @@ impl PreparedTransaction {
         entry: CertifiedEntry,
     ) -> Result<TransactionStatus, Unavailable> {
         // A guard that is encrypted to a rotated key conflicts with its own earlier copy.
-        let may_be_own = !ledger.is_earlier(entry.get_cursor().height)
-            && self.matches_entry(ledger, &entry, false).await?;
+        let may_be_own =
+            !ledger.is_repeat(&entry) && self.matches_entry(ledger, &entry, false).await?;
         let id = entry.get_entry().instruction.id;
         Ok(match may_be_own {
             true => self.report_result(id, &TransferResult::Certified(entry)),

@@ -127,7 +127,7 @@ impl PreparedTransaction {
             TransferResult::Conflict(entry) if self.matches_entry(ledger, &entry, true).await? => {
                 self.report_repeat(entry)
             }
-            TransferResult::Certified(entry) if ledger.is_earlier(entry.get_cursor().height) => {
+            TransferResult::Certified(entry) if ledger.is_repeat(&entry) => {
                 self.report_repeat(entry)
             }
             result => self.report_result(id, &result),

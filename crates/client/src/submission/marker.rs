@@ -1,0 +1,84 @@
+//! Tells which of two overlapping submissions of one instruction made its entry.
+//!
+//! An entry does not name its bundle. So a bundle with marked transfers starts with a *marker*: a
+//! record with a random id. A bundle's entries are consecutive, so an entry is this client's if one
+//! of its transfer's markers precedes it in the same block.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pelham_types::{CurrencyCode, Height, Instruction, OPERATOR, TransferId};
+
+use crate::{CertifiedEntry, Cursor, Lookup, ReadError, read::Reader};
+
+/// The markers of the bundles that have held one transfer. Clones share them.
+#[derive(Clone, Default)]
+pub struct MarkerSet(Arc<Mutex<Vec<Arc<Marker>>>>);
+
+pub(super) struct Marker {
+    pub id: TransferId,
+    state: Mutex<MarkerState>,
+}
+
+#[derive(Clone, Copy)]
+enum MarkerState {
+    /// It has no entry up to this height.
+    Absent(Height),
+    Certified(Cursor),
+}
+
+impl Marker {
+    pub fn generate() -> Arc<Self> {
+        Arc::new(Self { id: TransferId::now_v7(), state: MarkerState::Absent(0).into() })
+    }
+
+    /// `currency` is any other than that of guards.
+    pub fn to_instruction(&self, currency: CurrencyCode) -> Instruction {
+        Instruction::new(self.id, OPERATOR, currency, 0, &[])
+    }
+
+    pub fn record_entry(&self, entry: &CertifiedEntry) {
+        *self.state.lock() = MarkerState::Certified(entry.get_cursor());
+    }
+
+    /// Returns whether the marker precedes `cursor` in its block, if that is known.
+    fn precedes(&self, cursor: Cursor) -> Option<bool> {
+        match *self.state.lock() {
+            MarkerState::Certified(own) => Some(own.height == cursor.height && own < cursor),
+            MarkerState::Absent(height) => (height >= cursor.height).then_some(false),
+        }
+    }
+}
+
+impl MarkerSet {
+    pub(super) fn add_marker(&self, marker: &Arc<Marker>) {
+        self.0.lock().push(Arc::clone(marker));
+    }
+
+    /// Returns whether a marker precedes `cursor` in its block. A gateway can omit a marker's entry,
+    /// so only f + k + 1 validators show that it has none.
+    pub(crate) async fn has_preceding_marker(
+        &self,
+        reader: &Arc<Reader>,
+        cursor: Cursor,
+    ) -> Result<bool, ReadError> {
+        loop {
+            let undecided = {
+                let markers = self.0.lock();
+                if markers.iter().any(|marker| marker.precedes(cursor) == Some(true)) {
+                    return Ok(true);
+                }
+                markers.iter().find(|marker| marker.precedes(cursor).is_none()).cloned()
+            };
+            let Some(marker) = undecided else { return Ok(false) };
+            match Box::pin(reader.lookup_own_transfer(marker.id, cursor.height)).await? {
+                Lookup::Found(entry) => marker.record_entry(&entry),
+                Lookup::Absent { height } => {
+                    if let MarkerState::Absent(known_height) = &mut *marker.state.lock() {
+                        *known_height = height.max(*known_height);
+                    }
+                }
+            }
+        }
+    }
+}

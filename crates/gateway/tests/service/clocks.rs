@@ -1,0 +1,42 @@
+//! The time from which a transfer's lifetime counts while the ledger is halted.
+
+use std::time::UNIX_EPOCH;
+
+use pelham_client::Transfer;
+use pelham_execution::testing::EUR;
+use pelham_types::{AccountId, client_protocol::ServerMessage};
+
+use crate::{
+    client_submission::advance_ledger_time,
+    fixture::{Fixture, wait_until},
+};
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// Returns the lifetime of a transfer by the local clock, if the newest header agrees with that
+/// clock, and most validators or only the bank's own are an hour ahead of it.
+async fn measure_lifetime_ms(is_majority_ahead: bool) -> u64 {
+    let fixture = Fixture::start().await;
+    advance_ledger_time(&fixture, 0);
+    *fixture.mutates_majority.lock() = is_majority_ahead;
+    fixture.set_mutation(|message| {
+        if let ServerMessage::Clock { time_ms } = message {
+            *time_ms += HOUR_MS;
+        }
+    });
+    let client = fixture.create_client(AccountId(0));
+    let _pending = client.submit(Transfer::new(AccountId(3), EUR, 1)).await.unwrap();
+    wait_until(|| !fixture.sink.bundles.lock().is_empty()).await;
+    let expires_at_ms = fixture.sink.bundles.lock()[0].bundle.expires_at_ms;
+    expires_at_ms - UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+#[tokio::test]
+async fn a_transfer_outlives_the_jump_of_a_halted_ledger_to_the_validators_clocks() {
+    assert!(measure_lifetime_ms(true).await > HOUR_MS);
+}
+
+#[tokio::test]
+async fn one_validators_clock_does_not_extend_a_lifetime() {
+    assert!(measure_lifetime_ms(false).await < HOUR_MS);
+}

@@ -1,0 +1,83 @@
+//! Which of several submissions of one transfer has made its entry.
+
+use pelham_client::{CertifiedEntry, Client, MarkerSet, PendingTransfer, Transfer, TransferResult};
+use pelham_execution::testing::EUR;
+use pelham_types::{AccountId, Bundle, client_protocol::ServerMessage};
+
+use crate::{
+    client_submission::advance_ledger_time,
+    fixture::{Fixture, wait_until},
+};
+
+async fn wait_for_entry(pending: PendingTransfer) -> CertifiedEntry {
+    match pending.await {
+        TransferResult::Certified(entry) => entry,
+        result => panic!("{result:?}"),
+    }
+}
+
+/// Returns whether this submission makes the entry of each of `transfers`.
+async fn submit_transfers(client: &Client, transfers: &[Transfer]) -> Vec<bool> {
+    let (mut submitted, mut verdicts) = (Vec::new(), Vec::new());
+    for transfer in transfers {
+        let markers = MarkerSet::default();
+        submitted.push((client.submit_marked(transfer.clone(), &markers).await.unwrap(), markers));
+    }
+    for (pending, markers) in submitted {
+        verdicts.push(client.is_own_entry(&wait_for_entry(pending).await, &markers).await.unwrap());
+    }
+    verdicts
+}
+
+fn generate_transfers(count: usize) -> Vec<Transfer> {
+    (0..count).map(|_| Transfer::new(AccountId(3), EUR, 1).with_payload("invoice")).collect()
+}
+
+#[tokio::test]
+async fn of_two_submissions_in_one_block_exactly_one_owns_the_entry() {
+    let fixture = Fixture::start().await;
+    advance_ledger_time(&fixture, 0);
+    let (clients, transfers) =
+        ([2; 2].map(|x| fixture.create_client(AccountId(x))), generate_transfers(1));
+    let certify = async {
+        wait_until(|| {
+            let bundles = fixture.sink.bundles.lock();
+            bundles.iter().any(|bundle| bundle.digest != bundles[0].digest)
+        })
+        .await;
+        fixture.start_certifying();
+    };
+    let (first, second, ()) = tokio::join!(
+        submit_transfers(&clients[0], &transfers),
+        submit_transfers(&clients[1], &transfers),
+        certify
+    );
+    assert_ne!(first, second);
+}
+
+#[tokio::test]
+async fn full_and_partly_repeated_bundles_attribute_each_entry() {
+    let fixture = Fixture::start_with_blocks().await;
+    let (client, transfers) =
+        (fixture.create_client(AccountId(2)), generate_transfers(Bundle::MAX_INSTRUCTIONS + 20));
+    assert_eq!(submit_transfers(&client, &transfers[..10]).await, [true; 10]);
+    let expected = Vec::from_iter((0..transfers.len()).map(|index| index >= 10));
+    assert_eq!(submit_transfers(&client, &transfers).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_omits_the_marker_cannot_make_a_payment_look_like_a_repeat() {
+    let fixture = Fixture::start_with_blocks().await;
+    let store = fixture.validator.lock().store.clone();
+    fixture.set_mutation(move |message| match message {
+        ServerMessage::Outcomes(entries) => {
+            let block = store.get_block(entries.proof.header.height).unwrap().unwrap();
+            entries.ranges = vec![block.prove_range(1..2)];
+        }
+        ServerMessage::Lookup { receipt, .. } => *receipt = None,
+        ServerMessage::Presence { has_entry, .. } => has_entry.fill(false),
+        _ => {}
+    });
+    let client = fixture.create_client(AccountId(0));
+    assert_eq!(submit_transfers(&client, &generate_transfers(1)).await, [true]);
+}
