@@ -8,4 +8,4 @@
 
 **Test.** `an_idle_connector_marks_a_repeat_although_its_own_validator_is_silent`.
 
-**Cost.** The first payment after a pause waits for the read, which takes three round trips on new connections, and a failover if the bank's own validator is silent.
+**Cost.** The first payment after a pause waits for the read, which takes [one round trip](idle-connector-latency.md), and a failover if the bank's own validator is silent.

@@ -18,5 +18,5 @@ A change inside those 5 s is concurrent with the payment in any case, because it
 
 **Tests.** `governance/outages.rs`. Five older tests ran commands without any validator and expected checks against the genesis. They now start validators, and assert the same.
 
-**Cost.** Each poll reads the configuration once more. An idle connector polls before a payment, and every refusal of a name costs a poll. `submit --check` and `/v1/network` need f + k + 1 validators,
+**Cost.** Each poll reads the configuration once more. A connector [polls continually](idle-connector-latency.md), and every refusal of a name costs a poll. `submit --check` and `/v1/network` need f + k + 1 validators,
 and in an outage a mistyped argument is reported only after the timeout.

@@ -312,6 +312,13 @@ impl Client {
         self.reader.get_header(height, self.apply_known_height(options)).await
     }
 
+    /// Like [`Self::get_header`] for the newest header, but accepts a poll of up to `max_age` ago.
+    pub async fn get_recent_header(&self, max_age: Duration) -> Result<HeaderProof, ReadError> {
+        self.reader
+            .get_recent_header(max_age, self.apply_known_height(ReadOptions::default()))
+            .await
+    }
+
     /// Returns the header and all entries of the block at `height`.
     pub async fn get_block(
         &self,

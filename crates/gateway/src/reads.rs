@@ -55,7 +55,7 @@ impl Gateway {
 
     /// All requests for one height share a deadline, so a halted ledger delays only the first.
     async fn wait_for_signed_height(&self) {
-        let signed_height = self.store.get_executed_height();
+        let signed_height = self.store.get_prepared_height();
         let deadline = {
             let (height, deadline) = &mut *self.signed_height_wait.lock();
             if *height < signed_height {

@@ -10,6 +10,8 @@ use pelham_client::{Client, Cursor, ReadError, ReadOptions};
 use pelham_types::{Header, Height, ValidatorIndex};
 use tokio::time::{Instant, timeout};
 
+use crate::MAX_CONFIGURATION_AGE;
+
 /// The time for which a ledger that certifies new blocks must stay below a height to disprove it. It
 /// covers a height that the caller learned from a validator that is further ahead.
 const CATCH_UP_PERIOD: Duration = Duration::from_secs(1);
@@ -65,6 +67,12 @@ impl HeightTracker {
         let header = self.client.get_header(None, options).await?.header;
         self.record_header(&header);
         Ok(header)
+    }
+
+    /// Raises the known height in one round trip, if the client has a recent poll.
+    pub(crate) async fn refresh_height(&self) -> Result<(), ReadError> {
+        self.record_header(&self.client.get_recent_header(MAX_CONFIGURATION_AGE).await?.header);
+        Ok(())
     }
 
     /// Fails with [`ReadError::InvalidRequest`] if the ledger has not reached `height`.

@@ -166,7 +166,7 @@ impl Settler {
         }
         let heights = Arc::clone(&self.heights);
         let read = tokio::spawn(async move {
-            *read_at = heights.read_header(0).await.ok().map(|_| Instant::now());
+            *read_at = heights.refresh_height().await.ok().map(|()| Instant::now());
             read_at.is_some()
         });
         read.await.unwrap_or(false)

@@ -6,6 +6,7 @@ use anyhow::ensure;
 use pelham_client::{Client, ReadError};
 use pelham_config::LogFormat;
 use pelham_connector::http::{DEFAULT_MAX_PENDING_TRANSFERS, Server, ServerOptions, TlsFiles};
+use pelham_payments::MAX_CONFIGURATION_AGE;
 use pelham_runtime::{raise_descriptor_limit, start_logging_with_queue};
 use pelham_types::AccountId;
 use serde::Serialize;
@@ -76,12 +77,23 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let stop = async {
         tokio::select! {
             () = wait_for_termination() => {}
+            () = poll_configuration(&session.client) => {}
             () = wait_for_revocation(&session.client) => is_refused = true,
         }
     };
     server.serve_until(stop).await;
     ensure!(!is_refused, "the key file has no current key: {}", ReadError::KeyRefused);
     Ok(Exit::Success)
+}
+
+/// Keeps the client's poll recent and its connections open, so that no payment waits for them.
+/// Never returns.
+async fn poll_configuration(client: &Client) {
+    loop {
+        // After a failure, each request waits for a poll of its own.
+        client.fetch_recent_configuration(MAX_CONFIGURATION_AGE).await.ok();
+        tokio::time::sleep(MAX_CONFIGURATION_AGE / 10).await;
+    }
 }
 
 /// Connects for transfers meanwhile, so that gateways send each change to the configuration.

@@ -165,3 +165,21 @@ fn an_idle_connector_marks_a_repeat_although_its_own_validator_is_silent() {
     let result = idle.post_body("/v1/transfers", build_transfer("A")).expect_json(200);
     assert_eq!(result["already_settled"], true);
 }
+
+/// Otherwise its next payment would wait for the handshakes and the round trips of a poll.
+#[test]
+fn an_idle_connector_keeps_polling() {
+    let test = TestCluster::start();
+    let connector = TestConnector::start(&test, 0, "");
+    connector.get_path("/v1/network").expect_text(200);
+    let count_reads = || {
+        let metrics = test.fetch_page(0, "/metrics").unwrap().1;
+        let count = metrics.lines().find_map(|line| line.strip_prefix("pelham_reads_total "));
+        count.unwrap().parse::<u64>().unwrap()
+    };
+    // More than the polls for signing, of which there are at most four until the timeout.
+    let expected_count = count_reads() + 10;
+    crate::support::wait_until("the connector has polled", || {
+        (count_reads() >= expected_count).then_some(())
+    });
+}

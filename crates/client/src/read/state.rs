@@ -23,8 +23,28 @@ impl Reader {
     ) -> Result<HeaderProof, ReadError> {
         let deadline = self.get_deadline();
         let min_height = self.select_min_height(height, options, deadline).await?;
-        let fetch =
-            self.start_fetch(ClientRequest::Header { height, min_height }, options.validator);
+        self.read_header(height, ReadOptions { min_height, ..options }, deadline).await
+    }
+
+    /// Returns one validator's newest header, which is at least that of a poll within `max_age`.
+    pub async fn get_recent_header(
+        &self,
+        max_age: Duration,
+        options: ReadOptions,
+    ) -> Result<HeaderProof, ReadError> {
+        let deadline = self.get_deadline();
+        self.poll_ahead(max_age).await?;
+        let min_height = self.get_min_height(options);
+        self.read_header(None, ReadOptions { min_height, ..options }, deadline).await
+    }
+
+    async fn read_header(
+        &self,
+        height: Option<Height>,
+        ReadOptions { validator, min_height }: ReadOptions,
+        deadline: Instant,
+    ) -> Result<HeaderProof, ReadError> {
+        let fetch = self.start_fetch(ClientRequest::Header { height, min_height }, validator);
         let verify = |response| self.verify_header_response(response, height, min_height);
         fetch.with_deadline(deadline).next_answer(1, verify).await
     }
