@@ -16,7 +16,7 @@
 A 503 for submissions would have been simpler, but callers of the released API know only 504 and PDNG as "send it again". The age of 5 s lets a busy connector poll in the background, so that no payment waits.
 A change inside those 5 s is concurrent with the payment in any case, because it can also fall between signing and execution.
 
-**Tests.** `governance/outages.rs`. Five older tests ran commands without any validator and expected checks against the genesis. They now start validators, and assert the same.
+**Tests.** `governance/outages.rs`. Five older tests ran commands without any validator and expected checks against the genesis. They now start validators, and assert the same. A reviewing tester noted that three no longer proved that nothing is sent, so they also compare all balances.
 
 **Cost.** Each poll reads the configuration once more. A connector [polls continually](idle-connector-latency.md), and every refusal of a name costs a poll. `submit --check` and `/v1/network` need f + k + 1 validators,
-and in an outage a mistyped argument is reported only after the timeout.
+a settled repeat gets 504 where one gateway could have answered it, and in an outage a mistyped argument is reported only after the timeout.

@@ -130,6 +130,7 @@ fn watch_resumes_where_it_stopped() {
 #[test]
 fn usage_errors_exit_with_2_before_anything_is_sent() {
     let test = TestCluster::start();
+    let opening_balances = test.run_as(0, "balance --all --json").expect_json(0)["members"].take();
     fs::write(test.get_path("large"), vec![0; 65537]).unwrap();
     let cases = [
         (0, "transfer --to 6 --amount 1 --currency EUR", "an index below 6"),
@@ -156,6 +157,7 @@ fn usage_errors_exit_with_2_before_anything_is_sent() {
         test.run_as(member, arguments).expect_error(2, message);
     }
     test.run_command("balance --config none.toml").expect_error(2, "cannot read none.toml");
+    assert_eq!(test.run_as(0, "balance --all --json").expect_json(0)["members"], opening_balances);
 }
 
 #[test]

@@ -303,7 +303,10 @@ pub enum Refusal {
     NotReady,
     #[error("the validator has certified only height {certified_height}")]
     HeightNotReached { certified_height: Height },
-    #[error("too few validators answered to reconstruct the payload; retry later")]
+    #[error(
+        "too few validators answered to reconstruct the payload; retry later, or, if their logs say \
+         `payloads are lost`, read this height without payloads"
+    )]
     PayloadUnavailable,
     #[error("the request is invalid: {0}")]
     Invalid(String),

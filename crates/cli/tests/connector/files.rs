@@ -70,12 +70,18 @@ fn files_settle_once_however_often_they_are_submitted() {
 #[test]
 fn a_check_sends_nothing_and_without_validators_a_submission_is_unknown() {
     let mut cluster = TestCluster::start();
+    let opening_balances =
+        cluster.run_as(0, "balance --all --json").expect_json(0)["members"].take();
     write_files(&cluster, &[("a.csv", PAYMENTS), ("b.xml", PACS009)]);
     let report = cluster.run_as(0, "submit a.csv b.xml --check --json").expect_json(0);
     assert_eq!(report["files"][0]["valid_count"], 3);
     assert_eq!(report["files"][1]["totals"], json!({"JPY": "70000", "USD": "900.25"}));
     let report = cluster.run_as(1, "submit b.xml --check --json").expect_json(1);
     assert_eq!(report["files"][0]["transactions"][0]["reason"], "AG01");
+    assert_eq!(
+        cluster.run_as(0, "balance --all --json").expect_json(0)["members"],
+        opening_balances
+    );
 
     cluster.kill_validators(0..6);
     cluster.run_as(0, "submit a.csv b.xml --timeout 1").expect_exit(3);

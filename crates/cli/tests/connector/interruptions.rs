@@ -68,14 +68,20 @@ fn a_signal_exits_with_3_and_leaves_complete_outputs() {
 #[test]
 fn a_signal_during_the_wait_for_the_configuration_leaves_complete_outputs() {
     let cluster = TestCluster::create();
-    write_files(&cluster, &[("a.csv", PAYMENTS)]);
     let address = &cluster.cluster.get_network().genesis.members[0].service_address;
-    let silent_validator = std::net::TcpListener::bind(address).unwrap();
-    let mut process =
-        ChildProcess::spawn(cluster.build_client_command(0, "submit a.csv --timeout 3600"))
-            .unwrap();
-    let _connection = silent_validator.accept().unwrap();
-    process.send_signal(Signal::TERM);
-    assert_eq!(process.wait_for_exit(TIMEOUT).unwrap().code(), Some(3));
-    assert_eq!(select_columns(&read_file(&cluster, "a.outcomes.csv"), "outcome"), ["unknown"; 3]);
+    for (index, signal) in [Signal::INT, Signal::TERM, Signal::QUIT].into_iter().enumerate() {
+        let [table, message] = [format!("a{index}.csv"), format!("b{index}.xml")];
+        write_files(&cluster, &[(&table, PAYMENTS), (&message, PACS008)]);
+        let silent_validator = std::net::TcpListener::bind(address).unwrap();
+        let command =
+            cluster.build_client_command(0, &format!("submit {table} {message} --timeout 3600"));
+        let mut process = ChildProcess::spawn(command).unwrap();
+        let _connection = silent_validator.accept().unwrap();
+        process.send_signal(signal);
+        assert_eq!(process.wait_for_exit(TIMEOUT).unwrap().code(), Some(3));
+        let outcomes = read_file(&cluster, &format!("a{index}.outcomes.csv"));
+        assert_eq!(select_columns(&outcomes, "outcome"), ["unknown"; 3]);
+        let report = read_file(&cluster, &format!("b{index}.pacs002.xml"));
+        assert_eq!(list_texts(&report, "TxSts"), ["PDNG"]);
+    }
 }

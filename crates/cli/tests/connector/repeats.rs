@@ -12,6 +12,8 @@ use crate::{
 #[test]
 fn an_id_that_two_inputs_share_is_refused() {
     let cluster = TestCluster::start();
+    let opening_balances =
+        cluster.run_as(0, "balance --all --json").expect_json(0)["members"].take();
     let (first, second) =
         (format!("{HEADER}A,1,5,EUR\n"), format!("{HEADER}B,1,5,EUR\nA,1,5,EUR\n"));
     let with_uetr = format!("{HEADER}{UETR},1,125.50,EUR\n");
@@ -26,6 +28,10 @@ fn an_id_that_two_inputs_share_is_refused() {
     ] {
         cluster.run_as(0, &format!("submit {arguments}")).expect_error(2, expected);
     }
+    assert_eq!(
+        cluster.run_as(0, "balance --all --json").expect_json(0)["members"],
+        opening_balances
+    );
 }
 
 #[test]
