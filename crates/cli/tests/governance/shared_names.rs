@@ -14,7 +14,10 @@ fn a_new_index_that_equals_a_clearing_id_is_refused() {
     let payment = "transfer --amount 1 --currency EUR --to";
     test.run_as(0, &format!("{payment} 6")).expect_error(2, "index:3 or index:6");
     assert_eq!(test.run_json("cluster/members/0", &format!("{payment} index:6"), 0)["creditor"], 6);
+    connector.get_path("/v1/transfers/A?debtor=65535").expect_json(404);
+    test.apply_change("member rename --member 4 --clearing-id 65535");
     connector.get_path("/v1/network").expect_json(200);
+    connector.get_path("/v1/transfers/A?debtor=65535").expect_json(400);
     let request = json!({"id": "A", "creditor": 6, "amount": "1", "currency": "EUR"});
     connector.post_body("/v1/transfers", request).expect_json(400);
 }

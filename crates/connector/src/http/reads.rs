@@ -7,7 +7,10 @@ use bytes::Bytes;
 use pelham_client::{CertifiedEntry, Lookup, ReadOptions};
 use pelham_iso20022::format_time;
 use pelham_payments::settlement::describe_record;
-use pelham_types::{AccountId, Configuration, Digest, Header, HeaderProof, OPERATOR, Receipt};
+use pelham_types::{
+    AccountId, Configuration, Digest, Header, HeaderProof, OPERATOR, Receipt,
+    input::{MemberError, parse_member},
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
@@ -320,8 +323,16 @@ async fn resolve_member(
 ) -> Result<AccountId, ApiError> {
     match name {
         None => Ok(service.client.get_member()),
-        Some(MemberName(name)) if name == "operator" || name.parse() == Ok(OPERATOR.0) => {
-            Ok(OPERATOR)
+        Some(MemberName(name)) if name == "operator" => Ok(OPERATOR),
+        Some(MemberName(name)) if name.parse() == Ok(OPERATOR.0) => {
+            let check_name = |configuration: &Configuration| match parse_member(configuration, name)
+            {
+                Err(MemberError::Unknown { .. }) => Ok(OPERATOR),
+                _ => Err(ApiError::from_invalid_request(format!(
+                    "{role} {name:?} names the operator and a member's clearing id; write `operator`, a BIC or index:N"
+                ))),
+            };
+            service.check_configuration(check_name).await
         }
         Some(name) => {
             let find_member = |configuration: &Configuration| {
