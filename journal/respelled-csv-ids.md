@@ -35,6 +35,8 @@ ledger confirms it while the original waits at a gateway.
 A model tester paid `2027-01-05 10:30` and then `2027-01-05 10:30:00` (`timestamp_id_spellings_pay_again`): I had given a date and a time a canonical form, but not both together.
 The form now covers that, months and `AM`. `1-2` before `2027-01-02` is found by a look-up only, because a guard must not depend on the current year.
 
+The first version also read each row's own receipt before sending, so one row in an unavailable archive stopped all new ones. An existing test caught that. Only the id's presence is read now.
+
 ## Still open
 
 An original without a guard, under a spelling that is not listed, pays again: `transfer --id iNv-1`, then the row `INV-1`. Only reading the reference of

@@ -150,3 +150,18 @@ fn file_of_a_later_release_is_refused_with_exit_code_2() {
         files.get(name).map_or_else(|| fs::remove_file(&path), |x| fs::write(&path, x)).unwrap();
     }
 }
+
+/// The checks that protect the committee key and the choice of the creditor are in the client.
+#[test]
+#[ignore = "needs the released programs in RELEASED_PROGRAM_0_1, _0_2 and _0_3"]
+fn an_earlier_release_cannot_use_upgraded_validators() {
+    let test = TestCluster::start();
+    let transfer = "transfer --to 1 --amount 1 --currency EUR --id old --timeout 3";
+    let arguments = test.build_client_command(0, transfer);
+    let mut command = Command::new(std::env::var(PROGRAM_VARIABLES[2]).unwrap());
+    let output =
+        command.args(arguments.get_args()).current_dir(test.get_path("")).output().unwrap();
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    let outcome = test.run_as(0, "resolve old --json").expect_json(1);
+    assert_eq!(outcome["outcome"], "expired");
+}
