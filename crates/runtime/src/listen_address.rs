@@ -25,9 +25,14 @@ pub(crate) fn choose_listen_address(configured: Option<&str>, advertised: &str) 
 /// only its earlier address, and must still reach its peers.
 pub(crate) fn choose_source_ip(listen_address: &str) -> Option<IpAddr> {
     let ip = listen_address.parse::<SocketAddr>().ok()?.ip();
-    let is_missing =
-        UdpSocket::bind((ip, 0)).is_err_and(|it| it.kind() == ErrorKind::AddrNotAvailable);
-    (!is_missing).then_some(ip)
+    (!is_foreign_address(listen_address)).then_some(ip)
+}
+
+/// Returns whether `listen_address` has an IP address that this machine lacks.
+pub(crate) fn is_foreign_address(listen_address: &str) -> bool {
+    listen_address.parse().is_ok_and(|address: SocketAddr| {
+        UdpSocket::bind((address.ip(), 0)).is_err_and(|it| it.kind() == ErrorKind::AddrNotAvailable)
+    })
 }
 
 #[cfg(test)]

@@ -25,8 +25,8 @@ pub fn propose_activation(test: &TestCluster, options: &str) {
     test.run_as(OPERATOR, "committee activate --proposal activation.json").expect_exit(0);
 }
 
-/// Restarts validator `index` at new addresses.
-pub fn move_validator(test: &mut TestCluster, index: u16) {
+/// Restarts validator `index` at new mesh and service addresses, and returns them.
+pub fn move_validator(test: &mut TestCluster, index: u16) -> [String; 2] {
     let [mesh, service, _] = find_free_addresses();
     let report = test.apply_change(&format!(
         "committee set-addresses --index {index} --mesh-address {mesh} --service-address {service}"
@@ -37,7 +37,8 @@ pub fn move_validator(test: &mut TestCluster, index: u16) {
     });
     pelham_cluster::stop_children([test.take_validator(index)]);
     test.start_validators([index]);
-    TcpStream::connect(service).unwrap();
+    TcpStream::connect(&service).unwrap();
+    [mesh, service]
 }
 
 #[test]

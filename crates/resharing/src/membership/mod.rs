@@ -70,6 +70,8 @@ pub enum MembershipError {
     Removed(u32),
     #[error("the committee lists this validator's next keys, so the process restarts with them")]
     KeysRotated,
+    #[error("the committee lists other addresses of this machine, so the process restarts on them")]
+    Moved,
     #[error(
         "the committee or this validator's address has changed since the start, so the process restarts"
     )]
@@ -87,7 +89,7 @@ pub enum MembershipError {
 impl MembershipError {
     /// Returns whether the process must replace itself with a new one.
     pub fn is_restart_required(&self) -> bool {
-        matches!(self, Self::KeysRotated | Self::StartOutdated)
+        matches!(self, Self::KeysRotated | Self::Moved | Self::StartOutdated)
     }
 }
 

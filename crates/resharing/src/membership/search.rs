@@ -95,21 +95,29 @@ impl Membership {
 
     /// Exchanges proofs once with every peer.
     pub async fn exchange_with_all_peers(&self) {
-        let positions = 0..self.get_network().bounds.validator_count;
+        let positions = 0..self.list_peer_addresses().len();
         FuturesUnordered::from_iter(positions.map(|it| self.exchange_proof(it))).count().await;
+    }
+
+    /// Includes those of the genesis file, which the operator edits if the stored ones are obsolete.
+    fn list_peer_addresses(&self) -> Vec<String> {
+        let (network, own_key) = (self.get_network(), self.get_identity().get_public_key());
+        let mut addresses = Vec::new();
+        for (index, validator_info) in network.epoch.validator_set.iter_validators() {
+            if validator_info.validator_key != own_key {
+                let listed = network.get_addresses(index, validator_info).service_address;
+                let member = network.genesis.members.get(usize::from(index));
+                let other = member.map(|it| it.service_address.clone()).filter(|it| *it != listed);
+                addresses.extend([listed].into_iter().chain(other));
+            }
+        }
+        addresses
     }
 
     /// Accepts any key at the peer's address, because that key may have been replaced.
     async fn exchange_proof(&self, peer_position: usize) -> Option<()> {
-        let (network, key) = (self.get_network(), self.get_identity());
-        let address = {
-            let validators = network.epoch.validator_set.iter_validators();
-            let peers = Vec::from_iter(
-                validators.filter(|(_, it)| it.validator_key != key.get_public_key()),
-            );
-            let (index, validator_info) = peers[peer_position.checked_rem(peers.len())?];
-            network.get_addresses(index, validator_info).service_address
-        };
+        let (mut addresses, key) = (self.list_peer_addresses(), self.get_identity());
+        let address = addresses.swap_remove(peer_position.checked_rem(addresses.len())?);
         let (request, transport) =
             (Request::ExchangeProofs(self.get_latest_proof()), &self.setup.transport);
         let timer = transport.start_timer(self.add_round_trips(EXCHANGE_TIMEOUT));

@@ -1,6 +1,6 @@
 //! Crashes, lost disks and backups after validators have moved to other addresses.
 
-use std::fs;
+use std::{fs, net::TcpStream};
 
 use pelham_config::{ValidatorConfig, load_genesis, save_genesis};
 use pelham_types::ValidatorIndex;
@@ -8,6 +8,7 @@ use serde_json::Value;
 
 use crate::{
     OPERATOR,
+    committee::find_free_addresses,
     committee_faults::move_validator,
     support::{TestCluster, copy_directory, wait_until},
 };
@@ -28,7 +29,7 @@ fn remove_genesis_address(test: &TestCluster, index: u16) {
 #[test]
 fn moved_addresses_survive_a_crash_of_all_validators() {
     let mut test = TestCluster::start();
-    (3..6).for_each(|index| move_validator(&mut test, index));
+    (3..6).for_each(|index| _ = move_validator(&mut test, index));
     test.kill_validators(0..6);
     test.start_validators(0..6);
     assert_eq!(test.pay_one_euro(0, 1), "settled");
@@ -59,7 +60,7 @@ fn moved_validator_restores_a_backup_or_an_empty_disk_whether_or_not_its_old_add
 #[test]
 fn download_follows_the_addresses_that_it_learns_after_its_start() {
     let mut test = TestCluster::start();
-    (4..6).for_each(|index| move_validator(&mut test, index));
+    (4..6).for_each(|index| _ = move_validator(&mut test, index));
     // Only validator 1 is at its genesis address, and the download needs two peers.
     test.kill_validators([0, 2, 3]);
     fs::remove_dir_all(test.cluster.get_data_directory(ValidatorIndex(0))).unwrap();
@@ -97,4 +98,38 @@ fn ipv6_validator_among_ipv4_ones_is_refused() {
         test.run_as(OPERATOR, &format!("committee {change} --proposal change.json"))
             .expect_error(2, "one IP version");
     }
+}
+
+#[test]
+fn running_validator_takes_new_addresses_of_its_own_machine() {
+    let test = TestCluster::start();
+    let [mesh, service, _] = find_free_addresses();
+    test.apply_change(&format!(
+        "committee set-addresses --index 3 --mesh-address {mesh} --service-address {service}"
+    ));
+    wait_until("validator 3 listens on its new address", || TcpStream::connect(&service).ok());
+    test.wait_for_epoch([3], 0);
+}
+
+#[test]
+fn empty_disk_asks_the_edited_genesis_addresses_beside_those_of_its_key_file() {
+    let mut test = TestCluster::start();
+    (1..6).for_each(|index| move_listed_validator(&mut test, index));
+    test.apply_change("committee change");
+    test.wait_for_epoch(0..6, 1);
+    test.kill_validators([0]);
+    (1..6).for_each(|index| move_listed_validator(&mut test, index));
+    fs::remove_dir_all(test.cluster.get_data_directory(ValidatorIndex(0))).unwrap();
+    test.spawn_validator(0, &[]);
+    test.wait_for_epoch([0], 1);
+}
+
+/// Moves validator `index`, and puts its new addresses into the genesis file.
+fn move_listed_validator(test: &mut TestCluster, index: u16) {
+    let [mesh, service] = move_validator(test, index);
+    let path = test.get_path("cluster/genesis.json");
+    let mut genesis = load_genesis(&path).unwrap();
+    let member = &mut genesis.members[usize::from(index)];
+    (member.mesh_address, member.service_address) = (mesh, service);
+    save_genesis(&path, &genesis).unwrap();
 }
