@@ -147,7 +147,7 @@ fn a_return_that_is_resolved_before_its_original_never_pays() {
     let mismatched = build_return("R-2", "20").replace("ORDER-4471", "ORDER-9");
     assert_eq!(resolve_message(&creditor, &mismatched), "RJCT AG09");
     assert_statuses(&creditor, [(build_return("R-2", "20"), "ACSC")]);
-    let balances = debtor.get_path("/v1/balances").expect_json(200);
+    let balances = creditor.get_path("/v1/balances?member=0").expect_json(200);
     assert_eq!(balances["balances"]["EUR"], "999894.50");
 }
 
