@@ -17,4 +17,4 @@
 
 **Cost.** After an upgrade from 0.1.0, a member pays nothing until its scan ends, and that release's blocks are read whole. A payload that no validator can serve holds it up. A member with such messages has one more record in each later transaction. A validator copies block 1's balances when it next archives a segment, so after an upgrade the archive must work once.
 
-The first version saved its cursor only between pages of the stream. With 15,000 transactions of that release in one page, and a timeout of 10 s, 60 attempts made no progress. It now visits parts that start at 1 MiB and grow while each takes under 2 s.
+The first version saved its cursor only between pages of the stream. With 15,000 transactions of that release in one page, and a timeout of 10 s, 60 attempts made no progress. It now visits parts that start at 1 MiB and grow while each takes under 2 s. The same history then took four attempts and 33 s, in one run with 6 validators at a load average near 100 on 32 cores, and no repeat paid.

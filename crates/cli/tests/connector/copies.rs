@@ -1,6 +1,6 @@
 //! A copy pays nothing, and gets the status of its own original. Member 0 pays member 1.
 
-use pelham_client::{Guard, Transfer};
+use pelham_client::{Guard, Transfer, TransferResult};
 use pelham_iso20022::derive_custom_id;
 use pelham_types::{AccountId, CurrencyCode, OPERATOR, TransferId, derive_transfer_id, wire};
 
@@ -19,17 +19,24 @@ pub const EUR: CurrencyCode = CurrencyCode(*b"EUR");
 
 /// Returns the record that a submitter writes for the transaction `id` of the message `M-1`, with
 /// a `UETR` and the `EndToEndId` `ORDER-1`, and the key of that record's content.
-fn build_record(id: TransferId, cents: i64) -> (Vec<u8>, [TransferId; 2]) {
+pub fn build_record(
+    id: TransferId,
+    has_transaction_id: bool,
+    cents: i64,
+) -> (Vec<u8>, [TransferId; 2]) {
     let hashes = ["M-1", "ORDER-1"].map(|x| derive_custom_id("pelham/record/reference", &Some(x)));
     let mut record = Vec::new();
-    wire::append_value(&mut record, &(2u8, id, true, true, hashes, AccountId(1), EUR, cents));
+    wire::append_value(
+        &mut record,
+        &(2u8, id, true, has_transaction_id, hashes, AccountId(1), EUR, cents),
+    );
     (record, hashes)
 }
 
-pub fn send_transfer(cluster: &TestCluster, transfer: Transfer) {
+pub fn send_transfer(cluster: &TestCluster, transfer: Transfer) -> TransferResult {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        cluster.cluster.create_client(AccountId(0)).unwrap().transfer(transfer).await.unwrap();
-    });
+        cluster.cluster.create_client(AccountId(0)).unwrap().transfer(transfer).await.unwrap()
+    })
 }
 
 #[test]
@@ -41,8 +48,7 @@ fn a_transaction_that_is_split_from_its_message_and_changes_its_type_pays_nothin
     };
     // Release 0.3.0 paid the third transaction, and guarded its content with its index.
     let id = list_texts(&build_part(3, "UETR"), "UETR")[0].parse().unwrap();
-    let (mut record, hashes) = build_record(id, 300);
-    record[18] = false.into();
+    let (record, hashes) = build_record(id, false, 300);
     let key = (hashes, 2u32, AccountId(1), EUR, 300i64);
     let guard =
         Guard { id: derive_custom_id("pelham/record/content", &key), payload: record.into() };
@@ -161,7 +167,8 @@ fn a_copy_never_settles_under_the_uetr_of_an_interrupted_transaction() {
     let cluster = TestCluster::start();
     cluster.run_as(0, "register UETR").expect_exit(0);
     let interrupted = build_message(1, "TxId UETR");
-    let (record, _) = build_record(list_texts(&interrupted, "UETR")[0].parse().unwrap(), 12_550);
+    let (record, _) =
+        build_record(list_texts(&interrupted, "UETR")[0].parse().unwrap(), true, 12_550);
     let transfer = Transfer::new(OPERATOR, EUR, 0).with_id(derive_transfer_id("TX-1"));
     send_transfer(&cluster, transfer.with_payload(record));
     let copy = build_message(1, "TxId other-UETR");

@@ -19,6 +19,7 @@ mod output_files;
 mod process;
 mod refusals;
 mod rejections;
+mod released_payments;
 mod repeats;
 mod respelling;
 mod spellings;
