@@ -14,9 +14,12 @@ seen to split: a straggler may also lack the winner's batch digests, and then ne
 copies, the same four rounds differed at the same microseconds. That patch was dropped.
 
 **Not fixed.** The time of an adoption cannot be independent of the votes that it adopts. Without early adoptions, a validator that has missed the proposals never votes,
-and under full attack every honest one is needed. The hint comes after f + k + 1 validators have voted and relayed their blocks, when silencing a proposer changes
-nothing, and the next round's tags are independent. So the brief's promise holds in these runs, but the stricter invariant 1 does not. The statistical result of one real run (p = 0.009) was not
+and under full attack every honest one is needed. The hint comes after f + k + 1 validators have voted and relayed their blocks, when a proposer has no job
+left, and the next round's tags are independent. So the brief's promise holds in these runs, but the stricter invariant 1 does not. The statistical result of one real run (p = 0.009) was not
 examined again.
+
+**Limits of this result**, from a model tester's review, which found no counterexample. The f + k + 1 votes may be split or Byzantine, so they do not prove that the winner's block was
+relayed. The test has only silent Byzantine validators. A late validator's held proposal can move too, because its hold ends later once it has voted.
 
 **Tests.** `tags_change_nothing_under_a_fast_rotation_before_an_adoption_is_possible` holds the bound.
 `known_issue_tags_change_late_first_votes_under_a_fast_rotation` shows the rest.

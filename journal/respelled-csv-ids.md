@@ -47,3 +47,8 @@ every earlier transfer with the same values would find it, and nothing indexes t
 
 `crates/cli/tests/connector/respelling.rs`, and the tests of `payment_file`. A file has twice the entries, unless its ids are UUIDs. A number needs about 90
 look-ups, not 32, until the scan of the member's history ends.
+
+| 300,000 rows, 6 validators on 32 cores, three alternating runs | 99a9f91 | f6ede7a |
+| --- | --- | --- |
+| ids `R-1`, ... on a new ledger | 2.2, 2.4, 2.3 s | 3.2, 3.5, 3.3 s |
+| then ids `71`, ... with the same values | 3.0, 3.8, 4.3 s | 12.6, 14.7, 13.0 s |
