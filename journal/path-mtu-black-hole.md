@@ -11,4 +11,4 @@ The existing test used one large message.
 
 **Test.** `link_shrinks_its_packets_when_the_path_drops_full_packets_of_small_messages`, which failed before. With the tester's reproduction script, `path_mtu_black_hole_stalls_settlement`, 32 of 32 transfers settle.
 
-**Not done.** An acknowledged packet between 1,180 bytes and the path's limit still restarts the count. Comparing sizes instead would mistake the bursts that a cut-off loses for a black hole, and five minutes of small packets cost much CPU time.
+That fix made the detector worse on other paths: see `path-mtu-medium-packets.md`.

@@ -23,6 +23,7 @@ mod endpoint;
 pub mod fuzzing;
 mod link;
 mod packet;
+mod packet_size;
 mod partial_message;
 mod pauses;
 mod range_set;

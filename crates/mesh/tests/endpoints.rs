@@ -397,3 +397,32 @@ fn link_shrinks_its_packets_when_the_path_drops_full_packets_of_small_messages()
     cluster.run(4000, |_, packet| packet.bytes.len() <= 1370);
     assert_eq!(cluster.list_messages(1).len(), 6);
 }
+
+/// Publishes 2,000 bytes every 20 ms and 6,000 every 100 ms, over a path of `path_bytes`. Returns the
+/// lengths of the packets that were sent.
+fn run_mixed_sizes(cluster: &mut Cluster, duration_ms: u64, path_bytes: usize) -> Vec<usize> {
+    let mut lengths = Vec::new();
+    for _ in 0..duration_ms / 20 {
+        let length = if cluster.now_ms.is_multiple_of(100) { 6000 } else { 2000 };
+        cluster.publish(0, cluster.now_ms as u32, &vec![1; length], Priority::Normal);
+        cluster.run(20, |_, packet| {
+            lengths.push(packet.bytes.len());
+            packet.bytes.len() <= path_bytes
+        });
+    }
+    lengths
+}
+
+#[test]
+fn link_follows_a_path_that_carries_medium_packets_and_later_large_ones() {
+    let mut cluster = Cluster::start_connected(2, 9000);
+    run_mixed_sizes(&mut cluster, 4000, 4000);
+    let lengths = run_mixed_sizes(&mut cluster, 4000, 4000);
+    let dropped_count = lengths.iter().filter(|&&length| length > 4000).count();
+    assert!(dropped_count <= 5, "{dropped_count} packets were too large");
+    run_mixed_sizes(&mut cluster, 4000, 9000);
+    let lengths = run_mixed_sizes(&mut cluster, 1000, 9000);
+    assert!(lengths.iter().filter(|&&length| length > 6000).count() >= 10, "{lengths:?}");
+    cluster.run(100, |_, _| true);
+    assert_eq!(cluster.list_messages(1).len(), 13_000 / 20);
+}
