@@ -1,12 +1,13 @@
 //! Reads many payloads in *parts*, which share the client's [`DownloadWindow`].
 //!
-//! The oldest read gets the window first. A part that outlasts both its hedge delay and the stall
+//! *Queues* take turns at the window: one for each stream, and one for each other read. The oldest
+//! read of a queue goes first. A part that outlasts both its hedge delay and the stall
 //! timeout *expires*: it leaves the window, and its payloads are requested again in smaller parts.
 //! Its late response still counts. A smallest part goes on hedging instead, and only its own read
 //! waits for it.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -32,6 +33,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The read timeout leaves time for at least this many requests of a part.
 const MIN_REQUESTS_PER_TIMEOUT: u32 = 3;
 
+tokio::task_local! {
+    /// The queue of the stream for which this task reads, from [`Downloads::create_queue`].
+    pub(super) static STREAM_QUEUE: u64;
+}
+
 /// What a client's large reads share.
 pub(super) struct Downloads {
     state: Mutex<SharedState>,
@@ -41,9 +47,10 @@ pub(super) struct Downloads {
 
 struct SharedState {
     window: DownloadWindow,
-    /// The numbers of the reads that have a part to send.
-    waiting_reads: BTreeSet<u64>,
-    read_count: u64,
+    /// Each queue and the numbers of its reads that have a part to send. The first has its turn.
+    queues: VecDeque<(u64, BTreeSet<u64>)>,
+    /// The last number of a read or a queue.
+    last_number: u64,
     delivered_at_us: u64,
     /// What failed or cancelled reads had received, for their next attempts.
     retained: BTreeMap<Cursor, PayloadResult>,
@@ -72,6 +79,7 @@ struct PartState {
 /// One read.
 struct Download<'a> {
     reader: &'a Reader,
+    queue: u64,
     number: u64,
     entries: &'a [CertifiedEntry],
     results: Vec<Option<PayloadResult>>,
@@ -92,8 +100,8 @@ impl Downloads {
     pub fn new(horizon_us: u64) -> Self {
         let state = SharedState {
             window: DownloadWindow::new(horizon_us),
-            waiting_reads: BTreeSet::new(),
-            read_count: 0,
+            queues: VecDeque::new(),
+            last_number: 0,
             delivered_at_us: 0,
             retained: BTreeMap::new(),
             retained_bytes: 0,
@@ -103,6 +111,33 @@ impl Downloads {
 
     pub fn is_idle(&self) -> bool {
         self.state.lock().window.is_idle()
+    }
+
+    pub fn create_queue(&self) -> u64 {
+        self.state.lock().take_number()
+    }
+}
+
+impl SharedState {
+    fn take_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    /// Makes the read `number` wait in `queue`, and returns whether it is its turn.
+    fn enqueue_read(&mut self, queue: u64, number: u64) -> bool {
+        match self.queues.iter_mut().find(|(other, _)| *other == queue) {
+            Some((_, numbers)) => _ = numbers.insert(number),
+            None => self.queues.push_back((queue, [number].into())),
+        }
+        self.queues[0].1.first() == Some(&number)
+    }
+
+    /// Returns whether the read `number` was waiting.
+    fn remove_read(&mut self, number: u64) -> bool {
+        let was_waiting = self.queues.iter_mut().any(|(_, numbers)| numbers.remove(&number));
+        self.queues.retain(|(_, numbers)| !numbers.is_empty());
+        was_waiting
     }
 }
 
@@ -152,10 +187,11 @@ impl<'a> Download<'a> {
         };
         let results = Vec::from_iter(entries.iter().map(take_retained));
         let unsent = BTreeSet::from_iter((0..entries.len()).filter(|&x| results[x].is_none()));
-        state.read_count += 1;
+        let number = state.take_number();
         Self {
             reader,
-            number: state.read_count,
+            queue: STREAM_QUEUE.try_with(|queue| *queue).unwrap_or(number),
+            number,
             entries,
             results,
             missing_count: unsent.len(),
@@ -171,13 +207,12 @@ impl<'a> Download<'a> {
         let is_blocked = self.parts.iter().any(|part| part.state.lock().has_left_window);
         let mut state = reader.downloads.state.lock();
         if self.unsent.is_empty() || is_blocked {
-            if state.waiting_reads.remove(&number) {
+            if state.remove_read(number) {
                 reader.downloads.window_signal.notify_waiters();
             }
             return None;
         }
-        state.waiting_reads.insert(number);
-        if state.waiting_reads.first() != Some(&number) {
+        if !state.enqueue_read(self.queue, number) {
             return None;
         }
         let max_bytes = state.window.get_part_bytes().min(self.max_part_bytes);
@@ -192,6 +227,10 @@ impl<'a> Download<'a> {
         }
         let started_at_us = reader.replicas.get_time_us();
         state.window.try_reserve_bytes(started_at_us, size_bytes).then_some(())?;
+        if state.queues.len() > 1 {
+            state.queues.rotate_left(1);
+            reader.downloads.window_signal.notify_waiters();
+        }
         indexes.iter().for_each(|index| _ = self.unsent.remove(index));
         let state = Mutex::default();
         self.parts.push(Arc::new(Part { reader, indexes, size_bytes, started_at_us, state }));
@@ -258,7 +297,7 @@ impl<'a> Download<'a> {
 impl Drop for Download<'_> {
     fn drop(&mut self) {
         let mut state = self.reader.downloads.state.lock();
-        if state.waiting_reads.remove(&self.number) {
+        if state.remove_read(self.number) {
             self.reader.downloads.window_signal.notify_waiters();
         }
         if state.retained_bytes > MAX_RETAINED_BYTES && self.results.iter().any(Option::is_some) {

@@ -10,6 +10,7 @@ use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use super::{
     ReadOptions, Reader, TransferContent,
+    download::STREAM_QUEUE,
     follower::{PageResult, follow_ledger},
     prefetch::Subscription,
 };
@@ -67,6 +68,8 @@ pub struct TransferStream {
     entries: Vec<CertifiedEntry>,
     /// The cursor after those entries.
     next: Cursor,
+    /// In which the deliveries wait for the client's window.
+    queue: u64,
     window_bytes: usize,
     max_window_bytes: usize,
     filter: Box<dyn Fn(&Entry) -> bool + Send + Sync>,
@@ -80,6 +83,7 @@ pub struct TransferStream {
 struct Delivery {
     entries: Arc<[CertifiedEntry]>,
     size_bytes: usize,
+    queue: u64,
     /// Empty after a failure.
     fetch: JoinSet<Result<Vec<TransferContent>, ReadError>>,
 }
@@ -87,6 +91,7 @@ struct Delivery {
 impl TransferStream {
     pub(crate) fn new(reader: Arc<Reader>, options: StreamOptions) -> Self {
         Self {
+            queue: reader.downloads.create_queue(),
             reader,
             options,
             follower: None,
@@ -180,7 +185,8 @@ impl TransferStream {
             return false;
         }
         let entries = self.entries.drain(..length).collect();
-        let mut delivery = Delivery { entries, size_bytes, fetch: JoinSet::new() };
+        let mut delivery =
+            Delivery { entries, size_bytes, queue: self.queue, fetch: JoinSet::new() };
         delivery.start_fetch(&self.reader, self.options.read);
         self.deliveries.push_back(delivery);
         true
@@ -208,7 +214,8 @@ impl TransferStream {
 impl Delivery {
     fn start_fetch(&mut self, reader: &Arc<Reader>, options: ReadOptions) {
         let (reader, entries) = (Arc::clone(reader), Arc::clone(&self.entries));
-        self.fetch.spawn(async move { reader.get_contents(&entries, options).await });
+        let read = async move { reader.get_contents(&entries, options).await };
+        self.fetch.spawn(STREAM_QUEUE.scope(self.queue, read));
     }
 }
 

@@ -123,3 +123,17 @@ async fn read_that_is_cancelled_again_and_again_completes() {
     }
     panic!("20 attempts have downloaded {} bytes", link.get_byte_count());
 }
+
+#[tokio::test]
+async fn small_read_overtakes_a_backlog_of_the_same_client() {
+    let (fixture, link) = (Fixture::start().await, Link::new(1_000_000.0));
+    let entries = certify_backlog(&fixture, 16).await;
+    let client = create_remote_client(&fixture, [&link; 6]).await;
+    let (backlog, small) = entries.split_at(entries.len() - 30);
+    tokio::select! {
+        biased;
+        () = check_payloads(&client, backlog) => panic!("the backlog has arrived first"),
+        () = check_payloads(&client, small) => {}
+    }
+    assert!(link.get_byte_count() < backlog.len() * PAYLOAD_BYTES * 3 / 4);
+}
