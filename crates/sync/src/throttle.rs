@@ -1,13 +1,13 @@
 //! Runs one class of requests within a [`SharedBudget`].
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use pelham_flow::{Budget, SharedBudget, config::REQUEST_COST_NS};
 use pelham_types::FaultBounds;
 use tokio::{
     sync::{OwnedMutexGuard, Semaphore},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use crate::{
@@ -19,6 +19,9 @@ use crate::{
 const REFUSAL_INTERVAL: Duration = Duration::from_millis(20);
 /// The most jobs of one class that run at a time.
 const MAX_CONCURRENT_JOBS: usize = 4;
+/// A longer job is waiting, probably for the archive, which limits its own readers. It then stops
+/// holding up its member's other requests, and counting toward [`MAX_CONCURRENT_JOBS`].
+const MAX_EXCLUSIVE_TIME: Duration = Duration::from_millis(500);
 
 /// Admits each member's requests within a [`Budget`].
 pub struct Throttle {
@@ -34,7 +37,7 @@ pub struct Permit {
     throttle: Arc<Throttle>,
     member: u16,
     pub(crate) cost_ns: u64,
-    _member_lock: OwnedMutexGuard<()>,
+    member_lock: Option<OwnedMutexGuard<()>>,
 }
 
 impl Throttle {
@@ -51,7 +54,7 @@ impl Throttle {
     /// Waits until `member` is within its share, or returns `None` if its request must be refused.
     pub async fn admit_request(self: &Arc<Self>, member: u16) -> Option<Permit> {
         let member_lock = self.member_locks.lock().entry(member).or_default().clone();
-        let (_member_lock, now_us) = (member_lock.lock_owned().await, get_time_us());
+        let (member_lock, now_us) = (Some(member_lock.lock_owned().await), get_time_us());
         let delay_us = self.shares.lock().get_delay_us(now_us, member);
         if delay_us > self.budget.max_delay_us {
             let throttled_count = self.shares.lock().count_throttled(now_us);
@@ -60,7 +63,7 @@ impl Throttle {
         }
         // A timer takes at least 1 ms. A shorter delay adds to that of the next request instead.
         wait_until(Some(now_us + delay_us.saturating_sub(2000))).await;
-        Some(Permit { throttle: self.clone(), member, cost_ns: REQUEST_COST_NS, _member_lock })
+        Some(Permit { throttle: self.clone(), member, cost_ns: REQUEST_COST_NS, member_lock })
     }
 
     /// Charges `member` for work that it did without a [`Permit`].
@@ -80,14 +83,21 @@ impl Permit {
         mut self,
         job: impl FnOnce(&mut Self) -> T + Send + 'static,
     ) -> T {
-        let permit = self.throttle.job_permits.clone().acquire_owned().await;
-        run_blocking(move || {
+        let job_permit = self.throttle.job_permits.clone().acquire_owned().await;
+        let guards = Arc::new(Mutex::new(Some((job_permit, self.member_lock.take()))));
+        let job_guards = guards.clone();
+        let mut result = pin!(run_blocking(move || {
             let (value, cpu_time) = measure_cpu_time(|| job(&mut self));
             self.add_cost(cpu_time.as_nanos() as u64);
-            drop(permit);
+            drop(self);
+            job_guards.lock().take();
             value
-        })
-        .await
+        }));
+        if let Ok(value) = timeout(MAX_EXCLUSIVE_TIME, &mut result).await {
+            return value;
+        }
+        guards.lock().take();
+        result.await
     }
 
     /// Adds `cost_ns` to the charge.
@@ -99,5 +109,29 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         self.throttle.charge_member(self.member, self.cost_ns);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_flow::config::OWN_READ_BUDGET;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn blocked_jobs_hold_up_neither_their_member_nor_the_class() {
+        let throttle =
+            Throttle::new(FaultBounds::from_validator_count(6).unwrap(), OWN_READ_BUDGET);
+        let mut senders = Vec::new();
+        let run_jobs = async {
+            for _ in 0..MAX_CONCURRENT_JOBS {
+                let (sender, receiver) = std::sync::mpsc::channel::<()>();
+                let permit = throttle.admit_request(0).await.unwrap();
+                tokio::spawn(permit.run_job(move |_| receiver.recv()));
+                senders.push(sender);
+            }
+            throttle.admit_request(0).await.unwrap().run_job(|_| ()).await;
+        };
+        tokio::time::timeout(Duration::from_secs(30), run_jobs).await.unwrap();
     }
 }
