@@ -172,6 +172,32 @@ fn junk_at_every_honest_gateway_is_limited_and_delays_no_bank() {
     assert!((1000..40_000).contains(&report.flood_weight_per_second), "{report:?}");
 }
 
+/// Returns the result of a flood of settling transfers against executors that handle
+/// `weight_per_second`.
+fn run_settling_flood(weight_per_second: u64) -> TrafficReport {
+    let case = build_flood(FloodKind::Payments, ALL_GATEWAYS, 1000);
+    let execution_ns_per_weight = 1_000_000_000 / weight_per_second;
+    run_case(
+        Case { traffic: Traffic { execution_ns_per_weight, ..case.traffic }, ..case },
+        0,
+        13,
+        5,
+    )
+}
+
+#[test]
+fn flood_of_settling_transfers_delays_no_bank_if_the_executors_keep_up() {
+    let report = run_settling_flood(400_000);
+    assert!(report.max_ms < 2000 && report.flood_weight_per_second > 100_000, "{report:?}");
+}
+
+#[test]
+#[should_panic(expected = "honest transfers were late")]
+fn known_issue_flood_of_settling_transfers_overloads_slow_executors() {
+    let report = run_settling_flood(50_000);
+    assert!(report.p99_ms < 2000, "honest transfers were late: {report:?}");
+}
+
 #[test]
 fn withdrawn_copies_take_little_capacity_and_cause_no_refusal() {
     let case = build_flood(FloodKind::WithdrawnCopies, ALL_GATEWAYS, 30_000);
