@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use crate::clock::get_time_us;
 
 /// A response holds items up to the store's limit, and one more of at most 600 KB.
-const MAX_MESSAGE_BYTES: usize = 2 * MAX_RESPONSE_BYTES;
+pub const MAX_MESSAGE_BYTES: usize = 2 * MAX_RESPONSE_BYTES;
 const MAX_CONNECT_ATTEMPTS: usize = 4;
 
 pub type Stream = (MessageReader, MessageWriter);

@@ -15,7 +15,7 @@ use pelham_types::{
 };
 use tokio::{sync::oneshot, time::timeout};
 
-use crate::dialer::{Dialer, Stream, get_request_timeout};
+use crate::dialer::{Dialer, MAX_MESSAGE_BYTES, Stream, get_request_timeout};
 
 const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 4;
 /// A further request cancels the oldest, so that stalled requests never block a new one.
@@ -23,6 +23,9 @@ const MAX_REQUESTS_PER_PEER: usize = 32;
 /// One request per peer has this timeout and is never cancelled. It completes over links that are
 /// much slower than the genesis timing, and leaves a connection in the pool.
 const LONG_REQUEST_TIMEOUT: Duration = Duration::from_micros(3 * MAX_STEP_US);
+/// A snapshot's head holds the configuration and all balances, each of which a client gets in one
+/// message. So a validator can restore whenever clients can read.
+const MAX_HEAD_BYTES: usize = 2 * pelham_types::client_protocol::MAX_MESSAGE_BYTES;
 
 #[derive(Default)]
 struct Peer {
@@ -60,8 +63,7 @@ impl ConnectionPool {
         let state = &self.peers[usize::from(peer)];
         let normal_timeout = get_request_timeout(&self.dialer.network);
         let (cancellation, request_timeout) = state.lock().register_request(normal_timeout);
-        let request = wire::encode_peer_message(0, request);
-        let exchange = timeout(request_timeout, self.exchange_request(peer, state, &request));
+        let exchange = timeout(request_timeout, self.exchange_request(peer, state, request));
         let response = tokio::select! {
             response = exchange => response.ok().flatten(),
             _ = cancellation => None,
@@ -73,7 +75,7 @@ impl ConnectionPool {
         &self,
         peer: ValidatorIndex,
         state: &Mutex<Peer>,
-        request: &[u8],
+        request: &PeerRequest,
     ) -> Option<PeerResponse> {
         let idle_stream = state.lock().idle_streams.pop();
         if let Some(stream) = idle_stream {
@@ -108,9 +110,11 @@ impl Peer {
 async fn exchange_on_stream(
     (mut reader, mut writer): Stream,
     state: &Mutex<Peer>,
-    request: &[u8],
+    request: &PeerRequest,
 ) -> Option<PeerResponse> {
-    writer.write_message(request).await.ok()?;
+    let is_head = matches!(request, PeerRequest::SnapshotHead);
+    reader.set_max_message_bytes(if is_head { MAX_HEAD_BYTES } else { MAX_MESSAGE_BYTES });
+    writer.write_message(&wire::encode_peer_message(0, request)).await.ok()?;
     let (_, response) = wire::decode_peer_message(&reader.read_message().await.ok()??).ok()?;
     let idle_streams = &mut state.lock().idle_streams;
     if idle_streams.len() < MAX_IDLE_CONNECTIONS_PER_PEER {

@@ -2,6 +2,7 @@
 
 mod description;
 mod file;
+mod size;
 
 use std::{fmt, path::PathBuf};
 
@@ -307,8 +308,9 @@ async fn check_action(session: &Session, proposed: &ProposedAction) -> anyhow::R
             balances.list_balances(configuration, member).iter().any(|x| *x != 0)
         },
     };
-    let result = configuration.apply_operation(operation, &context);
-    result.map(|_| false).map_err(|error| anyhow!("the ledger would reject this change: {error}"))
+    let next = (configuration.apply_operation(operation, &context))
+        .map_err(|error| anyhow!("the ledger would reject this change: {error}"))?;
+    size::check_size(operation, &next).map(|()| false)
 }
 
 impl fmt::Display for ChangeReport {

@@ -5,8 +5,8 @@ use std::{
     time::Duration,
 };
 
-use pelham_sync::{PayloadLocation, SyncService};
-use pelham_tls::stream::connect;
+use pelham_sync::{ConnectionPool, PayloadLocation, SyncService};
+use pelham_tls::stream::{Listener, connect};
 use pelham_types::{
     AccountId, Network, ValidatorIndex,
     client_protocol::PayloadResult,
@@ -41,6 +41,31 @@ async fn one_connection_is_reused_and_replaced_when_the_peer_closes_it() {
         connections.shutdown().await;
     }
     assert!(!can_fetch_certificate(&cluster.nodes[0].sync, 6).await);
+}
+
+#[tokio::test]
+async fn only_a_snapshot_head_may_exceed_the_size_of_other_responses() {
+    let chain = build_chain(6, 1);
+    let cluster = Cluster::start(&chain, &[]).await;
+    let (mut genesis, peer) = (cluster.network.genesis.clone(), ValidatorIndex(1));
+    let (identity, keys) =
+        (create_identity(&chain, peer), vec![genesis.members[0].validator_key.0]);
+    let mut listener = Listener::bind("127.0.0.1:0", &identity, keys).await.unwrap();
+    genesis.members[1].service_address = listener.get_local_address().to_string();
+    let head = PeerResponse::SnapshotHead(Some(vec![0; 12 << 20].into()));
+    let response = wire::encode_peer_message(0, &head);
+    tokio::spawn(async move {
+        let (mut reader, mut writer) = listener.accept().await.1.split(usize::MAX);
+        while let Ok(Some(_)) = reader.read_message().await {
+            writer.write_message(&response).await.ok();
+        }
+    });
+    let network = Arc::new(Network::new(genesis).unwrap());
+    let pool = ConnectionPool::new(network, create_identity(&chain, ValidatorIndex(0)), None);
+    assert!(pool.send_request(peer, &PeerRequest::SnapshotHead).await == head);
+    assert!(
+        pool.send_request(peer, &PeerRequest::Certificate(1)).await == PeerResponse::Unavailable
+    );
 }
 
 #[tokio::test]

@@ -162,6 +162,11 @@ impl MessageReader {
         }
     }
 
+    /// Replaces the limit that [`Connection::split`] has set.
+    pub fn set_max_message_bytes(&mut self, max_message_bytes: usize) {
+        self.max_message_bytes = max_message_bytes;
+    }
+
     /// Keeps `gauge` at the number of bytes that have arrived of an incomplete message.
     pub fn set_progress_gauge(&mut self, gauge: Arc<AtomicUsize>) {
         self.progress_gauge = Some(gauge);
