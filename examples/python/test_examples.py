@@ -144,7 +144,8 @@ class ExamplesTest(unittest.TestCase):
             (amount, '"amount_minor_units": 100.99', 1),
             (amount, '"amount_minor_units": "1_00"', 1),
             ('"creditor": 1', '"creditor": true', 1),
-            ('"format_version": 1', '"format_version": 2', 2),
+            ('"format_version": 1', '"format_version": 2', 0),
+            ('"format_version": 1', '"format_version": 3', 2),
         ]:
             with self.subTest(replacement):
                 self.assertIn(original, text)

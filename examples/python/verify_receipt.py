@@ -205,10 +205,10 @@ def verify_certificate(committee_key: str, message: bytes, certificate: str) -> 
 def verify_receipt(genesis: JsonObject, receipt: JsonObject) -> None:
     """Raises an exception unless the network of `genesis` certified the receipt's entry."""
     version = receipt["format_version"]
-    if type(version) is int and version > 1:
-        raise UnverifiableError(f"format_version is {version}, but this program reads version 1")
+    if type(version) is int and version > 2:
+        raise UnverifiableError(f"format_version is {version}, but this program reads up to 2")
     check_schema(receipt, RECEIPT_SCHEMA, "the receipt")
-    require_condition(version == 1, "format_version is not 1")
+    require_condition(version in (1, 2), "format_version is not 1 or 2")
     proof = receipt["proof"]
     header, leaf = proof["header"], encode_entry(receipt["entry"])
     root = compute_outcomes_root(

@@ -180,5 +180,8 @@ pub fn check_writable(path: &Path) -> anyhow::Result<()> {
 
 /// Writes the receipt of `entry` as JSON.
 pub fn write_receipt(path: &Path, receipt: &Receipt) -> anyhow::Result<()> {
-    write_file(path, (serde_json::to_string_pretty(receipt)? + "\n").as_bytes())
+    let format_version =
+        receipt.operation.as_ref().map_or(receipt.format_version, |it| it.get_format_version());
+    let receipt = Receipt { format_version, ..receipt.clone() };
+    write_file(path, (serde_json::to_string_pretty(&receipt)? + "\n").as_bytes())
 }

@@ -31,4 +31,4 @@ pub use secret::{
     load_secret, read_private_file, remove_abandoned_secrets, save_secret, save_versioned_secret,
 };
 pub use validator::{LogFormat, ValidatorConfig};
-pub use version::check_json_version;
+pub use version::{check_json_version, check_json_version_up_to};

@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use crate::ConfigError;
 
-/// The version of the genesis, configuration, receipt and evidence formats, and of most key files.
+/// The version of the genesis, configuration and evidence formats, and of most key files.
 pub(crate) const FORMAT_VERSION: u32 = 1;
 /// Version 2 adds fields to a validator's key file.
 pub(crate) const MAX_KEY_FORMAT_VERSION: u32 = 2;
@@ -38,7 +38,8 @@ pub fn check_json_version(path: &Path, content: &[u8]) -> Result<(), ConfigError
     check_json_version_up_to(path, content, FORMAT_VERSION)
 }
 
-pub(crate) fn check_json_version_up_to(
+/// Like [`check_json_version`], for a file that has the versions 1 to `max_version`.
+pub fn check_json_version_up_to(
     path: &Path,
     content: &[u8],
     max_version: u32,

@@ -5,7 +5,7 @@
 //! small, if the proposals of f + k + 1 validators confirm it, or if it has lasted for a long time.
 //! A validator that starts during a step cannot check it, so up to k honest ones may be wrong too.
 
-use pelham_types::{FaultBounds, ValidatorIndex};
+use pelham_types::{FaultBounds, MAX_CLOCK_SKEW_MS, ValidatorIndex};
 
 /// A step up to this size is followed at once.
 const MAX_UNCONFIRMED_STEP_MS: i128 = 2000;
@@ -69,7 +69,8 @@ impl GuardedClock {
 
     /// Moves `offset_ms` toward `wall_offset_ms` as far as an honest validator's clock confirms.
     /// Timestamps are rounded down and arrive late, so each is a lower bound of its sender's time,
-    /// usually by under half of [`MAX_UNCONFIRMED_STEP_MS`].
+    /// usually by under half of [`MAX_UNCONFIRMED_STEP_MS`]. After a pause they are far older, so
+    /// they confirm a step back only if they are near the wall clock.
     fn apply_confirmations(&self, offset_ms: i128, wall_offset_ms: i128) -> i128 {
         let mut offsets_ms: Vec<_> = self.proposals.iter().flatten().map(|(_, ms)| *ms).collect();
         offsets_ms.sort_unstable();
@@ -79,7 +80,9 @@ impl GuardedClock {
         let (low_ms, high_ms) = (offsets_ms[self.confirmation_count - 1], offsets_ms[high_index]);
         if wall_offset_ms > offset_ms {
             offset_ms.max(high_ms.min(wall_offset_ms))
-        } else if low_ms + MAX_UNCONFIRMED_STEP_MS < offset_ms {
+        } else if low_ms + MAX_UNCONFIRMED_STEP_MS < offset_ms
+            && low_ms <= wall_offset_ms + i128::from(MAX_CLOCK_SKEW_MS)
+        {
             wall_offset_ms.max(low_ms + MAX_UNCONFIRMED_STEP_MS / 2)
         } else {
             offset_ms
@@ -139,6 +142,15 @@ mod tests {
         for stepped_ms in [START_MS + 4000, START_MS - 4000] {
             assert_eq!(start_clock().read_unix_ms(0, stepped_ms), START_MS);
         }
+    }
+
+    #[test]
+    fn proposals_that_have_waited_during_a_pause_confirm_no_part_of_a_step_back() {
+        let (mut clock, pause_ms) = (start_clock(), 30_000);
+        ValidatorIndex::iter_first(6)
+            .for_each(|sender| clock.record_proposal(1000 * pause_ms, sender, START_MS + 1000));
+        let wall_clock_ms = START_MS + pause_ms - 3_600_000;
+        assert_eq!(clock.read_unix_ms(1000 * pause_ms, wall_clock_ms), START_MS + pause_ms);
     }
 
     #[test]

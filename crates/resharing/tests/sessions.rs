@@ -324,7 +324,10 @@ async fn validator_that_missed_a_handover_keeps_its_active_share_in_the_next_res
     let transport = fixture.open_resharing(&state);
     let error = transport.create_coordinator().reshare_key().await.unwrap_err();
     assert_eq!((error.reply_name, error.count), ("confirmation", 0));
-    for party in fixture.parties.values() {
+    for (key, party) in &fixture.parties {
+        let step = transport.combinations.borrow()[key].clone();
+        let reply = party.handle_step(&transport.session, step);
+        assert_eq!(reply.err(), Some(Refusal::OutdatedKeyFile));
         assert!(party.keys.borrow_mut().erase_obsolete_keys(&build_proof(state.clone())));
     }
     transport.create_coordinator().reshare_key().await.unwrap();

@@ -70,6 +70,14 @@ impl Operation {
     pub const MAX_BYTES: usize = 128 * 1024;
     /// The ISO 4217 code for a transaction without a currency.
     const NO_CURRENCY: CurrencyCode = CurrencyCode(*b"XXX");
+    /// The highest value of [`Self::get_format_version`].
+    pub const MAX_FORMAT_VERSION: u32 = 2;
+
+    /// Returns the `format_version` of a receipt or a proposal that holds this operation, so that an
+    /// earlier release does not take it for an invalid one.
+    pub fn get_format_version(&self) -> u32 {
+        if matches!(self, Self::ChangeNames { .. }) { 2 } else { 1 }
+    }
 
     /// Returns `member`'s rotation to `new_key`. The proof of possession keeps another member that
     /// sees the pending operation from claiming the key first.

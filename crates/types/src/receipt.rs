@@ -10,7 +10,7 @@ use crate::{Entry, Header, HeaderProof, Height, Network, Operation};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Receipt {
-    /// Must be [`Receipt::FORMAT_VERSION`].
+    /// [`Receipt::FORMAT_VERSION`], or that of `operation`.
     pub format_version: u32,
     /// The transfer and its outcome.
     pub entry: Entry,
@@ -45,7 +45,7 @@ pub struct EntryRange {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum ProofError {
-    #[error("the receipt's format_version is {0}, but this program reads version 1")]
+    #[error("the receipt's format_version is {0}, but this program reads versions 1 and 2")]
     UnsupportedVersion(u32),
     #[error("the entry and its Merkle path do not match the header's outcomes_root")]
     OutcomesRootMismatch,
@@ -62,7 +62,7 @@ pub enum ProofError {
 }
 
 impl Receipt {
-    /// The only format version so far.
+    /// The version of a receipt without an operation.
     pub const FORMAT_VERSION: u32 = 1;
 
     /// Returns the height of the block that holds the entry.
@@ -81,7 +81,7 @@ impl Receipt {
 
     /// Verifies the Merkle path, the header chain and the certificate.
     pub fn verify(&self, network: &Network) -> Result<(), ProofError> {
-        if self.format_version != Self::FORMAT_VERSION {
+        if !(Self::FORMAT_VERSION..=Operation::MAX_FORMAT_VERSION).contains(&self.format_version) {
             return Err(ProofError::UnsupportedVersion(self.format_version));
         }
         let Entry { debtor, instruction, .. } = self.entry;

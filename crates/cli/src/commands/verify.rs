@@ -3,7 +3,7 @@
 use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, ensure};
-use pelham_types::{Network, Receipt};
+use pelham_types::{Network, Operation, Receipt};
 use serde::Serialize;
 
 use crate::{exit::Exit, files, output::Output, views::TransferView};
@@ -34,7 +34,11 @@ struct Verdict {
 pub fn run(arguments: &Arguments) -> anyhow::Result<Exit> {
     let network = pelham_config::load_network(&arguments.genesis)?;
     let content = files::read_file(&arguments.receipt, files::MAX_PROOF_BYTES)?;
-    pelham_config::check_json_version(&arguments.receipt, &content)?;
+    pelham_config::check_json_version_up_to(
+        &arguments.receipt,
+        &content,
+        Operation::MAX_FORMAT_VERSION,
+    )?;
     let payload = arguments.payload.as_deref().map(files::read_payload).transpose()?;
     let verdict = match verify_receipt(&network, &content, payload.as_deref()) {
         Ok(transfer) => Verdict { valid: true, transfer: Some(transfer), reason: None },

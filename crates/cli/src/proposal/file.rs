@@ -63,7 +63,7 @@ impl ProposalFile {
 
     pub fn load(path: &Path, network: &Network) -> anyhow::Result<Self> {
         let content = files::read_file(path, files::MAX_PROOF_BYTES)?;
-        pelham_config::check_json_version(path, &content)?;
+        pelham_config::check_json_version_up_to(path, &content, Operation::MAX_FORMAT_VERSION)?;
         Self::decode(&content, network)
             .with_context(|| format!("{} is not a valid proposal", path.display()))
     }
@@ -86,7 +86,10 @@ impl ProposalFile {
 
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         let content = serde_json::to_string_pretty(&Encoding {
-            format_version: FORMAT_VERSION,
+            format_version: match &self.proposed.action {
+                Action::Change(operation) => operation.get_format_version(),
+                Action::Fund { .. } => FORMAT_VERSION,
+            },
             network_id: self.network_id,
             proposal: self.proposed.clone(),
             certified_configuration: wire::to_bytes(&(CONFIGURATION_VERSION, &self.certified)),

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use pelham_crypto::signature::SigningKey;
+use pelham_types::{Configuration, Digest, Operation, OperationContext};
 use serde_json::Value;
 
 use crate::{OPERATOR, support::TestCluster};
@@ -71,4 +73,50 @@ fn revocation_of_the_supervisors_key_states_that_it_loses_payloads() {
     test.apply_change("supervisor set --member 5");
     let result = test.run_as(OPERATOR, "member revoke-key --member 5 --proposal revocation.json");
     assert!(result.expect_exit(0).stdout.contains("can never read the payloads"));
+}
+
+#[test]
+fn receipt_and_proposal_have_the_format_version_of_their_operation() {
+    let test = TestCluster::start();
+    for (name, change, version) in [
+        ("rename", "member rename --member 2 --name Renamed", 2),
+        ("currency", "currency add CHF", 1),
+    ] {
+        test.run_as(OPERATOR, &format!("{change} --proposal {name}.json")).expect_exit(0);
+        test.apply_change(&format!("approve {name}.json --receipt {name}-receipt.json"));
+        for file_name in [format!("{name}.json"), format!("{name}-receipt.json")] {
+            let file: Value =
+                serde_json::from_slice(&fs::read(test.get_path(&file_name)).unwrap()).unwrap();
+            assert_eq!(file["format_version"], version, "{file_name}");
+        }
+        test.run_command(&format!("verify {name}-receipt.json --genesis cluster/genesis.json"))
+            .expect_exit(0);
+    }
+}
+
+/// `approve` checks each against the certified configuration, so both pass if they are submitted at once.
+#[test]
+#[should_panic(expected = "no operator key is spare")]
+fn known_issue_simultaneous_operator_changes_leave_no_spare_key() {
+    let network = TestCluster::create().cluster.get_network().clone();
+    let keys = [1, 2, 3].map(|seed| SigningKey::from_bytes(&[seed; 32]).get_public_key());
+    let mut configuration = Configuration::clone(&network.genesis_configuration);
+    let changes = [
+        (keys.to_vec(), vec![], Some(2)),
+        (vec![], vec![keys[0]], None),
+        (vec![], vec![], Some(3)),
+    ];
+    for (height, (added, revoked, threshold)) in (1..).zip(changes) {
+        let context = OperationContext {
+            block_digest: Digest::ZERO,
+            network_id: network.id,
+            height,
+            debtor: pelham_types::OPERATOR,
+            has_balance: &|_| false,
+        };
+        let operation = Operation::ChangeOperators { added, revoked, threshold };
+        configuration = configuration.apply_operation(&operation, &context).unwrap();
+    }
+    let key_count = configuration.operator_keys.iter_current().count();
+    assert!(key_count > configuration.operator_threshold.into(), "no operator key is spare");
 }

@@ -123,3 +123,23 @@ fn batches_that_are_stored_to_catch_up_do_not_count_toward_a_rate_limit() {
         assert_eq!(state.check_submission(0, MEMBER, &bundle).is_ok(), is_admitted, "{round}");
     }
 }
+
+/// See `journal/stall-charges-rate-limit.md`.
+#[test]
+#[should_panic(expected = "refused below its average rate")]
+fn known_issue_backlog_of_a_stall_counts_as_a_burst() {
+    let limit = Operation::SetRateLimit { member: MEMBER, max_transfers_per_second: Some(20) };
+    let (mut chain, _, state) = create_gateway_after(limit);
+    state.record_round(2);
+    // The member has sent 19 transfers a second during a round of 10 s.
+    let bundle = chain.generate_bundle(MEMBER, 190, 0).bundle;
+    let name = BatchName { round: 3, author: ValidatorIndex(3) };
+    let batch = Batch { name, bundles: vec![bundle] };
+    state.record_round(3);
+    state.record_stored_batch(10_000, &HashedBatch::new(&chain.network.id, batch.into()));
+    let next = chain.generate_bundle(MEMBER, 19, 0).bundle;
+    assert!(
+        state.check_submission(11_000, MEMBER, &next).is_ok(),
+        "refused below its average rate"
+    );
+}

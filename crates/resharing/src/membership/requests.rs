@@ -109,11 +109,8 @@ impl Membership {
     }
 
     fn take_step(&self, session: &Session, step: Step) -> RequestResult {
-        let (mut result, proof) = (None, self.get_proof());
+        let mut result = None;
         let update = self.setup.key_store.update_keys(Box::new(|keys| {
-            if let Some(proof) = &proof {
-                keys.erase_obsolete_keys(proof);
-            }
             let participant = self.participant.lock().clone();
             let reply = participant.handle_step(session, keys, step, &mut *self.setup.rng.lock());
             let is_confirmed = matches!(reply, Ok(Reply::Confirmation { .. }));

@@ -15,6 +15,8 @@ use serde::Serialize;
 
 /// A peer is behind if it has not reached a round that this validator entered this long ago.
 const MAX_LAG: Duration = Duration::from_secs(1);
+/// Below the 2 s after which the link to a stopped peer is dormant.
+const MAX_PACKET_AGE: Duration = Duration::from_millis(1500);
 
 /// A validator's part in agreement. Only [`PeerState::Voting`] counts toward the quorum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -57,13 +59,6 @@ impl RestartedPeers {
     }
 }
 
-/// Returns whether this validator's packets are lost, although those of its peers arrive. That takes
-/// more peers that acknowledge nothing than may be Byzantine or impaired themselves.
-pub(super) fn is_unheard(links: &[LinkStatus], bounds: FaultBounds) -> bool {
-    let one_way_count = links.iter().filter(|link| link.is_up && link.is_dormant).count();
-    one_way_count >= bounds.get_unimpaired_quorum()
-}
-
 /// Each validator's state, this one's included.
 #[derive(Clone)]
 pub(super) struct PeerStates {
@@ -72,12 +67,38 @@ pub(super) struct PeerStates {
     /// This validator's round between one and two [`MAX_LAG`] ago.
     required_round: Round,
     round_sample: (Round, Instant),
+    /// By index: the received bytes, and when they last changed.
+    arrivals: Vec<(u64, Option<Instant>)>,
+    /// Whether this validator's packets are lost, although those of its peers arrive.
+    pub is_unheard: bool,
 }
 
 impl PeerStates {
     pub fn new(validator_count: usize, now: Instant) -> Self {
         let states = vec![(PeerState::Unreachable, now); validator_count];
-        Self { states, required_round: 0, round_sample: (0, now) }
+        Self {
+            states,
+            required_round: 0,
+            round_sample: (0, now),
+            arrivals: Vec::new(),
+            is_unheard: false,
+        }
+    }
+
+    /// Sets `is_unheard` if more peers send packets and acknowledge none than may be Byzantine or
+    /// impaired themselves. The link to a restarted one is not up before its first acknowledgement.
+    pub fn update_links(&mut self, now: Instant, links: &[LinkStatus], bounds: FaultBounds) {
+        self.arrivals.resize(links.len(), (0, None));
+        let mut one_way_count = 0;
+        for (link, arrival) in links.iter().zip(&mut self.arrivals) {
+            if link.received_bytes != arrival.0 {
+                *arrival = (link.received_bytes, (link.received_bytes > arrival.0).then_some(now));
+            }
+            let is_sending =
+                link.is_up || arrival.1.is_some_and(|time| now - time < MAX_PACKET_AGE);
+            one_way_count += usize::from(is_sending && link.is_dormant);
+        }
+        self.is_unheard = one_way_count >= bounds.get_unimpaired_quorum();
     }
 
     pub fn update_states(
@@ -86,7 +107,6 @@ impl PeerStates {
         own_index: ValidatorIndex,
         status: &Status,
         restarted: &RestartedPeers,
-        is_unheard: bool,
     ) {
         if now - self.round_sample.1 >= MAX_LAG {
             (self.required_round, self.round_sample) = (self.round_sample.0, (status.round, now));
@@ -95,7 +115,7 @@ impl PeerStates {
             let round = status.peer_rounds.get(usize::from(peer)).copied().unwrap_or(0);
             let state = match status.phase {
                 Phase::Asking | Phase::Recovering if peer == own_index => PeerState::NotVoting,
-                _ if peer == own_index && is_unheard => PeerState::NotVoting,
+                _ if peer == own_index && self.is_unheard => PeerState::NotVoting,
                 _ if peer == own_index => PeerState::Voting,
                 _ if !status.links.contains(peer) => PeerState::Unreachable,
                 _ if round == 0 || restarted.contains(peer) => PeerState::NotVoting,
@@ -122,21 +142,22 @@ mod tests {
     fn a_validator_whose_packets_are_lost_does_not_count_itself_as_voting() {
         let (bounds, now) = (FaultBounds::from_validator_count(6).unwrap(), Instant::now());
         let status = Status { phase: Phase::Ready, ..Status::default() };
+        // A restarted peer's link is not up until it acknowledges a packet.
         let one_way = LinkStatus { is_up: true, is_dormant: true, ..LinkStatus::default() };
         let down = LinkStatus { is_up: false, ..one_way };
+        let restarted = LinkStatus { received_bytes: 100, ..down };
         for (links, expected) in [
-            ([one_way, one_way, down, down], PeerState::Voting),
-            ([one_way, one_way, one_way, down], PeerState::NotVoting),
+            ([one_way, one_way, down, down], [PeerState::Voting; 2]),
+            ([one_way, one_way, one_way, down], [PeerState::NotVoting; 2]),
+            ([restarted, restarted, restarted, down], [PeerState::NotVoting, PeerState::Voting]),
         ] {
-            let (mut peers, restarted) = (PeerStates::new(6, now), RestartedPeers::new(6));
-            peers.update_states(
-                now,
-                ValidatorIndex(0),
-                &status,
-                &restarted,
-                is_unheard(&links, bounds),
-            );
-            assert_eq!(peers.states[0].0, expected);
+            let mut peers = PeerStates::new(6, now);
+            let states = [now, now + MAX_PACKET_AGE].map(|now| {
+                peers.update_links(now, &links, bounds);
+                peers.update_states(now, ValidatorIndex(0), &status, &RestartedPeers::new(6));
+                peers.states[0].0
+            });
+            assert_eq!(states, expected);
         }
     }
 }

@@ -36,11 +36,10 @@ pub enum NetworkRestartError {
     )]
     ApprovedLongerPlan,
     #[error(
-        "the committee changed at height {boundary}, but the reported disks recover only height \
-         {base}, whose committee has erased its shares; find a disk or a backup from after that \
-         change"
+        "the committee changed at height {boundary}, which no reported disk reaches, and the earlier \
+         committee has erased its shares; find a disk or a backup from after that change"
     )]
-    BoundaryAboveBase { boundary: Height, base: Height },
+    BoundaryAboveBase { boundary: Height },
     #[error(
         "a member presents a receipt of height {receipt}, or has a committee proof of it, but the \
          reported disks recover only height {base}; find a disk or a backup that holds the missing \

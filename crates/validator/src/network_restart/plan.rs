@@ -51,7 +51,7 @@ impl RestartPlan {
         let base = holdings.find_base(notarized).unwrap_or(genesis);
         let boundary = network.get_first_notarization().block.round;
         if boundary > base.round {
-            return Err(NetworkRestartError::BoundaryAboveBase { boundary, base: base.round });
+            return Err(NetworkRestartError::BoundaryAboveBase { boundary });
         }
         if let Some(receipt) = certified.last().filter(|receipt| receipt.round > base.round) {
             let (receipt, base) = (receipt.round, base.round);

@@ -8,7 +8,7 @@ use serde_json::Value;
 use crate::{
     committee_faults::propose_activation,
     committee_interactions::run_restart_step,
-    support::{TestCluster, wait_until},
+    support::{TestCluster, copy_directory, wait_until},
 };
 
 fn get_data_directory(test: &TestCluster, index: u16) -> PathBuf {
@@ -90,4 +90,42 @@ fn key_file_of_an_earlier_release_gets_the_proof_of_its_epoch() {
     fs::write(test.get_path("cluster/members/0/validator.key"), earlier.to_string()).unwrap();
     test.start_validators([0]);
     assert!(read_file(&test) == current, "the key file differs");
+}
+
+#[test]
+fn backups_from_before_a_change_restart_the_network_only_beside_a_later_one() {
+    let mut test = TestCluster::start();
+    test.kill_validators(0..6);
+    let get_backup = |test: &TestCluster, index| test.get_path(&format!("backup-{index}"));
+    for index in 0..6 {
+        copy_directory(&get_data_directory(&test, index), &get_backup(&test, index)).unwrap();
+    }
+    test.start_validators(0..6);
+    test.apply_change("committee change");
+    test.wait_for_epoch(0..6, 1);
+    pelham_cluster::stop_children([test.take_validator(5)]);
+    test.kill_validators(0..5);
+    fs::rename(get_data_directory(&test, 5), test.get_path("later")).unwrap();
+    for index in 0..6 {
+        _ = fs::remove_dir_all(get_data_directory(&test, index));
+        copy_directory(&get_backup(&test, index), &get_data_directory(&test, index)).unwrap();
+    }
+    let read_key_files =
+        |test: &TestCluster| Vec::from_iter((0..6).map(|it| test.read_key_file(it)));
+    let key_files = read_key_files(&test);
+    for index in 0..5 {
+        run_restart_step(&test, index, "--receipts-complete").expect_exit(3);
+    }
+    for index in (0..6).rev() {
+        run_restart_step(&test, index, "--receipts-complete")
+            .expect_error(1, "a backup from after that change");
+    }
+    assert!(read_key_files(&test) == key_files, "the refusal has changed a key file");
+
+    fs::remove_dir_all(test.get_path("exchange")).unwrap();
+    fs::remove_dir_all(get_data_directory(&test, 5)).unwrap();
+    fs::rename(test.get_path("later"), get_data_directory(&test, 5)).unwrap();
+    restart_network(&test, [0, 1, 2, 3, 4, 5], "--receipts-complete");
+    test.start_validators(0..6);
+    assert_eq!(test.pay_one_euro(0, 1), "settled");
 }
