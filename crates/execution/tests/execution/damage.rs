@@ -14,6 +14,8 @@ use pelham_types::{
     Height,
     peer_protocol::{BundleAddress, PeerRequest, PeerResponse},
 };
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
 
 use crate::{
     OWN_INDEX, build_chain, check_certified_heights, check_height, execute_chain, open_validator,
@@ -292,4 +294,51 @@ fn request_that_mixes_restored_and_pending_batches_reports_no_damage() {
     let ids = [height, 21].map(|height| chain.get_block(height).block.batches[0]).to_vec();
     let response = store.handle_peer_request(&PeerRequest::Batches { height: Some(height), ids });
     assert!(matches!(response, PeerResponse::Batches(_)) && !store.has_unrestored_data());
+}
+
+/// Damages up to two of the store's files. A replaced disk must then get all its data back.
+fn restore_random_damage(chain: &TestChain, disk: &Arc<MemoryFileSystem>, seed: u64) {
+    let (mut rng, mut context) = (ChaCha8Rng::seed_from_u64(seed), format!("seed {seed}"));
+    for _ in 0..rng.random_range(1..=2) {
+        let mut names = disk.list_files().unwrap();
+        names.retain(|name| name.starts_with("store."));
+        let name = names.choose(&mut rng).unwrap();
+        let file = disk.open_file(name, Access::Buffered).unwrap();
+        let offset = rng.random_range(0..file.get_length().unwrap().max(1));
+        let kind = rng.random_range(0..4);
+        match kind {
+            0 => disk.remove_file(name).and_then(|()| disk.sync_directory()).unwrap(),
+            1 => file.set_length(offset).and_then(|()| file.sync_data()).unwrap(),
+            _ => _ = disk.corrupt_byte(name, offset),
+        }
+        context += &format!(", damage {kind} at {offset} of {name}");
+    }
+    for run_index in 0..6 {
+        disk.fail_after_operations((run_index < 2).then(|| rng.random_range(0..1500)));
+        let result = open_validator(disk, chain).and_then(|mut validator| {
+            let has_chunks = validator.store.get_executed_height() >= SNAPSHOT_HEIGHT;
+            validator.catch_up(chain, has_chunks)?;
+            validator.write_checkpoint()?;
+            count_failed_reads(&validator, chain);
+            validator.restore_history(chain)?;
+            validator.repair_chunks(chain)
+        });
+        assert!(run_index < 5 || result.is_ok(), "{context}: {result:?}");
+        disk.fail_after_operations(None);
+        disk.lose_power(rng.random());
+    }
+    let validator = open_validator(disk, chain).unwrap();
+    assert_eq!(count_failed_reads(&validator, chain), 0, "{context}");
+    assert!(!validator.store.has_unrestored_data(), "{context}");
+}
+
+#[test]
+fn random_damage_is_restored_across_power_losses() {
+    let chain = build_chain(100);
+    let disk = create_replaced_disk(&chain);
+    let intact = disk.take_snapshot();
+    for seed in 0..16 {
+        disk.restore_snapshot(&intact);
+        restore_random_damage(&chain, &disk, seed);
+    }
 }
