@@ -12,7 +12,6 @@ The executor reports a damaged summary and goes on. It records the batches of a 
 
 - Marking the damaged segment as lost looked simpler. But it may be the one being written, or the only one, and all its heights would be copied.
 - Copies could until now only be of sealed heights. For recent ones, a pass must wait for a checkpoint, which it requests, and a copy must not hide a certificate that arrives later.
-- The simulator stopped a validator whose archiver met a damaged record, and relied on the rebuild. A process only postpones the move, and now the simulator does too.
 - A read that fails during a pass causes a second pass, because the first may be beyond that height.
 
 **Tests.** `local_damage.rs` runs real processes. `damage.rs` in `execution` damages or removes each kind of file; it replaces

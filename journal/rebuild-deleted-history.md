@@ -23,6 +23,6 @@ Deleting `damaged-*` automatically: the validator cannot know that the peers' co
 **Not covered.** Step 3 does not read the files that it has set aside. If every validator needed it at once, an operator would have to rename them back.
 
 **Tests.** `damage.rs` in the tests of `execution` and `archive`, with a power loss at each operation of step 1. Those of the first two steps fail when only the third remains.
-The script shows the bug on 0.3.0, and passes now, as does its control.
+`random_damage_is_restored_across_power_losses` damages any two files; a run of 400 s with further seeds found nothing. The script shows the bug on 0.3.0, and passes now, as does its control.
 
 **Cost.** One more small file and two fsyncs for each checkpoint, on the background thread.

@@ -143,6 +143,8 @@ impl Archiver {
     pub fn move_segment(&mut self, store: &Store) -> std::result::Result<bool, StoreError> {
         let (sizes, catalog) =
             (measure_files(&*self.file_system.local)?, self.file_system.get_catalog());
+        // This replaces a damaged copy. On a full disk the next move does.
+        _ = self.file_system.save_catalog();
         let is_move_due = sizes.values().sum::<u64>() > self.target_bytes
             || sizes.keys().any(|name| catalog.find_segment(name).is_some());
         if is_move_due && self.free_store_space(store)? {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use pelham_storage::{FileSystem, LogPosition, ReadOnlyFileSystem, Series};
+use pelham_storage::{FileSystem, LogPosition, ReadOnlyFileSystem, Series, StorageError};
 use pelham_types::{Height, Network, ValidatorIndex};
 
 use crate::{
@@ -43,13 +43,15 @@ impl Store {
         self.durable_checkpoint.lock().executed_height
     }
 
-    /// Returns the sealed segments. Their numbers never fall while a series exists.
+    /// Returns the sealed segments. Damage is reported, and lowers only the number of one series.
     pub fn count_sealed_segments(&self) -> Result<SealedCounts> {
         // The caller is about to archive them. A failure must not keep a full disk from that.
         self.save_first_balances().ok();
         let point = *self.durable_checkpoint.lock();
         let repair_position = self.repair.get_replay_position();
-        self.detect_damage(|| point.count_segments(&self.history, repair_position))
+        point.count_segments(&self.history, repair_position, &|error| {
+            self.damage.report_error(error)
+        })
     }
 
     /// Drops the cached file handles, which would retain the disk space of removed segments.
@@ -65,24 +67,47 @@ impl SealingPoint {
         self,
         history: &History,
         repair_position: LogPosition,
+        report_damage: &dyn Fn(&StorageError),
     ) -> Result<SealedCounts> {
-        let mut counts = history.count_sealed_segments(self.certified_height)?;
-        counts.push((Series::from_log_name(LOG_NAME), self.count_log_segments(history)?));
+        let mut counts = history
+            .count_sealed_segments(self.certified_height, |x| skip_damage(x, report_damage))?;
+        let log_count = self.count_log_segments(history, report_damage)?;
+        counts.push((Series::from_log_name(LOG_NAME), log_count));
         counts.push((Series::from_log_name(CHUNK_LOG_NAME), repair_position.get_segment_index()));
         Ok(counts)
     }
 
     /// A restart replays the log, and reads the batches of the last heights for their IDs.
-    fn count_log_segments(self, history: &History) -> Result<u32> {
+    fn count_log_segments(
+        self,
+        history: &History,
+        report_damage: &dyn Fn(&StorageError),
+    ) -> Result<u32> {
         let mut first_position = self.replay_position;
         let first_height = self.executed_height.saturating_sub(RETAINED_HEIGHTS);
         for height in first_height.max(history.get_base_height())..self.executed_height {
-            let record = history.read_record(&history.read_summary(height + 1)?)?;
+            let record = history.read_summary(height + 1).and_then(|x| history.read_record(&x));
+            // A restart omits an unreadable height too.
+            let Some(record) = skip_damage(record, report_damage)? else { continue };
             let positions = record.batches.iter().map(|batch| batch.location.get_position());
             first_position = positions.fold(first_position, LogPosition::min);
         }
         // A batch record may refer to the previous segment.
         Ok(first_position.get_segment_index().saturating_sub(1))
+    }
+}
+
+/// Turns damage into `None`. The moves must go on, because the pass that repairs it waits for them.
+fn skip_damage<T>(
+    result: pelham_storage::Result<T>,
+    report_damage: &dyn Fn(&StorageError),
+) -> pelham_storage::Result<Option<T>> {
+    match result {
+        Err(error) if error.is_damage() || error.get_unreadable_file().is_some() => {
+            report_damage(&error);
+            Ok(None)
+        }
+        result => result.map(Some),
     }
 }
 
@@ -98,5 +123,9 @@ pub fn read_sealed_counts(
     };
     let file_system: Arc<dyn FileSystem> = Arc::new(ReadOnlyFileSystem::new(file_system));
     let point = SealingPoint::from(&state);
-    point.count_segments(&History::open(&file_system, None)?, read_replay_position(&*file_system)?)
+    point.count_segments(
+        &History::open(&file_system, None)?,
+        read_replay_position(&*file_system)?,
+        &|_| (),
+    )
 }

@@ -45,8 +45,15 @@ impl<Value: SlotValue> SlotFile<Value> {
     /// Returns `None` for a slot that was never written, and an error if it is torn or damaged.
     pub fn read_intact_slot(&self, index: u64) -> Result<Option<Value>> {
         let mut slot = vec![0; Self::SLOT_BYTES as usize];
-        match self.file.read_exact_at(&mut slot, index.saturating_mul(Self::SLOT_BYTES)) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
+        let offset = index.saturating_mul(Self::SLOT_BYTES);
+        match self.file.read_exact_at(&mut slot, offset) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                if self.file.get_length().for_file(self.name)? / Self::SLOT_BYTES <= index {
+                    return Ok(None);
+                }
+                // The file has grown since, or a segment before the last one is truncated.
+                self.file.read_exact_at(&mut slot, offset).for_file(self.name)?;
+            }
             result => result.for_file(self.name)?,
         }
         if slot.iter().all(|byte| *byte == 0) {

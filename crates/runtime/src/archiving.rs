@@ -190,13 +190,19 @@ impl ArchiveLoop {
             self.measure_disk();
             let is_check_due = unchecked_time >= CHECK_INTERVAL;
             let result = self.run_step(store, is_check_due);
-            // Without a sealed segment to move, waiting would free nothing.
+            // Without a sealed segment that can move, waiting would free nothing.
             let is_full = self.is_near_limit() || self.is_space_low();
             let StorageReport { hot_bytes, disk_free_bytes, disk_size_bytes, .. } =
                 *self.report.lock();
             let may_grow = result.is_ok() && disk_free_bytes > disk_size_bytes / 2;
-            let backlog = (is_full && !matches!(result, Ok(false)))
-                .then_some(Backlog { hot_bytes, may_grow });
+            let can_free_space = !matches!(
+                result,
+                Ok(false)
+                    | Err(StoreError::Storage(
+                        StorageError::Damaged { .. } | StorageError::Missing { .. }
+                    ))
+            );
+            let backlog = (is_full && can_free_space).then_some(Backlog { hot_bytes, may_grow });
             store.archive.set_backlog(wait.update_state(Instant::now(), backlog));
             store.archive.set_freeing_space(self.is_space_low() && matches!(result, Ok(true)));
             match result {

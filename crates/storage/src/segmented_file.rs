@@ -112,6 +112,9 @@ impl SegmentedFile {
     /// Verifies the length of the complete segment `index` of the file `name`.
     pub fn verify_segment(file_system: Arc<dyn FileSystem>, name: &str, index: u32) -> Result<()> {
         let file = Self::open(Arc::new(ReadOnlyFileSystem::new(file_system)), name)?;
+        if file.layout.first_segment_bytes == u64::MAX {
+            return Err(StorageError::damaged(&file.series.get_format_name(), "it is missing"));
+        }
         let (range, segment_name) = (file.get_range(index), file.series.get_file_name(index));
         let length = file.open_segment(index).and_then(|segment| segment.get_length());
         match length.for_file(&segment_name)? < range.end - range.start {

@@ -157,3 +157,41 @@ fn configuration_of_an_idle_ledger_needs_no_archive() {
     let store = Process::open(&disk, backend.clone()).unwrap().validator.store;
     store.get_certified_configuration().unwrap().unwrap().verify(&chain.network).unwrap();
 }
+
+#[test]
+fn damaged_summaries_stop_no_move_of_the_log() {
+    let (disk, backend, mut process) = create_archived_ledger(100);
+    process.execute_to(1400).unwrap();
+    // The archiver reads the first for the history's sealed length, and the second for the log's.
+    for height in [1400 - 1025, 1390] {
+        let (offset, segment_bytes) = (216 * height + 10, u64::from(crate::SEGMENT_BYTES / 4));
+        let name = format!("store.history.summaries.{:08}.segment", offset / segment_bytes);
+        assert!(disk.corrupt_byte(&name, offset % segment_bytes));
+    }
+    process.move_segments().unwrap();
+    assert!(!process.has_local_file("log.00000030.segment"));
+    assert!(process.validator.store.has_unrestored_data());
+    restore_all_data(&process, &backend);
+    process.check_all_data(1400);
+}
+
+#[test]
+fn truncated_certificates_are_restored_after_their_move() {
+    let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
+    let mut process = Process::open(&disk, backend.clone()).unwrap();
+    process.execute_to(1400).unwrap();
+    let file = disk.open_file("store.history.certificates", Access::Buffered).unwrap();
+    file.set_length(100).unwrap();
+    process.move_segments().unwrap();
+    restore_all_data(&process, &backend);
+    process.check_all_data(1400);
+}
+
+#[test]
+fn damaged_copy_of_the_catalog_is_replaced_without_a_move() {
+    let (disk, backend, _) = create_archived_ledger(150);
+    for name in ["archive.catalog.copy", "archive.catalog"] {
+        assert!(disk.corrupt_byte(name, 20));
+        Process::open(&disk, backend.clone()).unwrap().move_segments().unwrap();
+    }
+}

@@ -142,9 +142,17 @@ impl History {
     }
 
     /// Returns the segments that a durable checkpoint with `certified_height` seals.
-    pub fn count_sealed_segments(&self, certified_height: Height) -> Result<Vec<(Series, u32)>> {
+    ///
+    /// `skip_damage` may turn an error into `None`, which seals no segment of that summary's records.
+    pub fn count_sealed_segments(
+        &self,
+        certified_height: Height,
+        skip_damage: impl Fn(Result<Totals>) -> Result<Option<Totals>>,
+    ) -> Result<Vec<(Series, u32)>> {
+        let read_totals =
+            |height| skip_damage(self.read_totals(height)).map(Option::unwrap_or_default);
         let height = certified_height.saturating_sub(UNSEALED_HEIGHTS).max(self.get_base_height());
-        let record_bytes = self.read_totals(height)?.record_bytes;
+        let record_bytes = read_totals(height)?.record_bytes;
         let mut counts = Vec::from(self.executed.count_segments_before(height, record_bytes));
         let segment_index = self.restored.get_progress().log_position.get_segment_index();
         counts.push((Series::from_log_name(RESTORED_LOG_NAME), segment_index));
@@ -155,7 +163,7 @@ impl History {
             } else {
                 // A restart reads the last backfilled height.
                 let height = progress.get_height().saturating_sub(1);
-                let record_bytes = self.read_totals(height)?.record_bytes;
+                let record_bytes = read_totals(height)?.record_bytes;
                 counts.extend(backfilled.part.count_segments_before(height, record_bytes));
             }
             let segment_index = progress.log_position.get_segment_index();
@@ -244,7 +252,7 @@ impl History {
         }
         // The certificate may have arrived after the copy was written.
         match certificates.read_slot(index) {
-            Err(error) if error.get_unreadable_file().is_some() => Ok(None),
+            Err(error) if error.is_damage() || error.get_unreadable_file().is_some() => Ok(None),
             result => result,
         }
     }
