@@ -6,6 +6,7 @@
 The simulator had shown that failure. It was taken for a transient one, and the simulator was made to ignore it; that was wrong, and is undone.
 
 **Fix.** An unreadable summary is reported, and holds back only the records that it describes. An archiver that fails on a local file is no backlog, because waiting for it frees nothing.
+The script also showed that a new restored or repair log reserved the space of a default segment until the next start. Both now start with their final segment size.
 
 **Test.** `damaged_summaries_stop_no_move_of_the_log` fails without the fix. The script and its control pass.
 

@@ -100,6 +100,7 @@ impl Executor {
                 &store.history,
                 &state,
                 store.file_system.generate_salt(),
+                &store.damage,
             )?,
             epoch_number: store.network.epoch.get_number(),
             checkpoint_segment_index: state.replay_position.get_segment_index(),

@@ -89,6 +89,14 @@ impl<Value: SlotValue> SlotFile<Value> {
         self.file.write_all_at(&zeros, index * Self::SLOT_BYTES).for_file(self.name)
     }
 
+    /// Returns whether the segment of the slot `index` ends before that slot does.
+    pub fn is_truncated_at(&self, index: u64) -> bool {
+        let result = self
+            .file
+            .read_exact_at(&mut vec![0; Self::SLOT_BYTES as usize], index * Self::SLOT_BYTES);
+        result.is_err_and(|error| error.kind() == ErrorKind::UnexpectedEof)
+    }
+
     pub fn clear_torn_slot(&self, index: u64) -> Result<()> {
         match self.read_intact_slot(index) {
             Err(StorageError::Damaged { .. }) => self.clear_slot(index),

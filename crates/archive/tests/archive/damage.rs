@@ -176,15 +176,21 @@ fn damaged_summaries_stop_no_move_of_the_log() {
 }
 
 #[test]
-fn truncated_certificates_are_restored_after_their_move() {
-    let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
-    let mut process = Process::open(&disk, backend.clone()).unwrap();
-    process.execute_to(1400).unwrap();
-    let file = disk.open_file("store.history.certificates", Access::Buffered).unwrap();
-    file.set_length(100).unwrap();
-    process.move_segments().unwrap();
-    restore_all_data(&process, &backend);
-    process.check_all_data(1400);
+fn truncated_certificates_are_restored_after_their_move_or_a_restart() {
+    // A restart clears the torn slots of the last 1,024 heights.
+    for (height, is_restarted) in [(1400, false), (400, true)] {
+        let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
+        let mut process = Process::open(&disk, backend.clone()).unwrap();
+        process.execute_to(height).unwrap();
+        let file = disk.open_file("store.history.certificates", Access::Buffered).unwrap();
+        file.set_length(100).unwrap();
+        if is_restarted {
+            process = Process::open(&disk, backend.clone()).unwrap();
+        }
+        process.move_segments().unwrap();
+        restore_all_data(&process, &backend);
+        process.check_all_data(height);
+    }
 }
 
 #[test]

@@ -94,7 +94,10 @@ impl RestoredHistory {
         let (file_system, start) = (self.file_system.clone(), self.get_progress().log_position);
         let result = match self.has_files() {
             true => Log::open(file_system, RESTORED_LOG_NAME, start, |_, _| ()),
-            false => Log::create(file_system, RESTORED_LOG_NAME),
+            false => {
+                let segment_bytes = segment_bytes.unwrap_or(Log::DEFAULT_SEGMENT_BYTES);
+                Log::create_with_segment_size(file_system, RESTORED_LOG_NAME, segment_bytes)
+            }
         };
         let log = result.map_err(StorageError::treat_missing_as_damaged)?;
         let log = log.resize_segments(segment_bytes)?;

@@ -12,6 +12,7 @@ use super::{
     Totals, create_damage_error,
     entry_table::{AccountGroups, append_table},
 };
+use crate::DamageReport;
 use crate::checkpoint::SavedState;
 use crate::slot_file::SlotFile;
 
@@ -32,7 +33,12 @@ pub struct HistoryWriter {
 
 impl HistoryWriter {
     /// Checks the end of `history`, and removes torn certificates and everything after `state`.
-    pub fn open(history: &History, state: &SavedState, id: u64) -> Result<Self> {
+    pub fn open(
+        history: &History,
+        state: &SavedState,
+        id: u64,
+        damage: &DamageReport,
+    ) -> Result<Self> {
         let (height, certified_height) = (state.get_executed_height(), state.certified_height);
         if certified_height > 0 && history.read_certificate(certified_height)?.is_none() {
             return Err(create_damage_error(CERTIFICATES_NAME, certified_height));
@@ -47,7 +53,19 @@ impl HistoryWriter {
         let slot_bytes = SlotFile::<Certificate>::SLOT_BYTES;
         part.certificates.file.mark_unsynced(first_unsynced * slot_bytes);
         for unsynced in first_unsynced..=part.get_slot_index(height) {
-            part.certificates.clear_torn_slot(unsynced)?;
+            // Clearing a slot beyond a truncation would hide that synced certificates are gone.
+            if unsynced <= part.get_slot_index(certified_height)
+                && part.certificates.is_truncated_at(unsynced)
+            {
+                if damage.get_file_state(CERTIFICATES_NAME).is_none() {
+                    damage.report_error(&create_damage_error(
+                        CERTIFICATES_NAME,
+                        part.base_height + unsynced,
+                    ));
+                }
+            } else {
+                part.certificates.clear_torn_slot(unsynced)?;
+            }
         }
         Ok(writer)
     }

@@ -244,10 +244,11 @@ impl Repair {
         let mut writer = self.writer.lock();
         let log = match &mut writer.log {
             Some(log) => log,
-            absent => absent.insert(
-                Log::create(self.file_system.clone(), CHUNK_LOG_NAME)?
-                    .resize_segments(self.segment_bytes)?,
-            ),
+            absent => absent.insert(Log::create_with_segment_size(
+                self.file_system.clone(),
+                CHUNK_LOG_NAME,
+                self.segment_bytes.unwrap_or(Log::DEFAULT_SEGMENT_BYTES),
+            )?),
         };
         self.reader.get_or_init(|| log.get_reader());
         let append_batch = |RepairedBatch { sequence, chunks }: &RepairedBatch| {
