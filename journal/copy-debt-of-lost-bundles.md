@@ -19,4 +19,8 @@ My first rule required all first primaries to be stalled, and missed the case wh
 **Tests.** `copies_of_bundles_whose_gateways_were_cut_off_leave_no_debt` and `debt_from_dropped_bursts_decays_between_them`, which failed at the fifth and the sixth bundle.
 In the tester's reproduction script, `lost_bundle_waits_six_seconds`, all 14 bursts take under 1 s.
 
-**What remains.** A bank that sends without a pause, and more than half of whose bundles are dropped by Byzantine gateways that stay current, can still use up the debt until the ranking avoids them.
+**What remains.** A bank that sends without a pause can still use up the debt if most of its weight is lost by gateways that stay current. A model tester showed that on real processes, in 3 of 6 runs of `one_way_cut_off_keeps_copy_debt`,
+which drops only the outgoing packets of the gateway in use. Byzantine gateways can do the same until the ranking avoids them. `known_issue_busy_client_exhausts_its_debt_if_current_gateways_keep_losing_bundles` is expected to fail.
+
+I tried repaying the copies of late bundles once three in a row had been answered within 750 ms of their copies, later also only while no bundle was 1.5 s old. Under congestion at every gateway that amplified a light load up to 2.3 times in 1,500 seeds,
+probably because enough copies make every bundle prompt. It was not kept. Only the primary can tell a lost batch from a long queue, so the next thing to try is that it reports a batch that it has sealed and that later ones have overtaken.

@@ -31,12 +31,33 @@ mod tests {
 
     use super::*;
 
+    fn create_configuration() -> Configuration {
+        let bounds = pelham_types::FaultBounds::from_validator_count(4).unwrap();
+        let genesis = DevelopmentNetwork::generate(bounds, &mut rand::rng()).genesis;
+        Configuration::clone(&Network::new(genesis).unwrap().genesis_configuration)
+    }
+
+    #[test]
+    #[should_panic(expected = "the ledger accepts a configuration that no client can read")]
+    fn known_issue_ledger_does_not_limit_the_size_of_the_configuration() {
+        let mut configuration = create_configuration();
+        configuration.members[0].former_clearing_ids = vec!["C".repeat(35); MAX_MESSAGE_BYTES / 35];
+        let context = pelham_types::OperationContext {
+            network_id: pelham_types::Digest::ZERO,
+            height: 1,
+            block_digest: pelham_types::Digest::ZERO,
+            debtor: pelham_types::OPERATOR,
+            has_balance: &|_| false,
+        };
+        let currency = pelham_types::Currency::from_iso_4217(pelham_types::CurrencyCode(*b"NOK"));
+        let result =
+            configuration.apply_operation(&Operation::AddCurrency(currency.unwrap()), &context);
+        assert!(result.is_err(), "the ledger accepts a configuration that no client can read");
+    }
+
     #[test]
     fn large_configuration_takes_no_further_currency_but_still_a_revocation() {
-        let bounds = pelham_types::FaultBounds::from_validator_count(4).unwrap();
-        let network =
-            Network::new(DevelopmentNetwork::generate(bounds, &mut rand::rng()).genesis).unwrap();
-        let mut next = Configuration::clone(&network.genesis_configuration);
+        let mut next = create_configuration();
         let addition = Operation::AddCurrency(next.currencies[0]);
         check_size(&addition, &next).unwrap();
         next.members[0].former_clearing_ids = vec!["C".repeat(35); MAX_STATE_BYTES / 35];

@@ -552,7 +552,10 @@ fn check_lost_bundles(pause_ms: u64, is_cut_off: bool) {
         for gateway in ValidatorIndex::iter_first(7) {
             router.handle_event(now_ms, gateway, GatewayEvent::BundleRequest(bundle));
         }
-        assert!(find_submission(router.poll_actions(now_ms)).is_some(), "bundle {bundle}");
+        assert!(
+            find_submission(router.poll_actions(now_ms)).is_some(),
+            "bundle {bundle} was not copied"
+        );
         advance_heights(&mut router, now_ms..now_ms + 200, stalled);
         now_ms += 200;
         router.handle_outcomes(bundle, now_ms / 100);
@@ -563,6 +566,13 @@ fn check_lost_bundles(pause_ms: u64, is_cut_off: bool) {
 #[test]
 fn copies_of_bundles_whose_gateways_were_cut_off_leave_no_debt() {
     check_lost_bundles(20, true);
+}
+
+/// A gateway whose outgoing packets are dropped loses bundles, but still follows the ledger.
+#[test]
+#[should_panic(expected = "was not copied")]
+fn known_issue_busy_client_exhausts_its_debt_if_current_gateways_keep_losing_bundles() {
+    check_lost_bundles(20, false);
 }
 
 #[test]

@@ -145,6 +145,17 @@ fn ledger_time_ignores_a_forward_step_of_any_number_of_clocks() {
 }
 
 #[test]
+#[should_panic(expected = "WrongLedgerTime")]
+fn known_issue_more_than_k_starts_with_clocks_ahead_move_ledger_time() {
+    let mut scenario = create_clock_scenario(6, THREE_HOURS_MS, SECOND_US);
+    let restarted = ValidatorIndex::iter_first(3).collect();
+    scenario
+        .faults
+        .extend([Fault::Kill(restarted), Fault::Start(restarted)].map(|x| (2 * SECOND_US, x)));
+    Simulation::new(scenario).run().unwrap();
+}
+
+#[test]
 fn settlement_continues_after_a_wrong_time_has_entered_the_ledger() {
     let mut scenario = create_clock_scenario(6, THREE_HOURS_MS, 0);
     let (everyone, half) = (scenario.get_members(), ValidatorIndex::iter_first(3).collect());
