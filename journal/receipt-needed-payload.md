@@ -6,4 +6,4 @@
 
 **Fix.** Only the look-up can fail the request. The payload gets the remaining time, and the receipt then omits `payload_opening`.
 
-**Test.** `one_validator_serves_its_reads_and_receipts_and_other_reads_are_unknown`. On 0.3.0 it fails at an earlier assertion, so only the script showed this failure. **Cost.** None.
+**Test.** `one_validator_serves_its_reads_and_receipts_and_other_reads_are_unknown`. The script needs `index:1` for its debtor, because a bare number now needs a recent configuration. **Cost.** None.

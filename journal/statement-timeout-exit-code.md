@@ -6,4 +6,4 @@
 
 **Fix.** A timeout or an invalid answer there exits with 3.
 
-**Test.** `one_validator_serves_its_reads_and_receipts_and_other_reads_are_unknown`. On 0.3.0 it fails at an earlier assertion, so only the script showed this failure. **Cost.** None.
+**Test.** `one_validator_serves_its_reads_and_receipts_and_other_reads_are_unknown`. **Cost.** None.

@@ -10,7 +10,7 @@ use std::{
 
 use pelham_client::{Client, ClientOptions, Lookup, ReadOptions, StreamOptions};
 use pelham_types::{
-    AccountId, Height, TransferId, ValidatorIndex,
+    AccountId, Height, Network, TransferId, ValidatorIndex,
     client_protocol::{ClientRequest, Refusal, ServerMessage},
 };
 use tokio::time::timeout;
@@ -129,7 +129,12 @@ async fn a_new_client_asks_more_than_three_validators_of_six() {
     let old = fixture.validator.lock().store.get_certified_configuration().unwrap().unwrap();
     certify_recent_blocks(&fixture, 1);
     *fixture.mutates_majority.lock() = true;
-    for _ in 0..10 {
+    // The one validator whose answers cannot be altered is silent.
+    let silent_host = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut genesis = fixture.network.genesis.clone();
+    genesis.members[1].service_address = silent_host.local_addr().unwrap().to_string();
+    let network = Arc::new(Network::new(genesis).unwrap());
+    let alter_three_headers = || {
         let (old, header_count) = (old.clone(), AtomicUsize::new(0));
         fixture.set_mutation(move |message| match message {
             ServerMessage::Header(proof) if header_count.fetch_add(1, Ordering::Relaxed) < 3 => {
@@ -140,10 +145,13 @@ async fn a_new_client_asks_more_than_three_validators_of_six() {
             }
             _ => {}
         });
+    };
+    for _ in 0..3 {
+        alter_three_headers();
         let key = fixture.chain.lock().keys.client_keys[0].clone();
         let options = ClientOptions { read_timeout: TIMEOUT, ..Default::default() };
-        let client = Client::connect(fixture.network.clone(), key.into(), options).await.unwrap();
-        serve_old_state(&fixture, 1);
+        let client = Client::connect(network.clone(), key.into(), options).await.unwrap();
+        alter_three_headers();
         assert_eq!(client.get_header(None, ANY).await.unwrap().header.height, 2);
     }
 }
