@@ -49,8 +49,8 @@ async fn serve_old_state(
     }
 }
 
-#[test]
-fn a_replaced_validator_and_two_impaired_ones_do_not_establish_the_newest_height() {
+/// Reads while only a replaced validator and two stale ones answer, and returns the exit code.
+fn read_from_stale_validators(is_new_epoch_revealed: bool) -> Option<i32> {
     let (mut test, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
     let _context = runtime.enter();
     let client = test.cluster.create_client(AccountId(0)).unwrap();
@@ -69,17 +69,34 @@ fn a_replaced_validator_and_two_impaired_ones_do_not_establish_the_newest_height
         Some(fetch_configuration()).filter(|x| x.configuration.committee.epoch.get_number() == 1)
     });
     test.kill_validators([1, 2]);
-    for (keys, certified) in keys.into_iter().zip([before, after.clone(), after]) {
+    let others = if is_new_epoch_revealed { after } else { before.clone() };
+    for (keys, certified) in keys.into_iter().zip([before, others.clone(), others]) {
         runtime.spawn(serve_old_state(Network::clone(test.cluster.get_network()), keys, certified));
     }
     let payment = "transfer --to 4 --amount 1 --currency EUR";
     let height = test.run_json("cluster/members/3", payment, 0)["height"].as_u64();
 
     test.signal_validators(Signal::STOP);
-    test.run_as(0, "configuration --timeout 3").expect_exit(3);
+    let timeout_s = if is_new_epoch_revealed { 3 } else { 60 };
+    let exit_code = test.run_as(0, &format!("configuration --timeout {timeout_s}")).exit_code;
     test.signal_validators(Signal::CONT);
-    let report = test.run_json("cluster/members/0", "configuration --timeout 60", 0);
-    assert!(report["certified_height"].as_u64() >= height);
+    if is_new_epoch_revealed {
+        let report = test.run_json("cluster/members/0", "configuration --timeout 60", 0);
+        assert!(report["certified_height"].as_u64() >= height);
+    }
+    exit_code
+}
+
+#[test]
+fn a_replaced_validator_and_two_impaired_ones_do_not_establish_the_newest_height() {
+    assert_eq!(read_from_stale_validators(true), Some(3));
+}
+
+/// Nothing tells the client that one of the f + k + 1 validators is replaced.
+#[test]
+#[should_panic(expected = "an old height passed for the newest")]
+fn known_issue_a_replaced_validator_counts_while_no_other_reveals_the_new_epoch() {
+    assert_ne!(read_from_stale_validators(false), Some(0), "an old height passed for the newest");
 }
 
 #[test]

@@ -24,8 +24,8 @@ use parking_lot::Mutex;
 use pelham_execution::Store;
 use pelham_flow::DebtorShares;
 use pelham_types::{
-    AccountId, AuthorityError, BatchId, Bundle, BundleError, Configuration, Digest, EncodedBundle,
-    HashedBatch, Network, OPERATOR, Round, TransferId, ValidatorIndex,
+    AccountId, AccountStatus, AuthorityError, BatchId, Bundle, BundleError, Configuration, Digest,
+    EncodedBundle, HashedBatch, Network, Round, TransferId, ValidatorIndex,
     client_protocol::{Refusal, ServerMessage},
 };
 use tokio::sync::Semaphore;
@@ -126,9 +126,7 @@ impl<R: Recipient> GatewayState<R> {
     }
 
     pub(crate) fn set_rate_limits(&self, configuration: &Configuration) {
-        let members = configuration.iter_accounts().filter(|(account, _)| *account != OPERATOR);
-        let limits = members.map(|(member, account)| (member, account.max_transfers_per_second));
-        self.debtors.lock().set_rate_limits(limits);
+        self.debtors.lock().set_rate_limits(iter_rate_limits(configuration));
     }
 
     pub(crate) fn check_ready(&self) -> Result<(), Refusal> {
@@ -345,4 +343,32 @@ fn refuse_authority(error: AuthorityError) -> Refusal {
 
 pub(crate) fn refuse_bundle(error: impl std::error::Error) -> Refusal {
     Refusal::Invalid(error.to_string())
+}
+
+/// Shares follow the limits only if every member has one, and no operation can give a removed one any.
+fn iter_rate_limits(
+    configuration: &Configuration,
+) -> impl Iterator<Item = (AccountId, Option<u32>)> {
+    let members = configuration
+        .iter_accounts()
+        .filter(|(_, account)| account.status != AccountStatus::Removed);
+    members.map(|(member, account)| (member, account.max_transfers_per_second))
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_execution::testing::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn a_removed_member_without_a_limit_does_not_end_the_shares_by_rate() {
+        let mut configuration = Configuration::from_genesis(&TestChain::new(6, 1).keys.genesis);
+        for account in &mut configuration.members[1..] {
+            account.max_transfers_per_second = Some(100);
+        }
+        configuration.members[0].status = AccountStatus::Removed;
+        let limits = Vec::from_iter(iter_rate_limits(&configuration).map(|(_, limit)| limit));
+        assert_eq!(limits, [Some(100); 5]);
+    }
 }

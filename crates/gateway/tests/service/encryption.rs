@@ -170,6 +170,74 @@ async fn a_client_signs_nothing_after_a_minute_without_a_poll_of_the_configurati
     assert!(list_bundles(&fixture).iter().all(|item| item.bundle.debtor == DEBTOR));
 }
 
+/// Certifies a transfer whose envelope has `header`, a wrong commitment and no encryption.
+fn certify_false_envelope(fixture: &Fixture, header: &[u8]) {
+    let envelope = [&[5; 32], header, PAYLOAD.as_bytes()].concat();
+    let instruction = Instruction {
+        payload_hash: hash_envelopes(&[&envelope])[0],
+        ..Instruction::new(TransferId::now_v7(), CREDITOR, EUR, 1, PAYLOAD.as_bytes())
+    };
+    let key = fixture.chain.lock().keys.client_keys[usize::from(DEBTOR)].clone();
+    let recipients = fixture.network.genesis_configuration.get_recipients();
+    let lengths = (vec![32 + header.len() as u8], Some(recipients));
+    let (network, instructions) = (&fixture.network, vec![instruction]);
+    let bundle =
+        Bundle::sign_encrypted(network, DEBTOR, &key, u64::MAX, instructions, lengths, &envelope);
+    let chunks = network.erasure_code.encode(&envelope);
+    fixture.certify_block(vec![TestBundle { bundle, chunks, payloads: envelope }]);
+}
+
+/// Validators cannot decrypt, so they check an envelope only against its hash.
+#[tokio::test]
+#[should_panic(expected = "the creditor cannot read the payload")]
+async fn known_issue_a_dishonest_debtors_transfer_has_an_unreadable_payload() {
+    let fixture = Fixture::start().await;
+    certify_false_envelope(&fixture, &[1, 0, 0, 0, 0, 0]);
+    let creditor = fixture.create_client(CREDITOR);
+    let block = creditor.get_block(1, ReadOptions::default()).await.unwrap();
+    let payload = read_content(&creditor, &block.entries[0]).await.payload;
+    assert!(payload.into_result().is_ok(), "the creditor cannot read the payload");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a gateway has ciphertext for the revoked key")]
+async fn known_issue_a_client_encrypts_to_a_key_until_it_learns_of_its_revocation() {
+    let fixture = Fixture::start().await;
+    advance_ledger_time(&fixture, 0);
+    let debtor = create_isolated_client(&fixture);
+    debtor.wait_until_connected().await;
+    fixture.set_mutation(|message| {
+        if matches!(message, ServerMessage::Configuration(_)) {
+            *message = ServerMessage::BundleRequest;
+        }
+    });
+    apply_operation(&fixture, Operation::ReplaceKey { member: CREDITOR, key: None });
+    let _pending = debtor.submit(Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD)).await;
+    wait_until(|| !fixture.sink.bundles.lock().is_empty()).await;
+    let recipients = fixture.sink.bundles.lock()[0].bundle.recipients.unwrap();
+    assert!(recipients.configuration_height > 0, "a gateway has ciphertext for the revoked key");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the supervisor cannot read the payload")]
+async fn known_issue_a_supervisor_misses_the_payloads_from_while_it_had_no_key() {
+    const SUPERVISOR: AccountId = AccountId(1);
+    let fixture = Fixture::start().await;
+    advance_ledger_time(&fixture, 0);
+    apply_operation(&fixture, Operation::SetSupervisor { member: Some(SUPERVISOR) });
+    apply_operation(&fixture, Operation::ReplaceKey { member: SUPERVISOR, key: None });
+    fixture.start_certifying();
+    let transfer = Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD);
+    let entry = certify_transfer(&fixture.create_client(DEBTOR), transfer).await;
+    let new_key = SigningKey::from_bytes(&[7; 32]);
+    let key = Some(new_key.get_public_key());
+    apply_operation(&fixture, Operation::ReplaceKey { member: SUPERVISOR, key });
+    let supervisor = fixture.create_client(SUPERVISOR);
+    supervisor.follow_rotations(move || Some(new_key.clone().into()));
+    let payload = read_content(&supervisor, &entry).await.payload;
+    assert!(payload.into_result().is_ok(), "the supervisor cannot read the payload");
+}
+
 #[tokio::test]
 async fn a_stream_reports_each_envelope_of_a_dishonest_debtor_and_continues() {
     let fixture = Fixture::start().await;
@@ -185,26 +253,7 @@ async fn a_stream_reports_each_envelope_of_a_dishonest_debtor_and_continues() {
         &[],
     ];
     for header in headers {
-        let envelope = [&[5; 32], header, PAYLOAD.as_bytes()].concat();
-        let instruction = Instruction {
-            payload_hash: hash_envelopes(&[&envelope])[0],
-            ..Instruction::new(TransferId::now_v7(), CREDITOR, EUR, 1, PAYLOAD.as_bytes())
-        };
-        let key = fixture.chain.lock().keys.client_keys[usize::from(DEBTOR)].clone();
-        let recipients = fixture.network.genesis_configuration.get_recipients();
-        let lengths = (vec![32 + header.len() as u8], Some(recipients));
-        let (network, instructions) = (&fixture.network, vec![instruction]);
-        let bundle = Bundle::sign_encrypted(
-            network,
-            DEBTOR,
-            &key,
-            u64::MAX,
-            instructions,
-            lengths,
-            &envelope,
-        );
-        let chunks = network.erasure_code.encode(&envelope);
-        fixture.certify_block(vec![TestBundle { bundle, chunks, payloads: envelope }]);
+        certify_false_envelope(&fixture, header);
     }
     fixture.start_certifying();
     let honest = Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD);

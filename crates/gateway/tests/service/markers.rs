@@ -56,6 +56,15 @@ async fn of_two_submissions_in_one_block_exactly_one_owns_the_entry() {
 }
 
 #[tokio::test]
+async fn of_two_submissions_in_one_bundle_only_the_first_owns_the_entry() {
+    let fixture = Fixture::start_with_blocks().await;
+    let transfers = generate_transfers(2);
+    let repeated = [0, 1, 0, 0].map(|index| transfers[index].clone());
+    let verdicts = submit_transfers(&fixture.create_client(AccountId(2)), &repeated).await;
+    assert_eq!(verdicts, [true, true, false, false]);
+}
+
+#[tokio::test]
 async fn full_and_partly_repeated_bundles_attribute_each_entry() {
     let fixture = Fixture::start_with_blocks().await;
     let (client, transfers) =
