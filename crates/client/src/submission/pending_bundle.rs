@@ -1,6 +1,6 @@
 //! A signed bundle, and the callers that wait for its transfers.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use pelham_crypto::envelope::PayloadDigests;
@@ -251,9 +251,21 @@ fn add_marker(
     transfers: &[SentTransfer],
     content: &mut BundleContent,
 ) -> Option<Arc<Marker>> {
-    let mut marker_sets = transfers.iter().filter_map(|x| x.caller.get_markers()).peekable();
-    let marker = marker_sets.peek().map(|_| Marker::generate())?;
-    marker_sets.for_each(|markers| markers.add_marker(&marker));
+    let mut first_by_id = HashMap::new();
+    // A later copy in the same bundle never executes, so the marker must not speak for it.
+    let mut may_execute = |index: usize| {
+        let sent = &transfers[index];
+        let first_index = *first_by_id.entry(sent.instruction.id).or_insert(index);
+        let first = &transfers[first_index];
+        first_index == index
+            || (first.instruction, &first.transfer.guards)
+                != (sent.instruction, &sent.transfer.guards)
+    };
+    transfers.iter().find_map(|sent| sent.caller.get_markers())?;
+    let marker = Marker::generate();
+    for index in (0..transfers.len()).filter(|&index| may_execute(index)) {
+        transfers[index].caller.get_markers().inspect(|markers| markers.add_marker(&marker));
+    }
     content
         .instructions
         .insert(0, marker.to_instruction(endpoint.network.genesis.currencies[0].code));
