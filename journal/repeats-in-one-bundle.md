@@ -1,6 +1,6 @@
 # Two requests to one connector both reported a new payment
 
-**Found by** a model tester, after the fix for [overlapping submissions](overlapping-submissions.md). One connector got each of 200 payments twice at once, and over 300 responses lacked `already_settled`.
+**Found by** a model tester, with the reproduction script `overlap_in_one_connector_unmarked`, after the fix for [overlapping submissions](overlapping-submissions.md). One connector got each of 200 payments twice at once, and over 300 responses lacked `already_settled`.
 
 **Cause.** Both requests entered one bundle, whose marker then counted for both. My tests had used two clients.
 

@@ -38,6 +38,9 @@ async fn serve_old_state(
                     ClientRequest::Header { min_height, .. } if min_height <= height => {
                         ServerMessage::Header(certified.proof.clone().into())
                     }
+                    ClientRequest::SignedHeader => {
+                        ServerMessage::Header(certified.proof.clone().into())
+                    }
                     ClientRequest::Configuration { min_height } if min_height <= height => {
                         ServerMessage::Configuration(certified.clone().into())
                     }
