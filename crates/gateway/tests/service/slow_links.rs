@@ -137,3 +137,14 @@ async fn small_read_overtakes_a_backlog_of_the_same_client() {
     }
     assert!(link.get_byte_count() < backlog.len() * PAYLOAD_BYTES * 3 / 4);
 }
+
+/// One payload takes 13 s alone, but the first window shares the link among all of them.
+#[tokio::test]
+#[should_panic(expected = "Timeout")]
+async fn known_issue_large_payloads_time_out_on_a_link_that_carries_one_within_the_timeout() {
+    let (fixture, link) = (Fixture::start().await, Link::new(5000.0));
+    let bundle = fixture.chain.lock().generate_bundle(MEMBER, 8, 65_536);
+    fixture.certify_block(vec![bundle]);
+    let block = fixture.create_client(MEMBER).get_block(1, ReadOptions::default()).await.unwrap();
+    check_payloads(&create_remote_client(&fixture, [&link; 6]).await, &block.entries).await;
+}
