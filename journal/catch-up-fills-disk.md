@@ -4,12 +4,13 @@
 
 **Cause.** A validator that is behind still logs the current rounds' batches. A restart must replay from the first of them, so nothing that the catch-up appended afterwards could be sealed until it had ended.
 
-**Fix.** A batch over 512 rounds above the executed height is not logged or ACKed, and is fetched when execution needs it. While the disk is nearly full and segments are moving, a lagging validator fetches no batch.
-That wait ends with the first failed move, so an outage does not stop a catch-up.
+**Fix.** On a nearly full disk with nothing sealed, all but the last five segments of such a log move, also before a start. They are complete and durable, and the replay and the executor read them from the archive.
+While segments are moving off such a disk, a lagging validator fetches no batch. That wait ends with the first failed move, so an outage does not stop a catch-up.
 
-**Rejected.** Sealing beyond the replay position would make a restart need the archive. Copying the early batches forward grows with the load during the catch-up.
+**A first fix failed.** It neither logged nor ACKed a batch over 512 rounds above the executed height, on the wrong guess that such a validator cannot sign headers anyway. A model tester showed, with the script
+`returning_validator_delays_settlement`, that with exactly q running nothing then settled for the whole catch-up, 30 s and more. That limit is gone. Copying the early batches forward was rejected, because it grows with the load.
 
-**Test.** `log_segments_move_during_a_long_catch_up`, in the simulator, fails without the limit. Only the script covers the wait. CSV rows now have guards, which double its IDs, so even its control filled the disk. With half the rows, it and its control pass, but on a busy machine both needed five or six starts.
-Its 48 MiB leave less than the unsealed history and one fetch window need, so the disk can still fill; each start then frees space and continues.
+**Test.** `store_restarts_from_the_log_segments_that_left_a_full_disk`. It tests a new function, so only the script failed without the fix, and only that covers the archiver's loop. CSV rows now have guards, which double its IDs, so even its control filled the disk.
+With half the rows it passes. Its 48 MiB leave less than the unsealed history and one fetch window need, so the disk can still fill; each start then frees space and continues.
 
-**Cost.** Such a validator has the chunks of those batches only after their repair. It could not sign their headers in time anyway. After 512 rounds without a finalization, no new batch is ACKed until the next one.
+**Cost.** A catch-up can still exceed `max_hot_bytes`, until the disk is nearly full. From then until its end, an archive outage can stop the validator, as the full disk did.

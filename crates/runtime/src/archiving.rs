@@ -10,7 +10,7 @@ use std::{
 use parking_lot::Mutex;
 use pelham_archive::{
     ArchiveBackend, ArchiveOwner, ArchivedFileSystem, Archiver, ChunkImporter, RemoteBackend,
-    measure_hot_bytes, reserve_space,
+    count_unsealed_log_segments, measure_hot_bytes, reserve_space,
 };
 use pelham_config::ValidatorConfig;
 use pelham_execution::{Store, StoreError, read_sealed_counts};
@@ -167,9 +167,10 @@ impl ArchiveLoop {
     ) -> Result<(), StoreError> {
         tracing::info!("the disk is nearly full; moving segments to the archive first");
         let sealed_counts = read_sealed_counts(self.file_system.clone(), network, own_index)?;
+        let unsealed_counts = count_unsealed_log_segments(&*self.file_system, &sealed_counts)?;
         while self.is_space_low()
             && let Some(archiver) = &mut self.archiver
-            && archiver.free_space(&sealed_counts)?
+            && (archiver.free_space(&sealed_counts)? || archiver.free_space(&unsealed_counts)?)
         {
             // The next segment's space may be needed too.
             _ = reserve_space(&self.file_system);
@@ -237,7 +238,16 @@ impl ArchiveLoop {
             archiver.check_archive()?;
         }
         let has_moved = match is_space_low {
-            true => archiver.free_store_space(store)?,
+            true if archiver.free_store_space(store)? => true,
+            true => {
+                let sealed_counts = store.count_sealed_segments()?;
+                let counts = count_unsealed_log_segments(&*self.file_system, &sealed_counts)?;
+                let has_moved = archiver.free_space(&counts)?;
+                if has_moved {
+                    store.close_segments();
+                }
+                has_moved
+            }
             false => archiver.move_segment(store)?,
         };
         if self.report.lock().archive_error.take().is_some() {

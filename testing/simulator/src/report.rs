@@ -21,8 +21,6 @@ pub struct Report {
     pub traffic: Option<TrafficReport>,
     /// The keys of the archive's objects.
     pub archive_keys: Vec<String>,
-    /// The most files of a batch log that remained local after the moves to the archive.
-    pub max_log_file_count: usize,
     /// What the operators had to do after the faults ended.
     pub interventions: Vec<Intervention>,
     /// The spacing and spread of certificates.

@@ -2,8 +2,10 @@
 
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
+mod catch_up;
 mod damage;
 mod importing;
+mod known_issues;
 mod late_archive;
 mod moving;
 mod remote;

@@ -5,6 +5,7 @@
 mod audit;
 mod configuration;
 mod damage;
+mod known_issues;
 mod old_entries;
 mod old_ids;
 mod peer_requests;

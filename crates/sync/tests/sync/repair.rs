@@ -113,3 +113,12 @@ async fn a_bad_encoding_does_not_block_repair_after_all_its_chunks_are_gone() {
     let results = cluster.nodes[5].read_block_payloads(&chain, 1).await.unwrap();
     assert_eq!(results, [PayloadResult::BadEncoding]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "a lost payload has no final answer")]
+async fn known_issue_lost_payload_has_no_final_answer() {
+    let chain = build_chain(6, 2);
+    let cluster = Cluster::start(&chain, &[1, 2, 3, 4, 5].map(ValidatorIndex)).await;
+    let result = cluster.nodes[5].read_block_payloads(&chain, 1).await;
+    assert!(result.is_ok(), "a lost payload has no final answer");
+}

@@ -2,7 +2,7 @@
 
 use pelham_archive::testing::ArchiveFault;
 use pelham_simulator::{Family, Fault, Scenario};
-use pelham_types::{MemberSet, Timing, ValidatorIndex};
+use pelham_types::Timing;
 
 use crate::{SECOND_US, run_scenario};
 
@@ -39,21 +39,4 @@ fn network_restarts_and_settles_while_its_archive_is_unreachable() {
             "{name}"
         );
     }
-}
-
-#[test]
-fn log_segments_move_during_a_long_catch_up() {
-    let absent = MemberSet::from_iter([ValidatorIndex(0)]);
-    let report = run_scenario(Scenario {
-        timing: Timing::from_round_trip(1),
-        bundle_interval_us: 50_000,
-        archive_from_us: Some(0),
-        strategy: None,
-        faults: vec![(SECOND_US, Fault::Kill(absent)), (90 * SECOND_US, Fault::Start(absent))],
-        ..Scenario::new(0, 4, 110 * SECOND_US).unwrap()
-    });
-    let is_segment = |key: &&String| key.contains("/0/log/");
-    let (local_count, moved_count) =
-        (report.max_log_file_count, report.archive_keys.iter().filter(is_segment).count());
-    assert!(local_count < moved_count / 2, "{local_count} local and {moved_count} moved segments");
 }

@@ -1,0 +1,48 @@
+//! A catch-up, whose log starts with a batch of a much later round.
+
+use std::sync::Arc;
+
+use pelham_archive::{count_unsealed_log_segments, testing::MemoryBackend};
+use pelham_faultfs::MemoryFileSystem;
+use pelham_types::Height;
+
+use crate::{CHAIN, Process, create_archived_ledger};
+
+const LAST_HEIGHT: Height = 500;
+
+/// Returns a validator that is about to reach its first logged batch, and has moved what is sealed.
+fn start_catch_up() -> (Arc<MemoryFileSystem>, Arc<MemoryBackend>, Process) {
+    let (disk, backend, mut process) = create_archived_ledger(10);
+    let height = (400..).find(|height| !CHAIN.get_block(*height).batches.is_empty()).unwrap();
+    process.validator.log_block(CHAIN.get_block(height), true).unwrap();
+    let mut process = Process::open(&disk, backend.clone()).unwrap();
+    process.execute_to(390).unwrap();
+    process.move_segments().unwrap();
+    (disk, backend, process)
+}
+
+fn count_segments(process: &Process) -> usize {
+    (0..200).filter(|index| process.has_local_file(&format!("log.{index:08}.segment"))).count()
+}
+
+#[test]
+#[should_panic(expected = "the log stays local")]
+fn known_issue_catch_up_exceeds_max_hot_bytes() {
+    assert!(count_segments(&start_catch_up().2) < 20, "the log stays local");
+}
+
+#[test]
+fn store_restarts_from_the_log_segments_that_left_a_full_disk() {
+    let (disk, backend, mut process) = start_catch_up();
+    let sealed_counts = process.validator.store.count_sealed_segments().unwrap();
+    let counts = count_unsealed_log_segments(&*disk, &sealed_counts).unwrap();
+    while process.archiver.free_space(&counts).unwrap() {}
+    assert_eq!(count_segments(&process), 5);
+
+    disk.lose_power(1);
+    let mut process = Process::open(&disk, backend).unwrap();
+    process.execute_to(LAST_HEIGHT).unwrap();
+    process.move_segments().unwrap();
+    process.check_heights(1..=LAST_HEIGHT).unwrap();
+    assert!((1..=LAST_HEIGHT).all(|height| process.has_chunks(height)));
+}
