@@ -29,6 +29,8 @@ compact dates to a year from today, for the sake of account numbers, and had cha
 The same tester found that month names in seven languages refused the ordinary ids `OUT-1` and `GEN-01`, and the title `Q1 Payments 2027`. Those pass now.
 `Batch 12 Payroll 2027` still stops a file, because `Payroll` may be a month in an unknown language.
 
+A third tester paid a row with the note `pay on 20270207` (`compact_date_inside_note_is_paid`), and had the ordinary ids `TOTAL-001` and `TOTAL-002` refused. Both are fixed.
+
 These rules remain heuristics: a total with an id and a creditor like those of the payments cannot be told from one.
 
 **Tests.** `a_total_or_a_comment_is_no_payment`, `a_split_amount_is_refused_whatever_label_or_sign_follows_it`, `an_unread_column_that_may_hold_a_condition_stops_the_file`

@@ -18,4 +18,4 @@ Merging the earlier outcomes into the new file was rejected: the command would r
 My first version lost the file's owner and group, and failed after paying if the file was a mount point (`output_replacement_changes_owner`, by a model tester). The replacement now takes
 the owner. Where no replacement is possible, the finished content is copied in place under a lock, which is whole but not atomic.
 
-**Tests.** `crates/cli/tests/connector/output_files.rs`. **Cost.** A killed run leaves a hidden temporary file, and no partial outcomes.
+**Tests.** `crates/cli/tests/connector/output_files.rs`. **Cost.** A replaced file loses its access control list and its other hard links. A killed run leaves a hidden temporary file, and no partial outcomes.

@@ -72,7 +72,7 @@ impl OutputFile {
         output.lock()?;
         self.file.rewind()?;
         let length = io::copy(&mut self.file, &mut output)?;
-        output.set_len(length)
+        output.set_len(length).and_then(|()| output.sync_data())
     }
 }
 

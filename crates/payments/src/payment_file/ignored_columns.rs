@@ -119,6 +119,17 @@ fn is_condition_value(value: &str, today: Date) -> bool {
         }
         DateNotation::MonthAndYear => false,
     };
+    // Eight digits count as a word of their own, but not inside a number such as `INV-20270207`.
+    let is_future_word = |word: &str| {
+        find_dates(word, today.year()).iter().any(|found| {
+            (found.notation, found.is_whole_text) == (DateNotation::CompactYearFirst, true)
+                && found.date > today
+                && found.date.year() <= today.year() + MAX_FUTURE_YEARS
+        })
+    };
+    if value.split_whitespace().any(is_future_word) {
+        return true;
+    }
     let first_word = value.split([' ', 'T']).next().unwrap_or(value);
     [value, first_word]
         .into_iter()

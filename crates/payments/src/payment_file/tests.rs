@@ -353,6 +353,7 @@ fn an_unread_column_that_may_hold_a_condition_stops_the_file() {
     for (name, value) in [
         ("remark", "20270630"),
         ("remark", "20990318"),
+        ("remark", &format!("pay on {}0207", get_today().year() + 1)),
         ("remark", "20270207T100000Z"),
         ("remark", "20270207 1000"),
         ("remark", "07-Feb 10h"),
@@ -408,6 +409,7 @@ fn a_total_or_a_comment_is_no_payment() {
         assert!(message.contains(expected), "{message:?} lacks {expected:?}");
     }
     assert!(get_error(format!("{HEADER}A-1,1,5,EUR\nTotal 2027-01,1,5,EUR\n")).contains("total"));
+    assert_eq!(list_payments(format!("{HEADER}TOTAL-1,1,5,EUR\nTOTAL-2,1,5,EUR\n")).len(), 2);
     assert!(get_error(format!("note,{HEADER}#rent,A,1,5,EUR\n")).contains("commented out"));
     for row in ["INV-3,BKABZZ00,350.50,EUR", "TOTAL-7,BKABZZ00,5,EUR", "rent,2,5,EUR"] {
         assert_eq!(list_payments(format!("{HEADER}{rows}{row}\n")).len(), 3, "{row}");

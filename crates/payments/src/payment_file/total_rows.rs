@@ -50,6 +50,7 @@ struct RowGroup {
     sum: i128,
     row_count: u64,
     has_id_without_digit: bool,
+    has_total_word: bool,
     has_numeric_creditor: bool,
 }
 
@@ -95,6 +96,7 @@ impl RowGroup {
     fn add_row(&mut self, row: &RowSummary) {
         self.sum += i128::from(row.amount);
         self.row_count += 1;
+        self.has_total_word |= row.has_total_word;
         self.has_id_without_digit |= !row.has_digit_in_id;
         self.has_numeric_creditor |= row.has_numeric_creditor;
     }
@@ -103,6 +105,7 @@ impl RowGroup {
         let has_other_form = (!row.has_digit_in_id && !self.has_id_without_digit)
             || (row.has_numeric_creditor && !self.has_numeric_creditor);
         self.sum == i128::from(row.amount)
-            && (row.has_total_word || (has_other_form && self.row_count >= 2))
+            && ((row.has_total_word && !self.has_total_word)
+                || (has_other_form && self.row_count >= 2))
     }
 }
