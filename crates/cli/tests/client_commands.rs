@@ -33,6 +33,9 @@ fn transfer_settles_and_every_read_agrees() {
         assert_eq!(balance["balances"]["EUR"], "1000125.50");
         let block = test.run_as(2, &format!("block {height} {read}")).expect_json(0);
         // The bundle's marker precedes the transfer.
+        let marker =
+            ["debtor", "creditor", "amount"].map(|name| block["transfers"][0][name].clone());
+        assert_eq!(marker, [serde_json::Value::from(0), 65535.into(), "0.00".into()]);
         assert_eq!(block["transfers"].as_array().unwrap()[1..], *std::slice::from_ref(&transfer));
     }
     let before = format!("balance --all --json --height {}", height.as_u64().unwrap() - 1);

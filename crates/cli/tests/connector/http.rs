@@ -87,6 +87,8 @@ fn a_transfer_settles_once_and_both_parties_can_read_it() {
     assert_eq!(debtor.get_path("/v1/transfers/absent").expect_json(404)["error"], "not_found");
     let block = other.get_path(&format!("/v1/blocks/{height}")).expect_json(200);
     // The bundle's marker precedes the transfer.
+    let marker = ["debtor", "creditor", "amount"].map(|name| block["transfers"][0][name].clone());
+    assert_eq!(marker, [serde_json::Value::from(0), 65535.into(), "0.00".into()]);
     assert_eq!(block["transfers"].as_array().unwrap()[1..], *std::slice::from_ref(transfer));
 }
 
