@@ -8,4 +8,6 @@
 
 **Test.** `an_end_to_end_id_may_be_the_transaction_id_of_another_payment` failed before the fix.
 
+The first fix also took the fallback id where `TxId` was registered, and then no longer compared a `TxId` that equalled the `EndToEndId`, so such a copy paid twice. A resolution ignored the fallback id. A model tester showed both (`fallback_id_skips_txid_check`, `resolve_reports_other_payment_as_original`), and the tests in `crates/cli/tests/connector/fallback_ids.rs` failed before their fix. A transaction without a `TxId` that has the other payment's `MsgId` and values now stays a duplicate.
+
 Separate ids for the two elements would be simpler, but a CSV row must still conflict with a `TxId`, and the stored records would not move.

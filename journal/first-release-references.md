@@ -15,6 +15,8 @@
 
 **Test.** `a_copy_of_a_first_release_payment_without_its_uetr_pays_nothing` uses the stored network of 0.1.0, which has no payment with both references. The model test with that release's program again repeats payments by their `TxId`, and both model tests of 0.1.0 omit references as those of 0.2.0 do. The first two failed with the program from before the fix. `a_scan_continues_at_its_last_saved_cursor` covers the resumption.
 
-**Cost.** After an upgrade from 0.1.0, a member pays nothing until its scan ends, and that release's blocks are read whole. A payload that no validator can serve holds it up. A member with such messages has one more record in each later transaction. A validator copies block 1's balances when it next archives a segment, so after an upgrade the archive must work once.
+**Cost.** After an upgrade from 0.1.0, a member pays nothing until its scan ends, and that release's blocks are read whole. A payload that no validator can serve holds it up. A member with such messages has one more record in each later transaction. A validator with an archive copies block 1's balances as soon as it can read them, so after an upgrade the archive must work once.
+
+A model tester found two gaps. The copy was at first made only when a segment was due (`upgrade_then_archive_outage_stops_payments`; now `the_first_balances_are_copied_although_no_segment_is_due`). And with `TxId` registered, a copy whose `TxId` several earlier payments had got the outcome of any of them (`upgrade_copy_gets_rejected_attempt`). It now gets that of the one with its `MsgId`, or AM05 without an outcome: `a_registered_transaction_id_of_several_earlier_payments_never_gives_the_outcome_of_another` failed before that.
 
 The first version saved its cursor only between pages of the stream. With 15,000 transactions of that release in one page, and a timeout of 10 s, 60 attempts made no progress. It now visits parts that start at 1 MiB and grow while each takes under 2 s. The same history then took four attempts and 33 s, in one run with 6 validators at a load average near 100 on 32 cores, and no repeat paid.

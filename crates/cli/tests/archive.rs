@@ -272,6 +272,13 @@ fn outage_stops_no_message_of_a_member_whose_registration_is_archived() {
 }
 
 #[test]
+fn the_first_balances_are_copied_although_no_segment_is_due() {
+    let (cluster, _) = ArchivedCluster::start(1 << 40);
+    let directory = cluster.test.cluster.get_data_directory(ValidatorIndex(0));
+    wait_until("the copy exists", || directory.join("store.first_balances").exists().then_some(()));
+}
+
+#[test]
 fn invalid_archive_url_is_a_configuration_error() {
     let test = TestCluster::create();
     configure_archive(&test, 0, "archive", 1 << 30);

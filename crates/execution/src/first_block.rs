@@ -13,7 +13,7 @@ const FORMAT_VERSION: u32 = 1;
 
 impl Store {
     /// Writes the file, unless it is intact or block 1 is not certified.
-    pub(crate) fn save_first_balances(&self) -> Result<()> {
+    pub fn save_first_balances(&self) -> Result<()> {
         if self.read_first_balances().is_none()
             && let Some(balances) = self.get_balances(Some(1))?
         {

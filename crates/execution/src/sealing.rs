@@ -45,8 +45,6 @@ impl Store {
 
     /// Returns the sealed segments. Damage is reported, and lowers only the number of one series.
     pub fn count_sealed_segments(&self) -> Result<SealedCounts> {
-        // The caller is about to archive them. A failure must not keep a full disk from that.
-        self.save_first_balances().ok();
         let point = *self.durable_checkpoint.lock();
         let repair_position = self.repair.get_replay_position();
         point.count_segments(&self.history, repair_position, &|error| {

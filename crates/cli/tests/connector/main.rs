@@ -5,6 +5,7 @@
 mod back_office;
 mod copies;
 mod exceptions;
+mod fallback_ids;
 mod files;
 mod finality;
 mod http;

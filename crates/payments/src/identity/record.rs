@@ -75,6 +75,11 @@ impl Record {
         self.message_hash == other.message_hash
     }
 
+    /// Returns whether both have one `MsgId` and the same values.
+    pub(super) fn has_same_content(&self, other: &Self) -> bool {
+        self.has_same_message(other) && self.values == other.values
+    }
+
     pub(super) fn has_same_end_to_end_id(&self, other: &Self) -> bool {
         self.end_to_end_hash == other.end_to_end_hash
     }

@@ -23,6 +23,8 @@ pub(crate) struct Identity {
     uetr: Option<TransferId>,
     transaction_id: Option<TransferId>,
     end_to_end_id: Option<TransferId>,
+    /// The ids of `UETR` and `TxId`, even if one is the transfer id.
+    stated_ids: [Option<TransferId>; 2],
     /// See [`Self::with_content_guard`].
     content_id: Option<TransferId>,
 }
@@ -44,11 +46,19 @@ pub(crate) struct SearchResult {
 
 impl Identity {
     pub fn new(record: Record, references: &References) -> Self {
-        let [uetr, transaction_id] = [IdElement::Uetr, IdElement::TransactionId]
-            .map(|element| references.derive_id(element).filter(|id| *id != record.id));
+        let stated_ids =
+            [IdElement::Uetr, IdElement::TransactionId].map(|x| references.derive_id(x));
+        Self::from_ids(record, stated_ids, references.derive_id(IdElement::EndToEndId))
+    }
+
+    fn from_ids(
+        record: Record,
+        stated_ids: [Option<TransferId>; 2],
+        end_to_end_id: Option<TransferId>,
+    ) -> Self {
+        let [uetr, transaction_id] = stated_ids.map(|id| id.filter(|id| *id != record.id));
         let transaction_id = transaction_id.filter(|id| Some(*id) != uetr);
-        let end_to_end_id = references.derive_id(IdElement::EndToEndId);
-        Self { record, uetr, transaction_id, end_to_end_id, content_id: None }
+        Self { record, uetr, transaction_id, end_to_end_id, stated_ids, content_id: None }
     }
 
     /// Also guards `MsgId`, `EndToEndId` and the values. If the message types have different
@@ -70,21 +80,36 @@ impl Identity {
         Ok(Self { content_id: Some(id), ..self })
     }
 
-    /// Changes to the fallback id if the transfer id follows from `EndToEndId`, and records a
-    /// reference of a payment with another one. Both elements map to the same ids.
-    pub async fn with_unused_id(self, ledger: &Ledger<'_>) -> Result<Self, Unavailable> {
+    /// Changes to the fallback id if `EndToEndId` is registered for `type_name`, and its id records a
+    /// reference of a payment with another one. All elements map to the same ids.
+    pub async fn with_unused_id(
+        self,
+        ledger: &Ledger<'_>,
+        type_name: &str,
+    ) -> Result<Self, Unavailable> {
         let id = self.record.id;
         let holder =
             if self.end_to_end_id == Some(id) { ledger.find_entry(id, 0).await? } else { None };
         let Some(holder) = holder.filter(|entry| entry.get_entry().is_record()) else {
             return Ok(self);
         };
-        let is_taken = match fetch_record(ledger, &holder).await? {
-            Some(other) => !self.record.has_same_end_to_end_id(&other),
-            None => ledger.find_entry(derive_fallback_id(id), 0).await?.is_some(),
-        };
-        let id = if is_taken { derive_fallback_id(id) } else { id };
-        Ok(Self { record: self.record.with_id(id), ..self })
+        let (registry, member) = (ledger.get_registry(), ledger.get_member());
+        if registry.list_elements(ledger, member, Some(type_name)).await? != [IdElement::EndToEndId]
+        {
+            return Ok(self);
+        }
+        // Without a `TxId` that tells them apart, this may be a copy that has moved its `TxId`.
+        let is_other = fetch_record(ledger, &holder).await?.is_some_and(|other| {
+            !self.record.has_same_end_to_end_id(&other)
+                && (self.stated_ids[1].is_some() || !self.record.has_same_content(&other))
+        });
+        let fallback_id = derive_fallback_id(id);
+        if !is_other && ledger.find_entry(fallback_id, 0).await?.is_none() {
+            return Ok(self);
+        }
+        let identity =
+            Self::from_ids(self.record.with_id(fallback_id), self.stated_ids, self.end_to_end_id);
+        Ok(Self { content_id: self.content_id, ..identity })
     }
 
     /// Returns `transfer` as it is sent if no reference is in use, or else after `search`.
@@ -123,6 +148,15 @@ impl Identity {
                 continue;
             };
             if self.is_first_attempt(ledger, &holder).await? {
+                continue;
+            }
+            // The transfer id is a `TxId` that several earlier payments have, and leads to any of them.
+            if (id, Some(id)) == (self.record.id, self.stated_ids[1])
+                && holder.get_entry().is_record()
+                && is_reused(ledger, id).await?
+            {
+                result.entries.extend(self.list_same_message(ledger, id).await?);
+                result.entries.push(holder);
                 continue;
             }
             match follow_records(ledger, holder.clone()).await? {
@@ -219,11 +253,30 @@ impl Identity {
         if self.record.has_uetr || !is_reused(ledger, transaction_id).await? {
             return Ok(entries);
         }
+        entries.extend(self.list_same_message(ledger, transaction_id).await?);
+        self.select_same_message(ledger, entries).await
+    }
+
+    /// Returns the payments with a `UETR`, this `MsgId` and the reused `transaction_id`.
+    async fn list_same_message(
+        &self,
+        ledger: &Ledger<'_>,
+        transaction_id: TransferId,
+    ) -> Result<Vec<CertifiedEntry>, Unavailable> {
+        let mut entries = Vec::new();
         for id in self.record.with_uetr().list_guard_ids(transaction_id) {
-            if let Some(holder) = ledger.find_entry(id, min_height).await? {
+            if let Some(holder) = ledger.find_entry(id, 0).await? {
                 entries.extend(follow_records(ledger, holder).await?);
             }
         }
+        self.select_same_message(ledger, entries).await
+    }
+
+    async fn select_same_message(
+        &self,
+        ledger: &Ledger<'_>,
+        entries: Vec<CertifiedEntry>,
+    ) -> Result<Vec<CertifiedEntry>, Unavailable> {
         let mut originals = Vec::new();
         for entry in entries {
             if self.record.has_same_message(&describe_payment(ledger, &entry).await?) {

@@ -125,7 +125,7 @@ impl PreparedTransaction {
         transfer: Transfer,
     ) -> Result<TransactionStatus, Unavailable> {
         for _ in 0..MAX_ATTEMPT_COUNT {
-            identity = identity.with_unused_id(ledger).await?;
+            identity = identity.with_unused_id(ledger, self.transaction.get_type_name()).await?;
             let search = identity.search_entries(ledger, 0).await?;
             if let Some((entry, is_copy)) = self.select_entry(ledger, &search.entries, true).await?
             {
@@ -171,9 +171,9 @@ impl PreparedTransaction {
         };
         let is_answered = earlier.is_repeat || earlier.original.is_some_and(|x| x.reason.is_none());
         let Some(id) = id.filter(|_| !is_answered) else { return Ok(earlier) };
-        let values = (OPERATOR, ledger.get_configuration().currencies[0].code, 0);
-        let record = Record::new(id, self.transaction.get_message_id(), references, values);
-        if !Identity::new(record, references).record_other_ids(ledger).await? {
+        let identity = self.find_unsent_identity(ledger, id).await?;
+        let id = identity.record.id;
+        if !identity.record_other_ids(ledger).await? {
             return Ok(earlier);
         }
         let holder = ledger.close_id(id).await?;
@@ -226,13 +226,29 @@ impl PreparedTransaction {
     ) -> Result<Vec<CertifiedEntry>, Unavailable> {
         if let Some(payment) = &self.payment {
             let id = self.find_unregistered_id(ledger, payment).await?.unwrap_or(own_id);
-            let identity = self.build_identity(id, payment).with_unused_id(ledger).await?;
+            let identity = self.build_identity(id, payment);
+            let identity =
+                identity.with_unused_id(ledger, self.transaction.get_type_name()).await?;
             return identity.list_originals(ledger, min_height).await;
         }
-        let Some(entry) = ledger.find_entry(own_id, min_height).await? else {
+        let id = self.find_unsent_identity(ledger, own_id).await?.record.id;
+        let Some(entry) = ledger.find_entry(id, min_height).await? else {
             return Ok(Vec::new());
         };
         Ok(Vec::from_iter(follow_records(ledger, entry).await?))
+    }
+
+    /// Returns the identity of a transaction with the reference `id` that describes no payment.
+    async fn find_unsent_identity(
+        &self,
+        ledger: &Ledger<'_>,
+        id: TransferId,
+    ) -> Result<Identity, Unavailable> {
+        let (references, message_id) =
+            (&self.transaction.references, self.transaction.get_message_id());
+        let values = (OPERATOR, ledger.get_configuration().currencies[0].code, 0);
+        let identity = Identity::new(Record::new(id, message_id, references, values), references);
+        identity.with_unused_id(ledger, self.transaction.get_type_name()).await
     }
 
     /// Returns the id under which the transaction was paid or closed, if no guard would reveal it.
