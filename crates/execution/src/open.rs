@@ -13,7 +13,7 @@ use crate::{
     DamageReport, Executor, ID_CHAIN_NAME, LOG_NAME, Store, StoreError,
     checkpoint::{INDEX_NAME, SavedState, read_copy, write_copy},
     error::Result,
-    history::{BackfillProgress, RestoredHistory},
+    history::{BackfillProgress, HistoryPart, RestoredHistory},
     rebuild::discard_ledger,
     repair::CHUNK_LOG_NAME,
 };
@@ -200,7 +200,9 @@ impl Store {
         let has_ended = height == history.get_base_height()
             && is_ended(&part.records)
             && is_ended(&part.summaries.file);
-        if height > 0 && !has_ended {
+        if has_ended {
+            self.check_ended_segments(part)?;
+        } else if height > 0 {
             match history.read_summary(height).and_then(|summary| history.read_record(&summary)) {
                 Err(error @ StorageError::Damaged { .. }) if height < history.get_base_height() => {
                     return Err(error);
@@ -218,6 +220,27 @@ impl Store {
         }
         let mut log = self.backfill_log.lock();
         log.iter_mut().try_for_each(|log| backfilled.end_segments(&*self.file_system, log))
+    }
+
+    /// Verifies the lengths of the local segments of `part`, which no longer grows.
+    fn check_ended_segments(&self, part: &HistoryPart) -> pelham_storage::Result<()> {
+        let report_once = |error: StorageError| {
+            if error.get_unreadable_file().and_then(|x| self.damage.get_file_state(x)).is_none() {
+                self.damage.report_error(&error);
+            }
+        };
+        if part.certificates.read_slot_count()? == 0 {
+            report_once(StorageError::damaged(part.names.certificates, "it is missing"));
+        }
+        let names = self.file_system.list_files().for_file("the data directory")?;
+        for (series, count) in part.count_ended_segments() {
+            let indexes = names.iter().filter_map(|name| series.parse_file_name(name));
+            for index in indexes.filter(|index| *index < count) {
+                SegmentedFile::verify_segment(self.file_system.clone(), &series.name, index)
+                    .unwrap_or_else(report_once);
+            }
+        }
+        Ok(())
     }
 
     fn report_missing_segments(&self) -> pelham_storage::Result<()> {

@@ -203,7 +203,12 @@ impl Audit {
                 Ok(report) => return Ok(AuditReport { resumed_height, ..report }),
                 Err(error) => error,
             };
-            if last_failure.replace(error.to_string()) == last_failure {
+            // A violation of the whole view names its last height, which grows.
+            let failure = match &error {
+                AuditError::Violation { reason, .. } => (*reason).to_owned(),
+                error => error.to_string(),
+            };
+            if last_failure.replace(failure) == last_failure {
                 return Err(error);
             }
             let Source { network, checkpoint, .. } = &*self.source;

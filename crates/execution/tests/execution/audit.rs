@@ -360,3 +360,17 @@ fn an_audit_does_not_resume_at_a_height_that_was_written_again() {
     validator.write_checkpoint().unwrap();
     assert_eq!(resume_audit(&disk, &chain, state), 0);
 }
+
+#[test]
+fn a_failure_counts_although_the_validator_executes_further_heights() {
+    let (chain, disk) = (build_chain(60), MemoryFileSystem::new(1));
+    let mut validator = open_without_checkpoints(&disk, &chain);
+    execute_certified_heights(&mut validator, &chain, 20);
+    (9..=10).for_each(|height| erase_certificate(&disk, "store.history.certificates", height));
+    let audit = Audit::open(disk.clone(), chain.network.clone(), OWN_INDEX).unwrap();
+    let result = audit.run(|_, _| {
+        let height = validator.store.get_executed_height() + 1;
+        execute_certified_heights(&mut validator, &chain, height);
+    });
+    assert!(matches!(result, Err(AuditError::Violation { .. })), "{result:?}");
+}

@@ -342,3 +342,24 @@ fn random_damage_is_restored_across_power_losses() {
         restore_random_damage(&chain, &disk, seed);
     }
 }
+
+#[test]
+fn truncated_or_missing_certificates_of_an_ended_backfill_are_found_at_the_start() {
+    const NAME: &str = "store.history.backfill.certificates";
+    let chain = build_chain(60);
+    let disk = create_replaced_disk(&chain);
+    let config = StoreConfig { segment_bytes: Some(32 << 10), ..StoreConfig::with_small_limits() };
+    let has_damage = || {
+        let validator = TestValidator::open(disk.clone(), chain.network.clone(), OWN_INDEX, config);
+        validator.unwrap().store.has_unrestored_data()
+    };
+    // The first start ends the segments.
+    assert!(!has_damage() && !has_damage());
+    let intact = disk.take_snapshot();
+    disk.open_file(NAME, Access::Buffered).unwrap().set_length(0).unwrap();
+    assert!(has_damage());
+    disk.restore_snapshot(&intact);
+    let names = disk.list_files().unwrap().into_iter().filter(|name| name.starts_with(NAME));
+    names.for_each(|name| disk.remove_file(&name).unwrap());
+    assert!(has_damage());
+}
