@@ -6,8 +6,9 @@
 
 **Cause.** The write timeout starts when the send buffer is full, which takes minutes at one transfer a second.
 
-**Fix.** `TCP_USER_TIMEOUT` of 10 s. A stream writes a cursor at least once a minute, so a silent peer is always noticed.
+**Fix.** `TCP_USER_TIMEOUT` of 10 s on the HTTP/1.1 connection of an event stream. A stream writes a cursor at least once a minute, so a silent peer is always noticed. HTTP/2 has pings.
+At first every connection had it: see `slow-readers-reset.md`.
 
 **Test.** `stream_of_a_consumer_that_has_vanished_is_closed`, which drops packets with a socket filter and so needs no root. It failed before. The tester's reproduction script is `stalled_consumers_hold_streams`.
 
-**Cost.** A caller whose path is down for 10 s while it is sent a response has to reconnect.
+**Cost.** A consumer whose path is down or whose window is closed for 10 s has to reconnect.

@@ -53,6 +53,7 @@ fn stalled_stream_consumers_do_not_block_reads_and_are_evicted() {
 struct BlockedClient {
     socket: TcpStream,
     next_stream_id: u32,
+    reset_count: usize,
 }
 
 impl BlockedClient {
@@ -60,12 +61,13 @@ impl BlockedClient {
     const RST_STREAM: u8 = 3;
     const SETTINGS: u8 = 4;
     const PING: u8 = 6;
+    const WINDOW_UPDATE: u8 = 8;
 
     fn connect(connector: &TestConnector) -> Self {
         let mut socket = TcpStream::connect(connector.url.trim_start_matches("http://")).unwrap();
         socket.set_read_timeout(Some(TIMEOUT)).unwrap();
         socket.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").unwrap();
-        let mut client = Self { socket, next_stream_id: 1 };
+        let mut client = Self { socket, next_stream_id: 1, reset_count: 0 };
         let zero_initial_window = [0, 4, 0, 0, 0, 0];
         client.write_frame(Self::SETTINGS, 0, 0, &zero_initial_window);
         client
@@ -102,6 +104,7 @@ impl BlockedClient {
             self.socket.read_exact(&mut head).unwrap();
             let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
             self.socket.read_exact(&mut payload).unwrap();
+            self.reset_count += usize::from(head[3] == Self::RST_STREAM);
             match (head[3], head[4]) {
                 (Self::SETTINGS, 0) => self.write_frame(Self::SETTINGS, 1, 0, &[]),
                 (Self::PING, 0) => self.write_frame(Self::PING, 1, 0, &payload),
@@ -147,6 +150,44 @@ fn stream_of_a_consumer_that_has_vanished_is_closed() {
     wait_until("the stream is closed", || {
         (read_gauge(&connector, "open_streams") == 0).then_some(())
     });
+}
+
+#[test]
+fn response_that_fits_in_the_socket_buffer_outlasts_a_closed_window() {
+    let cluster = TestCluster::create();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let address: std::net::SocketAddr =
+        connector.url.trim_start_matches("http://").parse().unwrap();
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    socket.set_recv_buffer_size(2048).unwrap();
+    socket.connect(&address.into()).unwrap();
+    let (mut socket, mut response) = (TcpStream::from(socket), String::new());
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let headers = format!("connection: close\r\nauthorization: {}", connector.authorization);
+    write!(socket, "GET /openapi.json HTTP/1.1\r\nhost: test\r\n{headers}\r\n\r\n").unwrap();
+    thread::sleep(Duration::from_secs(15));
+    socket.read_to_string(&mut response).unwrap();
+    assert!(response.ends_with(&connector.get_path("/openapi.json").expect_text(200)));
+}
+
+#[test]
+fn http2_streams_that_share_a_slow_connection_are_not_reset() {
+    let cluster = TestCluster::create();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let mut client = BlockedClient::connect(&connector);
+    let large_initial_window = [0, 4, 0, 16, 0, 0];
+    client.write_frame(BlockedClient::SETTINGS, 0, 0, &large_initial_window);
+    (0..100).for_each(|_| client.send_request(&connector, "/openapi.json"));
+    client.wait_for_frames(BlockedClient::HEADERS, 100);
+    for _ in 0..30 {
+        client.write_frame(BlockedClient::WINDOW_UPDATE, 0, 0, &16_384u32.to_be_bytes());
+        thread::sleep(Duration::from_millis(500));
+        client.write_frame(BlockedClient::PING, 0, 0, &[0; 8]);
+        client.wait_for_frames(BlockedClient::PING, 1);
+    }
+    client.send_request(&connector, "/v1/none");
+    client.wait_for_frames(BlockedClient::HEADERS, 1);
+    assert_eq!(client.reset_count, 0);
 }
 
 #[test]

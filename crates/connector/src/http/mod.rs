@@ -13,6 +13,7 @@ mod reads;
 mod request_log;
 mod response;
 mod server;
+mod socket;
 mod statement;
 mod stream;
 mod submit;

@@ -15,6 +15,7 @@ use std::{
 use axum::{Extension, body::Body, response::Response};
 use bytes::{Buf, Bytes};
 use hyper::body::{Body as HttpBody, Frame, SizeHint};
+use parking_lot::Mutex;
 use tokio::{
     sync::OwnedSemaphorePermit,
     time::{Instant, sleep},
@@ -23,7 +24,11 @@ use tokio::{
 /// The time for which a consumer may accept nothing. Its connection or HTTP/2 stream then ends.
 pub(super) const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most bytes that the server gets at a time: one HTTP/2 frame.
-const CHUNK_BYTES: usize = 16 << 10;
+pub(super) const CHUNK_BYTES: usize = 16 << 10;
+/// A chunk that is accepted after this long shows that its connection is slow, but is being read.
+const MIN_SLOW_WAIT: Duration = Duration::from_secs(1);
+/// The longest time for which a stream waits while others of a slow connection are served.
+const MAX_TURN_WAIT: Duration = Duration::from_secs(300);
 
 tokio::task_local! {
     /// The time since which this HTTP/2 stream has been sending its last chunk, if it still is.
@@ -81,21 +86,38 @@ impl HttpBody for ChunkedBody {
     }
 }
 
-/// Runs each HTTP/2 stream until a chunk has waited for [`WRITE_TIMEOUT`]. Dropping it then resets
-/// the stream, and leaves the connection's others alone.
+/// Runs each HTTP/2 stream of one connection until a chunk has waited for [`WRITE_TIMEOUT`], unless it
+/// may only be waiting for its turn. Dropping it then resets the stream, and leaves the others alone.
 #[derive(Clone)]
-pub(super) struct StreamExecutor;
+pub(super) struct StreamExecutor {
+    /// The last time at which any stream's chunk was accepted after [`MIN_SLOW_WAIT`].
+    slow_progress_at: Arc<Mutex<Instant>>,
+}
+
+impl StreamExecutor {
+    pub fn new() -> Self {
+        Self { slow_progress_at: Arc::new(Mutex::new(Instant::now())) }
+    }
+}
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamExecutor {
     fn execute(&self, stream: F) {
+        let slow_progress_at = self.slow_progress_at.clone();
         tokio::spawn(SENDING_SINCE.scope(Cell::new(None), async move {
             let (mut stream, mut timer) = (pin!(stream), pin!(sleep(WRITE_TIMEOUT)));
             let poll_stream = |context: &mut Context<'_>| {
-                if stream.as_mut().poll(context).is_ready() {
+                let previous = SENDING_SINCE.with(Cell::get);
+                let is_finished = stream.as_mut().poll(context).is_ready();
+                let since = SENDING_SINCE.with(Cell::get).filter(|_| !is_finished);
+                if since != previous && previous.is_some_and(|x| x.elapsed() >= MIN_SLOW_WAIT) {
+                    *slow_progress_at.lock() = Instant::now();
+                }
+                if is_finished {
                     return Poll::Ready(());
                 }
-                let Some(since) = SENDING_SINCE.with(Cell::get) else { return Poll::Pending };
-                timer.as_mut().reset(since + WRITE_TIMEOUT);
+                let Some(since) = since else { return Poll::Pending };
+                let deadline = since.max(*slow_progress_at.lock()) + WRITE_TIMEOUT;
+                timer.as_mut().reset(deadline.min(since + MAX_TURN_WAIT));
                 timer.as_mut().poll(context)
             };
             poll_fn(poll_stream).await;

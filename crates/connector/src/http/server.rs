@@ -1,11 +1,21 @@
 //! The listener: HTTP/1.1 and HTTP/2, with TLS unless the address is loopback.
 
-use std::{io, net::SocketAddr, path::PathBuf, pin::pin, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    path::PathBuf,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use axum::Router;
 use futures_util::TryFutureExt;
 use hyper::{
-    Request,
+    Request, Version,
     body::Incoming,
     server::conn::{http1, http2},
     service::{Service as _, service_fn},
@@ -19,10 +29,7 @@ use pelham_client::Client;
 use pelham_config::{ConfigError, read_private_file};
 use pelham_payments::Settler;
 use pelham_types::OPERATOR;
-use rustix::{
-    net::sockopt::set_tcp_user_timeout,
-    process::{Resource, getrlimit},
-};
+use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader},
     net::{TcpListener, TcpSocket, TcpStream},
@@ -45,7 +52,8 @@ use super::{
     admission::Admission,
     build_router,
     metrics::Metrics,
-    response::{ChunkedBody, StreamExecutor, WRITE_TIMEOUT},
+    response::{CHUNK_BYTES, ChunkedBody, StreamExecutor, WRITE_TIMEOUT},
+    socket::CallerSocket,
 };
 
 /// In HTTP/1.1, each pending request occupies a connection.
@@ -250,18 +258,18 @@ async fn serve_socket(
     watcher: Watcher,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    // The send buffer of a slow stream would hide a consumer that has vanished for minutes.
-    set_tcp_user_timeout(&socket, WRITE_TIMEOUT.as_millis() as u32)?;
     let peer = socket.peer_addr()?;
+    let stream_signal = Arc::new(AtomicBool::new(false));
+    let socket = CallerSocket { stream: socket, needs_user_timeout: stream_signal.clone() };
     let mut socket = TimeoutStream::new(socket);
     socket.set_write_timeout(Some(WRITE_TIMEOUT));
     let socket = Box::pin(socket);
     match tls {
         Some(tls) => {
             let stream = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
-            serve_http(stream, peer, router, watcher).await
+            serve_http(stream, peer, router, watcher, stream_signal).await
         }
-        None => serve_http(socket, peer, router, watcher).await,
+        None => serve_http(socket, peer, router, watcher, stream_signal).await,
     }
 }
 
@@ -270,17 +278,24 @@ async fn serve_http(
     peer: SocketAddr,
     router: Router,
     watcher: Watcher,
+    stream_signal: Arc<AtomicBool>,
 ) -> io::Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer);
+        // In HTTP/2, pings detect a consumer that has vanished.
+        if request.uri().path() == "/v1/stream" && request.version() != Version::HTTP_2 {
+            stream_signal.store(true, Ordering::Relaxed);
+        }
         router.call(request).map_ok(ChunkedBody::wrap_response)
     });
     let mut stream = BufReader::with_capacity(HTTP2_PREFIX.len(), stream);
     if timeout(HEADER_TIMEOUT, stream.fill_buf()).await?? == HTTP2_PREFIX {
-        let connection = http2::Builder::new(StreamExecutor)
+        let connection = http2::Builder::new(StreamExecutor::new())
             .timer(TokioTimer::new())
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+            // What is in this buffer holds no permit.
+            .max_send_buf_size(CHUNK_BYTES)
             .keep_alive_interval(WRITE_TIMEOUT)
             .keep_alive_timeout(WRITE_TIMEOUT)
             .serve_connection(TokioIo::new(stream), service);
