@@ -148,7 +148,7 @@ def check_uniqueness(record: Record) -> Iterator[str]:
 
 
 def check_authenticity(record: Record) -> Iterator[str]:
-    """Every entry was submitted, or is an account's one opening balance."""
+    """Every entry but a marker was submitted, or is an account's one opening balance."""
     instructions = {submission.instruction for submission in record.submissions}
     opening_balances = {
         (OPERATOR, member, currency, OPENING_BALANCE_MAJOR_UNITS * 10**exponent)
@@ -156,7 +156,7 @@ def check_authenticity(record: Record) -> Iterator[str]:
         for currency, exponent in CURRENCY_EXPONENTS.items()
     }
     operation_count = 0
-    for entry in record.list_entries():
+    for entry in record.list_transfer_entries():
         item = entry.instruction
         funding = (item.debtor, item.creditor, item.currency, item.amount)
         if entry.height <= record.opening_height and funding in opening_balances:
@@ -174,7 +174,7 @@ def check_outcomes(record: Record) -> Iterator[str]:
     """Every outcome is the model's, and `expired` needs a resolved ID, not a wrong clock."""
     placeholders = collect_placeholders(record)
     model = LedgerModel(record.member_count, CURRENCY_EXPONENTS)
-    for entry in record.list_entries():
+    for entry in record.list_transfer_entries():
         is_expired = entry.instruction in placeholders
         expected = model.execute_instruction(entry.instruction, is_expired=is_expired)
         if entry.outcome != expected:

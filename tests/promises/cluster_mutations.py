@@ -10,9 +10,12 @@ from record import Block, ConnectorAnswer, Entry, Record, Submission
 
 
 def replace_last_entry(record: Record, *entries: Entry) -> Record:
-    index = record.list_entries()[-1].height - 1
+    last = record.list_transfer_entries()[-1]
+    index, earlier = last.height - 1, record.blocks[last.height - 1].entries
     blocks = list(record.blocks)
-    blocks[index] = Block(blocks[index].header, [*blocks[index].entries[:-1], *entries])
+    blocks[index] = Block(
+        blocks[index].header, [*earlier[: last.position], *entries, *earlier[last.position + 1 :]]
+    )
     return replace(record, blocks=blocks)
 
 
@@ -21,7 +24,7 @@ def add_submission(record: Record, submission: Submission) -> Record:
 
 
 def mutate_ledger(record: Record) -> Iterator[tuple[Check, str, Record]]:
-    entry = record.list_entries()[-1]
+    entry = record.list_transfer_entries()[-1]
     yield checks.check_header_chain, "omitted entry", replace_last_entry(record)
     first_block = Block(record.blocks[0].header | {"time_ms": 1}, record.blocks[0].entries)
     forked = replace(record, blocks=[first_block, *record.blocks[1:]])
@@ -112,7 +115,7 @@ def mutate_times(record: Record) -> Iterator[tuple[Check, str, Record]]:
     for name, time_ms in [("past time", 1), ("future time", record.finished_unix_ms + 60_000)]:
         block = Block(record.blocks[-1].header | {"time_ms": time_ms}, [])
         yield checks.check_ledger_time, name, replace(record, blocks=[*record.blocks, block])
-    entry = record.list_entries()[-1]
+    entry = record.list_transfer_entries()[-1]
     receipt = ConnectorAnswer(1, 0.0, 1.0, is_read=False, height=entry.height)
     for check, pid, started_s in [
         (checks.check_monotonic_reads, 1, 1.1),

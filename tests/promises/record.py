@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Any
 
-from ledger_model import OPERATION_CURRENCY, Account, Instruction, TransferKey
+from ledger_model import OPERATION_CURRENCY, OPERATOR, Account, Instruction, TransferKey
 
 JsonObject = dict[str, Any]
 
@@ -20,6 +20,12 @@ class Entry:
     @property
     def cursor(self) -> tuple[int, int]:
         return (self.height, self.position)
+
+    @property
+    def has_marker_values(self) -> bool:
+        item = self.instruction
+        is_record = item.debtor != OPERATOR and (item.creditor, item.amount) == (OPERATOR, 0)
+        return is_record and self.outcome in ("unknown_creditor", "expired")
 
 
 @dataclass(frozen=True)
@@ -169,10 +175,19 @@ class Record:
     def index_entries(self) -> dict[TransferKey, Entry]:
         return {entry.instruction.key: entry for entry in self.list_entries()}
 
-    def list_member_entries(self, member: int) -> list[Entry]:
+    def list_transfer_entries(self) -> list[Entry]:
+        """Omits the marker with which a command or a connector starts each bundle."""
+        keys = {submission.instruction.key for submission in self.submissions}
         return [
             entry
             for entry in self.list_entries()
+            if entry.instruction.key in keys or not entry.has_marker_values
+        ]
+
+    def list_member_entries(self, member: int) -> list[Entry]:
+        return [
+            entry
+            for entry in self.list_transfer_entries()
             if member in (entry.instruction.debtor, entry.instruction.creditor)
         ]
 
