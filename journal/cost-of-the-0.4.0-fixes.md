@@ -13,4 +13,4 @@ The first run of 99a9f91 was the machine's first, so it shows no gain. `respelle
 The commits after f6ede7a were not timed. They include the marker in each bundle of a command or a connector.
 
 That marker also broke two checks, which counted every entry as a transfer: the metrics test, and the black-box check's streams, authenticity and outcomes. The black-box check now omits
-an entry that no client submitted only if it is a member's record with the amount 0, and was not settled. No second person has checked that change.
+an entry that no client submitted only if it is a record with the amount 0, and was not settled. No second person has checked that change.

@@ -24,7 +24,7 @@ class Entry:
     @property
     def has_marker_values(self) -> bool:
         item = self.instruction
-        is_record = item.debtor != OPERATOR and (item.creditor, item.amount) == (OPERATOR, 0)
+        is_record = (item.creditor, item.amount) == (OPERATOR, 0)
         return is_record and self.outcome in ("unknown_creditor", "expired")
 
 
