@@ -72,7 +72,9 @@ fn a_signal_during_the_wait_for_the_configuration_leaves_complete_outputs() {
     for (index, signal) in [Signal::INT, Signal::TERM, Signal::QUIT].into_iter().enumerate() {
         let [table, message] = [format!("a{index}.csv"), format!("b{index}.xml")];
         write_files(&cluster, &[(&table, PAYMENTS), (&message, PACS008)]);
-        let silent_validator = std::net::TcpListener::bind(address).unwrap();
+        // Until its `exec`, a child of another test holds a copy of the previous listener.
+        let silent_validator =
+            wait_until("the port is free", || std::net::TcpListener::bind(address).ok());
         let command =
             cluster.build_client_command(0, &format!("submit {table} {message} --timeout 3600"));
         let mut process = ChildProcess::spawn(command).unwrap();

@@ -117,10 +117,12 @@ fn successor_that_exits_at_the_handover_needs_only_a_restart_and_can_move() {
     test.spawn_validator(2, &[]);
     assert_eq!(test.take_validator(2).wait_for_exit(TIMEOUT).unwrap().code(), Some(1));
     drop(status_socket);
+    // Until its `exec`, a child of another test holds a copy of each socket.
+    wait_until("the status port is free", || TcpListener::bind(config.status_address).ok());
 
     let content: Value = serde_json::from_slice(&fs::read(test.get_path(&card)).unwrap()).unwrap();
-    let mesh_socket =
-        UdpSocket::bind(content["seat"]["addresses"]["mesh_address"].as_str().unwrap()).unwrap();
+    let mesh_address = content["seat"]["addresses"]["mesh_address"].as_str().unwrap();
+    let mesh_socket = UdpSocket::bind(mesh_address).unwrap();
     test.spawn_validator(2, &[]);
     // The receipt may be unavailable until the successor votes.
     test.run_as(
@@ -131,6 +133,7 @@ fn successor_that_exits_at_the_handover_needs_only_a_restart_and_can_move() {
     );
     assert_eq!(test.take_validator(2).wait_for_exit(TIMEOUT).unwrap().code(), Some(1));
     drop(mesh_socket);
+    wait_until("the mesh port is free", || UdpSocket::bind(mesh_address).ok());
     test.start_validators([2]);
     assert_eq!(test.pay_one_euro(0, 1), "settled");
 

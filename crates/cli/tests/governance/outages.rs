@@ -14,7 +14,7 @@ use serde_json::json;
 use crate::{
     OPERATOR,
     connector::TestConnector,
-    support::{CommandResult, TestCluster},
+    support::{CommandResult, TestCluster, wait_until},
 };
 
 const PACS008: &str = include_str!("../../../../examples/messages/pacs008.xml");
@@ -22,9 +22,15 @@ const PACS008: &str = include_str!("../../../../examples/messages/pacs008.xml");
 const OUTAGE: Duration = Duration::from_secs(3);
 
 impl TestCluster {
-    /// Sends `signal` to all running validators.
+    /// Sends `signal` to all running validators. After SIGSTOP, waits until they are stopped.
     pub fn signal_validators(&mut self, signal: Signal) {
         self.validators.iter_mut().flatten().for_each(|process| process.send_signal(signal));
+        for process in self.validators.iter().flatten().filter(|_| signal == Signal::STOP) {
+            wait_until("the validator is stopped", || {
+                let stat = fs::read_to_string(format!("/proc/{}/stat", process.get_pid())).ok();
+                stat.is_none_or(|x| x.contains(") T ") || x.contains(") Z ")).then_some(())
+            });
+        }
     }
 
     fn add_francs(&self) {
@@ -179,7 +185,5 @@ fn an_idle_connector_keeps_polling() {
     };
     // More than the polls for signing, of which there are at most four until the timeout.
     let expected_count = count_reads() + 10;
-    crate::support::wait_until("the connector has polled", || {
-        (count_reads() >= expected_count).then_some(())
-    });
+    wait_until("the connector has polled", || (count_reads() >= expected_count).then_some(()));
 }
