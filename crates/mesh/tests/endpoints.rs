@@ -307,15 +307,22 @@ fn link_is_intermittent_while_cut_offs_follow_each_other() {
 #[test]
 fn peer_that_is_only_late_gets_few_repeats() {
     let mut cluster = Cluster::start_connected(3, 60_000);
-    let mut packet_count = 0;
+    let (mut message_lengths, mut heartbeat_times_ms) = (Vec::new(), Vec::new());
     for step in 1..=20 {
         cluster.publish(0, step, &[0; 5000], Priority::Normal);
-        cluster.run(50, |_, packet| {
-            packet_count += usize::from(packet.sender == 0 && packet.recipient == 2);
+        cluster.run(50, |now_ms, packet| {
+            match (packet.sender, packet.recipient, packet.bytes.len()) {
+                (0, 2, 0..100) => heartbeat_times_ms.push(now_ms),
+                (0, 2, length) => message_lengths.push(length / 1000 * 1000),
+                _ => {}
+            }
             packet.sender != 2
         });
     }
-    assert!(packet_count <= 20 + 5, "{packet_count} packets for 20 messages and the heartbeats");
+    assert_eq!(message_lengths, [5000; 20]);
+    // The jitter shortens the heartbeat's interval of 250 ms by at most half.
+    let is_spaced = heartbeat_times_ms.is_sorted_by(|first_ms, next_ms| first_ms + 125 <= *next_ms);
+    assert!(is_spaced, "heartbeats at {heartbeat_times_ms:?} ms");
 }
 
 #[test]
@@ -425,4 +432,48 @@ fn link_follows_a_path_that_carries_medium_packets_and_later_large_ones() {
     assert!(lengths.iter().filter(|&&length| length > 6000).count() >= 10, "{lengths:?}");
     cluster.run(100, |_, _| true);
     assert_eq!(cluster.list_messages(1).len(), 13_000 / 20);
+}
+
+/// The peer acknowledges every probe, so the link lifts its limit and soon sets it again.
+#[test]
+fn peer_that_acknowledges_only_probes_and_small_packets_draws_few_probes() {
+    let (mut cluster, mut probe_count) = (Cluster::start_connected(2, 60_000), 0);
+    for step in 0..1000 {
+        let length = if step % 2 == 0 { 2000 } else { 100 };
+        cluster.publish(0, 0, &vec![0; length], Priority::Normal);
+        cluster.run(10, |_, packet| {
+            let is_probe = packet.bytes.len() == 60_000;
+            probe_count += usize::from(is_probe);
+            is_probe || packet.bytes.len() <= 1400
+        });
+    }
+    assert!((1..=5).contains(&probe_count), "{probe_count} probes in 10 s");
+}
+
+/// Each cut-off loses the largest packet so far, but also small ones.
+#[test]
+fn cut_offs_do_not_limit_the_packet_size() {
+    let mut cluster = Cluster::start_connected(2, 60_000);
+    for _ in 0..10 {
+        for (length, is_delivered) in [(20_000, false), (500, false), (500, true)] {
+            cluster.publish(0, 0, &vec![0; length], Priority::Normal);
+            cluster.run(5, |_, packet| {
+                assert!(packet.bytes.len() < 60_000, "the link probes its packet size");
+                is_delivered
+            });
+        }
+        cluster.run(200, |_, _| true);
+    }
+}
+
+/// Lost small packets slow the detection, but must not prevent it.
+#[test]
+fn link_shrinks_its_packets_when_a_lossy_path_drops_large_ones() {
+    let (mut cluster, mut rng) = (Cluster::start_connected(2, 9000), rand::rng());
+    cluster.publish(0, 1, &[1; 5000], Priority::Normal);
+    for _ in 0..2000 {
+        cluster.publish(0, 0, b"vote", Priority::Urgent);
+        cluster.run(10, |_, packet| packet.bytes.len() <= 1400 && rng.random_bool(0.3));
+    }
+    assert!(cluster.list_messages(1).contains(&&[1; 5000][..]));
 }

@@ -1,0 +1,22 @@
+# Cut-offs limited a link's packets, and a peer drew probes
+
+**Found by** CI, where `peers_that_feign_loss_draw_bounded_traffic` failed. The fix of `path-mtu-medium-packets.md` had caused it.
+
+**Symptom.** The test has no clock or thread, only fresh seeds. Its first case failed for none of 4,000 seeds on 0.3.0, and for 1,060 after that fix: a peer drew up to 707 KB/s and 317 packets a second, against 503 and 53.
+
+**Cause.** There were two.
+
+- A cut-off usually loses the largest packet so far, and no packet of that size need ever be acknowledged later. So any six cut-offs looked like a black hole, on honest links too.
+- A probe has the route's full size, and was charged to nothing. Each new limit also sent one at once, so a peer could repeat that.
+
+**Fix.** An acknowledgement that also skips a small packet is an eighth of the evidence. It still counts, because a path can have both a black hole and heavy loss. Probes take at most 30 KB/s of a link, across limits.
+
+**Tests.** `cut_offs_do_not_limit_the_packet_size` and `peer_that_acknowledges_only_probes_and_small_packets_draws_few_probes` (35 probes in 10 s) failed before. The test that CI ran is unchanged.
+Its first case now fails for 2 of 100,000 seeds, in which the peer happens to skip exactly what a black hole would. A peer that imitates a black hole can always get small packets, as in 0.3.0, but no more bytes.
+
+**Cost.** Under heavy loss a black hole takes up to 48 acknowledgements to detect. On a route of 65,000 bytes a limit is probed every 2 s at most.
+
+## Another test that failed by chance
+
+`peer_that_is_only_late_gets_few_repeats` failed in 37 of 1,000 runs, on 0.3.0 too. The test was wrong: it allowed 5 heartbeats in a second, but their interval is drawn from 125 to 342 ms, on purpose.
+It now counts both kinds of packet. It allows no repeat, where it had allowed one or two in most runs, and no two heartbeats within 125 ms.
