@@ -12,5 +12,4 @@
 
 **Cost.** If fewer than f + k + 1 validators started with a right clock, the others follow their corrections only after 15 minutes or a restart.
 
-**What remains.** More than k validators that start while all wall clocks are ahead can still move ledger time, which is beyond the fault bounds. After a reboot, nothing on a machine can tell a wrong clock from a long outage.
-Block 1 can still be backdated (`clock-steps.md`), which expires nothing.
+More than k restarts are the subject of [a later entry](reboots-during-clock-step.md).

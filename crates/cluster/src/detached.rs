@@ -5,7 +5,7 @@
 
 use std::{fs, os::fd::OwnedFd, path::PathBuf, process::Command, time::Instant};
 
-use pelham_runtime::get_mirror_path;
+use pelham_runtime::{get_clock_record_path, get_mirror_path};
 use pelham_types::{AccountId, ValidatorIndex};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
@@ -73,13 +73,15 @@ impl Cluster {
         Ok(running_count)
     }
 
-    /// Removes the sequence mirrors from `/dev/shm`, as a reboot does. No validator may be running.
+    /// Removes the sequence mirrors and clock records from `/dev/shm`, as a reboot does. No validator
+    /// may be running.
     /// A copied directory shares them with its original, whose running validators keep theirs.
     pub fn remove_mirrors(&self) {
         let network = self.get_network();
         for index in network.bounds.iter_members().filter(|x| !self.has_foreign_status(*x)) {
             // A validator that never started has no mirror.
             fs::remove_file(get_mirror_path(network.id, index)).ok();
+            fs::remove_file(get_clock_record_path(network.id, index)).ok();
         }
     }
 

@@ -3,7 +3,8 @@
 //! Ledger time never decreases, so a timestamp in the future cannot be undone. The time therefore
 //! advances with the monotonic clock, and follows a step of the wall clock only if the step is
 //! small, if the proposals of f + k + 1 validators confirm it, or if it has lasted for a long time.
-//! A validator that starts during a step cannot check it, so up to k honest ones may be wrong too.
+//! A step forward also needs that fewer than f + k + 1 proposals contradict it, because any number
+//! of validators may have booted during the step, and those cannot check it.
 
 use pelham_types::{FaultBounds, MAX_CLOCK_SKEW_MS, ValidatorIndex};
 
@@ -11,7 +12,7 @@ use pelham_types::{FaultBounds, MAX_CLOCK_SKEW_MS, ValidatorIndex};
 const MAX_UNCONFIRMED_STEP_MS: i128 = 2000;
 /// A larger step that no peer confirms is followed after this long. That covers a network whose
 /// clocks were all wrong at start-up, or whose machines were all suspended.
-const STEP_CONFIRMATION_TIMEOUT_US: u64 = 15 * 60 * 1_000_000;
+pub const STEP_CONFIRMATION_TIMEOUT_US: u64 = 15 * 60 * 1_000_000;
 
 /// A wall clock, checked against the monotonic clock. An *offset* is Unix time minus monotonic time.
 pub(crate) struct GuardedClock {
@@ -22,6 +23,8 @@ pub(crate) struct GuardedClock {
     proposals: Vec<Option<(u64, i128)>>,
     /// The wall clock's offset while it is not followed, and the time at which that offset began.
     pending_step: Option<(i128, u64)>,
+    /// The latest reading at which the time was the wall clock's: monotonic and Unix time.
+    accepted_reading: Option<(u64, u64)>,
 }
 
 fn compute_offset_ms(now_us: u64, unix_ms: u64) -> i128 {
@@ -35,7 +38,17 @@ impl GuardedClock {
             offset_ms: None,
             proposals: vec![None; bounds.validator_count],
             pending_step: None,
+            accepted_reading: None,
         }
+    }
+
+    /// Takes `unix_ms` in place of the first reading of the wall clock.
+    pub fn inherit_time(&mut self, now_us: u64, unix_ms: u64) {
+        self.offset_ms.get_or_insert(compute_offset_ms(now_us, unix_ms));
+    }
+
+    pub fn get_accepted_reading(&self) -> Option<(u64, u64)> {
+        self.accepted_reading
     }
 
     /// Returns the same clock for another committee.
@@ -62,6 +75,7 @@ impl GuardedClock {
             || now_us >= self.track_step(now_us, wall_offset_ms - offset_ms, wall_offset_ms)
         {
             (offset_ms, self.pending_step) = (wall_offset_ms, None);
+            self.accepted_reading = Some((now_us, wall_clock_ms));
         }
         self.offset_ms = Some(offset_ms);
         (offset_ms + i128::from(now_us / 1000)).clamp(0, u64::MAX.into()) as u64
@@ -79,7 +93,7 @@ impl GuardedClock {
         };
         let (low_ms, high_ms) = (offsets_ms[self.confirmation_count - 1], offsets_ms[high_index]);
         if wall_offset_ms > offset_ms {
-            offset_ms.max(high_ms.min(wall_offset_ms))
+            offset_ms.max(high_ms.min(low_ms).min(wall_offset_ms))
         } else if low_ms + MAX_UNCONFIRMED_STEP_MS < offset_ms
             && low_ms <= wall_offset_ms + i128::from(MAX_CLOCK_SKEW_MS)
         {
@@ -129,12 +143,32 @@ mod tests {
     fn large_step_needs_more_proposals_than_the_byzantine_and_the_restarted_validators() {
         for stepped_ms in STEPPED_MS {
             let mut clock = start_clock();
+            clock.proposals[5] = None;
             clock.record_proposal(0, ValidatorIndex(1), stepped_ms);
             clock.record_proposal(0, ValidatorIndex(2), stepped_ms);
             assert_eq!(clock.read_unix_ms(1_000_000, stepped_ms + 1000), START_MS + 1000);
             clock.record_proposal(0, ValidatorIndex(3), stepped_ms);
             assert_eq!(clock.read_unix_ms(1_000_000, stepped_ms + 1000), stepped_ms + 1000);
         }
+    }
+
+    #[test]
+    fn step_forward_waits_while_more_than_f_plus_k_proposals_contradict_it() {
+        let (mut clock, stepped_ms) = (start_clock(), START_MS + YEAR_MS);
+        (1..4).for_each(|index| clock.record_proposal(0, ValidatorIndex(index), stepped_ms));
+        assert_eq!(clock.read_unix_ms(0, stepped_ms), START_MS);
+        clock.record_proposal(0, ValidatorIndex(4), stepped_ms);
+        assert_eq!(clock.read_unix_ms(0, stepped_ms), stepped_ms);
+    }
+
+    #[test]
+    fn wall_clock_that_is_ahead_of_the_inherited_time_is_an_unconfirmed_step() {
+        let mut clock = GuardedClock::new(FaultBounds::from_validator_count(6).unwrap());
+        clock.inherit_time(0, START_MS);
+        assert_eq!(clock.read_unix_ms(1_000_000, START_MS + YEAR_MS), START_MS + 1000);
+        assert_eq!(clock.get_accepted_reading(), None);
+        assert_eq!(clock.read_unix_ms(2_000_000, START_MS + 2500), START_MS + 2500);
+        assert_eq!(clock.get_accepted_reading(), Some((2_000_000, START_MS + 2500)));
     }
 
     #[test]

@@ -29,9 +29,11 @@ mod clock;
 mod election;
 mod engine;
 mod shares;
+mod slow_clocks;
 mod voter;
 
 pub use chain::Chain;
+pub use clock::STEP_CONFIRMATION_TIMEOUT_US;
 pub use engine::{Consensus, FINALIZE_WINDOW_ROUNDS, Record, Step, StepContext};
 pub use shares::ShareSet;
 

@@ -382,13 +382,15 @@ fn postdated_block_is_adopted_with_a_wider_clock_margin() {
 }
 
 #[test]
-fn backdated_first_block_gets_a_vote_only_by_adoption() {
+fn backdated_first_block_is_adopted_only_with_more_votes_than_byzantine_and_impaired_ones() {
     let mut scenario = Scenario::new();
     let backdated = scenario.build_proposal(0, scenario.get_genesis(), UNIX_MS - 10_001, &[]);
     scenario.receive_message(0, ConsensusMessage::Proposal(backdated.clone()));
     let others = scenario.receive_proposals(1..5);
     assert_eq!(scenario.take_step(0).votes, others[..1]);
     scenario.receive_votes(0..2, &backdated);
+    assert_eq!(scenario.take_step(1).votes, []);
+    scenario.receive_votes(2..3, &backdated);
     assert_eq!(scenario.take_step(1).votes, [backdated]);
 }
 

@@ -50,13 +50,7 @@ struct MirrorFile {
 
 impl MirrorFile {
     fn open(path: &Path, data_directory: &Path) -> io::Result<Self> {
-        let directory = path.parent().expect("the mirror's path has a directory");
-        match DirBuilder::new().mode(0o700).create(directory) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
-            _ => check_private_tmpfs(directory)?,
-        }
-        let mut options = File::options();
-        let file = options.read(true).write(true).create(true).mode(0o600).open(path)?;
+        let file = open_memory_file(path)?;
         let mirror = Self { file, data_directory: data_directory.canonicalize()? };
         if mirror.file.metadata()?.len() == 0 {
             // Allocates the page, so that no later write needs space.
@@ -99,6 +93,16 @@ impl MirrorMemory for MirrorFile {
         self.file.write_all_at(&bytes, ENTRY_BYTES as u64)?;
         self.file.set_len((ENTRY_BYTES + bytes.len()) as u64)
     }
+}
+
+/// Opens or creates a file that only this user can write, and that a reboot removes.
+pub(crate) fn open_memory_file(path: &Path) -> io::Result<File> {
+    let directory = path.parent().expect("the path has a directory");
+    match DirBuilder::new().mode(0o700).create(directory) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+        _ => check_private_tmpfs(directory)?,
+    }
+    File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
 /// Fails unless only this user can write to `directory`, and a reboot clears it.

@@ -73,6 +73,9 @@ pub enum Input {
     /// The driver's answer to [`Output::handover`]. No input of the old epoch may follow it, except
     /// for results and responses.
     EnterEpoch(EpochSetup),
+    /// The current Unix time in milliseconds according to an earlier process's
+    /// [`Status::accepted_time`]. It has an effect only before the first poll.
+    InheritedTime(u64),
     /// The gateway has admitted or withdrawn a bundle. See [`BundleInbox`](crate::BundleInbox).
     Bundle(QueueChange),
     /// What the mesh now knows about the peers.
@@ -173,6 +176,10 @@ pub struct Status {
     pub links: MemberSet,
     /// The peers that have sent an invalid share, ticket, certificate or batch.
     pub faulty: MemberSet,
+    /// The validators, possibly including this one, whose clocks are too slow for them to vote.
+    pub slow_clocks: MemberSet,
+    /// The latest time at which the wall clock had no unconfirmed step.
+    pub accepted_time: Option<Now>,
     /// Totals.
     pub counters: Counters,
 }

@@ -25,8 +25,8 @@ pub(super) enum PeerState {
     Voting,
     /// It is reachable, and its latest proposal or vote is for an old round.
     Behind,
-    /// It is reachable, and has not proposed or voted since its start. This validator is also not
-    /// voting while its packets do not arrive.
+    /// It is reachable, and has not proposed or voted since its start. A validator is also not
+    /// voting while its clock is slow, and this one while its packets do not arrive.
     NotVoting,
     Unreachable,
 }
@@ -113,12 +113,13 @@ impl PeerStates {
         }
         for (peer, entry) in ValidatorIndex::enumerate(&mut self.states) {
             let round = status.peer_rounds.get(usize::from(peer)).copied().unwrap_or(0);
+            let is_slow = status.slow_clocks.contains(peer);
             let state = match status.phase {
                 Phase::Asking | Phase::Recovering if peer == own_index => PeerState::NotVoting,
-                _ if peer == own_index && self.is_unheard => PeerState::NotVoting,
+                _ if peer == own_index && (self.is_unheard || is_slow) => PeerState::NotVoting,
                 _ if peer == own_index => PeerState::Voting,
                 _ if !status.links.contains(peer) => PeerState::Unreachable,
-                _ if round == 0 || restarted.contains(peer) => PeerState::NotVoting,
+                _ if round == 0 || restarted.contains(peer) || is_slow => PeerState::NotVoting,
                 // In a halted network, an intact peer may be one round below this validator.
                 _ if round < self.required_round.saturating_sub(1) => PeerState::Behind,
                 _ => PeerState::Voting,
@@ -137,6 +138,20 @@ impl PeerStates {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn validators_with_slow_clocks_do_not_count_as_voting() {
+        let status = Status {
+            phase: Phase::Ready,
+            peer_rounds: vec![9; 6],
+            links: (1..6).map(ValidatorIndex).collect(),
+            slow_clocks: ValidatorIndex::iter_first(2).collect(),
+            ..Status::default()
+        };
+        let mut peers = PeerStates::new(6, Instant::now());
+        peers.update_states(Instant::now(), ValidatorIndex(0), &status, &RestartedPeers::new(6));
+        assert_eq!(peers.count_validators(PeerState::Voting), 4);
+    }
 
     #[test]
     fn a_validator_whose_packets_are_lost_does_not_count_itself_as_voting() {

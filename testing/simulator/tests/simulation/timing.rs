@@ -144,15 +144,27 @@ fn ledger_time_ignores_a_forward_step_of_any_number_of_clocks() {
     }
 }
 
-#[test]
-#[should_panic(expected = "WrongLedgerTime")]
-fn known_issue_more_than_k_starts_with_clocks_ahead_move_ledger_time() {
-    let mut scenario = create_clock_scenario(6, THREE_HOURS_MS, SECOND_US);
-    let restarted = ValidatorIndex::iter_first(3).collect();
+/// Returns a scenario in which `count` of 6 validators start while all clocks are ahead. The
+/// simulator has no clock record, so each start is like one after a reboot.
+fn create_reboot_scenario(seed: u64, count: usize) -> Scenario {
+    let mut scenario = Scenario { seed, ..create_clock_scenario(6, THREE_HOURS_MS, SECOND_US) };
+    let restarted = ValidatorIndex::iter_first(count).collect();
     scenario
         .faults
         .extend([Fault::Kill(restarted), Fault::Start(restarted)].map(|x| (2 * SECOND_US, x)));
-    Simulation::new(scenario).run().unwrap();
+    scenario
+}
+
+#[test]
+fn reboots_during_a_clock_step_do_not_move_ledger_time_while_f_plus_k_plus_one_keep_running() {
+    (0..8).for_each(|seed| _ = run_scenario(create_reboot_scenario(seed, 3)));
+}
+
+/// See `journal/reboots-during-clock-step.md`.
+#[test]
+#[should_panic(expected = "WrongLedgerTime")]
+fn known_issue_reboots_of_a_quorum_with_clocks_ahead_move_ledger_time() {
+    Simulation::new(create_reboot_scenario(0, 4)).run().unwrap();
 }
 
 #[test]

@@ -1,0 +1,68 @@
+//! Validator processes whose wall clocks libfaketime has shifted (n = 6, f = 1, k = 1).
+
+#![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
+
+mod support;
+
+use std::{process::Command, time::UNIX_EPOCH};
+
+use pelham_cluster::stop_children;
+use pelham_types::AccountId;
+use serde_json::Value;
+use support::{TestCluster, wait_until};
+
+/// Returns the variables that shift the wall clock by `offset`, such as `+1d`.
+fn build_clock_environment(offset: &str) -> Vec<(String, String)> {
+    let output =
+        Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]).output();
+    let library = String::from_utf8(output.unwrap().stdout).unwrap();
+    [("LD_PRELOAD", library.trim()), ("FAKETIME", offset), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]
+        .map(|(name, value)| (name.into(), value.into()))
+        .into()
+}
+
+#[test]
+#[ignore = "needs faketime on PATH"]
+fn restart_of_all_validators_during_a_clock_step_does_not_move_ledger_time() {
+    let mut test = TestCluster::start();
+    test.kill_validators(0..6);
+    test.environment = build_clock_environment("+1d");
+    test.start_validators(0..6);
+    let header = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = test.cluster.create_client(AccountId(0)).unwrap();
+        let height = client.get_header(None, Default::default()).await.unwrap().header.height;
+        // The next two blocks may have been proposed before the restart.
+        let options = pelham_client::ReadOptions { validator: None, min_height: height + 3 };
+        client.get_header(None, options).await.unwrap().header
+    });
+    stop_children(test.validators.drain(..).flatten());
+    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    assert!(header.time_ms.abs_diff(now_ms) < 600_000, "{} ms at {now_ms} ms", header.time_ms);
+}
+
+#[test]
+#[ignore = "needs faketime on PATH"]
+fn validator_that_starts_with_a_slow_clock_is_not_voting_until_that_is_corrected() {
+    let mut test = TestCluster::start();
+    let wait_for_state = |test: &TestCluster, expected: &str| {
+        for observer in [0, 5] {
+            wait_until(&format!("validator {observer} shows validator 5 as {expected}"), || {
+                let status: Value =
+                    serde_json::from_str(&test.fetch_page(observer, "/status")?.1).ok()?;
+                (status["peers"][5]["state"] == expected).then_some(())
+            });
+        }
+    };
+    test.kill_validators([5]);
+    test.environment = build_clock_environment("-1h");
+    test.spawn_validator(5, &[]);
+    wait_until("/readyz names the clock", || {
+        test.fetch_page(5, "/readyz").filter(|(code, body)| *code == 503 && body.contains("clock"))
+    });
+    wait_for_state(&test, "not_voting");
+
+    stop_children([test.take_validator(5)]);
+    test.environment.clear();
+    test.start_validators([5]);
+    wait_for_state(&test, "voting");
+}
