@@ -107,12 +107,13 @@ No run violated safety or stopped finalization. The following was checked by rea
 | priorities | They read rounds and batch states, never a tag. |
 | integers from a peer's packet | They are capped at 2^62, and each is added to at most one other. |
 
-## Suspected, and not tested
+## Suspected, and tested later
 
-- Byzantine authors can spread their batches over all 32 open rounds. Each honest frame then has up to 66 more ACK and READY messages, and each
-  is charged 4 KiB. By estimate that brings the largest bank's link to 80 to 95% of its input limit.
-- Pauses without loss lengthen a link's acknowledgement timeout. A cut-off right after them is repaired only by the next message or heartbeat.
-- An attacker that can inject captured packets, which is outside the model, can keep replacing a link's candidate incarnation while a peer restarts.
+| suspicion | result | test |
+| --- | --- | --- |
+| Byzantine authors spread their batches over all open rounds, so that each honest frame has 66 more messages, each charged 4 KiB | A frame's replies are now one message. No cluster was run under this attack. | `replies_to_batches_of_all_open_rounds_take_one_short_message` |
+| Pauses without loss lengthen a link's timeout, so that a cut-off right after them is repaired late | True, but the next message repairs it, and on an idle link the next heartbeat. | `cut_off_after_long_delays_is_repaired_by_the_next_heartbeat_or_message` |
+| Injected copies of old packets keep replacing a link's candidate incarnation while a peer restarts | True: see `replays-displace-live-peer.md`. | |
 
 ## Model-made review of supports, pending READYs and link states
 

@@ -9,12 +9,15 @@
 - A cut-off usually loses the largest packet so far, and no packet of that size need ever be acknowledged later. So any six cut-offs looked like a black hole, on honest links too.
 - A probe has the route's full size, and was charged to nothing. Each new limit also sent one at once, so a peer could repeat that.
 
-**Fix.** An acknowledgement that also skips a small packet is an eighth of the evidence. It still counts, because a path can have both a black hole and heavy loss. Probes take at most 30 KB/s of a link, across limits.
+**Fix.** While packets above the least size arrive, an acknowledgement that also skips such a smaller packet is an eighth of the evidence. It still counts, because a path can have both a black hole and heavy loss. Probes take at most 30 KB/s of a link, across limits.
 
 **Tests.** `cut_offs_do_not_limit_the_packet_size` and `peer_that_acknowledges_only_probes_and_small_packets_draws_few_probes` (35 probes in 10 s) failed before. The test that CI ran is unchanged.
-Its first case now fails for 2 of 100,000 seeds, in which the peer happens to skip exactly what a black hole would. A peer that imitates a black hole can always get small packets, as in 0.3.0, but no more bytes.
+Its first case then failed for 2 of 100,000 seeds, probably where the peer happens to skip exactly what a black hole would, and with the final rule for none of 20,000. A peer that imitates a black hole can always get small packets, as in 0.3.0, but no more bytes.
 
-**Cost.** Under heavy loss a black hole takes up to 48 acknowledgements to detect. On a route of 65,000 bytes a limit is probed every 2 s at most.
+My first version discounted such acknowledgements even if only the smallest packets arrived. At 70% loss that took the detection from a median of 4 s to 10 s, and
+`link_shrinks_its_packets_when_a_lossy_path_drops_large_ones` failed in 1% of its runs, which 200 runs had not shown.
+
+**Cost.** Under heavy loss, a path that drops only the larger of the large packets takes up to 48 acknowledgements to detect. On a route of 65,000 bytes a limit is probed every 2 s at most.
 
 ## Another test that failed by chance
 

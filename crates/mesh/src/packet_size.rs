@@ -8,7 +8,8 @@ use crate::sender::AckOutcome;
 /// The plaintext that fits the least MTU of IPv6.
 const MIN_PACKET_BYTES: usize = 1180;
 /// An acknowledgement that skips a packet larger than all that it covers scores 1, or this if every
-/// packet that it skips is larger than all that have arrived during the suspicion.
+/// packet that it skips is larger than all that have arrived during the suspicion, or those all had
+/// the least size.
 const SELECTIVE_LOSS_SCORE: u32 = 8;
 /// The size is limited at this score.
 const BLACK_HOLE_SCORE: u32 = 6 * SELECTIVE_LOSS_SCORE;
@@ -69,7 +70,8 @@ impl PacketSize {
         let Some(suspicion) = &mut self.suspicion else { return };
         suspicion.largest_acked_bytes = suspicion.largest_acked_bytes.max(acked_bytes);
         if is_suspicious {
-            let is_selective = outcome.smallest_lost_bytes > Some(suspicion.largest_acked_bytes);
+            let is_selective = outcome.smallest_lost_bytes > Some(suspicion.largest_acked_bytes)
+                || suspicion.largest_acked_bytes == MIN_PACKET_BYTES;
             suspicion.score += if is_selective { SELECTIVE_LOSS_SCORE } else { 1 };
             suspicion.smallest_lost_bytes = suspicion.smallest_lost_bytes.min(lost_bytes);
         }

@@ -450,12 +450,12 @@ fn peer_that_acknowledges_only_probes_and_small_packets_draws_few_probes() {
     assert!((1..=5).contains(&probe_count), "{probe_count} probes in 10 s");
 }
 
-/// Each cut-off loses the largest packet so far, but also small ones.
+/// Each cut-off loses the largest packet so far, but also one of a size that arrives.
 #[test]
 fn cut_offs_do_not_limit_the_packet_size() {
     let mut cluster = Cluster::start_connected(2, 60_000);
     for _ in 0..10 {
-        for (length, is_delivered) in [(20_000, false), (500, false), (500, true)] {
+        for (length, is_delivered) in [(20_000, false), (2000, false), (2000, true)] {
             cluster.publish(0, 0, &vec![0; length], Priority::Normal);
             cluster.run(5, |_, packet| {
                 assert!(packet.bytes.len() < 60_000, "the link probes its packet size");
@@ -466,7 +466,6 @@ fn cut_offs_do_not_limit_the_packet_size() {
     }
 }
 
-/// Lost small packets slow the detection, but must not prevent it.
 #[test]
 fn link_shrinks_its_packets_when_a_lossy_path_drops_large_ones() {
     let (mut cluster, mut rng) = (Cluster::start_connected(2, 9000), rand::rng());
@@ -476,4 +475,52 @@ fn link_shrinks_its_packets_when_a_lossy_path_drops_large_ones() {
         cluster.run(10, |_, packet| packet.bytes.len() <= 1400 && rng.random_bool(0.3));
     }
     assert!(cluster.list_messages(1).contains(&&[1; 5000][..]));
+}
+
+/// After each packet to the restarted validator 1, the attacker replays those of 8 dead processes.
+#[test]
+fn replays_of_old_incarnations_do_not_keep_a_restarted_peer_unheard() {
+    let (mut cluster, mut captured) = (Cluster::start(2, 1400), Vec::new());
+    for _ in 0..8 {
+        cluster.run(1, |_, packet| {
+            captured.extend((packet.sender == 0).then(|| packet.clone()));
+            true
+        });
+        cluster.endpoints[0] = create_endpoint(0, 2);
+    }
+    cluster.run(1000, |_, _| true);
+    cluster.endpoints[1] = create_endpoint(1, 2);
+    for step in 0..300 {
+        cluster.publish(0, 0, &[step as u8], Priority::Urgent);
+        for _ in 0..33 {
+            let due_ms = cluster.now_ms;
+            if let Some((_, packet)) = cluster.in_flight.pop_front_if(|x| x.0 <= due_ms) {
+                cluster.deliver_packet(&packet);
+                captured.iter().for_each(|replay| _ = cluster.deliver_packet(replay));
+            }
+            cluster.in_flight.iter_mut().for_each(|(at_ms, _)| *at_ms = (*at_ms).max(due_ms + 1));
+            cluster.run(1, |_, _| true);
+        }
+    }
+    let states = [cluster.get_connectivity(0, 1), cluster.get_connectivity(1, 0)];
+    assert_eq!(states, [Connectivity::Responsive; 2]);
+}
+
+/// Delays without loss lengthen the timeout to 2 s, so only a heartbeat or a new message reveals the gap.
+#[test]
+fn cut_off_after_long_delays_is_repaired_by_the_next_heartbeat_or_message() {
+    for (has_next_message, max_delay_ms) in [(false, 350), (true, 0)] {
+        let mut cluster = Cluster::start_connected(2, 1400);
+        cluster.delay_ms = 800;
+        cluster.run(8000, |_, _| true);
+        cluster.in_flight.clear();
+        cluster.delay_ms = DELAY_MS;
+        cluster.publish(0, 1, b"vote", Priority::Urgent);
+        cluster.run(150, |_, _| false);
+        if has_next_message {
+            cluster.publish(0, 2, b"next", Priority::Normal);
+        }
+        cluster.run(max_delay_ms + 3 * DELAY_MS + 100, |_, _| true);
+        assert!(cluster.list_messages(1).contains(&&b"vote"[..]), "{has_next_message}");
+    }
 }
