@@ -130,6 +130,26 @@ fn commands_on_a_copy_of_a_running_cluster_leave_the_original_alone() {
 }
 
 #[test]
+fn moved_cluster_keeps_running_and_a_new_one_can_take_its_path() {
+    let directory = tempfile::tempdir().unwrap();
+    let [original, moved] = ["original", "moved"].map(|name| directory.path().join(name));
+    let _guards = [StopGuard(&original), StopGuard(&moved)];
+    let run_command = |arguments: &str| {
+        let mut command = build_command_in(directory.path(), &format!("{arguments} --json"));
+        CommandResult::from(command.output().unwrap()).expect_json(0)
+    };
+    run_command("cluster start --validators 4 --directory original");
+    fs::rename(&original, &moved).unwrap();
+    run_command("cluster start --validators 4 --directory original");
+    for name in ["moved", "original"] {
+        let config = format!("--config {name}/members/0/client.toml");
+        run_command(&format!("transfer --to 1 --amount 1 --currency EUR {config}"));
+        assert_eq!(run_command(&format!("cluster stop --directory {name}"))["stopped_count"], 4);
+        run_command(&format!("audit --config {name}/members/0/validator.toml"));
+    }
+}
+
+#[test]
 fn cluster_starts_after_the_operator_threshold_was_raised() {
     let test = TestCluster::start();
     for name in ["second", "third"] {

@@ -3,8 +3,15 @@
 //! A pid file holds the pid, the process's start time and the boot id, which together identify one
 //! process even after its pid is reused. Signals go through a pidfd, which cannot be redirected.
 
-use std::{fs, os::fd::OwnedFd, path::PathBuf, process::Command, time::Instant};
+use std::{
+    fs,
+    os::{fd::OwnedFd, unix::fs::MetadataExt},
+    path::PathBuf,
+    process::Command,
+    time::Instant,
+};
 
+use pelham_config::ValidatorConfig;
 use pelham_runtime::{get_clock_record_path, get_mirror_path};
 use pelham_types::{AccountId, ValidatorIndex};
 use rustix::{
@@ -34,7 +41,9 @@ impl Cluster {
             let config_file = Some(self.get_validator_config_file(index).canonicalize().ok()?);
             let entries = fs::read_dir("/proc").ok()?.flatten();
             let mut pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-            pids.find(|pid| read_config_argument(*pid) == config_file)
+            pids.find(|pid| {
+                read_config_argument(*pid) == config_file && !self.is_foreign_process(index, *pid)
+            })
         })
     }
 
@@ -44,9 +53,14 @@ impl Cluster {
         (identify_process(pid)? == recorded && !self.is_foreign_process(index, pid)).then_some(pid)
     }
 
-    /// Returns whether `pid` runs a configuration file other than that of validator `index`, as the
-    /// original of a copied directory does.
+    /// Returns whether `pid` runs another directory than that of validator `index`, as the original
+    /// of a copy does. Its lock on a data directory decides, because a move outdates its arguments.
     pub(crate) fn is_foreign_process(&self, index: ValidatorIndex, pid: u32) -> bool {
+        let config = ValidatorConfig::load(&self.get_validator_config_file(index));
+        let own = config.ok().and_then(|config| fs::metadata(config.data_directory).ok());
+        if let Some((own, locked)) = own.zip(find_locked_directory(pid)) {
+            return (own.dev(), own.ino()) != (locked.dev(), locked.ino());
+        }
         let config_file = self.get_validator_config_file(index).canonicalize().ok();
         read_config_argument(pid).is_some_and(|path| Some(path) != config_file)
     }
@@ -127,6 +141,17 @@ fn read_config_argument(pid: u32) -> Option<PathBuf> {
     let options = command_line.split_once('\0')?.1.strip_prefix("validator\0run")?;
     let value = options.split_once("\0--config")?.1.strip_prefix(['\0', '='])?;
     PathBuf::from(format!("/proc/{pid}/cwd")).join(value.split('\0').next()?).canonicalize().ok()
+}
+
+/// Returns the directory on which `pid` holds a lock, unless that has been deleted.
+fn find_locked_directory(pid: u32) -> Option<fs::Metadata> {
+    fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten().find_map(|entry| {
+        let metadata =
+            fs::metadata(entry.path()).ok().filter(|it| it.is_dir() && it.nlink() > 0)?;
+        let details =
+            fs::read_to_string(format!("/proc/{pid}/fdinfo/{}", entry.file_name().display()));
+        details.ok()?.contains("FLOCK").then_some(metadata)
+    })
 }
 
 fn wait_for_exit(pidfd: &OwnedFd, deadline: Instant) -> bool {

@@ -1,13 +1,15 @@
 //! The [`FileSystem`] of a real directory.
 
 use std::cell::RefCell;
-use std::fs::{self, OpenOptions, TryLockError};
+use std::fs::{self, TryLockError};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, openat, renameat, statat, unlinkat};
 
 use super::{Access, File, FileSystem, PAGE_BYTES, ReadOnlyFileSystem};
 use crate::{Result, StorageError};
@@ -16,9 +18,10 @@ use crate::{Result, StorageError};
 const MAX_TRANSFER_BYTES: usize = 2 << 20;
 
 /// A data directory, locked against other processes until this value is dropped.
+///
+/// Names are resolved in the open directory, because its path may come to name another one.
 #[derive(Debug)]
 pub struct DiskFileSystem {
-    path: PathBuf,
     directory: fs::File,
     is_writable: bool,
     written_bytes: Arc<AtomicU64>,
@@ -31,9 +34,7 @@ impl DiskFileSystem {
         let convert_error = |cause| StorageError::Io { file: path.display().to_string(), cause };
         let directory = open_or_create_directory(&path).map_err(convert_error)?;
         match directory.try_lock() {
-            Ok(()) => {
-                Ok(Self { path, directory, is_writable: true, written_bytes: Arc::default() })
-            }
+            Ok(()) => Ok(Self { directory, is_writable: true, written_bytes: Arc::default() }),
             Err(TryLockError::WouldBlock) => Err(StorageError::Locked { directory: path }),
             Err(TryLockError::Error(cause)) => Err(convert_error(cause)),
         }
@@ -44,14 +45,15 @@ impl DiskFileSystem {
         let path = path.as_ref().to_owned();
         let directory = fs::File::open(&path)
             .map_err(|cause| StorageError::Io { file: path.display().to_string(), cause })?;
-        let inner = Self { path, directory, is_writable: false, written_bytes: Arc::default() };
+        let inner = Self { directory, is_writable: false, written_bytes: Arc::default() };
         Ok(ReadOnlyFileSystem::new(Arc::new(inner)))
     }
 
     fn open_handle(&self, name: &str, access: Access, is_new: bool) -> io::Result<Arc<dyn File>> {
-        let mut options = OpenOptions::new();
-        options.read(true).write(self.is_writable).create_new(is_new).mode(0o600);
-        let file = options.open(self.path.join(name))?;
+        let mut flags = if self.is_writable { OFlags::RDWR } else { OFlags::RDONLY };
+        flags.set(OFlags::CREATE | OFlags::EXCL, is_new);
+        let mode = Mode::from_raw_mode(0o600);
+        let file = fs::File::from(openat(&self.directory, name, flags | OFlags::CLOEXEC, mode)?);
         let is_direct = access == Access::Direct && enable_direct_io(&file);
         Ok(Arc::new(DiskFile { file, is_direct, written_bytes: self.written_bytes.clone() }))
     }
@@ -90,11 +92,11 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        Ok(renameat(&self.directory, from, &self.directory, to)?)
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        match fs::remove_file(self.path.join(name)) {
+        match unlinkat(&self.directory, name, AtFlags::empty()).map_err(io::Error::from) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
         }
@@ -102,10 +104,18 @@ impl FileSystem for DiskFileSystem {
 
     fn list_files(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
+        for entry in Dir::read_from(&self.directory)? {
             let entry = entry?;
-            if entry.file_type()?.is_file() {
-                names.extend(entry.file_name().into_string());
+            let file_type = match entry.file_type() {
+                FileType::Unknown => {
+                    let status =
+                        statat(&self.directory, entry.file_name(), AtFlags::SYMLINK_NOFOLLOW);
+                    FileType::from_raw_mode(status?.st_mode)
+                }
+                file_type => file_type,
+            };
+            if file_type == FileType::RegularFile {
+                names.extend(entry.file_name().to_str().map(String::from));
             }
         }
         names.sort_unstable();
