@@ -29,7 +29,7 @@ pub(crate) struct Handover {
 }
 
 impl Handover {
-    pub fn new(proof: Option<Arc<CommitteeProof>>, validator_count: usize) -> Self {
+    pub fn new(proof: Option<Arc<CommitteeProof>>, network: &Network) -> Self {
         Self {
             proof,
             lagging_peers: MemberSet::default(),
@@ -39,7 +39,7 @@ impl Handover {
             has_ended: false,
             faulty_peers: MemberSet::default(),
             later_epochs: BTreeMap::new(),
-            later_messages: EarlyMessages::new(validator_count),
+            later_messages: EarlyMessages::new(network),
         }
     }
 
@@ -120,11 +120,12 @@ impl Handover {
     pub fn enter_epoch(
         &mut self,
         proof: Arc<CommitteeProof>,
+        network: &Network,
         peers: &Peers,
         changed: MemberSet,
     ) -> Vec<(ValidatorIndex, Message)> {
         let number = proof.get_epoch_number();
-        let next = Self { lagging_peers: peers.all, ..Self::new(Some(proof), peers.rounds.len()) };
+        let next = Self { lagging_peers: peers.all, ..Self::new(Some(proof), network) };
         let Self { mut later_epochs, mut later_messages, .. } = std::mem::replace(self, next);
         later_epochs.retain(|peer, later| *later == number && !changed.contains(*peer));
         let take_messages = |peer| {

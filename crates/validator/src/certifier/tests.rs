@@ -208,3 +208,18 @@ fn evicted_own_share_is_sent_again_while_peers_wait_at_its_height() {
     assert_eq!(messages.iter().filter(|message| **message == expected).count(), 1);
     assert!(!certifier.has_unsent_messages());
 }
+
+#[test]
+fn byzantine_share_on_a_later_header_does_not_hide_the_height_at_which_peers_wait() {
+    let fixture = Fixture::new();
+    let mut certifier = fixture.create_certifier();
+    let [awaited, latest] = [512, 1024].map(|height| Header { height, ..HEADER });
+    for (signer, header) in [(0, latest), (5, latest), (1, awaited), (2, awaited), (3, awaited)] {
+        let signer = ValidatorIndex(signer);
+        certifier.add_share(signer, header, fixture.sign_header(signer, header), ShareKind::Final);
+    }
+    let share = fixture.sign_header(ValidatorIndex(0), awaited);
+    let expected = Message::HeaderShare(Box::new(awaited), share, ShareKind::Final);
+    assert!(certifier.take_messages().contains(&expected));
+    assert!(certifier.has_work() && !certifier.has_unsent_messages());
+}

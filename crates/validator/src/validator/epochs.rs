@@ -84,13 +84,13 @@ impl Validator {
         }
         let rng = ChaCha12Rng::from_rng(&mut self.sampling_rng);
         self.fetcher.replace_peers(bounds, rng);
-        self.early_messages = EarlyMessages::new(bounds.validator_count);
+        self.early_messages = EarlyMessages::new(&network);
         self.peers = Peers::new(&network, self.own_index, self.peers.links);
         self.queries = Default::default();
         self.pace.enter_epoch();
         self.ready_height = self.ready_height.filter(|height| *height <= boundary.round);
         self.network = network;
-        let messages = self.handover.enter_epoch(proof, &self.peers, changed);
+        let messages = self.handover.enter_epoch(proof, &self.network, &self.peers, changed);
         self.log_epoch_start();
         self.adopt_proof();
         if self.restart.is_signing() {
