@@ -12,6 +12,4 @@ head before any old batch is stored.
 
 A cap on the debt was rejected: every gateway may admit a bundle at once, so only an unbounded debt keeps the average. Refilling by ledger time was rejected, because ledger time can stand still.
 
-**Still open.** A restarted gateway has forgotten real debt, and admits about one more bundle of a member that is over its limit.
-
 **Test.** `batches_that_are_stored_to_catch_up_do_not_count_toward_a_rate_limit`. **Cost.** One atomic store for each step.

@@ -14,6 +14,7 @@ use crate::{
         CREDIT_FACTOR, CREDIT_WEIGHT_PER_SECOND, INITIAL_CREDIT_WEIGHT,
         MAX_HISTORY_WEIGHT_PER_SECOND, SHARE_HISTORY_S,
     },
+    stall_window::StallWindow,
 };
 
 const UPDATE_INTERVAL_US: u64 = 20_000;
@@ -39,6 +40,7 @@ pub struct DebtorShares {
     total_recent_weight: f64,
     total_settled_weight: f64,
     updated_at_us: u64,
+    stall_window: StallWindow,
 }
 
 impl DebtorShares {
@@ -59,6 +61,26 @@ impl DebtorShares {
                 });
             }
         }
+    }
+
+    /// Returns the debtors that are in debt, each with the time that its repayment takes.
+    pub fn list_debts_us(&self, now_us: u64) -> Vec<(AccountId, u64)> {
+        let debts = (self.debtors.iter())
+            .filter_map(|(id, debtor)| Some((*id, debtor.rate_limit?.1.get_delay_us(now_us, 0))));
+        debts.filter(|(_, debt_us)| *debt_us > 0).collect()
+    }
+
+    /// Gives `debtor`, whose bucket is full, a debt whose repayment takes `debt_us`.
+    pub fn restore_debt(&mut self, now_us: u64, debtor: AccountId, debt_us: u64) {
+        if let Some((rate, bucket)) = &mut self.debtors.entry(debtor).or_default().rate_limit {
+            let cost = debt_us.saturating_add(1_000_000).saturating_mul((*rate).into()) / 1_000_000;
+            bucket.charge_tokens(now_us, cost);
+        }
+    }
+
+    /// Records that the gateway's validator has entered another round.
+    pub fn start_round(&mut self, now_us: u64) {
+        self.stall_window.start_round(now_us);
     }
 
     /// Returns whether `debtor` has credit for another bundle, and is within its rate limit.
@@ -102,6 +124,22 @@ impl DebtorShares {
             .for_each(|(_, bucket)| bucket.charge_tokens(now_us, transfer_count));
     }
 
+    /// Like [`Self::record_stored`], for a batch that the validator may store to catch up. It takes
+    /// only the tokens of a pause, because a debt for an earlier time would never be repaid.
+    pub fn record_stored_late(
+        &mut self,
+        now_us: u64,
+        debtor: AccountId,
+        weight: u32,
+        transfer_count: u64,
+    ) {
+        self.advance_time(now_us);
+        let rate_limit = self.debtors.get(&debtor).and_then(|debtor| debtor.rate_limit);
+        let kept_count = rate_limit
+            .map_or(0, |(rate, bucket)| bucket.count_tokens(now_us).saturating_sub(rate.into()));
+        self.record_stored(now_us, debtor, weight, transfer_count.min(kept_count));
+    }
+
     /// Records that `weight` of `debtor`'s transfers has settled, through any gateway.
     pub fn record_settled(&mut self, debtor: AccountId, weight: u32) {
         let weight =
@@ -142,7 +180,11 @@ impl DebtorShares {
             CREDIT_WEIGHT_PER_SECOND * elapsed_s / self.gateway_count / indebted_count as f64;
         let (recent_decay, history_decay) =
             ((-elapsed_s).exp(), (-elapsed_s / SHARE_HISTORY_S).exp());
+        let burst_ms = 1000 + self.stall_window.get_length_us(now_us) / 1000;
         for debtor in self.debtors.values_mut() {
+            if let Some((rate, bucket)) = &mut debtor.rate_limit {
+                bucket.set_burst(u64::from(*rate) * burst_ms / 1000);
+            }
             debtor.used_credit -= debtor.used_credit.clamp(0.0, refill);
             debtor.recent_weight *= recent_decay;
             debtor.settled_weight *= history_decay;
@@ -173,6 +215,36 @@ mod tests {
         assert!(is_bank_first(
             |x| x.set_rate_limits([(BANK, Some(9000)), (FLOODER, Some(900))].into_iter())
         ));
+    }
+
+    /// Returns the shares of a gateway whose first round began at 0, with limits of 100 a second.
+    fn create_limited_shares() -> DebtorShares {
+        let mut shares = DebtorShares::new(120);
+        shares.set_rate_limits([(BANK, Some(100)), (FLOODER, Some(100))].into_iter());
+        shares.start_round(0);
+        shares
+    }
+
+    #[test]
+    fn tokens_of_a_stall_pay_for_its_backlog_until_the_window_ends() {
+        for (backlog_at_s, transfer_count, is_admitted) in
+            [(10, 950, true), (10, 1200, false), (20, 1900, true), (36, 200, false)]
+        {
+            let (mut shares, now_us) = (create_limited_shares(), backlog_at_s * 1_000_000);
+            (10..=backlog_at_s).for_each(|time_s| shares.start_round(time_s * 1_000_000));
+            shares.record_stored(now_us, BANK, 0, transfer_count);
+            assert_eq!(shares.is_admitted(now_us, BANK), is_admitted, "{transfer_count}");
+        }
+    }
+
+    #[test]
+    fn pause_of_the_gateway_leaves_no_tokens_for_a_debtor_that_used_them_elsewhere() {
+        let (mut shares, now_us) = (create_limited_shares(), 10_000_000);
+        shares.start_round(now_us);
+        shares.record_stored_late(now_us, FLOODER, 0, 5000);
+        assert!(shares.is_admitted(now_us, FLOODER));
+        shares.record_stored(now_us, FLOODER, 0, 100);
+        assert!(!shares.is_admitted(now_us, FLOODER));
     }
 
     #[test]

@@ -12,6 +12,7 @@ mod fair_share;
 mod hedged_fetch;
 mod peer_ranking;
 mod shared_budget;
+mod stall_window;
 mod token_bucket;
 
 pub use author_limit::AuthorLimit;

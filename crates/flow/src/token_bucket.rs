@@ -32,6 +32,11 @@ impl TokenBucket {
         self.rate = rate;
     }
 
+    /// Replaces the burst, also for the time since the last charge.
+    pub fn set_burst(&mut self, burst: u64) {
+        self.rate.burst = burst;
+    }
+
     /// Returns the whole tokens that are available, which is 0 during a debt.
     pub fn count_tokens(&self, now_us: u64) -> u64 {
         (self.get_micro_tokens(now_us) / US_PER_SECOND).max(0) as u64

@@ -170,13 +170,23 @@ impl Gateway {
 
     /// See [`GatewayState::record_round`].
     pub fn record_round(&self, round: Round) {
-        self.state.record_round(round);
+        self.state.record_round(self.get_time_ms(), round);
     }
 
     /// Records that the batches `ids` have 2f + 1 READYs.
     pub fn record_proposable_batches(&self, ids: &[BatchId]) {
         self.state.record_proposable_batches(ids);
         self.pusher.record_available_batches(ids);
+    }
+
+    /// See [`GatewayState::list_debts_ms`].
+    pub fn list_debts_ms(&self) -> Vec<(AccountId, u64)> {
+        self.state.list_debts_ms(self.get_time_ms())
+    }
+
+    /// See [`GatewayState::restore_debt`].
+    pub fn restore_debt(&self, member: AccountId, debt_ms: u64) {
+        self.state.restore_debt(self.get_time_ms(), member, debt_ms);
     }
 
     /// See [`GatewayState::forget_batches`].

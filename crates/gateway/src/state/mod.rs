@@ -24,8 +24,8 @@ use parking_lot::Mutex;
 use pelham_execution::Store;
 use pelham_flow::DebtorShares;
 use pelham_types::{
-    AccountId, AccountStatus, AuthorityError, BatchId, Bundle, BundleError, Configuration, Digest,
-    EncodedBundle, HashedBatch, Network, Round, TransferId, ValidatorIndex,
+    AccountId, AccountStatus, AuthorityError, BATCH_WINDOW_ROUNDS, BatchId, Bundle, BundleError,
+    Configuration, Digest, EncodedBundle, HashedBatch, Network, Round, TransferId, ValidatorIndex,
     client_protocol::{Refusal, ServerMessage},
 };
 use tokio::sync::Semaphore;
@@ -37,8 +37,7 @@ pub use self::{
 };
 use crate::{BundleSink, quota::get_quota_id};
 
-/// An older batch arrives because the validator catches up. Its debtors sent it in a period for
-/// which their rate limits have no tokens left, so a charge would be a debt that they never repay.
+/// An older batch may arrive because the validator catches up, so it puts no debtor into debt.
 const MAX_CHARGED_AGE_ROUNDS: Round = 8;
 
 /// The most transfer ids that a member awaits.
@@ -119,6 +118,11 @@ impl<R: Recipient> GatewayState<R> {
         self.waiters.lock().get_bundle_count()
     }
 
+    /// Returns the recent weight of `quota_id` divided by its share, which orders the queue.
+    pub fn get_relative_usage(&self, quota_id: AccountId) -> u64 {
+        self.debtors.lock().get_relative_usage(quota_id)
+    }
+
     /// Returns the message for subscribers.
     pub fn build_heartbeat(&self) -> ServerMessage {
         let certified_height = self.store.get_certified_height();
@@ -127,6 +131,17 @@ impl<R: Recipient> GatewayState<R> {
 
     pub(crate) fn set_rate_limits(&self, configuration: &Configuration) {
         self.debtors.lock().set_rate_limits(iter_rate_limits(configuration));
+    }
+
+    /// Returns the members that are ahead of their rate limits, each with the milliseconds by which.
+    pub fn list_debts_ms(&self, now_ms: u64) -> Vec<(AccountId, u64)> {
+        let debts = self.debtors.lock().list_debts_us(1000 * now_ms);
+        debts.into_iter().map(|(member, debt_us)| (member, debt_us / 1000)).collect()
+    }
+
+    /// Restores an entry of an earlier process's [`Self::list_debts_ms`].
+    pub fn restore_debt(&self, now_ms: u64, member: AccountId, debt_ms: u64) {
+        self.debtors.lock().restore_debt(1000 * now_ms, member, debt_ms.saturating_mul(1000));
     }
 
     pub(crate) fn check_ready(&self) -> Result<(), Refusal> {
@@ -198,7 +213,7 @@ impl<R: Recipient> GatewayState<R> {
             if self.waiters.lock().has_pending_copy(now_ms, &digest, checked_height) {
                 return Ok(Admission::Waiting);
             }
-            let relative_usage = self.debtors.lock().get_relative_usage(quota_id);
+            let relative_usage = self.get_relative_usage(quota_id);
             self.sink.submit_bundle(Arc::clone(&encoded), checked_height, relative_usage)?;
             let copy =
                 QueuedCopy { queued_at_ms: now_ms, quota_id, weight, is_sealed_first: false };
@@ -254,15 +269,16 @@ impl<R: Recipient> GatewayState<R> {
     }
 
     /// Records the validator's current round.
-    pub fn record_round(&self, round: Round) {
-        self.round.store(round, Ordering::Relaxed);
+    pub fn record_round(&self, now_ms: u64, round: Round) {
+        if self.round.swap(round, Ordering::Relaxed) != round {
+            self.debtors.lock().start_round(1000 * now_ms);
+        }
     }
 
     /// Records that the validator has stored `batch`, which may be its own.
     pub fn record_stored_batch(&self, now_ms: u64, batch: &HashedBatch) {
         let configuration = self.store.get_configuration();
-        let is_current =
-            batch.id.name.round + MAX_CHARGED_AGE_ROUNDS >= self.round.load(Ordering::Relaxed);
+        let age_rounds = self.round.load(Ordering::Relaxed).saturating_sub(batch.id.name.round);
         let (mut waiters, mut debtors) = (self.waiters.lock(), self.debtors.lock());
         for (bundle, digest) in batch.batch.bundles.iter().zip(&batch.bundle_digests) {
             // Anyone can sign a bundle that names a debtor and an unknown key.
@@ -271,13 +287,13 @@ impl<R: Recipient> GatewayState<R> {
             {
                 let debtor = get_quota_id(&configuration, bundle.debtor, &key);
                 let transfer_count = bundle.instructions.len() as u64;
-                if is_current {
-                    debtors.record_stored(
-                        1000 * now_ms,
-                        debtor,
-                        bundle.get_weight(),
-                        transfer_count,
-                    );
+                // A Byzantine author can give a new batch any round that a block may still include.
+                let weight =
+                    if age_rounds <= BATCH_WINDOW_ROUNDS { bundle.get_weight() } else { 0 };
+                if age_rounds <= MAX_CHARGED_AGE_ROUNDS {
+                    debtors.record_stored(1000 * now_ms, debtor, weight, transfer_count);
+                } else {
+                    debtors.record_stored_late(1000 * now_ms, debtor, weight, transfer_count);
                 }
                 if batch.id.name.author == self.own_index {
                     waiters.record_first_seal(digest);

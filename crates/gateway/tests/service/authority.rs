@@ -114,7 +114,7 @@ fn credit_returns_if_another_authors_copy_executes_first_but_was_stored_later() 
 fn batches_that_are_stored_to_catch_up_do_not_count_toward_a_rate_limit() {
     let limit = Operation::SetRateLimit { member: MEMBER, max_transfers_per_second: Some(100) };
     let (mut chain, _, state) = create_gateway_after(limit);
-    state.record_round(20);
+    state.record_round(0, 20);
     for (round, is_admitted) in [(2, true), (19, false)] {
         let bundle = chain.generate_bundle(MEMBER, 250, 0).bundle;
         let name = BatchName { round, author: ValidatorIndex(3) };
@@ -124,22 +124,33 @@ fn batches_that_are_stored_to_catch_up_do_not_count_toward_a_rate_limit() {
     }
 }
 
-/// See `journal/stall-charges-rate-limit.md`.
 #[test]
-#[should_panic(expected = "refused below its average rate")]
-fn known_issue_backlog_of_a_stall_counts_as_a_burst() {
+fn backlog_of_a_stall_does_not_count_as_a_burst() {
     let limit = Operation::SetRateLimit { member: MEMBER, max_transfers_per_second: Some(20) };
     let (mut chain, _, state) = create_gateway_after(limit);
-    state.record_round(2);
+    state.record_round(0, 2);
     // The member has sent 19 transfers a second during a round of 10 s.
     let bundle = chain.generate_bundle(MEMBER, 190, 0).bundle;
     let name = BatchName { round: 3, author: ValidatorIndex(3) };
     let batch = Batch { name, bundles: vec![bundle] };
-    state.record_round(3);
+    state.record_round(10_000, 3);
     state.record_stored_batch(10_000, &HashedBatch::new(&chain.network.id, batch.into()));
     let next = chain.generate_bundle(MEMBER, 19, 0).bundle;
     assert!(
         state.check_submission(11_000, MEMBER, &next).is_ok(),
         "refused below its average rate"
     );
+}
+
+#[test]
+fn batch_of_an_old_round_counts_as_usage_while_a_block_may_include_it() {
+    for (round, is_counted) in [(80, true), (60, false)] {
+        let limit = Operation::SetRateLimit { member: MEMBER, max_transfers_per_second: None };
+        let (mut chain, _, state) = create_gateway_after(limit);
+        state.record_round(0, 100);
+        let name = BatchName { round, author: ValidatorIndex(3) };
+        let batch = Batch { name, bundles: vec![chain.generate_bundle(MEMBER, 250, 0).bundle] };
+        state.record_stored_batch(0, &HashedBatch::new(&chain.network.id, batch.into()));
+        assert_eq!(state.get_relative_usage(MEMBER) > 0, is_counted, "{round}");
+    }
 }
