@@ -25,3 +25,8 @@ A protocol must therefore halt after an ordinary power loss, or let X count towa
 A hardware counter that no backup can roll back would close it. Without one, the manual requires `--recover`, and counts a validator that omits it toward f.
 
 **Test.** `known_issue_disk_restored_after_a_reboot_signs_again` is expected to fail.
+
+**The same argument covers a reboot while exactly q validators run.** The rebooted one has q - 1 peers and no evidence of its own. If it counted itself anyway, a restored disk would resume although the one honest peer with its statement is among the absent.
+So it waits for one more validator, or for `--attest-current`. `known_issue_exactly_a_quorum_does_not_resume_after_a_reboot` is expected to fail.
+
+A network whose only operator key is lost is no such case: any way to replace that key without it would also let a thief do so. The ceremony and `operator change` refuse to leave no spare key unless told to.

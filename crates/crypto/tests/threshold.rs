@@ -211,3 +211,26 @@ fn batch_verification_rejects_exactly_the_invalid_certificates() {
         }
     }
 }
+
+/// At n = 10 and q = 6, 5 (s2 + s4 + s5 + s7) = s1 + s8 + 9 (s3 + s6) for the shares at these
+/// evaluation points. See `journal/forgeable-partial-certificates.md`.
+#[test]
+#[should_panic(expected = "other validators have forged the sum")]
+fn known_issue_some_share_sums_follow_from_other_shares() {
+    /// The inverse of 5 modulo the group order, big-endian.
+    const ONE_FIFTH: &str = "458e97984c2b4b2b51ef819e6c2de803323e959b66656a65cccccccc33333334";
+    let Fixture { committee, shares, .. } = create_fixture(10, 6);
+    let known_points = [1, 8].into_iter().chain([3, 6].repeat(9));
+    let known = Vec::from_iter(
+        known_points.map(|point| min_sig::Signature::from_bytes(&shares[point - 1].1.0).unwrap()),
+    );
+    let mut scalar = hex::decode(ONE_FIFTH).unwrap();
+    scalar.reverse();
+    let forged = blst::MultiPoint::mult(&known[..], &scalar.repeat(known.len()), 255);
+    let forged = SignatureShare(forged.to_signature().serialize());
+    let claimed = [2, 4, 5, 7].map(|point| ValidatorIndex(point - 1));
+    assert!(
+        !committee.verify_share_sum(&claimed, &DIGEST, &forged),
+        "other validators have forged the sum"
+    );
+}

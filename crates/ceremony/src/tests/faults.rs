@@ -247,3 +247,22 @@ fn dealing_that_changes_after_acceptance_causes_no_accusation() {
     fs::remove_dir_all(fixture.get_path("exchange/verdict")).unwrap();
     fixture.complete_ceremony();
 }
+
+/// See `journal/replaced-dealing-ends-ceremony.md`.
+#[test]
+#[should_panic(expected = "the attempt has failed")]
+fn known_issue_dealing_that_is_replaced_after_one_acceptance_ends_the_attempt() {
+    let fixture = Fixture::new();
+    change_message(&fixture, |_: &mut Dealing, _, _| ());
+    while !fixture.get_path("exchange/dealing/4.json").exists() {
+        run_honest_members(&fixture);
+    }
+    fixture.run_member(0).unwrap();
+    assert!(fixture.get_path("exchange/verdict/0.json").exists());
+    replace_message(&fixture, FAULTY, |dealing: &mut Dealing, _, _| dealing.echoes.clear());
+    let run_without_faulty =
+        |index| fixture.run_with_plan(&format!("run --directory ROOT/{index} --without 5"));
+    let results = Vec::from_iter((0..30).map(|step| run_without_faulty(step % 5)));
+    let is_installed = |index| fixture.get_path(format!("{index}/genesis.json")).exists();
+    assert!((0..5).all(is_installed), "the attempt has failed: {:?}", &results[25..]);
+}

@@ -1,6 +1,10 @@
 //! The cost and the detection of repeated transfer IDs.
 
-use pelham_execution::{StoreError, testing::TestChain};
+use pelham_execution::{
+    StoreConfig, StoreError,
+    testing::{TestChain, TestValidator},
+};
+use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::{FileSystem, PAGE_BYTES, StorageError};
 use pelham_types::{
     AccountId, BATCH_WINDOW_ROUNDS, Batch, BatchName, REPEAT_WINDOW_ROUNDS, ValidatorIndex,
@@ -65,4 +69,28 @@ fn sample_finds_old_ids_at_any_position_and_never_reports_others() {
         let count = count_detections(vec![bundle]);
         assert!(expected_counts.contains(&count), "{count} is not in {expected_counts:?}");
     }
+}
+
+/// See `journal/old-id-sample-on-large-ledgers.md`.
+#[test]
+#[should_panic(expected = "the sample finds no old ID")]
+fn known_issue_sample_misses_old_ids_once_the_filters_exceed_their_memory() {
+    let mut chain = TestChain::new(6, 1);
+    let old = chain.generate_bundle(AccountId(DEBTOR), 256, 0);
+    chain.add_block(vec![vec![old.clone()]]);
+    // The next checkpoint's IDs displace the old ones from memory.
+    for _ in 0..REPEAT_WINDOW_ROUNDS + BATCH_WINDOW_ROUNDS + 24 {
+        let bundle = chain.generate_bundle(AccountId(DEBTOR), 64, 0);
+        chain.add_block(vec![vec![bundle]]);
+    }
+    let mut config = StoreConfig::with_small_limits();
+    config.index.max_filter_bytes = 0;
+    let (disk, network) = (MemoryFileSystem::new(1), chain.network.clone());
+    let mut validator = TestValidator::open(disk, network, ValidatorIndex(0), config).unwrap();
+    validator.catch_up(&chain, true).unwrap();
+    let name =
+        BatchName { round: validator.store.get_executed_height(), author: ValidatorIndex(0) };
+    let batch = Batch { name, bundles: vec![old.bundle] };
+    let is_found = validator.store.sample_old_ids(&batch, &mut ChaCha8Rng::seed_from_u64(1));
+    assert!(is_found.unwrap(), "the sample finds no old ID");
 }

@@ -99,6 +99,10 @@ impl Scenario {
     }
 
     fn answer_with_statement(&mut self, statement: Option<Statement>) {
+        self.answer_from_peers(1..6, statement);
+    }
+
+    fn answer_from_peers(&mut self, peers: std::ops::Range<u16>, statement: Option<Statement>) {
         let links = Links {
             heard: ValidatorIndex::iter_range(1..6).collect(),
             responsive: ValidatorIndex::iter_range(1..6).collect(),
@@ -116,7 +120,7 @@ impl Scenario {
             statement,
             is_log_confirmed: true,
         };
-        for peer in 1..6 {
+        for peer in peers {
             self.receive_message(
                 ValidatorIndex(peer),
                 Message::RestartAnswer(Box::new(answer.clone())),

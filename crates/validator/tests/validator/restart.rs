@@ -87,3 +87,15 @@ fn known_issue_disk_restored_after_a_reboot_signs_again() {
     });
     assert!(!(original && restored), "the restored validator signs again in round 1");
 }
+
+/// The validator has rebooted, and only q - 1 peers run. See `journal/silent-restore.md`.
+#[test]
+#[should_panic(expected = "does not sign without an attestation")]
+fn known_issue_exactly_a_quorum_does_not_resume_after_a_reboot() {
+    let mut scenario = Scenario::create_stalled();
+    scenario.reopen_validator();
+    scenario.answer_from_peers(1..4, None);
+    let messages = scenario.poll_for_ms(3000);
+    let is_signing = messages.iter().any(|message| matches!(message, Message::Consensus(_)));
+    assert!(is_signing, "the validator does not sign without an attestation");
+}
