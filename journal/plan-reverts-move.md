@@ -4,7 +4,7 @@
 
 **How it showed.** A validator moved while the plan for its key rotation waited for approval. The new epoch listed its abandoned address, and it was cut off.
 
-**Cause.** A plan holds the whole record of a changed validator, with the addresses of the time of the proposal. A move cancels an applied plan, but knows nothing of a proposal.
+**Cause.** A plan holds the whole record of a changed validator, with the addresses of the time of the proposal. A move changes an applied plan, but knows nothing of a proposal.
 
 **Fix.** `approve` refuses a plan that has a validator's addresses of the proposal's configuration, if the ledger now has others. It is a check of the command, because the ledger's operation has no precondition,
 so a move that is certified within the same second can still be undone. That validator then does not answer the resharing, and the activation names it.

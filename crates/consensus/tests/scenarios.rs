@@ -489,3 +489,19 @@ fn short_votes_are_adopted_once_a_peer_relays_their_proposal() {
     let sent = scenario.take_step(0);
     assert_eq!((sent.votes, sent.finalize_votes), (vec![proposal], vec![id]));
 }
+
+#[test]
+fn block_of_an_earlier_version_gets_a_vote_only_by_adoption() {
+    let mut scenario = Scenario::new();
+    let current = scenario.build_first_proposal(0);
+    let (ticket, key) = scenario.signers[usize::from(scenario.peers[0])].create_ticket(1);
+    let batches_digest = pelham_types::BlockVersion::V2.hash_batches(&[]);
+    let block = pelham_types::Block { batches_digest, ..current.block.clone() };
+    let (network_id, certificate) = (scenario.network.id, current.parent_certificate);
+    let earlier = Arc::new(Proposal::sign(&network_id, block, certificate, ticket, &key));
+    scenario.receive_message(0, ConsensusMessage::Proposal(earlier.clone()));
+    let others = scenario.receive_proposals(1..5);
+    assert_eq!(scenario.take_step(0).votes, others[..1]);
+    scenario.receive_votes(0..2, &earlier);
+    assert_eq!(scenario.take_step(1).votes, [earlier]);
+}

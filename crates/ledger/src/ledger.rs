@@ -156,6 +156,7 @@ impl Ledger {
     ) -> Result<Execution, Index::Error> {
         assert_eq!(block.get_parent_id(), self.get_last_block(), "blocks must execute in order");
         let time_ms = self.last_header.map_or(0, |header| header.time_ms).max(block.timestamp_ms);
+        let block_version = block.find_version(batches).unwrap_or(BlockVersion::V1);
         let instruction_count = bundles.clone().map(|bundle| bundle.instructions.len()).sum();
         let mut entries = Vec::with_capacity(instruction_count);
         let mut outcomes = Vec::with_capacity(instruction_count);
@@ -194,6 +195,7 @@ impl Ledger {
                                 network_id,
                                 height,
                                 block_digest,
+                                block_version,
                                 debtor,
                                 has_balance,
                             };
@@ -224,8 +226,7 @@ impl Ledger {
         let account_count = self.balances.iter_members().count();
         let id_chain_bytes =
             self.accumulator.add_block(block.round, account_count, batches.len(), &entries);
-        self.is_state_committed =
-            self.is_state_committed || block.find_version(batches) == Some(BlockVersion::V2);
+        self.is_state_committed = self.is_state_committed || block_version >= BlockVersion::V2;
         let (balances_root, state_proof) = self.prove_state();
         let header = Header {
             height: block.round,

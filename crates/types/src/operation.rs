@@ -41,7 +41,7 @@ pub enum Operation {
     PlanCommittee(ValidatorSetChange),
     /// Hands the ledger over to the planned committee, after this operation's block.
     ActivateCommittee(Activation),
-    /// Moves the validator with `validator_key`, and cancels any planned committee.
+    /// Moves the validator with `validator_key`, in the planned committee too.
     SetValidatorAddresses { validator_key: PublicKey, addresses: ValidatorAddresses },
     /// Replaces those of `member`'s names that are given, and keeps the others as they are when the
     /// operation executes.
@@ -50,6 +50,13 @@ pub enum Operation {
         name: Option<String>,
         bic: Option<String>,
         clearing_id: Option<String>,
+    },
+    /// Like `ChangeOperators`, but invalid if it changes the number of keys or the threshold, and
+    /// leaves them equal.
+    ChangeOperatorsWithSpareKey {
+        added: Vec<PublicKey>,
+        revoked: Vec<PublicKey>,
+        threshold: Option<u8>,
     },
 }
 
@@ -76,7 +83,10 @@ impl Operation {
     /// Returns the `format_version` of a receipt or a proposal that holds this operation, so that an
     /// earlier release does not take it for an invalid one.
     pub fn get_format_version(&self) -> u32 {
-        if matches!(self, Self::ChangeNames { .. }) { 2 } else { 1 }
+        match self {
+            Self::ChangeNames { .. } | Self::ChangeOperatorsWithSpareKey { .. } => 2,
+            _ => 1,
+        }
     }
 
     /// Returns `member`'s rotation to `new_key`. The proof of possession keeps another member that

@@ -115,6 +115,7 @@ fn each_invalid_operation_names_its_reason() {
     let (network, member) = (create_network(), AccountId(1));
     let context = OperationContext {
         block_digest: pelham_types::Digest::ZERO,
+        block_version: pelham_types::BlockVersion::CURRENT,
         network_id: network.id,
         height: 9,
         debtor: member,

@@ -52,7 +52,7 @@ pub enum TimingAction {
         /// The round trip of the slowest link between validators.
         #[arg(long, value_name = "MS")]
         round_trip_ms: u16,
-        /// The least time between two consensus steps [default: as in the ceremony].
+        /// The least time between two consensus steps [default: unchanged].
         #[arg(long, value_name = "MS")]
         tick_ms: Option<u64>,
         #[command(flatten)]
@@ -79,7 +79,8 @@ pub async fn add_currency(
 ) -> anyhow::Result<Exit> {
     let currency = Currency::from_iso_4217(code)
         .with_context(|| format!("{code} is not a current ISO 4217 currency with a minor unit"))?;
-    run_operation(&operator, Operation::AddCurrency(currency)).await
+    let session = operator.client.open_operator_session().await?;
+    operator.run_operation(&session, Operation::AddCurrency(currency)).await
 }
 
 pub async fn change_operators(action: OperatorAction) -> anyhow::Result<Exit> {
@@ -94,14 +95,20 @@ pub async fn change_operators(action: OperatorAction) -> anyhow::Result<Exit> {
     if !allow_no_spare_key && next != current {
         check_spare_operator(next.0, next.1)?;
     }
-    operator.run_operation(&session, Operation::ChangeOperators { added, revoked, threshold }).await
+    let unchecked =
+        Operation::ChangeOperators { added: added.clone(), revoked: revoked.clone(), threshold };
+    let is_unchecked = allow_no_spare_key || operator.has_submitted(&session, &unchecked).await?;
+    let checked = Operation::ChangeOperatorsWithSpareKey { added, revoked, threshold };
+    operator.run_operation(&session, if is_unchecked { unchecked } else { checked }).await
 }
 
 pub async fn set_timing(action: TimingAction) -> anyhow::Result<Exit> {
     let TimingAction::Set { round_trip_ms, tick_ms, operator } = action;
-    let mut timing = Timing::from_round_trip(round_trip_ms.into());
-    timing.tick_ms = tick_ms.unwrap_or(timing.tick_ms);
-    run_operation(&operator, Operation::SetTiming(timing)).await
+    let session = operator.client.open_operator_session().await?;
+    let current = session.get_configuration().timing.unwrap_or(session.network.genesis.timing);
+    let timing =
+        Timing { round_trip_ms: round_trip_ms.into(), tick_ms: tick_ms.unwrap_or(current.tick_ms) };
+    operator.run_operation(&session, Operation::SetTiming(timing)).await
 }
 
 pub async fn set_supervisor(action: SupervisorAction) -> anyhow::Result<Exit> {
@@ -112,8 +119,4 @@ pub async fn set_supervisor(action: SupervisorAction) -> anyhow::Result<Exit> {
     let session = operator.client.open_operator_session().await?;
     let member = member.map(|text| session.find_member(&text)).transpose()?;
     operator.run_operation(&session, Operation::SetSupervisor { member }).await
-}
-
-async fn run_operation(operator: &OperatorArguments, operation: Operation) -> anyhow::Result<Exit> {
-    operator.run_operation(&operator.client.open_operator_session().await?, operation).await
 }

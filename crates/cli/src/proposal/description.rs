@@ -105,7 +105,8 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
             ensure!(is_standard, "ISO 4217 has no currency {code} with {exponent} decimal digits");
             format!("add the currency {code} with {exponent} decimal digits")
         }
-        Operation::ChangeOperators { added, revoked, threshold } => {
+        Operation::ChangeOperators { added, revoked, threshold }
+        | Operation::ChangeOperatorsWithSpareKey { added, revoked, threshold } => {
             let (key_count, new_threshold) =
                 compute_operator_rule(configuration, added, revoked, *threshold);
             let mut parts =

@@ -132,7 +132,7 @@ impl ProposalFile {
         ensure!(
             next.0 != usize::from(next.1) || next == displayed || next == current,
             "the operator keys have changed since this proposal: it would now require {} of {} \
-             keys, so that none is spare; nothing was submitted; propose the change again",
+             operator keys, so that none is spare; nothing was submitted; propose the change again",
             next.1,
             next.0
         );

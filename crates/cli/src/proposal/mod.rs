@@ -2,7 +2,6 @@
 
 mod description;
 mod file;
-mod size;
 
 use std::{fmt, path::PathBuf};
 
@@ -100,6 +99,17 @@ impl OperatorArguments {
             Some(reference) => find_entry(session, parse_transfer_id(reference)?).await,
             None => Ok(None),
         }
+    }
+
+    /// Returns whether `--id` has an outcome for exactly `operation`.
+    pub async fn has_submitted(
+        &self,
+        session: &Session,
+        operation: &Operation,
+    ) -> anyhow::Result<bool> {
+        let instruction =
+            self.find_earlier_entry(session).await?.map(|it| it.get_entry().instruction);
+        Ok(instruction.is_some_and(|it| it == operation.to_instruction(it.id)))
     }
 
     /// Prints the outcome of `entry`, whose operation has `description` but cannot be rebuilt, or a
@@ -301,6 +311,7 @@ async fn check_action(session: &Session, proposed: &ProposedAction) -> anyhow::R
     let balances = client.get_balances(None, options).await.map_err(convert_read_error)?;
     let context = OperationContext {
         block_digest: pelham_types::Digest::ZERO,
+        block_version: pelham_types::BlockVersion::CURRENT,
         network_id: session.network.id,
         height: balances.proof.header.height + 1,
         debtor: session.member,
@@ -308,9 +319,9 @@ async fn check_action(session: &Session, proposed: &ProposedAction) -> anyhow::R
             balances.list_balances(configuration, member).iter().any(|x| *x != 0)
         },
     };
-    let next = (configuration.apply_operation(operation, &context))
+    (configuration.apply_operation(operation, &context))
         .map_err(|error| anyhow!("the ledger would reject this change: {error}"))?;
-    size::check_size(operation, &next).map(|()| false)
+    Ok(false)
 }
 
 impl fmt::Display for ChangeReport {

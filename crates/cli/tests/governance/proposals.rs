@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use pelham_crypto::signature::SigningKey;
-use pelham_types::{Configuration, Digest, Operation, OperationContext};
+use pelham_client::TransferResult;
+use pelham_types::{Outcome, ProposedAction};
 use serde_json::Value;
 
 use crate::{OPERATOR, support::TestCluster};
@@ -25,7 +25,7 @@ fn pending_proposals_cannot_together_leave_no_spare_operator_key() {
     propose_change("revocation", &format!("--revoke {key}"));
     apply_proposal("revocation");
     test.run_command("approve threshold.json --config second/client.toml")
-        .expect_error(2, "3 of 3 keys, so that none is spare");
+        .expect_error(2, "3 of 3 operator keys, so that none is spare");
 
     propose_change("deliberate", "--threshold 3 --allow-no-spare-key");
     assert_eq!(apply_proposal("deliberate")["outcome"], "applied");
@@ -94,29 +94,51 @@ fn receipt_and_proposal_have_the_format_version_of_their_operation() {
     }
 }
 
-/// `approve` checks each against the certified configuration, so both pass if they are submitted at once.
 #[test]
-#[should_panic(expected = "no operator key is spare")]
-fn known_issue_simultaneous_operator_changes_leave_no_spare_key() {
-    let network = TestCluster::create().cluster.get_network().clone();
-    let keys = [1, 2, 3].map(|seed| SigningKey::from_bytes(&[seed; 32]).get_public_key());
-    let mut configuration = Configuration::clone(&network.genesis_configuration);
-    let changes = [
-        (keys.to_vec(), vec![], Some(2)),
-        (vec![], vec![keys[0]], None),
-        (vec![], vec![], Some(3)),
-    ];
-    for (height, (added, revoked, threshold)) in (1..).zip(changes) {
-        let context = OperationContext {
-            block_digest: Digest::ZERO,
-            network_id: network.id,
-            height,
-            debtor: pelham_types::OPERATOR,
-            has_balance: &|_| false,
-        };
-        let operation = Operation::ChangeOperators { added, revoked, threshold };
-        configuration = configuration.apply_operation(&operation, &context).unwrap();
+fn ledger_rejects_the_second_of_two_simultaneous_changes_that_leave_no_spare_key() {
+    let test = TestCluster::start();
+    test.require_two_operators();
+    test.create_client_directory("fourth", "ceremony operator-keygen");
+    test.run_as(OPERATOR, "operator change --add fourth/operator.json --proposal addition.json")
+        .expect_exit(0);
+    test.run_json("second", "approve addition.json", 0);
+    let key = pelham_ceremony::load_operator_key(&test.get_path("fourth/operator.json")).unwrap();
+    let proposals = [format!("--revoke {key}"), "--threshold 3".into()].map(|options: String| {
+        test.run_as(OPERATOR, &format!("operator change {options} --proposal change.json"))
+            .expect_exit(0);
+        test.run_json("second", "approve change.json --offline", 0);
+        let path = test.get_path("change.json");
+        let mut file: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        fs::remove_file(path).unwrap();
+        serde_json::from_value::<ProposedAction>(file["proposal"].take()).unwrap()
+    });
+    // The library makes none of the checks of `approve`, which two simultaneous runs both pass.
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client =
+        runtime.block_on(async { test.cluster.create_client(pelham_types::OPERATOR) }).unwrap();
+    let outcomes = proposals.map(|it| match runtime.block_on(client.submit_action(&it)) {
+        TransferResult::Certified(entry) => entry.get_outcome(),
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(outcomes, [Outcome::Applied, Outcome::InvalidOperation]);
+}
+
+#[test]
+fn operator_change_in_the_form_of_earlier_releases_can_be_repeated() {
+    let test = TestCluster::start();
+    test.create_client_directory("second", "ceremony operator-keygen");
+    let change = "operator change --add second/operator.json --id addition";
+    let first = test.apply_change(&format!("{change} --allow-no-spare-key"));
+    assert_eq!(test.apply_change(change)["height"], first["height"]);
+}
+
+#[test]
+fn timing_change_keeps_the_tick_that_it_does_not_give() {
+    let test = TestCluster::start();
+    let genesis_tick_ms = test.cluster.get_network().genesis.timing.tick_ms;
+    for (options, tick_ms) in [("3", genesis_tick_ms), ("4 --tick-ms 40", 40), ("5", 40)] {
+        test.apply_change(&format!("timing set --round-trip-ms {options}"));
+        let configuration = test.run_as(OPERATOR, "configuration --json").expect_json(0);
+        assert_eq!(configuration["timing"]["tick_ms"], tick_ms, "{options}");
     }
-    let key_count = configuration.operator_keys.iter_current().count();
-    assert!(key_count > configuration.operator_threshold.into(), "no operator key is spare");
 }

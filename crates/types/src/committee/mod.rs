@@ -190,11 +190,13 @@ impl CommitteeState {
         Self { key: genesis.committee_key, genesis_bounds, epoch, plan: None }
     }
 
-    /// Returns the state in which the validator with `key` has `addresses`, and nothing is planned.
+    /// Returns the state in which the validator with `key` has `addresses` from `height` on. A plan
+    /// that has its old addresses at its index gets the new ones, and becomes a plan of `height`.
     pub fn set_addresses(
         &self,
         key: PublicKey,
         addresses: &ValidatorAddresses,
+        height: Height,
     ) -> Result<Self, CommitteeError> {
         let mut epoch = Epoch::clone(&self.epoch);
         let mut validators = ValidatorIndex::enumerate(&mut epoch.validator_set.validators);
@@ -203,9 +205,16 @@ impl CommitteeState {
                 Some((index, validator_info.as_mut().filter(|x| x.validator_key == key)?))
             })
             .ok_or(CommitteeError::UnknownValidator(key))?;
-        validator_info.addresses = Some(addresses.clone());
+        let old_addresses = validator_info.addresses.replace(addresses.clone());
         validator_info.check_fields(index)?;
-        Ok(Self { epoch: Arc::new(epoch), plan: None, ..*self })
+        let move_planned = |plan: &Arc<Plan>| {
+            let mut validator_set = plan.validator_set.clone();
+            let planned = validator_set.validators.get_mut(usize::from(index))?.as_mut();
+            planned.filter(|it| it.addresses == old_addresses)?.addresses = Some(addresses.clone());
+            Some(Arc::new(Plan { height, validator_set }))
+        };
+        let plan = self.plan.as_ref().map(|plan| move_planned(plan).unwrap_or(plan.clone()));
+        Ok(Self { epoch: Arc::new(epoch), plan, ..*self })
     }
 
     /// Returns the state in which `change` replaces any earlier plan, from `height` on.

@@ -8,7 +8,8 @@ use pelham_crypto::{
 
 use super::{Account, AccountStatus, Configuration, KeyRecord};
 use crate::{
-    AccountId, BlockId, CommitteeError, GenesisError, Height, MemberIdentity, Operation,
+    AccountId, BlockId, BlockVersion, CommitteeError, GenesisError, Height, MemberIdentity,
+    Operation,
     genesis::{check_currencies, check_operators, check_range, check_timing},
     input::{find_member_by_bic, find_member_by_clearing_id},
 };
@@ -21,6 +22,11 @@ const MAX_SELF_ROTATED_KEYS: usize = 128;
 const MAX_KEYS: u64 = 4096;
 /// The longest name, BIC or clearing id: 140 characters of 4 bytes.
 const MAX_NAME_BYTES: u64 = 560;
+/// The most bytes of the configuration and the balances after a new account, name or currency.
+const MAX_STATE_BYTES: usize = 6 << 20;
+/// The most bytes of the configuration after a new client key. Clients read 8 MiB, and the rest
+/// covers the operator keys, two committees and the revocations, which are never refused.
+const MAX_CONFIGURATION_BYTES: usize = 13 << 19;
 
 /// What an operation's effect depends on, besides the configuration.
 pub struct OperationContext<'a> {
@@ -30,6 +36,8 @@ pub struct OperationContext<'a> {
     pub height: Height,
     /// The digest of the executing block.
     pub block_digest: Digest,
+    /// The version of the executing block.
+    pub block_version: BlockVersion,
     /// The debtor of the operation's bundle, whose authority the caller has checked.
     pub debtor: AccountId,
     /// Returns whether any balance of an existing account is not zero.
@@ -56,6 +64,13 @@ pub enum OperationError {
     TooManyRotations,
     #[error("{0} is not a current operator key")]
     UnknownOperatorKey(PublicKey),
+    #[error("it would require {0} of {0} operator keys, so that none is spare")]
+    NoSpareOperatorKey(u8),
+    #[error(
+        "the configuration would need {size_bytes} bytes; the limit is {max_bytes}, so that \
+         clients and new validators can read it"
+    )]
+    TooLarge { size_bytes: usize, max_bytes: usize },
     #[error(transparent)]
     InvalidValue(#[from] GenesisError),
     #[error(transparent)]
@@ -115,6 +130,15 @@ impl Configuration {
                 next.operator_threshold = threshold.unwrap_or(next.operator_threshold);
                 next.change_operator_keys(added, revoked)?;
             }
+            Operation::ChangeOperatorsWithSpareKey { added, revoked, threshold } => {
+                next.operator_threshold = threshold.unwrap_or(next.operator_threshold);
+                next.change_operator_keys(added, revoked)?;
+                let [old, new] = [self, &next]
+                    .map(|it| (it.operator_keys.iter_current().count(), it.operator_threshold));
+                if new != old && new.0 == usize::from(new.1) {
+                    return Err(OperationError::NoSpareOperatorKey(new.1));
+                }
+            }
             &Operation::SetSupervisor { member } => {
                 member.map(|member| next.get_open_account(member)).transpose()?;
                 next.supervisor = member;
@@ -133,14 +157,38 @@ impl Configuration {
                     self.committee.activate_plan(&context.network_id, activation, boundary)?;
             }
             Operation::SetValidatorAddresses { validator_key, addresses } => {
-                next.committee = self.committee.set_addresses(*validator_key, addresses)?;
+                next.committee =
+                    self.committee.set_addresses(*validator_key, addresses, context.height)?;
+                next.committee.plan.take_if(|_| context.block_version < BlockVersion::V3);
             }
             &Operation::SetTiming(timing) => {
                 check_timing(timing)?;
                 next.timing = Some(timing);
             }
         }
+        if context.block_version >= BlockVersion::V3 {
+            next.check_size(operation)?;
+        }
         Ok(next)
+    }
+
+    /// Fails if `operation`, whose result this is, has passed the limit for its kind.
+    fn check_size(&self, operation: &Operation) -> Result {
+        let (balance_count, max_bytes) = match operation {
+            Operation::AddMember { .. }
+            | Operation::RenameMember { .. }
+            | Operation::ChangeNames { .. }
+            | Operation::AddCurrency(_) => {
+                (self.members.len() * self.currencies.len(), MAX_STATE_BYTES)
+            }
+            Operation::RotateKey { .. } | Operation::ReplaceKey { key: Some(_), .. } => {
+                (0, MAX_CONFIGURATION_BYTES)
+            }
+            _ => return Ok(()),
+        };
+        let size_bytes = crate::wire::to_bytes(self).len() + size_of::<i64>() * balance_count;
+        let error = OperationError::TooLarge { size_bytes, max_bytes };
+        (size_bytes <= max_bytes).then_some(()).ok_or(error)
     }
 
     fn get_open_account(&mut self, member: AccountId) -> Result<&mut Account> {

@@ -133,3 +133,19 @@ fn move_listed_validator(test: &mut TestCluster, index: u16) {
     (member.mesh_address, member.service_address) = (mesh, service);
     save_genesis(&path, &genesis).unwrap();
 }
+
+#[test]
+fn applied_plan_survives_a_move_and_has_the_new_addresses() {
+    let mut test = TestCluster::start();
+    let rotation =
+        "validator rotate-keys --config cluster/members/3/validator.toml --card card.json";
+    test.run_command(rotation).expect_exit(0);
+    test.run_as(OPERATOR, "committee change --replace card.json --proposal plan.json")
+        .expect_exit(0);
+    test.apply_change("approve plan.json");
+    let [_, service] = move_validator(&mut test, 3);
+    test.apply_change("committee activate");
+    test.wait_for_epoch(0..6, 1);
+    let report = test.run_as(OPERATOR, "committee show --json").expect_json(0);
+    assert!(report["roster"].to_string().contains(&service), "{report}");
+}
