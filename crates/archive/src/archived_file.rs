@@ -62,14 +62,8 @@ impl BlockReader {
     /// Fails unless the archive answers, and is the one that holds this directory's segments, and so
     /// neither an empty mount point nor a mistyped bucket.
     pub fn check_archive(&self) -> ArchiveResult<()> {
-        let (backend, catalog) = (self.get_backend()?, self.catalog.read().clone());
-        let latest_keys = catalog.entries.iter().map(|entry| {
-            let index = entry.segment_count - 1;
-            SegmentObjects::new(self.owner, &entry.series, entry.get_generation(index), index)
-                .get_key(0)
-        });
-        let probe_key = self.get_probe_key();
-        for key in [probe_key.clone()].into_iter().chain(latest_keys) {
+        let (backend, probe_key) = (self.get_backend()?, self.get_probe_key());
+        for key in self.list_control_keys() {
             if backend.has_object(&key)? {
                 return Ok(());
             }
@@ -78,6 +72,28 @@ impl BlockReader {
             "it has none of this validator's latest objects; check archive_url and the mount, or \
              create the object {probe_key} to confirm that it has lost them"
         )))
+    }
+
+    /// Fails unless `failure` is specific to its object. An archive that refuses every read may
+    /// still answer whether an object exists.
+    pub fn check_failure(&self, failure: &ArchiveFailure) -> ArchiveResult<()> {
+        self.check_archive()?;
+        let backend = self.get_backend()?;
+        let is_readable = |key| backend.read_ranges(&(key, 0..1), &[]).is_ok();
+        let is_specific = matches!(failure, ArchiveFailure::Damaged { .. })
+            || self.list_control_keys().into_iter().any(is_readable);
+        is_specific.then_some(()).ok_or_else(|| failure.clone())
+    }
+
+    /// Returns the keys of the probe and of each series' newest segment.
+    fn list_control_keys(&self) -> Vec<String> {
+        let catalog = self.catalog.read().clone();
+        let latest_keys = catalog.entries.iter().map(|entry| {
+            let index = entry.segment_count - 1;
+            SegmentObjects::new(self.owner, &entry.series, entry.get_generation(index), index)
+                .get_key(0)
+        });
+        [self.get_probe_key()].into_iter().chain(latest_keys).collect()
     }
 
     /// Runs `read`. Damage counts only if it recurs after [`Self::check_archive`].

@@ -114,14 +114,10 @@ impl Archiver {
         Ok(read_new_object(backend, &probe_key)?.map(drop)?)
     }
 
-    /// Reports to `store` the damaged and missing segments that the moves have found.
+    /// Reports to `store` the damaged and missing segments that the moves have found. One that a
+    /// pass has covered is reported again, because only its first damaged record is known.
     pub fn report_damage(&mut self, store: &Store) {
-        for error in self.damage_errors.drain(..) {
-            let name = error.get_unreadable_file().unwrap_or_default();
-            if store.damage.get_file_state(name).is_none() {
-                store.damage.report_error(&error);
-            }
-        }
+        self.damage_errors.drain(..).for_each(|error| store.damage.report_error(&error));
     }
 
     /// Brings back one archived segment of the ID chain. Returns whether any was archived.

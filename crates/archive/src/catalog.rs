@@ -1,7 +1,7 @@
 //! The list of archived segments. It grows only when a series changes its generation.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_storage::{FileSystem, Result, Series, StorageError, state_file};
+use pelham_storage::{FileSystem, Result, Series, state_file};
 
 /// Two copies, because the catalog cannot be rebuilt. The first is written first.
 const FILE_NAMES: [&str; 2] = ["archive.catalog", "archive.catalog.copy"];
@@ -40,7 +40,10 @@ impl Catalog {
                 let is_saved = copy.is_ok_and(|copy| copy.as_ref() == Some(&catalog));
                 Ok((catalog, is_saved))
             }
-            [Ok(None) | Err(StorageError::Damaged { .. }), Ok(Some(copy))] => Ok((copy, false)),
+            [Ok(None), Ok(Some(copy))] => Ok((copy, false)),
+            [Err(error), Ok(Some(copy))] if error.get_unreadable_file().is_some() => {
+                Ok((copy, false))
+            }
             [Err(error), _] | [_, Err(error)] => Err(error),
         }
     }

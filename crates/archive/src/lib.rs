@@ -28,7 +28,6 @@ mod concurrency;
 mod directory;
 mod environment;
 mod file_system;
-mod full_disk;
 mod generations;
 mod object;
 mod read_ahead;
@@ -44,7 +43,6 @@ pub use archiver::{Archiver, choose_segment_bytes, measure_hot_bytes, reserve_sp
 pub use backend::ArchiveBackend;
 pub use chunk_importer::ChunkImporter;
 pub use file_system::ArchivedFileSystem;
-pub use full_disk::count_unsealed_log_segments;
 pub use object::ArchiveOwner;
 pub use read_limiter::MAX_CONCURRENT_READS;
 pub use remote::{InvalidArchive, RemoteBackend};

@@ -28,7 +28,7 @@ const MIN_VERIFIED_BYTES_PER_SECOND: u64 = 256 << 10;
 const MAX_VERIFIED_BYTES_PER_SECOND: u64 = 16 << 20;
 const OLDEST_PROBE_INTERVAL_STEPS: u64 = 5 * SCAN_STEPS_PER_SECOND;
 const SAVE_INTERVAL_STEPS: u64 = 60 * SCAN_STEPS_PER_SECOND;
-/// An object is unreadable once this many reads in a row fail while the archive answers.
+/// An object is unreadable once this many reads in a row fail while those of another one succeed.
 const READ_ATTEMPT_COUNT: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -231,16 +231,16 @@ impl Scanner {
     ) -> ArchiveResult<ArchiveResult<u64>> {
         let mut result = self.check_part(objects, part, depth);
         for attempt_index in 0..READ_ATTEMPT_COUNT {
-            match result {
+            match &result {
                 Ok(_) => break,
                 Err(ArchiveFailure::Damaged { .. }) if attempt_index > 0 => break,
-                Err(_) => self.file_system.reader.check_archive()?,
+                Err(failure) => self.file_system.reader.check_failure(failure)?,
             }
             result = self.check_part(objects, part, Depth::Verify);
         }
         // The archive may have gone during the last read.
-        if result.is_err() {
-            self.file_system.reader.check_archive()?;
+        if let Err(failure) = &result {
+            self.file_system.reader.check_failure(failure)?;
         }
         Ok(result)
     }

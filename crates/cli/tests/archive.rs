@@ -199,6 +199,16 @@ fn expired_objects_lower_the_margin_and_are_restored_from_the_peers() {
     };
     wait_for_margin(&cluster, 2);
 
+    // A batch needs only four chunks, and all must come from the two intact archives.
+    let height = cluster.settle_transfers(1)[0].1.get_cursor().height;
+    for index in 4..6 {
+        wait_until("the validator has the chunks that it has missed", || {
+            let status = cluster.fetch_status(index);
+            let is_current = status["certified_height"].as_u64() >= Some(height);
+            (is_current && status["unrepaired_batch_count"] == 0).then_some(())
+        });
+    }
+
     // The two validators with intact archives are stopped, so that the repair waits.
     cluster.test.kill_validators(4..6);
     (0..4).for_each(|index| cluster.delete_objects(index));

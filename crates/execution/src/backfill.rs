@@ -101,7 +101,6 @@ impl BackfillWriter {
         let references = batches.into_iter().zip(are_skipped).map(append_batch).collect();
         let (writer, balances) = (&mut self.history_writer, ledger.get_balances());
         writer.append_block(history, &block.block, references, &execution, balances)?;
-        writer.min_certificate_count += u64::from(certificate.is_some());
         Ok(certificate.map_or(Ok(()), |x| history.write_certificate(header.height, &x))?)
     }
 

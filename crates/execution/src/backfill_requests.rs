@@ -16,9 +16,13 @@ impl Store {
         if !self.can_serve_heights(heights) {
             return Ok(PeerResponse::Unavailable);
         }
-        let (last_height, _) = self.find_certificate(heights.end - 1)?;
+        let (last_height, last_certificate) = self.find_certificate(heights.end - 1)?;
         let read_header = |height| {
-            Ok((self.history.read_summary(height)?.header, self.history.read_certificate(height)?))
+            let certificate = match height == last_height {
+                true => Some(last_certificate),
+                false => self.history.read_certificate(height)?,
+            };
+            Ok((self.history.read_summary(height)?.header, certificate))
         };
         (heights.start..=last_height)
             .map(read_header)

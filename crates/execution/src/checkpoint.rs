@@ -5,15 +5,16 @@ use pelham_ledger::Ledger;
 use pelham_storage::{FileSystem, IdIndex, LogPosition, StorageError, state_file};
 use pelham_types::{BlockId, Height, Network, ValidatorIndex, wire};
 
-use crate::{StoreError, error::Result};
+use crate::{StoreError, error::Result, history::Totals};
 
 /// The name of the ID index, whose checkpoint is the store's.
 pub const INDEX_NAME: &str = "store.ids";
 /// A copy of the newest checkpoint, with which the ID index can be computed from the ID chain.
 pub const COPY_NAME: &str = "store.checkpoint";
 const COPY_FORMAT_VERSION: u32 = 1;
-/// The version of the checkpoint and of the history files. Release 0.1.0 wrote version 1.
-const FORMAT_VERSION: u32 = 2;
+/// The version of the checkpoint and of the history files. Release 0.1.0 wrote version 1, and
+/// releases 0.2.0 and 0.3.0 version 2, which lacks the totals and the empty certificate slots.
+const FORMAT_VERSION: u32 = 3;
 
 /// The point from which a restarted validator continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,11 +32,15 @@ pub struct SavedState {
     pub ledger: Ledger,
     pub certified_height: Height,
     pub replay_position: LogPosition,
-    /// A lower bound on the stored certificates, by which an audit notices erased ones.
+    /// A lower bound on the certificates of the heights that were executed under version 2, by
+    /// which an audit notices erased ones.
     pub min_certificate_count: u64,
     /// False if the checkpoint is from 0.1.0, until the ledger's accumulator and the ID chain's file
     /// have been computed from the history.
     pub has_accumulator: bool,
+    /// A copy of the totals in the last executed height's summary. `None` until a block is executed.
+    #[borsh(skip)]
+    pub totals: Option<Totals>,
 }
 
 impl SavedState {
@@ -48,6 +53,7 @@ impl SavedState {
             replay_position,
             min_certificate_count: 0,
             has_accumulator: true,
+            totals: None,
         }
     }
 
@@ -56,7 +62,7 @@ impl SavedState {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        wire::to_bytes(&(FORMAT_VERSION, self))
+        wire::to_bytes(&(FORMAT_VERSION, self, self.totals))
     }
 
     fn decode_version_1(network: &Network, mut bytes: &[u8]) -> std::io::Result<Self> {
@@ -82,7 +88,10 @@ impl SavedState {
         let found = u32::deserialize(&mut bytes).map_err(convert_error)?;
         let state = match found {
             1 => Self::decode_version_1(network, bytes),
-            FORMAT_VERSION => borsh::from_slice(bytes),
+            2 => borsh::from_slice(bytes),
+            FORMAT_VERSION => {
+                borsh::from_slice(bytes).map(|(state, totals)| Self { totals, ..state })
+            }
             _ => {
                 let (file, expected) = (INDEX_NAME.into(), FORMAT_VERSION);
                 return Err(StorageError::UnsupportedVersion { file, found, expected }.into());
@@ -114,7 +123,7 @@ pub fn read_checkpoint_height(
 /// Returns the encoded state in [`COPY_NAME`], unless that is absent or damaged.
 pub fn read_copy(file_system: &dyn FileSystem) -> pelham_storage::Result<Option<Vec<u8>>> {
     match state_file::read(file_system, COPY_NAME, COPY_FORMAT_VERSION) {
-        Err(StorageError::Damaged { .. }) => Ok(None),
+        Err(error) if error.get_unreadable_file().is_some() => Ok(None),
         result => result,
     }
 }

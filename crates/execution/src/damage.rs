@@ -4,7 +4,10 @@
 //! [pass](crate::HistoryRestorer) has read every height and replaced the unreadable ones, or, for
 //! the ID index, until the next start has rebuilt it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -20,7 +23,8 @@ use crate::{
 pub const REPORT_NAME: &str = "store.damage_report";
 /// The file with which releases up to 0.3.0 made their next start delete the store.
 const RELEASED_MARKER_NAME: &str = "store.damaged";
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 has appended the findings.
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 struct Report {
@@ -29,6 +33,8 @@ struct Report {
     is_index_damaged: bool,
     /// The batches of a block that could not be executed, because a log record was unreadable.
     unexecutable_batches: Vec<BatchReference>,
+    /// The file and the message of each error that [`DamageReport::report_new_error`] has reported.
+    findings: BTreeSet<(String, String)>,
 }
 
 /// The reports of one data directory. Each takes effect in memory first, as the disk may be full.
@@ -43,7 +49,18 @@ pub struct DamageReport {
 impl DamageReport {
     /// Reads the saved report, and changes no file.
     pub(crate) fn read_file(file_system: Arc<dyn FileSystem>) -> Result<Self> {
-        let saved = state_file::read_value::<Report>(&*file_system, REPORT_NAME, FORMAT_VERSION);
+        let saved = match state_file::read_value(&*file_system, REPORT_NAME, FORMAT_VERSION) {
+            Err(StorageError::UnsupportedVersion { found: 1, .. }) => {
+                let convert_report = |(files, is_index_damaged, unexecutable_batches)| Report {
+                    files,
+                    is_index_damaged,
+                    unexecutable_batches,
+                    ..Report::default()
+                };
+                state_file::read_value(&*file_system, REPORT_NAME, 1).map(|x| x.map(convert_report))
+            }
+            result => result,
+        };
         let report = match saved {
             Err(StorageError::Damaged { file, .. }) => {
                 let files = BTreeMap::from([(file, LossState::Detected)]);
@@ -74,6 +91,19 @@ impl DamageReport {
     /// Records the file that `error` shows to be unreadable, if any.
     pub fn report_error(&self, error: &StorageError) {
         error.get_unreadable_file().into_iter().for_each(|name| self.report_file(name, error));
+    }
+
+    /// Like [`Self::report_error`], unless an equal error was ever reported here. It is for a check
+    /// that finds the same damage again after a pass. Other damage in that file is new, because the
+    /// pass has replaced only what was unreadable then.
+    pub fn report_new_error(&self, error: &StorageError) {
+        let Some(name) = error.get_unreadable_file() else { return };
+        let finding = (name.to_owned(), error.to_string());
+        if !self.report.lock().findings.contains(&finding) {
+            self.report_error(error);
+            // After a failed write, the next `save_report` makes it durable.
+            _ = self.update_report(|report| _ = report.findings.insert(finding));
+        }
     }
 
     /// Records that the file `name` is damaged or missing. After a failed write, the next
@@ -148,6 +178,7 @@ impl DamageReport {
     /// Forgets the restored files whose names start with `prefix`, because new files get those names.
     pub(crate) fn forget_restored_files(&self, prefix: &str) -> Result<()> {
         self.update_report(|report| {
+            report.findings.retain(|(name, _)| !name.starts_with(prefix));
             (report.files)
                 .retain(|name, state| !name.starts_with(prefix) || *state != LossState::Replaced);
         })

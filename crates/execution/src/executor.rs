@@ -368,8 +368,8 @@ impl Executor {
         self.recent_batches.record_block(header.height, executed_batches);
         self.index.commit_staged(new_ids)?;
         let (history, FullBlock { block, batches: batch_ids }) = (&self.store.history, block);
-        self.history_writer.min_certificate_count = self.state.min_certificate_count;
         self.history_writer.append_block(history, block, references, &execution, &balances)?;
+        self.state.totals = Some(self.history_writer.get_totals());
         self.index.publish();
         let executed = ExecutedBlock::new(execution, &contents, Some(balances));
         self.store.publish_block(executed, batch_ids);
@@ -399,9 +399,6 @@ impl Executor {
                 [own_header, certified.header].map(|header| header.compute_digest(&network.id));
             return Err(StoreError::Diverged { height, own_digest, certified_digest });
         }
-        let is_new =
-            height > self.state.certified_height || history.read_certificate(height)?.is_none();
-        self.state.min_certificate_count += u64::from(is_new);
         // A header has only one valid certificate, so a repeated write changes no byte.
         history.write_certificate(height, &certified.certificate)?;
         self.store.snapshot_source.lock().add_certificate(certified);

@@ -7,13 +7,16 @@ use pelham_storage::{
     Access, File, FileSystem, IdIndex, IdIndexConfig, IoContext, SegmentedFile, Series,
     StorageError,
 };
-use pelham_types::{Network, ValidatorIndex};
+use pelham_types::{Height, Network, ValidatorIndex};
 
 use crate::{
     DamageReport, Executor, ID_CHAIN_NAME, LOG_NAME, Store, StoreError,
     checkpoint::{INDEX_NAME, SavedState, read_copy, write_copy},
     error::Result,
-    history::{BackfillProgress, HistoryPart, RestoredHistory},
+    history::{
+        BackfillProgress, CERTIFICATES_NAME, HistoryPart, RestoredHistory, Totals,
+        create_damage_error,
+    },
     rebuild::discard_ledger,
     repair::CHUNK_LOG_NAME,
 };
@@ -99,9 +102,13 @@ pub fn open_store_with_config(
     let damage = Arc::new(DamageReport::open(file_system.clone())?);
     let files = StoreFiles { file_system, network, own_index, config, damage };
     let mut result = files.open_store();
-    for rebuild in
-        [StoreFiles::rebuild_index, StoreFiles::return_to_snapshot, StoreFiles::return_to_genesis]
+    if let Err(StoreError::Storage(error)) = &result
+        && files.rebuild_index(error)?
     {
+        result = files.open_store();
+    }
+    // These discard the history, which an I/O error that may be transient does not justify.
+    for rebuild in [StoreFiles::return_to_snapshot, StoreFiles::return_to_genesis] {
         let Err(StoreError::Storage(error @ StorageError::Damaged { .. })) = &result else { break };
         if rebuild(&files, error)? {
             result = files.open_store();
@@ -137,6 +144,7 @@ impl StoreFiles {
         let store = Arc::new(store?);
         store.check_id_chain(&state)?;
         store.check_backfilled_history()?;
+        store.check_checkpoint_height(&state)?;
         let executor = Executor::open(store.clone(), state, index, *config)?;
         store.report_missing_segments()?;
         Ok((store, executor))
@@ -169,6 +177,55 @@ impl StoreFiles {
 }
 
 impl Store {
+    /// Reads the last heights of `state`. Damage there is an error if the store must be rebuilt.
+    /// Otherwise it is reported, and a pass restores it like that of any other height.
+    fn check_checkpoint_height(&self, state: &SavedState) -> pelham_storage::Result<()> {
+        let (history, height) = (&self.history, state.get_executed_height());
+        let read_heights = || {
+            if height > history.get_base_height() {
+                history.read_record(&history.read_summary(height)?)?;
+            }
+            match state.certified_height {
+                height @ 1.. if history.read_certificate(height)?.is_none() => {
+                    Err(create_damage_error(CERTIFICATES_NAME, height))
+                }
+                _ => Ok(()),
+            }
+        };
+        let Err(error) = read_heights() else { return Ok(()) };
+        let can_continue = match (&error, state.totals) {
+            (_, None) => false,
+            (StorageError::Damaged { .. }, Some(totals)) => {
+                !self.is_rebuild_preferable(height, totals)?
+            }
+            _ => error.get_unreadable_file().is_some(),
+        };
+        if !can_continue {
+            return Err(error);
+        }
+        self.damage.report_error(&error);
+        self.damage.save_report()
+    }
+
+    /// Returns whether the log can be replayed from its start, and either is local, or replaces
+    /// truncated files whose heights a pass would copy one by one. The files should end at `height`.
+    fn is_rebuild_preferable(
+        &self,
+        height: Height,
+        totals: Totals,
+    ) -> pelham_storage::Result<bool> {
+        let name = Series::from_log_name(LOG_NAME).get_file_name(0);
+        if self.file_system.list_files().for_file(&name)?.contains(&name) {
+            return Ok(true);
+        }
+        let part = &self.history.executed;
+        let is_truncated = part.summaries.read_slot_count()? <= part.get_slot_index(height)
+            || part.records.get_length().for_file(part.names.records)? < totals.record_bytes;
+        let read_log =
+            || self.file_system.open_file(&name, Access::Buffered)?.read_exact_at(&mut [0], 0);
+        Ok(is_truncated && read_log().is_ok())
+    }
+
     /// Reports the missing parts of the ID chain, and creates their files for a pass to fill.
     fn check_id_chain(&self, state: &SavedState) -> pelham_storage::Result<()> {
         let (file_system, id_count) = (&*self.file_system, state.ledger.get_entry_count());
@@ -208,14 +265,8 @@ impl Store {
                     return Err(error);
                 }
                 Err(error) => self.damage.report_error(&error),
-                Ok(record) => {
-                    let name = part.names.certificates;
-                    if part.certificates.read_slot_count()? < record.min_certificate_count
-                        && self.damage.get_file_state(name).is_none()
-                    {
-                        self.damage.report_error(&StorageError::damaged(name, "it is truncated"));
-                    }
-                }
+                Ok(record) => (history.check_certificate_slot(height, &record))
+                    .unwrap_or_else(|error| self.damage.report_error(&error)),
             }
         }
         let mut log = self.backfill_log.lock();
@@ -224,11 +275,7 @@ impl Store {
 
     /// Verifies the lengths of the local segments of `part`, which no longer grows.
     fn check_ended_segments(&self, part: &HistoryPart) -> pelham_storage::Result<()> {
-        let report_once = |error: StorageError| {
-            if error.get_unreadable_file().and_then(|x| self.damage.get_file_state(x)).is_none() {
-                self.damage.report_error(&error);
-            }
-        };
+        let report_once = |error: StorageError| self.damage.report_new_error(&error);
         if part.certificates.read_slot_count()? == 0 {
             report_once(StorageError::damaged(part.names.certificates, "it is missing"));
         }
@@ -247,9 +294,9 @@ impl Store {
         let names = self.file_system.list_files().for_file("the data directory")?;
         let logs = [LOG_NAME, CHUNK_LOG_NAME].map(Series::from_log_name);
         for series in self.history.list_series().into_iter().chain(logs) {
-            let missing = series.list_missing_files(&*self.file_system, &names).into_iter();
-            for name in missing.filter(|name| self.damage.get_file_state(name).is_none()) {
-                self.damage.report_error(&StorageError::damaged(&name, "the file does not exist"));
+            for name in series.list_missing_files(&*self.file_system, &names) {
+                self.damage
+                    .report_new_error(&StorageError::damaged(&name, "the file does not exist"));
             }
         }
         Ok(())

@@ -11,13 +11,13 @@ use crate::{
     ExecutedBlock, Store, StoreError,
     error::Result,
     history::{
-        BlockSummary, CERTIFICATES_NAME, RECORDS_NAME, SNAPSHOT_INTERVAL_HEIGHTS,
-        create_damage_error,
+        BlockSummary, CERTIFICATES_NAME, FetchedCertificates, RECORDS_NAME,
+        SNAPSHOT_INTERVAL_HEIGHTS, create_damage_error,
     },
 };
 
 /// The most headers between a proved header and its certificate. They fit in a client message.
-const MAX_CERTIFICATE_DISTANCE: u64 = 16_384;
+pub(crate) const MAX_CERTIFICATE_DISTANCE: u64 = 16_384;
 
 impl Store {
     /// Returns the certified block at `height` if it is in memory. Never waits for the disk.
@@ -95,6 +95,7 @@ impl Store {
     /// Returns the first stored certificate at or above the certified `height`.
     pub(crate) fn find_certificate(&self, height: Height) -> Result<(Height, Certificate)> {
         let (certified_height, distance) = (self.get_certified_height(), MAX_CERTIFICATE_DISTANCE);
+        let mut fetched = None;
         for candidate in height..=certified_height.min(height + distance) {
             let read_certificate = || self.history.read_intact_certificate(candidate);
             let mut result = read_certificate();
@@ -104,15 +105,34 @@ impl Store {
             }
             match result {
                 Ok(Some(certificate)) => return Ok((candidate, certificate)),
+                Ok(None) if candidate == height => self.report_erased_certificate(height),
                 Ok(None) => {}
                 Err(error @ StorageError::Damaged { .. }) => self.damage.report_error(&error),
                 Err(error) => return Err(error.into()),
+            }
+            if candidate == height
+                || candidate == FetchedCertificates::get_interval(candidate).start
+            {
+                fetched = self.history.fetched_certificates.read_certificate(candidate);
+            }
+            if let Some(found) = fetched.filter(|(height, _)| *height == candidate) {
+                return Ok(found);
             }
         }
         Err(match certified_height > height + distance {
             true => StoreError::CertificateTooDistant { height, distance },
             false => create_damage_error(CERTIFICATES_NAME, certified_height).into(),
         })
+    }
+
+    fn report_erased_certificate(&self, height: Height) {
+        let (history, part) = (&self.history, self.history.get_part(height));
+        if part.certificates.is_blank(part.get_slot_index(height)).unwrap_or(false)
+            && let Ok(record) = history.read_summary(height).and_then(|x| history.read_record(&x))
+            && let Err(error) = history.check_certificate_slot(height, &record)
+        {
+            self.damage.report_error(&error);
+        }
     }
 
     pub(crate) fn read_if_certified<T>(

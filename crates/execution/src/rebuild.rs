@@ -17,8 +17,8 @@ use crate::{
     damage::REPORT_NAME,
     error::Result,
     history::{
-        BACKFILL_PREFIX, BackfillProgress, BackfilledHistory, HISTORY_PREFIX, History,
-        RESTORED_PREFIX, RestoredHistory,
+        BACKFILL_PREFIX, BackfillProgress, BackfilledHistory, FETCHED_CERTIFICATES_NAME,
+        HISTORY_PREFIX, History, RESTORED_PREFIX, RestoredHistory,
     },
     open::StoreFiles,
     overflow,
@@ -158,7 +158,7 @@ pub(crate) fn discard_ledger(file_system: &dyn FileSystem) -> pelham_storage::Re
         History::owns_executed_file(name)
             || SegmentedFile::owns_file(ID_CHAIN_NAME, name)
             || IdIndex::owns_file(INDEX_NAME, name)
-            || name == overflow::FILE_NAME
+            || [overflow::FILE_NAME, FETCHED_CERTIFICATES_NAME].contains(&name)
     })
 }
 

@@ -21,12 +21,10 @@ use crate::{
     BackfillBlock, BatchWriter, BlockSink, RepairedBatch, ResponseBudget, Store, StoreError,
     batch_record::read_batches,
     error::Result,
-    history::{
-        BatchReference, BlockRecord, BlockSummary, LossState, RestoredHeight, Totals,
-        create_damage_error,
-    },
+    history::{BatchReference, BlockRecord, BlockSummary, LossState, RestoredHeight, Totals},
     repair::are_chunks_valid,
     replay::Replayer,
+    sealing::SealingPoint,
 };
 
 /// The most heights of one download.
@@ -48,18 +46,6 @@ impl Store {
         let batch = batches.iter().find(|batch| batch.id == *id && batch.has_chunks)?;
         budget.try_spend(batch.location.get_length()).then_some(())?;
         Some(read_batches(self.get_log_at(height).ok()?, &[batch], budget).ok()?.pop()?.chunks)
-    }
-
-    /// Returns whether the backfill has stored a certificate for `height`, which has `record`.
-    fn has_backfilled_certificate(&self, height: Height, record: &BlockRecord) -> Result<bool> {
-        let history = &self.history;
-        if height >= history.get_base_height() || history.restored.locate_height(height)?.is_some()
-        {
-            return Ok(false);
-        }
-        // An unreadable record is found when the pass reaches it.
-        let next = history.read_summary(height + 1).and_then(|next| history.read_record(&next));
-        Ok(next.is_ok_and(|next| next.min_certificate_count > record.min_certificate_count))
     }
 
     /// Returns whether the durable checkpoint is at or above `height`, and otherwise requests one.
@@ -89,9 +75,11 @@ impl Store {
         if !self.require_checkpoint(*min_height.get_or_insert(self.get_executed_height().max(1))) {
             return Ok(());
         }
-        let last_height = self.get_checkpoint_height();
+        let SealingPoint { executed_height: last_height, totals, .. } =
+            *self.durable_checkpoint.lock();
         *min_height = Some(last_height + 1);
-        let last_totals = self.history.read_original_totals(last_height)?;
+        let last_totals =
+            totals.map_or_else(|| self.history.read_original_totals(last_height), Ok)?;
         drop(restored.lock_log(self.config.segment_bytes)?);
         restored.update_progress(|progress| {
             (progress.last_height, progress.last_totals) = (last_height, last_totals);
@@ -184,10 +172,7 @@ impl HistoryRestorer {
                 history.read_entry_groups(&summary, 0..=last_position)?;
             }
             let certificate = history.read_intact_certificate(height)?;
-            if certificate.is_none() && self.store.has_backfilled_certificate(height, &record)? {
-                let name = history.get_part(height).names.certificates;
-                return Err(create_damage_error(name, height).into());
-            }
+            history.check_certificate_slot(height, &record)?;
             Ok(BackfillBlock {
                 header: summary.header,
                 certificate,
@@ -232,8 +217,9 @@ impl HistoryRestorer {
             balances: Some((**self.ledger.get_balances()).clone()),
             state_proof: execution.state_proof,
             account_groups: Default::default(),
-            min_certificate_count: 0,
+            reserved: 0,
             writer_id: 0,
+            has_certificate_slot: false,
         };
         let record_location = log.append_with(|buffer| wire::append_value(buffer, &record));
         let original_totals = history.read_original_summary(header.height).map(|x| x.totals);
@@ -275,11 +261,16 @@ impl HistoryRestorer {
     /// Returns whether the repair log has valid chunks of `batch`. Invalid ones are forgotten.
     fn check_repaired_chunks(&self, sequence: u64, batch: &HashedBatch) -> Result<bool> {
         let Store { repair, network, own_index, damage, .. } = &*self.store;
-        let Some(location) = repair.locate_chunks(sequence)? else { return Ok(false) };
-        if self.store.get_chunk_repair().are_repaired_chunks_lost(location) {
-            return Ok(false);
-        }
-        match repair.read_record(sequence, location) {
+        let chunks = match repair.locate_chunks(sequence) {
+            Ok(Some(location))
+                if !self.store.get_chunk_repair().are_repaired_chunks_lost(location) =>
+            {
+                repair.read_record(sequence, location)
+            }
+            Err(StoreError::Storage(error)) => Err(error),
+            result => return result.map(|_| false),
+        };
+        match chunks {
             Ok(chunks) if are_chunks_valid(network, *own_index, &batch.batch.bundles, &chunks) => {
                 return Ok(true);
             }

@@ -5,14 +5,16 @@
 
 use std::sync::Arc;
 
-use pelham_storage::{FileSystem, LogPosition, ReadOnlyFileSystem, Series, StorageError};
+use pelham_storage::{
+    FileSystem, IoContext, LogPosition, ReadOnlyFileSystem, Series, StorageError,
+};
 use pelham_types::{Height, Network, ValidatorIndex};
 
 use crate::{
     LOG_NAME, Store,
     checkpoint::SavedState,
     error::Result,
-    history::History,
+    history::{History, Totals},
     old_ids::RETAINED_HEIGHTS,
     repair::{CHUNK_LOG_NAME, read_replay_position},
 };
@@ -20,20 +22,29 @@ use crate::{
 /// Each series, with the number of its leading segments that are sealed.
 pub type SealedCounts = Vec<(Series, u32)>;
 
-/// The part of a checkpoint that determines the sealed segments.
+/// The complete segments at the end of the log that stay local during a catch-up.
+const MIN_LOCAL_SEGMENT_COUNT: u32 = 4;
+
+/// The part of a checkpoint that determines the sealed segments and the end of a pass.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SealingPoint {
-    executed_height: Height,
+    pub executed_height: Height,
     certified_height: Height,
+    pub totals: Option<Totals>,
     pub replay_position: LogPosition,
 }
 
 impl From<&SavedState> for SealingPoint {
     fn from(state: &SavedState) -> Self {
-        let SavedState { certified_height, replay_position, .. } = *state;
+        let SavedState { certified_height, replay_position, totals, .. } = *state;
         // The ID chain's file is about to be written from its start, so no history is sealed.
         let certified_height = if state.has_accumulator { certified_height } else { 0 };
-        Self { executed_height: state.get_executed_height(), certified_height, replay_position }
+        Self {
+            executed_height: state.get_executed_height(),
+            certified_height,
+            totals,
+            replay_position,
+        }
     }
 }
 
@@ -50,6 +61,13 @@ impl Store {
         point.count_segments(&self.history, repair_position, &|error| {
             self.damage.report_error(error)
         })
+    }
+
+    /// Returns the log segments that would be sealed, had a catch-up not appended them after a batch
+    /// of a much later round. Once they have moved, a restart needs the archive until it has ended.
+    pub fn count_catch_up_segments(&self) -> Result<SealedCounts> {
+        let point = *self.durable_checkpoint.lock();
+        point.count_catch_up_segments(&self.history, &*self.file_system)
     }
 
     /// Drops the cached file handles, which would retain the disk space of removed segments.
@@ -69,29 +87,47 @@ impl SealingPoint {
     ) -> Result<SealedCounts> {
         let mut counts = history
             .count_sealed_segments(self.certified_height, |x| skip_damage(x, report_damage))?;
-        let log_count = self.count_log_segments(history, report_damage)?;
+        let replay_index = self.replay_position.get_segment_index();
+        let log_count = self.count_log_segments(history, replay_index, report_damage)?;
         counts.push((Series::from_log_name(LOG_NAME), log_count));
         counts.push((Series::from_log_name(CHUNK_LOG_NAME), repair_position.get_segment_index()));
         Ok(counts)
     }
 
-    /// A restart replays the log, and reads the batches of the last heights for their IDs.
+    fn count_catch_up_segments(
+        self,
+        history: &History,
+        file_system: &dyn FileSystem,
+    ) -> Result<SealedCounts> {
+        let (log, names) =
+            (Series::from_log_name(LOG_NAME), file_system.list_files().for_file(LOG_NAME)?);
+        let last_index = names.iter().filter_map(|name| log.parse_file_name(name)).max();
+        let first_index = last_index.unwrap_or(0).saturating_sub(MIN_LOCAL_SEGMENT_COUNT - 1);
+        let count = self.count_log_segments(history, first_index, &|_| ())?;
+        // A validator that keeps up has at most a few segments between the two.
+        let is_held_back =
+            self.replay_position.get_segment_index() + MIN_LOCAL_SEGMENT_COUNT < count;
+        Ok(Vec::from_iter(is_held_back.then_some((log, count))))
+    }
+
+    /// A restart reads the log from the segment `first_index`, and the batches of the last heights
+    /// for their IDs.
     fn count_log_segments(
         self,
         history: &History,
+        mut first_index: u32,
         report_damage: &dyn Fn(&StorageError),
     ) -> Result<u32> {
-        let mut first_position = self.replay_position;
         let first_height = self.executed_height.saturating_sub(RETAINED_HEIGHTS);
         for height in first_height.max(history.get_base_height())..self.executed_height {
             let record = history.read_summary(height + 1).and_then(|x| history.read_record(&x));
             // A restart omits an unreadable height too.
             let Some(record) = skip_damage(record, report_damage)? else { continue };
             let positions = record.batches.iter().map(|batch| batch.location.get_position());
-            first_position = positions.fold(first_position, LogPosition::min);
+            first_index = positions.map(LogPosition::get_segment_index).fold(first_index, u32::min);
         }
         // A batch record may refer to the previous segment.
-        Ok(first_position.get_segment_index().saturating_sub(1))
+        Ok(first_index.saturating_sub(1))
     }
 }
 
@@ -109,21 +145,20 @@ fn skip_damage<T>(
     }
 }
 
-/// Like [`Store::count_sealed_segments`], for a store that is not open. It writes no file, so it
-/// works on a full disk.
+/// Returns the results of [`Store::count_sealed_segments`] and [`Store::count_catch_up_segments`],
+/// for a store that is not open. It writes no file, so it works on a full disk.
 pub fn read_sealed_counts(
     file_system: Arc<dyn FileSystem>,
     network: &Network,
     own_index: ValidatorIndex,
-) -> Result<SealedCounts> {
+) -> Result<[SealedCounts; 2]> {
     let Some(state) = SavedState::read_file(&*file_system, network, own_index)? else {
-        return Ok(Vec::new());
+        return Ok(Default::default());
     };
     let file_system: Arc<dyn FileSystem> = Arc::new(ReadOnlyFileSystem::new(file_system));
-    let point = SealingPoint::from(&state);
-    point.count_segments(
-        &History::open(&file_system, None)?,
-        read_replay_position(&*file_system)?,
-        &|_| (),
-    )
+    let (point, history) = (SealingPoint::from(&state), History::open(&file_system, None)?);
+    Ok([
+        point.count_segments(&history, read_replay_position(&*file_system)?, &|_| ())?,
+        point.count_catch_up_segments(&history, &*file_system)?,
+    ])
 }

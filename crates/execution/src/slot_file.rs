@@ -16,6 +16,9 @@ pub trait SlotValue: BorshSerialize + BorshDeserialize {
 }
 
 /// A sparse array. A slot is a value and its XXH3-64 checksum, seeded with the slot's index.
+///
+/// A slot without a value is *blank* if all of it is zeros or beyond the file's end, and *empty* if
+/// it is zeros with their checksum. Damage can produce only the first.
 #[derive(Debug)]
 pub struct SlotFile<Value> {
     name: &'static str,
@@ -34,7 +37,7 @@ impl<Value: SlotValue> SlotFile<Value> {
         Self { name, file, value_type: PhantomData }
     }
 
-    /// Returns `None` for a slot that was never written, is torn or is damaged.
+    /// Returns `None` for a slot that is blank, empty, torn or damaged.
     pub fn read_slot(&self, index: u64) -> Result<Option<Value>> {
         match self.read_intact_slot(index) {
             Err(StorageError::Damaged { .. }) => Ok(None),
@@ -42,8 +45,25 @@ impl<Value: SlotValue> SlotFile<Value> {
         }
     }
 
-    /// Returns `None` for a slot that was never written, and an error if it is torn or damaged.
+    /// Returns `None` for a slot that is blank or empty, and an error if it is torn or damaged.
     pub fn read_intact_slot(&self, index: u64) -> Result<Option<Value>> {
+        let slot = self.read_slot_bytes(index)?.filter(|slot| *slot != Self::encode_empty(index));
+        let Some(slot) = slot else { return Ok(None) };
+        let (value, checksum) = slot.split_at(Value::ENCODED_BYTES);
+        let is_valid = checksum == XxHash3_64::oneshot_with_seed(index, value).to_le_bytes();
+        let value = is_valid.then(|| borsh::from_slice(value).ok()).flatten();
+        value
+            .map(Some)
+            .ok_or_else(|| StorageError::damaged(self.name, format!("slot {index} is invalid")))
+    }
+
+    /// Returns whether the slot `index` was never written, or has been erased.
+    pub fn is_blank(&self, index: u64) -> Result<bool> {
+        Ok(self.read_slot_bytes(index)?.is_none())
+    }
+
+    /// Returns `None` for a blank slot.
+    fn read_slot_bytes(&self, index: u64) -> Result<Option<Vec<u8>>> {
         let mut slot = vec![0; Self::SLOT_BYTES as usize];
         let offset = index.saturating_mul(Self::SLOT_BYTES);
         match self.file.read_exact_at(&mut slot, offset) {
@@ -56,15 +76,17 @@ impl<Value: SlotValue> SlotFile<Value> {
             }
             result => result.for_file(self.name)?,
         }
-        if slot.iter().all(|byte| *byte == 0) {
-            return Ok(None);
-        }
-        let (value, checksum) = slot.split_at(Value::ENCODED_BYTES);
-        let is_valid = checksum == XxHash3_64::oneshot_with_seed(index, value).to_le_bytes();
-        let value = is_valid.then(|| borsh::from_slice(value).ok()).flatten();
-        value
-            .map(Some)
-            .ok_or_else(|| StorageError::damaged(self.name, format!("slot {index} is invalid")))
+        Ok(slot.iter().any(|byte| *byte != 0).then_some(slot))
+    }
+
+    fn encode_slot(index: u64, mut bytes: Vec<u8>) -> Vec<u8> {
+        assert_eq!(bytes.len(), Value::ENCODED_BYTES, "a slot value has a fixed length");
+        bytes.extend(XxHash3_64::oneshot_with_seed(index, &bytes).to_le_bytes());
+        bytes
+    }
+
+    fn encode_empty(index: u64) -> Vec<u8> {
+        Self::encode_slot(index, vec![0; Value::ENCODED_BYTES])
     }
 
     /// Returns the indexes of the segments that hold the slot `index`.
@@ -78,15 +100,15 @@ impl<Value: SlotValue> SlotFile<Value> {
     }
 
     pub fn write_slot(&self, index: u64, value: &Value) -> Result<()> {
-        let mut slot = wire::to_bytes(value);
-        assert_eq!(slot.len(), Value::ENCODED_BYTES, "a slot value has a fixed length");
-        slot.extend(XxHash3_64::oneshot_with_seed(index, &slot).to_le_bytes());
-        self.file.write_all_at(&slot, index * Self::SLOT_BYTES).for_file(self.name)
+        self.write_slot_bytes(index, &Self::encode_slot(index, wire::to_bytes(value)))
     }
 
-    pub fn clear_slot(&self, index: u64) -> Result<()> {
-        let zeros = vec![0; Self::SLOT_BYTES as usize];
-        self.file.write_all_at(&zeros, index * Self::SLOT_BYTES).for_file(self.name)
+    pub fn write_empty_slot(&self, index: u64) -> Result<()> {
+        self.write_slot_bytes(index, &Self::encode_empty(index))
+    }
+
+    fn write_slot_bytes(&self, index: u64, slot: &[u8]) -> Result<()> {
+        self.file.write_all_at(slot, index * Self::SLOT_BYTES).for_file(self.name)
     }
 
     /// Returns whether the segment of the slot `index` ends before that slot does.
@@ -95,13 +117,6 @@ impl<Value: SlotValue> SlotFile<Value> {
             .file
             .read_exact_at(&mut vec![0; Self::SLOT_BYTES as usize], index * Self::SLOT_BYTES);
         result.is_err_and(|error| error.kind() == ErrorKind::UnexpectedEof)
-    }
-
-    pub fn clear_torn_slot(&self, index: u64) -> Result<()> {
-        match self.read_intact_slot(index) {
-            Err(StorageError::Damaged { .. }) => self.clear_slot(index),
-            result => result.map(drop),
-        }
     }
 
     pub fn set_slot_count(&self, slot_count: u64) -> Result<()> {

@@ -1,11 +1,11 @@
-//! The threads that find the objects that the archive has lost, and replace their data and that of
-//! damaged local files. Only a failure of the local disk stops the validator.
+//! The threads that find lost archive objects and damaged log records, and replace their data and
+//! that of other damaged files. Only a failure of the local disk stops the validator.
 
 use std::{sync::Arc, thread, time::Duration};
 
 use parking_lot::Mutex;
 use pelham_archive::{ArchivedFileSystem, SCAN_STEPS_PER_SECOND, Scanner};
-use pelham_execution::{BlockSink, HistoryRestorer, Store};
+use pelham_execution::{BlockSink, HistoryRestorer, LogVerifier, Store};
 use pelham_snapshot::{Backfill, DownloadSetup};
 
 use crate::{
@@ -17,6 +17,8 @@ use crate::{
 };
 
 const SCAN_STEP_INTERVAL: Duration = Duration::from_millis(1000 / SCAN_STEPS_PER_SECOND);
+/// The least time between the starts of two scans of the local log. The first starts with the validator.
+const LOG_SCAN_INTERVAL_STEPS: u64 = 7 * 86_400 * SCAN_STEPS_PER_SECOND;
 const RESTORATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn start_archive_scan(
@@ -27,8 +29,16 @@ pub(crate) fn start_archive_scan(
 ) -> Result<(), RuntimeError> {
     store.archive.set_unreachable(file_system.get_archived_bytes() > 0);
     let mut scanner = Scanner::new(file_system, store.clone());
+    let (mut log_verifier, mut step_count) = (LogVerifier::new(store.clone()), 0u64);
     let run_scan = move || {
         loop {
+            step_count += 1;
+            if step_count.is_multiple_of(LOG_SCAN_INTERVAL_STEPS) && log_verifier.is_finished() {
+                log_verifier = LogVerifier::new(store.clone());
+            }
+            if let Err(error) = log_verifier.run_step() {
+                tracing::debug!("cannot verify the log: {error}");
+            }
             let error = scanner.run_step().err();
             report.lock().scan_error = error.map(|error| error.to_string());
             report.lock().detected_loss_count = scanner.get_loss_count();

@@ -10,7 +10,7 @@ use std::{
 use parking_lot::Mutex;
 use pelham_archive::{
     ArchiveBackend, ArchiveOwner, ArchivedFileSystem, Archiver, ChunkImporter, RemoteBackend,
-    count_unsealed_log_segments, measure_hot_bytes, reserve_space,
+    measure_hot_bytes, reserve_space,
 };
 use pelham_config::ValidatorConfig;
 use pelham_execution::{Store, StoreError, read_sealed_counts};
@@ -23,7 +23,7 @@ use crate::{
     backlog::{Backlog, BacklogWait},
 };
 
-/// A directory may grow by a quarter of its limit between two steps.
+/// A directory may grow by a quarter of its limit, and of the free space, between two steps.
 const FAST_DISK_BYTES_PER_SECOND: u64 = 200 << 20;
 /// An upload mostly waits for fsyncs or round trips, and holds 24 MiB. Several run only during a
 /// backlog, for which the import after a lost disk waits. See `journal/start-time.md`.
@@ -31,6 +31,7 @@ const MAX_UPLOAD_COUNT: u32 = 4;
 const IMPORT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MIN_STEP_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_LOW_SPACE_STEP_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_STEP_INTERVAL: Duration = Duration::from_secs(10);
 /// The time between two checks of an archive to which nothing is moving.
 const CHECK_INTERVAL: Duration = Duration::from_secs(30);
@@ -133,10 +134,8 @@ impl ArchiveLoop {
         } else if archiver.is_none() && max_hot_bytes > 0 {
             tracing::warn!("max_hot_bytes has no effect without archive_url");
         }
-        let fill_time =
-            Duration::from_millis(max_hot_bytes / 4 / (FAST_DISK_BYTES_PER_SECOND / 1000));
         let step_interval = match archiver {
-            Some(_) => fill_time.clamp(MIN_STEP_INTERVAL, MAX_STEP_INTERVAL),
+            Some(_) => compute_fill_time(max_hot_bytes).clamp(MIN_STEP_INTERVAL, MAX_STEP_INTERVAL),
             None => MAX_STEP_INTERVAL,
         };
         Self {
@@ -166,11 +165,11 @@ impl ArchiveLoop {
         own_index: ValidatorIndex,
     ) -> Result<(), StoreError> {
         tracing::info!("the disk is nearly full; moving segments to the archive first");
-        let sealed_counts = read_sealed_counts(self.file_system.clone(), network, own_index)?;
-        let unsealed_counts = count_unsealed_log_segments(&*self.file_system, &sealed_counts)?;
+        let [sealed_counts, catch_up_counts] =
+            read_sealed_counts(self.file_system.clone(), network, own_index)?;
         while self.is_space_low()
             && let Some(archiver) = &mut self.archiver
-            && (archiver.free_space(&sealed_counts)? || archiver.free_space(&unsealed_counts)?)
+            && (archiver.free_space(&sealed_counts)? || archiver.free_space(&catch_up_counts)?)
         {
             // The next segment's space may be needed too.
             _ = reserve_space(&self.file_system);
@@ -208,8 +207,12 @@ impl ArchiveLoop {
             store.archive.set_freeing_space(self.is_space_low() && matches!(result, Ok(true)));
             match result {
                 Ok(has_moved) => {
+                    let fill_time = match self.archiver {
+                        Some(_) => compute_fill_time(disk_free_bytes),
+                        None => MAX_STEP_INTERVAL,
+                    };
                     (delay, unchecked_time) = (
-                        self.step_interval,
+                        self.step_interval.min(fill_time.max(MIN_LOW_SPACE_STEP_INTERVAL)),
                         if is_check_due { Duration::ZERO } else { unchecked_time },
                     );
                     if has_moved {
@@ -242,9 +245,7 @@ impl ArchiveLoop {
         let has_moved = match is_space_low {
             true if archiver.free_store_space(store)? => true,
             true => {
-                let sealed_counts = store.count_sealed_segments()?;
-                let counts = count_unsealed_log_segments(&*self.file_system, &sealed_counts)?;
-                let has_moved = archiver.free_space(&counts)?;
+                let has_moved = archiver.free_space(&store.count_catch_up_segments()?)?;
                 if has_moved {
                     store.close_segments();
                 }
@@ -275,6 +276,11 @@ impl ArchiveLoop {
             report.disk_size_bytes = disk.f_blocks * disk.f_frsize;
         }
     }
+}
+
+/// Returns the time in which a fast disk writes a quarter of `size_bytes`.
+fn compute_fill_time(size_bytes: u64) -> Duration {
+    Duration::from_millis(size_bytes / 4 / (FAST_DISK_BYTES_PER_SECOND / 1000))
 }
 
 /// Returns once `store` has no backlog of segments for the archive.

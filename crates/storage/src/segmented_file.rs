@@ -117,8 +117,12 @@ impl SegmentedFile {
         }
         let (range, segment_name) = (file.get_range(index), file.series.get_file_name(index));
         let length = file.open_segment(index).and_then(|segment| segment.get_length());
-        match length.for_file(&segment_name)? < range.end - range.start {
-            true => Err(StorageError::damaged(&segment_name, "the file is truncated")),
+        let length = length.for_file(&segment_name)?;
+        match length < range.end - range.start {
+            true => Err(StorageError::damaged(
+                &segment_name,
+                format!("the file is truncated to {length} bytes"),
+            )),
             false => Ok(()),
         }
     }

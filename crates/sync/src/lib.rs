@@ -14,6 +14,7 @@
 //! | `collector` | asks holders until each of some bundles has enough pieces |
 //! | `payloads`, `chunks` | decoding from slices, and from whole chunks with proofs |
 //! | `repair`, `durability` | chunk repair, and the number of disks that may still be lost |
+//! | `certificates` | fetching certificates for long gaps in the history |
 //! | `server`, `throttle` | answering peers within a budget |
 //!
 //! All of it needs a tokio runtime. Disk reads and erasure coding run on its blocking threads.
@@ -21,6 +22,7 @@
 #![forbid(unsafe_code)]
 
 mod blocking;
+mod certificates;
 mod chunks;
 mod clock;
 mod collector;

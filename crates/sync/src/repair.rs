@@ -134,7 +134,7 @@ impl RoutineSchedule {
 }
 
 impl SyncService {
-    /// Repairs chunks and maintains [`Self::get_durability`] for as long as the validator runs.
+    /// Repairs chunks, fetches missing certificates and maintains [`Self::get_durability`] for as long as the validator runs.
     /// Returns only if a write fails.
     ///
     /// `get_first_signing_round` returns the first round of the current disk's signatures, which is
@@ -145,6 +145,7 @@ impl SyncService {
     ) -> StoreError {
         tokio::select! {
             error = self.repair_chunks() => error,
+            error = self.fill_certificate_gaps() => error,
             never = self.count_lost_batches(&get_first_signing_round) => match never {},
             never = self.poll_repair_status() => match never {},
         }

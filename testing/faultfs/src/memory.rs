@@ -53,7 +53,9 @@ impl MemoryFileSystem {
 
     /// Loses power and replaces the contents with `snapshot`.
     pub fn restore_snapshot(&self, snapshot: &Snapshot) {
-        let copy_file = |bytes: &Vec<u8>| Arc::new(MemoryFile { bytes: Mutex::new(bytes.clone()) });
+        let copy_file = |bytes: &Vec<u8>| {
+            Arc::new(MemoryFile { bytes: Mutex::new(bytes.clone()), ..MemoryFile::default() })
+        };
         let files = snapshot.files.iter().map(|(name, bytes)| (name.clone(), copy_file(bytes)));
         self.restart(0, |disk| *disk.files.lock() = files.collect());
     }
@@ -70,6 +72,14 @@ impl MemoryFileSystem {
             file.bytes.lock().get_mut(offset as usize).map(|byte| *byte = !*byte)
         };
         files.get(name).and_then(invert_byte).is_some()
+    }
+
+    /// Makes reads of the durable byte at `offset` of the file `name` fail with `EIO`, until it is
+    /// overwritten. Returns false if there is no such byte.
+    pub fn fail_reads_at(&self, name: &str, offset: u64) -> bool {
+        let files = self.disk.files.lock();
+        let file = files.get(name).filter(|file| offset < file.bytes.lock().len() as u64);
+        file.map(|file| *file.unreadable_offset.lock() = Some(offset)).is_some()
     }
 
     /// Returns the total length of all files.

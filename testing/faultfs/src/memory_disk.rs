@@ -9,6 +9,8 @@ use pelham_storage::{Access, File, FileSystem};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+const EIO: i32 = 5;
+
 #[derive(Debug)]
 pub(crate) struct MemoryDisk {
     pub files: Mutex<BTreeMap<String, Arc<MemoryFile>>>,
@@ -18,6 +20,8 @@ pub(crate) struct MemoryDisk {
 #[derive(Default)]
 pub(crate) struct MemoryFile {
     pub bytes: Mutex<Vec<u8>>,
+    /// The offset whose reads fail with `EIO`, until it is overwritten or truncated.
+    pub unreadable_offset: Mutex<Option<u64>>,
 }
 
 impl MemoryDisk {
@@ -74,11 +78,17 @@ impl std::fmt::Debug for MemoryFile {
 impl File for MemoryFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let range = offset as usize..offset as usize + buffer.len();
+        if self.unreadable_offset.lock().is_some_and(|x| range.contains(&(x as usize))) {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         buffer.copy_from_slice(self.bytes.lock().get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.unreadable_offset
+            .lock()
+            .take_if(|x| (offset..offset + bytes.len() as u64).contains(x));
         let mut contents = self.bytes.lock();
         let offset = offset as usize;
         if contents.len() < offset {
@@ -95,6 +105,7 @@ impl File for MemoryFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
+        self.unreadable_offset.lock().take_if(|offset| *offset >= length);
         self.bytes.lock().resize(length as usize, 0);
         Ok(())
     }

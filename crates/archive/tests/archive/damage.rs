@@ -53,6 +53,31 @@ fn missing_segment_is_found_at_the_start_and_an_archived_one_is_not_missing() {
     process.check_all_data(400);
 }
 
+#[test]
+fn segment_whose_first_damage_is_restored_is_reported_again_for_further_damage() {
+    const NAME: &str = "log.00000001.segment";
+    for is_removed in [true, false] {
+        let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
+        let mut process = Process::open(&disk, backend.clone()).unwrap();
+        process.execute_to(200).unwrap();
+        assert!(disk.corrupt_byte(NAME, 100));
+        let process = Process::open(&disk, backend.clone()).unwrap();
+        assert!(process.check_heights(1..=200).is_err());
+        restore_all_data(&process, &backend);
+        match is_removed {
+            true => disk.remove_file(NAME).unwrap(),
+            false => assert!(disk.corrupt_byte(NAME, 4 * 4096 + 100)),
+        }
+        let mut process = Process::open(&disk, backend.clone()).unwrap();
+        if !is_removed {
+            process.move_segments().unwrap();
+        }
+        assert_eq!(process.validator.store.damage.list_unrestored_files(), [NAME]);
+        restore_all_data(&process, &backend);
+        process.check_all_data(200);
+    }
+}
+
 /// Returns a ledger of 200 heights that has replaced a lost segment of its log.
 fn create_restored_ledger() -> (Arc<MemoryFileSystem>, Arc<MemoryBackend>) {
     let (disk, backend, process) = create_archived_ledger(200);
@@ -125,6 +150,15 @@ fn unmounted_archive_is_an_outage_and_no_loss() {
 }
 
 #[test]
+fn archive_that_lists_its_objects_and_refuses_every_read_is_an_outage_and_no_loss() {
+    let (_, backend, process) = create_archived_ledger(200);
+    *backend.unreadable_keys.lock() = backend.objects.lock().keys().cloned().collect();
+    assert_unavailable(process.scan_archive(&backend));
+    assert!(process.validator.store.archive.is_unreachable());
+    assert!(!process.validator.store.has_unrestored_data());
+}
+
+#[test]
 fn objects_that_become_visible_late_move_once() {
     let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
     let mut process = Process::open(&disk, backend.clone()).unwrap();
@@ -190,6 +224,17 @@ fn truncated_certificates_are_restored_after_their_move_or_a_restart() {
         process.move_segments().unwrap();
         restore_all_data(&process, &backend);
         process.check_all_data(height);
+    }
+}
+
+#[test]
+fn unreadable_sector_in_either_catalog_does_not_stop_a_start() {
+    let (disk, backend, _) = create_archived_ledger(150);
+    for name in ["archive.catalog", "archive.catalog.copy", "archive.catalog"] {
+        assert!(disk.fail_reads_at(name, 20));
+        let mut process = Process::open(&disk, backend.clone()).unwrap();
+        process.move_segments().unwrap();
+        process.check_heights(1..=150).unwrap();
     }
 }
 

@@ -6,11 +6,10 @@ use crate::{Process, create_archived_ledger};
 
 #[test]
 #[should_panic(expected = "the start needs the archive")]
-fn known_issue_damage_at_the_checkpoint_waits_for_an_archive_outage() {
+fn known_issue_damage_to_both_the_id_index_and_the_id_chain_waits_for_an_archive_outage() {
     let (disk, backend, _) = create_archived_ledger(200);
-    let (offset, segment_bytes) = (216 * 200 + 10, u64::from(crate::SEGMENT_BYTES / 4));
-    let name = format!("store.history.summaries.{:08}.segment", offset / segment_bytes);
-    assert!(disk.corrupt_byte(&name, offset % segment_bytes));
+    assert!(disk.corrupt_byte("store.ids.manifest", 100));
+    assert!(disk.corrupt_byte("store.history.ids", 100));
     *backend.fault.lock() = Some(ArchiveFault::Outage);
     assert!(Process::open(&disk, backend).is_ok(), "the start needs the archive");
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
 mod catch_up;
+mod checkpoint_damage;
 mod damage;
 mod importing;
 mod known_issues;

@@ -77,7 +77,7 @@ fn full_disk_is_freed_without_opening_the_store() {
     let Process { file_system, validator, .. } = process;
     drop(validator);
 
-    let counts = read_sealed_counts(file_system.clone(), &CHAIN.network, OWN_INDEX).unwrap();
+    let [counts, _] = read_sealed_counts(file_system.clone(), &CHAIN.network, OWN_INDEX).unwrap();
     let mut archiver = Archiver::new(file_system, u64::MAX);
     while archiver.free_space(&counts).unwrap() {}
     assert!(disk.get_used_bytes() < capacity_bytes / 4 * 3);

@@ -113,7 +113,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         Err(AuditError::Store(StoreError::Storage(StorageError::Archive(
             error @ ArchiveFailure::Unavailable(_),
         )))) => return Err(Exit::Unknown.wrap_error(error)),
-        Err(error @ (AuditError::Incomplete(_) | AuditError::Unstable)) => {
+        Err(
+            error @ (AuditError::Incomplete(_)
+            | AuditError::CertificateGap(_)
+            | AuditError::Unstable),
+        ) => {
             return Err(Exit::Unknown.wrap_error(error));
         }
         Err(error) => Detail::Failed { reason: error.to_string() },

@@ -23,6 +23,8 @@ pub struct VerifiedHeight {
     pub holdings: Holdings,
     /// Whether it is a restored copy.
     pub is_copy: bool,
+    /// Whether it has a certificate among those that were fetched later.
+    pub has_fetched_certificate: bool,
 }
 
 /// The data of a height that a validator may still add after executing it.
@@ -44,7 +46,18 @@ impl VerifiedHeight {
         }
         let (holdings, is_copy) =
             (Holdings::default(), history.restored.locate_height(height)?.is_some());
-        let mut verified = Self { summary, record, batches: Vec::new(), holdings, is_copy };
+        let fetched = history.fetched_certificates.read_certificate(height);
+        let fetched =
+            fetched.and_then(|(found, certificate)| (found == height).then_some(certificate));
+        let has_fetched_certificate = fetched.is_some();
+        let mut verified = Self {
+            summary,
+            record,
+            batches: Vec::new(),
+            holdings,
+            is_copy,
+            has_fetched_certificate,
+        };
         verified.read_batches(source, height)?;
         let digests = verified.batches.iter().flat_map(|batch| &batch.bundle_digests);
         let is_signed = network.verify_bundles(
@@ -52,10 +65,12 @@ impl VerifiedHeight {
             pelham_crypto::signature::verify_batch,
         );
         require(is_signed, height, "a bundle's signature is invalid")?;
-        if let Some(certificate) = history.read_intact_certificate(height)? {
+        history.check_certificate_slot(height, &verified.record)?;
+        let stored = history.read_intact_certificate(height)?;
+        verified.holdings.has_certificate = stored.is_some();
+        for certificate in stored.into_iter().chain(fetched) {
             let certified = CertifiedHeader { header: summary.header, certificate };
             require(certified.verify(network).is_ok(), height, "the certificate is invalid")?;
-            verified.holdings.has_certificate = true;
         }
         Ok(verified)
     }
@@ -85,7 +100,13 @@ impl VerifiedHeight {
                     require(is_valid, height, "a chunk does not match its bundle's chunk_root")?;
                     self.holdings.chunk_count += chunks.iter().flatten().count() as u64;
                 }
-                None => self.holdings.unrepaired_batch_count += 1,
+                None => {
+                    // A pass publishes a copy before it queues its height.
+                    if source.history.restored.get_progress().cursor.is_none() {
+                        source.repaired_chunks.check_unrepaired_batch(height, sequence)?;
+                    }
+                    self.holdings.unrepaired_batch_count += 1;
+                }
             }
             self.batches.push(Arc::new(batch));
         }

@@ -76,6 +76,12 @@ pub enum AuditError {
     )]
     Incomplete(std::ops::Range<Height>),
     #[error(
+        "heights {} to {} have no certificate, so the first of them have no receipts; restart the \
+         validator, which fetches certificates from its peers, and repeat the audit",
+        .0.start, .0.end - 1
+    )]
+    CertificateGap(std::ops::Range<Height>),
+    #[error(
         "height {height}, which is above the last checkpoint, is unreadable: {cause}. After a power \
          loss, start the validator, stop it normally and repeat the audit"
     )]
@@ -127,12 +133,14 @@ impl Audit {
     }
 
     /// Continues from the `state` of an earlier audit. Returns false, and changes nothing, if the
-    /// directory is another one, or has since been rebuilt or written that height again, or
+    /// directory is another one, or has since been rebuilt, restored heights or written that one again, or
     /// if the state lacks a batch that a later block may skip.
     pub fn resume(&mut self, state: AuditState) -> Result<bool, AuditError> {
         let (source, height) = (&self.source, state.report.executed_height);
         if state.ledger.get_network_id() != source.network.id
             || height > source.checkpoint.get_executed_height()
+            || state.evidence.unwrap_or_default().restored_position
+                != source.history.restored.get_progress().log_position
         {
             return Ok(false);
         }
@@ -146,7 +154,7 @@ impl Audit {
             )?;
             let writer_id = source.history.read_record(&summary)?.writer_id;
             if writer_id != state.evidence.unwrap_or_default().writer_id
-                || (state.evidence.is_none() && source.history.restored.has_files())
+                || (state.evidence.is_none() && source.history.get_base_height() > 0)
             {
                 return Ok(false);
             }
@@ -294,9 +302,6 @@ impl Audit {
         mut on_progress: impl FnMut(&AuditReport, Option<&AuditState>),
     ) -> Result<AuditReport, AuditError> {
         self.check_heights(self.get_last_height(), |state| on_progress(&state.report, None))?;
-        let reason = "certificates above the last checkpoint are missing. After a power loss, start \
-                      the validator, stop it normally and repeat the audit";
-        require(self.has_all_certificates(), self.get_last_height(), reason)?;
         let Self { source, state, later_ids, .. } = self;
         source.scan_log(get_scan_start(state.last_log_record)..source.log.get_synced_position())?;
         let later_ids = Vec::from_iter(later_ids.keys().copied());

@@ -4,12 +4,15 @@ use pelham_ledger::{Execution, IdChain, StateAccumulator};
 use pelham_types::{Entry, OPERATOR, Outcome};
 
 use super::{Audit, AuditError, AuditState, height::VerifiedHeight, index::ClaimedIndex, require};
-use crate::{executed_block::iter_bundles, recent_batches::RecentBatches};
+use crate::{
+    executed_block::iter_bundles, reads::MAX_CERTIFICATE_DISTANCE, recent_batches::RecentBatches,
+};
 
 impl Audit {
     /// Executes the next height, and compares the results with the stored ones.
     pub(super) fn replay_height(&mut self, verified: &VerifiedHeight) -> Result<(), AuditError> {
-        let VerifiedHeight { summary, record, batches, holdings, is_copy } = verified;
+        let VerifiedHeight { summary, record, batches, holdings, is_copy, has_fetched_certificate } =
+            verified;
         let (source, state) = (&self.source, &mut self.state);
         state.report.executed_height += 1;
         let height = state.report.executed_height;
@@ -43,16 +46,24 @@ impl Audit {
         state.report.batch_count += batches.len() as u64;
         state.report.bundle_count += iter_bundles(batches).count() as u64;
         state.report.unauthorized_bundle_count += execution.unauthorized_bundle_count;
-        state.record_holdings(source, height, *holdings);
         let evidence = state.evidence.get_or_insert_default();
         evidence.writer_id = record.writer_id;
-        evidence.uncertified_copy_count += u64::from(*is_copy && !holdings.has_certificate);
-        let count = match height <= source.history.get_base_height() {
-            true => &mut evidence.backfilled_certificate_count,
-            false => &mut evidence.executed_certificate_count,
-        };
-        *count = record.min_certificate_count.max(*count)
-            + u64::from(height == source.history.get_base_height());
+        let gap = state.report.certified_height.max(evidence.last_fetched_height) + 1..height;
+        if (holdings.has_certificate || *has_fetched_certificate)
+            && gap.end - gap.start > MAX_CERTIFICATE_DISTANCE
+        {
+            return Err(AuditError::CertificateGap(gap));
+        }
+        if *has_fetched_certificate {
+            evidence.last_fetched_height = height;
+        }
+        if record.has_certificate_slot && height > source.history.get_base_height() {
+            evidence.first_slot_height.get_or_insert(height);
+        }
+        let is_excused =
+            *is_copy && !holdings.has_certificate && evidence.is_counted(source, height);
+        evidence.uncertified_copy_count += u64::from(is_excused);
+        state.record_holdings(source, height, *holdings);
         self.check_totals(&execution.entries)?;
         self.check_record(verified, &execution)
     }
@@ -67,17 +78,10 @@ impl Audit {
         require(ledger == checkpoint.ledger, height, "the checkpoint differs from the replay")?;
         let has_certificate = report.certified_height >= checkpoint.certified_height;
         require(has_certificate, height, "the checkpoint's certified height has no certificate")?;
-        let reason = "certificates that the checkpoint counts are missing";
-        require(self.has_all_certificates(), height, reason)
-    }
-
-    /// Returns whether the audited heights have as many certificates as the validator has counted.
-    pub(super) fn has_all_certificates(&self) -> bool {
         let evidence = self.state.evidence.unwrap_or_default();
-        let executed_count =
-            evidence.executed_certificate_count.max(self.source.checkpoint.min_certificate_count);
-        self.state.report.certificate_count + evidence.uncertified_copy_count
-            >= evidence.backfilled_certificate_count + executed_count
+        let has_all_certificates = report.certificate_count + evidence.uncertified_copy_count
+            >= checkpoint.min_certificate_count + evidence.uncounted_certificate_count;
+        require(has_all_certificates, height, "certificates that the checkpoint counts are missing")
     }
 
     fn check_record(

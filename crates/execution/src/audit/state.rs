@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_ledger::Ledger;
-use pelham_storage::{EntrySetDigest, LogLocation, StorageError, state_file};
+use pelham_storage::{EntrySetDigest, LogLocation, LogPosition, StorageError, state_file};
 use pelham_types::{BatchId, Height};
 
 use super::{AuditReport, height::Holdings, source::Source};
 use crate::{history::MAX_CERTIFICATE_LAG_HEIGHTS, recent_batches::RecentBatches};
 
-/// Version 2 has appended the incomplete batches, and version 3 the [`RecordEvidence`].
-const FORMAT_VERSION: u32 = 3;
+/// Version 2 has appended the incomplete batches, and version 4 the [`RecordEvidence`].
+const FORMAT_VERSION: u32 = 4;
 /// Bounds the state to about 25 MB. An audit that meets more cannot be resumed beyond them.
 const MAX_INCOMPLETE_HEIGHTS: usize = 1_000_000;
 
@@ -28,7 +28,7 @@ pub struct AuditState {
     pub(super) last_log_record: Option<LogLocation>,
     /// The heights that may still gain chunks or a certificate, which the next audit reads again.
     pub(super) incomplete_heights: BTreeMap<Height, Holdings>,
-    /// `None` in a state of version 1 or 2.
+    /// `None` in a state of an earlier version.
     #[borsh(skip)]
     pub(super) evidence: Option<RecordEvidence>,
 }
@@ -38,16 +38,29 @@ pub struct AuditState {
 pub(super) struct RecordEvidence {
     /// The `writer_id` of the last record.
     pub writer_id: u64,
-    /// The number of certificates that the backfill has stored, with that of the snapshot.
-    pub backfilled_certificate_count: u64,
-    /// A lower bound on the number of certificates of the later heights.
-    pub executed_certificate_count: u64,
-    /// The restored heights without a certificate. The lost originals may have had one.
+    /// The first executed height whose record has `has_certificate_slot`. The checkpoint counts the
+    /// certificates of the executed heights before it.
+    pub first_slot_height: Option<Height>,
+    /// The certificates of the other heights.
+    pub uncounted_certificate_count: u64,
+    /// The restored heights without a certificate, whose lost originals may have had a counted one.
     pub uncertified_copy_count: u64,
+    /// The last height whose certificate was fetched later, or 0.
+    pub last_fetched_height: Height,
+    /// The end of the log of restored heights. A pass that moves it has replaced audited heights.
+    pub restored_position: LogPosition,
+}
+
+impl RecordEvidence {
+    /// Returns whether the checkpoint's `min_certificate_count` covers `height`.
+    pub fn is_counted(&self, source: &Source, height: Height) -> bool {
+        height > source.history.get_base_height()
+            && self.first_slot_height.is_none_or(|first_height| height < first_height)
+    }
 }
 
 impl AuditState {
-    pub(super) fn new(Source { network, index, .. }: &Source) -> Self {
+    pub(super) fn new(Source { network, index, history, .. }: &Source) -> Self {
         let totals = network.genesis.currencies.iter().map(|currency| (*currency, 0)).collect();
         Self {
             report: AuditReport { totals, ..AuditReport::default() },
@@ -57,7 +70,10 @@ impl AuditState {
             id_digest: EntrySetDigest::new(index, rand::random()),
             last_log_record: None,
             incomplete_heights: BTreeMap::new(),
-            evidence: Some(RecordEvidence::default()),
+            evidence: Some(RecordEvidence {
+                restored_position: history.restored.get_progress().log_position,
+                ..RecordEvidence::default()
+            }),
         }
     }
 
@@ -82,8 +98,11 @@ impl AuditState {
             if version >= 2 {
                 state.recent_batches.incomplete = BorshDeserialize::deserialize(&mut bytes)?;
             }
-            if version >= 3 {
-                state.evidence = BorshDeserialize::deserialize(&mut bytes)?;
+            match version {
+                // Only development builds wrote this version, with other evidence.
+                3 => _ = Option::<[u64; 4]>::deserialize(&mut bytes)?,
+                4.. => state.evidence = BorshDeserialize::deserialize(&mut bytes)?,
+                _ => {}
             }
             borsh::from_slice::<()>(bytes).map(|()| state)
         };
@@ -106,6 +125,10 @@ impl AuditState {
         if holdings.has_certificate && !earlier.has_certificate {
             report.certified_height = report.certified_height.max(height);
             report.certificate_count += 1;
+            if let Some(evidence) = &mut self.evidence {
+                evidence.uncounted_certificate_count +=
+                    u64::from(!evidence.is_counted(source, height));
+            }
         }
         let may_gain_certificate = !holdings.has_certificate
             && height + MAX_CERTIFICATE_LAG_HEIGHTS >= source.checkpoint.certified_height;

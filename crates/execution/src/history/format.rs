@@ -54,12 +54,15 @@ pub struct BlockRecord {
     /// Locates each account's entries in the entry table.
     #[borsh(deserialize_with = "deserialize_added_field")]
     pub account_groups: AccountGroups,
-    /// A lower bound on the certificates that this record's files held when it was written.
+    /// Only development builds have written another value than 0. Nothing reads it.
     #[borsh(deserialize_with = "deserialize_added_field")]
-    pub min_certificate_count: u64,
+    pub reserved: u64,
     /// Random for each start, by which an audit notices that the height was written again.
     #[borsh(deserialize_with = "deserialize_added_field")]
     pub writer_id: u64,
+    /// Whether the height's certificate slot was written before the record, so that it is never blank.
+    #[borsh(deserialize_with = "deserialize_added_field")]
+    pub has_certificate_slot: bool,
 }
 
 /// Returns the default value at the end of the input, as in a record of an earlier release.

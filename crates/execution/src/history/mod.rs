@@ -9,6 +9,7 @@
 
 mod backfilled;
 mod entry_table;
+mod fetched_certificates;
 mod format;
 mod height_finder;
 mod lost_segments;
@@ -31,6 +32,7 @@ use twox_hash::XxHash3_64;
 pub use self::{
     backfilled::{BACKFILL_LOG_NAME, BACKFILL_PREFIX, BackfillProgress, BackfilledHistory},
     entry_table::GROUP_ENTRIES,
+    fetched_certificates::{FETCHED_CERTIFICATES_NAME, FetchedCertificates},
     format::{BatchReference, BlockRecord, BlockSummary, Totals},
     height_finder::HeightFinder,
     lost_segments::{LossState, LostSegments},
@@ -72,6 +74,7 @@ pub struct History {
     pub executed: HistoryPart,
     pub backfilled: Option<BackfilledHistory>,
     pub restored: Arc<RestoredHistory>,
+    pub fetched_certificates: FetchedCertificates,
     /// The concatenated links of the [`pelham_ledger::IdChain`]. They are never sealed.
     pub id_chain: SegmentedFile,
 }
@@ -86,6 +89,7 @@ impl History {
             executed: HistoryPart::open(file_system, PART_NAMES, base_height, segment_bytes)?,
             backfilled,
             restored: Arc::new(RestoredHistory::open(file_system.clone())?),
+            fetched_certificates: FetchedCertificates::open(file_system.clone())?,
             id_chain: open_history_file(file_system, ID_CHAIN_NAME, segment_bytes)?,
         })
     }
@@ -257,6 +261,16 @@ impl History {
         }
     }
 
+    /// Fails if the certificate slot of `height`, whose record is `record`, has been erased.
+    pub fn check_certificate_slot(&self, height: Height, record: &BlockRecord) -> Result<()> {
+        let part = self.get_part(height);
+        if record.has_certificate_slot && part.certificates.is_blank(part.get_slot_index(height))? {
+            let reason = format!("the certificate slot of height {height} is erased");
+            return Err(StorageError::damaged(part.names.certificates, reason));
+        }
+        Ok(())
+    }
+
     pub fn write_certificate(&self, height: Height, certificate: &Certificate) -> Result<()> {
         let part = self.get_part(height);
         part.certificates.write_slot(part.get_slot_index(height), certificate)
@@ -265,8 +279,11 @@ impl History {
     /// Returns the last height of which the files hold anything, synced or not.
     pub fn read_last_height(&self) -> Result<Height> {
         let HistoryPart { base_height, summaries, certificates, .. } = &self.executed;
-        let slot_count = summaries.read_slot_count()?.max(certificates.read_slot_count()?);
-        Ok(base_height + slot_count.saturating_sub(1))
+        // An empty certificate slot is written before its summary.
+        let last_index = certificates.read_slot_count()?.saturating_sub(1);
+        let is_empty = certificates.read_slot(last_index)?.is_none();
+        let last_index = last_index.saturating_sub(is_empty.into());
+        Ok(base_height + last_index.max(summaries.read_slot_count()?.saturating_sub(1)))
     }
 
     /// Returns the totals from which the height after `height` continues. `height` may be 0.

@@ -2,7 +2,7 @@
 
 use pelham_crypto::threshold::Certificate;
 use pelham_ledger::{Balances, Execution, IdChain};
-use pelham_storage::{File, IoContext, Result};
+use pelham_storage::{File, IoContext, Result, StorageError};
 use pelham_types::{Block, Digest, Height, Outcome, wire};
 use twox_hash::XxHash3_64;
 
@@ -25,46 +25,48 @@ pub struct HistoryWriter {
     totals: Totals,
     /// That of the last record, or zero if there is none.
     balances_root: Digest,
-    /// See [`BlockRecord::min_certificate_count`].
-    pub min_certificate_count: u64,
     id: u64,
     buffer: Vec<u8>,
 }
 
 impl HistoryWriter {
-    /// Checks the end of `history`, and removes torn certificates and everything after `state`.
+    /// Removes torn certificates and everything after `state`. Only if that has no totals is its
+    /// height read.
     pub fn open(
         history: &History,
         state: &SavedState,
         id: u64,
         damage: &DamageReport,
     ) -> Result<Self> {
-        let (height, certified_height) = (state.get_executed_height(), state.certified_height);
-        if certified_height > 0 && history.read_certificate(certified_height)?.is_none() {
-            return Err(create_damage_error(CERTIFICATES_NAME, certified_height));
-        }
-        let part = &history.executed;
-        let min_certificate_count = state.min_certificate_count;
-        let writer = Self { min_certificate_count, id, ..Self::open_part(history, part, height)? };
-        let id_count = if state.has_accumulator { writer.totals.entry_count } else { 0 };
+        let (part, height) = (&history.executed, state.get_executed_height());
+        let totals = state.totals.map_or_else(|| history.read_original_totals(height), Ok)?;
+        let header = state.ledger.get_last_header().filter(|_| height > part.base_height);
+        let balances_root = header.map_or(Digest::ZERO, |header| header.balances_root);
+        let writer = Self { id, ..Self::truncate_part(part, height, totals, balances_root)? };
+        let id_count = if state.has_accumulator { totals.entry_count } else { 0 };
         history.id_chain.set_length(IdChain::count_bytes(id_count)).for_file(ID_CHAIN_NAME)?;
-        let first_unsynced =
-            part.get_slot_index(certified_height).saturating_sub(MAX_CERTIFICATE_LAG_HEIGHTS);
+        let certified_index = part.get_slot_index(state.certified_height);
+        let first_unsynced = certified_index.saturating_sub(MAX_CERTIFICATE_LAG_HEIGHTS);
         let slot_bytes = SlotFile::<Certificate>::SLOT_BYTES;
         part.certificates.file.mark_unsynced(first_unsynced * slot_bytes);
-        for unsynced in first_unsynced..=part.get_slot_index(height) {
-            // Clearing a slot beyond a truncation would hide that synced certificates are gone.
-            if unsynced <= part.get_slot_index(certified_height)
-                && part.certificates.is_truncated_at(unsynced)
-            {
-                if damage.get_file_state(CERTIFICATES_NAME).is_none() {
-                    damage.report_error(&create_damage_error(
-                        CERTIFICATES_NAME,
-                        part.base_height + unsynced,
-                    ));
+        for index in first_unsynced..=part.get_slot_index(height) {
+            let height = part.base_height + index;
+            let error = match part.certificates.read_intact_slot(index) {
+                // Clearing a slot beyond a truncation would hide that synced certificates are gone.
+                _ if index <= certified_index && part.certificates.is_truncated_at(index) => {
+                    create_damage_error(CERTIFICATES_NAME, height)
                 }
-            } else {
-                part.certificates.clear_torn_slot(unsynced)?;
+                // The certificate of the certified height was synced, so it is not torn.
+                Err(StorageError::Damaged { .. }) if index != certified_index => {
+                    part.certificates.write_empty_slot(index)?;
+                    continue;
+                }
+                Err(error) if error.get_unreadable_file().is_none() => return Err(error),
+                Err(error) => error,
+                Ok(_) => continue,
+            };
+            if index > 0 && history.restored.locate_height(height)?.is_none() {
+                damage.report_error(&error);
             }
         }
         Ok(writer)
@@ -73,17 +75,29 @@ impl HistoryWriter {
     /// Checks `height` in `part`, and removes everything after it.
     pub fn open_part(history: &History, part: &HistoryPart, height: Height) -> Result<Self> {
         let (totals, mut balances_root) = (history.read_original_totals(height)?, Digest::ZERO);
-        let mut min_certificate_count = 0;
         if height > part.base_height {
             let summary = history.read_summary(height)?;
-            min_certificate_count = history.read_record(&summary)?.min_certificate_count
-                + u64::from(history.read_certificate(height)?.is_some());
+            history.read_record(&summary)?;
             balances_root = summary.header.balances_root;
         }
+        Self::truncate_part(part, height, totals, balances_root)
+    }
+
+    fn truncate_part(
+        part: &HistoryPart,
+        height: Height,
+        totals: Totals,
+        balances_root: Digest,
+    ) -> Result<Self> {
         part.records.set_length(totals.record_bytes).for_file(part.names.records)?;
         part.summaries.set_slot_count(part.get_slot_index(height) + 1)?;
         part.certificates.set_slot_count(part.get_slot_index(height) + 1)?;
-        Ok(Self { totals, balances_root, min_certificate_count, id: 0, buffer: Vec::new() })
+        Ok(Self { totals, balances_root, id: 0, buffer: Vec::new() })
+    }
+
+    /// Returns the totals of the last height.
+    pub fn get_totals(&self) -> Totals {
+        self.totals
     }
 
     /// Writes the next height without syncing it. `balances` are those after the block.
@@ -132,9 +146,11 @@ impl HistoryWriter {
                 .clone()
                 .filter(|_| has_new_root || header.height.is_multiple_of(STATE_INTERVAL_HEIGHTS)),
             account_groups: AccountGroups::new(&execution.entries, balances.iter_members().count()),
-            min_certificate_count: self.min_certificate_count,
+            reserved: 0,
             writer_id: self.id,
+            has_certificate_slot: true,
         };
+        part.certificates.write_empty_slot(part.get_slot_index(header.height))?;
         self.buffer.clear();
         append_table(&mut self.buffer, execution);
         let table_length = self.buffer.len();

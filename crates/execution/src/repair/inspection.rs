@@ -5,13 +5,17 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pelham_crypto::erasure::Chunk;
-use pelham_storage::{FileSystem, LogLocation, LogReader, Result};
+use pelham_storage::{FileSystem, LogLocation, LogReader, Result, StorageError};
+use pelham_types::Height;
 
-use super::{CHUNK_LOG_NAME, LOCATIONS_NAME, decode_record, read_replay_position};
+use super::{
+    CHUNK_LOG_NAME, LOCATIONS_NAME, Progress, RepairQueue, decode_record, read_replay_position,
+};
 use crate::slot_file::SlotFile;
 
 /// The repair files of a validator.
 pub struct RepairedChunks {
+    queue: RepairQueue,
     locations: SlotFile<LogLocation>,
     file_system: Arc<dyn FileSystem>,
     /// Opened on first use, because a running validator creates the log with its first repair.
@@ -20,8 +24,9 @@ pub struct RepairedChunks {
 
 impl RepairedChunks {
     pub fn open(file_system: Arc<dyn FileSystem>) -> Result<Self> {
+        let queue = Progress::read_file(&*file_system)?.queue;
         let locations = SlotFile::open(file_system.clone(), LOCATIONS_NAME)?;
-        Ok(Self { locations, file_system, reader: Mutex::default() })
+        Ok(Self { queue, locations, file_system, reader: Mutex::default() })
     }
 
     /// Returns a reader whose view of the log includes `location`, unless the log lacks it.
@@ -36,6 +41,19 @@ impl RepairedChunks {
         };
         let opened = LogReader::open(self.file_system.clone(), CHUNK_LOG_NAME, start, |_, _| ())?;
         Ok(reader.insert(opened).clone())
+    }
+
+    /// Fails if the batch `sequence` of `height` has no location, and repair has finished `height`.
+    /// A validator that runs meanwhile may have queued or repaired it again.
+    pub fn check_unrepaired_batch(&self, height: Height, sequence: u64) -> Result<()> {
+        if self.queue.contains_height(height)
+            || Progress::read_file(&*self.file_system)?.queue.contains_height(height)
+            || !self.locations.is_blank(sequence)?
+        {
+            return Ok(());
+        }
+        let reason = format!("the location of the repaired chunks of height {height} is erased");
+        Err(StorageError::damaged(LOCATIONS_NAME, reason))
     }
 
     /// Returns the chunks of the batch `sequence`, or `None` if it has not been repaired.

@@ -35,8 +35,8 @@ pub const REPAIR_PREFIX: &str = "store.repair.";
 pub const CHUNK_LOG_NAME: &str = "store.repair.log";
 pub const LOCATIONS_NAME: &str = "store.repair.locations";
 pub const PROGRESS_NAME: &str = "store.repair.progress";
-/// The version of the repair files.
-const FORMAT_VERSION: u32 = 1;
+/// The version of the repair files. Version 2 has appended the number of slots to the progress.
+const FORMAT_VERSION: u32 = 2;
 
 /// An executed batch of which this validator has no chunks.
 #[derive(Clone, Debug)]
@@ -62,6 +62,21 @@ pub struct RepairedBatch {
 struct Progress {
     queue: RepairQueue,
     log_position: LogPosition,
+    /// The number of synced slots of the locations. With fewer, that file is truncated.
+    slot_count: u64,
+}
+
+impl Progress {
+    fn read_file(file_system: &dyn FileSystem) -> pelham_storage::Result<Self> {
+        let progress = match state_file::read_value(file_system, PROGRESS_NAME, FORMAT_VERSION) {
+            Err(StorageError::UnsupportedVersion { found: 1, .. }) => {
+                let saved = state_file::read_value(file_system, PROGRESS_NAME, 1)?;
+                saved.map(|(queue, log_position)| Self { queue, log_position, slot_count: 0 })
+            }
+            result => result?,
+        };
+        Ok(progress.unwrap_or_default())
+    }
 }
 
 #[derive(Debug)]
@@ -109,15 +124,20 @@ impl Repair {
             damage.save_report()?;
         }
         let open_files = || Self::open_files(file_system.clone(), executed_height, segment_bytes);
-        match open_files().map_err(StorageError::treat_missing_as_damaged) {
+        let repair = match open_files().map_err(StorageError::treat_missing_as_damaged) {
             Err(error @ StorageError::Damaged { .. }) => {
                 damage.report_error(&error);
                 damage.forget_restored_files(REPAIR_PREFIX)?;
                 Self::discard_files(&*file_system)?;
-                Ok(open_files()?)
+                open_files()?
             }
-            result => Ok(result?),
+            result => result?,
+        };
+        if repair.locations.read_slot_count()? < repair.writer.lock().saved_progress.slot_count {
+            damage.report_error(&StorageError::damaged(LOCATIONS_NAME, "it is truncated"));
+            damage.save_report()?;
         }
+        Ok(repair)
     }
 
     /// Sets aside the files, which must not be open. Without a log they are removed.
@@ -143,8 +163,7 @@ impl Repair {
         executed_height: Height,
         segment_bytes: Option<u32>,
     ) -> pelham_storage::Result<Self> {
-        let progress = state_file::read_value(&*file_system, PROGRESS_NAME, FORMAT_VERSION)?;
-        let mut progress: Progress = progress.unwrap_or_default();
+        let mut progress = Progress::read_file(&*file_system)?;
         let position = progress.log_position;
         let mut log = match Log::open(file_system.clone(), CHUNK_LOG_NAME, position, |_, _| ()) {
             Err(StorageError::Missing { .. }) if position == LogPosition::START => None,
@@ -212,8 +231,35 @@ impl Repair {
 
     /// Makes the batch `sequence` count as unrepaired.
     pub fn forget_chunks(&self, sequence: u64) -> Result<()> {
-        self.locations.clear_slot(sequence)?;
-        self.sync_locations(&mut self.writer.lock())
+        let mut writer = self.writer.lock();
+        self.locations.write_empty_slot(sequence)?;
+        self.sync_locations(&mut writer)
+    }
+
+    pub fn get_reader(&self) -> Option<&LogReader> {
+        self.reader.get()
+    }
+
+    /// Writes the slot of the chunk log's `record` again if it is erased or damaged. Returns whether
+    /// it was.
+    pub fn restore_location(
+        &self,
+        location: LogLocation,
+        record: &[u8],
+    ) -> pelham_storage::Result<bool> {
+        let Some(sequence) = record.first_chunk().copied().map(u64::from_le_bytes) else {
+            return Ok(false);
+        };
+        let _writer = self.writer.lock();
+        let is_lost = match self.locations.read_intact_slot(sequence) {
+            Ok(None) => self.locations.is_blank(sequence)?,
+            Err(StorageError::Damaged { .. }) => true,
+            result => result.map(|_| false)?,
+        };
+        if is_lost {
+            self.locations.write_slot(sequence, &location)?;
+        }
+        Ok(is_lost)
     }
 
     fn sync_locations(&self, writer: &mut Writer) -> Result<()> {
@@ -267,6 +313,7 @@ impl Repair {
         let progress = Progress {
             queue: self.queue.lock().clone(),
             log_position: writer.log.as_ref().map_or(LogPosition::START, Log::get_end_position),
+            slot_count: self.locations.read_slot_count()?,
         };
         if progress != writer.saved_progress || writer.is_poisoned {
             self.sync_locations(&mut writer)?;
@@ -279,8 +326,7 @@ impl Repair {
 
 /// Like [`Repair::get_replay_position`], for files that are not open.
 pub fn read_replay_position(file_system: &dyn FileSystem) -> pelham_storage::Result<LogPosition> {
-    let progress = state_file::read_value::<Progress>(file_system, PROGRESS_NAME, FORMAT_VERSION)?;
-    Ok(progress.unwrap_or_default().log_position)
+    Ok(Progress::read_file(file_system)?.log_position)
 }
 
 fn decode_record(sequence: u64, record: &[u8]) -> pelham_storage::Result<Vec<Option<Chunk>>> {

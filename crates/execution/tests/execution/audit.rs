@@ -126,9 +126,7 @@ fn a_damaged_file_fails() {
 #[test]
 fn overwritten_certificates_fail() {
     let chain = build_chain(20);
-    for (byte, expected_text) in
-        [(0, "certificates that the checkpoint counts"), (7, "slot 1 is invalid")]
-    {
+    for (byte, expected_text) in [(0, "slot of height 1 is erased"), (7, "slot 1 is invalid")] {
         let (disk, mut validator) = execute_chain(&chain, true);
         for height in 1..=20 {
             validator.run_task(chain.certify_height(height)).unwrap();
@@ -223,6 +221,20 @@ fn a_resumed_audit_reports_the_same_as_a_full_one() {
 }
 
 #[test]
+fn an_audit_does_not_resume_after_a_pass_has_replaced_audited_heights() {
+    let (chain, state) = (build_chain(60), &mut None);
+    let (disk, mut validator) = execute_chain(&chain, true);
+    validator.run_task(chain.certify_height(5)).unwrap();
+    resume_audit(&disk, &chain, state);
+    // The copy of this height has no certificate.
+    assert!(disk.corrupt_byte("store.history.summaries", 216 * 5));
+    assert!(validator.store.get_header_proof(5).is_err());
+    validator.restore_history(&chain).unwrap();
+    assert_eq!(resume_audit(&disk, &chain, state), 0);
+    assert_eq!(resume_audit(&disk, &chain, state), 60);
+}
+
+#[test]
 fn an_audit_writes_nothing_and_ignores_concurrent_execution() {
     let (chain, disk) = (build_chain(150), MemoryFileSystem::new(1));
     let mut validator = open_validator(&disk, &chain).unwrap();
@@ -294,9 +306,47 @@ fn an_erased_certificate_above_the_checkpoint_fails() {
     let (chain, disk) = (build_chain(20), MemoryFileSystem::new(1));
     execute_certified_heights(&mut open_without_checkpoints(&disk, &chain), &chain, 20);
     run_audit(disk.clone(), &chain).unwrap();
-    // No record counts the last certificate.
-    (9..=10).for_each(|height| erase_certificate(&disk, "store.history.certificates", height));
-    assert_failure(disk, &chain, "certificates above the last checkpoint are missing");
+    for height in [20, 9] {
+        erase_certificate(&disk, "store.history.certificates", height);
+        assert_failure(disk.clone(), &chain, &format!("slot of height {height} is erased"));
+    }
+}
+
+#[test]
+fn a_truncated_last_certificate_fails() {
+    let (chain, disk) = (build_chain(5), MemoryFileSystem::new(1));
+    open_without_checkpoints(&disk, &chain).catch_up(&chain, true).unwrap();
+    disk.open_file("store.history.certificates", Access::Buffered)
+        .unwrap()
+        .set_length(56 * 5)
+        .unwrap();
+    assert_failure(disk, &chain, "slot of height 5 is erased");
+}
+
+/// The certificates of heights 1 to 9 outlive the crash, and no checkpoint has seen them.
+#[test]
+fn an_erased_certificate_fails_after_a_crash() {
+    let (chain, disk) = (build_chain(20), MemoryFileSystem::new(1));
+    let mut validator = open_without_checkpoints(&disk, &chain);
+    validator.execute_heights(&chain, 1..=10, true).unwrap();
+    validator.write_checkpoint().unwrap();
+    (1..10).for_each(|height| _ = validator.run_task(chain.certify_height(height)).unwrap());
+    let mut validator = open_without_checkpoints(&disk, &chain);
+    execute_certified_heights(&mut validator, &chain, 20);
+    validator.write_checkpoint().unwrap();
+    erase_certificate(&disk, "store.history.certificates", 15);
+    assert_failure(disk, &chain, "slot of height 15 is erased");
+}
+
+#[test]
+fn a_certificate_that_a_start_took_for_torn_does_not_fail() {
+    let (chain, disk) = (build_chain(20), MemoryFileSystem::new(1));
+    let mut validator = open_without_checkpoints(&disk, &chain);
+    execute_certified_heights(&mut validator, &chain, 20);
+    validator.write_checkpoint().unwrap();
+    assert!(disk.corrupt_byte("store.history.certificates", 56 * 15));
+    open_without_checkpoints(&disk, &chain);
+    assert_eq!(run_audit(disk, &chain).unwrap().certificate_count, 19);
 }
 
 #[test]
@@ -326,7 +376,7 @@ fn an_erased_certificate_fails_after_a_backfill_and_after_a_restoration() {
     for name in ["store.history.backfill.certificates", "store.history.certificates"] {
         disk.restore_snapshot(&intact);
         erase_certificate(&disk, name, 3);
-        assert_failure(disk.clone(), &chain, "certificates that the checkpoint counts");
+        assert_failure(disk.clone(), &chain, &format!("{name} is damaged: the certificate slot"));
     }
 }
 
@@ -372,5 +422,5 @@ fn a_failure_counts_although_the_validator_executes_further_heights() {
         let height = validator.store.get_executed_height() + 1;
         execute_certified_heights(&mut validator, &chain, height);
     });
-    assert!(matches!(result, Err(AuditError::Violation { .. })), "{result:?}");
+    assert!(matches!(result, Err(AuditError::UnreadableTail { height: 9, .. })), "{result:?}");
 }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use pelham_execution::{
-    BlockSink, HistoryRestorer, RepairedBatch, StoreConfig, StoreError, discard_store,
+    BlockSink, HistoryRestorer, LogVerifier, RepairedBatch, StoreConfig, StoreError, discard_store,
     testing::{
         TestChain, TestValidator, audit_directory, copy_store_by_snapshot, install_snapshot,
     },
 };
 use pelham_faultfs::MemoryFileSystem;
-use pelham_storage::{Access, FileSystem, StorageError, state_file};
+use pelham_storage::{Access, FileSystem, Log, StorageError, state_file};
 use pelham_types::{
     Height,
     peer_protocol::{BundleAddress, PeerRequest, PeerResponse},
@@ -93,6 +93,124 @@ fn damage_that_a_read_finds_survives_a_restart_and_is_restored_in_place() {
         validator.repair_chunks(&chain).unwrap();
         assert_complete(&disk, &chain, name);
     }
+}
+
+#[test]
+fn unreadable_sector_in_the_history_the_index_or_the_chunk_locations_is_restored() {
+    let chain = build_chain(100);
+    let disk = create_replaced_disk(&chain);
+    let (intact, names) = (disk.take_snapshot(), disk.list_files().unwrap());
+    for name in [
+        "store.checkpoint",
+        "store.ids.manifest",
+        names.iter().find(|name| name.ends_with(".run")).unwrap(),
+        "store.history.records",
+        "store.history.summaries",
+        "store.history.certificates",
+        "store.history.backfill.records",
+        "store.history.backfill.summaries",
+        "store.history.backfill.certificates",
+        "store.repair.locations",
+    ] {
+        for divisor in [3, 1] {
+            disk.restore_snapshot(&intact);
+            let length = disk.open_file(name, Access::Buffered).unwrap().get_length().unwrap();
+            assert!(disk.fail_reads_at(name, length / divisor - 1));
+            // The first run finds damage in the index, and the second rebuilds that.
+            for _ in 0..2 {
+                let validator = open_validator(&disk, &chain).expect(name);
+                count_failed_reads(&validator, &chain);
+                validator.restore_history(&chain).expect(name);
+                validator.repair_chunks(&chain).expect(name);
+            }
+            let validator = open_validator(&disk, &chain).expect(name);
+            assert_eq!(count_failed_reads(&validator, &chain), 0, "{name}");
+            assert!(!validator.store.has_unrestored_data(), "{name}");
+        }
+    }
+}
+
+#[test]
+fn io_error_on_a_log_stops_the_start_and_sets_nothing_aside() {
+    let chain = build_chain(60);
+    let disk = create_replaced_disk(&chain);
+    let (intact, names) = (disk.take_snapshot(), disk.list_files().unwrap());
+    for name in ["log.format", "store.history.backfill.log.format", "store.repair.log.format"] {
+        disk.restore_snapshot(&intact);
+        assert!(disk.fail_reads_at(name, 10));
+        let message = open_validator(&disk, &chain).err().expect(name).to_string();
+        assert!(message.starts_with(&format!("I/O on {name} failed")), "{message}");
+        assert_eq!(disk.list_files().unwrap(), names);
+    }
+}
+
+/// Runs a whole scan, and returns the files that await a pass.
+fn verify_logs(validator: &TestValidator) -> Vec<String> {
+    let mut verifier = LogVerifier::new(validator.store.clone());
+    while !verifier.is_finished() {
+        _ = verifier.run_step();
+    }
+    validator.store.damage.list_unrestored_files()
+}
+
+#[test]
+fn erased_locations_of_repaired_chunks_fail_the_audit_and_are_restored() {
+    const NAME: &str = "store.repair.locations";
+    let chain = build_chain(60);
+    let disk = create_replaced_disk(&chain);
+    let intact = disk.take_snapshot();
+    for is_truncated in [true, false] {
+        disk.restore_snapshot(&intact);
+        let file = disk.open_file(NAME, Access::Buffered).unwrap();
+        match is_truncated {
+            true => file.set_length(200).unwrap(),
+            false => file.write_all_at(&[0; 200], 200).unwrap(),
+        }
+        let result = audit_directory(disk.clone(), chain.network.clone(), OWN_INDEX);
+        assert!(result.unwrap_err().to_string().starts_with(&format!("{NAME} is damaged")));
+        let validator = open_validator(&disk, &chain).unwrap();
+        assert_eq!(validator.store.has_unrestored_data(), is_truncated);
+        if is_truncated {
+            validator.restore_history(&chain).unwrap();
+            assert!(!validator.repair_chunks(&chain).unwrap().is_empty());
+        } else {
+            assert!(verify_logs(&validator).is_empty());
+        }
+        assert_complete(&disk, &chain, NAME);
+    }
+}
+
+#[test]
+fn damage_in_a_log_record_of_no_block_is_found_and_then_passes_the_audit() {
+    let (chain, disk) = (build_chain(40), MemoryFileSystem::new(1));
+    let mut log = Log::create(disk.clone(), "log").unwrap();
+    log.append(&[0xee; 100]);
+    log.sync().unwrap();
+    let mut validator = open_validator(&disk, &chain).unwrap();
+    validator.catch_up(&chain, true).unwrap();
+    validator.write_checkpoint().unwrap();
+    let verify_log = || verify_logs(&validator);
+    assert!(verify_log().is_empty());
+    assert!(disk.corrupt_byte("log.00000000.segment", 4096 + 50));
+    assert_eq!(count_failed_reads(&validator, &chain), 0);
+    assert!(audit_directory(disk.clone(), chain.network.clone(), OWN_INDEX).is_err());
+    assert_eq!(verify_log(), ["log.00000000.segment"]);
+    assert_eq!(validator.restore_history(&chain).unwrap(), 0);
+    assert!(verify_log().is_empty());
+    assert_complete(&disk, &chain, "a record of no block");
+}
+
+#[test]
+fn erased_certificate_is_found_by_a_read_and_restored() {
+    let chain = build_chain(60);
+    let (disk, mut validator) = execute_chain(&chain, true);
+    validator.run_task(chain.certify_height(50)).unwrap();
+    let file = disk.open_file("store.history.certificates", Access::Buffered).unwrap();
+    file.write_all_at(&[0; 56], 56 * 50).unwrap();
+    assert_eq!(validator.store.get_header_proof(50).unwrap().unwrap().later_headers.len(), 10);
+    assert_eq!(validator.restore_history(&chain).unwrap(), 1);
+    assert!(validator.store.get_header_proof(50).unwrap().unwrap().later_headers.is_empty());
+    assert_complete(&disk, &chain, "the certificate of height 50");
 }
 
 #[test]
@@ -271,7 +389,7 @@ fn missing_file_of_backfilled_certificates_is_restored() {
     }
     disk.remove_file("store.history.backfill.certificates").unwrap();
     let validator = open_validator(&disk, &chain).unwrap();
-    assert_eq!(validator.restore_history(&chain).unwrap(), 1);
+    assert_eq!(validator.restore_history(&chain).unwrap(), 60);
     validator.repair_chunks(&chain).unwrap();
     assert!(validator.store.get_header_proof(50).unwrap().unwrap().later_headers.is_empty());
     assert_complete(&disk, &chain, "store.history.backfill.certificates");

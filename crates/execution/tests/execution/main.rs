@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
 mod audit;
+mod certificate_gaps;
 mod configuration;
 mod damage;
 mod known_issues;

@@ -11,7 +11,7 @@ use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::{Access, FileSystem};
 use pelham_types::{FullBlock, Network, ValidatorIndex};
 
-fn copy_directory(path: &Path) -> Arc<MemoryFileSystem> {
+pub fn copy_directory(path: &Path) -> Arc<MemoryFileSystem> {
     let disk = MemoryFileSystem::new(0);
     for entry in fs::read_dir(path).unwrap().map(Result::unwrap).filter(|x| x.path().is_file()) {
         let file = disk.create_file(entry.file_name().to_str().unwrap(), Access::Buffered).unwrap();

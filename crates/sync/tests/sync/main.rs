@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
+mod certificates;
 mod payloads;
 mod repair;
 mod requests;
