@@ -22,8 +22,10 @@ from typing import TypeVar
 import bench_checks
 import cluster_checks
 import cluster_mutations
+import message_checks
 from bench_run import BenchRecord, BenchScenario, record_bench_run
 from cluster_run import record_cluster_run
+from message_run import record_message_run
 from processes import FAKETIME_LIBRARY, Cluster
 from stall_monitor import report_stalls
 
@@ -31,6 +33,7 @@ RecordT = TypeVar("RecordT")
 Check = Callable[[RecordT], Iterator[str]]
 
 MAX_PRINTED_VIOLATIONS = 3
+PARTS = ["cluster", "messages", "bench"]
 # Each is (validator_count, has_archive).
 CLUSTER_SCENARIOS = [(6, False), (13, False), (7, True)]
 # The first scenario has no cut-off, so the short form needs no network namespace.
@@ -114,6 +117,16 @@ def check_cluster(
     return run_checks(record, checks, cluster_mutations.list_mutations)
 
 
+def check_messages(arguments: argparse.Namespace, directory: Path) -> bool:
+    print("messages on 6 validators, with a round trip of 30 ms", flush=True)
+    directory /= "messages"
+    cluster = Cluster(arguments.program_directory / "pelham", directory, 6)
+    record = record_message_run(cluster, arguments.seed, is_short=arguments.short)
+    (directory / "record.pickle").write_bytes(pickle.dumps(record))
+    print(f"  {message_checks.summarize_record(record)}")
+    return run_checks(record, message_checks.CHECKS, message_checks.list_mutations)
+
+
 def run_bench(arguments: argparse.Namespace, directory: Path, index: int) -> BenchRecord:
     scenario, program = BENCH_SCENARIOS[index], arguments.program_directory / "pelham-bench"
     return record_bench_run(program, directory / f"bench-{index}", scenario, arguments.seed)
@@ -132,9 +145,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--short",
         action="store_true",
-        help="6 validators, 8 faults and one benchmark run, without the latency checks",
+        help="6 validators, fewer faults and one benchmark run, without the latency checks",
     )
-    parser.add_argument("--only", choices=["cluster", "bench"], help="run one half")
+    parser.add_argument("--only", choices=PARTS, help="run one part")
     parser.add_argument(
         "--program-directory", type=Path, required=True, help="has pelham and pelham-bench"
     )
@@ -155,14 +168,16 @@ def main() -> int:
     if not FAKETIME_LIBRARY:
         print("skipped wrong clocks: libfaketime is missing")
     limit = 1 if arguments.short else None
-    scenarios = [] if arguments.only == "bench" else CLUSTER_SCENARIOS[:limit]
-    bench_count = 0 if arguments.only == "cluster" else len(BENCH_SCENARIOS[:limit])
+    parts = [arguments.only] if arguments.only else PARTS
+    scenarios = CLUSTER_SCENARIOS[:limit] if "cluster" in parts else []
+    bench_count = len(BENCH_SCENARIOS[:limit]) if "bench" in parts else 0
     # The benchmark runs are recorded one at a time, beside the cluster runs.
     pool, stop_event = ThreadPoolExecutor(1), threading.Event()
     threading.Thread(target=report_stalls, args=(directory, stop_event)).start()
     try:
         records = pool.map(partial(run_bench, arguments, directory), range(bench_count))
         results = [check_cluster(arguments, directory, *scenario) for scenario in scenarios]
+        results += [check_messages(arguments, directory)] if "messages" in parts else []
         results += [check_bench(arguments, record) for record in records]
     finally:
         stop_event.set()

@@ -144,7 +144,7 @@ def start_streams(
         follow_stream = reader.poll_pages if connector.member % 2 else reader.follow_events
         stream = Stream(follow_stream.__name__, connector.member)
         reader.record.streams.append(stream)
-        tasks.append(pool.submit(follow_stream, stream, stop_event))
+        tasks.append(pool.submit(follow_stream, connector, stream, stop_event))
     return tasks
 
 

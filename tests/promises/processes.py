@@ -19,6 +19,8 @@ from verify_receipt import compute_network_id
 from ledger_model import OPERATOR, FaultBounds, TransferKey
 from record import ConnectorAnswer, JsonObject, Record
 
+Body = JsonObject | bytes | None
+
 WAIT_TIMEOUT_S = 90
 # Shorter than a quorum outage, so that clients get `unknown` and must retry.
 CLIENT_TIMEOUT_S = 3
@@ -238,17 +240,17 @@ class Connector:
             self.process.wait_for_exit()
 
     def open_response(
-        self, path: str, body: JsonObject | None = None, headers: dict[str, str] | None = None
+        self, path: str, body: Body = None, headers: dict[str, str] | None = None
     ) -> http.client.HTTPResponse:
         if (url := self.url) is None:
             raise ConnectionRefusedError(f"connector {self.member} is not running")
         connection = create_connection(url)
         headers = {"Authorization": f"Bearer {self.token}", "Connection": "close"} | (headers or {})
-        encoded_body = json.dumps(body) if body else None
+        encoded_body = body if isinstance(body, bytes) else json.dumps(body) if body else None
         connection.request("GET" if body is None else "POST", path, encoded_body, headers)
         return connection.getresponse()
 
-    def send_request(self, path: str, body: JsonObject | None = None) -> tuple[int | None, bytes]:
+    def send_request(self, path: str, body: Body = None) -> tuple[int | None, bytes]:
         """Returns the status and the body. The status is None if no complete response arrived."""
         try:
             with self.open_response(path, body) as response:

@@ -183,15 +183,16 @@ class Reader:
 
     def record_stream_entry(self, stream: Stream, value: JsonObject) -> None:
         entry = parse_entry(value)
+        if "payload_error" in value:
+            raise ValueError(f"{stream.name} of member {stream.member} lacks a payload: {value}")
         payload = base64.b64decode(value["payload_base64"])
         self.record_payload(stream.member, entry.instruction.key, payload)
         stream.entries.append(entry)
 
-    def poll_pages(self, stream: Stream, stop_event: threading.Event) -> None:
+    def poll_pages(self, connector: Connector, stream: Stream, stop_event: threading.Event) -> None:
         cursor = "1"
         while not stop_event.wait(READ_INTERVAL_S):
             path = f"/v1/transfers?payloads=true&rejected=true&wait_ms=300&cursor={cursor}"
-            connector = self.connectors[stream.member]
             with connector.record_answers(self.record, is_read=False) as answers:
                 status, body = self.fetch_body(connector, path)
                 if status == 200:
@@ -201,14 +202,16 @@ class Reader:
                     answers += {value["height"] for value in page["transfers"]}
                     cursor = page["next_cursor"]
 
-    def follow_events(self, stream: Stream, stop_event: threading.Event) -> None:
+    def follow_events(
+        self, connector: Connector, stream: Stream, stop_event: threading.Event
+    ) -> None:
         """Follows /v1/stream. It returns only once `stop_event` is set and the connector exits."""
         headers: dict[str, str] = {}
         path = "/v1/stream?payloads=true&rejected=true"
         while not stop_event.wait(READ_INTERVAL_S):
             with (
                 contextlib.suppress(*CONNECTION_ERRORS),
-                self.connectors[stream.member].open_response(path, headers=headers) as response,
+                connector.open_response(path, headers=headers) as response,
             ):
                 event: dict[str, str] = {}
                 for line in map(bytes.decode, response):

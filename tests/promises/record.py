@@ -3,11 +3,14 @@
 from dataclasses import dataclass, field
 from typing import Any
 
-from ledger_model import OPERATION_CURRENCY, OPERATOR, Account, Instruction, TransferKey
+from ledger_model import OPERATOR, Account, Instruction, TransferKey
 
 JsonObject = dict[str, Any]
 
 CURRENCY_EXPONENTS = {"EUR": 2, "GBP": 2, "JPY": 0, "USD": 2}
+# The genesis lacks it.
+ADDED_CURRENCY = "CHF"
+ALL_CURRENCY_EXPONENTS = CURRENCY_EXPONENTS | {ADDED_CURRENCY: 2}
 
 
 @dataclass(frozen=True)
@@ -193,14 +196,15 @@ class Record:
 
 
 def format_amount(amount: int, currency: str) -> str:
-    exponent = CURRENCY_EXPONENTS[currency]
+    exponent = ALL_CURRENCY_EXPONENTS[currency]
     major, minor = divmod(amount, 10**exponent)
     return f"{major}.{minor:0{exponent}}" if exponent else str(major)
 
 
 def parse_amount(text: str, currency: str) -> int:
     major, _, minor = text.partition(".")
-    if len(minor) != (0 if currency == OPERATION_CURRENCY else CURRENCY_EXPONENTS[currency]):
+    # Operations and records have codes that are no currencies.
+    if len(minor) != ALL_CURRENCY_EXPONENTS.get(currency, 0):
         raise ValueError(f"amount {text} does not have the decimal digits of {currency}")
     return int(major + minor)
 
