@@ -15,7 +15,7 @@ from messages import CREATION_TIMES, PENDING, Answer, Payment, Status, parse_sta
 from processes import WAIT_TIMEOUT_S, Cluster, Connector, wait_until
 
 PAYMENT_INTERVAL_S = 0.2
-MAX_PENDING_PAYMENTS = 32
+MAX_PENDING_PAYMENTS = 12
 # In minor units, more than any member has.
 OVERDRAFT_AMOUNT = 10**15
 OVERDRAFT_INTERVAL_PAYMENTS = 7

@@ -200,9 +200,10 @@ class Cluster:
         return Path(shutil.copytree(directory / "data", directory / "backup"))
 
     def remove_mirror(self, index: int) -> None:
-        """Removes the sequence mirror of a stopped validator, as a reboot does."""
+        """Removes the sequence mirror and the clock record of a stopped validator, as a reboot does."""
         network_id = compute_network_id(json.loads((self.directory / "genesis.json").read_bytes()))
-        Path(f"/dev/shm/pelham-{os.geteuid()}/{network_id.hex()}-{index}.mirror").unlink()
+        for suffix in ("mirror", "clock"):
+            Path(f"/dev/shm/pelham-{os.geteuid()}/{network_id.hex()}-{index}.{suffix}").unlink()
 
     def replace_data_directory(self, index: int, backup: Path | None) -> None:
         data_directory = self.get_member_directory(index) / "data"
