@@ -12,4 +12,4 @@ The first fix also counted only valid transactions, so that index 0 was always h
 
 Dropping the index would be simpler, but each of thousands of equal payments with `NOTPROVIDED` would then conflict with the first, and take two more commits.
 
-**Limit.** A transaction that 0.3.0 paid with an index above 0 is still not recognized in a copy that is both split and of the other type, with no `UETR` or `TxId` in common. Only a scan of all payloads could find it.
+A transaction that 0.3.0 paid with an index above 0 needs a [migration](missing-records-of-earlier-releases.md).

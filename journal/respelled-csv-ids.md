@@ -37,11 +37,7 @@ The form now covers that, months and `AM`. `1-2` before `2027-01-02` is found by
 
 The first version also read each row's own receipt before sending, so one row in an unavailable archive stopped all new ones. An existing test caught that. Only the id's presence is read now.
 
-## Still open
-
-An original without a guard, under a spelling that is not listed, pays again: `transfer --id iNv-1`, then the row `INV-1`. Only reading the reference of
-every earlier transfer with the same values would find it, and nothing indexes transfers by value. That was not attempted.
-`known_issue_an_unlisted_spelling_of_an_unguarded_id_pays_again` shows it.
+An original without a guard is [a bug of its own](unguarded-spellings.md).
 
 ## Tests and cost
 

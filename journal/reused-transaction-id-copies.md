@@ -10,4 +10,4 @@
 
 **Cost.** Two or three more records for such a transaction. Two racing copies can each win one of them, and then both get AM05 and neither pays.
 
-**Limit.** A payment of 0.3.0 has none of them. A copy without a `UETR` finds it only if it has its `MsgId`.
+A payment of 0.3.0 gets them from a [migration](missing-records-of-earlier-releases.md).

@@ -214,6 +214,7 @@ fn create_plan(arguments: PlanArguments) -> Result<Report, CeremonyError> {
         currencies: [arguments.currencies, arguments.nonstandard_currencies].concat(),
         operator_key: other_keys.remove(0),
         operator_policy: OperatorPolicy { other_keys, threshold },
+        excludes_old_releases: true,
         members: cards.collect::<Result<_, _>>()?,
     })?;
     policy::check_plan(&plan.content)?;

@@ -30,6 +30,10 @@ pub struct Plan {
     pub members: Vec<MemberCard>,
     #[serde(default, skip_serializing_if = "OperatorPolicy::is_single_key")]
     pub operator_policy: OperatorPolicy,
+    /// See [`Genesis::excludes_old_releases`]. Those releases also refuse a plan with this field.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub excludes_old_releases: bool,
 }
 
 /// The public result of the key generation.
@@ -68,6 +72,7 @@ impl Plan {
             election_seed,
             members: self.build_members(&keys.share_keys),
             operator_policy: self.operator_policy.clone(),
+            excludes_old_releases: self.excludes_old_releases,
         }
     }
 }

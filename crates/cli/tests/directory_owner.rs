@@ -9,7 +9,11 @@ use std::{collections::BTreeMap, fs, path::Path, process::Command};
 use pelham_cluster::{ChildProcess, Signal};
 use pelham_golden::{RELEASE_0_1, RELEASE_0_2};
 use pelham_types::ValidatorIndex;
-use support::{TIMEOUT, TestCluster, copy_directory, golden::GoldenCluster, wait_until};
+use support::{
+    TIMEOUT, TestCluster, copy_directory,
+    golden::{GoldenCluster, start_upgraded_cluster},
+    wait_until,
+};
 
 const PROGRAM_VARIABLES: [&str; 3] =
     ["RELEASED_PROGRAM_0_1", "RELEASED_PROGRAM_0_2", "RELEASED_PROGRAM_0_3"];
@@ -155,7 +159,7 @@ fn file_of_a_later_release_is_refused_with_exit_code_2() {
 #[test]
 #[ignore = "needs the released programs in RELEASED_PROGRAM_0_1, _0_2 and _0_3"]
 fn an_earlier_release_cannot_use_upgraded_validators() {
-    let test = TestCluster::start();
+    let test = start_upgraded_cluster();
     let transfer = "transfer --to 1 --amount 1 --currency EUR --id old --timeout 3";
     let arguments = test.build_client_command(0, transfer);
     let mut command = Command::new(std::env::var(PROGRAM_VARIABLES[2]).unwrap());

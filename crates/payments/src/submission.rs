@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::future::join;
+use futures_util::future::{join, join_all};
 use pelham_client::{
     CertifiedEntry, Client, Cursor, MarkerSet, PendingTransfer, ReadError, Transfer, TransferResult,
 };
@@ -29,7 +29,8 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     HeightTracker,
     identity::{Registry, derive_reuse_id, follow_records, replace_aliased_ids},
-    ledger::Ledger,
+    ledger::{Ledger, Unavailable},
+    payment_file::{UnlistedSpellings, add_guards, wait_unless_blocked},
     settlement::accept_closed_id,
     stall::StallMonitor,
 };
@@ -223,23 +224,54 @@ impl Submission {
 
     /// Submits all of `transfers`, and returns their results in the same order.
     pub async fn settle_transfers(&self, mut transfers: Vec<Transfer>) -> Vec<TransferResult> {
-        let is_resolved = self.resolve_ids(&mut transfers).await.is_some();
-        let mut results = Vec::with_capacity(transfers.len());
+        if self.resolve_ids(&mut transfers).await.is_none() {
+            return vec![TransferResult::Unknown; transfers.len()];
+        }
+        let (mut results, mut blocked) = (Vec::with_capacity(transfers.len()), Vec::new());
+        let is_member = self.get_client().get_member() != OPERATOR;
         let start_transfers = async {
             let mut pending_transfers = Vec::with_capacity(transfers.len());
             for transfer in transfers {
-                pending_transfers.push(if is_resolved {
-                    self.start_transfer(transfer).await
-                } else {
-                    None
-                });
+                let values = (transfer.creditor, transfer.currency, transfer.amount);
+                let reference = transfer.get_reference().filter(|_| is_member);
+                let spellings = UnlistedSpellings::from_reference(reference, values);
+                let guard_ids = spellings.get_guard_ids();
+                let unguarded = (!guard_ids.is_empty()).then(|| Box::new(transfer.clone()));
+                let pending = self.start_transfer(add_guards(transfer, guard_ids)).await;
+                pending_transfers.push((pending, spellings, unguarded));
             }
             pending_transfers
         };
-        for pending in self.watch_sending(start_transfers).await {
-            results.push(self.wait_for_result(pending).await);
+        for (pending, spellings, unguarded) in self.watch_sending(start_transfers).await {
+            let result = wait_unless_blocked(self, pending, spellings.get_guard_ids()).await;
+            if let (None, Some(transfer)) = (&result, unguarded) {
+                blocked.push((results.len(), spellings, *transfer));
+            }
+            results.push(result.unwrap_or(TransferResult::Unknown));
+        }
+        if !blocked.is_empty() {
+            let ledger = &Ledger::new(self);
+            let retries = blocked.into_iter().map(|(index, spellings, transfer)| async move {
+                (index, self.settle_unguarded(ledger, &spellings, transfer).await)
+            });
+            for (index, result) in join_all(Vec::from_iter(retries)).await {
+                results[index] = result.unwrap_or(TransferResult::Unknown);
+            }
         }
         results
+    }
+
+    /// Sends `transfer` again after the guard id of one of its `spellings` was in use.
+    async fn settle_unguarded(
+        &self,
+        ledger: &Ledger<'_>,
+        spellings: &UnlistedSpellings,
+        transfer: Transfer,
+    ) -> Result<TransferResult, Unavailable> {
+        if !ledger.wait_for_presence(transfer.id).await? {
+            spellings.write_records(ledger, transfer.id).await?;
+        }
+        Ok(self.resolve_conflict(ledger.settle_transfer(transfer).await).await)
     }
 
     /// Replaces each id that is an alias of an ISO 20022 transaction with the same values. After
@@ -288,13 +320,8 @@ impl Submission {
         self.start_height.get_or_init(|| Box::pin(self.settler.wait_for_height())).await;
     }
 
-    /// Like [`Self::wait_for_entry`], but a conflict with a record is one with its payment, and a
-    /// conflict over a reference of several payments is one with a record.
-    pub(crate) async fn wait_for_result(&self, pending: Option<PendingTransfer>) -> TransferResult {
-        self.resolve_conflict(self.wait_for_entry(pending).await).await
-    }
-
-    /// Turns a result of [`Self::wait_for_entry`] into one of [`Self::wait_for_result`].
+    /// Turns a conflict with a record into one with its payment, and a conflict over a reference of
+    /// several payments into one with a record.
     pub(crate) async fn resolve_conflict(&self, result: TransferResult) -> TransferResult {
         match result {
             TransferResult::Conflict(entry) => {

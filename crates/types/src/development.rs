@@ -66,6 +66,7 @@ impl DevelopmentNetwork {
             election_seed,
             members,
             operator_policy: OperatorPolicy::default(),
+            excludes_old_releases: true,
         };
         Self { genesis, validator_keys, client_keys, operator_key }
     }

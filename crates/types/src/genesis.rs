@@ -16,8 +16,8 @@ use crate::{
 
 /// Everything that the members agree on before the first round.
 ///
-/// The network id is the hash of all fields except the addresses and the timing, which may change
-/// later without creating another ledger.
+/// The network id is the hash of all fields except `excludes_old_releases`, and the addresses and
+/// the timing, which may change later without creating another ledger.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
@@ -49,6 +49,10 @@ pub struct Genesis {
     /// The operator's other keys.
     #[serde(default, skip_serializing_if = "OperatorPolicy::is_single_key")]
     pub operator_policy: OperatorPolicy,
+    /// Whether no release before 0.4.0 has used the network. Those refuse a file with this field.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub excludes_old_releases: bool,
 }
 
 /// Which operator keys must approve funding and changes.

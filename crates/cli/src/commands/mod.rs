@@ -15,6 +15,7 @@ mod fund;
 mod key;
 mod lookup;
 mod member;
+mod migrate;
 mod network;
 mod network_restart;
 mod register;
@@ -51,6 +52,8 @@ pub enum Command {
     Register(register::Arguments),
     /// Get the final outcome of a transfer id or a message without paying: it expires unless it has one.
     Resolve(resolve::Arguments),
+    /// Record the references of one's payments from before release 0.4.0, once after an upgrade.
+    Migrate(migrate::Arguments),
     /// Show a certified block.
     Block(block::Arguments),
     /// Follow one's incoming and outgoing transfers.
@@ -111,6 +114,7 @@ impl Command {
             Self::Lookup(arguments) => block_on(lookup::run(arguments)),
             Self::Register(arguments) => block_on(register::run(arguments)),
             Self::Resolve(arguments) => block_on(resolve::run(arguments)),
+            Self::Migrate(arguments) => block_on(migrate::run(arguments)),
             Self::Block(arguments) => block_on(block::run(arguments)),
             Self::Watch(arguments) => block_on(watch::run(arguments)),
             Self::Statement(arguments) => block_on(statement::run(arguments)),

@@ -1,6 +1,4 @@
-//! Known issues with what earlier releases left on the ledger. Member 0 pays member 1.
-//!
-//! Each test asserts the right behavior, and is expected to fail at that assertion.
+//! What earlier releases left on the ledger. Member 0 pays member 1.
 
 use pelham_client::{Guard, Transfer, TransferResult};
 use pelham_golden::RELEASE_0_2;
@@ -12,13 +10,22 @@ use crate::{
     exceptions::{CAMT056, replace_element},
     identity::convert_to_pacs009,
     list_texts,
-    messages::{build_message, post_message, summarize_report},
+    messages::{build_message, combine_messages, post_message, summarize_report},
     process::TestConnector,
-    support::{TestCluster, golden::GoldenCluster},
+    support::{
+        TestCluster,
+        golden::{GoldenCluster, start_upgraded_cluster},
+    },
 };
 
 fn submit_message(cluster: &TestCluster, message: &str) -> String {
     summarize_report(&post_message(&TestConnector::start(cluster, 0, ""), message))
+}
+
+/// Registers the element with `code` for pacs.008, as release 0.3.0 did.
+fn write_registration(cluster: &TestCluster, code: [u8; 3]) {
+    let id = derive_custom_id("pelham/registration", &"pacs.008");
+    send_transfer(cluster, Transfer::new(OPERATOR, CurrencyCode(code), 0).with_id(id));
 }
 
 /// Pays `message`, of 125.50 EUR, under `id` and with one guard.
@@ -31,11 +38,7 @@ fn pay_with_guard(cluster: &TestCluster, message: String, id: TransferId, guard:
 #[should_panic(expected = "a payment with its own UETR was refused")]
 fn known_issue_an_end_to_end_id_that_a_first_message_registered_stays() {
     let cluster = TestCluster::start();
-    let registration = Transfer::new(OPERATOR, CurrencyCode(*b"XEE"), 0);
-    send_transfer(
-        &cluster,
-        registration.with_id(derive_custom_id("pelham/registration", &"pacs.008")),
-    );
+    write_registration(&cluster, *b"XEE");
     cluster.run_as(0, "register UETR");
     assert_eq!(submit_message(&cluster, &build_message(1, "UETR")), "ACSC");
     let status = submit_message(&cluster, &build_message(2, "UETR").replace("ORDER-2", "ORDER-1"));
@@ -43,47 +46,73 @@ fn known_issue_an_end_to_end_id_that_a_first_message_registered_stays() {
 }
 
 #[test]
-#[should_panic(expected = "the copy was paid")]
-fn known_issue_a_split_copy_of_the_other_type_repeats_a_payment_of_0_3() {
-    let (cluster, message) = (TestCluster::start(), build_message(1, "UETR"));
-    let id = list_texts(&message, "UETR")[0].parse().unwrap();
-    let (record, hashes) = build_record(id, false, 12_550);
-    // It was its message's second transaction with this `EndToEndId`.
-    let key = (hashes, 1u32, AccountId(1), EUR, 12_550i64);
-    let guard =
-        Guard { id: derive_custom_id("pelham/record/content", &key), payload: record.into() };
-    pay_with_guard(&cluster, message, id, guard);
-    let status = submit_message(&cluster, &convert_to_pacs009(&build_message(1, "TxId")));
-    assert_ne!(status, "ACSC", "the copy was paid");
+fn a_split_copy_of_the_other_type_repeats_no_payment_of_0_3() {
+    let cluster = start_upgraded_cluster();
+    write_registration(&cluster, *b"XUE");
+    let build_part = |index: u32, names| {
+        let message = build_message(index, names).replace(&format!("ORDER-{index}"), "ORDER-1");
+        message.replace(&format!("M-{index}"), "M-1")
+    };
+    // They were their message's fourth and fifth transaction with this `EndToEndId`.
+    for index in [3u32, 4] {
+        let message = build_part(index, "UETR");
+        let id = list_texts(&message, "UETR")[0].parse().unwrap();
+        let (record, hashes) = build_record(id, false, 12_550);
+        let key = (hashes, index, AccountId(1), EUR, 12_550i64);
+        let guard =
+            Guard { id: derive_custom_id("pelham/record/content", &key), payload: record.into() };
+        pay_with_guard(&cluster, message, id, guard);
+    }
+    let copy = [3, 4].map(|index| convert_to_pacs009(&build_part(index, "TxId")));
+    let copy = combine_messages(copy.map(|part| part.replace("FICdtTrf>", "FIToFIBody>")));
+    assert_eq!(
+        submit_message(&cluster, &copy.replace("FIToFIBody>", "FICdtTrf>")),
+        "RJCT RJCT AM05 AM05 ORIGINAL-ACSC ORIGINAL-ACSC"
+    );
+    assert_eq!(submit_message(&cluster, &convert_to_pacs009(&build_message(5, "TxId"))), "ACSC");
 }
 
 #[test]
-#[should_panic(expected = "the copy was paid")]
-fn known_issue_a_copy_with_only_its_reused_transaction_id_repeats_a_payment_of_0_3() {
-    let cluster = TestCluster::start();
-    cluster.run_as(0, "register EndToEndId").expect_exit(0);
-    let first_use = build_message(9, "TxId UETR").replace("TX-9", "TX-1").replace("125.50", "9");
-    assert_eq!(submit_message(&cluster, &first_use), "ACSC");
+fn a_copy_with_only_its_reused_transaction_id_repeats_no_payment_of_0_3() {
+    let (cluster, transaction_id) = (start_upgraded_cluster(), derive_transfer_id("TX-1"));
+    write_registration(&cluster, *b"XEE");
+    let first_use = Transfer::new(AccountId(1), EUR, 900).with_id(transaction_id);
+    let payload = build_message(9, "TxId UETR").replace("TX-9", "TX-1").replace("125.50", "9");
+    send_transfer(&cluster, first_use.with_payload(payload));
+    let reuse_id = derive_custom_id("pelham/record/reuse", &transaction_id);
+    send_transfer(&cluster, Transfer::new(OPERATOR, EUR, 0).with_id(reuse_id));
     let id = derive_transfer_id("ORDER-1");
     let (record, [message_hash, _]) = build_record(id, true, 12_550);
-    let key = (derive_transfer_id("TX-1"), message_hash);
+    let key = (transaction_id, message_hash);
     let guard =
         Guard { id: derive_custom_id("pelham/record/message", &key), payload: record.into() };
     pay_with_guard(&cluster, build_message(1, "TxId UETR"), id, guard);
-    let status = submit_message(&cluster, &build_message(2, "TxId").replace("TX-2", "TX-1"));
-    assert_ne!(status, "ACSC", "the copy was paid");
+    let build = |index: u32| build_message(index, "TxId").replace(&format!("TX-{index}"), "TX-1");
+    assert_eq!(submit_message(&cluster, &build(2)), "RJCT AM05 ORIGINAL-ACSC");
+    assert_eq!(submit_message(&cluster, &build(3).replace("125.50", "3")), "ACSC");
+}
+
+fn is_paid_by_library(golden: &GoldenCluster, reference: &str) -> bool {
+    let transfer = Transfer::new(AccountId(1), EUR, 12_550).with_reference(reference);
+    let result = send_transfer(&golden.test, transfer);
+    matches!(result, TransferResult::Certified(x) if x.get_outcome() == Outcome::Settled)
+}
+
+#[test]
+fn after_the_migration_the_library_repeats_no_message_of_0_2() {
+    let mut golden = GoldenCluster::from_release(RELEASE_0_2);
+    golden.test.start_validators(0..6);
+    golden.test.run_as(0, "migrate").expect_exit(0);
+    assert!(!is_paid_by_library(&golden, "TX-3"));
+    assert!(is_paid_by_library(&golden, "TX-UNUSED"));
 }
 
 #[test]
 #[should_panic(expected = "the library paid the TxId")]
-fn known_issue_the_library_repeats_a_released_message_by_its_transaction_id() {
+fn known_issue_before_the_migration_the_library_repeats_a_message_of_0_2() {
     let mut golden = GoldenCluster::from_release(RELEASE_0_2);
     golden.test.start_validators(0..6);
-    let transfer = Transfer::new(AccountId(1), EUR, 12_550).with_reference("TX-3");
-    let result = send_transfer(&golden.test, transfer);
-    let is_paid =
-        matches!(result, TransferResult::Certified(x) if x.get_outcome() == Outcome::Settled);
-    assert!(!is_paid, "the library paid the TxId");
+    assert!(!is_paid_by_library(&golden, "TX-3"), "the library paid the TxId");
 }
 
 #[test]

@@ -2,12 +2,18 @@
 
 use std::{process::Stdio, thread};
 
-use pelham_types::derive_transfer_id;
+use pelham_client::Transfer;
+use pelham_types::{AccountId, derive_transfer_id};
+use serde_json::json;
 
 use crate::{
-    PACS008,
+    PACS008, UETR,
+    copies::{EUR, send_transfer},
+    exceptions::assert_statuses,
     files::{HEADER, read_file, select_columns, write_files},
-    support::{CommandResult, TestCluster},
+    messages::{assert_payment_count, build_message},
+    process::TestConnector,
+    support::{CommandResult, TestCluster, golden::start_upgraded_cluster},
 };
 
 fn submit_row(cluster: &TestCluster, row: &str, options: &str) -> CommandResult {
@@ -18,7 +24,7 @@ fn submit_row(cluster: &TestCluster, row: &str, options: &str) -> CommandResult 
 #[test]
 fn an_unlisted_spelling_of_a_paid_row_is_refused() {
     let cluster = TestCluster::start();
-    for (original, copy) in [("iNv-1", "INV-1"), ("2027-01-05", "2027/1/5"), ("1:30", "01:30:00")] {
+    for (original, copy) in [("iNv-1", "INV-1"), ("2027/1/5", "2027-01-05"), ("1:30", "01:30:00")] {
         submit_row(&cluster, &format!("{original},1,5"), "").expect_exit(0);
         let expected = format!("settled with the id {}", derive_transfer_id(original));
         submit_row(&cluster, &format!("{copy},1,5"), "").expect_error(2, &expected);
@@ -100,9 +106,81 @@ fn a_guard_blocks_neither_a_repeat_after_a_rotation_nor_the_successor_of_a_rejec
 }
 
 #[test]
-#[should_panic(expected = "the copy paid again")]
-fn known_issue_an_unlisted_spelling_of_an_unguarded_id_pays_again() {
+fn an_unlisted_spelling_that_another_interface_paid_is_refused() {
     let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    cluster.run_as(0, "register EndToEndId").expect_exit(0);
     cluster.run_as(0, "transfer --to 1 --amount 5 --currency EUR --id iNv-1").expect_exit(0);
+    let body = json!({"id": "2027/1/5", "creditor": 1, "amount": "5", "currency": "EUR"});
+    connector.post_body("/v1/transfers", body).expect_json(200);
+    let build = |index, names| build_message(index, names).replace("125.50", "5");
+    // The last one has more guards than one transfer can carry.
+    let messages = [
+        build(1, "TxId UETR").replace("TX-1", "tX-1"),
+        build(2, "").replace("ORDER-2", "oRDER-2"),
+        build(3, "TxId UETR").replace("TX-3", "tX-3").replace("ORDER-3", "oRDER-3"),
+    ];
+    (0..2).for_each(|_| assert_statuses(&connector, messages.clone().map(|x| (x, "ACSC"))));
+    for copy in ["INV-1", "2027-01-05", "TX-1", "ORDER-2", "TX-3", "ORDER-3"] {
+        submit_row(&cluster, &format!("{copy},1,5"), "").expect_error(2, "would pay again");
+    }
+    submit_row(&cluster, "INV-1,1,6", "").expect_exit(0);
+    assert_payment_count(&cluster, 6);
+}
+
+#[test]
+fn a_spelling_guard_stops_no_payment_of_another_interface() {
+    let cluster = TestCluster::start();
+    let pay = |id: &str, exit_code| {
+        let arguments = format!("transfer --to 1 --amount 600000 --currency EUR --id {id} --json");
+        cluster.run_as(0, &arguments).expect_json(exit_code)["already_settled"] == true
+    };
+    assert!(!pay("aBc", 0) && !pay("xYz", 1));
+    cluster.run_as(2, "transfer --to 0 --amount 1000000 --currency EUR").expect_exit(0);
+    assert!(!pay("abC", 0) && !pay("xyZ", 0));
+    cluster.run_as(0, "key rotate").expect_exit(0);
+    assert!(pay("aBc", 0) && pay("abC", 0));
+    submit_row(&cluster, "XYZ,1,600000", "").expect_error(2, "would pay again");
+
+    let build =
+        |index: u32, text| build_message(index, "TxId UETR").replace(&format!("TX-{index}"), text);
+    let messages = [build(1, "tXa"), build(2, "txA"), build(2, "txA")];
+    assert_statuses(&TestConnector::start(&cluster, 0, ""), messages.map(|x| (x, "ACSC")));
+    assert_payment_count(&cluster, 5);
+}
+
+/// The scan of the member's entries ends before the last row is checked.
+#[test]
+fn a_large_file_is_checked_for_the_spellings_of_a_transaction_id() {
+    let cluster = TestCluster::start();
+    write_files(&cluster, &[("b.xml", &PACS008.replace("<UETR>", "<TxId>0042</TxId><UETR>"))]);
+    cluster.run_as(0, "submit b.xml").expect_exit(0);
+    let rows = String::from_iter((0..6000).map(|index| format!("R-{index},1,1,EUR\n")));
+    submit_row(&cluster, &format!("{rows}42,1,125.50"), "").expect_error(2, "\"0042\"");
+}
+
+fn pay_with_library(cluster: &TestCluster, reference: &str) {
+    send_transfer(cluster, Transfer::new(AccountId(1), EUR, 500).with_reference(reference));
+}
+
+#[test]
+fn an_unlisted_spelling_that_an_earlier_release_paid_is_refused() {
+    let cluster = start_upgraded_cluster();
+    pay_with_library(&cluster, "iNv-1");
+    let message = PACS008.replace("<UETR>", "<TxId>tX-1</TxId><UETR>");
+    let transfer = Transfer::new(AccountId(1), EUR, 12_550).with_id(UETR.parse().unwrap());
+    send_transfer(&cluster, transfer.with_payload(message));
+    submit_row(&cluster, "INV-1,1,5", "").expect_error(2, "would pay again");
+    submit_row(&cluster, "TX-1,1,125.50", "").expect_error(2, "would pay again");
+    submit_row(&cluster, "iNv-1,1,5", "").expect_exit(0);
+    submit_row(&cluster, "INV-2,1,5", "").expect_exit(0);
+    assert_payment_count(&cluster, 3);
+}
+
+#[test]
+#[should_panic(expected = "the copy paid again")]
+fn known_issue_an_unlisted_spelling_that_the_library_paid_pays_again() {
+    let cluster = TestCluster::start();
+    pay_with_library(&cluster, "iNv-1");
     assert_ne!(submit_row(&cluster, "INV-1,1,5", "").exit_code, Some(0), "the copy paid again");
 }

@@ -3,7 +3,7 @@
 use pelham_client::{Cursor, Transfer};
 use pelham_golden::RELEASE_0_1;
 use pelham_iso20022::derive_custom_id;
-use pelham_types::{AccountId, OPERATOR, wire};
+use pelham_types::{AccountId, BATCH_WINDOW_ROUNDS, OPERATOR, wire};
 
 use crate::{
     PACS008, UETR,
@@ -11,7 +11,11 @@ use crate::{
     exceptions::{assert_statuses, replace_element},
     files::{HEADER, write_files},
     process::TestConnector,
-    support::{TestCluster, golden::GoldenCluster, wait_until},
+    support::{
+        TestCluster,
+        golden::{GoldenCluster, start_upgraded_cluster},
+        wait_until,
+    },
 };
 
 /// Pays [`PACS008`] without a registration, as releases 0.1.0 and 0.2.0 did.
@@ -64,4 +68,20 @@ fn a_scan_continues_at_its_last_saved_cursor() {
         }
         cluster.run_as(0, "resolve UNUSED").expect_exit(expected_exit_code);
     }
+}
+
+#[test]
+fn a_migration_reads_no_transfer_long_after_the_first_payment_of_this_release() {
+    let cluster = start_upgraded_cluster();
+    let transfer = "transfer --to 1 --amount 1 --currency EUR --json";
+    let pay = || cluster.run_as(0, transfer).expect_json(0)["height"].as_u64().unwrap();
+    let last_height = pay() + BATCH_WINDOW_ROUNDS;
+    wait_until("the batch window has passed", || (pay() > last_height).then_some(()));
+    let transfer = Transfer::new(AccountId(1), EUR, 12_550).with_id(UETR.parse().unwrap());
+    send_transfer(
+        &cluster,
+        transfer.with_payload(PACS008.replace("<UETR>", "<TxId>TX-1</TxId><UETR>")),
+    );
+    cluster.run_as(0, "migrate").expect_exit(0);
+    cluster.run_as(0, "transfer --to 1 --amount 1 --currency EUR --id TX-1").expect_exit(0);
 }

@@ -5,6 +5,7 @@ use std::fs;
 use pelham_cluster::Cluster;
 use pelham_config::{ValidatorConfig, load_genesis, save_genesis};
 use pelham_golden::{RELEASE_0_1, Release};
+use pelham_types::Genesis;
 use serde_json::Value;
 
 use super::TestCluster;
@@ -15,6 +16,15 @@ pub type ReleasedTransfer = (&'static str, u16, u16, u32, i32);
 /// The transfers that the network of every release has.
 const TRANSFERS: [ReleasedTransfer; 3] =
     [("first", 0, 1, 100, 0), ("rejected", 2, 1, 100, 1), ("after-checkpoint", 1, 3, 3, 0)];
+
+/// Starts a cluster whose clients have a genesis file that an earlier release could have written.
+pub fn start_upgraded_cluster() -> TestCluster {
+    let cluster = TestCluster::start();
+    let path = cluster.get_path("cluster/genesis.json");
+    let genesis = Genesis { excludes_old_releases: false, ..load_genesis(&path).unwrap() };
+    save_genesis(&path, &genesis).unwrap();
+    cluster
+}
 
 /// A copy of the released network in `cluster/`, on free ports.
 pub struct GoldenCluster {

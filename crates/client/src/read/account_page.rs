@@ -26,6 +26,7 @@ pub(super) struct AccountPageQuery {
     pub from: Cursor,
     pub min_height: Height,
     pub include_outgoing: bool,
+    pub include_records: bool,
 }
 
 impl AccountPageQuery {
@@ -54,7 +55,8 @@ impl AccountPageQuery {
     }
 
     fn is_selected(&self, member: AccountId, entry: &Entry) -> bool {
-        let is_outgoing = entry.debtor == member && !entry.instruction.is_alias();
+        let is_outgoing =
+            entry.debtor == member && (self.include_records || !entry.instruction.is_alias());
         entry.instruction.creditor == member || (self.include_outgoing && is_outgoing)
     }
 

@@ -66,11 +66,17 @@ struct Follower {
 pub(super) async fn follow_ledger(
     reader: Arc<Reader>,
     StreamOptions { include_outgoing, read, .. }: StreamOptions,
+    include_records: bool,
     from: Cursor,
     pages: mpsc::Sender<PageResult>,
 ) {
     let mut follower = Follower {
-        query: AccountPageQuery { from, min_height: read.min_height, include_outgoing },
+        query: AccountPageQuery {
+            from,
+            min_height: read.min_height,
+            include_outgoing,
+            include_records,
+        },
         sources: reader.endpoint.validator_order.clone(),
         source_count: 1,
         page_entry_count: 0,

@@ -76,6 +76,7 @@ pub struct TransferStream {
     /// Whether a page has reached the newest block.
     has_caught_up: bool,
     accepts_pushes: bool,
+    include_records: bool,
     subscription: Option<Arc<Subscription>>,
 }
 
@@ -103,6 +104,7 @@ impl TransferStream {
             max_window_bytes: MAX_WINDOW_BYTES,
             filter: Box::new(|_| true),
             accepts_pushes: options.include_payloads,
+            include_records: false,
             subscription: None,
         }
     }
@@ -110,6 +112,11 @@ impl TransferStream {
     /// Omits the transfers that `filter` rejects, and does not fetch their payloads.
     pub fn set_filter(&mut self, filter: impl Fn(&Entry) -> bool + Send + Sync + 'static) {
         self.filter = Box::new(filter);
+    }
+
+    /// Makes the outgoing entries of a new stream include the member's [records](Entry::is_record).
+    pub fn with_records(self) -> Self {
+        Self { include_records: true, ..self }
     }
 
     /// Has no payloads pushed, for a caller whose filter rejects the incoming transfers.
@@ -139,9 +146,10 @@ impl TransferStream {
         }
         loop {
             while include_payloads && self.start_delivery() {}
+            let include_records = self.include_records;
             let Self { reader, options, follower, deliveries, entries, next, .. } = self;
-            let (_, pages) =
-                follower.get_or_insert_with(|| start_follower(reader, *options, *next));
+            let (_, pages) = follower
+                .get_or_insert_with(|| start_follower(reader, *options, include_records, *next));
             let result = tokio::select! {
                 biased;
                 payloads = wait_for_payloads(deliveries.front_mut(), reader, options.read) => {
@@ -222,10 +230,11 @@ impl Delivery {
 fn start_follower(
     reader: &Arc<Reader>,
     options: StreamOptions,
+    include_records: bool,
     from: Cursor,
 ) -> (JoinSet<()>, mpsc::Receiver<PageResult>) {
     let (mut task, (sender, pages)) = (JoinSet::new(), mpsc::channel(1));
-    task.spawn(follow_ledger(Arc::clone(reader), options, from, sender));
+    task.spawn(follow_ledger(Arc::clone(reader), options, include_records, from, sender));
     (task, pages)
 }
 

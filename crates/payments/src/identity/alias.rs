@@ -19,7 +19,7 @@ use super::{
 use crate::ledger::{Ledger, Unavailable};
 
 /// The ids that have an entry if the member has an alias of a `TxId` that is a UUID, and a reference.
-const MARKER_IDS: [TransferId; 2] = [
+pub(crate) const MARKER_IDS: [TransferId; 2] = [
     uuid::uuid!("70656c68-616d-8000-8000-000000000000"),
     uuid::uuid!("70656c68-616d-8000-8000-000000000001"),
 ];

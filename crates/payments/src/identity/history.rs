@@ -14,11 +14,14 @@ use pelham_client::CertifiedEntry;
 use pelham_iso20022::{camt053::Booking, derive_custom_id};
 use tokio::time::timeout;
 
-use super::{scan::scan_entries, upgrade::fetch_upgrade_height};
+use super::{
+    scan::{ScanEnd, scan_entries},
+    upgrade::fetch_upgrade_height,
+};
 use crate::ledger::{Ledger, Unavailable};
 
 /// No credit transfer is shorter.
-const MIN_MESSAGE_BYTES: u32 = 200;
+pub(super) const MIN_MESSAGE_BYTES: u32 = 200;
 /// The longest that the scan delays a member's first message.
 const REGISTRATION_SCAN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -44,7 +47,8 @@ pub(super) async fn scan_or_assume_messages(ledger: &Ledger<'_>) -> History {
         break_at_message(ledger, entries)
     };
     let scan = async {
-        scan_entries(ledger, None, ledger.fetch_latest_header().await?.height, visit).await
+        let end = ScanEnd::Height(ledger.fetch_latest_header().await?.height);
+        scan_entries(ledger, None, end, visit).await
     };
     match timeout(REGISTRATION_SCAN_TIMEOUT, Box::pin(scan)).await {
         Ok(Ok(false)) if has_closed_id.load(Ordering::Relaxed) => History::ClosedIds,
@@ -64,7 +68,7 @@ pub(super) async fn has_released_messages(ledger: &Ledger<'_>) -> Result<bool, U
     }
     let (last_height, visit) =
         (fetch_upgrade_height(ledger).await?, |entries| break_at_message(ledger, entries));
-    let answer = scan_entries(ledger, Some("history"), last_height, visit).await?;
+    let answer = scan_entries(ledger, Some("history"), ScanEnd::Height(last_height), visit).await?;
     ledger.send_marker(derive_id(answer)).await;
     Ok(answer)
 }
@@ -82,13 +86,15 @@ pub(super) async fn list_messages(
         }
     }
     let mut bookings = try_join_all(reads).await?;
-    // Release 0.1.0 also took a placeholder for an id.
-    let is_message = |booking: &Booking| {
-        let first_id = booking.references.to_references().derive_unchecked_id();
-        booking.is_identified_by_message() || first_id == Some(booking.entry.instruction.id)
-    };
     bookings.retain(|booking| booking.as_ref().is_none_or(is_message));
     Ok(bookings)
+}
+
+/// Returns whether the id of `booking` follows from the message in its payload.
+pub(super) fn is_message(booking: &Booking) -> bool {
+    // Release 0.1.0 also took a placeholder for an id.
+    let first_id = booking.references.to_references().derive_unchecked_id();
+    booking.is_identified_by_message() || first_id == Some(booking.entry.instruction.id)
 }
 
 async fn break_at_message(

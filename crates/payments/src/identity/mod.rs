@@ -10,6 +10,7 @@
 //! | `registry` | each member's registered elements |
 //! | `history` | what a member sent before it registered |
 //! | `upgrade` | records the references of the first release's messages |
+//! | `migration` | writes the records that later releases omitted, when a payment needs them |
 //! | `scan` | reads a member's outgoing entries, resumably |
 //! | `record` | the format of a record |
 //! | `search` | the earlier entry of a transaction whose id or guard is in use |
@@ -17,6 +18,7 @@
 
 mod alias;
 mod history;
+mod migration;
 mod record;
 mod registry;
 mod scan;
@@ -24,9 +26,10 @@ mod search;
 mod upgrade;
 
 pub(crate) use self::{
-    alias::{Claim, replace_aliased_ids},
+    alias::{Claim, MARKER_IDS as ALIAS_MARKER_IDS, replace_aliased_ids},
     history::History,
-    record::{Record, fetch_record, follow_records},
+    migration::Migration,
+    record::{Record, Values, fetch_record, follow_records, get_values},
     registry::{Registration, Registry},
     search::{Identity, MAX_ATTEMPT_COUNT, derive_reuse_id, is_reused},
     upgrade::finish_upgrade,

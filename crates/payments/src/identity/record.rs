@@ -16,7 +16,7 @@ const MAX_CHAIN_LENGTH: usize = 4;
 const CONTENT_DOMAIN: &str = "pelham/record/content";
 
 /// The creditor, the currency and the amount.
-pub(super) type Values = (AccountId, CurrencyCode, i64);
+pub(crate) type Values = (AccountId, CurrencyCode, i64);
 
 /// What tells a copy from another payment with the same `TxId`. Its encoding is a stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -144,7 +144,7 @@ impl Record {
     }
 }
 
-pub(super) fn get_values(instruction: &Instruction) -> Values {
+pub(crate) fn get_values(instruction: &Instruction) -> Values {
     (instruction.creditor, instruction.currency, instruction.amount)
 }
 

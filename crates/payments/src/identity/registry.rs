@@ -15,7 +15,7 @@ use pelham_types::{AccountId, CurrencyCode, OPERATOR, TransferId};
 use tokio::sync::OnceCell;
 
 use super::{
-    finish_upgrade,
+    Migration, finish_upgrade,
     history::{History, has_released_messages, scan_or_assume_messages},
     upgrade::has_first_release_messages,
 };
@@ -45,6 +45,8 @@ pub(crate) struct Registration {
     /// Whether a copy may have no `UETR` or `TxId` in common with its original: the other message type
     /// lacked `element` when this process first read it, or release 0.1.0 sent messages.
     pub needs_content_guard: bool,
+    /// Whether the other message type had another element when this process first read it.
+    pub has_mixed_elements: bool,
 }
 
 /// What a process knows of the write-once entries.
@@ -59,6 +61,10 @@ pub(crate) struct Registry {
     pub(super) transfer_count: AtomicUsize,
     /// Set once the member needs no upgrade.
     pub(super) upgrade: OnceCell<()>,
+    /// Each is set once that [`Migration`] has its marker.
+    pub(super) migrations: [OnceCell<()>; Migration::COUNT],
+    /// The number of cursors that this process's scans have saved.
+    pub(super) saved_cursor_count: AtomicUsize,
     /// Whether the member has aliases of `TxId` values that are UUIDs, and that are references.
     pub(super) alias_markers: OnceCell<Vec<bool>>,
 }
@@ -95,7 +101,10 @@ impl Registry {
                 == CREDIT_TRANSFER_TYPES.len();
             let needs_content_guard = !is_uniform
                 || (history == History::Messages && has_first_release_messages(ledger).await?);
-            Ok::<_, Option<Unavailable>>(Registration { element, history, needs_content_guard })
+            let has_mixed_elements = summaries.iter().any(|summary| summary.1 != element);
+            let registration =
+                Registration { element, history, needs_content_guard, has_mixed_elements };
+            Ok::<_, Option<Unavailable>>(registration)
         };
         let setup = async {
             match cell.get_or_try_init(register).await {

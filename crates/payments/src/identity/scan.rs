@@ -3,11 +3,11 @@
 //! A long scan outlasts a command's timeout, and no process keeps state. So it can save its cursor
 //! in numbered entries that move no money. Their ids and their payload are stored formats.
 
-use std::{collections::VecDeque, ops::ControlFlow, time::Duration};
+use std::{collections::VecDeque, ops::ControlFlow, sync::atomic::Ordering, time::Duration};
 
 use pelham_client::{CertifiedEntry, Cursor, ReadError, StreamOptions, Transfer};
 use pelham_iso20022::derive_custom_id;
-use pelham_types::{Height, TransferId};
+use pelham_types::{BATCH_WINDOW_ROUNDS, Entry, Height, TransferId};
 use tokio::time::Instant;
 
 use crate::ledger::{Ledger, Unavailable, encode_value};
@@ -24,20 +24,29 @@ const MAX_PART_FACTOR: usize = 32;
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SAVE_INTERVAL: Duration = Duration::from_secs(8);
 
-/// Calls `visit` with consecutive parts of the member's outgoing entries up to `last_height`, and returns
+/// The last height of a scan.
+#[derive(Clone, Copy)]
+pub(super) enum ScanEnd {
+    Height(Height),
+    /// This height, or a lower one after which no release before 0.4.0 has sent anything.
+    OldReleases(Height),
+}
+
+/// Calls `visit` with consecutive parts of the member's outgoing transfers up to `end`, and returns
 /// whether it broke off. A scan with a `name` omits the parts that an earlier one has visited.
 pub(super) async fn scan_entries<F: Future<Output = Result<ControlFlow<()>, Unavailable>>>(
     ledger: &Ledger<'_>,
     name: Option<&str>,
-    last_height: Height,
+    end: ScanEnd,
     visit: impl Fn(Vec<CertifiedEntry>) -> F,
 ) -> Result<bool, Unavailable> {
+    let (ScanEnd::Height(mut last_height) | ScanEnd::OldReleases(mut last_height)) = end;
     let (mut saved_count, from) = match name {
         Some(name) => load_cursor(ledger, name).await?,
         None => Default::default(),
     };
     let options = StreamOptions { from, include_outgoing: true, ..StreamOptions::default() };
-    let (mut stream, member) = (ledger.get_client().stream_transfers(options), ledger.get_member());
+    let mut stream = ledger.get_client().stream_transfers(options).with_records();
     let (mut saved_at, mut save_interval) = (Instant::now(), MIN_SAVE_INTERVAL);
     let (mut entries, mut part_factor) = (VecDeque::new(), 1);
     loop {
@@ -51,6 +60,7 @@ pub(super) async fn scan_entries<F: Future<Output = Result<ControlFlow<()>, Unav
             ledger.write_once(Transfer { payload, ..transfer }).await?;
             (saved_at, save_interval) = (Instant::now(), MAX_SAVE_INTERVAL.min(2 * save_interval));
             saved_count += 1;
+            ledger.get_registry().saved_cursor_count.fetch_add(1, Ordering::Relaxed);
         }
         if !entries.is_empty() {
             let started_at = Instant::now();
@@ -67,10 +77,27 @@ pub(super) async fn scan_entries<F: Future<Output = Result<ControlFlow<()>, Unav
             Err(ReadError::Timeout { .. } | ReadError::InvalidResponse { .. }) => continue,
             Err(_) => return Err(Unavailable),
         };
-        entries.extend(page.into_iter().map(|item| item.entry).filter(|entry| {
-            entry.get_entry().debtor == member && entry.get_cursor().height <= last_height
-        }));
+        for entry in page.into_iter().map(|item| item.entry) {
+            let height = entry.get_cursor().height;
+            if entry.get_entry().debtor != ledger.get_member() || height > last_height {
+                continue;
+            }
+            if matches!(end, ScanEnd::OldReleases(_)) && is_bundle_marker(entry.get_entry()) {
+                // A block can include the batches of this many earlier rounds.
+                last_height = last_height.min(height + BATCH_WINDOW_ROUNDS);
+            }
+            if !entry.get_entry().instruction.is_alias() {
+                entries.push_back(entry);
+            }
+        }
     }
+}
+
+/// No release before 0.4.0 wrote a record with a random id and no payload.
+fn is_bundle_marker(entry: &Entry) -> bool {
+    entry.is_record()
+        && entry.instruction.payload_length == 0
+        && entry.instruction.id.get_version() == Some(uuid::Version::SortRand)
 }
 
 /// Removes the first entries, up to the one at which they reach `factor` times either limit.

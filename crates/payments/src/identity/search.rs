@@ -13,8 +13,9 @@ use crate::{
     ledger::{Ledger, Unavailable},
 };
 
-/// Each further attempt needs a concurrent submission that took one of a transaction's nine ids.
-pub(crate) const MAX_ATTEMPT_COUNT: usize = 10;
+/// Each further attempt needs a migration, or a concurrent submission that took one of a
+/// transaction's nine ids.
+pub(crate) const MAX_ATTEMPT_COUNT: usize = 11;
 
 /// A transaction's transfer id, and the ids of its other references.
 pub(crate) struct Identity {
@@ -380,11 +381,39 @@ impl Identity {
         write_records(ledger, self.record, &self.list_other_ids()).await
     }
 
+    /// Returns whether only a copy id can tell if an earlier payment with the reused `TxId` of `search`
+    /// is this one. If both have a `UETR`, they also have the same second guard id.
+    pub async fn depends_on_copy_ids(
+        &self,
+        ledger: &Ledger<'_>,
+        search: &SearchResult,
+    ) -> Result<bool, Unavailable> {
+        let Some(id) = search.reused_id else { return Ok(false) };
+        let is_only_of_message =
+            self.record.has_uetr && search.unused_ids.contains(&self.record.list_guard_ids(id)[1]);
+        Ok(!is_only_of_message && is_reused(ledger, id).await?)
+    }
+
+    /// Returns whether [`Self::record_unused_ids`] may have anything to commit. It reads no entry.
+    pub(super) async fn may_lack_records(&self, ledger: &Ledger<'_>) -> Result<bool, Unavailable> {
+        let mut reads = Vec::from_iter(self.list_other_ids().into_iter().map(|id| (id, false)));
+        reads.extend(self.transaction_id.map(|id| (derive_reuse_id(id), true)));
+        let reads = reads.into_iter().map(|(id, is_missing_if_present)| async move {
+            Ok(ledger.wait_for_presence(id).await? == is_missing_if_present)
+        });
+        Ok(try_join_all(reads).await?.contains(&true))
+    }
+
     /// Commits the records that the guards of this payment, which has an entry, would have made.
     pub(super) async fn record_all_ids(&self, ledger: &Ledger<'_>) -> Result<(), Unavailable> {
         if self.record_other_ids(ledger).await? {
             return Ok(());
         }
+        self.record_unused_ids(ledger).await
+    }
+
+    /// Like [`Self::record_all_ids`] for a payment of which some ids are in use.
+    pub(super) async fn record_unused_ids(&self, ledger: &Ledger<'_>) -> Result<(), Unavailable> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let search =
                 SearchResult { reserved_id: None, ..self.search_entries(ledger, 0).await? };

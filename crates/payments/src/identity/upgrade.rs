@@ -14,7 +14,11 @@ use pelham_iso20022::derive_custom_id;
 use pelham_types::{BATCH_WINDOW_ROUNDS, Height, OPERATOR, TransferId};
 use tokio::time::sleep;
 
-use super::{Identity, Record, history::list_messages, scan::scan_entries};
+use super::{
+    Identity, Record,
+    history::list_messages,
+    scan::{ScanEnd, scan_entries},
+};
 use crate::ledger::{Ledger, Unavailable};
 
 /// A process that has sent this many transfers writes the marker on any network.
@@ -61,8 +65,8 @@ async fn upgrade_member(ledger: &Ledger<'_>) -> Result<(), Unavailable> {
         return Ok(());
     }
     let record_page = |entries| record_messages(ledger, entries);
-    scan_entries(ledger, Some("upgrade"), find_first_release_end(ledger).await?, record_page)
-        .await?;
+    let end = ScanEnd::Height(find_first_release_end(ledger).await?);
+    scan_entries(ledger, Some("upgrade"), end, record_page).await?;
     ledger.send_marker(derive_upgrade_id()).await;
     Ok(())
 }

@@ -11,10 +11,11 @@ use pelham_types::{Height, OPERATOR, Outcome, TransferId};
 use super::transaction::{PreparedTransaction, Similarity, describe_original};
 use crate::{
     identity::{
-        Claim, History, Identity, MAX_ATTEMPT_COUNT, Record, Registration, finish_upgrade,
-        follow_records,
+        Claim, History, Identity, MAX_ATTEMPT_COUNT, Migration, Record, Registration,
+        finish_upgrade, follow_records,
     },
     ledger::{Ledger, Unavailable},
+    payment_file::UnlistedSpellings,
 };
 
 impl PreparedTransaction {
@@ -27,7 +28,7 @@ impl PreparedTransaction {
         payment: &Payment,
     ) -> Result<TransactionStatus, Unavailable> {
         self.confirm_start(ledger).await?;
-        let Some(Registration { element, history, needs_content_guard }) = registration? else {
+        let Some(Registration { element, history, needs_content_guard, .. }) = registration? else {
             return Box::pin(self.find_earlier_status(ledger, self.reject_unregistered(), true))
                 .await;
         };
@@ -43,22 +44,23 @@ impl PreparedTransaction {
             let Self { reference_index, repeat_index, .. } = *self;
             identity = identity.with_content_guard(ledger, reference_index, repeat_index).await?;
         }
-        let holder =
-            match ledger.settle_transfer(identity.guard_transfer(transfer.clone(), None)).await {
-                TransferResult::Conflict(entry) => Some(entry),
-                TransferResult::Certified(entry) if entry.get_entry().is_closed_id() => None,
-                // The references of an earlier release's payment have no records yet.
-                TransferResult::Certified(entry)
-                    if history == History::Messages && ledger.is_repeat(&entry) =>
-                {
-                    None
-                }
-                // The client cannot compare a retry with an original whose key is lost.
-                TransferResult::Unknown => {
-                    Some(Box::pin(ledger.find_entry(id, 0)).await?.ok_or(Unavailable)?)
-                }
-                result => return self.report_submitted(ledger, id, result).await,
-            };
+        let guarded = identity.guard_transfer(transfer.clone(), None);
+        let guarded = self.list_spellings(&guarded).guard_transfer(ledger, guarded).await?;
+        let holder = match ledger.settle_transfer(guarded).await {
+            TransferResult::Conflict(entry) => Some(entry),
+            TransferResult::Certified(entry) if entry.get_entry().is_closed_id() => None,
+            // The references of an earlier release's payment have no records yet.
+            TransferResult::Certified(entry)
+                if history == History::Messages && ledger.is_repeat(&entry) =>
+            {
+                None
+            }
+            // The client cannot compare a retry with an original whose key is lost.
+            TransferResult::Unknown => {
+                Some(Box::pin(ledger.find_entry(id, 0)).await?.ok_or(Unavailable)?)
+            }
+            result => return self.report_submitted(ledger, id, result).await,
+        };
         if let Some(holder) = holder
             && let Some(status) = Box::pin(self.find_identical(ledger, id, holder)).await?
         {
@@ -75,10 +77,12 @@ impl PreparedTransaction {
     ) -> Result<Option<Registration>, Unavailable> {
         let payment = self.payment.ok_or(Unavailable)?;
         let select_element = || self.build_claim(&payment).select_element(ledger);
-        ledger
-            .get_registry()
-            .find_or_register(ledger, self.transaction.get_type_name(), select_element)
-            .await
+        let (registry, type_name) = (ledger.get_registry(), self.transaction.get_type_name());
+        let registration = registry.find_or_register(ledger, type_name, select_element).await?;
+        if registration.is_some_and(|item| item.has_mixed_elements) {
+            Migration::Contents.finish_migration(ledger).await?;
+        }
+        Ok(registration)
     }
 
     /// Returns the status of the entry with `id` if that has all of this transaction's references.
@@ -126,6 +130,7 @@ impl PreparedTransaction {
     ) -> Result<TransactionStatus, Unavailable> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             identity = identity.with_unused_id(ledger, self.transaction.get_type_name()).await?;
+            let has_copy_ids = Migration::References.is_finished(ledger);
             let search = identity.search_entries(ledger, 0).await?;
             if let Some((entry, is_copy)) = self.select_entry(ledger, &search.entries, true).await?
             {
@@ -139,11 +144,16 @@ impl PreparedTransaction {
                     (false, false) => Ok(self.report_result(id, &TransferResult::Conflict(entry))),
                 };
             }
-            if !identity.record_reuse(ledger, &search).await? {
+            if !has_copy_ids && identity.depends_on_copy_ids(ledger, &search).await? {
+                Migration::References.finish_migration(ledger).await?;
                 continue;
             }
             let transfer = identity.guard_transfer(transfer.clone(), Some(&search));
-            let id = transfer.id;
+            let (id, spellings) = (transfer.id, self.list_spellings(&transfer));
+            let reuse = identity.record_reuse(ledger, &search);
+            if !try_join(reuse, spellings.write_records(ledger, id)).await?.0 {
+                continue;
+            }
             match ledger.settle_transfer(transfer).await {
                 TransferResult::Conflict(_) => {}
                 TransferResult::Certified(entry) if entry.get_entry().is_closed_id() => {}
@@ -312,6 +322,11 @@ impl PreparedTransaction {
         );
         let status = Status::Rejected(Rejection::new(Reason::MissingElement, detail));
         TransactionStatus { transfer_id: None, ..self.build_status(status) }
+    }
+
+    fn list_spellings(&self, transfer: &Transfer) -> UnlistedSpellings {
+        let values = (transfer.creditor, transfer.currency, transfer.amount);
+        UnlistedSpellings::from_message(&self.transaction.references, transfer.id, values)
     }
 
     fn build_identity(&self, id: TransferId, payment: &Payment) -> Identity {

@@ -21,6 +21,7 @@ mod table;
 mod tests;
 mod titles;
 mod total_rows;
+mod unlisted_spelling;
 
 use std::{
     collections::BTreeMap,
@@ -38,6 +39,10 @@ use self::{
     row::CheckedRow,
     table::{Row, Table},
     total_rows::TotalCheck,
+};
+pub(crate) use self::{
+    spelling_guard::{add_guards, wait_unless_blocked},
+    unlisted_spelling::UnlistedSpellings,
 };
 use crate::{
     PaymentTotals, find_duplicates,

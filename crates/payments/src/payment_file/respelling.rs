@@ -1,7 +1,7 @@
 //! Refuses a file before it is sent, if a row was paid under another spelling of its id.
 //!
-//! A row that a CSV file paid has a [spelling guard](super::spelling_guard). Other interfaces and
-//! earlier releases wrote none, so the likely spellings of every row are looked up too. A number has
+//! A row that a CSV file paid has a [spelling guard](super::spelling_guard). Any other payment has one
+//! only for an [unlisted spelling](super::unlisted_spelling), so the listed ones are looked up. A number has
 //! about 100, so for a large file a concurrent scan reads the [`SettledTransfers`], which rule out
 //! most of the remaining look-ups once it ends.
 
@@ -12,13 +12,13 @@ use std::{
 
 use futures_util::{StreamExt, future::try_join_all, stream};
 use pelham_client::{CertifiedEntry, Transfer};
-use pelham_iso20022::Payment;
-use pelham_types::{TransferId, derive_transfer_id};
+use pelham_types::{TransferId, derive_transfer_id, normalize_reference};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::{
     FileError, PaymentFile, Problems,
-    canonical_id::{list_number_values, split_date},
+    canonical_id::{list_canonical_forms, list_number_values, split_date},
+    id_damage::is_digits,
     row::CheckedRow,
     settled_transfers::SettledTransfers,
     spelling_guard::{
@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{
     Settler,
-    identity::{derive_reuse_id, replace_aliased_ids},
+    identity::{Migration, derive_reuse_id, replace_aliased_ids},
     ledger::{Ledger, Unavailable},
 };
 
@@ -49,6 +49,13 @@ impl PaymentFile {
         &self,
         settler: &Settler,
     ) -> Option<Result<(), FileError>> {
+        let has_text_id =
+            |row: io::Result<CheckedRow>| !row.is_ok_and(|row| list_guard_ids(&row).is_empty());
+        let migrate =
+            async |ledger: &Ledger<'_>| Migration::Spellings.finish_migration(ledger).await;
+        if self.rows.iter_records().any(has_text_id) {
+            settler.repeat_while_scanning(migrate).await?;
+        }
         let client = settler.begin_submission().get_client().clone();
         // Dropping the set stops the scan. If the scan fails, all spellings are looked up.
         let (settled, mut scan) = (&Arc::new(OnceLock::new()), JoinSet::new());
@@ -103,9 +110,25 @@ fn list_candidates(
         .collect()
 }
 
+/// Returns whether every row that shares a canonical form with `reference` looks it up. Such a payment
+/// has no guard, so [`list_spellings`] must never drop one of these.
+pub(super) fn is_listed_spelling(reference: &str) -> bool {
+    if is_digits(reference) && reference.len() <= MAX_PADDED_LENGTH {
+        return true;
+    }
+    let Some(text) = normalize_reference(reference) else { return true };
+    list_canonical_forms(&text).into_iter().all(|form| list_letter_cases(form).contains(&text))
+}
+
+fn list_letter_cases(lowercase: String) -> [String; 3] {
+    [lowercase.to_uppercase(), capitalize_words(&lowercase), lowercase]
+}
+
 /// Returns the references that a spreadsheet or an editor may have turned into `reference`.
 fn list_spellings(reference: &str) -> Vec<String> {
-    let values = list_number_values(reference);
+    let forms = list_canonical_forms(reference);
+    let values =
+        Vec::from_iter(forms.iter().filter(|form| list_number_values(form).contains(form)));
     let mut spellings =
         Vec::from_iter(values.iter().flat_map(|value| list_number_spellings(value)));
     // A spreadsheet completes `1-2` with the current year.
@@ -117,8 +140,9 @@ fn list_spellings(reference: &str) -> Vec<String> {
             }
         }
     }
-    let lowercase = reference.to_lowercase();
-    spellings.extend([reference.to_uppercase(), capitalize_words(&lowercase), lowercase]);
+    spellings.push(reference.to_uppercase());
+    spellings.extend(list_letter_cases(reference.to_lowercase()));
+    spellings.extend(forms.into_iter().flat_map(list_letter_cases));
     spellings.sort_unstable();
     spellings.dedup();
     // Release 0.1.0 kept the white space around an id on the command line.
@@ -172,8 +196,8 @@ async fn find_problem(
     let mut transfers =
         Vec::from_iter(ids.map(|id| Transfer { id, reference: None, ..template.clone() }));
     replace_aliased_ids(ledger, &mut transfers).await?;
-    let payment = Payment { id: transfers[0].id, ..row.payment };
-    if ledger.wait_for_presence(payment.id).await? {
+    let (own_id, values) = (transfers[0].id, row.get_values());
+    if ledger.wait_for_presence(own_id).await? {
         return Ok(None);
     }
     let lookups = transfers[1..].iter().map(|transfer| ledger.find_entry(transfer.id, 0));
@@ -182,7 +206,7 @@ async fn find_problem(
         Ok(Some(describe_other_spelling(&row.reference, entry, spelling)))
     };
     for ((spelling, id), holder) in holders.filter_map(|(item, holder)| Some((item, holder?))) {
-        if let Some(entry) = find_payment(ledger, &payment, holder).await? {
+        if let Some(entry) = find_payment(ledger, values, holder).await? {
             return describe_entry(&entry, Some(spelling));
         }
         // A `TxId` that several payments have leads to the first of them only.
@@ -191,9 +215,39 @@ async fn find_problem(
         }
     }
     for guard_id in list_guard_ids(row) {
-        if let GuardState::Taken(entry) = fetch_guard_state(ledger, &payment, guard_id).await? {
+        if let GuardState::Taken(entry) =
+            fetch_guard_state(ledger, own_id, values, guard_id).await?
+        {
             return describe_entry(&entry, None);
         }
     }
     Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_spelling_is_looked_up_by_all_others_or_is_unlisted() {
+        for (listed, unlisted) in [
+            (&["42", "0042"][..], &["+42", "42,0", "4.2E1"][..]),
+            (&["-5"], &["(5)", "−05"]),
+            (&["1250", "01250"], &["1.250", "1’250"]),
+            (&["1.25"], &["1.250", "01,25"]),
+            (&["inv-1", "INV-1", "Inv-1"], &["iNv-1", "INV–1"]),
+            (&["STRASSE 7", "Strasse 7"], &["Straße 7", "STRASSE  7"]),
+            (&["Réf", "RE\u{301}F"], &["rÉf"]),
+            (&["2027-01-01"], &["2027/1/1", "2027-01", "2027-01-01 00:00"]),
+        ] {
+            unlisted.iter().for_each(|id| assert!(!is_listed_spelling(id), "{id}"));
+            for original in listed {
+                assert!(is_listed_spelling(original), "{original}");
+                for row in listed.iter().chain(unlisted) {
+                    let mut ids = list_spellings(row).into_iter().map(|x| derive_transfer_id(&x));
+                    assert!(ids.any(|id| id == derive_transfer_id(original)), "{original} {row}");
+                }
+            }
+        }
+    }
 }

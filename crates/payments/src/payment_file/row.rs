@@ -9,7 +9,7 @@ use pelham_types::{
 };
 
 use super::{CheckOptions, table::Row};
-use crate::settlement::build_transfer;
+use crate::{identity::Values, settlement::build_transfer};
 
 /// A row that passed its checks.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -25,6 +25,10 @@ pub(super) struct CheckedRow {
 }
 
 impl CheckedRow {
+    pub(super) fn get_values(&self) -> Values {
+        (self.payment.creditor, self.payment.currency.code, self.payment.amount)
+    }
+
     pub(super) fn to_transfer(&self) -> Transfer {
         build_transfer(self.payment, self.payload.clone().into(), self.deadline_ms)
             .with_reference(&self.reference)

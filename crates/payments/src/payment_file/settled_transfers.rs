@@ -6,6 +6,8 @@ use pelham_client::{Client, Lookup, ReadOptions, StreamOptions};
 use pelham_iso20022::Payment;
 use pelham_types::{AccountId, CurrencyCode, Outcome, TransferId};
 
+use crate::identity::ALIAS_MARKER_IDS;
+
 /// Limits each of the two sets to about 140 MB.
 const MAX_TRANSFER_COUNT: usize = 7_000_000;
 
@@ -14,8 +16,8 @@ const MAX_TRANSFER_COUNT: usize = 7_000_000;
 pub(super) struct SettledTransfers {
     ids: HashSet<TransferId>,
     values: HashSet<(AccountId, CurrencyCode, i64)>,
-    /// Whether a `TxId` may have a record or an alias that `ids` lacks.
-    has_unlisted_records: bool,
+    /// Whether a `TxId` may have an alias, which `ids` lacks.
+    has_aliases: bool,
 }
 
 impl SettledTransfers {
@@ -27,18 +29,17 @@ impl SettledTransfers {
         let lookup = client.lookup_transfer(member, TransferId::now_v7(), ReadOptions::default());
         let Ok(Lookup::Absent { height: last_height }) = lookup.await else { return None };
         let options = StreamOptions { include_outgoing: true, ..StreamOptions::default() };
-        let mut stream = client.stream_transfers(options);
+        let mut stream = client.stream_transfers(options).with_records();
         while stream.get_cursor().height <= last_height {
             for transfer in stream.next_page().await.ok()? {
                 let entry = transfer.entry.get_entry();
                 let instruction = entry.instruction;
                 if entry.debtor != member {
                     continue;
-                } else if instruction.is_guard() {
+                } else if entry.is_record() {
                     let is_reference = instruction.id.get_version() == Some(uuid::Version::Sha1);
                     settled.ids.extend(is_reference.then_some(instruction.id));
-                } else if entry.is_record() {
-                    settled.has_unlisted_records = true;
+                    settled.has_aliases |= ALIAS_MARKER_IDS.contains(&instruction.id);
                 } else if transfer.entry.get_outcome() == Outcome::Settled {
                     settled.ids.insert(instruction.id);
                     settled.values.insert((
@@ -56,7 +57,7 @@ impl SettledTransfers {
     }
 
     pub(super) fn may_contain_id(&self, id: TransferId) -> bool {
-        self.has_unlisted_records || self.ids.contains(&id)
+        self.has_aliases || self.ids.contains(&id)
     }
 
     /// Returns whether the id of `payment` has not settled, but another with its values has.

@@ -6,13 +6,13 @@
 //! spelling pays. See `journal/respelled-csv-ids.md`.
 
 use pelham_client::{CertifiedEntry, Guard, PendingTransfer, Transfer, TransferResult};
-use pelham_iso20022::{Payment, derive_custom_id, format_time};
+use pelham_iso20022::{derive_custom_id, format_time};
 use pelham_types::{Outcome, TransferId};
 
 use super::{canonical_id::list_canonical_forms, row::CheckedRow};
 use crate::{
     Submission,
-    identity::follow_records,
+    identity::{Values, follow_records, get_values},
     ledger::{Ledger, Unavailable, encode_value},
 };
 
@@ -31,23 +31,30 @@ pub(super) enum GuardState {
 
 /// Returns the first id of each of `row`'s chains.
 pub(super) fn list_guard_ids(row: &CheckedRow) -> Vec<TransferId> {
-    let Payment { creditor, currency, amount, .. } = row.payment;
-    let derive_id = |form: String| {
-        derive_custom_id("pelham/spelling/first", &(form, creditor, currency.code, amount))
-    };
-    list_canonical_forms(&row.reference).into_iter().map(derive_id).collect()
+    derive_guard_ids(&row.reference, row.get_values())
 }
 
-pub(super) fn add_guards(transfer: Transfer, guard_ids: &[TransferId]) -> Transfer {
-    let to_guard =
-        |id: &TransferId| Guard { id: *id, payload: encode_value(FORMAT_VERSION, &transfer.id) };
-    Transfer { guards: guard_ids.iter().map(to_guard).collect(), ..transfer }
+/// Like [`list_guard_ids`] for any payment whose id is `reference`.
+pub(super) fn derive_guard_ids(reference: &str, values: Values) -> Vec<TransferId> {
+    let derive_id = |form: String| derive_custom_id("pelham/spelling/first", &(form, values));
+    list_canonical_forms(reference).into_iter().map(derive_id).collect()
 }
 
-/// Follows the chain that starts at `guard_id`.
+pub(super) fn build_guard(guard_id: TransferId, transfer_id: TransferId) -> Guard {
+    Guard { id: guard_id, payload: encode_value(FORMAT_VERSION, &transfer_id) }
+}
+
+/// Appends the guards with `guard_ids` to those of `transfer`.
+pub(crate) fn add_guards(mut transfer: Transfer, guard_ids: &[TransferId]) -> Transfer {
+    transfer.guards.extend(guard_ids.iter().map(|id| build_guard(*id, transfer.id)));
+    transfer
+}
+
+/// Follows the chain that starts at `guard_id`, for the payment `own_id` with `values`.
 pub(super) async fn fetch_guard_state(
     ledger: &Ledger<'_>,
-    payment: &Payment,
+    own_id: TransferId,
+    values: Values,
     mut guard_id: TransferId,
 ) -> Result<GuardState, Unavailable> {
     while let Some(guard) = ledger.find_entry(guard_id, 0).await? {
@@ -56,13 +63,13 @@ pub(super) async fn fetch_guard_state(
         else {
             return Ok(GuardState::Taken(guard));
         };
-        if holder_id == payment.id {
+        if holder_id == own_id {
             return Ok(GuardState::Own);
         }
         let Some(holder) = ledger.find_entry(holder_id, 0).await? else {
             return Ok(GuardState::Taken(guard));
         };
-        if let Some(entry) = find_payment(ledger, payment, holder).await? {
+        if let Some(entry) = find_payment(ledger, values, holder).await? {
             return Ok(GuardState::Taken(entry));
         }
         guard_id = derive_custom_id("pelham/spelling/next", &guard_id);
@@ -70,16 +77,16 @@ pub(super) async fn fetch_guard_state(
     Ok(GuardState::Unused(guard_id))
 }
 
-/// Returns the settlement with `payment`'s values that `holder` is or leads to, or `holder` if it
+/// Returns the settlement with `values` that `holder` is or leads to, or `holder` if it
 /// is the record of a transaction whose outcome is unknown.
 pub(super) async fn find_payment(
     ledger: &Ledger<'_>,
-    payment: &Payment,
+    values: Values,
     holder: CertifiedEntry,
 ) -> Result<Option<CertifiedEntry>, Unavailable> {
     let Ok(entry) = follow_records(ledger, holder.clone()).await? else { return Ok(Some(holder)) };
     let is_paid = entry.get_outcome() == Outcome::Settled
-        && payment.has_values(&entry.get_entry().instruction);
+        && values == get_values(&entry.get_entry().instruction);
     Ok((is_paid || entry.get_entry().is_record()).then_some(entry))
 }
 
@@ -94,13 +101,12 @@ pub(super) async fn settle_blocked_row(
     let mut transfers = [row.to_transfer()];
     submission.resolve_ids(&mut transfers).await.ok_or(Unavailable)?;
     let [transfer] = transfers;
-    let payment = Payment { id: transfer.id, ..row.payment };
     loop {
         // An id that has an entry cannot pay, and needs no guard to get its outcome.
-        let is_used = ledger.find_entry(payment.id, 0).await?.is_some();
+        let is_used = ledger.find_entry(transfer.id, 0).await?.is_some();
         let mut guard_ids = Vec::new();
         for first_id in list_guard_ids(row).into_iter().filter(|_| !is_used) {
-            match fetch_guard_state(ledger, &payment, first_id).await? {
+            match fetch_guard_state(ledger, transfer.id, row.get_values(), first_id).await? {
                 GuardState::Unused(id) => guard_ids.push(id),
                 GuardState::Taken(entry) if !has_intact_ids => return Ok(Err(entry)),
                 GuardState::Own | GuardState::Taken(_) => {}
@@ -114,7 +120,7 @@ pub(super) async fn settle_blocked_row(
 }
 
 /// Returns the result of `pending`, or `None` if one of its `guard_ids` was in use.
-pub(super) async fn wait_unless_blocked(
+pub(crate) async fn wait_unless_blocked(
     submission: &Submission,
     pending: Option<PendingTransfer>,
     guard_ids: &[TransferId],

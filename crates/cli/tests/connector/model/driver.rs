@@ -27,16 +27,19 @@ pub struct Driver<'a> {
     /// Member 0's.
     client: Client,
     runtime: Runtime,
+    /// Whether `pelham migrate` has run for member 0.
+    is_migrated: bool,
 }
 
 impl<'a> Driver<'a> {
-    pub fn start(cluster: &'a TestCluster) -> Self {
+    pub fn start(cluster: &'a TestCluster, is_migrated: bool) -> Self {
         let runtime = Runtime::new().unwrap();
         Self {
             client: runtime
                 .block_on(async { cluster.cluster.create_client(AccountId(0)) })
                 .unwrap(),
             runtime,
+            is_migrated,
             cluster,
             connectors: [0, 0, 1].map(|member| TestConnector::start(cluster, member, "")),
         }
@@ -194,8 +197,8 @@ impl<'a> Driver<'a> {
             (payment.format_reference(element), payment.creditor, format_cents(payment.cents));
         let body = json!({"id": id, "creditor": creditor, "amount": amount, "currency": "EUR"});
         match interface % 5 {
-            // The library has never read the aliases of release 0.2.0.
-            4 if !payment.is_released => self.call_library(payment, &id),
+            // The library reads no alias and no earlier payload.
+            4 if !payment.is_released || self.is_migrated => self.call_library(payment, &id),
             0 => read_json(&self.connectors[0].post_until_admitted("/v1/transfers", body).text),
             1 => read_result(
                 &self.connectors[1]

@@ -40,7 +40,11 @@ fn run_payments(
     if let Some(element) = element {
         cluster.run_as(0, &format!("register {}", element.get_name())).expect_exit(0);
     }
-    let driver = &Driver::start(cluster);
+    let is_migrated = rng.random();
+    if is_migrated {
+        cluster.run_as(0, "migrate").expect_exit(0);
+    }
+    let driver = &Driver::start(cluster, is_migrated);
     let answers = thread::scope(|scope| {
         let spawn_payment = |payment| {
             let steps = Payment::generate_steps(payment, rng);
