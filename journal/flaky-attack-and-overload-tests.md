@@ -18,3 +18,5 @@ The test takes about twice the CPU time.
 
 It sent a first batch, slept 3 s, and expected 200 for a second. If a busy machine needs over 2 s to send the first, that one counts as stalled, and 429 is the right answer to the second. The two could also arrive in the wrong order.
 The test now waits until the first is admitted, and sends the second again after a 429, as a caller would. Its limits are unchanged. I did not reproduce the race.
+
+That retry could pass after the overload had ended. The test now repeats the whole scenario until a third request has been refused while the second batch waits, and checks the limits in every attempt that was admitted.

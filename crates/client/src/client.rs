@@ -111,7 +111,7 @@ impl Client {
     }
 
     /// Returns a configuration that was the newest at most `max_age` before this call. It waits for
-    /// f + k + 1 validators only if their last poll is older, and polls ahead from half that age.
+    /// f + 2k + 1 validators only if their last poll is older, and polls ahead from half that age.
     pub async fn fetch_recent_configuration(
         &self,
         max_age: Duration,

@@ -10,7 +10,7 @@ impl Client {
     /// Reads the newest configuration, and creates the client of the account that owns `keys`. It
     /// signs with the one that the ledger lists as current, so an interrupted rotation is harmless.
     ///
-    /// Fails after `read_timeout` if fewer than f + k + 1 validators answer. [`Self::new`] needs none.
+    /// Fails after `read_timeout` if fewer than f + 2k + 1 validators answer. [`Self::new`] needs none.
     pub async fn connect(
         network: Arc<Network>,
         keys: ClientKeys,

@@ -29,7 +29,7 @@ fn a_failure_of_the_output_exits_with_3() {
 
 #[test]
 fn a_signal_exits_with_3_and_leaves_complete_outputs() {
-    let mut cluster = TestCluster::start();
+    let mut cluster = TestCluster::start_with_small_polls();
     // The others serve the configuration, and certify nothing.
     cluster.kill_validators(3..6);
     for (index, signal) in [Signal::INT, Signal::TERM, Signal::QUIT].into_iter().enumerate() {

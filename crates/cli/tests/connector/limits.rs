@@ -224,30 +224,46 @@ fn stalled_uploads_do_not_block_submissions() {
 
 #[test]
 fn a_batch_that_waits_during_an_overload_ends_at_the_timeout() {
-    let mut cluster = TestCluster::start();
+    let mut cluster = TestCluster::start_with_small_polls();
     let connector = TestConnector::start(&cluster, 0, "--timeout 6");
     let build_transfer = |id| json!({"id": id, "creditor": 1, "amount": "1", "currency": "EUR"});
     connector.post_body("/v1/transfers", build_transfer("timely")).expect_json(200);
     cluster.kill_validators(3..6);
+    wait_until("a batch has waited for an overload", || {
+        send_batch_during_overload(&connector).then_some(())
+    });
+}
+
+/// Checks the response to a batch that follows overdue transfers. Returns whether the batch was
+/// admitted and then stalled. On a busy machine the overdue ones can stall first, or end too soon.
+fn send_batch_during_overload(connector: &TestConnector) -> bool {
     let batch = build_batch(10_000, 512).to_string();
-    let (response, elapsed) = thread::scope(|scope| {
+    let overdue = build_batch(3000, 512).to_string().replace("T-", "overdue-");
+    thread::scope(|scope| {
         // A backlog of overdue transfers makes the client admit no others.
-        let overdue = build_batch(3000, 512).to_string().replace("T-", "overdue-");
-        scope.spawn(|| connector.post_body("/v1/batches", overdue).expect_json(200));
+        let first = scope.spawn(|| connector.post_body("/v1/batches", overdue).expect_json(200));
         wait_until("the first batch is admitted", || {
-            (read_gauge(&connector, "pending_transfers") == 3000).then_some(())
+            (first.is_finished() || read_gauge(connector, "pending_transfers") == 3000)
+                .then_some(())
         });
         thread::sleep(Duration::from_secs(3));
-        // On a busy machine the first batch can itself be stalled, and a 429 has sent nothing.
-        wait_until("the second batch is admitted", || {
-            let (started_at, response) =
-                (Instant::now(), connector.post_body("/v1/batches", &batch));
-            (response.status != 429).then(|| (response.expect_json(200), started_at.elapsed()))
-        })
-    });
-    assert!(elapsed < Duration::from_secs(17), "{elapsed:?} is about three timeouts or more");
-    let results = response["results"].as_array().unwrap();
-    assert_eq!(results.iter().filter(|result| result["outcome"] == "unknown").count(), 10_000);
+        let started_at = Instant::now();
+        let second =
+            scope.spawn(move || (connector.post_body("/v1/batches", batch), started_at.elapsed()));
+        let was_stalled = wait_until("the second batch stalls or ends", || {
+            let is_stalled = connector.post_body("/v1/batches", build_batch(0, 0)).status == 429;
+            (is_stalled || second.is_finished()).then_some(is_stalled)
+        });
+        let (response, elapsed) = second.join().unwrap();
+        if response.status == 429 {
+            return false;
+        }
+        assert!(elapsed < Duration::from_secs(17), "{elapsed:?} is about three timeouts or more");
+        let response = response.expect_json(200);
+        let results = response["results"].as_array().unwrap();
+        assert_eq!(results.iter().filter(|result| result["outcome"] == "unknown").count(), 10_000);
+        was_stalled
+    })
 }
 
 #[test]

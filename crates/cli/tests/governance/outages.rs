@@ -129,7 +129,7 @@ fn one_validator_serves_its_reads_and_receipts_and_other_reads_are_unknown() {
 
 #[test]
 fn a_halted_ledger_disproves_no_height() {
-    let mut test = TestCluster::start();
+    let mut test = TestCluster::start_with_small_polls();
     test.kill_validators(3..6);
     // A stopped validator may have the certificates of a few more blocks.
     let height = test.run_json("cluster/members/0", "balance", 0)["height"].as_u64().unwrap() + 20;

@@ -3,6 +3,7 @@
 use std::{
     io::{BufRead, BufReader},
     process::Stdio,
+    time::Duration,
 };
 
 use pelham_client::ReadOptions;
@@ -80,13 +81,10 @@ fn read_from_stale_validators(is_new_epoch_revealed: bool) -> Option<i32> {
     let height = test.run_json("cluster/members/3", payment, 0)["height"].as_u64();
 
     test.signal_validators(Signal::STOP);
-    let timeout_s = if is_new_epoch_revealed { 3 } else { 60 };
-    let exit_code = test.run_as(0, &format!("configuration --timeout {timeout_s}")).exit_code;
+    let exit_code = test.run_as(0, "configuration --timeout 6").exit_code;
     test.signal_validators(Signal::CONT);
-    if is_new_epoch_revealed {
-        let report = test.run_json("cluster/members/0", "configuration --timeout 60", 0);
-        assert!(report["certified_height"].as_u64() >= height);
-    }
+    let report = test.run_json("cluster/members/0", "configuration --timeout 60", 0);
+    assert!(report["certified_height"].as_u64() >= height);
     exit_code
 }
 
@@ -95,11 +93,24 @@ fn a_replaced_validator_and_two_impaired_ones_do_not_establish_the_newest_height
     assert_eq!(read_from_stale_validators(true), Some(3));
 }
 
-/// Nothing tells the client that one of the f + k + 1 validators is replaced.
 #[test]
-#[should_panic(expected = "an old height passed for the newest")]
-fn known_issue_a_replaced_validator_counts_while_no_other_reveals_the_new_epoch() {
-    assert_ne!(read_from_stale_validators(false), Some(0), "an old height passed for the newest");
+fn three_stale_validators_establish_nothing_although_none_reveals_the_new_epoch() {
+    assert_eq!(read_from_stale_validators(false), Some(3));
+}
+
+#[test]
+fn an_idle_client_finds_the_committee_when_half_of_its_validators_are_replaced() {
+    let (mut test, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
+    let _context = runtime.enter();
+    let client = test.cluster.create_client(AccountId(0)).unwrap();
+    runtime.block_on(client.fetch_recent_configuration(Duration::ZERO)).unwrap();
+    for index in 1..4 {
+        let (card, _replaced) = test.start_candidate(index);
+        test.apply_change(&format!("committee change --replace {card}"));
+        test.wait_for_epoch(0..6, index.into());
+    }
+    let configuration = runtime.block_on(client.fetch_recent_configuration(Duration::ZERO));
+    assert_eq!(configuration.unwrap().committee.epoch.get_number(), 3);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use std::{
 };
 
 use pelham_cluster::{ChildProcess, Cluster, ClusterOptions};
-use pelham_types::{AccountId, ValidatorIndex};
+use pelham_types::{AccountId, FaultBounds, ValidatorIndex};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -44,8 +44,12 @@ pub struct CommandResult {
 impl TestCluster {
     /// Creates the files, and starts no validator.
     pub fn create() -> Self {
+        Self::create_with_bounds(FaultBounds::from_validator_count(6).unwrap())
+    }
+
+    fn create_with_bounds(bounds: FaultBounds) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let options = ClusterOptions::new(6).unwrap();
+        let options = ClusterOptions { bounds, ..ClusterOptions::new(6).unwrap() };
         let cluster = Cluster::create(&directory.path().join("cluster"), &options).unwrap();
         Self {
             validators: (0..6).map(|_| None).collect(),
@@ -57,7 +61,16 @@ impl TestCluster {
 
     /// Starts all validators and funds all members. Must be called outside a tokio runtime.
     pub fn start() -> Self {
-        let mut test = Self::create();
+        Self::start_with_bounds(FaultBounds::from_validator_count(6).unwrap())
+    }
+
+    /// Like [`Self::start`] with f = 0, so that three validators answer polls but certify nothing.
+    pub fn start_with_small_polls() -> Self {
+        Self::start_with_bounds(FaultBounds::new(6, 0, 1).unwrap())
+    }
+
+    fn start_with_bounds(bounds: FaultBounds) -> Self {
+        let mut test = Self::create_with_bounds(bounds);
         test.start_validators(0..6);
         let runtime = tokio::runtime::Runtime::new().unwrap();
         runtime.block_on(test.cluster.fund_members(OPENING_BALANCE)).unwrap();

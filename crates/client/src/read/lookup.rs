@@ -78,15 +78,14 @@ impl Reader {
     }
 
     async fn confirm_lookup(&self, query: LookupQuery) -> Result<Lookup, ReadError> {
-        let claim_count = count_required_claims(self.endpoint.network.bounds);
         let lookup = tokio::select! {
             biased;
             result = self.poll_ahead(MAX_COMMITTEE_AGE) => {
                 result?;
-                self.run_lookup(query, None, claim_count).await?
+                self.run_lookup(query, None, self.get_poll_claim_count()).await?
             }
             // A proved entry needs no poll.
-            Ok(found @ Lookup::Found(_)) = self.run_lookup(query, None, claim_count) => found,
+            Ok(found @ Lookup::Found(_)) = self.run_lookup(query, None, self.get_poll_claim_count()) => found,
         };
         if let Lookup::Absent { height } = lookup {
             self.record_height(height);

@@ -7,7 +7,7 @@
 //! | a block or a stream has no other entries | the same proofs, and the certified number of entries |
 //! | a payload is badly encoded | the agreement of f + 1 validators |
 //! | an id is absent | the agreement of f + k + 1 validators |
-//! | a header or balances are the newest | the highest header of f + k + 1 validators, at most 1 s ago |
+//! | a header or balances are the newest | the highest header of f + 2k + 1 validators, at most 1 s ago |
 //!
 //! Unless it names a validator, no read returns a state below one that the client has seen.
 
@@ -148,6 +148,13 @@ impl Reader {
         self.known_height.fetch_max(certified_height, Ordering::Relaxed);
     }
 
+    /// Returns [`count_poll_claims`] for the known committee.
+    fn get_poll_claim_count(&self) -> usize {
+        let indexes = self.endpoint.validator_order.iter();
+        let vacant = indexes.filter(|&&index| self.endpoint.find_validator_key(index).is_none());
+        count_poll_claims(self.endpoint.network.bounds, vacant.count())
+    }
+
     /// Returns the height below which a read would go back in time.
     fn get_min_height(&self, options: ReadOptions) -> Height {
         match options.validator {
@@ -157,13 +164,44 @@ impl Reader {
     }
 }
 
-/// Returns the number of claims that show an absence or the newest height. One of them is honest and
+/// Returns the number of claims that show an absence under a known committee. One of them is honest and
 /// not cut off, and one is from the quorum that certifies blocks, however the network is partitioned.
 fn count_required_claims(bounds: FaultBounds) -> usize {
     bounds.get_unimpaired_quorum().max(bounds.validator_count - bounds.quorum + 1)
 }
 
+/// Returns the number of claims that show the newest height and committee. Besides the f + k faulty
+/// validators, the k that one change replaces may keep running and never learn of it. Each vacant
+/// index lowers the permitted f + k. The q validators of a running ledger always suffice.
+fn count_poll_claims(bounds: FaultBounds, vacant_count: usize) -> usize {
+    let count = bounds.quorum.min(bounds.get_unimpaired_quorum() + bounds.silenced_count);
+    count.saturating_sub(vacant_count).max(count_required_claims(bounds))
+}
+
 fn check_height(height: Height) -> Result<(), ReadError> {
     let reason = "the first block has height 1";
     (height > 0).then_some(()).ok_or_else(|| ReadError::InvalidRequest { reason: reason.into() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn check_poll_claims(bounds: FaultBounds) {
+        let (count, fault_count) = (count_poll_claims(bounds, 0), bounds.get_fault_count());
+        assert!(count <= bounds.quorum, "{bounds:?}");
+        assert!(count > fault_count + bounds.silenced_count, "stale validators can end a poll");
+    }
+
+    #[test]
+    fn a_quorum_ends_a_poll_and_the_stale_validators_do_not() {
+        (4..=256).flat_map(FaultBounds::from_validator_count).for_each(check_poll_claims);
+    }
+
+    /// With q <= f + 2k, the stale validators are as many as those of a running ledger.
+    #[test]
+    #[should_panic(expected = "stale validators can end a poll")]
+    fn known_issue_replaced_validators_can_end_a_poll_of_a_tight_committee() {
+        check_poll_claims(FaultBounds::from_validator_count(3).unwrap());
+    }
 }

@@ -1,8 +1,8 @@
 //! The poll that establishes the newest height, and the configuration as of that height.
 //!
 //! No certificate can show that a header is the newest, and neither can its time, which a Byzantine
-//! proposer may postdate. So a poll raises the known height to the highest of f + k + 1 claims. Only
-//! current validators count, because a replaced one is outside the fault bounds.
+//! proposer may postdate. So a poll raises the known height to the highest of f + 2k + 1 claims, and
+//! is repeated if that height reveals another committee.
 
 use std::{
     sync::{Arc, Weak, atomic::Ordering},
@@ -13,14 +13,16 @@ use parking_lot::Mutex;
 use pelham_types::{Digest, Height, client_protocol::ClientRequest};
 use tokio::{
     sync::Semaphore,
-    time::{Instant, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 
-use super::{Reader, count_required_claims};
+use super::Reader;
 use crate::ReadError;
 
 /// The wait of a strict poll for more claims than it needs. It ends only in an outage.
 const FURTHER_CLAIMS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time between two checks whether the claims of an unfinished poll reveal another committee.
+const COMMITTEE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The most blocks that a stream reads without a proof of the configuration.
 const MAX_UNPROVED_BLOCKS: Height = 256;
 
@@ -113,36 +115,59 @@ impl Reader {
                 self.read_configuration(0, None, deadline).await?;
             }
             let (started_at, validator_keys) = (Instant::now(), list_validator_keys());
-            let request = match max_age.is_zero() {
-                true => ClientRequest::SignedHeader,
-                false => ClientRequest::Header { height: None, min_height: 0 },
+            // Too few validators of the known committee may be left to end the poll.
+            let wait_for_other_committee = async {
+                while list_validator_keys() == validator_keys {
+                    sleep(COMMITTEE_CHECK_INTERVAL).await;
+                    self.prove_configuration(deadline).await.ok();
+                }
             };
-            let mut fetch = self.start_fetch(request, None).with_deadline(deadline);
-            let bounds = self.endpoint.network.bounds;
-            let required_count = count_required_claims(bounds);
-            // That many include an honest signer of every certificate, and q always suffice.
-            let signer_count = bounds.validator_count - bounds.quorum + bounds.get_weak_quorum();
-            let target_count = if max_age.is_zero() { signer_count } else { required_count };
-            let verify = |response| self.verify_header_response(response, None, 0);
-            for _ in 0..required_count {
-                fetch.next_answer(target_count, verify).await?;
+            tokio::select! {
+                biased;
+                result = self.collect_claims(max_age.is_zero(), deadline) => result?,
+                () = wait_for_other_committee => continue,
             }
-            let now = Instant::now();
-            let wait = FURTHER_CLAIMS_TIMEOUT.min(deadline.duration_since(now) / 2);
-            fetch = fetch.with_deadline(now + wait);
-            while fetch.answered.len() < target_count
-                && fetch.next_answer(target_count, verify).await.is_ok()
-            {}
-            let height = self.known_height.load(Ordering::Relaxed);
-            if !self.endpoint.is_configuration_proved(height) {
-                self.read_configuration(height, None, deadline).await?;
-            }
+            self.prove_configuration(deadline).await?;
             if list_validator_keys() == validator_keys {
                 *self.poller.started_at.lock() = Some(started_at);
                 if max_age.is_zero() {
                     *self.poller.strict_started_at.lock() = Some(started_at);
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Raises the known height to the highest header of enough validators.
+    async fn collect_claims(&self, is_strict: bool, deadline: Instant) -> Result<(), ReadError> {
+        let request = match is_strict {
+            true => ClientRequest::SignedHeader,
+            false => ClientRequest::Header { height: None, min_height: 0 },
+        };
+        let mut fetch = self.start_fetch(request, None).with_deadline(deadline);
+        let bounds = self.endpoint.network.bounds;
+        let required_count = self.get_poll_claim_count();
+        // That many include an honest signer of every certificate, and q always suffice.
+        let signer_count = bounds.validator_count - bounds.quorum + bounds.get_weak_quorum();
+        let target_count = required_count.max(if is_strict { signer_count } else { 0 });
+        let verify = |response| self.verify_header_response(response, None, 0);
+        for _ in 0..required_count {
+            fetch.next_answer(target_count, verify).await?;
+        }
+        let now = Instant::now();
+        let wait = FURTHER_CLAIMS_TIMEOUT.min(deadline.duration_since(now) / 2);
+        fetch = fetch.with_deadline(now + wait);
+        while fetch.answered.len() < target_count
+            && fetch.next_answer(target_count, verify).await.is_ok()
+        {}
+        Ok(())
+    }
+
+    /// Adopts the configuration as of the known height.
+    async fn prove_configuration(&self, deadline: Instant) -> Result<(), ReadError> {
+        let height = self.known_height.load(Ordering::Relaxed);
+        if !self.endpoint.is_configuration_proved(height) {
+            self.read_configuration(height, None, deadline).await?;
         }
         Ok(())
     }

@@ -272,7 +272,12 @@ pub(super) async fn get_status(
     // Waiting for the next block, unlike comparing the last one's time, does not depend on a clock.
     let heights = service.settler.get_heights();
     let read = service.limit_read(async {
-        heights.read_header(0).await?;
+        let first = tokio::time::timeout(PROGRESS_TIMEOUT, heights.read_header(0)).await;
+        first.map_err(|_| {
+            ApiError::from_unavailable(
+                "too few validators report their height; no transfer settles until a quorum of validators is reachable",
+            )
+        })??;
         let height = heights.get_known_height();
         let next = tokio::time::timeout(PROGRESS_TIMEOUT, heights.read_header(height + 1)).await;
         next.ok().and_then(Result::ok).ok_or_else(|| {
