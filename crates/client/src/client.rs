@@ -159,8 +159,14 @@ impl Client {
         self.endpoint.get_credentials().key.get_public_key()
     }
 
-    /// Returns the probable cause of a recent [`TransferResult::Unknown`], if a validator named one.
+    /// Returns the probable cause of a recent [`TransferResult::Unknown`], if one is known.
     pub fn explain_unknown_outcome(&self) -> Option<&'static str> {
+        if self.get_configuration().lacks_supervisor_key() {
+            return Some(
+                "the supervisor's key is revoked; no payload or reference settles until the \
+                 operators replace that key or clear the supervisor",
+            );
+        }
         self.endpoint.has_archive_refusal().then_some(
             "a validator reports that an id has an earlier outcome, whose receipt is in an \
              unavailable archive",
@@ -237,7 +243,7 @@ impl Client {
         entry: &CertifiedEntry,
         markers: &MarkerSet,
     ) -> Result<bool, ReadError> {
-        markers.has_preceding_marker(&self.reader, entry.get_cursor()).await
+        markers.has_preceding_marker(&self.reader, entry).await
     }
 
     /// Like [`Self::submit`], but fails with [`SubmitError::Overloaded`] instead of waiting.

@@ -18,8 +18,8 @@ use pelham_types::{
 
 use crate::Transfer;
 
-/// The creditor's key index of a payload that the debtor encrypted to its own key instead.
-/// Since release 0.3.0, no such transfer settles.
+/// The key index of a creditor or supervisor without a key, for which the debtor used its own.
+/// Since release 0.3.0, no such payment settles.
 const NO_CREDITOR_KEY: u16 = u16::MAX;
 
 /// Encrypts and decrypts the payloads of one member.
@@ -87,9 +87,10 @@ impl PayloadCipher {
             Some((index, self.get_pairwise_key(own_key, key)?))
         };
         let select_own_key = || Some((NO_CREDITOR_KEY, self.get_pairwise_key(own_key, own_key)?));
-        let supervisor = configuration
-            .supervisor
-            .and_then(|account| select_key(account).map(|(index, key)| ((account.0, index), key)));
+        let supervisor = configuration.supervisor.and_then(|account| {
+            let (index, key) = select_key(account).or_else(select_own_key)?;
+            Some(((account.0, index), key))
+        });
         let sealed = || transfers.iter().filter(|transfer| transfer.has_content());
         let creditor_keys: Vec<_> = sealed()
             .map(|transfer| select_key(transfer.creditor).or_else(select_own_key))
@@ -165,7 +166,9 @@ impl PayloadCipher {
                 (debtor_key, key.unwrap_or(debtor_key), true)
             }
             (Some(key), _) if creditor == self.member => (key, debtor_key, true),
-            (_, Some((supervisor, index))) if AccountId(supervisor) == self.member => {
+            (_, Some((supervisor, index)))
+                if AccountId(supervisor) == self.member && index != NO_CREDITOR_KEY =>
+            {
                 (find_key(self.member, index)?, debtor_key, false)
             }
             _ => return Err(PayloadResult::MissingKey),

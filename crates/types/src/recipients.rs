@@ -24,10 +24,15 @@ impl Configuration {
         last.revoked_height.is_none().then_some((earlier.len() as u16, last.key))
     }
 
-    /// Returns the value that a bundle signs if it is encrypted under this configuration.
+    /// Returns the value that a bundle signs if it is encrypted under this configuration. It names
+    /// even a supervisor without a key, so that the ledger skips the payloads that it could never read.
     pub fn get_recipients(&self) -> Recipients {
-        let supervisor = self.supervisor.filter(|id| self.find_encryption_key(*id).is_some());
-        Recipients { configuration_height: self.height, supervisor }
+        Recipients { configuration_height: self.height, supervisor: self.supervisor }
+    }
+
+    /// Returns whether there is a supervisor to which no payload can be encrypted.
+    pub fn lacks_supervisor_key(&self) -> bool {
+        self.supervisor.is_some_and(|member| self.find_encryption_key(member).is_none())
     }
 
     /// Returns whether `member` can be paid, but has no key to which a payload can be encrypted.
@@ -54,7 +59,7 @@ impl Configuration {
         };
         let is_stale = has_changed_key(instruction.creditor)
             || self.lacks_encryption_key(instruction.creditor)
-            || recipients.supervisor != self.get_recipients().supervisor
+            || recipients.supervisor != self.supervisor.filter(|_| !self.lacks_supervisor_key())
             || recipients.supervisor.is_some_and(has_changed_key);
         is_stale
             && instruction.has_stored_payload()

@@ -34,7 +34,7 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
             if configuration.supervisor == Some(*member) =>
         {
             format!(
-                "revoke the key of the supervisor {}, who can never read the payloads that settle before it has a new key",
+                "revoke the key of the supervisor {}, which stops all payments with a payload or a reference until it has a new key",
                 name(member)
             )
         }

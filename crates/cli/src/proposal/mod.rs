@@ -319,8 +319,13 @@ async fn check_action(session: &Session, proposed: &ProposedAction) -> anyhow::R
             balances.list_balances(configuration, member).iter().any(|x| *x != 0)
         },
     };
-    (configuration.apply_operation(operation, &context))
+    let next = (configuration.apply_operation(operation, &context))
         .map_err(|error| anyhow!("the ledger would reject this change: {error}"))?;
+    ensure!(
+        !next.lacks_supervisor_key() || configuration.lacks_supervisor_key(),
+        "the supervisor would have no key, which stops all payments with a payload or a reference; \
+         use `member replace-key`, which also revokes the old key, or first `supervisor clear`"
+    );
     Ok(false)
 }
 

@@ -68,11 +68,18 @@ fn pending_rename_keeps_a_name_that_changed_after_it_was_written() {
 }
 
 #[test]
-fn revocation_of_the_supervisors_key_states_that_it_loses_payloads() {
+fn no_command_leaves_the_supervisor_without_a_key() {
     let test = TestCluster::start();
+    test.run_as(OPERATOR, "member revoke-key --member 5 --proposal early.json").expect_exit(0);
+    test.apply_change("member revoke-key --member 4");
     test.apply_change("supervisor set --member 5");
-    let result = test.run_as(OPERATOR, "member revoke-key --member 5 --proposal revocation.json");
-    assert!(result.expect_exit(0).stdout.contains("can never read the payloads"));
+    for change in
+        ["member revoke-key --member 5", "approve early.json", "supervisor set --member 4"]
+    {
+        test.run_as(OPERATOR, change).expect_error(2, "the supervisor would have no key");
+    }
+    test.apply_change("supervisor clear");
+    test.apply_change("approve early.json");
 }
 
 #[test]

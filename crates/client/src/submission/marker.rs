@@ -2,18 +2,22 @@
 //!
 //! An entry does not name its bundle. So a bundle with marked transfers starts with a *marker*: a
 //! record with a random id. A bundle's entries are consecutive, so an entry is this client's if one
-//! of its transfer's markers precedes it in the same block.
+//! of its transfer's markers precedes it in the same block. A bundle with stale keys executes its
+//! marker too, but has another `payload_hash` than the entry.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pelham_types::{CurrencyCode, Height, Instruction, OPERATOR, TransferId};
+use pelham_types::{CurrencyCode, Digest, Height, Instruction, OPERATOR, TransferId};
 
 use crate::{CertifiedEntry, Cursor, Lookup, ReadError, read::Reader};
 
 /// The markers of the bundles that have held one transfer. Clones share them.
 #[derive(Clone, Default)]
-pub struct MarkerSet(Arc<Mutex<Vec<Arc<Marker>>>>);
+pub struct MarkerSet(Arc<Mutex<Vec<MarkedCopy>>>);
+
+/// A bundle's marker, and the transfer's `payload_hash` in that bundle.
+type MarkedCopy = (Arc<Marker>, Digest);
 
 pub(super) struct Marker {
     pub id: TransferId,
@@ -41,6 +45,10 @@ impl Marker {
         *self.state.lock() = MarkerState::Certified(entry.get_cursor());
     }
 
+    pub fn is_certified(&self) -> bool {
+        matches!(*self.state.lock(), MarkerState::Certified(_))
+    }
+
     /// Returns whether the marker precedes `cursor` in its block, if that is known.
     fn precedes(&self, cursor: Cursor) -> Option<bool> {
         match *self.state.lock() {
@@ -51,24 +59,27 @@ impl Marker {
 }
 
 impl MarkerSet {
-    pub(super) fn add_marker(&self, marker: &Arc<Marker>) {
-        self.0.lock().push(Arc::clone(marker));
+    pub(super) fn add_marker(&self, marker: &Arc<Marker>, payload_hash: Digest) {
+        self.0.lock().push((Arc::clone(marker), payload_hash));
     }
 
-    /// Returns whether a marker precedes `cursor` in its block. A gateway can omit a marker's entry,
+    /// Returns whether a marker precedes `entry` in its block. A gateway can omit a marker's entry,
     /// so only f + k + 1 validators show that it has none.
     pub(crate) async fn has_preceding_marker(
         &self,
         reader: &Arc<Reader>,
-        cursor: Cursor,
+        entry: &CertifiedEntry,
     ) -> Result<bool, ReadError> {
+        let (cursor, payload_hash) =
+            (entry.get_cursor(), entry.get_entry().instruction.payload_hash);
         loop {
             let undecided = {
-                let markers = self.0.lock();
-                if markers.iter().any(|marker| marker.precedes(cursor) == Some(true)) {
+                let copies = self.0.lock();
+                let mut markers = copies.iter().filter(|x| x.1 == payload_hash).map(|x| &x.0);
+                if markers.clone().any(|marker| marker.precedes(cursor) == Some(true)) {
                     return Ok(true);
                 }
-                markers.iter().find(|marker| marker.precedes(cursor).is_none()).cloned()
+                markers.find(|marker| marker.precedes(cursor).is_none()).cloned()
             };
             let Some(marker) = undecided else { return Ok(false) };
             match Box::pin(reader.lookup_own_transfer(marker.id, cursor.height)).await? {

@@ -135,8 +135,14 @@ impl PendingBundle {
         let (configuration, is_replaced) =
             (endpoint.get_configuration(), endpoint.is_replaced(&self.credentials));
         let Self { is_partly_executed, recipients, expires_at_ms, .. } = *self;
+        // The change that made the ledger skip them may have been undone, and the marker's entry
+        // keeps gateways from queuing this bundle again.
+        let is_spent = is_partly_executed
+            && configuration.height > recipients.configuration_height
+            && self.marker.as_ref().is_some_and(|marker| marker.is_certified());
         self.take_transfers(|instruction| {
             is_replaced
+                || is_spent
                 || is_partly_executed
                     && configuration.has_stale_keys(recipients, expires_at_ms, instruction)
         })
@@ -264,7 +270,8 @@ fn add_marker(
     transfers.iter().find_map(|sent| sent.caller.get_markers())?;
     let marker = Marker::generate();
     for index in (0..transfers.len()).filter(|&index| may_execute(index)) {
-        transfers[index].caller.get_markers().inspect(|markers| markers.add_marker(&marker));
+        let SentTransfer { caller, instruction, .. } = &transfers[index];
+        caller.get_markers().inspect(|x| x.add_marker(&marker, instruction.payload_hash));
     }
     content
         .instructions

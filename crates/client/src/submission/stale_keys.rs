@@ -1,13 +1,17 @@
 //! Handles the transfers that the ledger skips because their payloads' keys are not current.
 //!
 //! Each is queued again, and so encrypted to the new keys. One whose creditor has no key is
-//! refused, once a certified absence shows that no earlier copy has an outcome.
+//! refused, once a certified absence shows that no earlier copy has an outcome. While the supervisor
+//! has no key, all of them wait.
 
 use std::sync::Arc;
 
 use futures_util::future::join_all;
 use pelham_types::Height;
-use tokio::{sync::mpsc::WeakUnboundedSender, time::timeout_at};
+use tokio::{
+    sync::mpsc::WeakUnboundedSender,
+    time::{Instant, timeout_at},
+};
 
 use super::{
     Caller,
@@ -29,6 +33,29 @@ pub(super) struct StaleKeyHandler {
 impl StaleKeyHandler {
     /// Queues or answers each of `transfers`. Returns the reserved bytes of those that it did not queue.
     pub async fn handle_transfers(self, mut transfers: Vec<SentTransfer>) -> usize {
+        let expired_bytes = self.wait_for_supervisor_key(&mut transfers).await;
+        expired_bytes + self.queue_or_refuse(transfers).await
+    }
+
+    /// Drops the `transfers` whose deadlines pass meanwhile, and returns their reserved bytes.
+    async fn wait_for_supervisor_key(&self, transfers: &mut Vec<SentTransfer>) -> usize {
+        let mut expired_bytes = 0;
+        while transfers.iter().any(|sent| sent.transfer.has_content())
+            && let Some(deadline) = transfers.iter().map(|sent| sent.caller.deadline).min()
+        {
+            let wait = self.endpoint.wait_for_configuration(|x| !x.lacks_supervisor_key());
+            if timeout_at(deadline, wait).await.is_ok() {
+                break;
+            }
+            let now = Instant::now();
+            for sent in transfers.extract_if(.., |sent| sent.caller.deadline <= now) {
+                expired_bytes += get_reserved_bytes(sent.transfer.payload.len());
+            }
+        }
+        expired_bytes
+    }
+
+    async fn queue_or_refuse(self, mut transfers: Vec<SentTransfer>) -> usize {
         self.queue_encryptable(&mut transfers);
         let Some(deadline) = transfers.iter().map(|sent| sent.caller.deadline).min() else {
             return 0;

@@ -219,23 +219,38 @@ async fn known_issue_a_client_encrypts_to_a_key_until_it_learns_of_its_revocatio
 }
 
 #[tokio::test]
-#[should_panic(expected = "the supervisor cannot read the payload")]
-async fn known_issue_a_supervisor_misses_the_payloads_from_while_it_had_no_key() {
+async fn a_payload_waits_until_the_supervisor_has_a_key_or_is_cleared() {
     const SUPERVISOR: AccountId = AccountId(1);
-    let fixture = Fixture::start().await;
-    advance_ledger_time(&fixture, 0);
-    apply_operation(&fixture, Operation::SetSupervisor { member: Some(SUPERVISOR) });
-    apply_operation(&fixture, Operation::ReplaceKey { member: SUPERVISOR, key: None });
-    fixture.start_certifying();
-    let transfer = Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD);
-    let entry = certify_transfer(&fixture.create_client(DEBTOR), transfer).await;
-    let new_key = SigningKey::from_bytes(&[7; 32]);
-    let key = Some(new_key.get_public_key());
-    apply_operation(&fixture, Operation::ReplaceKey { member: SUPERVISOR, key });
-    let supervisor = fixture.create_client(SUPERVISOR);
-    supervisor.follow_rotations(move || Some(new_key.clone().into()));
-    let payload = read_content(&supervisor, &entry).await.payload;
-    assert!(payload.into_result().is_ok(), "the supervisor cannot read the payload");
+    for is_cleared in [false, true] {
+        let fixture = Fixture::start().await;
+        advance_ledger_time(&fixture, 0);
+        apply_operation(&fixture, Operation::SetSupervisor { member: Some(SUPERVISOR) });
+        apply_operation(&fixture, Operation::ReplaceKey { member: SUPERVISOR, key: None });
+        fixture.start_certifying();
+        let debtor = fixture.create_client(DEBTOR);
+        let transfer = Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD);
+        let pending = debtor.submit(transfer.clone()).await.unwrap();
+        wait_until(|| list_bundles(&fixture).iter().any(|x| x.bundle.debtor == DEBTOR)).await;
+        certify_transfer(&debtor, Transfer::new(CREDITOR, EUR, 1)).await;
+        let lookup = debtor.lookup_transfer(DEBTOR, transfer.id, ReadOptions::default()).await;
+        assert!(matches!(lookup, Ok(Lookup::Absent { .. })), "{lookup:?}");
+        assert!(debtor.explain_unknown_outcome().unwrap().contains("supervisor"));
+
+        let new_key = SigningKey::from_bytes(&[7; 32]);
+        let operation = match is_cleared {
+            true => Operation::SetSupervisor { member: None },
+            false => {
+                Operation::ReplaceKey { member: SUPERVISOR, key: Some(new_key.get_public_key()) }
+            }
+        };
+        apply_operation(&fixture, operation);
+        let TransferResult::Certified(entry) = pending.await else { panic!("it has not settled") };
+        let reader = fixture.create_client(if is_cleared { CREDITOR } else { SUPERVISOR });
+        if !is_cleared {
+            reader.follow_rotations(move || Some(new_key.clone().into()));
+        }
+        assert_eq!(read_content(&reader, &entry).await.payload.into_result().unwrap(), PAYLOAD);
+    }
 }
 
 #[tokio::test]
@@ -312,7 +327,7 @@ async fn a_gateway_that_withholds_a_revocation_gets_no_payload_for_the_revoked_k
     assert_eq!(result, Err(ReadError::KeyRefused));
 }
 
-fn apply_operation(fixture: &Fixture, operation: Operation) {
+pub fn apply_operation(fixture: &Fixture, operation: Operation) {
     let bundle = fixture.chain.lock().sign_operation(operation);
     fixture.certify_block(vec![bundle]);
 }

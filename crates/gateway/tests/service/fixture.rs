@@ -179,7 +179,7 @@ impl Fixture {
         ids
     }
 
-    fn take_queued_bundles(&self) -> Vec<TestBundle> {
+    pub fn take_queued_bundles(&self) -> Vec<TestBundle> {
         let convert_bundle = |encoded: Arc<EncodedBundle>| TestBundle {
             bundle: encoded.bundle.clone(),
             payloads: Vec::new(),

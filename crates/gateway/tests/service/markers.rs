@@ -1,11 +1,13 @@
 //! Which of several submissions of one transfer has made its entry.
 
 use pelham_client::{CertifiedEntry, Client, MarkerSet, PendingTransfer, Transfer, TransferResult};
+use pelham_crypto::signature::SigningKey;
 use pelham_execution::testing::EUR;
-use pelham_types::{AccountId, Bundle, client_protocol::ServerMessage};
+use pelham_types::{AccountId, Bundle, Operation, client_protocol::ServerMessage};
 
 use crate::{
     client_submission::advance_ledger_time,
+    encryption::apply_operation,
     fixture::{Fixture, wait_until},
 };
 
@@ -53,6 +55,46 @@ async fn of_two_submissions_in_one_block_exactly_one_owns_the_entry() {
         certify
     );
     assert_ne!(first, second);
+}
+
+#[tokio::test]
+async fn a_bundle_with_stale_keys_does_not_own_the_entry_of_a_later_one_in_its_block() {
+    let fixture = Fixture::start().await;
+    advance_ledger_time(&fixture, 0);
+    let (clients, transfers) =
+        ([2; 2].map(|x| fixture.create_client(AccountId(x))), generate_transfers(1));
+    let submit_second = async {
+        wait_until(|| !fixture.sink.bundles.lock().is_empty()).await;
+        let key = Some(SigningKey::from_bytes(&[7; 32]).get_public_key());
+        apply_operation(&fixture, Operation::ReplaceKey { member: AccountId(3), key });
+        clients[1].fetch_configuration(Default::default()).await.unwrap();
+        let certify = async {
+            wait_until(|| {
+                let bundles = fixture.sink.bundles.lock();
+                bundles.iter().any(|bundle| bundle.digest != bundles[0].digest)
+            })
+            .await;
+            fixture.start_certifying();
+        };
+        tokio::join!(submit_transfers(&clients[1], &transfers), certify).0
+    };
+    let verdicts = tokio::join!(submit_transfers(&clients[0], &transfers), submit_second);
+    assert_eq!(verdicts, (vec![false], vec![true]));
+}
+
+#[tokio::test]
+async fn a_transfer_is_signed_again_if_only_its_marker_executes_under_a_brief_supervisor() {
+    let fixture = Fixture::start().await;
+    advance_ledger_time(&fixture, 0);
+    let (client, transfers) = (fixture.create_client(AccountId(2)), generate_transfers(1));
+    let certify = async {
+        wait_until(|| !fixture.sink.bundles.lock().is_empty()).await;
+        let [set, clear] = [Some(AccountId(1)), None]
+            .map(|member| fixture.chain.lock().sign_operation(Operation::SetSupervisor { member }));
+        fixture.certify_block([vec![set], fixture.take_queued_bundles(), vec![clear]].concat());
+        fixture.start_certifying();
+    };
+    assert_eq!(tokio::join!(submit_transfers(&client, &transfers), certify).0, [true]);
 }
 
 #[tokio::test]
