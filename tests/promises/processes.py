@@ -200,7 +200,7 @@ class Cluster:
         return Path(shutil.copytree(directory / "data", directory / "backup"))
 
     def remove_mirror(self, index: int) -> None:
-        """Removes the sequence mirror and the clock record of a stopped validator, as a reboot does."""
+        """Removes a stopped validator's sequence mirror and clock record, as a reboot does."""
         network_id = compute_network_id(json.loads((self.directory / "genesis.json").read_bytes()))
         for suffix in ("mirror", "clock"):
             Path(f"/dev/shm/pelham-{os.geteuid()}/{network_id.hex()}-{index}.{suffix}").unlink()
