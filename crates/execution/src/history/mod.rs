@@ -276,14 +276,16 @@ impl History {
         part.certificates.write_slot(part.get_slot_index(height), certificate)
     }
 
-    /// Returns the last height of which the files hold anything, synced or not.
+    /// Returns the last height of which the files hold a summary or a certificate, synced or not.
     pub fn read_last_height(&self) -> Result<Height> {
         let HistoryPart { base_height, summaries, certificates, .. } = &self.executed;
-        // An empty certificate slot is written before its summary.
-        let last_index = certificates.read_slot_count()?.saturating_sub(1);
-        let is_empty = certificates.read_slot(last_index)?.is_none();
-        let last_index = last_index.saturating_sub(is_empty.into());
-        Ok(base_height + last_index.max(summaries.read_slot_count()?.saturating_sub(1)))
+        let mut last_index = summaries.read_slot_count()?.saturating_sub(1);
+        for index in last_index + 1..certificates.read_slot_count()? {
+            if certificates.read_slot(index)?.is_some() {
+                last_index = index;
+            }
+        }
+        Ok(base_height + last_index)
     }
 
     /// Returns the totals from which the height after `height` continues. `height` may be 0.

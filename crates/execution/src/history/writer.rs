@@ -89,9 +89,16 @@ impl HistoryWriter {
         totals: Totals,
         balances_root: Digest,
     ) -> Result<Self> {
+        // In this order, an audit finds a complete history after each step.
+        let slot_count = part.get_slot_index(height) + 1;
+        for index in slot_count..part.certificates.read_slot_count()? {
+            if matches!(part.certificates.read_slot(index), Ok(Some(_))) {
+                part.certificates.write_empty_slot(index)?;
+            }
+        }
+        part.summaries.set_slot_count(slot_count)?;
+        part.certificates.set_slot_count(slot_count)?;
         part.records.set_length(totals.record_bytes).for_file(part.names.records)?;
-        part.summaries.set_slot_count(part.get_slot_index(height) + 1)?;
-        part.certificates.set_slot_count(part.get_slot_index(height) + 1)?;
         Ok(Self { totals, balances_root, id: 0, buffer: Vec::new() })
     }
 

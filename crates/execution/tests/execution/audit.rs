@@ -393,6 +393,26 @@ fn a_restart_during_an_audit_is_no_failure() {
 }
 
 #[test]
+fn a_start_that_is_killed_at_any_operation_is_no_failure() {
+    let chain = build_chain(14);
+    for operation_count in 0.. {
+        let disk = MemoryFileSystem::new(1);
+        let mut validator = open_without_checkpoints(&disk, &chain);
+        execute_certified_heights(&mut validator, &chain, 10);
+        validator.write_checkpoint().unwrap();
+        execute_certified_heights(&mut validator, &chain, 14);
+        disk.fail_after_operations(Some(operation_count));
+        let is_finished = open_validator(&disk, &chain).is_ok();
+        disk.fail_after_operations(None);
+        let result = run_audit(disk, &chain);
+        assert!(result.is_ok(), "after {operation_count} operations: {result:?}");
+        if is_finished {
+            break;
+        }
+    }
+}
+
+#[test]
 fn an_audit_does_not_resume_at_a_height_that_was_written_again() {
     let (mut chain, disk, state) = (build_chain(10), MemoryFileSystem::new(1), &mut None);
     (0..20).for_each(|_| chain.add_block(Vec::new()));
