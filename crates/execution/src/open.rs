@@ -276,8 +276,11 @@ impl Store {
     /// Verifies the lengths of the local segments of `part`, which no longer grows.
     fn check_ended_segments(&self, part: &HistoryPart) -> pelham_storage::Result<()> {
         let report_once = |error: StorageError| self.damage.report_new_error(&error);
-        if part.certificates.read_slot_count()? == 0 {
-            report_once(StorageError::damaged(part.names.certificates, "it is missing"));
+        // Without its format file, only the first segment counts.
+        let slot_count = part.certificates.read_slot_count()?;
+        if slot_count < self.history.get_base_height() {
+            let reason = format!("it has only {slot_count} slots");
+            report_once(StorageError::damaged(part.names.certificates, reason));
         }
         let names = self.file_system.list_files().for_file("the data directory")?;
         for (series, count) in part.count_ended_segments() {

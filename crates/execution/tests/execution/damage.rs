@@ -462,6 +462,22 @@ fn random_damage_is_restored_across_power_losses() {
 }
 
 #[test]
+fn missing_format_file_of_the_certificates_of_an_ended_backfill_is_found_at_the_start() {
+    let chain = build_chain(60);
+    let (source, disk) = (execute_chain(&chain, true).1.store, MemoryFileSystem::new(2));
+    // A segment of the history holds 18 certificates.
+    let config = StoreConfig { segment_bytes: Some(4 << 10), ..StoreConfig::with_small_limits() };
+    copy_store_by_snapshot(&chain, &source, disk.clone(), OWN_INDEX, config).unwrap();
+    let has_damage = || {
+        let validator = TestValidator::open(disk.clone(), chain.network.clone(), OWN_INDEX, config);
+        validator.unwrap().store.has_unrestored_data()
+    };
+    assert!(!has_damage() && !has_damage());
+    disk.remove_file("store.history.backfill.certificates.format").unwrap();
+    assert!(has_damage());
+}
+
+#[test]
 fn truncated_or_missing_certificates_of_an_ended_backfill_are_found_at_the_start() {
     const NAME: &str = "store.history.backfill.certificates";
     let chain = build_chain(60);
