@@ -43,6 +43,10 @@ groups:
         for: 1h
         annotations:
           summary: The chunks of a lost disk are not repaired after an hour.
+      - alert: PelhamPayloadsLost
+        expr: pelham_lost_payload_heights > 0
+        annotations:
+          summary: Too few validators hold the chunks of some payloads. The log names the heights. Look for a backup.
       - alert: PelhamNoSpareDisk
         expr: pelham_disk_loss_margin == 0
         for: 2m

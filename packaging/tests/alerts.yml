@@ -169,3 +169,14 @@ tests:
         exp_alerts:
           - exp_annotations:
               summary: The archive has lost objects, whose data the peers restore. Remove any expiry rule. The log names them.
+  - interval: 1m
+    input_series:
+      - {series: 'pelham_lost_payload_heights', values: 0 0 2}
+    alert_rule_test:
+      - {alertname: PelhamPayloadsLost, eval_time: 1m}
+      - alertname: PelhamPayloadsLost
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {}
+            exp_annotations:
+              summary: Too few validators hold the chunks of some payloads. The log names the heights. Look for a backup.

@@ -29,6 +29,9 @@ pub struct Durability {
     pub is_complete: bool,
     /// The number of batches that this validator must still repair before that holds.
     pub lost_batch_count: u64,
+    /// The number of heights with a payload that too few validators can provide. The margin
+    /// concerns only the other payloads.
+    pub unrecoverable_height_count: u64,
     /// The validators that are not complete or did not answer their last poll.
     pub incomplete_validators: MemberSet,
     /// The validators that answered their last poll, and this one once it has counted its chunks.
@@ -88,6 +91,7 @@ impl SyncService {
             is_repaired,
             is_complete,
             lost_batch_count: reports.lost_batch_count.unwrap_or(0),
+            unrecoverable_height_count: reports.unrecoverable_heights.len() as u64,
             incomplete_validators,
             known_validators: (reports.answering_peers.iter())
                 .chain(reports.lost_batch_count.map(|_| self.own_index))

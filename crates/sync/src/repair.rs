@@ -269,14 +269,26 @@ impl SyncService {
         let results = stream::iter(repairs).buffered(concurrent_count).concat().await;
         let repaired = bundles.iter().zip(&results).filter(|(_, result)| result.is_some());
         let payload_bytes = repaired.map(|(bundle, _)| bundle.payload_length).sum();
+        let repaired_heights = Vec::from_iter(list_complete_heights(&batches, &results));
         let store = self.store.clone();
         let failed_bundles = run_blocking(move || store_chunks(&store, &batches, &results)).await?;
+        self.reconsider_unrecoverable_heights(&repaired_heights);
         if is_urgent {
             self.record_unrecoverable_heights(&failed_bundles).await;
         }
         let end_at = *next_group_at.lock();
         sleep_until(end_at).await;
         Ok(payload_bytes)
+    }
+
+    /// Makes all unrecoverable heights count as lost again, if one is among `repaired_heights`. Its
+    /// chunks have returned, as with a backup, and so may theirs, which few disks then hold.
+    fn reconsider_unrecoverable_heights(&self, repaired_heights: &[Height]) {
+        let heights = &mut self.repair_reports.lock().unrecoverable_heights;
+        if repaired_heights.iter().any(|height| heights.contains(height)) {
+            tracing::info!("payloads that were lost are available again");
+            heights.clear();
+        }
     }
 
     /// Records the heights at which all of `failed_bundles` are unrecoverable, which takes more than
@@ -332,6 +344,16 @@ impl SyncService {
             if is_urgent { (1, 1) } else { (CPU_TIME_FACTOR, CPU_WAIT_FACTOR) };
         (chunks, cpu_factor * cpu_time + wait_factor * wait_time)
     }
+}
+
+/// Iterates over the heights of the `batches` whose bundles all have one of `results`.
+fn list_complete_heights<'a>(
+    batches: &'a [MissingBatch],
+    mut results: &'a [RepairResult],
+) -> impl Iterator<Item = Height> + 'a {
+    batches.iter().filter_map(move |MissingBatch { height, bundles, .. }| {
+        results.split_off(..bundles.len())?.iter().all(Option::is_some).then_some(*height)
+    })
 }
 
 /// Stores the chunks of the batches whose bundles all have a result, and postpones the others.

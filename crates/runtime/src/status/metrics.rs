@@ -68,10 +68,15 @@ impl Report {
             ),
             ("unrepaired_batches", "Batches whose chunks are missing", self.unrepaired_batch_count),
             ("lost_batches", "Those of them that a lost disk may have held", self.lost_batch_count),
+            (
+                "lost_payload_heights",
+                "Heights with a payload that too few validators hold",
+                self.lost_payload_height_count,
+            ),
             ("missing_heights", "Heights that are not yet backfilled", self.missing_height_count),
             (
                 "disk_loss_margin",
-                "Further disks that can be lost without losing a payload",
+                "Further disks that can be lost without losing a further payload",
                 self.disk_loss_margin as u64,
             ),
             (

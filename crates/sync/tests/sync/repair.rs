@@ -1,5 +1,6 @@
 //! Background chunk repair.
 
+use pelham_execution::RepairedBatch;
 use pelham_types::{AccountId, ValidatorIndex, client_protocol::PayloadResult};
 
 use crate::{Behavior, Cluster, Node, add_contiguous_block, build_chain, wait_until};
@@ -69,7 +70,8 @@ async fn a_replaced_disk_lowers_the_margin_until_it_is_repaired() {
 
 #[tokio::test]
 async fn unrecoverable_batches_stop_counting_as_lost_once_every_possible_holder_has_answered() {
-    let cluster = Cluster::start(&build_chain(6, 2), &[1, 2, 3, 4, 5].map(ValidatorIndex)).await;
+    let chain = build_chain(6, 2);
+    let cluster = Cluster::start(&chain, &[1, 2, 3, 4, 5].map(ValidatorIndex)).await;
     cluster.set_behavior([1], Behavior::Deleted);
     start_repair(&cluster.nodes[5]);
     // More requests than one repair step and its check send.
@@ -83,6 +85,18 @@ async fn unrecoverable_batches_stop_counting_as_lost_once_every_possible_holder_
     })
     .await;
     assert_eq!(count_unrepaired(&cluster.nodes[5]), 4);
+    let count_lost_heights = || cluster.nodes[5].sync.get_durability().unrecoverable_height_count;
+    assert_eq!(count_lost_heights(), 2);
+
+    // A second holder gets its chunks back, as from a backup.
+    let batches = (1..=2).flat_map(|height| &chain.get_block(height).batches);
+    let repaired = (0..).zip(batches).map(|(sequence, (_, bundles))| {
+        let chunks = bundles.iter().map(|x| Some(x.chunks.get_validator_chunk(ValidatorIndex(1))));
+        RepairedBatch { sequence, chunks: chunks.collect() }
+    });
+    let repair = cluster.nodes[1].store.get_chunk_repair();
+    repair.write_repaired_chunks(&Vec::from_iter(repaired)).unwrap();
+    wait_until(|| count_lost_heights() == 0).await;
 }
 
 #[tokio::test]
