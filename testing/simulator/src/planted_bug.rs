@@ -3,8 +3,11 @@
 //! They are planted around the validator, in its genesis, disk, input and output, so that
 //! production code has no switch for them.
 
-use pelham_types::frame::{ConsensusMessage, Message, ShareKind};
-use pelham_validator::{Input, Output};
+use pelham_types::{
+    MemberSet,
+    frame::{ConsensusMessage, Message, ShareKind},
+};
+use pelham_validator::{Input, Output, RestartPlan};
 
 /// A bug in every honest validator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -27,6 +30,8 @@ pub enum PlantedBug {
     SingleCatchUp,
     /// A restart answer never counts, so a restarted validator can never vote.
     IgnoredRestartAnswers,
+    /// A network restart counts another log as intact in place of one that is.
+    SwappedIntactLog,
 }
 
 impl PlantedBug {
@@ -41,6 +46,15 @@ impl PlantedBug {
             answer.statement = None;
         }
         self != Self::IgnoredRestartAnswers || incarnation == 1
+    }
+
+    pub(crate) fn modify_plan(self, plan: &mut RestartPlan, participants: MemberSet) {
+        let intact = plan.intact_logs;
+        let pair = intact.iter().zip(participants.subtract(&intact).iter()).next();
+        if let (Self::SwappedIntactLog, Some((removed, added))) = (self, pair) {
+            plan.intact_logs.remove(removed);
+            plan.intact_logs.insert(added);
+        }
     }
 
     pub(crate) fn modify_output(self, output: &mut Output) {

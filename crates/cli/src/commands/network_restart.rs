@@ -97,7 +97,7 @@ impl From<RestartPlan> for PlanView {
         Self {
             recovered_height: plan.base.round,
             first_round: plan.get_tip().round + 1,
-            intact_log_count: plan.intact_count,
+            intact_log_count: plan.intact_logs.len(),
             digest: plan.get_tip().digest.to_string(),
         }
     }

@@ -7,7 +7,9 @@ use std::{
 };
 
 use pelham_crypto::ring::Tag;
-use pelham_types::{BlockId, CertifiedHeader, FullBlock, Network, Round, ValidatorIndex};
+use pelham_types::{
+    BlockId, CertifiedHeader, FullBlock, MemberSet, Network, Round, ValidatorIndex,
+};
 
 use super::{NetworkRestartError, NetworkRestartOptions, holdings::Holdings, report::Report};
 use crate::{ValidatorSetup, restart::BOUND_MARGIN_ROUNDS};
@@ -22,8 +24,8 @@ type Reports = BTreeMap<ValidatorIndex, Report>;
 pub struct RestartPlan {
     /// The highest block of a notarized chain whose blocks and batches are all on reported disks.
     pub base: BlockId,
-    /// The number of reports from logs that are confirmed to be current, and not refuted.
-    pub intact_count: usize,
+    /// The validators whose logs are confirmed to be current, and not refuted.
+    pub intact_logs: MemberSet,
     /// The empty blocks that follow `base`. Never empty.
     pub blocks: Vec<Arc<FullBlock>>,
     /// `base` and its ancestors above the checkpoints. A lagging survivor may lack some, so every
@@ -60,7 +62,8 @@ impl RestartPlan {
         // Every quorum includes one of any n - q + 1 validators.
         let required_count =
             network.epoch.validator_set.iter_validators().count() - network.bounds.quorum + 1;
-        let intact_count = count_intact_logs(network, reports);
+        let intact_logs = find_intact_logs(network, reports);
+        let intact_count = intact_logs.len();
         if (intact_count < required_count || base.round < highest) && !options.are_receipts_complete
         {
             let base = base.round;
@@ -72,7 +75,7 @@ impl RestartPlan {
             });
         }
         let blocks = build_empty_blocks(network, base, find_last_round(reports, highest)?);
-        Ok(Self { base, intact_count, blocks, recovered_blocks: holdings.list_chain(base) })
+        Ok(Self { base, intact_logs, blocks, recovered_blocks: holdings.list_chain(base) })
     }
 
     /// Returns the block that the approvals notarize. Validators sign again in the next round.
@@ -109,7 +112,7 @@ fn find_last_round(reports: &Reports, highest: Round) -> Result<Round, NetworkRe
     })
 }
 
-fn count_intact_logs(network: &Network, reports: &Reports) -> usize {
+fn find_intact_logs(network: &Network, reports: &Reports) -> MemberSet {
     let mut intact = BTreeMap::from_iter(reports.iter().filter(|(_, report)| report.is_log_intact));
     for (signer, statement) in reports.values().flat_map(|report| &report.statements) {
         if intact.get(signer).is_some_and(|report| statement.sequence > report.sequence)
@@ -118,7 +121,7 @@ fn count_intact_logs(network: &Network, reports: &Reports) -> usize {
             intact.remove(signer);
         }
     }
-    intact.len()
+    intact.into_keys().copied().collect()
 }
 
 fn build_empty_blocks(network: &Network, base: BlockId, last_round: Round) -> Vec<Arc<FullBlock>> {

@@ -57,24 +57,27 @@ impl Simulation {
                             || machine.get_phase() != Some(Phase::Recovering))
                 });
                 self.honest.iter().for_each(|index| self.stop_process(index));
-                let plan = self.restart_network()?;
+                let mut plan = self.restart_network()?;
+                if let Some(bug) = self.scenario.planted_bug {
+                    bug.modify_plan(&mut plan, self.honest);
+                }
+                if let Some(index) = plan.intact_logs.subtract(&may_be_intact).iter().next() {
+                    return Err(Violation::LostLogCounted(index));
+                }
                 self.checker.check_network_restart(&plan, self.honest)?;
-                self.record_recoveries(&plan, may_be_intact);
+                self.record_recoveries(&plan);
             }
         }
         self.honest.iter().try_for_each(|index| self.start_process(index))
     }
 
-    /// Counts `plan` as the recovery of a lost log, if it relies on no such log and closes every
-    /// round in which that validator voted. One that was downloading a snapshot had no process in
-    /// which to observe [`Phase::Recovering`]. The plan may count only the logs of `may_be_intact`.
-    fn record_recoveries(&mut self, plan: &RestartPlan, may_be_intact: MemberSet) {
-        let lost = self.list_honest(|machine| machine.is_recovery_expected);
-        let is_lost_log_counted = plan.intact_count > may_be_intact.len();
-        for index in lost.iter() {
+    /// Counts `plan` as the recovery of a lost log, if it closes every round in which that validator
+    /// voted. One that was downloading a snapshot had no process in which to observe
+    /// [`Phase::Recovering`].
+    fn record_recoveries(&mut self, plan: &RestartPlan) {
+        for index in self.list_honest(|machine| machine.is_recovery_expected).iter() {
             let has_uncovered_vote = self.checker.has_voted_above(index, plan.get_tip().round);
-            self.get_machine(index).is_recovery_expected =
-                is_lost_log_counted || has_uncovered_vote;
+            self.get_machine(index).is_recovery_expected = has_uncovered_vote;
         }
     }
 

@@ -73,3 +73,10 @@ fn validator_that_can_never_vote_again_is_caught() {
         matches!(violation, Violation::NoProgress(_))
     });
 }
+
+#[test]
+fn network_restart_that_counts_a_lost_log_in_place_of_an_intact_one_is_caught() {
+    assert_caught(PlantedBug::SwappedIntactLog, Family::Restarts, |violation| {
+        matches!(violation, Violation::LostLogCounted(_))
+    });
+}

@@ -1,8 +1,8 @@
 //! Nothing is certified without q reachable validators, and certificates resume with the q-th.
 
 use pelham_adversary::Strategy;
-use pelham_simulator::{Fault, Scenario, Silencing};
-use pelham_types::ValidatorIndex;
+use pelham_simulator::{BundleTiming, Fault, Scenario, Silencing};
+use pelham_types::{MemberSet, Timing, ValidatorIndex};
 
 use crate::{SECOND_US, run_scenario};
 
@@ -39,4 +39,33 @@ fn certificates_resume_after_an_outage_of_any_length() {
             check_outage(6, silencing, outage_us);
         }
     }
+}
+
+/// At n = 6 a batch needs q ACKs, so the returning validator must ACK while it is far behind.
+#[test]
+fn transfers_settle_with_exactly_q_running_while_one_of_them_catches_up() {
+    let (return_us, end_us) = (60 * SECOND_US, 64 * SECOND_US);
+    let [returning, stopped] =
+        [5..6, 3..5].map(|indexes| MemberSet::from_iter(indexes.map(ValidatorIndex)));
+    let faults = vec![
+        (SECOND_US, Fault::Kill(returning)),
+        // It executes at most 200 blocks before the end.
+        (return_us, Fault::SlowExecutor(returning, 20_000)),
+        (return_us, Fault::Start(returning)),
+        (return_us + SECOND_US / 2, Fault::Kill(stopped)),
+        (end_us, Fault::SlowExecutor(returning, 0)),
+        (end_us, Fault::Start(stopped)),
+    ];
+    let (timing, bundle_interval_us) = (Timing::from_round_trip(4), 10_000);
+    let scenario = Scenario::new(0, 6, end_us).unwrap();
+    let report = run_scenario(Scenario { timing, bundle_interval_us, faults, ..scenario });
+
+    let earlier = report.bursts.iter().filter(|burst| burst.sent_at_us < return_us);
+    let round_count = earlier.map(|burst| burst.round).max().unwrap();
+    assert!(round_count > 1024, "the validator missed only {round_count} rounds");
+    let is_settled_meanwhile = |bundle: &&BundleTiming| {
+        bundle.submitted_at_us > return_us + SECOND_US && bundle.certified_at_us < end_us
+    };
+    let settled_count = report.bundles.iter().filter(is_settled_meanwhile).count();
+    assert!(settled_count > 100, "{settled_count} of 300 bundles settled during the catch-up");
 }
