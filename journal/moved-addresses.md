@@ -17,7 +17,7 @@
 A second model tester found two gaps in that fix.
 
 - A validator that passed its restart check while its peers still used its old addresses stayed on them, unreachable. Now a signing validator also restarts itself, if its machine has the new addresses,
-  and otherwise logs that it has moved. An operator's own restart can then coincide with that, so a SIGTERM that arrives during the restart now ends the process, where it used to be lost. That race has no test.
+  and otherwise logs that it has moved. An operator's own restart can then coincide with that, so a SIGTERM that arrives during the restart now ends the process, where it used to be lost. `sigterm_before_or_during_a_restart_ends_the_process` runs both orders in a child process.
 - If all peers had moved again, an empty disk asked only the addresses of its key file's proof, so editing `genesis.json` did not help. The exchange now asks both.
 
 Their tests are `running_validator_takes_new_addresses_of_its_own_machine` and `empty_disk_asks_the_edited_genesis_addresses_beside_those_of_its_key_file`,
