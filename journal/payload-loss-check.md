@@ -22,3 +22,5 @@ Each read all 50,000 payloads with no violation, in one run on a shared machine.
 The first version read through all remaining validators in turn, 16 pages at a time. Both runs then had a read time out, after 42,932 and 47,845 payloads. Holders slow down
 with the square of the number of busy peers, which is the defense against floods of requests. The check now reads through one validator. The limit remains:
 when dozens of validators reconstruct old payloads at once, a read of 128 payloads can take over 10 s and must be retried.
+
+In 0.4.0 the check [reads through all of them again](tests-that-avoided-failures.md).

@@ -14,7 +14,7 @@ use super::{
 
 /// The most payloads in one read.
 const PAGE_LENGTH: usize = 128;
-const CONCURRENT_PAGE_COUNT: usize = 2;
+const CONCURRENT_PAGE_COUNT: usize = 16;
 
 /// The certified entries that have payloads, by debtor.
 pub struct PayloadEntries(BTreeMap<AccountId, Vec<CertifiedEntry>>);
@@ -46,18 +46,16 @@ impl Checker<'_> {
         Ok(PayloadEntries(entries))
     }
 
-    /// Reads the payload of each of `entries` from `validator`, until a read fails. The client
-    /// compares each payload with the hash in its certified entry.
-    ///
-    /// One validator does all reconstructions, because holders throttle many busy peers as a flood.
+    /// Reads the payload of each of `entries` from `validators` in turn, until a read fails. The
+    /// client compares each payload with the hash in its certified entry.
     pub async fn check_payloads(
         &self,
         entries: &PayloadEntries,
-        validator: ValidatorIndex,
+        validators: &[ValidatorIndex],
         findings: &mut Findings,
     ) {
         let pages = entries.0.values().flat_map(|entries| entries.chunks(PAGE_LENGTH));
-        let reads = pages.map(|page| self.read_page(page, validator));
+        let reads = pages.zip(validators.iter().cycle()).map(|(page, x)| self.read_page(page, *x));
         let mut results = stream::iter(reads).buffer_unordered(CONCURRENT_PAGE_COUNT);
         while let Some(result) = results.next().await {
             match result {

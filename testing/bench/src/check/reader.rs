@@ -73,6 +73,10 @@ impl Checker<'_> {
         let newest = self.reader.get_header(None, ReadOptions::default()).await;
         let last_height = newest.map_or(0, |proof| proof.header.height).max(answered_height);
         let mut current = self.compare_headers(validators, last_height, findings).await;
+        // Separate machines must end their checks at a fixed time.
+        if self.deployment.is_whole_cluster() {
+            self.check_catch_up(last_height, findings).await;
+        }
         if self.deployment.has_initial_ids {
             // Such a ledger cannot be backfilled.
             current.retain(|validator| !self.wiped.contains(*validator));
@@ -146,6 +150,24 @@ impl Checker<'_> {
         }
         findings.add_count("compared_validator_count", current.len());
         current
+    }
+
+    /// Reports each lagging validator that stops short of `last_height`. One that is merely slow may
+    /// take any time.
+    async fn check_catch_up(&self, last_height: Height, findings: &mut Findings) {
+        let waits = findings.lagging_validators.iter().map(|&validator| async move {
+            let options = ReadOptions { validator: Some(validator), min_height: 0 };
+            let read_height = || async {
+                let proof = self.reader.get_header(None, options).await;
+                proof.map_or(0, |proof| proof.header.height)
+            };
+            let height = wait_for_height(last_height, CATCH_UP_TIMEOUT, read_height).await;
+            (height < last_height).then(|| {
+                format!("validator {validator} stopped at height {height} of {last_height}")
+            })
+        });
+        let messages = join_all(waits).await.into_iter().flatten();
+        messages.for_each(|message| findings.violations.add_message(message));
     }
 
     async fn read_headers(
@@ -320,6 +342,26 @@ async fn read_state_digest(
         .state_digest)
 }
 
+/// Returns the highest result of `read_height`, once that is at least `target_height` or has not
+/// risen for `stall_timeout`.
+async fn wait_for_height<F: Future<Output = Height>>(
+    target_height: Height,
+    stall_timeout: Duration,
+    read_height: impl Fn() -> F,
+) -> Height {
+    let (mut highest_height, mut deadline) = (0, Instant::now() + stall_timeout);
+    while highest_height < target_height {
+        let height = read_height().await;
+        if height > highest_height {
+            (highest_height, deadline) = (height, Instant::now() + stall_timeout);
+        } else if Instant::now() >= deadline {
+            break;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+    highest_height
+}
+
 /// Repeats `read` until it succeeds or [`CATCH_UP_TIMEOUT`] has passed.
 async fn retry_read<T, F: Future<Output = Result<T, ReadError>>>(
     read: impl Fn() -> F,
@@ -338,6 +380,16 @@ mod tests {
     use pelham_types::{CurrencyCode, Outcome, TransferId};
 
     use super::*;
+
+    #[tokio::test]
+    async fn wait_for_a_height_outlasts_its_timeout_only_while_the_height_rises() {
+        for (final_height, expected) in [(2, 2), (Height::MAX, 4)] {
+            let height = std::cell::Cell::new(0);
+            let read_height =
+                || async { height.replace(height.get() + 1).min(final_height - 1) + 1 };
+            assert_eq!(wait_for_height(4, RETRY_INTERVAL, read_height).await, expected);
+        }
+    }
 
     #[test]
     fn a_moved_receipt_or_a_changed_payload_fails() {

@@ -317,6 +317,7 @@ impl Session<'_> {
             let deadline_us = self.get_drain_deadline_us(start_us);
             let answers = self.runtime.block_on(load.drain_answers(deadline_us));
             let drained_at_us = get_unix_us();
+            watchers.cancel_uncertified(&self.workload, &answers);
             let deliveries =
                 self.runtime.block_on(watchers.drain_deliveries(start_us, deadline_us));
             is_stopped.store(true, Ordering::Relaxed);

@@ -34,7 +34,7 @@ impl Session<'_> {
         for index in deleted.iter() {
             wipe_disk(&self.deployment.cluster.get_data_directory(index))?;
         }
-        self.runtime.block_on(checker.check_payloads(&entries, survivors[0], findings));
+        self.runtime.block_on(checker.check_payloads(&entries, &survivors, findings));
         Ok(())
     }
 

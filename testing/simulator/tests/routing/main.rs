@@ -327,14 +327,13 @@ fn stall_causes_few_hedges_by_a_light_client() {
 #[test]
 fn congestion_at_every_gateway_is_not_amplified() {
     for transfers_per_second in [2, 50, LARGEST_BANK_RATE] {
-        let first_seed: u64 = rand::random::<u32>().into();
         let build = |seed| Scenario {
             transfers_per_second,
             max_queue_delay_ms: 5000,
             ..Scenario::new(seed)
         };
-        let seed_count = if transfers_per_second == LARGEST_BANK_RATE { 4 } else { 100 };
-        for seed in (first_seed..first_seed + seed_count).chain([6]) {
+        let seed_count = if transfers_per_second == LARGEST_BANK_RATE { 8 } else { 200 };
+        for seed in 0..seed_count {
             let amplification = build(seed).run().get_amplification();
             assert!(amplification < 1.5, "{transfers_per_second}/s, seed {seed}: x{amplification}");
         }
@@ -369,7 +368,8 @@ fn exhausted_budget_on_a_slow_network_does_not_delay_bundles_until_their_batches
         ..build_slow_attack(seed, 50)
     };
     let p99_ms = merge_reports(&run_seeds(48, build)).0.get_percentile_ms(99);
-    assert!(p99_ms < 12_000, "p99 is {p99_ms} ms");
+    // The rounds and queues alone take over 2 s. At 6 s every bundle is copied, whatever the debt.
+    assert!(p99_ms < 5500, "p99 is {p99_ms} ms");
 }
 
 #[test]

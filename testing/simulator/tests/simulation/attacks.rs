@@ -14,6 +14,9 @@ use crate::SECOND_US;
 /// One run has 100 bundles, so its p99 is its maximum, which has a geometric tail. One run in this
 /// many may be late under the attacks that allow any.
 const RUN_COUNT: usize = 48;
+/// About one run in 500 is late. So a sample with a late run is extended to this many groups, in
+/// which a harmless change of the code exceeds the allowed share with a probability below 1e-6.
+const EXTENDED_GROUP_COUNT: usize = 8;
 
 fn read_file(name: &str) -> String {
     fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("attacks").join(name)).unwrap()
@@ -34,33 +37,47 @@ fn create_testbed(bounds: FaultBounds, duration_us: u64) -> Testbed {
     }
 }
 
+/// Returns the seed and the result of each of the [`RUN_COUNT`] runs of group `group_index`.
+fn measure_group(
+    testbed: Testbed,
+    name: &str,
+    group_index: usize,
+) -> [(u64, Measurement); RUN_COUNT] {
+    let measure_run = |seed| {
+        let result = testbed.measure_attack(&read_attack(name), seed);
+        (seed, result.unwrap_or_else(|error| panic!("{name}, seed {seed}: {error}")))
+    };
+    let seeds = std::array::from_fn(|index| (group_index * RUN_COUNT + index) as u64);
+    thread::scope(|scope| {
+        seeds.map(|seed| scope.spawn(move || measure_run(seed))).map(|run| run.join().unwrap())
+    })
+}
+
 #[test]
 fn named_attacks_keep_the_deadline() {
     // A victim of a rotation is free for a fifth of the time.
     let testbed = create_testbed(FaultBounds::new(18, 3, 4).unwrap(), 4 * SECOND_US);
-    // About one run in 500 is late under `fast-rotation`, so it needs more runs for a stable share.
+    let is_late = |run: &Measurement| run.get_percentile_ms(100) >= 2000;
     for (name, group_count, max_late_count, mean_limit_ms) in [
-        ("fast-rotation", 4, 4, 1350),
-        ("fast-partial-rotation", 1, 1, 1350),
-        ("fast-random", 1, 1, 1350),
+        ("fast-rotation", 4, EXTENDED_GROUP_COUNT, 1350),
+        ("fast-partial-rotation", 1, EXTENDED_GROUP_COUNT, 1350),
+        ("fast-random", 1, EXTENDED_GROUP_COUNT, 1350),
+        ("fast-sweep", 1, EXTENDED_GROUP_COUNT, 1350),
+        ("small-pool", 1, EXTENDED_GROUP_COUNT, 1350),
         ("inbound-then-pause", 1, 0, 700),
+        ("pause-rotation", 1, 0, 700),
+        ("moving-pause-rotation", 1, 0, 700),
     ] {
-        let measure_run = || {
-            let seed = rand::random();
-            let result = testbed.measure_attack(&read_attack(name), seed);
-            (seed, result.unwrap_or_else(|error| panic!("{name}, seed {seed}: {error}")))
-        };
-        let measure_group = |_| {
-            thread::scope(|scope| {
-                [(); RUN_COUNT].map(|()| scope.spawn(measure_run)).map(|run| run.join().unwrap())
-            })
-        };
-        let runs = Vec::from_iter((0..group_count).flat_map(measure_group));
+        let mut groups = (0..EXTENDED_GROUP_COUNT).map(|index| measure_group(testbed, name, index));
+        let mut runs = Vec::from_iter(groups.by_ref().take(group_count).flatten());
+        if runs.iter().any(|(_, run)| is_late(run)) {
+            runs.extend(groups.flatten());
+        }
         let (mut total, mut late_seeds) = (Measurement::default(), Vec::new());
         let maximum_sum_ms: u64 = runs.iter().map(|(_, run)| run.get_percentile_ms(100)).sum();
         let mean_maximum_ms = maximum_sum_ms / runs.len() as u64;
         for (seed, run) in runs {
-            late_seeds.extend((run.get_percentile_ms(100) >= 2000).then_some(seed));
+            late_seeds.extend(is_late(&run).then_some(seed));
             total.merge_runs(run);
         }
         let summary = format!(
@@ -73,6 +90,20 @@ fn named_attacks_keep_the_deadline() {
         );
         assert!(late_seeds.len() <= max_late_count, "{summary}");
         assert!(mean_maximum_ms < mean_limit_ms, "{summary}");
+    }
+}
+
+/// Each round can fail by chance, so the latency has no bound. With 10 victims among 27 validators,
+/// about 1% of the runs have a late bundle.
+#[test]
+#[ignore = "takes up to 30 minutes of CPU time"]
+#[should_panic(expected = "a bundle was late")]
+fn known_issue_few_bundles_are_late_under_a_fast_attacker() {
+    let testbed = create_testbed(FaultBounds::new(27, 2, 10).unwrap(), 4 * SECOND_US);
+    for (seed, run) in
+        (0..12).flat_map(|index| measure_group(testbed, "equivocation-with-inbound-loss", index))
+    {
+        assert!(run.get_percentile_ms(100) < 2000, "a bundle was late with seed {seed}: {run}");
     }
 }
 

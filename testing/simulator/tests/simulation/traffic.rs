@@ -261,6 +261,7 @@ fn executors_that_are_too_slow_fail_the_promises_but_keep_most_of_their_capacity
     // The load lasts 8 s, and the run 10 s more.
     let answered_per_second = (8 * 40_000 - report.unanswered_count) / 18;
     assert!(answered_per_second >= 16_000 && report.sealed_percent < 110, "{report:?}");
+    // The capacity is 50% of the load.
     assert!(!is_within_promises(&report) && report.worst_window_percent >= 35, "{report:?}");
 }
 
