@@ -8,6 +8,9 @@
 
 **Fix.** It refuses repeated keys, checks every object against a schema of exact types (`true` is an `int` in Python), and requires the plain form of amounts,
 ids and hexadecimal strings. A later format or an unreadable file exits with 2, as in `pelham verify`. `docs/receipts.md` states the rule.
-I first refused receipts with an `operation`, which it cannot check. That would have broken valid ones, so it prints that this field is not verified.
+It cannot check an `operation`, whose encoding the page does not specify. At first it printed that, but exited with 0, so a script accepted a forged one.
+It now exits with 2 and prints nothing as valid, or with 1 if the entry is a payment. A model tester also found that a malformed genesis made a true receipt "invalid"; that is exit code 2 too.
 
-**Test.** `test_a_receipt_with_unverified_text_is_refused`. No cost.
+**Test.** `test_a_receipt_with_unverified_text_is_refused` and `test_an_operation_and_a_malformed_genesis_are_unverifiable`.
+
+**Cost.** The submitter's receipt of a change needs `pelham verify`, or the deletion of that field.

@@ -146,6 +146,7 @@ class ExamplesTest(unittest.TestCase):
             ('"creditor": 1', '"creditor": true', 1),
             ('"format_version": 1', '"format_version": 2', 0),
             ('"format_version": 1', '"format_version": 3', 2),
+            ('"format_version": 1', '"format_version": 1, "operation": {"set_timing": 1}', 1),
         ]:
             with self.subTest(replacement):
                 self.assertIn(original, text)
@@ -155,6 +156,17 @@ class ExamplesTest(unittest.TestCase):
                     *("--genesis", self.directory / "genesis.json"),
                     expected_exit_code=exit_code,
                 )
+
+    def test_an_operation_and_a_malformed_genesis_are_unverifiable(self) -> None:
+        path, genesis = self.directory / "change.json", self.directory / "genesis.json"
+        config = self.directory / "operator/client.toml"
+        run_command(PELHAM_PROGRAM, "currency", "add", "CHF", "--config", config, "--receipt", path)
+        verify = (sys.executable, EXAMPLES_DIRECTORY / "verify_receipt.py", path, "--genesis")
+        self.assertEqual(run_command(*verify, genesis, expected_exit_code=2), "")
+        path.write_text(json.dumps(replace_value(self.load_json("change.json"), "operation", None)))
+        self.assertIn("valid: ", run_command(*verify, genesis))
+        for malformed_genesis in [path, config]:
+            run_command(*verify, malformed_genesis, expected_exit_code=2)
 
     def test_only_a_rejection_exits_with_1(self) -> None:
         result = self.settle_payment("unsaved", "1", "--receipt", "/dev/full", exit_code=3)

@@ -19,6 +19,7 @@ from py_ecc.optimized_bls12_381.optimized_pairing import pairing
 
 JsonObject = dict[str, Any]
 
+MALFORMED_INPUT_ERRORS = (ValueError, LookupError, TypeError, AttributeError, struct.error)
 CIPHERSUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"
 MEMBER_KEYS = ("validator_key", "client_key", "ring_key", "ring_possession", "share_key")
 OUTCOMES = (
@@ -68,7 +69,7 @@ RECEIPT_SCHEMA = {
 
 
 class UnverifiableError(Exception):
-    """The receipt has a later format, and may be valid."""
+    """The receipt may be valid, but this program cannot tell."""
 
 
 def require_condition(condition: bool, message: str) -> None:
@@ -83,6 +84,17 @@ def build_unique_object(pairs: list[tuple[str, object]]) -> JsonObject:
 
 def load_document(path: Path) -> JsonObject:
     return dict(json.loads(path.read_bytes(), object_pairs_hook=build_unique_object))
+
+
+def load_genesis(path: Path) -> JsonObject:
+    """Raises UnverifiableError for a malformed file, which says nothing about the receipt."""
+    try:
+        genesis = load_document(path)
+        compute_network_id(genesis)
+        decode_hex(genesis["committee_key"], 96)
+    except MALFORMED_INPUT_ERRORS as error:
+        raise UnverifiableError(f"{path} is no genesis: {error!r}") from error
+    return genesis
 
 
 def check_schema(value: object, schema: object, name: str) -> None:
@@ -221,6 +233,12 @@ def verify_receipt(genesis: JsonObject, receipt: JsonObject) -> None:
         require_condition(decode_hex(later["previous_header"]) == digest, "the chain is broken")
         digest = compute_header_digest(network_id, later)
     verify_certificate(genesis["committee_key"], digest, proof["certificate"])
+    if receipt.get("operation") is not None:
+        is_change = receipt["entry"]["instruction"]["currency"] == "XXX"
+        require_condition(is_change, "the receipt of a payment has an operation")
+        raise UnverifiableError(
+            "only `pelham verify` checks operation; delete that field to verify the entry alone"
+        )
 
 
 def compute_payload_hash(opening: JsonObject | None, plaintext_hash: bytes) -> bytes:
@@ -249,19 +267,17 @@ def main() -> int:
     parser.add_argument("--payload", type=Path, help="also check that this file is the payload")
     arguments = parser.parse_args()
     try:
-        receipt = load_document(arguments.receipt)
-        verify_receipt(load_document(arguments.genesis), receipt)
+        genesis, receipt = load_genesis(arguments.genesis), load_document(arguments.receipt)
+        verify_receipt(genesis, receipt)
         if arguments.payload:
             verify_payload(receipt, arguments.payload.read_bytes())
     except (OSError, UnverifiableError) as error:
         print(f"cannot verify: {error}", file=sys.stderr)
         return 2
-    except (ValueError, LookupError, TypeError, AttributeError, struct.error) as error:
+    except MALFORMED_INPUT_ERRORS as error:
         print(f"invalid: {error}")
         return 1
     print(f"valid: {json.dumps(receipt['entry'])}")
-    if receipt.get("operation") is not None:
-        print("not verified: operation, which only `pelham verify` checks")
     return 0
 
 
