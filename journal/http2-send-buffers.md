@@ -8,4 +8,4 @@
 
 **Fix.** The buffer is one chunk, so a stream without a permit holds at most 32 KiB.
 
-**Test.** Only the tester's reproduction script. The project has no test of its own for this.
+**Test.** `http2_responses_beyond_the_send_buffer_hold_their_permits`, which fails with the default buffer.

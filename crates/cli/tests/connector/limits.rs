@@ -2,7 +2,7 @@
 
 use std::{
     io::{BufRead, BufReader, Read, Write},
-    net::TcpStream,
+    net::{SocketAddr, TcpStream},
     thread,
     time::{Duration, Instant},
 };
@@ -15,6 +15,10 @@ use crate::{
     process::TestConnector,
     support::{TIMEOUT, TestCluster, wait_until},
 };
+
+const LARGE_PAGE_PATH: &str = "/v1/transfers?payloads=true&direction=outgoing";
+/// The HTTP/2 setting of a window of 4 MiB for each stream.
+const LARGE_INITIAL_WINDOW: [u8; 6] = [0, 4, 0, 64, 0, 0];
 
 fn build_batch(transfer_count: usize, payload_bytes: usize) -> Value {
     let payload = BASE64_STANDARD.encode(vec![7; payload_bytes]);
@@ -29,6 +33,15 @@ fn send_head(connector: &TestConnector, method_and_path: &str, headers: &str) ->
     let authorization = &connector.authorization;
     write!(socket, "{method_and_path} HTTP/1.1\r\nhost: test\r\nauthorization: {authorization}\r\n{headers}\r\n").unwrap();
     socket
+}
+
+fn connect_with_buffer(connector: &TestConnector, receive_buffer_bytes: usize) -> TcpStream {
+    let address: SocketAddr = connector.url.trim_start_matches("http://").parse().unwrap();
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    socket.set_recv_buffer_size(receive_buffer_bytes).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    socket.connect(&address.into()).unwrap();
+    socket.into()
 }
 
 fn read_status(socket: &TcpStream) -> u16 {
@@ -139,15 +152,79 @@ fn unread_http2_responses_hold_their_permits_until_their_streams_are_reset() {
     client.wait_for_frames(BlockedClient::HEADERS, 1);
 }
 
+/// A response that moved into a large send buffer would hold memory and no permit.
+#[test]
+fn http2_responses_beyond_the_send_buffer_hold_their_permits() {
+    let cluster = TestCluster::start();
+    let connector = start_with_large_page(&cluster, 2);
+    let mut client = BlockedClient::connect(&connector);
+    client.write_frame(BlockedClient::SETTINGS, 0, 0, &LARGE_INITIAL_WINDOW);
+    client.write_frame(BlockedClient::WINDOW_UPDATE, 0, 0, &(1u32 << 30).to_be_bytes());
+    let is_refused = (0..200).any(|_| {
+        client.send_request(&connector, LARGE_PAGE_PATH);
+        // A tenth of each response keeps the write timeout from elapsing.
+        client.socket.read_exact(&mut [0; 16 << 10]).unwrap();
+        connector.get_path(LARGE_PAGE_PATH).status == 429
+    });
+    assert!(is_refused, "200 unread responses left a permit free");
+}
+
+/// Returns a connector whose [`LARGE_PAGE_PATH`] has `payload_count` payloads of 64 KiB.
+fn start_with_large_page(cluster: &TestCluster, payload_count: usize) -> TestConnector {
+    let connector = TestConnector::start(cluster, 0, "--timeout 60");
+    connector.post_body("/v1/batches", build_batch(payload_count, 65_536)).expect_json(200);
+    wait_until("one page has all payloads", || {
+        let size_bytes = connector.get_path(LARGE_PAGE_PATH).expect_text(200).len();
+        (size_bytes > payload_count * 87_000).then_some(())
+    });
+    connector
+}
+
+/// The send buffer takes over 15 s to drain by a third.
+#[test]
+fn a_consumer_that_reads_slowly_without_a_pause_gets_a_large_page() {
+    let cluster = TestCluster::start();
+    let connector = start_with_large_page(&cluster, 12);
+    let (mut socket, mut response) = (connect_with_buffer(&connector, 4096), Vec::new());
+    let headers = format!("connection: close\r\nauthorization: {}", connector.authorization);
+    write!(socket, "GET {LARGE_PAGE_PATH} HTTP/1.1\r\nhost: test\r\n{headers}\r\n\r\n").unwrap();
+    for _ in 0..60 {
+        (&socket).take(2000).read_to_end(&mut response).unwrap();
+        thread::sleep(Duration::from_millis(250));
+    }
+    socket.read_to_end(&mut response).unwrap();
+    assert!(response.len() > 12 * 87_000, "the response ends after {} bytes", response.len());
+}
+
+/// On a slow link, a ping arrives only after all that the send buffer holds.
+#[test]
+fn http2_connection_outlasts_a_ping_that_is_answered_late() {
+    let cluster = TestCluster::create();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let mut client = BlockedClient::connect(&connector);
+    client.write_frame(BlockedClient::SETTINGS, 0, 0, &LARGE_INITIAL_WINDOW);
+    for pause_s in [0, 22] {
+        thread::sleep(Duration::from_secs(pause_s));
+        client.send_request(&connector, "/v1/none");
+        client.wait_for_frames(BlockedClient::HEADERS, 1);
+    }
+}
+
 #[test]
 fn stream_of_a_consumer_that_has_vanished_is_closed() {
     let cluster = TestCluster::start();
     let connector = TestConnector::start(&cluster, 0, "");
     let socket = send_head(&connector, "GET /v1/stream?wait_ms=1000", "");
-    assert_eq!((read_status(&socket), read_gauge(&connector, "open_streams")), (200, 1));
-    let drop_every_packet = socket2::SockFilter::new(0x06, 0, 0, 0);
-    socket2::SockRef::from(&socket).attach_filter(&[drop_every_packet]).unwrap();
-    wait_until("the stream is closed", || {
+    let mut client = BlockedClient::connect(&connector);
+    client.write_frame(BlockedClient::SETTINGS, 0, 0, &LARGE_INITIAL_WINDOW);
+    client.send_request(&connector, "/v1/stream?wait_ms=1000");
+    client.wait_for_frames(BlockedClient::HEADERS, 1);
+    assert_eq!((read_status(&socket), read_gauge(&connector, "open_streams")), (200, 2));
+    for socket in [&socket, &client.socket] {
+        let drop_every_packet = socket2::SockFilter::new(0x06, 0, 0, 0);
+        socket2::SockRef::from(socket).attach_filter(&[drop_every_packet]).unwrap();
+    }
+    wait_until("the streams are closed", || {
         (read_gauge(&connector, "open_streams") == 0).then_some(())
     });
 }
@@ -156,13 +233,7 @@ fn stream_of_a_consumer_that_has_vanished_is_closed() {
 fn response_that_fits_in_the_socket_buffer_outlasts_a_closed_window() {
     let cluster = TestCluster::create();
     let connector = TestConnector::start(&cluster, 0, "");
-    let address: std::net::SocketAddr =
-        connector.url.trim_start_matches("http://").parse().unwrap();
-    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
-    socket.set_recv_buffer_size(2048).unwrap();
-    socket.connect(&address.into()).unwrap();
-    let (mut socket, mut response) = (TcpStream::from(socket), String::new());
-    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let (mut socket, mut response) = (connect_with_buffer(&connector, 2048), String::new());
     let headers = format!("connection: close\r\nauthorization: {}", connector.authorization);
     write!(socket, "GET /openapi.json HTTP/1.1\r\nhost: test\r\n{headers}\r\n\r\n").unwrap();
     thread::sleep(Duration::from_secs(15));
@@ -175,8 +246,7 @@ fn http2_streams_that_share_a_slow_connection_are_not_reset() {
     let cluster = TestCluster::create();
     let connector = TestConnector::start(&cluster, 0, "");
     let mut client = BlockedClient::connect(&connector);
-    let large_initial_window = [0, 4, 0, 16, 0, 0];
-    client.write_frame(BlockedClient::SETTINGS, 0, 0, &large_initial_window);
+    client.write_frame(BlockedClient::SETTINGS, 0, 0, &LARGE_INITIAL_WINDOW);
     (0..100).for_each(|_| client.send_request(&connector, "/openapi.json"));
     client.wait_for_frames(BlockedClient::HEADERS, 100);
     for _ in 0..30 {
@@ -248,17 +318,20 @@ fn send_batch_during_overload(connector: &TestConnector) -> bool {
         });
         thread::sleep(Duration::from_secs(3));
         let started_at = Instant::now();
-        let second =
-            scope.spawn(move || (connector.post_body("/v1/batches", batch), started_at.elapsed()));
+        let second = scope.spawn(|| (connector.post_body("/v1/batches", batch), Instant::now()));
         let was_stalled = wait_until("the second batch stalls or ends", || {
             let is_stalled = connector.post_body("/v1/batches", build_batch(0, 0)).status == 429;
             (is_stalled || second.is_finished()).then_some(is_stalled)
         });
-        let (response, elapsed) = second.join().unwrap();
+        let (stalled_at, (response, ended_at)) = (Instant::now(), second.join().unwrap());
         if response.status == 429 {
             return false;
         }
+        let (elapsed, stall_time) = (ended_at - started_at, ended_at - stalled_at);
+        assert!(elapsed >= Duration::from_secs(6), "{elapsed:?} is less than the timeout");
         assert!(elapsed < Duration::from_secs(17), "{elapsed:?} is about three timeouts or more");
+        // A stall begins after a wait of 2 s, so 4 s remain of one timeout, and 10 s of two.
+        assert!(stall_time < Duration::from_secs(9), "the batch was stalled for {stall_time:?}");
         let response = response.expect_json(200);
         let results = response["results"].as_array().unwrap();
         assert_eq!(results.iter().filter(|result| result["outcome"] == "unknown").count(), 10_000);

@@ -15,7 +15,7 @@ use std::{
 use axum::Router;
 use futures_util::TryFutureExt;
 use hyper::{
-    Request, Version,
+    Request,
     body::Incoming,
     server::conn::{http1, http2},
     service::{Service as _, service_fn},
@@ -71,6 +71,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(75);
 /// Without a limit the kernel buffers megabytes, and hides a consumer that has stopped reading.
 const SEND_BUFFER_BYTES: u32 = 256 * 1024;
+/// An HTTP/2 ping waits behind the send buffer, which takes this long to drain at 14 kbit/s.
+const PING_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_READ_BUFFER_BYTES: usize = 64 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -260,7 +262,7 @@ async fn serve_socket(
     socket.set_nodelay(true)?;
     let peer = socket.peer_addr()?;
     let stream_signal = Arc::new(AtomicBool::new(false));
-    let socket = CallerSocket { stream: socket, needs_user_timeout: stream_signal.clone() };
+    let socket = CallerSocket::new(socket, stream_signal.clone());
     let mut socket = TimeoutStream::new(socket);
     socket.set_write_timeout(Some(WRITE_TIMEOUT));
     let socket = Box::pin(socket);
@@ -283,8 +285,7 @@ async fn serve_http(
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer);
-        // In HTTP/2, pings detect a consumer that has vanished.
-        if request.uri().path() == "/v1/stream" && request.version() != Version::HTTP_2 {
+        if request.uri().path() == "/v1/stream" {
             stream_signal.store(true, Ordering::Relaxed);
         }
         router.call(request).map_ok(ChunkedBody::wrap_response)
@@ -297,7 +298,7 @@ async fn serve_http(
             // What is in this buffer holds no permit.
             .max_send_buf_size(CHUNK_BYTES)
             .keep_alive_interval(WRITE_TIMEOUT)
-            .keep_alive_timeout(WRITE_TIMEOUT)
+            .keep_alive_timeout(PING_TIMEOUT)
             .serve_connection(TokioIo::new(stream), service);
         return watcher.watch(connection).await.map_err(io::Error::other);
     }

@@ -1,7 +1,11 @@
-//! A socket that gets a `TCP_USER_TIMEOUT` once it carries an event stream.
+//! A socket whose send buffer hides neither a consumer that has vanished nor a slow one's progress.
 //!
-//! The send buffer of a slow stream would hide a consumer that has vanished for minutes. Other
-//! responses must not have that timeout, because it also ends a slow reader's closed window.
+//! It gets a `TCP_USER_TIMEOUT` once it carries an event stream, which can take minutes to fill the
+//! buffer. Other responses must not have that timeout, because it also ends a slow reader's closed
+//! window.
+//!
+//! Linux reports a socket as writable only once a third of its buffer is free, which on a slow link
+//! takes longer than the write timeout. So a blocked write is also retried on a timer.
 
 use std::{
     io::{self, IoSlice},
@@ -10,21 +14,36 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
+    time::Duration,
 };
 
-use rustix::net::sockopt::set_tcp_user_timeout;
+use rustix::{
+    io::Errno,
+    net::{SendAncillaryBuffer, SendFlags, sendmsg, sockopt::set_tcp_user_timeout},
+};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
+    time::{Sleep, sleep},
 };
 
 use super::response::WRITE_TIMEOUT;
 
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
 pub(super) struct CallerSocket {
-    pub stream: TcpStream,
+    stream: TcpStream,
     /// Set when an event stream starts, and cleared by the next write.
-    pub needs_user_timeout: Arc<AtomicBool>,
+    needs_user_timeout: Arc<AtomicBool>,
+    /// Exists while `stream` is not writable. It stays elapsed until the send buffer is full again.
+    retry_timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl CallerSocket {
+    pub fn new(stream: TcpStream, needs_user_timeout: Arc<AtomicBool>) -> Self {
+        Self { stream, needs_user_timeout, retry_timer: None }
+    }
 }
 
 impl AsyncRead for CallerSocket {
@@ -54,7 +73,20 @@ impl AsyncWrite for CallerSocket {
         if self.needs_user_timeout.swap(false, Relaxed) {
             set_tcp_user_timeout(&self.stream, WRITE_TIMEOUT.as_millis() as u32)?;
         }
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        let result = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        if result.is_ready() {
+            self.retry_timer = None;
+            return result;
+        }
+        loop {
+            let start_timer = || Box::pin(sleep(WRITE_RETRY_INTERVAL));
+            ready!(self.retry_timer.get_or_insert_with(start_timer).as_mut().poll(context));
+            let mut control = SendAncillaryBuffer::default();
+            match sendmsg(&self.stream, slices, &mut control, SendFlags::NOSIGNAL) {
+                Err(Errno::AGAIN) => self.retry_timer = None,
+                result => return Poll::Ready(Ok(result?)),
+            }
+        }
     }
 
     fn is_write_vectored(&self) -> bool {
