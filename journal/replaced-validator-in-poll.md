@@ -23,4 +23,4 @@ Each vacant index lowers the permitted f + k, so it now lowers the count too. A 
 **Cost.** A poll asks 54 of 120 validators in place of 44, and a command 77. With three of six validators down, only `--validator` reads work. A new client polls twice after a committee change.
 
 **What remains.** The count is at most q, so that a running ledger always takes payments. It is then too low if q <= f + 2k, which of the default bounds only n = 3 has; there no count can work, because the two validators that may be stale are as many as must suffice.
-It is also too low after a change that raises k and replaces more than the genesis's k. The batched check of a bank's own ids keeps f + k + 1, so that q answers decide it against f liars; it can be stale until the next poll, for up to 10 s.
+It is also too low after a change that raises k and replaces more than the genesis's k. For the batched check of a bank's own ids, see `replaced-validator-denies-own-id.md`.

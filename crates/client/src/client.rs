@@ -289,7 +289,7 @@ impl Client {
     }
 
     /// Returns whether this member's `id` has an entry, on the word of f + 1 validators, or of
-    /// f + k + 1 if it has none. It needs no receipt, and so no archive.
+    /// f + 2k + 1 if it has none. It needs no receipt, and so no archive.
     pub async fn has_entry(&self, id: TransferId) -> Result<bool, ReadError> {
         self.reader.has_entry(id, self.submitter.get_result_height()).await
     }

@@ -6,16 +6,17 @@ use std::{
     time::Duration,
 };
 
-use pelham_client::ReadOptions;
+use pelham_client::{Client, ReadOptions};
 use pelham_cluster::{ChildProcess, Signal};
 use pelham_tls::{Identity, stream::Listener};
 use pelham_types::{
-    AccountId, CertifiedConfiguration, Network, ValidatorKeys,
+    AccountId, CertifiedConfiguration, Network, TransferId, ValidatorKeys,
     client_protocol::{ClientRequest, MAX_MESSAGE_BYTES, ServerMessage},
     wire,
 };
+use tokio::{runtime::Runtime, time::timeout};
 
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
 
 /// Answers like the genesis validator `index` after it has lost its peers at `certified`.
 async fn serve_old_state(
@@ -45,6 +46,10 @@ async fn serve_old_state(
                     ClientRequest::Configuration { min_height } if min_height <= height => {
                         ServerMessage::Configuration(certified.clone().into())
                     }
+                    ClientRequest::Presence { ids, min_height } => ServerMessage::Presence {
+                        has_entry: vec![false; ids.len()],
+                        certified_height: min_height,
+                    },
                     _ => continue,
                 };
                 writer.write_message(&wire::encode_message(&(id, response))).await.ok();
@@ -53,9 +58,13 @@ async fn serve_old_state(
     }
 }
 
-/// Reads while only a replaced validator and two stale ones answer, and returns the exit code.
-fn read_from_stale_validators(is_new_epoch_revealed: bool) -> Option<i32> {
-    let (mut test, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
+/// Starts a cluster whose validator 0 is replaced, but answers from before that, as do 1 and 2.
+/// Also returns two clients of member 0 whose last poll was just before the change.
+fn start_stale_validators(
+    runtime: &Runtime,
+    is_new_epoch_revealed: bool,
+) -> (TestCluster, [Client; 2]) {
+    let mut test = TestCluster::start();
     let _context = runtime.enter();
     let client = test.cluster.create_client(AccountId(0)).unwrap();
     let fetch_configuration =
@@ -66,10 +75,15 @@ fn read_from_stale_validators(is_new_epoch_revealed: bool) -> Option<i32> {
     });
     let before = fetch_configuration();
     let (card, replaced) = test.start_candidate(0);
+    let outdated_clients = [(); 2].map(|()| {
+        let client = test.cluster.create_client(AccountId(0)).unwrap();
+        runtime.block_on(client.fetch_recent_configuration(Duration::ZERO)).unwrap();
+        client
+    });
     test.apply_change(&format!("committee change --replace {card}"));
     test.wait_for_epoch(0..6, 1);
     drop(replaced);
-    let after = crate::support::wait_until("the configuration has the new epoch", || {
+    let after = wait_until("the configuration has the new epoch", || {
         Some(fetch_configuration()).filter(|x| x.configuration.committee.epoch.get_number() == 1)
     });
     test.kill_validators([1, 2]);
@@ -77,6 +91,13 @@ fn read_from_stale_validators(is_new_epoch_revealed: bool) -> Option<i32> {
     for (keys, certified) in keys.into_iter().zip([before, others.clone(), others]) {
         runtime.spawn(serve_old_state(Network::clone(test.cluster.get_network()), keys, certified));
     }
+    (test, outdated_clients)
+}
+
+/// Reads while only a replaced validator and two stale ones answer, and returns the exit code.
+fn read_from_stale_validators(is_new_epoch_revealed: bool) -> Option<i32> {
+    let runtime = Runtime::new().unwrap();
+    let (mut test, _) = start_stale_validators(&runtime, is_new_epoch_revealed);
     let payment = "transfer --to 4 --amount 1 --currency EUR";
     let height = test.run_json("cluster/members/3", payment, 0)["height"].as_u64();
 
@@ -99,8 +120,20 @@ fn three_stale_validators_establish_nothing_although_none_reveals_the_new_epoch(
 }
 
 #[test]
+fn stale_validators_cannot_deny_an_own_id_to_a_client_with_a_recent_poll() {
+    let runtime = Runtime::new().unwrap();
+    let (mut test, [first, second]) = start_stale_validators(&runtime, false);
+    let id = TransferId::from_u128(u128::MAX / 7);
+    test.run_as(0, &format!("transfer --to 4 --amount 1 --currency EUR --id {id}")).expect_exit(0);
+    assert!(wait_until("there is an answer", || runtime.block_on(first.has_entry(id)).ok()));
+    test.signal_validators(Signal::STOP);
+    let lookup = async { timeout(Duration::from_secs(3), second.has_entry(id)).await };
+    assert!(!matches!(runtime.block_on(lookup), Ok(Ok(_))));
+}
+
+#[test]
 fn an_idle_client_finds_the_committee_when_half_of_its_validators_are_replaced() {
-    let (mut test, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
+    let (mut test, runtime) = (TestCluster::start(), Runtime::new().unwrap());
     let _context = runtime.enter();
     let client = test.cluster.create_client(AccountId(0)).unwrap();
     runtime.block_on(client.fetch_recent_configuration(Duration::ZERO)).unwrap();

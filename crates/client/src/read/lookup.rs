@@ -1,6 +1,6 @@
 //! Look-ups of transfer ids.
 //!
-//! An absence needs answers from f + k + 1 validators, and most ids that a bank checks are absent.
+//! An absence needs answers from f + 2k + 1 validators, and most ids that a bank checks are absent.
 //! So one request asks about many of the member's own ids, and only those that have an entry cost a
 //! look-up of their own.
 
@@ -28,6 +28,8 @@ const MAX_RECEIPT_LOOKUPS: usize = 64;
 
 /// The validators whose claims of an absence count were the current ones at most this long ago.
 const MAX_COMMITTEE_AGE: Duration = Duration::from_secs(10);
+/// Requires a new poll. An age of zero would make it a strict one, which is slower.
+const MIN_POLL_AGE: Duration = Duration::from_nanos(1);
 
 /// Receives the height up to which an id is absent, or `None` if it has an entry.
 type Waiter = oneshot::Sender<Result<Option<Height>, ReadError>>;
@@ -44,6 +46,13 @@ struct LookupQuery {
     debtor: AccountId,
     id: TransferId,
     min_height: Height,
+}
+
+struct PresenceClaims {
+    claim_count: usize,
+    /// For each id, the claims that it has an entry.
+    present_counts: Vec<usize>,
+    lowest_height: Height,
 }
 
 impl Default for LookupBatcher {
@@ -207,6 +216,32 @@ impl Reader {
         min_height: Height,
     ) -> Result<Vec<Option<Height>>, ReadError> {
         self.poll_ahead(MAX_COMMITTEE_AGE).await?;
+        let is_absent = |count: usize| count < self.endpoint.network.bounds.get_weak_quorum();
+        loop {
+            let (keys, required_count) = (self.list_validator_keys(), self.get_poll_claim_count());
+            let PresenceClaims { claim_count, present_counts, lowest_height } =
+                self.collect_presence(ids.clone(), min_height, required_count).await?;
+            // Fewer claims of an absence suffice only if none is from a replaced validator.
+            if present_counts.iter().any(|&x| is_absent(x) && claim_count - x < required_count) {
+                Box::pin(self.poll_validators(MIN_POLL_AGE, self.get_deadline())).await?;
+                if self.list_validator_keys() != keys {
+                    continue;
+                }
+            }
+            // At least f + 1 validators have answered, so one is honest.
+            self.record_height(lowest_height);
+            let heights = present_counts.iter().map(|&x| is_absent(x).then_some(lowest_height));
+            return Ok(heights.collect());
+        }
+    }
+
+    /// Collects at least `required_count` claims, and more until they decide each of `ids`.
+    async fn collect_presence(
+        &self,
+        ids: Vec<TransferId>,
+        min_height: Height,
+        required_count: usize,
+    ) -> Result<PresenceClaims, ReadError> {
         let (id_count, bounds) = (ids.len(), self.endpoint.network.bounds);
         let verify = |response| match response {
             ServerMessage::Presence { has_entry, certified_height }
@@ -218,16 +253,14 @@ impl Reader {
         };
         let mut fetch = self.start_fetch(ClientRequest::Presence { ids, min_height }, None);
         let (mut present_counts, mut lowest_height) = (vec![0; id_count], Height::MAX);
-        while !is_decided(&present_counts, fetch.answered.len(), bounds) {
-            let (has_entry, height) =
-                fetch.next_answer(count_required_claims(bounds), verify).await?;
+        while fetch.answered.len() < required_count
+            || !is_decided(&present_counts, fetch.answered.len(), bounds)
+        {
+            let (has_entry, height) = fetch.next_answer(required_count, verify).await?;
             present_counts.iter_mut().zip(has_entry).for_each(|(sum, x)| *sum += usize::from(x));
             lowest_height = lowest_height.min(height);
         }
-        let is_absent = |&count: &usize| count < bounds.get_weak_quorum();
-        // At least f + 1 validators have answered, so one is honest.
-        self.record_height(lowest_height);
-        Ok(present_counts.iter().map(|count| is_absent(count).then_some(lowest_height)).collect())
+        Ok(PresenceClaims { claim_count: fetch.answered.len(), present_counts, lowest_height })
     }
 }
 

@@ -10,6 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use pelham_tls::PublicKey;
 use pelham_types::{Digest, Height, client_protocol::ClientRequest};
 use tokio::{
     sync::Semaphore,
@@ -105,19 +106,15 @@ impl Reader {
         }
         let permit = timeout_at(deadline, self.poller.poll_permit.acquire()).await;
         let _permit = permit.map_err(|_| self.build_timeout_error(cause))?;
-        let list_validator_keys = || {
-            let validators = self.endpoint.validator_order.iter();
-            Vec::from_iter(validators.map(|&index| self.endpoint.find_validator_key(index)))
-        };
         while !self.poller.is_recent(max_age, called_at) {
             if !self.endpoint.is_configuration_proved(1) {
                 // Too few validators may be left at the addresses of the genesis.
                 self.read_configuration(0, None, deadline).await?;
             }
-            let (started_at, validator_keys) = (Instant::now(), list_validator_keys());
+            let (started_at, validator_keys) = (Instant::now(), self.list_validator_keys());
             // Too few validators of the known committee may be left to end the poll.
             let wait_for_other_committee = async {
-                while list_validator_keys() == validator_keys {
+                while self.list_validator_keys() == validator_keys {
                     sleep(COMMITTEE_CHECK_INTERVAL).await;
                     self.prove_configuration(deadline).await.ok();
                 }
@@ -128,7 +125,7 @@ impl Reader {
                 () = wait_for_other_committee => continue,
             }
             self.prove_configuration(deadline).await?;
-            if list_validator_keys() == validator_keys {
+            if self.list_validator_keys() == validator_keys {
                 *self.poller.started_at.lock() = Some(started_at);
                 if max_age.is_zero() {
                     *self.poller.strict_started_at.lock() = Some(started_at);
@@ -136,6 +133,11 @@ impl Reader {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn list_validator_keys(&self) -> Vec<Option<PublicKey>> {
+        let validators = self.endpoint.validator_order.iter();
+        validators.map(|&index| self.endpoint.find_validator_key(index)).collect()
     }
 
     /// Raises the known height to the highest header of enough validators.
