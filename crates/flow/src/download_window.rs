@@ -3,12 +3,19 @@
 //! The window holds what was recently delivered within a *horizon* of about half a second, whether
 //! the link or the validators limit that. So a response takes about that long at any bandwidth, and
 //! one that takes twice as long is worth a hedge.
+//!
+//! On a very slow link even the smallest request takes longer, and copies would keep every response
+//! from ending. A replica that trickles looks the same. So after a stall, while bytes are arriving,
+//! requests are *paced*: one for each delivery, and one *probe* at doubling intervals.
 
 use std::collections::VecDeque;
 
 use crate::config::{
     INITIAL_DOWNLOAD_BYTES, MAX_DOWNLOAD_BYTES, MAX_HEDGE_FACTOR, MIN_PART_BYTES, PARTS_PER_WINDOW,
 };
+
+/// The longest time between two probes.
+const MAX_PROBE_INTERVAL_US: u64 = 60_000_000;
 
 /// The state of a [`DownloadWindow`] when a request was sent.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +36,16 @@ pub struct DownloadWindow {
     recent_deliveries: VecDeque<(u64, usize)>,
     /// The last delivery or stall, or the time since which bytes are in flight if that is later.
     waiting_since_us: u64,
+    /// From a stall until a delivery that takes at most the stall timeout.
+    pacing: Option<Pacing>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Pacing {
+    next_request_at_us: u64,
+    probe_interval_us: u64,
+    /// Until then, the last delivery shows that the link is busy, even between two responses.
+    busy_until_us: u64,
 }
 
 impl DownloadWindow {
@@ -42,6 +59,7 @@ impl DownloadWindow {
             delivered_bytes: 0,
             recent_deliveries: VecDeque::new(),
             waiting_since_us: 0,
+            pacing: None,
         }
     }
 
@@ -105,6 +123,27 @@ impl DownloadWindow {
             let min_rate = self.bytes_per_us.min(MIN_PART_BYTES as f64 / self.get_horizon_us());
             self.bytes_per_us = min_rate.max(self.get_usable_rate() / 4.0);
             self.waiting_since_us = now_us;
+            let probe_interval_us = self.get_stall_timeout_us();
+            let pacing = Pacing { next_request_at_us: now_us, probe_interval_us, busy_until_us: 0 };
+            self.pacing.get_or_insert(pacing);
+        }
+    }
+
+    /// Returns whether requests are paced. `is_receiving` tells whether any response has partly arrived.
+    pub fn is_paced(&self, now_us: u64, is_receiving: bool) -> bool {
+        self.pacing.is_some_and(|pacing| is_receiving || now_us < pacing.busy_until_us)
+    }
+
+    /// Returns whether a paced request is due.
+    pub fn is_request_due(&self, now_us: u64) -> bool {
+        self.pacing.is_none_or(|pacing| now_us >= pacing.next_request_at_us)
+    }
+
+    /// Postpones the next paced request, if one was due.
+    pub fn record_paced_request(&mut self, now_us: u64) {
+        if let Some(pacing) = self.pacing.as_mut().filter(|x| now_us >= x.next_request_at_us) {
+            pacing.next_request_at_us = now_us + pacing.probe_interval_us;
+            pacing.probe_interval_us = MAX_PROBE_INTERVAL_US.min(2 * pacing.probe_interval_us);
         }
     }
 
@@ -120,6 +159,11 @@ impl DownloadWindow {
         self.delivered_bytes += size_bytes as u64;
         self.waiting_since_us = now_us;
         self.min_latency_us = Some(self.min_latency_us.unwrap_or(u64::MAX).min(latency_us));
+        let probe_interval_us = MAX_PROBE_INTERVAL_US.min(2 * latency_us);
+        let (next_request_at_us, busy_until_us) = (now_us, now_us + probe_interval_us / 2);
+        let is_slow = self.pacing.is_some() && latency_us > self.get_stall_timeout_us();
+        self.pacing =
+            is_slow.then_some(Pacing { next_request_at_us, probe_interval_us, busy_until_us });
         let horizon_us = self.get_horizon_us();
         self.recent_deliveries.push_back((now_us, size_bytes));
         while self.recent_deliveries.pop_front_if(|x| x.0 + (horizon_us as u64) < now_us).is_some()

@@ -56,6 +56,12 @@ struct ConnectionHandle {
     partial_bytes: Arc<AtomicUsize>,
 }
 
+impl ConnectionHandle {
+    fn is_receiving(&self) -> bool {
+        !self.requests.is_closed() && self.partial_bytes.load(Ordering::Relaxed) > 0
+    }
+}
+
 pub(super) struct ConnectionPool {
     endpoint: Arc<Endpoint>,
     connections: Mutex<BTreeMap<ValidatorIndex, ConnectionHandle>>,
@@ -90,9 +96,12 @@ impl ConnectionPool {
 
     /// Returns whether a large message of `validator` has partly arrived.
     pub fn is_receiving(&self, validator: ValidatorIndex) -> bool {
-        self.connections.lock().get(&validator).is_some_and(|connection| {
-            !connection.requests.is_closed() && connection.partial_bytes.load(Ordering::Relaxed) > 0
-        })
+        self.connections.lock().get(&validator).is_some_and(ConnectionHandle::is_receiving)
+    }
+
+    /// The same for any validator.
+    pub fn is_any_receiving(&self) -> bool {
+        self.connections.lock().values().any(ConnectionHandle::is_receiving)
     }
 
     fn get_connection(&self, validator: ValidatorIndex) -> mpsc::Sender<Request> {

@@ -32,6 +32,8 @@ const MAX_RETAINED_BYTES: usize = 32 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The read timeout leaves time for at least this many requests of a part.
 const MIN_REQUESTS_PER_TIMEOUT: u32 = 3;
+/// The read timeouts that a part may take while requests are paced, because a replica can trickle for ever.
+const MAX_PACED_TIMEOUT_COUNT: u32 = 30;
 
 tokio::task_local! {
     /// The queue of the stream for which this task reads, from [`Downloads::create_queue`].
@@ -143,7 +145,7 @@ impl SharedState {
 
 impl Reader {
     /// Returns the stored payloads of `entries`. Fails if one part takes the read timeout, or if no
-    /// read of this client receives anything for that long.
+    /// read of this client receives anything for that long, unless the link is slow but busy.
     pub(super) async fn download_payloads(
         &self,
         entries: &[CertifiedEntry],
@@ -163,7 +165,10 @@ impl Reader {
             }
             let active_at_us = started_at_us.max(self.downloads.state.lock().delivered_at_us);
             let idle_time = Duration::from_micros(self.replicas.get_time_us() - active_at_us);
-            if download.parts.is_empty() && idle_time >= self.endpoint.options.read_timeout {
+            if download.parts.is_empty()
+                && idle_time >= self.endpoint.options.read_timeout
+                && !self.may_exceed_timeout(idle_time)
+            {
                 return Err(self.build_timeout_error("no validator has sent any payload"));
             }
             tokio::select! {
@@ -174,6 +179,18 @@ impl Reader {
             }
         }
         Ok(download.results.drain(..).flatten().collect())
+    }
+
+    /// Returns whether a large read goes on after a `wait` of over the read timeout. A new attempt
+    /// would only compete with the responses that are arriving.
+    pub(super) fn may_exceed_timeout(&self, wait: Duration) -> bool {
+        wait / MAX_PACED_TIMEOUT_COUNT < self.endpoint.options.read_timeout && self.is_paced()
+    }
+
+    fn is_paced(&self) -> bool {
+        let (now_us, is_receiving) =
+            (self.replicas.get_time_us(), self.connections.is_any_receiving());
+        self.downloads.state.lock().window.is_paced(now_us, is_receiving)
     }
 }
 
@@ -205,6 +222,7 @@ impl<'a> Download<'a> {
     fn start_part(&mut self) -> Option<Arc<Part<'a>>> {
         let Self { reader, number, entries, .. } = *self;
         let is_blocked = self.parts.iter().any(|part| part.state.lock().has_left_window);
+        let is_paced = reader.is_paced();
         let mut state = reader.downloads.state.lock();
         if self.unsent.is_empty() || is_blocked {
             if state.remove_read(number) {
@@ -226,7 +244,11 @@ impl<'a> Download<'a> {
             size_bytes += entry_bytes;
         }
         let started_at_us = reader.replicas.get_time_us();
-        state.window.try_reserve_bytes(started_at_us, size_bytes).then_some(())?;
+        let is_due = !is_paced || state.window.is_request_due(started_at_us);
+        (is_due && state.window.try_reserve_bytes(started_at_us, size_bytes)).then_some(())?;
+        if is_paced {
+            state.window.record_paced_request(started_at_us);
+        }
         if state.queues.len() > 1 {
             state.queues.rotate_left(1);
             reader.downloads.window_signal.notify_waiters();
@@ -332,6 +354,8 @@ impl Part<'_> {
         let stall_timeout_us = self.reader.downloads.state.lock().window.get_stall_timeout_us();
         now_us >= requested_at_us + self.get_min_hedge_delay_us()
             && (now_us < self.started_at_us + stall_timeout_us / 2 || !self.is_splittable())
+            && (!self.reader.is_paced()
+                || self.reader.downloads.state.lock().window.is_request_due(now_us))
     }
 
     fn get_min_hedge_delay_us(&self) -> u64 {
@@ -342,6 +366,9 @@ impl Part<'_> {
 
     pub fn record_request(&self, validator: ValidatorIndex) {
         let now_us = self.reader.replicas.get_time_us();
+        if self.reader.is_paced() {
+            self.reader.downloads.state.lock().window.record_paced_request(now_us);
+        }
         let mark = self.reader.downloads.state.lock().window.mark_request(now_us);
         self.state.lock().marks.insert(validator, mark);
     }

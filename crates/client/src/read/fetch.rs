@@ -12,7 +12,7 @@ use pelham_types::{
     MemberSet, ProofError, ValidatorIndex,
     client_protocol::{ClientRequest, Refusal, ServerMessage},
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     Reader,
@@ -128,7 +128,15 @@ impl<'a> Fetch<'a> {
             missing_count = target_count.saturating_sub(answer_count).max(1);
             self.cause = format!("only {answer_count} of {target_count} validators agreed");
         }
-        let (deadline, peers) = (self.deadline, self.peers);
+        let (deadline, peers, reader) = (self.deadline, self.peers, self.reader);
+        let is_part = self.part.is_some();
+        let wait_for_timeout = async {
+            sleep_until(deadline).await;
+            let get_wait = || reader.endpoint.options.read_timeout + deadline.elapsed();
+            while is_part && reader.may_exceed_timeout(get_wait()) {
+                sleep(Duration::from_micros(PACING_INTERVAL_US)).await;
+            }
+        };
         let read = async {
             loop {
                 let (validator, response, tracker) = self.next_response(missing_count).await;
@@ -150,8 +158,12 @@ impl<'a> Fetch<'a> {
                 }
             }
         };
-        let result = timeout_at(deadline, read).await;
-        result.map_err(|_| self.reader.build_timeout_error(&self.cause))?
+        let result = tokio::select! {
+            biased;
+            result = read => Some(result),
+            () = wait_for_timeout => None,
+        };
+        result.ok_or_else(|| self.reader.build_timeout_error(&self.cause))?
     }
 
     /// Sends requests and hedges for `missing_count` answers, until any response arrives.

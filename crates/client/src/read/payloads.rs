@@ -139,7 +139,15 @@ impl Reader {
             && (count_payload_bytes(entries) <= MAX_COPY_BYTES || self.downloads.is_idle());
         match charged_bytes {
             0 => Ok(Vec::new()),
-            1..=MAX_COPY_BYTES => self.fetch_part(entries, validator, is_urgent, None).await,
+            1..=MAX_COPY_BYTES => {
+                match self.fetch_part(entries, validator, is_urgent, None).await {
+                    // Its own copies may fill a slow link.
+                    Err(ReadError::Timeout { .. }) if self.connections.is_any_receiving() => {
+                        self.download_payloads(entries, validator, false).await
+                    }
+                    result => result,
+                }
+            }
             _ => self.download_payloads(entries, validator, is_urgent).await,
         }
     }

@@ -37,7 +37,8 @@ impl Link {
         let ((mut requests, mut client), (mut responses, mut server)) =
             (client.split(), server.split());
         let forward_responses = async {
-            let mut buffer = vec![0; 8192];
+            // Like packets, the turns of a slow link are short.
+            let mut buffer = vec![0; (self.bytes_per_second as usize / 50).clamp(1448, 8192)];
             while let Ok(length @ 1..) = responses.read(&mut buffer).await {
                 let sent_at = {
                     let (free_at, byte_count) = &mut *self.state.lock();
@@ -59,6 +60,15 @@ impl Link {
 
 /// Returns a client that reaches each validator over its element of `links`.
 async fn create_remote_client(fixture: &Fixture, links: [&Arc<Link>; 6]) -> Client {
+    let options = ClientOptions { read_timeout: TIMEOUT, ..Default::default() };
+    create_remote_client_with(fixture, links, options).await
+}
+
+async fn create_remote_client_with(
+    fixture: &Fixture,
+    links: [&Arc<Link>; 6],
+    options: ClientOptions,
+) -> Client {
     let mut genesis = fixture.network.genesis.clone();
     for (member, link) in genesis.members.iter_mut().zip(links.map(Arc::clone)) {
         let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -71,7 +81,6 @@ async fn create_remote_client(fixture: &Fixture, links: [&Arc<Link>; 6]) -> Clie
         });
     }
     let key = fixture.chain.lock().keys.client_keys[usize::from(MEMBER)].clone();
-    let options = ClientOptions { read_timeout: TIMEOUT, ..Default::default() };
     Client::new(Arc::new(Network::new(genesis).unwrap()), MEMBER, key, options).unwrap()
 }
 
@@ -84,6 +93,10 @@ async fn certify_backlog(fixture: &Fixture, bundle_count: usize) -> Vec<Certifie
 
 async fn check_payloads(client: &Client, entries: &[CertifiedEntry]) {
     let payloads = client.get_payloads(entries, ReadOptions::default()).await.unwrap();
+    compare_payloads(&payloads, entries);
+}
+
+fn compare_payloads(payloads: &[PayloadResult], entries: &[CertifiedEntry]) {
     assert_eq!(payloads.len(), entries.len());
     for (payload, entry) in payloads.iter().zip(entries) {
         let PayloadResult::Available(bytes) = payload else { panic!("{payload:?}") };
@@ -138,13 +151,35 @@ async fn small_read_overtakes_a_backlog_of_the_same_client() {
     assert!(link.get_byte_count() < backlog.len() * PAYLOAD_BYTES * 3 / 4);
 }
 
-/// One payload takes 13 s alone, but the first window shares the link among all of them.
-#[tokio::test]
-#[should_panic(expected = "Timeout")]
-async fn known_issue_large_payloads_time_out_on_a_link_that_carries_one_within_the_timeout() {
-    let (fixture, link) = (Fixture::start().await, Link::new(5000.0));
-    let bundle = fixture.chain.lock().generate_bundle(MEMBER, 8, 65_536);
+/// Reads `payload_count` payloads, with retries like a stream's. Returns the number of times that
+/// each was downloaded.
+async fn read_over_slow_link(link: &Arc<Link>, payload_count: usize, payload_bytes: usize) -> f64 {
+    let fixture = Fixture::start().await;
+    let bundle = fixture.chain.lock().generate_bundle(MEMBER, payload_count, payload_bytes);
     fixture.certify_block(vec![bundle]);
     let block = fixture.create_client(MEMBER).get_block(1, ReadOptions::default()).await.unwrap();
-    check_payloads(&create_remote_client(&fixture, [&link; 6]).await, &block.entries).await;
+    let client = create_remote_client_with(&fixture, [link; 6], ClientOptions::default()).await;
+    for attempt in 1.. {
+        match client.get_payloads(&block.entries, ReadOptions::default()).await {
+            Ok(payloads) => {
+                compare_payloads(&payloads, &block.entries);
+                break;
+            }
+            Err(error) => assert!(attempt < 8, "{error}"),
+        }
+    }
+    link.get_byte_count() as f64 / (payload_count * payload_bytes) as f64
+}
+
+/// One payload takes 4 s alone, and all of them take three times the read timeout.
+#[tokio::test]
+async fn large_payloads_cross_a_link_of_128_kilobits_with_few_copies() {
+    let factor = read_over_slow_link(&Link::new(16_000.0), 8, 65_536).await;
+    assert!(factor < 6.0, "each payload was downloaded {factor} times");
+}
+
+/// A small read is hedged without a window, and its six copies take longer than the read timeout.
+#[tokio::test]
+async fn a_small_read_crosses_a_link_that_its_copies_fill() {
+    read_over_slow_link(&Link::new(7000.0), 1, 32_000).await;
 }

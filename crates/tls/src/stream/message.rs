@@ -90,6 +90,7 @@ impl Connection {
             TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES)),
             TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES)),
         }
+        let progress_gauge = self.stream.get_ref().0.get_progress_gauge();
         let (input, output) = tokio::io::split(self.stream);
         let reader = MessageReader {
             input,
@@ -98,7 +99,7 @@ impl Connection {
             budget: self.receive_budget,
             permit: None,
             progressed_at: Instant::now(),
-            progress_gauge: None,
+            progress_gauge,
         };
         (reader, MessageWriter { output, buffer: BytesMut::new() })
     }
@@ -115,7 +116,7 @@ pub struct MessageReader {
     permit: Option<OwnedSemaphorePermit>,
     /// The time at which `permit` was acquired, or at which bytes have last arrived under it.
     progressed_at: Instant,
-    progress_gauge: Option<Arc<AtomicUsize>>,
+    progress_gauge: super::socket::ProgressGauge,
 }
 
 /// A message that counts toward its sender's budget until it is dropped.
@@ -138,10 +139,10 @@ impl MessageReader {
     pub async fn read_message(&mut self) -> Result<Option<Bytes>, NetworkError> {
         loop {
             if let Some(message) = self.take_message()? {
+                if let Some(gauge) = self.progress_gauge.get() {
+                    gauge.store(self.buffer.len(), Ordering::Relaxed);
+                }
                 return Ok(Some(message));
-            }
-            if let Some(gauge) = &self.progress_gauge {
-                gauge.store(self.buffer.len(), Ordering::Relaxed);
             }
             let announced_bytes = self.buffer.first_chunk().map_or(0, |x| u32::from_le_bytes(*x));
             if let (Some(budget), None) = (&self.budget, &self.permit)
@@ -167,9 +168,10 @@ impl MessageReader {
         self.max_message_bytes = max_message_bytes;
     }
 
-    /// Keeps `gauge` at the number of bytes that have arrived of an incomplete message.
+    /// Keeps `gauge` at about the number of bytes that have arrived of an incomplete message. Only
+    /// the first call has an effect.
     pub fn set_progress_gauge(&mut self, gauge: Arc<AtomicUsize>) {
-        self.progress_gauge = Some(gauge);
+        _ = self.progress_gauge.set(gauge);
     }
 
     async fn read_bytes(&mut self) -> io::Result<usize> {

@@ -3,7 +3,8 @@
 use std::io::{self, ErrorKind, IoSlice};
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
-use std::sync::{Arc, Weak};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -90,7 +91,10 @@ async fn connect_address(source_ip: Option<IpAddr>, remote: SocketAddr) -> io::R
 
 /// A socket that an [`EvictionHandle`] can close, whatever its owner is waiting for.
 #[derive(Debug)]
-pub(crate) struct SharedSocket(Arc<Mutex<SocketState>>);
+pub(crate) struct SharedSocket(Arc<Mutex<SocketState>>, ProgressGauge);
+
+/// Once set, the socket adds the bytes that it reads, also those of an incomplete TLS record.
+pub(super) type ProgressGauge = Arc<OnceLock<Arc<AtomicUsize>>>;
 
 #[derive(Debug)]
 struct SocketState {
@@ -121,7 +125,7 @@ impl SharedSocket {
         _ = setsockopt(&stream, options::TcpRtoMinUs, &MIN_RETRANSMISSION_MARGIN_US);
         let (wakers, is_evicted) = Default::default();
         let stream = Some(Box::pin(TimeoutWriter::new(stream)));
-        Ok(Self(Arc::new(Mutex::new(SocketState { stream, wakers, is_evicted }))))
+        Ok(Self(Arc::new(Mutex::new(SocketState { stream, wakers, is_evicted })), Arc::default()))
     }
 
     /// Linux grows the buffer to hold the low watermark. `SO_RCVBUF` would instead disable its
@@ -141,6 +145,10 @@ impl SharedSocket {
     pub(super) fn set_write_timeout(&self, timeout: Duration) {
         let Some(stream) = &mut self.0.lock().stream else { return };
         stream.as_mut().set_timeout_pinned(Some(timeout));
+    }
+
+    pub(super) fn get_progress_gauge(&self) -> ProgressGauge {
+        Arc::clone(&self.1)
     }
 
     pub(super) fn create_eviction_handle(&self) -> EvictionHandle {
@@ -190,7 +198,13 @@ impl AsyncRead for SharedSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.poll_stream(context, Direction::Read, |x, context| x.poll_read(context, buffer))
+        let filled_bytes = buffer.filled().len();
+        let result =
+            self.poll_stream(context, Direction::Read, |x, context| x.poll_read(context, buffer));
+        if let Some(gauge) = self.1.get() {
+            gauge.fetch_add(buffer.filled().len() - filled_bytes, Ordering::Relaxed);
+        }
+        result
     }
 }
 
