@@ -40,6 +40,4 @@ Hedging only on silence was rejected, because a replica that trickles is never s
 **Cost.** A read of over 32 KiB that meets a silent replica is hedged after twice its expected time, up to 1 s for a full window, in place of 220 to 880 ms. A new client needs about four round trips to reach 16 MiB in flight.
 None of this was measured at 120 validators.
 
-**What remains.** A model tester found that eight payloads of 64 KiB take 97 s at 256 kbit/s, where 16 s would do, and did not arrive in 197 s at 128 kbit/s (`large_payloads_stall_on_slow_link`).
-The likely cause is that the first window requests all of them, that a single payload cannot be split, and that its hedges and its retries compete with responses that are still arriving. No fix was tried.
-Closing a connection that carries only abandoned responses would be the next step. `known_issue_large_payloads_time_out_on_a_link_that_carries_one_within_the_timeout` is expected to fail.
+`thirteen_concurrent_readers_of_a_backlog_all_finish` came later. It was not seen to fail, because 0.3.0 cannot open the test's genesis. Slower links still stalled: see `large-payloads-on-slow-link.md`.

@@ -1,4 +1,4 @@
-//! `pelham watch` with a consumer that stalls or exits.
+//! `pelham watch` with a consumer that stalls or exits, and with many readers of a backlog.
 
 #![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
 
@@ -10,9 +10,12 @@ use std::{
     process::Stdio,
 };
 
+use pelham_client::Transfer;
 use pelham_cluster::{ChildProcess, Signal};
+use pelham_types::AccountId;
 use serde_json::Value;
-use support::{TIMEOUT, TestCluster};
+use support::{TIMEOUT, TestCluster, wait_until};
+use tokio::{runtime::Runtime, task::JoinSet};
 
 /// Their lines exceed the capacity of a pipe.
 const PAYMENT_COUNT: usize = 1000;
@@ -61,4 +64,46 @@ fn a_stalled_or_closed_pipe_neither_blocks_nor_aborts_nor_skips_a_transfer() {
     let (mut process, output) = start_watch(None);
     drop(output);
     assert_eq!(process.wait_for_exit(TIMEOUT).unwrap().code(), Some(2));
+}
+
+/// Each reader's payloads lie in many batches, each of which costs every holder a read.
+#[test]
+fn thirteen_concurrent_readers_of_a_backlog_all_finish() {
+    const BUNDLES_PER_DEBTOR: usize = 300;
+    let (test, runtime) = (TestCluster::start(), Runtime::new().unwrap());
+    let _context = runtime.enter();
+    let mut debtors = JoinSet::new();
+    for debtor in 0..6 {
+        let client = test.cluster.create_client(AccountId(debtor)).unwrap();
+        debtors.spawn(async move {
+            for _ in 0..BUNDLES_PER_DEBTOR {
+                let mut pending = Vec::new();
+                for creditor in (0..6).filter(|&creditor| creditor != debtor) {
+                    let transfer = Transfer::new(AccountId(creditor), "EUR".parse().unwrap(), 1);
+                    pending.push(client.submit(transfer.with_payload(vec![7; 100])).await.unwrap());
+                }
+                for result in pending {
+                    drop(result.await);
+                }
+            }
+        });
+    }
+    runtime.block_on(debtors.join_all());
+    let expected_count = 5 * BUNDLES_PER_DEBTOR;
+    let start_reader = |index: u16| {
+        let path = test.get_path(&format!("reader-{index}"));
+        let arguments = format!("watch --incoming --json --from 1 --count {expected_count}");
+        let mut command = test.build_client_command(index % 6, &arguments);
+        command.stdout(fs::File::create(&path).unwrap());
+        (ChildProcess::spawn(command).unwrap(), path)
+    };
+    for (mut process, path) in Vec::from_iter((0..13).map(start_reader)) {
+        let mut line_count = 0;
+        while line_count < expected_count {
+            line_count = wait_until("the reader prints a further transfer", || {
+                Some(fs::read_to_string(&path).unwrap().lines().count()).filter(|&x| x > line_count)
+            });
+        }
+        assert!(process.wait_for_exit(TIMEOUT).unwrap().success());
+    }
 }
