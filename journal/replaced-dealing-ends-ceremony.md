@@ -7,4 +7,4 @@
 **Why the ceremony cannot prevent it.** It has no agreement on the files, because the members have no common key and no network yet. A member that withdrew a published verdict could be made to disclose a live share.
 An exchange that keeps the first version of each file prevents it. Otherwise the copies in `pending/` show who signed two versions, and a new plan omits that member.
 
-**Test.** `known_issue_dealing_that_is_replaced_after_one_acceptance_ends_the_attempt` is expected to fail.
+**Test.** `known_issue_dealing_that_is_replaced_after_two_acceptances_ends_the_attempt` is expected to fail.

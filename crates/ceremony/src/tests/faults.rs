@@ -251,14 +251,14 @@ fn dealing_that_changes_after_acceptance_causes_no_accusation() {
 /// See `journal/replaced-dealing-ends-ceremony.md`.
 #[test]
 #[should_panic(expected = "the attempt has failed")]
-fn known_issue_dealing_that_is_replaced_after_one_acceptance_ends_the_attempt() {
+fn known_issue_dealing_that_is_replaced_after_two_acceptances_ends_the_attempt() {
     let fixture = Fixture::new();
     change_message(&fixture, |_: &mut Dealing, _, _| ());
     while !fixture.get_path("exchange/dealing/4.json").exists() {
         run_honest_members(&fixture);
     }
     fixture.run_member(0).unwrap();
-    assert!(fixture.get_path("exchange/verdict/0.json").exists());
+    assert!([0, 4].iter().all(|x| fixture.get_path(format!("exchange/verdict/{x}.json")).exists()));
     replace_message(&fixture, FAULTY, |dealing: &mut Dealing, _, _| dealing.echoes.clear());
     let run_without_faulty =
         |index| fixture.run_with_plan(&format!("run --directory ROOT/{index} --without 5"));

@@ -214,12 +214,19 @@ fn byzantine_share_on_a_later_header_does_not_hide_the_height_at_which_peers_wai
     let fixture = Fixture::new();
     let mut certifier = fixture.create_certifier();
     let [awaited, latest] = [512, 1024].map(|height| Header { height, ..HEADER });
-    for (signer, header) in [(0, latest), (5, latest), (1, awaited), (2, awaited), (3, awaited)] {
+    // The validator executes past the awaited height, and its later shares evict that one.
+    for height in [512].into_iter().chain(1024 - SHARES_PER_VALIDATOR as u64..=1024) {
+        let header = Header { height, ..HEADER };
+        certifier.signing.add_header(header);
+        certifier.signing.add_finalized(header.get_block_id());
+        certifier.take_messages();
+    }
+    for (signer, header) in [(5, latest), (1, awaited), (2, awaited), (3, awaited)] {
         let signer = ValidatorIndex(signer);
         certifier.add_share(signer, header, fixture.sign_header(signer, header), ShareKind::Final);
     }
     let share = fixture.sign_header(ValidatorIndex(0), awaited);
     let expected = Message::HeaderShare(Box::new(awaited), share, ShareKind::Final);
-    assert!(certifier.take_messages().contains(&expected));
+    assert_eq!(certifier.take_messages(), [expected]);
     assert!(certifier.has_work() && !certifier.has_unsent_messages());
 }
