@@ -1,6 +1,6 @@
 # A block version for changed rules
 
-Two fixes change what an existing operation does: the [size limit](large-configuration.md), and a [move under a plan](move-deletes-plan.md). Stored history must replay as before.
+Three fixes change what an existing operation does: the [size limit](large-configuration.md), a [move under a plan](move-deletes-plan.md), and the [limit on added validators](added-validators-stop-settlement.md). Stored history must replay as before.
 
 | option | why not, or why |
 | --- | --- |
@@ -14,6 +14,6 @@ current version, and adopts an earlier one like any other block. That needs f + 
 **Safety and liveness.** The rule only withholds votes, and the safety argument holds for any choice of votes. Every honest proposal has the current version, so to liveness an old one is an invalid proposal.
 In the round of the upgrade, logged votes are sent again, and a split round votes under further tags as before.
 
-**Test.** `block_of_an_earlier_version_gets_a_vote_only_by_adoption`. The golden histories of all releases replay.
+**Test.** `block_of_an_earlier_version_gets_a_vote_only_by_adoption`. The golden histories of all releases replay, and 500 fresh simulator seeds from 1799445700000 pass.
 
 **Cost.** One more hash of the batch list for each vote.

@@ -71,3 +71,36 @@ fn plan_keeps_the_quorum_reachable_and_the_payloads_readable() {
         }
     }
 }
+
+#[test]
+fn plan_keeps_a_quorum_of_validators_that_have_the_ledger() {
+    // Each added validator raises q = 4 by one.
+    let bounds = FaultBounds::from_validator_count(6).unwrap();
+    let genesis = DevelopmentNetwork::generate(bounds, &mut rand::rng()).genesis;
+    for (indexes, block_version, is_accepted) in [
+        (6..8, BlockVersion::V3, true),
+        (5..7, BlockVersion::V3, true),
+        (6..9, BlockVersion::V3, false),
+        (5..8, BlockVersion::V3, false),
+        (6..9, BlockVersion::V2, true),
+    ] {
+        let validators =
+            indexes.clone().map(|index| (ValidatorIndex(index), Some(generate_validator().into())));
+        let plan = Operation::PlanCommittee(ValidatorSetChange {
+            epoch_number: 1,
+            validators: validators.collect(),
+            byzantine_count: 1,
+            silenced_count: 1,
+        });
+        let context = OperationContext {
+            network_id: Digest::ZERO,
+            height: 1,
+            block_digest: Digest::ZERO,
+            block_version,
+            debtor: OPERATOR,
+            has_balance: &|_| false,
+        };
+        let result = Configuration::from_genesis(&genesis).apply_operation(&plan, &context);
+        assert_eq!(result.is_ok(), is_accepted, "{indexes:?} in {block_version:?}");
+    }
+}

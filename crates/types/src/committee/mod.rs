@@ -114,6 +114,11 @@ pub enum CommitteeError {
          first; change at most k = {silenced_count} at a time"
     )]
     TooManyReplacements { count: usize, silenced_count: u16 },
+    #[error(
+        "only {kept_count} of the planned validators keep their keys, but q = {quorum}, and a new one \
+         does not vote until it has loaded the ledger; add fewer at a time"
+    )]
+    TooFewKeptValidators { kept_count: usize, quorum: u16 },
     #[error("f cannot exceed {0}, its value in the genesis")]
     ByzantineCountAboveGenesis(usize),
     #[error("no committee change is planned")]
@@ -230,6 +235,16 @@ impl CommitteeState {
             plan: Some(Arc::new(Plan { height, validator_set })),
             ..*self
         })
+    }
+
+    /// Fails if the planned epoch could certify nothing before a new validator has the ledger.
+    pub fn check_kept_quorum(&self) -> Result<(), CommitteeError> {
+        let Some(Plan { validator_set, .. }) = self.plan.as_deref() else { return Ok(()) };
+        let changed = validator_set.list_changed_indexes(&self.epoch.validator_set);
+        let kept = validator_set.iter_validators().filter(|(index, _)| !changed.contains(*index));
+        let (kept_count, quorum) = (kept.count(), validator_set.quorum);
+        let error = CommitteeError::TooFewKeptValidators { kept_count, quorum };
+        (kept_count >= quorum.into()).then_some(()).ok_or(error)
     }
 
     /// Returns the state in which the planned epoch starts after the block `boundary`.

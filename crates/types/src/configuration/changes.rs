@@ -150,6 +150,9 @@ impl Configuration {
                     next.create_key_record(validator_info.validator_key)?;
                 }
                 next.committee = self.committee.plan_change(change, context.height)?;
+                if context.block_version >= BlockVersion::V3 {
+                    next.committee.check_kept_quorum()?;
+                }
             }
             Operation::ActivateCommittee(activation) => {
                 let boundary = BlockId { round: context.height, digest: context.block_digest };
