@@ -147,3 +147,14 @@ fn each_invalid_operation_names_its_reason() {
         assert!(error.to_string().contains(expected), "{operation:?}: {error}");
     }
 }
+
+/// See `journal/overlapping-approvals.md`.
+#[test]
+#[should_panic(expected = "no entry tells the two submissions apart")]
+fn known_issue_two_submissions_of_one_proposal_have_the_same_entries() {
+    let network = create_network();
+    let proposed = propose_funding(&network.id, &[0, 1, 2]);
+    let [first, second] =
+        [1, 2].map(|seed| proposed.sign_bundle(&network, OPERATOR, &create_key(seed)).0);
+    assert_ne!(first.instructions, second.instructions, "no entry tells the two submissions apart");
+}
