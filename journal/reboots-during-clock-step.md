@@ -20,7 +20,7 @@
 | inherit the time in both directions | a restart is the remedy for a clock that was ahead, and a slow start cannot move ledger time |
 
 **Tests.** `reboots_during_a_clock_step_do_not_move_ledger_time_while_f_plus_k_plus_one_keep_running` was the expected failure before.
-`restart_of_all_validators_during_a_clock_step_does_not_move_ledger_time` runs real processes under libfaketime, and fails with the earlier program. Unit tests cover both rules.
+`restart_of_all_validators_during_a_clock_step_moves_neither_ledger_time_nor_deadlines` runs real processes under libfaketime, and fails with the earlier program. Unit tests cover both rules.
 
 **Cost.** Ten writes a second to a tmpfs. If f + k + 1 validators started with slow clocks, they follow the correction only after 15 minutes, and a restart no longer shortens that unless the operator deletes the record.
 

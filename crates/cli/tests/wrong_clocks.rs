@@ -6,8 +6,9 @@ mod support;
 
 use std::{process::Command, time::UNIX_EPOCH};
 
+use pelham_client::Transfer;
 use pelham_cluster::stop_children;
-use pelham_types::AccountId;
+use pelham_types::{AccountId, CurrencyCode};
 use serde_json::Value;
 use support::{TestCluster, wait_until};
 
@@ -23,21 +24,26 @@ fn build_clock_environment(offset: &str) -> Vec<(String, String)> {
 
 #[test]
 #[ignore = "needs faketime on PATH"]
-fn restart_of_all_validators_during_a_clock_step_does_not_move_ledger_time() {
+fn restart_of_all_validators_during_a_clock_step_moves_neither_ledger_time_nor_deadlines() {
     let mut test = TestCluster::start();
     test.kill_validators(0..6);
     test.environment = build_clock_environment("+1d");
     test.start_validators(0..6);
-    let header = tokio::runtime::Runtime::new().unwrap().block_on(async {
+    let (header, client_time_ms) = tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = test.cluster.create_client(AccountId(0)).unwrap();
         let height = client.get_header(None, Default::default()).await.unwrap().header.height;
         // The next two blocks may have been proposed before the restart.
         let options = pelham_client::ReadOptions { validator: None, min_height: height + 3 };
-        client.get_header(None, options).await.unwrap().header
+        let header = client.get_header(None, options).await.unwrap().header;
+        // The first transfer makes the client read the validators' clocks.
+        client.submit(Transfer::new(AccountId(1), CurrencyCode(*b"EUR"), 1)).await.unwrap().await;
+        (header, client.get_time_ms())
     });
     stop_children(test.validators.drain(..).flatten());
     let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    assert!(header.time_ms.abs_diff(now_ms) < 600_000, "{} ms at {now_ms} ms", header.time_ms);
+    for time_ms in [header.time_ms, client_time_ms] {
+        assert!(time_ms.abs_diff(now_ms) < 600_000, "{time_ms} ms at {now_ms} ms");
+    }
 }
 
 #[test]

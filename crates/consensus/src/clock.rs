@@ -47,6 +47,11 @@ impl GuardedClock {
         self.offset_ms.get_or_insert(compute_offset_ms(now_us, unix_ms));
     }
 
+    /// Returns the guarded Unix time at `now_us`, without a new reading. `None` before the first.
+    pub fn get_unix_ms(&self, now_us: u64) -> Option<u64> {
+        Some((self.offset_ms? + i128::from(now_us / 1000)).clamp(0, u64::MAX.into()) as u64)
+    }
+
     pub fn get_accepted_reading(&self) -> Option<(u64, u64)> {
         self.accepted_reading
     }
@@ -78,7 +83,7 @@ impl GuardedClock {
             self.accepted_reading = Some((now_us, wall_clock_ms));
         }
         self.offset_ms = Some(offset_ms);
-        (offset_ms + i128::from(now_us / 1000)).clamp(0, u64::MAX.into()) as u64
+        self.get_unix_ms(now_us).expect("the offset has just been set")
     }
 
     /// Moves `offset_ms` toward `wall_offset_ms` as far as an honest validator's clock confirms.

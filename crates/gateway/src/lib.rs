@@ -101,6 +101,8 @@ pub struct Gateway {
     _pusher_tasks: JoinSet<()>,
     message_filter: OnceLock<MessageFilter>,
     metrics: Mutex<GatewayMetrics>,
+    /// The validator's guarded Unix time, and when that applied.
+    validator_time: Mutex<Option<(u64, std::time::Instant)>>,
     /// The origin of the gateway's clock.
     started_at: Instant,
 }
@@ -161,6 +163,7 @@ impl Gateway {
             is_polling_overdue: Mutex::default(),
             subscribed_header: Mutex::default(),
             metrics: Mutex::default(),
+            validator_time: Mutex::default(),
             started_at,
         });
         let heights = gateway.certified_height.clone();
@@ -177,6 +180,12 @@ impl Gateway {
     pub fn record_proposable_batches(&self, ids: &[BatchId]) {
         self.state.record_proposable_batches(ids);
         self.pusher.record_available_batches(ids);
+    }
+
+    /// Records that the validator would have dated a block of `instant` with `unix_ms`. Clients get
+    /// that time in place of the wall clock's, which may have stepped.
+    pub fn record_time(&self, unix_ms: u64, instant: std::time::Instant) {
+        *self.validator_time.lock() = Some((unix_ms, instant));
     }
 
     /// See [`GatewayState::list_debts_ms`].

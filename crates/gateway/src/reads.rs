@@ -163,7 +163,10 @@ impl Gateway {
                 self.execute_read(member, ClientRequest::Header { height: None, min_height: 0 })?
             }
             ClientRequest::Clock => {
-                let time_ms = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+                let time_ms = match *self.validator_time.lock() {
+                    Some((time_ms, at)) => time_ms.saturating_add(at.elapsed().as_millis() as u64),
+                    None => UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64),
+                };
                 ServerMessage::Clock { time_ms }
             }
             _ => return Err(Refusal::Invalid("the request is not a read".into())),

@@ -7,7 +7,7 @@ use std::{
     fs::File,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    time::{Instant, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use pelham_types::{Digest, ValidatorIndex, wire};
@@ -50,6 +50,11 @@ impl Clock {
             monotonic_us: self.started_at.elapsed().as_micros() as u64,
             unix_ms: unix_ms.saturating_add_signed(self.unix_offset_ms),
         }
+    }
+
+    /// Returns the instant of `now`, a result of [`Self::read_time`].
+    pub fn to_instant(&self, now: Now) -> Instant {
+        self.started_at + Duration::from_micros(now.monotonic_us)
     }
 
     /// Returns the current Unix time according to the record, if the wall clock is ahead of it and

@@ -118,6 +118,8 @@ pub struct Output {
     pub proposable_batches: Vec<BatchId>,
     /// The current round, for the gateway.
     pub round: Round,
+    /// The Unix time with which the validator dates blocks, for the gateway.
+    pub unix_ms: Option<u64>,
     /// The bundles that still wait, for [`BundleInbox::replace_replica`](crate::BundleInbox::replace_replica).
     pub bundle_queue: Option<BundleQueue>,
     /// The proof of a later epoch. The driver enters it after sending `transmissions`.
