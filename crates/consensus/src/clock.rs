@@ -4,9 +4,10 @@
 //! advances with the monotonic clock, and follows a step of the wall clock only if the step is
 //! small, if the proposals of f + k + 1 validators confirm it, or if it has lasted for a long time.
 //! A step forward also needs that fewer than f + k + 1 proposals contradict it, because any number
-//! of validators may have booted during the step, and those cannot check it.
+//! of validators may have booted during the step, and those cannot check it. That rule applies only
+//! to a *corroborated* time, with which q proposals have agreed since the machine's boot.
 
-use pelham_types::{FaultBounds, MAX_CLOCK_SKEW_MS, ValidatorIndex};
+use pelham_types::{FaultBounds, MAX_CLOCK_SKEW_MS, MemberSet, ValidatorIndex};
 
 /// A step up to this size is followed at once.
 const MAX_UNCONFIRMED_STEP_MS: i128 = 2000;
@@ -16,14 +17,17 @@ pub const STEP_CONFIRMATION_TIMEOUT_US: u64 = 15 * 60 * 1_000_000;
 
 /// A wall clock, checked against the monotonic clock. An *offset* is Unix time minus monotonic time.
 pub(crate) struct GuardedClock {
-    confirmation_count: usize,
+    bounds: FaultBounds,
+    /// The indexes that are not vacant.
+    validators: MemberSet,
+    is_corroborated: bool,
     /// `None` before the first reading.
     offset_ms: Option<i128>,
     /// The timestamp of each validator's latest proposal, and the offset when it first arrived.
     proposals: Vec<Option<(u64, i128)>>,
     /// The wall clock's offset while it is not followed, and the time at which that offset began.
     pending_step: Option<(i128, u64)>,
-    /// The latest reading at which the time was the wall clock's: monotonic and Unix time.
+    /// The latest reading at which a corroborated time was the wall clock's: monotonic and Unix time.
     accepted_reading: Option<(u64, u64)>,
 }
 
@@ -32,9 +36,11 @@ fn compute_offset_ms(now_us: u64, unix_ms: u64) -> i128 {
 }
 
 impl GuardedClock {
-    pub fn new(bounds: FaultBounds) -> Self {
+    pub fn new(bounds: FaultBounds, validators: MemberSet) -> Self {
         Self {
-            confirmation_count: bounds.get_unimpaired_quorum(),
+            bounds,
+            validators,
+            is_corroborated: false,
             offset_ms: None,
             proposals: vec![None; bounds.validator_count],
             pending_step: None,
@@ -42,9 +48,10 @@ impl GuardedClock {
         }
     }
 
-    /// Takes `unix_ms` in place of the first reading of the wall clock.
+    /// Takes the corroborated `unix_ms` in place of the first reading of the wall clock.
     pub fn inherit_time(&mut self, now_us: u64, unix_ms: u64) {
         self.offset_ms.get_or_insert(compute_offset_ms(now_us, unix_ms));
+        self.is_corroborated = true;
     }
 
     /// Returns the guarded Unix time at `now_us`, without a new reading. `None` before the first.
@@ -52,13 +59,19 @@ impl GuardedClock {
         Some((self.offset_ms? + i128::from(now_us / 1000)).clamp(0, u64::MAX.into()) as u64)
     }
 
+    /// Returns whether the time is corroborated, and ignores a step forward of the wall clock.
+    pub fn is_ignoring_forward_step(&self) -> bool {
+        self.is_corroborated && self.pending_step.map(|(ms, _)| ms) > self.offset_ms
+    }
+
     pub fn get_accepted_reading(&self) -> Option<(u64, u64)> {
         self.accepted_reading
     }
 
-    /// Returns the same clock for another committee.
-    pub fn with_bounds(self, bounds: FaultBounds) -> Self {
-        Self { offset_ms: self.offset_ms, pending_step: self.pending_step, ..Self::new(bounds) }
+    /// Continues from `previous`, the clock of the last epoch.
+    pub fn continue_clock(&mut self, previous: Self) {
+        (self.offset_ms, self.pending_step) = (previous.offset_ms, previous.pending_step);
+        self.is_corroborated = previous.is_corroborated;
     }
 
     /// Records the timestamp of `sender`'s proposal. A repeat changes nothing.
@@ -73,6 +86,7 @@ impl GuardedClock {
     pub fn read_unix_ms(&mut self, now_us: u64, wall_clock_ms: u64) -> u64 {
         let wall_offset_ms = compute_offset_ms(now_us, wall_clock_ms);
         let mut offset_ms = self.offset_ms.unwrap_or(wall_offset_ms);
+        self.is_corroborated = self.is_corroborated || self.has_agreeing_quorum(offset_ms);
         if (wall_offset_ms - offset_ms).abs() > MAX_UNCONFIRMED_STEP_MS {
             offset_ms = self.apply_confirmations(offset_ms, wall_offset_ms);
         }
@@ -80,10 +94,15 @@ impl GuardedClock {
             || now_us >= self.track_step(now_us, wall_offset_ms - offset_ms, wall_offset_ms)
         {
             (offset_ms, self.pending_step) = (wall_offset_ms, None);
-            self.accepted_reading = Some((now_us, wall_clock_ms));
+            self.accepted_reading = self.is_corroborated.then_some((now_us, wall_clock_ms));
         }
         self.offset_ms = Some(offset_ms);
         self.get_unix_ms(now_us).expect("the offset has just been set")
+    }
+
+    fn has_agreeing_quorum(&self, offset_ms: i128) -> bool {
+        let is_near = |(_, ms): &&(u64, i128)| ms.abs_diff(offset_ms) <= MAX_CLOCK_SKEW_MS.into();
+        self.proposals.iter().flatten().filter(is_near).count() >= self.bounds.quorum
     }
 
     /// Moves `offset_ms` toward `wall_offset_ms` as far as an honest validator's clock confirms.
@@ -92,13 +111,19 @@ impl GuardedClock {
     /// they confirm a step back only if they are near the wall clock.
     fn apply_confirmations(&self, offset_ms: i128, wall_offset_ms: i128) -> i128 {
         let mut offsets_ms: Vec<_> = self.proposals.iter().flatten().map(|(_, ms)| *ms).collect();
+        if self.is_corroborated && wall_offset_ms > offset_ms {
+            // A validator without a proposal contradicts the step, so arrival order cannot decide.
+            offsets_ms.resize(self.validators.len().max(offsets_ms.len()), offset_ms);
+        }
         offsets_ms.sort_unstable();
-        let Some(high_index) = offsets_ms.len().checked_sub(self.confirmation_count) else {
+        let confirmation_count = self.bounds.get_unimpaired_quorum();
+        let Some(high_index) = offsets_ms.len().checked_sub(confirmation_count) else {
             return offset_ms;
         };
-        let (low_ms, high_ms) = (offsets_ms[self.confirmation_count - 1], offsets_ms[high_index]);
+        let (low_ms, high_ms) = (offsets_ms[confirmation_count - 1], offsets_ms[high_index]);
         if wall_offset_ms > offset_ms {
-            offset_ms.max(high_ms.min(low_ms).min(wall_offset_ms))
+            let confirmed_ms = if self.is_corroborated { high_ms.min(low_ms) } else { high_ms };
+            offset_ms.max(confirmed_ms.min(wall_offset_ms))
         } else if low_ms + MAX_UNCONFIRMED_STEP_MS < offset_ms
             && low_ms <= wall_offset_ms + i128::from(MAX_CLOCK_SKEW_MS)
         {
@@ -131,11 +156,17 @@ mod tests {
     const YEAR_MS: u64 = 365 * 86_400_000;
     const STEPPED_MS: [u64; 2] = [START_MS + YEAR_MS, START_MS - YEAR_MS];
 
+    fn create_clock(validator_count: usize) -> GuardedClock {
+        let bounds = FaultBounds::from_validator_count(validator_count).unwrap();
+        GuardedClock::new(bounds, bounds.iter_members().collect())
+    }
+
     /// Returns a clock for f = 1 and k = 1 that read `START_MS` at monotonic time 0.
     fn start_clock() -> GuardedClock {
-        let mut clock = GuardedClock::new(FaultBounds::from_validator_count(6).unwrap());
+        let mut clock = create_clock(6);
         assert_eq!(clock.read_unix_ms(0, START_MS), START_MS);
         ValidatorIndex::iter_first(6).for_each(|sender| clock.record_proposal(0, sender, START_MS));
+        assert_eq!(clock.read_unix_ms(0, START_MS), START_MS);
         clock
     }
 
@@ -149,6 +180,7 @@ mod tests {
         for stepped_ms in STEPPED_MS {
             let mut clock = start_clock();
             clock.proposals[5] = None;
+            clock.validators.remove(ValidatorIndex(5));
             clock.record_proposal(0, ValidatorIndex(1), stepped_ms);
             clock.record_proposal(0, ValidatorIndex(2), stepped_ms);
             assert_eq!(clock.read_unix_ms(1_000_000, stepped_ms + 1000), START_MS + 1000);
@@ -167,8 +199,34 @@ mod tests {
     }
 
     #[test]
+    fn missing_proposals_contradict_a_step_after_a_restart_or_a_committee_change() {
+        let (mut restarted, mut continued) = (create_clock(6), create_clock(6));
+        restarted.inherit_time(0, START_MS);
+        continued.continue_clock(start_clock());
+        let stepped_ms = START_MS + YEAR_MS;
+        for mut clock in [restarted, continued] {
+            (1..4).for_each(|index| clock.record_proposal(0, ValidatorIndex(index), stepped_ms));
+            assert_eq!(clock.read_unix_ms(0, stepped_ms), START_MS);
+            assert!(clock.is_ignoring_forward_step());
+            clock.record_proposal(0, ValidatorIndex(4), stepped_ms);
+            assert_eq!(clock.read_unix_ms(0, stepped_ms), stepped_ms);
+            assert!(!clock.is_ignoring_forward_step());
+        }
+    }
+
+    #[test]
+    fn minority_that_booted_with_slow_clocks_records_no_time_and_follows_the_correction() {
+        let (mut clock, slow_ms) = (create_clock(7), START_MS - 60_000);
+        (0..3).for_each(|index| clock.record_proposal(0, ValidatorIndex(index), slow_ms));
+        (3..7).for_each(|index| clock.record_proposal(0, ValidatorIndex(index), START_MS));
+        assert_eq!(clock.read_unix_ms(0, slow_ms), slow_ms);
+        assert_eq!(clock.get_accepted_reading(), None);
+        assert_eq!(clock.read_unix_ms(0, START_MS), START_MS);
+    }
+
+    #[test]
     fn wall_clock_that_is_ahead_of_the_inherited_time_is_an_unconfirmed_step() {
-        let mut clock = GuardedClock::new(FaultBounds::from_validator_count(6).unwrap());
+        let mut clock = create_clock(6);
         clock.inherit_time(0, START_MS);
         assert_eq!(clock.read_unix_ms(1_000_000, START_MS + YEAR_MS), START_MS + 1000);
         assert_eq!(clock.get_accepted_reading(), None);

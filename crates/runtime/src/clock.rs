@@ -19,6 +19,8 @@ use crate::mirror::{get_mirror_path, open_memory_file};
 const RECORD_VERSION: u8 = 1;
 /// The version, the time since the boot and the Unix time.
 const RECORD_BYTES: usize = 1 + 8 + 8;
+/// A wall clock that is up to this far behind the record has not stepped back.
+const MAX_RECORD_ERROR_MS: u64 = 1000;
 
 /// Returns the path of the clock record of validator `index`, for the current user.
 pub fn get_clock_record_path(network_id: Digest, index: ValidatorIndex) -> PathBuf {
@@ -57,8 +59,8 @@ impl Clock {
         self.started_at + Duration::from_micros(now.monotonic_us)
     }
 
-    /// Returns the current Unix time according to the record, if the wall clock is ahead of it and
-    /// may have stepped within the confirmation timeout. A step back cannot move ledger time.
+    /// Returns the current Unix time according to the record, if the wall clock is not behind it
+    /// and may have stepped within the confirmation timeout. A step back cannot move ledger time.
     pub fn read_inherited_time(&self) -> Option<u64> {
         let mut bytes = [0; RECORD_BYTES];
         self.record_file.as_ref()?.read_exact_at(&mut bytes, 0).ok()?;
@@ -66,8 +68,8 @@ impl Clock {
             wire::decode_versioned(RECORD_VERSION, &bytes).ok()?;
         let age_ms = read_uptime_ms().checked_sub(uptime_ms)?;
         let inherited_ms = unix_ms.saturating_add(age_ms);
-        (age_ms < STEP_CONFIRMATION_TIMEOUT_US / 1000 && inherited_ms < self.read_time().unix_ms)
-            .then_some(inherited_ms)
+        let is_behind = self.read_time().unix_ms + MAX_RECORD_ERROR_MS < inherited_ms;
+        (age_ms < STEP_CONFIRMATION_TIMEOUT_US / 1000 && !is_behind).then_some(inherited_ms)
     }
 
     /// Writes `accepted`, a result of [`Self::read_time`], to the record.
