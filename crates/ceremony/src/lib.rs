@@ -45,5 +45,5 @@ mod validation;
 pub use account_card::{AccountCard, load_operator_key};
 pub use command::{Arguments, run};
 pub use error::{CeremonyError, Misbehavior};
-pub use policy::{check_identity, check_ip_versions, check_spare_operator};
+pub use policy::{check_identity, check_ip_versions, check_new_address, check_spare_operator};
 pub use report::Report;

@@ -186,11 +186,7 @@ fn check_addresses<'a>(
 ) -> Result<(), CeremonyError> {
     let (mut endpoints, mut has_loopback) = (BTreeSet::new(), None);
     for address in addresses {
-        let Some((host, port)) = parse_address(address) else {
-            return refuse(format!(
-                "the address {address:?} must be HOST:PORT, with a DNS name or a unicast IP address"
-            ));
-        };
+        let (host, port) = require_address(address)?;
         let is_loopback = host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
         if *has_loopback.get_or_insert(is_loopback) != is_loopback {
             return refuse(format!(
@@ -202,6 +198,27 @@ fn check_addresses<'a>(
         }
     }
     Ok(())
+}
+
+/// Checks that `address` is well-formed, and that no spelling of it is in `other_addresses`.
+pub fn check_new_address<'a>(
+    address: &str,
+    mut other_addresses: impl Iterator<Item = &'a str>,
+) -> Result<(), CeremonyError> {
+    let endpoint = Some(require_address(address)?);
+    match other_addresses.any(|other| parse_address(other) == endpoint) {
+        true => refuse(format!("the address {address:?} belongs to another validator")),
+        false => Ok(()),
+    }
+}
+
+fn require_address(address: &str) -> Result<(String, NonZeroU16), CeremonyError> {
+    parse_address(address).ok_or_else(|| {
+        CeremonyError::InvalidValue(format!(
+            "the address {address:?} must be HOST:PORT, with a DNS name or a unicast IP address, \
+             and a port from 1 to 65535"
+        ))
+    })
 }
 
 /// Returns the host in a canonical spelling, and the port.

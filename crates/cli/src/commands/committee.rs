@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, path::PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
-use pelham_ceremony::check_ip_versions;
+use pelham_ceremony::{check_ip_versions, check_new_address};
 use pelham_client::{CertifiedEntry, ReadOptions};
 use pelham_crypto::{hash_value, signature::PublicKey};
 use pelham_types::{
@@ -148,7 +148,8 @@ fn get_validator(session: &Session, index: ValidatorIndex) -> anyhow::Result<&Va
     validator_set.get_validator(index).with_context(|| format!("index {index} has no validator"))
 }
 
-/// Fails if `changes`, in which `None` removes a validator, would begin to mix IPv4 and IPv6.
+/// Fails if `changes`, in which `None` removes a validator, have a new address that is malformed or
+/// another validator's, or would begin to mix IPv4 and IPv6.
 fn check_new_addresses(
     session: &Session,
     changes: &[(ValidatorIndex, Option<ValidatorAddresses>)],
@@ -159,6 +160,15 @@ fn check_new_addresses(
     );
     let mut next = current.clone();
     next.extend(changes.iter().cloned());
+    let getters: [fn(&ValidatorAddresses) -> &str; 2] =
+        [|it| &it.mesh_address, |it| &it.service_address];
+    for (index, changed) in changes.iter().filter(|(index, it)| current.get(index) != Some(it)) {
+        let Some(addresses) = changed else { continue };
+        for get_address in getters {
+            let others = next.iter().filter(|it| it.0 != index).flat_map(|it| it.1);
+            check_new_address(get_address(addresses), others.map(get_address))?;
+        }
+    }
     let [current, next] = [&current, &next].map(|addresses| {
         check_ip_versions(
             addresses.values().flatten().map(|it| [&*it.mesh_address, &*it.service_address]),

@@ -149,3 +149,22 @@ fn applied_plan_survives_a_move_and_has_the_new_addresses() {
     let report = test.run_as(OPERATOR, "committee show --json").expect_json(0);
     assert!(report["roster"].to_string().contains(&service), "{report}");
 }
+
+#[test]
+fn move_to_a_malformed_or_occupied_address_is_refused() {
+    let test = TestCluster::start();
+    let network = test.cluster.get_network();
+    let (other, [mesh, service, _]) = (&network.genesis.members[0], find_free_addresses());
+    for (mesh, service, expected) in [
+        ("127.0.0.1:0", &*service, "must be HOST:PORT"),
+        (&mesh, "127.0.0.999:7401", "must be HOST:PORT"),
+        (&other.mesh_address, &service, "belongs to another validator"),
+        (&mesh, &other.service_address, "belongs to another validator"),
+    ] {
+        let command = format!(
+            "committee set-addresses --index 3 --mesh-address {mesh} --service-address {service} \
+             --proposal move.json"
+        );
+        test.run_as(OPERATOR, &command).expect_error(2, expected);
+    }
+}
