@@ -105,3 +105,14 @@ fn repeated_change_is_a_conflict_if_its_id_has_activated_another_plan() {
     test.apply_change("committee activate --id decision");
     assert_eq!(test.run_json("cluster/operator", change, 1)["outcome"], "conflict");
 }
+
+#[test]
+fn additions_that_would_stop_settlement_are_refused_and_smaller_ones_do_not_stop_it() {
+    let mut test = TestCluster::start();
+    let options = [6, 7, 8].map(|index| format!("--add {}", test.start_candidate(index).0));
+    test.run_as(OPERATOR, &format!("committee change {}", options.join(" ")))
+        .expect_error(2, "add fewer at a time");
+    test.apply_change(&format!("committee change {}", options[..2].join(" ")));
+    test.kill_validators(6..9);
+    assert_eq!(test.pay_one_euro(0, 1), "settled");
+}
