@@ -26,6 +26,13 @@ fn build_clock_environment(offset: &str) -> Vec<(String, String)> {
 #[ignore = "needs faketime on PATH"]
 fn restart_of_all_validators_during_a_clock_step_moves_neither_ledger_time_nor_deadlines() {
     let mut test = TestCluster::start();
+    let network = test.cluster.get_network();
+    for index in network.bounds.iter_members() {
+        let path = pelham_runtime::get_clock_record_path(network.id, index);
+        wait_until("each validator has recorded its time", || {
+            std::fs::read(&path).ok().filter(|bytes| bytes.iter().any(|byte| *byte != 0))
+        });
+    }
     test.kill_validators(0..6);
     test.environment = build_clock_environment("+1d");
     test.start_validators(0..6);
