@@ -73,7 +73,8 @@ impl Gateway {
                 Ok(Admission::Queued(_)) => {
                     metrics.accepted_bundle_count += 1;
                     metrics.accepted_transfer_count += transfer_count;
-                    return;
+                    drop(metrics);
+                    return self.start_overdue_polls();
                 }
                 Ok(_) => metrics.repeated_bundle_count += 1,
                 Err(Refusal::Invalid(_)) => metrics.invalid_bundle_count += 1,
@@ -94,12 +95,16 @@ impl Gateway {
         let result = self.state.await_bundle(self.get_time_ms(), &requester, digest, ids);
         self.charge_budget(&requester, Duration::ZERO);
         self.finish_request(&requester, result.map(|()| Admission::Waiting));
+        self.start_overdue_polls();
+    }
+
+    fn start_overdue_polls(self: &Arc<Self>) {
         if !std::mem::replace(&mut *self.is_polling_overdue.lock(), true) {
             tokio::spawn(Arc::clone(self).poll_overdue());
         }
     }
 
-    /// Resolves overdue `Await` requests until none is waiting.
+    /// Resolves overdue requests until none is waiting.
     async fn poll_overdue(self: Arc<Self>) {
         loop {
             sleep(Duration::from_millis(STANDBY_POLL_INTERVAL_MS)).await;
@@ -107,7 +112,7 @@ impl Gateway {
                 tokio::spawn(Arc::clone(&self).resolve_overdue(digest, waiter));
             }
             let mut is_polling = self.is_polling_overdue.lock();
-            *is_polling = self.state.has_standby_waiters();
+            *is_polling = self.state.has_overdue_checks();
             if !*is_polling {
                 return;
             }

@@ -24,6 +24,8 @@ pub(super) struct Route {
     pub request_count: usize,
     /// The primaries that held the bundle when standbys asked for it.
     pub overtaken: MemberSet,
+    /// The primaries that have themselves reported their batch as overtaken.
+    pub confirmed_losses: MemberSet,
     /// The standbys that have got the bundle on request.
     pub copy_holders: MemberSet,
     /// The client's load before the bundle's creation. The current one falls when the load stops.

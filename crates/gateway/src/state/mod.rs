@@ -63,6 +63,10 @@ pub trait Recipient: Clone {
     fn has_same_connection(&self, other: &Self) -> bool;
     /// Returns whether the connection is open.
     fn is_connected(&self) -> bool;
+    /// Returns whether the connection has a subscription, and so gets hints for routing.
+    fn is_subscribed(&self) -> bool {
+        true
+    }
 }
 
 /// The result of a request that was not refused.
@@ -240,14 +244,16 @@ impl<R: Recipient> GatewayState<R> {
         Ok(())
     }
 
-    pub(crate) fn has_standby_waiters(&self) -> bool {
+    pub(crate) fn has_overdue_checks(&self) -> bool {
         self.waiters.lock().has_checks()
     }
 
     /// Returns the `Await` requests whose bundles are overdue. [`Self::resolve_overdue`] follows.
+    /// Also sends `Overtaken` for the `Submit` requests that are overdue in an idle network.
     pub fn poll_overdue(&self, now_ms: u64) -> Vec<(Digest, Waiter<R>)> {
-        let height = self.store.get_certified_height();
-        self.waiters.lock().poll_overdue(now_ms, height)
+        let (height, mut waiters) = (self.store.get_certified_height(), self.waiters.lock());
+        waiters.report_idle_losses(now_ms, self.own_index, height);
+        waiters.poll_overdue(now_ms, height)
     }
 
     /// Asks the client for an overdue bundle, unless its ids have outcomes or it would be refused.
@@ -302,6 +308,9 @@ impl<R: Recipient> GatewayState<R> {
         }
         let available = waiters.progress.record_stored(now_ms, batch.id, &batch.bundle_digests);
         waiters.withdraw_copies(&available);
+        if batch.id.name.author == self.own_index {
+            waiters.record_own_batch(batch.id, &batch.bundle_digests);
+        }
     }
 
     /// Records that the batches `ids` have 2f + 1 READYs.
@@ -310,6 +319,7 @@ impl<R: Recipient> GatewayState<R> {
             let mut waiters = self.waiters.lock();
             let available = waiters.progress.record_proposable(id);
             waiters.withdraw_copies(&available);
+            waiters.report_overtaken_batches();
         }
     }
 

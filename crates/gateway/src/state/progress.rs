@@ -96,7 +96,7 @@ impl ProgressTracker {
                     since_ms + self.reordering_ms..=now_ms.saturating_sub(self.reordering_ms / 2);
                 let is_idle = height >= self.stored_round;
                 self.arrivals_ms.iter().filter(|&time_ms| missed_ms.contains(time_ms)).count() >= 2
-                    || (is_idle && now_ms >= since_ms + 5 * self.reordering_ms)
+                    || (is_idle && now_ms >= since_ms + self.get_idle_timeout_ms())
             }
             Some(Stage::Stored(round)) => {
                 self.is_overtaken(round) || height >= round + MAX_STORED_BLOCKS
@@ -105,9 +105,27 @@ impl ProgressTracker {
         }
     }
 
+    /// Returns the time after which a bundle is overdue in an idle network.
+    pub fn get_idle_timeout_ms(&self) -> u64 {
+        5 * self.reordering_ms
+    }
+
     /// Returns whether a batch of `round` has taken twice the rounds of the median one to become available.
     fn is_overtaken(&self, round: Round) -> bool {
         self.available_round >= round + (self.stored_round - self.available_round).max(1)
+    }
+
+    /// Returns whether the stored batch `id` is overtaken, or `None` once it is available or expired.
+    pub fn is_batch_overtaken(&self, id: BatchId) -> Option<bool> {
+        self.rounds.get(&id.name.round)?.partial.get(&id).map(|_| self.is_overtaken(id.name.round))
+    }
+
+    /// Returns whether no author but `author` has a batch above the certified `height`.
+    pub fn is_idle_except(&self, author: ValidatorIndex, height: Height) -> bool {
+        self.rounds
+            .range(height + 1..)
+            .flat_map(|(_, x)| x.first_digests.keys())
+            .all(|x| *x == author)
     }
 
     /// Records a bundle in a stored batch of `round`, and returns whether it is the first copy. A

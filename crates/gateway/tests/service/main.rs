@@ -11,6 +11,7 @@ mod encryption;
 mod fixture;
 mod freshness;
 mod markers;
+mod overtaken_batches;
 mod protocol;
 mod pushes;
 mod sessions;

@@ -531,9 +531,19 @@ fn advance_heights(
     }
 }
 
+/// What the primary of a lost bundle does.
+#[derive(PartialEq)]
+enum Loss {
+    /// Certifies nothing.
+    Stalled,
+    /// Reports its batch as overtaken.
+    Reported,
+    /// Neither.
+    Silent,
+}
+
 /// Loses 30 large bundles, `pause_ms` apart, and asserts that each is copied at its first request.
-/// Its primary certifies nothing meanwhile if it `is_cut_off`.
-fn check_lost_bundles(pause_ms: u64, is_cut_off: bool) {
+fn check_lost_bundles(pause_ms: u64, get_loss: impl Fn(u64) -> Loss) {
     let (mut router, mut now_ms) = create_warm_router(30);
     let find_submission = |actions: Vec<Action>| {
         actions.into_iter().find_map(|action| match action {
@@ -546,9 +556,13 @@ fn check_lost_bundles(pause_ms: u64, is_cut_off: bool) {
         now_ms += pause_ms;
         router.handle_bundle(now_ms, bundle, 430);
         let primary = find_submission(router.poll_actions(now_ms)).unwrap();
-        let stalled = is_cut_off.then_some((primary, now_ms / 100));
+        let loss = get_loss(bundle - 40);
+        let stalled = (loss == Loss::Stalled).then_some((primary, now_ms / 100));
         advance_heights(&mut router, now_ms..now_ms + 700, stalled);
         now_ms += 700;
+        if loss == Loss::Reported {
+            router.handle_event(now_ms, primary, GatewayEvent::Overtaken(bundle));
+        }
         for gateway in ValidatorIndex::iter_first(7) {
             router.handle_event(now_ms, gateway, GatewayEvent::BundleRequest(bundle));
         }
@@ -565,19 +579,39 @@ fn check_lost_bundles(pause_ms: u64, is_cut_off: bool) {
 
 #[test]
 fn copies_of_bundles_whose_gateways_were_cut_off_leave_no_debt() {
-    check_lost_bundles(20, true);
+    check_lost_bundles(20, |_| Loss::Stalled);
 }
 
 /// A gateway whose outgoing packets are dropped loses bundles, but still follows the ledger.
 #[test]
+fn copies_of_bundles_whose_gateways_report_the_loss_leave_no_debt() {
+    check_lost_bundles(20, |index| if index < 29 { Loss::Reported } else { Loss::Silent });
+}
+
+#[test]
 #[should_panic(expected = "was not copied")]
-fn known_issue_busy_client_exhausts_its_debt_if_current_gateways_keep_losing_bundles() {
-    check_lost_bundles(20, false);
+fn known_issue_busy_client_exhausts_its_debt_if_byzantine_gateways_hide_their_losses() {
+    check_lost_bundles(20, |_| Loss::Silent);
+}
+
+#[test]
+fn reported_loss_is_copied_whatever_the_debt() {
+    let (mut router, start_ms) = create_warm_router(30);
+    (40..44).for_each(|bundle| router.handle_bundle(start_ms, bundle, 528));
+    poll_router(&mut router, start_ms..start_ms + 300);
+    request_copies(&mut router, start_ms + 300, 40..44);
+    poll_router(&mut router, start_ms + 300..start_ms + 5000);
+    (44..46).for_each(|bundle| router.handle_bundle(start_ms + 5000, bundle, 18));
+    poll_router(&mut router, start_ms + 5000..start_ms + 5400);
+    for gateway in ValidatorIndex::iter_first(7) {
+        router.handle_event(start_ms + 5400, gateway, GatewayEvent::Overtaken(45));
+    }
+    assert_eq!(request_copies(&mut router, start_ms + 5400, 44..46), [45].into());
 }
 
 #[test]
 fn debt_from_dropped_bursts_decays_between_them() {
-    check_lost_bundles(4000, false);
+    check_lost_bundles(4000, |_| Loss::Silent);
 }
 
 #[test]
