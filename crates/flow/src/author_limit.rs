@@ -11,12 +11,11 @@ use pelham_types::{BATCH_WINDOW_ROUNDS, BatchName, Round, Timing, ValidatorIndex
 
 use crate::config::{
     AUTHOR_BURST_ROUNDS, MAX_FINALIZATION_ROUNDS, MAX_ROUND_FACTOR, MIN_AUTHORS_WEIGHT_PER_SECOND,
+    MIN_ROUND_MS,
 };
 
 /// The rounds over which finalized weight is averaged.
 const AVERAGING_ROUNDS: f64 = 8.0;
-/// Disks and processors do not get faster with a shorter configured round.
-const MIN_ROUND_MS: u64 = 50;
 
 #[derive(Clone, Copy)]
 struct Author {

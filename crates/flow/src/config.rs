@@ -17,6 +17,18 @@ pub const AUTHOR_BURST_ROUNDS: i64 = 4;
 /// configured rounds. It takes 4 without faults, and about 10 under attack. 15 carried half as much again,
 /// but let a flood of settling transfers overload the executors: see journal/large-banks.md.
 pub const MAX_FINALIZATION_ROUNDS: u64 = 12;
+/// Disks and processors do not get faster with a shorter configured round.
+pub(crate) const MIN_ROUND_MS: u64 = 50;
+/// The cost of a bundle is its weight, but at least this for each transfer: what one of 2 KB weighs at
+/// the peak load, with its part of the signatures. One without a payload takes as long to execute.
+pub(crate) const MIN_COST_PER_TRANSFER: u64 = 3;
+/// The cost that a member without a rate limit can always send: 10,000 transfers a second, where the
+/// largest bank sends 8,100 at the peak.
+pub(crate) const DEFAULT_DEBTOR_RATE: crate::Rate =
+    crate::Rate { per_second: 30_000, burst: 30_000 };
+/// It can send more while the uncertified cost is below what the network certifies in this many
+/// configured rounds. A flood raises the mean time to a certificate to that, and the longest to over three times that.
+pub(crate) const WINDOW_ROUNDS: u64 = 10;
 /// The weight that a debtor may submit to all gateways together before any of it settles.
 pub const INITIAL_CREDIT_WEIGHT: f64 = 131_072.0;
 /// The credit that settled weight earns, and that a wholly rejected bundle loses, as a multiple of

@@ -91,6 +91,11 @@ impl DebtorShares {
             && debtor.rate_limit.is_none_or(|(_, bucket)| bucket.count_tokens(now_us) > 0)
     }
 
+    /// Returns whether the operators have set a rate limit for `debtor`.
+    pub fn has_rate_limit(&self, debtor: AccountId) -> bool {
+        self.debtors.get(&debtor).is_some_and(|debtor| debtor.rate_limit.is_some())
+    }
+
     /// Returns `debtor`'s recent weight divided by its share.
     pub fn get_relative_usage(&self, debtor: AccountId) -> u64 {
         let Some(debtor) = self.debtors.get(&debtor) else { return 0 };

@@ -7,6 +7,7 @@
 
 mod author_limit;
 pub mod config;
+mod default_limit;
 mod download_window;
 mod fair_share;
 mod hedged_fetch;
@@ -16,6 +17,7 @@ mod stall_window;
 mod token_bucket;
 
 pub use author_limit::AuthorLimit;
+pub use default_limit::{DefaultLimit, compute_bundle_cost};
 pub use download_window::{DownloadWindow, SendMark};
 pub use fair_share::DebtorShares;
 pub use hedged_fetch::{HedgedFetch, Redundancy};

@@ -20,9 +20,9 @@ use std::{
     },
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use pelham_execution::Store;
-use pelham_flow::DebtorShares;
+use pelham_flow::{DebtorShares, DefaultLimit, compute_bundle_cost};
 use pelham_types::{
     AccountId, AccountStatus, AuthorityError, BATCH_WINDOW_ROUNDS, BatchId, Bundle, BundleError,
     Configuration, Digest, EncodedBundle, HashedBatch, Network, Round, TransferId, ValidatorIndex,
@@ -89,7 +89,9 @@ pub struct GatewayState<R> {
     awaited_ids: Mutex<BTreeMap<AccountId, Arc<Semaphore>>>,
     /// Locked before `debtors`.
     waiters: Mutex<Waiters<R>>,
+    /// Locked before `default_limit`.
     debtors: Mutex<DebtorShares>,
+    default_limit: Mutex<DefaultLimit>,
     /// The validator's current round.
     round: AtomicU64,
 }
@@ -109,6 +111,7 @@ impl<R: Recipient> GatewayState<R> {
             awaited_ids: Mutex::default(),
             waiters: Mutex::new(Waiters::new(Arc::clone(&sink), network.genesis.timing)),
             debtors: Mutex::new(DebtorShares::new(network.bounds.validator_count)),
+            default_limit: Mutex::new(DefaultLimit::new(network.bounds, network.genesis.timing)),
             round: AtomicU64::default(),
             store,
             sink,
@@ -183,10 +186,19 @@ impl<R: Recipient> GatewayState<R> {
         quota_id: AccountId,
     ) -> Result<(), Refusal> {
         let mut debtors = self.debtors.lock();
-        if !debtors.is_admitted(1000 * now_ms, quota_id) {
+        if !debtors.is_admitted(1000 * now_ms, quota_id)
+            || !(debtors.has_rate_limit(quota_id)
+                || self.lock_default_limit(now_ms).is_admitted(quota_id))
+        {
             return Err(Refusal::Overloaded { retry_after_ms: self.round_ms });
         }
         self.sink.check_capacity(member, debtors.get_relative_usage(quota_id))
+    }
+
+    fn lock_default_limit(&self, now_ms: u64) -> MutexGuard<'_, DefaultLimit> {
+        let mut limit = self.default_limit.lock();
+        limit.advance_time(1000 * now_ms, self.round.load(Ordering::Relaxed));
+        limit
     }
 
     /// Queues `bundle`, whose digest is `digest`, unless that is unnecessary. A bundle with a
@@ -219,6 +231,8 @@ impl<R: Recipient> GatewayState<R> {
             }
             let relative_usage = self.get_relative_usage(quota_id);
             self.sink.submit_bundle(Arc::clone(&encoded), checked_height, relative_usage)?;
+            self.lock_default_limit(now_ms)
+                .record_queued(quota_id, compute_bundle_cost(weight, ids.len()));
             let copy =
                 QueuedCopy { queued_at_ms: now_ms, quota_id, weight, is_sealed_first: false };
             self.waiters.lock().record_queuing(&digest, copy);
@@ -297,6 +311,8 @@ impl<R: Recipient> GatewayState<R> {
                 let weight =
                     if age_rounds <= BATCH_WINDOW_ROUNDS { bundle.get_weight() } else { 0 };
                 if age_rounds <= MAX_CHARGED_AGE_ROUNDS {
+                    let cost = compute_bundle_cost(weight, bundle.instructions.len());
+                    self.lock_default_limit(now_ms).record_stored(debtor, *digest, cost);
                     debtors.record_stored(1000 * now_ms, debtor, weight, transfer_count);
                 } else {
                     debtors.record_stored_late(1000 * now_ms, debtor, weight, transfer_count);

@@ -59,6 +59,9 @@ impl<R: Recipient> GatewayState<R> {
             debtors.record_settled(bundle.debtor, weight);
         }
         drop(debtors);
+        let mut limit = self.default_limit.lock();
+        block.bundles.iter().for_each(|bundle| limit.record_certified(&bundle.digest));
+        drop(limit);
         let mut waiters = self.waiters.lock();
         block.bundles.iter().for_each(|bundle| waiters.progress.record_certified(&bundle.digest));
         block.bundles.iter().any(|bundle| waiters.is_awaited(&bundle.digest))

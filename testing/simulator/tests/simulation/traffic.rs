@@ -192,8 +192,7 @@ fn flood_of_settling_transfers_delays_no_bank_if_the_executors_keep_up() {
 }
 
 #[test]
-#[should_panic(expected = "honest transfers were late")]
-fn known_issue_flood_of_settling_transfers_overloads_slow_executors() {
+fn flood_of_settling_transfers_delays_no_bank_on_slow_executors() {
     let report = run_settling_flood(50_000);
     assert!(report.p99_ms < 2000, "honest transfers were late: {report:?}");
 }
