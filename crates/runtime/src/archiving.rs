@@ -2,7 +2,10 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -113,6 +116,8 @@ pub(crate) struct ArchiveLoop {
     archiver: Option<Archiver>,
     step_interval: Duration,
     report: Arc<Mutex<StorageReport>>,
+    /// Whether a step is running or follows at once, and the last one has not failed.
+    is_moving: Arc<AtomicBool>,
 }
 
 impl ArchiveLoop {
@@ -144,6 +149,7 @@ impl ArchiveLoop {
             archiver,
             step_interval,
             report,
+            is_moving: Arc::default(),
         }
     }
 
@@ -180,16 +186,35 @@ impl ArchiveLoop {
 
     fn is_space_low(&self) -> bool {
         let report = self.report.lock();
-        report.disk_free_bytes < LOW_SPACE_BYTES.min(report.disk_size_bytes / 4)
+        is_space_low(report.disk_free_bytes, report.disk_size_bytes)
+    }
+
+    /// Returns the loop that makes a catch-up wait while segments move off a nearly full disk, or
+    /// `None` without an archive. It needs its own thread, because a disk can fill during one move.
+    pub fn build_space_monitor(&self, store: Arc<Store>) -> Option<impl FnOnce() + use<>> {
+        let (directory, is_moving) = (self.directory.clone(), self.is_moving.clone());
+        let run_monitor = move || {
+            loop {
+                let (free_bytes, size_bytes) = measure_space(&directory).unwrap_or((u64::MAX, 0));
+                let is_low = is_space_low(free_bytes, size_bytes);
+                store.archive.set_freeing_space(is_low && is_moving.load(Ordering::Relaxed));
+                let interval = if is_low { Duration::ZERO } else { compute_fill_time(free_bytes) };
+                thread::sleep(interval.clamp(MIN_LOW_SPACE_STEP_INTERVAL, MAX_STEP_INTERVAL));
+            }
+        };
+        self.archiver.is_some().then_some(run_monitor)
     }
 
     pub fn run(mut self, store: &Store) -> ! {
         let (mut delay, mut unchecked_time) = (self.step_interval, CHECK_INTERVAL);
-        let mut wait = BacklogWait::default();
+        let (mut wait, mut has_failed) = (BacklogWait::default(), false);
         loop {
             self.measure_disk();
             let is_check_due = unchecked_time >= CHECK_INTERVAL;
+            self.is_moving.store(!has_failed, Ordering::Relaxed);
             let result = self.run_step(store, is_check_due);
+            has_failed = result.is_err();
+            self.is_moving.store(matches!(result, Ok(true)), Ordering::Relaxed);
             // Without a sealed segment that can move, waiting would free nothing.
             let is_full = self.is_near_limit() || self.is_space_low();
             let StorageReport { hot_bytes, disk_free_bytes, disk_size_bytes, .. } =
@@ -204,7 +229,6 @@ impl ArchiveLoop {
             );
             let backlog = (is_full && can_free_space).then_some(Backlog { hot_bytes, may_grow });
             store.archive.set_backlog(wait.update_state(Instant::now(), backlog));
-            store.archive.set_freeing_space(self.is_space_low() && matches!(result, Ok(true)));
             match result {
                 Ok(has_moved) => {
                     let fill_time = match self.archiver {
@@ -267,15 +291,24 @@ impl ArchiveLoop {
 
     fn measure_disk(&self) {
         let (hot_bytes, disk) =
-            (measure_hot_bytes(&self.file_system), rustix::fs::statvfs(&self.directory));
+            (measure_hot_bytes(&self.file_system), measure_space(&self.directory));
         let mut report = self.report.lock();
         report.archived_bytes = self.file_system.get_archived_bytes();
         report.hot_bytes = hot_bytes.unwrap_or(report.hot_bytes);
-        if let Ok(disk) = disk {
-            report.disk_free_bytes = disk.f_bavail * disk.f_frsize;
-            report.disk_size_bytes = disk.f_blocks * disk.f_frsize;
+        if let Some(disk) = disk {
+            (report.disk_free_bytes, report.disk_size_bytes) = disk;
         }
     }
+}
+
+/// Returns the free and the total bytes of the file system of `directory`.
+fn measure_space(directory: &Path) -> Option<(u64, u64)> {
+    let disk = rustix::fs::statvfs(directory).ok()?;
+    Some((disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize))
+}
+
+fn is_space_low(free_bytes: u64, size_bytes: u64) -> bool {
+    free_bytes < LOW_SPACE_BYTES.min(size_bytes / 4)
 }
 
 /// Returns the time in which a fast disk writes a quarter of `size_bytes`.
