@@ -23,6 +23,7 @@ mod rejections;
 mod released_payments;
 mod repeats;
 mod respelling;
+mod shared_references;
 mod spellings;
 mod statements;
 #[path = "../support/mod.rs"]

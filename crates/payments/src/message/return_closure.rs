@@ -8,8 +8,8 @@
 use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
-use pelham_client::{CertifiedEntry, Cursor};
-use pelham_iso20022::{IdElement, Transaction, derive_custom_id};
+use pelham_client::Cursor;
+use pelham_iso20022::{IdElement, Payment, Transaction, camt053::Booking, derive_custom_id};
 use pelham_types::TransferId;
 
 use crate::ledger::{Ledger, Unavailable};
@@ -17,22 +17,25 @@ use crate::ledger::{Ledger, Unavailable};
 /// Two returns are the same if they have one `RtrId` or, if either has none, one `MsgId`.
 #[derive(borsh::BorshSerialize)]
 enum ReturnName<'a> {
-    /// `RtrId`, in upper case.
-    Identifier(String),
+    Identifier(&'a str),
     MessageWithReturnId(Option<&'a str>),
     MessageWithoutReturnId(Option<&'a str>),
+    /// `RtrId` in upper case. Letter case is ignored only if the amounts are equal.
+    IdentifierWithAmount(String, i64),
 }
 
 /// Commits the closures of the return `transaction`.
 pub(super) async fn close_return(
     ledger: &Ledger<'_>,
     transaction: &Transaction,
+    payment: &Payment,
 ) -> Result<(), Unavailable> {
-    let message_id = transaction.get_message_id();
-    let names = match get_return_id(transaction) {
-        Some(name) => vec![name, ReturnName::MessageWithReturnId(message_id)],
-        None => vec![ReturnName::MessageWithoutReturnId(message_id)],
-    };
+    let (message_id, mut names) =
+        (transaction.get_message_id(), list_id_names(transaction, payment));
+    names.push(match names.is_empty() {
+        true => ReturnName::MessageWithoutReturnId(message_id),
+        false => ReturnName::MessageWithReturnId(message_id),
+    });
     let ids = derive_closure_ids(&list_stated_originals(transaction), &names).into_iter();
     try_join_all(ids.map(|id| ledger.write_once(ledger.build_marker(id)))).await.map(drop)
 }
@@ -41,27 +44,29 @@ pub(super) async fn close_return(
 pub(super) async fn is_return_closed(
     ledger: &Ledger<'_>,
     transaction: &Transaction,
-    original: Option<&CertifiedEntry>,
+    payment: &Payment,
+    original: Option<&Booking>,
 ) -> Result<bool, Unavailable> {
-    let message_id = transaction.get_message_id();
-    let names = [
-        get_return_id(transaction).unwrap_or(ReturnName::MessageWithReturnId(message_id)),
-        ReturnName::MessageWithoutReturnId(message_id),
-    ];
+    let (message_id, mut names) =
+        (transaction.get_message_id(), list_id_names(transaction, payment));
+    names.extend(names.is_empty().then_some(ReturnName::MessageWithReturnId(message_id)));
+    names.push(ReturnName::MessageWithoutReturnId(message_id));
     let mut originals = list_stated_originals(transaction);
     originals.extend(transaction.references.derive_id(IdElement::EndToEndId));
-    if let Some(entry) = original {
-        originals
-            .extend([entry.get_entry().instruction.id, derive_location_id(entry.get_cursor())]);
+    // The resolver may have stated any of the original's references.
+    if let Some(Booking { entry, location, references, .. }) = original {
+        originals.extend([entry.instruction.id, derive_location_id(*location)]);
+        originals.extend(references.to_references().iter_ids().map(|(_, id)| id));
     }
     let ids = derive_closure_ids(&originals, &names).into_iter();
     Ok(try_join_all(ids.map(|id| ledger.find_entry(id, 0))).await?.iter().any(Option::is_some))
 }
 
-fn get_return_id(transaction: &Transaction) -> Option<ReturnName<'_>> {
-    Some(ReturnName::Identifier(
-        transaction.references.transaction_id.as_ref()?.to_ascii_uppercase(),
-    ))
+/// Returns the names that follow from `RtrId`.
+fn list_id_names<'a>(transaction: &'a Transaction, payment: &Payment) -> Vec<ReturnName<'a>> {
+    let Some(text) = &transaction.references.transaction_id else { return Vec::new() };
+    let with_amount = ReturnName::IdentifierWithAmount(text.to_ascii_uppercase(), payment.amount);
+    vec![ReturnName::Identifier(text), with_amount]
 }
 
 /// Many payments may have one `EndToEndId`, so it counts only if nothing else is stated.

@@ -66,21 +66,21 @@ impl PreparedTransaction {
             && found.as_ref().is_err_and(is_unknown)
             && search.list_candidates(ledger).await?.is_empty()
         {
-            close_return(ledger, &self.transaction).await?;
+            close_return(ledger, &self.transaction, &payment).await?;
             found = search.find_payment(ledger).await?;
         }
         let original = check_returnable(found, &payment);
         let is_closed = self.order.is_ok()
-            && is_return_closed(ledger, &self.transaction, original.as_ref().ok()).await?;
+            && is_return_closed(ledger, &self.transaction, &payment, original.as_ref().ok())
+                .await?;
         let rejection = match original {
             Ok(original) => {
                 let transfer = self.to_transfer().map(|transfer| Transfer {
                     expires_at_ms: if is_closed { Some(0) } else { transfer.expires_at_ms },
                     ..transfer
                 });
-                let original = *original.get_entry();
                 return self
-                    .take_return_number(ledger, payment, transfer, original, final_height)
+                    .take_return_number(ledger, payment, transfer, original.entry, final_height)
                     .await;
             }
             Err(rejection) => rejection,
@@ -177,7 +177,7 @@ impl PreparedTransaction {
                     None => {
                         // The refusal must outlast a recovery of the key.
                         if has_unreadable_return && self.order.is_ok() {
-                            close_return(ledger, &self.transaction).await?;
+                            close_return(ledger, &self.transaction, &payment).await?;
                         }
                         return reject(
                             ambiguity.unwrap_or_else(|| reject_excess(&payment, remaining_amount)),
@@ -243,11 +243,12 @@ impl PreparedTransaction {
     }
 }
 
-fn check_returnable(found: Match, payment: &Payment) -> Result<CertifiedEntry, Rejection> {
-    let (entry, Booking { entry: Entry { debtor, instruction, outcome }, references, .. }) = found?;
+fn check_returnable(found: Match, payment: &Payment) -> Result<Booking, Rejection> {
+    let (_, booking) = found?;
+    let Entry { debtor, instruction, outcome } = booking.entry;
     let (reason, detail) = if debtor != payment.creditor {
         (Reason::Forbidden, "is the signing member's own; only its creditor can return it".into())
-    } else if references.is_return() {
+    } else if booking.references.is_return() {
         (Reason::UnknownOriginal, "is itself a return; reverse it with a pacs.009".into())
     } else if outcome != Outcome::Settled {
         (Reason::UnknownOriginal, format!("has the outcome {}", outcome.get_name()))
@@ -257,7 +258,7 @@ fn check_returnable(found: Match, payment: &Payment) -> Result<CertifiedEntry, R
             format!("is in {}, not in {}", instruction.currency, payment.currency.code),
         )
     } else {
-        return Ok(entry);
+        return Ok(booking);
     };
     Err(Rejection::new(reason, format!("the original payment {detail}")))
 }
