@@ -30,6 +30,8 @@ pub(super) struct DateMatch {
     pub(super) notation: DateNotation,
     /// Whether the text has nothing else but a time of day.
     pub(super) is_whole_text: bool,
+    /// Whether it has a month's full name or English abbreviation, and is no part of a code.
+    pub(super) is_phrase: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,7 +70,13 @@ pub(super) fn find_dates(text: &str, current_year: i16) -> Vec<DateMatch> {
         {
             covered_end = start + length;
             let is_whole_text = window[0].start == 0 && is_time(&text[window[length - 1].end..]);
-            matches.push(DateMatch { date, notation, is_whole_text });
+            let (before, after) = (&text[..window[0].start], &text[window[length - 1].end..]);
+            let is_in_code =
+                |character: char| character.is_alphanumeric() || "-_/#".contains(character);
+            let is_phrase = parts.iter().any(|part| is_unambiguous_month(part))
+                && !before.ends_with(is_in_code)
+                && !after.trim_start_matches(char::is_alphabetic).starts_with(is_in_code);
+            matches.push(DateMatch { date, notation, is_whole_text, is_phrase });
         }
     }
     matches
@@ -147,6 +155,11 @@ fn build_date([year, month, day]: [&str; 3]) -> Option<Date> {
 pub(super) fn has_english_month(text: &str) -> bool {
     let text = text.to_lowercase();
     MONTH_NAMES.iter().any(|names| text.contains(&names[..3]))
+}
+
+/// Other abbreviations are also ordinary words, such as `set` and `out`.
+fn is_unambiguous_month(word: &str) -> bool {
+    MONTH_NAMES.iter().any(|names| word == &names[..3] || names.split(' ').any(|name| name == word))
 }
 
 fn parse_month_name(word: &str) -> Option<i8> {

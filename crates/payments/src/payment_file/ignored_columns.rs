@@ -98,7 +98,7 @@ pub(super) fn has_state_word(text: &str) -> bool {
             .any(|pair| has_word(NEGATIONS, pair[0]) && has_word(NEGATED_WORDS, pair[1]))
 }
 
-/// A value is a condition if it has a state, starts with a date, or has a future day, month and year.
+/// A value is a condition if it has a state, starts with a date, or has a future day and month.
 fn is_condition_value(value: &str, today: Date) -> bool {
     if has_state_word(value) {
         return true;
@@ -106,13 +106,13 @@ fn is_condition_value(value: &str, today: Date) -> bool {
     if !value.contains(|character: char| character.is_ascii_digit()) {
         return has_word(STATE_VALUES, &join_letters(value));
     }
-    let is_condition = |DateMatch { date, notation, is_whole_text }| match notation {
+    let is_condition = |DateMatch { date, notation, is_whole_text, is_phrase }| match notation {
         DateNotation::YearFirst | DateNotation::Local => {
             (is_whole_text || date > today) && date.year() <= today.year() + MAX_FUTURE_YEARS
                 || (is_whole_text && value.contains(&date.year().to_string()))
         }
         DateNotation::CompactYearFirst => is_whole_text && date.year() >= 2000,
-        DateNotation::MonthAndNumber => is_whole_text,
+        DateNotation::MonthAndNumber => is_whole_text || (is_phrase && is_upcoming(date, today)),
         // An account number of eight digits is often a date in some century.
         DateNotation::Compact | DateNotation::UnknownMonth => {
             is_whole_text && (date.year() - today.year()).abs() <= 1
@@ -127,7 +127,9 @@ fn is_condition_value(value: &str, today: Date) -> bool {
                 && found.date.year() <= today.year() + MAX_FUTURE_YEARS
         })
     };
-    if value.split_whitespace().any(is_future_word) {
+    let is_word_boundary =
+        |character: char| character.is_whitespace() || "()[]:;,=".contains(character);
+    if value.split(is_word_boundary).any(is_future_word) {
         return true;
     }
     let first_word = value.split([' ', 'T']).next().unwrap_or(value);
@@ -137,10 +139,51 @@ fn is_condition_value(value: &str, today: Date) -> bool {
         .any(is_condition)
 }
 
+/// Returns whether `date`, whose year was not stated, is nearer in the future than in the past.
+fn is_upcoming(date: Date, today: Date) -> bool {
+    let day_count = (date.day_of_year() - today.day_of_year()).rem_euclid(365);
+    date.year() == today.year() && (1..=365 / 2).contains(&day_count)
+}
+
 fn join_letters(text: &str) -> String {
     text.to_lowercase().replace(|character: char| !character.is_alphabetic(), "")
 }
 
 fn has_word(words: &str, word: &str) -> bool {
     words.split_whitespace().any(|listed| listed == word)
+}
+
+#[cfg(test)]
+mod tests {
+    use jiff::civil::date;
+
+    use super::*;
+
+    #[test]
+    fn a_date_without_a_year_is_a_condition_if_it_is_upcoming() {
+        let (january, december) = (date(2027, 1, 8), date(2026, 12, 20));
+        for value in [
+            "due 15 February",
+            "15 February rent",
+            "pay on Feb 15th.",
+            "fällig am 3. März",
+            "due (20270215)",
+            "valuta:20270215",
+        ] {
+            assert!(
+                is_condition_value(value, january) && is_condition_value(value, december),
+                "{value}"
+            );
+        }
+        for value in [
+            "order of 15 December",
+            "rent February 2027",
+            "part 3 out of 5",
+            "lot A-15 March",
+            "ref FEB-15-0042x",
+            "INV-20270215",
+        ] {
+            assert!(!is_condition_value(value, january), "{value}");
+        }
+    }
 }
