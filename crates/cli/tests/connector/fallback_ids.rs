@@ -60,3 +60,17 @@ fn a_registered_transaction_id_of_several_earlier_payments_never_gives_the_outco
         ],
     );
 }
+
+#[test]
+fn a_row_with_another_spelling_of_a_fallback_id_is_refused() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register EndToEndId").expect_exit(0);
+    let first = build_message(1, "TxId").replace("TX-1", "0042");
+    let second = build_message(2, "").replace("ORDER-2", "0042").replace("125.50", "7");
+    assert_statuses(&TestConnector::start(&cluster, 0, ""), [(first, "ACSC"), (second, "ACSC")]);
+    for (amount, exit_code) in [(7, 2), (8, 0)] {
+        let rows = format!("id,creditor,amount,currency\n42,1,{amount},EUR\n");
+        std::fs::write(cluster.get_path("rows.csv"), rows).unwrap();
+        cluster.run_as(0, "submit rows.csv").expect_exit(exit_code);
+    }
+}

@@ -12,6 +12,7 @@ use std::{
 
 use futures_util::{StreamExt, future::try_join_all, stream};
 use pelham_client::{CertifiedEntry, Transfer};
+use pelham_iso20022::derive_fallback_id;
 use pelham_types::{TransferId, derive_transfer_id, normalize_reference};
 use tokio::task::{JoinSet, spawn_blocking};
 
@@ -206,8 +207,12 @@ async fn find_problem(
         Ok(Some(describe_other_spelling(&row.reference, entry, spelling)))
     };
     for ((spelling, id), holder) in holders.filter_map(|(item, holder)| Some((item, holder?))) {
-        if let Some(entry) = find_payment(ledger, values, holder).await? {
-            return describe_entry(&entry, Some(spelling));
+        // An `EndToEndId` has its fallback id if `holder` records another payment's `TxId`.
+        let fallback = ledger.find_entry(derive_fallback_id(*id), 0).await?;
+        for holder in iter::once(holder).chain(fallback) {
+            if let Some(entry) = find_payment(ledger, values, holder).await? {
+                return describe_entry(&entry, Some(spelling));
+            }
         }
         // A `TxId` that several payments have leads to the first of them only.
         if let Some(record) = ledger.find_entry(derive_reuse_id(*id), 0).await? {
