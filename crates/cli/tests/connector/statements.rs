@@ -1,5 +1,7 @@
 //! What statements and streams say about an entry is true, and so is a statement's identifier.
 
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
 use serde_json::Value;
 
 use crate::{
@@ -105,4 +107,16 @@ fn a_sole_creditor_gets_the_supplementary_data_however_it_is_named() {
         let payload = connector.get_path(&format!("/v1/transfers/{id}/payload")).expect_text(200);
         assert_eq!(payload.contains("REPORT"), expected, "{payload}");
     }
+}
+
+#[test]
+fn the_time_to_find_its_range_does_not_shorten_a_page() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    // The range is known only at its end, after more than a quarter of the read timeout.
+    let end = SystemTime::now().duration_since(UNIX_EPOCH).unwrap() + Duration::from_secs(3);
+    let end = pelham_iso20022::format_time(end.as_millis() as u64);
+    let page = connector.get_path(&format!("/v1/statement?format=csv&to_time={end}"));
+    let page = page.expect_text(200);
+    assert!(page.contains("\ncredit,"), "{page}");
 }

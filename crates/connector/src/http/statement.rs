@@ -18,8 +18,6 @@ use super::{Service, error::ApiError, extract::Query};
 
 const DEFAULT_ENTRY_COUNT: u64 = 1000;
 const MAX_ENTRY_COUNT: u64 = 10_000;
-/// A page ends after this fraction of the read timeout, which leaves time to finish it.
-const SCAN_TIME_DIVISOR: u32 = 4;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -76,7 +74,7 @@ pub(super) async fn get_statement(
         let message = format!("limit is {entry_count}; it must be from 1 to {MAX_ENTRY_COUNT}");
         return Err(ApiError::from_invalid_request(message));
     }
-    let deadline = Instant::now() + service.read_timeout / SCAN_TIME_DIVISOR;
+    let deadline = Instant::now() + service.read_timeout;
     let options = StatementOptions {
         range: query.parse_range().map_err(ApiError::from_invalid_request)?,
         read: Default::default(),

@@ -12,6 +12,8 @@ use crate::{
     spool::{Spool, SpoolWriter},
 };
 
+/// A page's scan gets this fraction of the time that remains when its first blocks arrive.
+const SCAN_TIME_DIVISOR: u32 = 4;
 /// The payload bytes and the entry count at which the queued entries' references are read.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_QUEUED_COUNT: usize = 8192;
@@ -50,23 +52,29 @@ pub(super) async fn fetch_bookings(
         queued_bytes: 0,
         unreadable_count: 0,
     };
-    let is_full = |entry_count| {
+    let is_full = |entry_count, first_read_at: Option<Instant>| {
         (options.page_limit).is_some_and(|limit| {
-            entry_count >= limit.entry_count || Instant::now() >= limit.deadline
+            entry_count >= limit.entry_count
+                || first_read_at.is_some_and(|time| {
+                    time.elapsed()
+                        >= limit.deadline.saturating_duration_since(time) / SCAN_TIME_DIVISOR
+                })
         })
     };
     // The page must include all of the block at `last_height`.
-    let (mut entry_count, mut last_height) = (0, from.height);
+    let (mut entry_count, mut last_height, mut first_read_at) = (0, from.height, None);
     while stream.get_cursor().height <= closing {
         let next_height = stream.get_cursor().height;
-        if next_height > last_height && is_full(entry_count) {
+        if next_height > last_height && is_full(entry_count, first_read_at) {
             closing = next_height - 1;
             break;
         }
         on_progress(next_height - from.height, closing - opening);
-        for entry in stream.next_page().await?.into_iter().map(|transfer| transfer.entry) {
+        let page = stream.next_page().await?;
+        first_read_at.get_or_insert_with(Instant::now);
+        for entry in page.into_iter().map(|transfer| transfer.entry) {
             let height = entry.get_cursor().height;
-            if height > last_height && is_full(entry_count) {
+            if height > last_height && is_full(entry_count, first_read_at) {
                 closing = closing.min(height - 1);
             }
             if height <= closing && entry.get_outcome() == Outcome::Settled {

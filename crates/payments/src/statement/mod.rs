@@ -44,7 +44,7 @@ pub struct StatementOptions {
 pub struct PageLimit {
     /// The number of entries.
     pub entry_count: u64,
-    /// The end of the time for reading blocks.
+    /// When the page must be complete. Blocks are read for only a part of the time until then.
     pub deadline: Instant,
 }
 
