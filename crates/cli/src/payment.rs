@@ -74,9 +74,13 @@ enum Unsettled {
     },
     NoCreditorKey {
         id: TransferId,
+        #[serde(skip)]
+        id_argument: String,
     },
     Unknown {
         id: TransferId,
+        #[serde(skip)]
+        id_argument: String,
     },
 }
 
@@ -106,9 +110,14 @@ impl PaymentArguments {
         transfer: Transfer,
     ) -> anyhow::Result<Exit> {
         let reporter = self.create_reporter(session, transfer.id);
+        let reference = transfer.get_reference().map(str::to_owned);
         let submission = session.create_settler()?.begin_submission();
         let result = settle_transfer(&submission, transfer).await;
-        reporter.report_result(&result, submission.is_already_settled(&result))
+        reporter.report_payment(
+            &result,
+            submission.is_already_settled(&result),
+            reference.as_deref(),
+        )
     }
 
     /// Returns the reporter for `id`, which saves the receipt in the `--receipt` file.
@@ -130,14 +139,30 @@ impl Reporter<'_> {
         result: &TransferResult,
         already_settled: bool,
     ) -> anyhow::Result<Exit> {
-        self.write_result(result, already_settled).map_err(|error| {
+        self.report_payment(result, already_settled, None)
+    }
+
+    /// Like [`Self::report_result`]. A retry with the UUID would not send `reference`, so hints name that.
+    pub fn report_payment(
+        &self,
+        result: &TransferResult,
+        already_settled: bool,
+        reference: Option<&str>,
+    ) -> anyhow::Result<Exit> {
+        let id_argument = reference.and_then(quote_argument).unwrap_or_else(|| self.id.to_string());
+        self.write_result(result, already_settled, id_argument).map_err(|error| {
             let (id, outcome) = (self.id, get_result_name(result));
             let context = format!("cannot report the outcome of {id}, which is {outcome}; `pelham lookup {id}` gets it again");
             Exit::Unknown.wrap_error(error.context(context))
         })
     }
 
-    fn write_result(&self, result: &TransferResult, already_settled: bool) -> anyhow::Result<Exit> {
+    fn write_result(
+        &self,
+        result: &TransferResult,
+        already_settled: bool,
+        id_argument: String,
+    ) -> anyhow::Result<Exit> {
         let (configuration, output, id) =
             (self.session.get_configuration(), self.session.output, self.id);
         match result {
@@ -156,15 +181,22 @@ impl Reporter<'_> {
                 let original = TransferView::from_entry(configuration, entry).into();
                 output.print_value(&Unsettled::Conflict { id, original }).map(|()| Exit::Rejected)
             }
-            TransferResult::NoCreditorKey => {
-                output.print_value(&Unsettled::NoCreditorKey { id }).map(|()| Exit::Rejected)
-            }
+            TransferResult::NoCreditorKey => output
+                .print_value(&Unsettled::NoCreditorKey { id, id_argument })
+                .map(|()| Exit::Rejected),
             TransferResult::Unknown => {
                 crate::session::explain_unknown_outcomes(&self.session.client);
-                output.print_value(&Unsettled::Unknown { id }).map(|()| Exit::Unknown)
+                output.print_value(&Unsettled::Unknown { id, id_argument }).map(|()| Exit::Unknown)
             }
         }
     }
+}
+
+/// Returns `text` as one word of a shell, unless it would be read as an option or has a quote.
+fn quote_argument(text: &str) -> Option<String> {
+    let is_plain = text.chars().all(|item| item.is_alphanumeric() || "-_./:".contains(item));
+    (!text.starts_with('-') && !text.contains('\''))
+        .then(|| if is_plain { text.to_owned() } else { format!("'{text}'") })
 }
 
 impl fmt::Display for Certified {
@@ -193,12 +225,12 @@ impl fmt::Display for Unsettled {
             Self::RecordConflict { id } => {
                 write!(formatter, "conflict for id {id}: {RECORD_CONFLICT}")
             }
-            Self::NoCreditorKey { id } => write!(
+            Self::NoCreditorKey { id_argument: id, .. } => write!(
                 formatter,
                 "no_creditor_key: the creditor's key is revoked, and nothing was paid; repeat the \
                  payment with --id {id} once the key is replaced"
             ),
-            Self::Unknown { id } => write!(
+            Self::Unknown { id_argument: id, .. } => write!(
                 formatter,
                 "unknown: no certified outcome has arrived, and the transfer may still settle\n\
                  check that a quorum of validators is reachable, and repeat the payment with \

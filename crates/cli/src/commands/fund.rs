@@ -60,7 +60,9 @@ pub async fn run(arguments: Arguments, direction: Direction) -> anyhow::Result<E
     if matches!(result, TransferResult::NoCreditorKey) && transfer.payload.is_empty() {
         result = settle_transfer(&submission, transfer).await;
     }
-    payment
-        .create_reporter(&session, id)
-        .report_result(&result, submission.is_already_settled(&result))
+    payment.create_reporter(&session, id).report_payment(
+        &result,
+        submission.is_already_settled(&result),
+        Some(&reference),
+    )
 }

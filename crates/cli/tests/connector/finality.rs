@@ -56,3 +56,12 @@ fn without_a_quorum_the_status_is_503_and_nothing_is_final() {
     );
     connector.get_path(&format!("/v1/blocks/{height}")).expect_json(200);
 }
+
+#[test]
+fn the_hint_after_an_unknown_outcome_names_the_reference() {
+    let mut cluster = TestCluster::start();
+    cluster.kill_validators(3..6);
+    let arguments = "transfer --to 1 --amount 1 --currency EUR --id INV#1 --timeout 3";
+    let result = cluster.run_as(0, arguments).expect_exit(3);
+    assert!(result.stdout.contains("--id 'INV#1', or"), "{result:?}");
+}
