@@ -28,8 +28,9 @@ pub struct Notice {
     pub id: String,
     /// Whether this is a camt.056, whose sender is the payments' debtor.
     pub is_request: bool,
-    /// The payments that the notice is about. There is at least one.
-    pub payments: Vec<OriginalPayment>,
+    /// The payments that the notice is about. There is at least one. Release 0.2.0 also delivered
+    /// notices for which this is an error.
+    pub payments: Result<Vec<OriginalPayment>, Rejection>,
     /// Equal for two copies that differ only in envelope, formatting and `CreDtTm`.
     pub content_digest: Digest,
     agents: Agents,
@@ -55,20 +56,17 @@ impl Notice {
         }
         let id = envelope.find_message_id().filter(|text| !is_placeholder(text));
         let is_request = envelope.message_type == MessageType::CancellationRequest;
-        if elements.is_empty() {
-            return Err(
-                MessageError::NoTransaction(envelope.message_type.get_transaction_path()).into()
-            );
-        }
-        check_subjects(&envelope)?;
-        let payments = OriginalPayment::parse_all(&elements, envelope.message_type).into_iter();
+        let payments = parse_payments(&envelope, &elements);
+        let select_rejection = |later: Rejection| payments.clone().err().unwrap_or(later);
         Ok(Self {
             type_name: envelope.message_type.get_name(),
-            id: id.ok_or_else(|| reject_malformed("Assgnmt/Id is absent or a placeholder"))?,
+            id: id.ok_or_else(|| {
+                select_rejection(reject_malformed("Assgnmt/Id is absent or a placeholder"))
+            })?,
             is_request,
-            payments: payments.collect::<Result<_, _>>()?,
             content_digest: hash_content(envelope.body, &["CreDtTm"]),
-            agents: Agents::parse_notice(&envelope, &elements)?,
+            agents: Agents::parse_notice(&envelope, &elements).map_err(select_rejection)?,
+            payments,
             name: envelope.name,
         })
     }
@@ -84,6 +82,19 @@ impl Notice {
             Rejection::new(Reason::Forbidden, format!("Assgne is the signing member {signer}"))
         })
     }
+}
+
+fn parse_payments(
+    envelope: &Envelope,
+    elements: &[roxmltree::Node],
+) -> Result<Vec<OriginalPayment>, Rejection> {
+    if elements.is_empty() {
+        return Err(
+            MessageError::NoTransaction(envelope.message_type.get_transaction_path()).into()
+        );
+    }
+    check_subjects(envelope)?;
+    OriginalPayment::parse_all(elements, envelope.message_type).into_iter().collect()
 }
 
 /// Refuses a part that may be about another payment than the transactions, and so for another bank.

@@ -238,3 +238,17 @@ fn a_notice_to_a_removed_member_is_rejected() {
         [(CAMT056.replace(&id, "CASE-2"), "AC04"), (CAMT056.into(), "ACTC")],
     );
 }
+
+#[test]
+fn a_notice_that_a_revocation_stops_is_delivered_after_the_replacement() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    assert_statuses(&connector, [(PACS008.into(), "ACSC")]);
+    let key = cluster.run_as(1, "key generate").expect_exit(0).stdout;
+    cluster.run_as(OPERATOR.0, "member revoke-key --member 1").expect_exit(0);
+    assert_statuses(&connector, [(CAMT056.into(), "AC06")]);
+    cluster
+        .run_as(OPERATOR.0, &format!("member replace-key --member 1 --key {key}"))
+        .expect_exit(0);
+    assert_statuses(&TestConnector::start(&cluster, 0, ""), [(CAMT056.into(), "ACTC")]);
+}

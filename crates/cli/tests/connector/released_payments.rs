@@ -116,13 +116,14 @@ fn known_issue_before_the_migration_the_library_repeats_a_message_of_0_2() {
 }
 
 #[test]
-#[should_panic(expected = "a delivered notice was rejected")]
-fn known_issue_a_delivered_notice_about_a_whole_message_is_rejected_when_sent_again() {
+fn a_delivered_notice_about_a_whole_message_keeps_its_status() {
     let cluster = TestCluster::start();
     let group = "<OrgnlGrpInfAndCxl><OrgnlMsgId>EXAMPLE-0008</OrgnlMsgId></OrgnlGrpInfAndCxl>";
     let notice = replace_element(CAMT056, "TxInf", group);
+    assert_eq!(submit_message(&cluster, &notice), "FF01");
     let key = ("camt.056", AccountId(1), list_texts(&notice, "Assgnmt/Id").remove(0));
     let transfer = Transfer::new(AccountId(1), EUR, 0).with_payload(notice.clone());
     send_transfer(&cluster, transfer.with_id(derive_custom_id("pelham/notice", &key)));
-    assert_eq!(submit_message(&cluster, &notice), "ACTC", "a delivered notice was rejected");
+    assert_eq!(submit_message(&cluster, &notice), "ACTC");
+    assert_eq!(submit_message(&cluster, &notice.replace("EXAMPLE-0008", "OTHER")), "FF01");
 }

@@ -88,6 +88,7 @@ impl PreparedMessage {
             Request::Notice(notice) => Self {
                 id: Some(notice.id.clone()),
                 name: Some(notice.name.clone()),
+                rejection: notice.payments.as_ref().err().cloned(),
                 notice: Some(PreparedNotice::new(configuration, signer, notice, bytes)?.into()),
                 ..Self::default()
             },

@@ -29,7 +29,8 @@ impl PreparedNotice {
         notice: Notice,
         bytes: &Bytes,
     ) -> Result<Self, Rejection> {
-        let receiver = notice.resolve_receiver(configuration, signer)?;
+        let receiver = (notice.resolve_receiver(configuration, signer))
+            .map_err(|rejection| notice.payments.clone().err().unwrap_or(rejection))?;
         // The derivation is a stored format.
         let id = derive_custom_id("pelham/notice", &(notice.type_name, receiver, &notice.id));
         let transfer = Transfer::new(receiver, configuration.currencies[0].code, 0);
@@ -52,8 +53,12 @@ impl PreparedNotice {
             None => ledger.settle_transfer(self.transfer.clone()).await,
             // An earlier release delivered notices about unknown payments.
             Some(rejection) => match ledger.find_entry(self.transfer.id, 0).await? {
-                Some(entry) => TransferResult::Conflict(entry),
-                None => return Ok(Status::Rejected(rejection)),
+                Some(entry)
+                    if self.notice.payments.is_ok() || self.is_copy_of(ledger, &entry).await? =>
+                {
+                    TransferResult::Conflict(entry)
+                }
+                _ => return Ok(Status::Rejected(rejection)),
             },
         };
         let result = match result {
@@ -95,6 +100,10 @@ impl PreparedNotice {
 
     /// A notice holds customers' data, which only the other party of each of its payments may get.
     async fn find_mismatch(&self, ledger: &Ledger<'_>) -> Result<Option<Rejection>, Unavailable> {
+        let payments = match &self.notice.payments {
+            Ok(payments) => payments,
+            Err(rejection) => return Ok(Some(rejection.clone())),
+        };
         let receiver = self.transfer.creditor;
         let account_status =
             ledger.get_configuration().get_account(receiver).map(|item| item.status);
@@ -102,7 +111,7 @@ impl PreparedNotice {
             return Ok(Some(self.reject_removed()));
         }
         let debtor = if self.notice.is_request { ledger.get_member() } else { receiver };
-        let searches = self.notice.payments.iter().map(|original| async move {
+        let searches = payments.iter().map(|original| async move {
             let search = OriginalSearch { original, debtor, counterparty: Some(receiver) };
             Ok(match search.find_payment_with_retry(ledger).await? {
                 Ok((_, booking)) if booking.entry.is_closed_id() => Some(Rejection::new(
