@@ -6,4 +6,4 @@
 
 **Fix.** A transaction first reads the entry of its own id, and is done if that has all its references. The payload reads of a submission are combined into batches.
 
-**Test.** `a_large_message_gets_its_outcomes_after_a_rotation` checks the answers for 2,000 transactions, but passed before the fix too: on loopback only a time limit shows the bug, and a test with one would fail on a busy machine. The script shows it.
+**Test.** `a_large_message_gets_its_outcomes_after_a_rotation` checks the answers for 2,000 transactions, but passed before the fix too: on loopback only a time limit shows the bug, and a test with one would fail on a busy machine. The script shows it, and `a_repeat_whose_guards_conflict_needs_no_search_and_reads_its_payloads_in_batches` counts the reads instead.

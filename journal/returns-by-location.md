@@ -6,4 +6,4 @@
 
 **Fix.** A stated reference is looked up first, and suffices if its entry is at the location. Otherwise a submission reads each block once, and keeps only the member's ids. Four times as many look-ups of other members' ids now run at once.
 
-**Test.** Only the script shows it, because it needs limits on time and memory. The existing tests of locations cover the answers.
+**Test.** `returns_that_name_only_locations_read_each_block_once` counts the reads, which needs no limit on time or memory. A return costs 32, and a block of its own would add 128.

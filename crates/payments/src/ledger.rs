@@ -1,6 +1,10 @@
 //! The submissions and reads for one message, or for one list of transfers.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -86,10 +90,22 @@ impl<'a> Ledger<'a> {
     }
 
     pub async fn settle_transfer(&self, transfer: Transfer) -> TransferResult {
-        let submission = self.submission;
+        let (submission, id) = (self.submission, transfer.id);
+        let has_guards = !transfer.guards.is_empty();
         // Boxed, so that a transaction is small while it waits for its certificate.
         let pending = Box::pin(submission.watch_sending(submission.start_transfer(transfer))).await;
-        submission.wait_for_entry(pending).await
+        let result = submission.wait_for_entry(pending).await;
+        if let (TransferResult::Conflict(holder), true) = (&result, has_guards)
+            && Box::pin(submission.discard_blocked_attempts(id, holder)).await.is_none()
+        {
+            return TransferResult::Unknown;
+        }
+        result
+    }
+
+    /// Returns whether this submission has made `entry`, which a look-up found after a conflict.
+    pub async fn has_made_entry(&self, entry: &CertifiedEntry) -> Result<bool, Unavailable> {
+        self.submission.has_made_entry(entry).await.ok_or(Unavailable)
     }
 
     /// Submits `transfer`, and returns the first entry with its id.
@@ -305,6 +321,7 @@ impl<'a> Ledger<'a> {
         start_read: impl Fn() -> F,
     ) -> Result<T, Unavailable> {
         let _permit = self.read_permits.acquire_many(weight).await.map_err(|_| Unavailable)?;
+        self.submission.read_cost.fetch_add(weight.into(), Ordering::Relaxed);
         let read = async {
             loop {
                 match start_read().await {

@@ -9,7 +9,7 @@ use std::{
     mem::take,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -72,6 +72,7 @@ pub struct Submission {
     foreign_cursors: parking_lot::Mutex<BTreeSet<Cursor>>,
     /// The member's registered elements, read at the first conflict.
     elements: OnceCell<Vec<IdElement>>,
+    pub(crate) read_cost: AtomicU64,
 }
 
 impl Settler {
@@ -147,6 +148,7 @@ impl Settler {
             markers: Default::default(),
             foreign_cursors: Default::default(),
             elements: OnceCell::new(),
+            read_cost: AtomicU64::new(0),
         }
     }
 
@@ -193,6 +195,12 @@ impl Submission {
             if entry.get_outcome() == Outcome::Settled && self.is_repeat(entry))
     }
 
+    /// Returns the cost of the reads so far: 1 for a look-up of an own id, 128 for a whole block, and
+    /// 16 for any other read, such as a batch of payloads.
+    pub fn get_read_cost(&self) -> u64 {
+        self.read_cost.load(Ordering::Relaxed)
+    }
+
     /// Starts the timeout again, for a file that takes longer than one timeout but makes progress.
     pub(crate) fn restart_timeout(&mut self) {
         self.deadline = Instant::now() + self.settler.timeout;
@@ -237,13 +245,14 @@ impl Submission {
                 let spellings = UnlistedSpellings::from_reference(reference, values);
                 let guard_ids = spellings.get_guard_ids();
                 let unguarded = (!guard_ids.is_empty()).then(|| Box::new(transfer.clone()));
+                let id = transfer.id;
                 let pending = self.start_transfer(add_guards(transfer, guard_ids)).await;
-                pending_transfers.push((pending, spellings, unguarded));
+                pending_transfers.push((id, pending, spellings, unguarded));
             }
             pending_transfers
         };
-        for (pending, spellings, unguarded) in self.watch_sending(start_transfers).await {
-            let result = wait_unless_blocked(self, pending, spellings.get_guard_ids()).await;
+        for (id, pending, spellings, unguarded) in self.watch_sending(start_transfers).await {
+            let result = wait_unless_blocked(self, id, pending, spellings.get_guard_ids()).await;
             if let (None, Some(transfer)) = (&result, unguarded) {
                 blocked.push((results.len(), spellings, *transfer));
             }
@@ -364,19 +373,50 @@ impl Submission {
 
     /// Makes [`Self::is_repeat`] exact for `entry`. Returns `None` if the ledger gave no answer.
     async fn classify_origin(&self, entry: &CertifiedEntry) -> Option<()> {
-        let markers = self.markers.lock().remove(&entry.get_entry().instruction.id);
+        let id = entry.get_entry().instruction.id;
+        let markers = self.markers.lock().remove(&id);
         let Some(markers) = markers.filter(|_| !self.is_repeat(entry)) else { return Some(()) };
+        let Some(is_own) = self.has_own_marker(entry, &markers).await else {
+            // Without `markers`, a later `has_made_entry` would report a repeat.
+            self.markers.lock().insert(id, markers);
+            return None;
+        };
+        if !is_own {
+            self.foreign_cursors.lock().insert(entry.get_cursor());
+        }
+        Some(())
+    }
+
+    /// Returns whether this submission has made `entry`, which a look-up found after a conflict.
+    pub(crate) async fn has_made_entry(&self, entry: &CertifiedEntry) -> Option<bool> {
+        let was_sent = self.markers.lock().contains_key(&entry.get_entry().instruction.id);
+        self.classify_origin(entry).await?;
+        Some(was_sent && !self.is_repeat(entry))
+    }
+
+    /// Forgets the attempts at the transfer `id` if `holder`, with which it conflicts, is not theirs.
+    /// The ledger then skipped them, and their markers may precede another submission's entry.
+    pub(crate) async fn discard_blocked_attempts(
+        &self,
+        id: TransferId,
+        holder: &CertifiedEntry,
+    ) -> Option<()> {
+        let Some(markers) = self.markers.lock().get(&id).cloned() else { return Some(()) };
+        if self.is_repeat(holder) || !self.has_own_marker(holder, &markers).await? {
+            self.markers.lock().remove(&id);
+        }
+        Some(())
+    }
+
+    async fn has_own_marker(&self, entry: &CertifiedEntry, markers: &MarkerSet) -> Option<bool> {
         let read = async {
             loop {
-                match self.settler.client.is_own_entry(entry, &markers).await {
+                match self.settler.client.is_own_entry(entry, markers).await {
                     Err(ReadError::Timeout { .. }) => {}
                     result => return result.ok(),
                 }
             }
         };
-        if !self.run_until_deadline(tokio::task::unconstrained(read)).await?? {
-            self.foreign_cursors.lock().insert(entry.get_cursor());
-        }
-        Some(())
+        self.run_until_deadline(tokio::task::unconstrained(read)).await?
     }
 }

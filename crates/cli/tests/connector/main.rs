@@ -18,6 +18,7 @@ mod model;
 mod onboarding;
 mod output_files;
 mod process;
+mod read_costs;
 mod refusals;
 mod rejections;
 mod released_payments;

@@ -58,3 +58,25 @@ fn a_resolved_return_stops_another_letter_case_only_with_its_amount() {
         ],
     );
 }
+
+#[test]
+fn of_overlapping_submissions_with_a_reused_transaction_id_exactly_one_is_new() {
+    let cluster = TestCluster::start();
+    let connectors = [0, 0].map(|member| TestConnector::start(&cluster, member, ""));
+    assert_statuses(&connectors[0], [(build_reuse(0), "ACSC")]);
+    // The first submission takes three commits, and the second starts during any of them.
+    for index in 1..=20 {
+        let (message, delay) = (&build_reuse(index), std::time::Duration::from_millis(10) * index);
+        let reports = thread::scope(|scope| {
+            let first = scope.spawn(|| post_message(&connectors[0], message));
+            thread::sleep(delay);
+            [post_message(&connectors[1], message), first.join().unwrap()]
+        });
+        assert!(
+            reports.iter().all(|report| list_texts(report, "TxSts") == ["ACSC"]),
+            "{reports:?}"
+        );
+        let repeats = reports.iter().filter(|report| report.contains("already settled"));
+        assert_eq!(repeats.count(), 1, "{reports:?}");
+    }
+}

@@ -112,10 +112,10 @@ impl PreparedTransaction {
         entry: CertifiedEntry,
     ) -> Result<TransactionStatus, Unavailable> {
         // A guard that is encrypted to a rotated key conflicts with its own earlier copy.
-        let may_be_own =
-            !ledger.is_repeat(&entry) && self.matches_entry(ledger, &entry, false).await?;
+        let is_own = ledger.has_made_entry(&entry).await?
+            && self.matches_entry(ledger, &entry, false).await?;
         let id = entry.get_entry().instruction.id;
-        Ok(match may_be_own {
+        Ok(match is_own {
             true => self.report_result(id, &TransferResult::Certified(entry)),
             false => self.report_repeat(entry),
         })

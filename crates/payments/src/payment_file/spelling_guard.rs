@@ -113,15 +113,18 @@ pub(super) async fn settle_blocked_row(
             }
         }
         let pending = submission.start_transfer(add_guards(transfer.clone(), &guard_ids)).await;
-        if let Some(result) = wait_unless_blocked(submission, pending, &guard_ids).await {
+        if let Some(result) =
+            wait_unless_blocked(submission, transfer.id, pending, &guard_ids).await
+        {
             return Ok(Ok(result));
         }
     }
 }
 
-/// Returns the result of `pending`, or `None` if one of its `guard_ids` was in use.
+/// Returns the result of `pending`, which has the transfer `id`, or `None` if one of its `guard_ids` was in use.
 pub(crate) async fn wait_unless_blocked(
     submission: &Submission,
+    id: TransferId,
     pending: Option<PendingTransfer>,
     guard_ids: &[TransferId],
 ) -> Option<TransferResult> {
@@ -129,7 +132,8 @@ pub(crate) async fn wait_unless_blocked(
         TransferResult::Conflict(entry)
             if guard_ids.contains(&entry.get_entry().instruction.id) =>
         {
-            None
+            let is_answered = submission.discard_blocked_attempts(id, &entry).await.is_some();
+            (!is_answered).then_some(TransferResult::Unknown)
         }
         result => Some(submission.resolve_conflict(result).await),
     }

@@ -44,8 +44,8 @@ const HEADER: [&str; 11] = [
     "detail",
 ];
 
-/// A row's transfer, unless it was not sent, and the ids of its guards.
-type PendingRow = (Option<PendingTransfer>, Vec<TransferId>);
+/// A row's transfer id, its transfer unless that was not sent, and the ids of its guards.
+type PendingRow = (TransferId, Option<PendingTransfer>, Vec<TransferId>);
 /// A row's result, or the entry of the other spelling for which the ledger refused it.
 type RowResult = Result<TransferResult, CertifiedEntry>;
 
@@ -85,8 +85,8 @@ impl PaymentFile {
                 break;
             }
             let (chunk, mut results) = (read_chunk(&mut rows)?, Vec::new());
-            for (pending, guard_ids) in window.drain(..chunk.len()) {
-                let result = wait_unless_blocked(&submission, pending, &guard_ids).await;
+            for (id, pending, guard_ids) in window.drain(..chunk.len()) {
+                let result = wait_unless_blocked(&submission, id, pending, &guard_ids).await;
                 is_sending &= !matches!(result, Some(TransferResult::Unknown));
                 if is_sending {
                     submission.restart_timeout();
@@ -149,14 +149,14 @@ async fn start_rows(
     let mut transfers = Vec::from_iter(rows.iter().map(CheckedRow::to_transfer));
     let mut is_sending = submission.resolve_ids(&mut transfers).await.is_some();
     for (row, transfer) in rows.into_iter().zip(transfers) {
-        let guard_ids = list_guard_ids(&row);
+        let (id, guard_ids) = (transfer.id, list_guard_ids(&row));
         let transfer = add_guards(transfer, &guard_ids);
         let pending = if is_sending { submission.start_transfer(transfer).await } else { None };
         is_sending = pending.is_some();
         if is_sending {
             submission.restart_timeout();
         }
-        window.push_back((pending, guard_ids));
+        window.push_back((id, pending, guard_ids));
     }
     is_sending
 }

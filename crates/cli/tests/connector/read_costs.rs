@@ -1,0 +1,76 @@
+//! A large message needs few reads for each transaction. With more, it stays pending on a long link.
+
+use std::time::Duration;
+
+use pelham_client::{Client, ClientOptions};
+use pelham_config::ClientConfig;
+use pelham_payments::{
+    Settler,
+    message::{PreparedMessage, render_report},
+};
+use pelham_types::AccountId;
+
+use crate::{
+    exceptions::PACS004,
+    identity::name_original,
+    list_texts,
+    messages::{build_message, combine_messages},
+    support::{TIMEOUT, TestCluster},
+};
+
+const TRANSACTION_COUNT: u32 = 500;
+
+/// Settles `message`. Returns its locations, and the cost of the reads for each transaction.
+fn settle_message(cluster: &TestCluster, member: u16, message: String) -> (Vec<String>, u64) {
+    let config = ClientConfig::load(&cluster.cluster.get_client_config_file(AccountId(member)));
+    let credentials = config.unwrap().load_credentials().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let options = ClientOptions { read_timeout: TIMEOUT, ..ClientOptions::default() };
+        let client = Client::connect(credentials.network, credentials.key, options).await.unwrap();
+        let configuration = client.fetch_recent_configuration(Duration::ZERO).await.unwrap();
+        let message = PreparedMessage::new(&configuration, AccountId(member), &message.into());
+        let submission = Settler::new(client, TIMEOUT).begin_submission();
+        let report = render_report(&submission.settle_message(&message).await);
+        let report = String::from_utf8(report).unwrap();
+        assert_eq!(list_texts(&report, "GrpSts"), ["ACSC"], "{report:.2000}");
+        (
+            list_texts(&report, "ClrSysRef"),
+            submission.get_read_cost() / u64::from(TRANSACTION_COUNT),
+        )
+    })
+}
+
+fn build_payments(indexes: impl Iterator<Item = u32>) -> String {
+    let build = |index: u32| {
+        let transaction_id = format!("TX-{}<", index % TRANSACTION_COUNT);
+        build_message(index, "TxId UETR").replace(&format!("TX-{index}<"), &transaction_id)
+    };
+    combine_messages(indexes.map(build))
+}
+
+#[test]
+fn a_repeat_whose_guards_conflict_needs_no_search_and_reads_its_payloads_in_batches() {
+    let cluster = TestCluster::start();
+    let first = build_payments(0..TRANSACTION_COUNT);
+    let reusing = build_payments(TRANSACTION_COUNT..2 * TRANSACTION_COUNT);
+    let originals = [&first, &reusing].map(|x| settle_message(&cluster, 0, x.clone()).0);
+    cluster.run_as(0, "key rotate").expect_exit(0);
+    for (message, expected) in [first, reusing].into_iter().zip(originals) {
+        let (locations, cost) = settle_message(&cluster, 0, message);
+        assert_eq!(locations, expected);
+        // The expected cost is 2, and that of a search 10.
+        assert!(cost < 6, "{cost}");
+    }
+}
+
+#[test]
+fn returns_that_name_only_locations_read_each_block_once() {
+    let cluster = TestCluster::start();
+    let (locations, _) = settle_message(&cluster, 0, build_payments(0..TRANSACTION_COUNT));
+    let returns = locations.iter().map(|location| {
+        let message = name_original(PACS004, &format!("ClrSysRef={location}"));
+        message.replace("ClrSysRef", "OrgnlClrSysRef").replace("RETURN-1", location)
+    });
+    let (_, cost) = settle_message(&cluster, 1, combine_messages(returns));
+    assert!(cost < 128, "{cost}");
+}
