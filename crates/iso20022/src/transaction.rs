@@ -218,6 +218,15 @@ impl Transaction {
         derive_custom_id("pelham/return", &(&self.references.transaction_id, original_key))
     }
 
+    /// Returns the id that follows from `MsgId`, `EndToEndId`, the currency and the amount, under any
+    /// configuration. The derivation is a stored format.
+    pub fn derive_closure_id(&self) -> TransferId {
+        let currency = self.currency.as_deref().map(|code| code.trim().to_ascii_uppercase());
+        let amount = self.amount.as_deref().and_then(parse_decimal);
+        let key = (&self.group.id, &self.references.end_to_end_id, currency, amount);
+        derive_custom_id("pelham/record/closure", &key)
+    }
+
     /// Returns whether the settlement amount is a well-formed number.
     pub fn has_decimal_amount(&self) -> bool {
         self.amount.as_deref().and_then(parse_decimal).is_some()

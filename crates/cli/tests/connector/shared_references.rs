@@ -80,3 +80,76 @@ fn of_overlapping_submissions_with_a_reused_transaction_id_exactly_one_is_new() 
         assert_eq!(repeats.count(), 1, "{reports:?}");
     }
 }
+
+#[test]
+fn a_transaction_id_may_be_the_end_to_end_id_of_a_payment_without_one() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register EndToEndId").expect_exit(0);
+    let build = |index| build_message(index, "TxId").replace(&format!("TX-{index}"), "ORDER-1");
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [
+            (build_message(1, ""), "ACSC"),
+            (build(2).replace("M-2", "M-1"), "RJCT AM05 ORIGINAL-ACSC"),
+            (build(3), "ACSC"),
+            (build(3), "ACSC"),
+            (build(4), "RJCT AM05 ORIGINAL-ACSC"),
+            (build_message(1, ""), "ACSC"),
+        ],
+    );
+    assert_payment_count(&cluster, 2);
+    let first_return = name_original(PACS004, "EndToEndId=ORDER-1");
+    assert_statuses(&TestConnector::start(&cluster, 1, ""), [(first_return, "ACSC")]);
+}
+
+#[test]
+fn an_id_that_is_resolved_after_the_registration_stops_no_end_to_end_id() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "resolve ORDER-1").expect_exit(1);
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    cluster.run_as(0, "resolve ORDER-2 --transfer-id").expect_exit(1);
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [(build_message(1, "UETR"), "RJCT AB03"), (build_message(2, "UETR"), "ACSC")],
+    );
+}
+
+#[test]
+fn a_transaction_with_an_unknown_currency_and_a_reused_transaction_id_can_be_resolved() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    assert_statuses(&connector, [(build_reuse(1), "ACSC"), (build_reuse(2), "ACSC")]);
+    let build_invalid = |index| build_reuse(index).replace("EUR", "CHF");
+    for _ in 0..2 {
+        assert_eq!(resolve_message(&connector, &build_invalid(3)), "RJCT AB03");
+    }
+    // Each may be a copy of the payment with its `MsgId`.
+    for message_id in ["M-1", "M-2"] {
+        let copy = build_invalid(4).replace("M-4", message_id);
+        assert_eq!(resolve_message(&connector, &copy), "RJCT AM03");
+    }
+    assert_statuses(&connector, [(build_reuse(3), "RJCT AB03"), (build_reuse(5), "ACSC")]);
+}
+
+#[test]
+fn a_resolution_with_an_unknown_creditor_or_currency_stops_a_copy_of_the_other_type() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR --message-type pacs.008").expect_exit(0);
+    cluster.run_as(0, "register TxId --message-type pacs.009").expect_exit(0);
+    for (index, (known, unknown), change) in [
+        (1, ("EUR", "CHF"), "currency add CHF"),
+        (2, ("BKAB", "NEWB"), "member rename --member 1 --bic NEWBZZ00"),
+    ] {
+        let build_invalid = |names| build_message(index, names).replace(known, unknown);
+        let connector = TestConnector::start(&cluster, 0, "");
+        assert_eq!(resolve_message(&connector, &build_invalid("UETR")), "RJCT AB03");
+        cluster.run_as(OPERATOR.0, change).expect_exit(0);
+        let copy = convert_to_pacs009(&build_invalid("TxId")).replace("125.50", "125.5");
+        let other = copy.replace("TX-", "OTHER-").replace("125.5", "7");
+        let expected = if unknown == "CHF" { "RJCT AM04" } else { "ACSC" };
+        assert_statuses(
+            &TestConnector::start(&cluster, 0, ""),
+            [(copy.clone(), "RJCT AB03"), (copy, "RJCT AB03"), (other, expected)],
+        );
+    }
+}

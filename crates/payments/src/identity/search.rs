@@ -81,6 +81,35 @@ impl Identity {
         Ok(Self { content_id: Some(id), ..self })
     }
 
+    /// Replaces an unused content id with `closure_id`, if [`Self::record_closure`] has used that for a
+    /// transaction that no `UETR` or `TxId` distinguishes from this one.
+    pub async fn with_closure_guard(
+        self,
+        ledger: &Ledger<'_>,
+        closure_id: TransferId,
+    ) -> Result<Self, Unavailable> {
+        if let Some(content_id) = self.content_id
+            && let Some(entry) = ledger.find_entry(closure_id, 0).await?
+            && ledger.find_entry(content_id, 0).await?.is_none()
+            && fetch_record(ledger, &entry)
+                .await?
+                .is_none_or(|other| !self.record.has_common_element(&other))
+        {
+            return Ok(Self { content_id: Some(closure_id), ..self });
+        }
+        Ok(self)
+    }
+
+    /// Commits the record under `closure_id`, for a resolved transaction that has no content id
+    /// because the configuration lacks its creditor or currency.
+    pub async fn record_closure(
+        &self,
+        ledger: &Ledger<'_>,
+        closure_id: TransferId,
+    ) -> Result<(), Unavailable> {
+        ledger.write_once(self.record.to_transfer(closure_id)).await.map(drop)
+    }
+
     /// Changes to the fallback id if `EndToEndId` is registered for `type_name`, and its id records a
     /// reference of a payment with another one. All elements map to the same ids.
     pub async fn with_unused_id(
@@ -224,14 +253,20 @@ impl Identity {
             fetch_record(ledger, holder).await?
         } else {
             let booking = fetch_values(ledger, holder).await?;
-            // Its id follows from its `EndToEndId`, and it has another `TxId`.
             let (references, id) = (booking.references.to_references(), entry.instruction.id);
-            if references.derive_id(IdElement::EndToEndId) == Some(id)
-                && references.derive_id(IdElement::TransactionId).is_some_and(|other| other != id)
-            {
+            let other = Record::from_booking(&booking);
+            // Without a `TxId` that tells them apart, this may be a copy that has moved its `EndToEndId`.
+            let is_other = match references.derive_id(IdElement::TransactionId) {
+                Some(transaction_id) => transaction_id != id,
+                None => {
+                    !self.record.has_same_end_to_end_id(&other)
+                        && !self.record.has_same_content(&other)
+                }
+            };
+            if is_other && references.derive_id(IdElement::EndToEndId) == Some(id) {
                 return Ok(false);
             }
-            Some(Record::from_booking(&booking))
+            Some(other)
         };
         Ok(other
             .is_none_or(|other| other.id == self.record.id || self.record.is_same_payment(&other)))
@@ -377,8 +412,29 @@ impl Identity {
     }
 
     /// Commits the records of the first attempt's guards. Returns false if one of their ids is in use.
-    pub async fn record_other_ids(&self, ledger: &Ledger<'_>) -> Result<bool, Unavailable> {
+    async fn record_other_ids(&self, ledger: &Ledger<'_>) -> Result<bool, Unavailable> {
         write_records(ledger, self.record, &self.list_other_ids()).await
+    }
+
+    /// Like [`Self::record_other_ids`] for a transaction without values. If a payment with another
+    /// `UETR` and `MsgId` has its `TxId`, that is no copy, and it records the second guard id instead.
+    pub async fn record_unsent_ids(&self, ledger: &Ledger<'_>) -> Result<bool, Unavailable> {
+        if self.record_other_ids(ledger).await? {
+            return Ok(true);
+        }
+        let Some(id) = self.transaction_id.filter(|_| self.record.has_uetr) else {
+            return Ok(false);
+        };
+        let holder = ledger.find_entry(id, 0).await?.ok_or(Unavailable)?;
+        let other = match holder.get_entry().is_record() {
+            true => fetch_record(ledger, &holder).await?,
+            false => Some(describe_payment(ledger, &holder).await?),
+        };
+        let is_unrelated = other.is_some_and(|other| {
+            other.has_uetr && other.id != self.record.id && !self.record.has_same_message(&other)
+        });
+        let ids = Vec::from_iter(self.uetr.into_iter().chain([self.record.list_guard_ids(id)[1]]));
+        Ok(is_unrelated && write_records(ledger, self.record, &ids).await?)
     }
 
     /// Returns whether only a copy id can tell if an earlier payment with the reused `TxId` of `search`
@@ -437,17 +493,19 @@ async fn write_records(
 }
 
 impl Record {
-    /// Returns whether the entry under `id`, which follows from `EndToEndId`, is closed or is this
-    /// payment. Both can date only from before the registration.
+    /// Returns whether the entry under `id`, which follows from `EndToEndId`, is this payment, or
+    /// was closed before the registration, when it may have meant this payment.
     pub async fn is_held_by(
         &self,
         ledger: &Ledger<'_>,
         id: TransferId,
     ) -> Result<bool, Unavailable> {
         let Some(entry) = ledger.find_entry(id, 0).await? else { return Ok(false) };
-        Ok(entry.get_entry().is_closed_id()
-            || (self.has_values(&entry.get_entry().instruction)
-                && self.has_same_message(&describe_payment(ledger, &entry).await?)))
+        if entry.get_entry().is_closed_id() {
+            return Ok(!ledger.get_registry().is_after_registration(ledger, &entry).await?);
+        }
+        Ok(self.has_values(&entry.get_entry().instruction)
+            && self.has_same_message(&describe_payment(ledger, &entry).await?))
     }
 }
 

@@ -19,7 +19,7 @@ use crate::{
 };
 
 impl PreparedTransaction {
-    /// Pays a valid transaction at most once. With unused references, that is one commit and no read.
+    /// Pays a valid transaction at most once. With unused references, that is one commit.
     pub async fn submit_payment(
         &self,
         ledger: &Ledger<'_>,
@@ -43,6 +43,10 @@ impl PreparedTransaction {
         if needs_content_guard {
             let Self { reference_index, repeat_index, .. } = *self;
             identity = identity.with_content_guard(ledger, reference_index, repeat_index).await?;
+            if !has_genesis_names(ledger, payment) {
+                let closure_id = self.transaction.derive_closure_id();
+                identity = Box::pin(identity.with_closure_guard(ledger, closure_id)).await?;
+            }
         }
         let guarded = identity.guard_transfer(transfer.clone(), None);
         let guarded = self.list_spellings(&guarded).guard_transfer(ledger, guarded).await?;
@@ -165,7 +169,7 @@ impl PreparedTransaction {
 
     /// Resolves a transaction that `refusal` stops only until the configuration changes. It cannot be
     /// sent, so this records its references, and uses up the id under which it would settle. If
-    /// another instruction has one of those references, that may be a corrected copy, and `refusal` stays.
+    /// an instruction that may be a corrected copy has one of those references, `refusal` stays.
     pub async fn close_unsent(
         &self,
         ledger: &Ledger<'_>,
@@ -183,15 +187,16 @@ impl PreparedTransaction {
         let Some(id) = id.filter(|_| !is_answered) else { return Ok(earlier) };
         let identity = self.find_unsent_identity(ledger, id).await?;
         let id = identity.record.id;
-        if !identity.record_other_ids(ledger).await? {
+        if !identity.record_unsent_ids(ledger).await? {
             return Ok(earlier);
         }
         let holder = ledger.close_id(id).await?;
         let entry = follow_records(ledger, holder).await?.map_err(|_| Unavailable)?;
-        match entry.get_entry().is_closed_id() {
-            true => Ok(self.report_repeat(entry)),
-            false => self.report_submitted(ledger, id, TransferResult::Conflict(entry)).await,
+        if !entry.get_entry().is_closed_id() {
+            return self.report_submitted(ledger, id, TransferResult::Conflict(entry)).await;
         }
+        identity.record_closure(ledger, self.transaction.derive_closure_id()).await?;
+        Ok(self.report_repeat(entry))
     }
 
     /// Returns the outcome of an earlier submission of a transaction that is not sent, or else `refusal`.
@@ -345,4 +350,20 @@ impl PreparedTransaction {
             payment,
         )
     }
+}
+
+/// Returns whether the currency and every name of the creditor of `payment` date from the genesis, so
+/// that no copy was resolved while one of them was unknown.
+fn has_genesis_names(ledger: &Ledger<'_>, payment: &Payment) -> bool {
+    let (genesis, configuration) =
+        (&ledger.get_client().get_network().genesis, ledger.get_configuration());
+    let member = genesis.members.get(usize::from(payment.creditor));
+    genesis.currencies.contains(&payment.currency)
+        && member.zip(configuration.get_account(payment.creditor)).is_some_and(
+            |(member, account)| {
+                (&member.bic, &member.clearing_id) == (&account.bic, &account.clearing_id)
+                    && account.former_bics.is_empty()
+                    && account.former_clearing_ids.is_empty()
+            },
+        )
 }
