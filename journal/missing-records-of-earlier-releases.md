@@ -27,4 +27,11 @@ A migration needs the archive. Programs before 0.4.0, `pelham verify` included, 
 Until `pelham migrate` has run, the library can pay the `TxId` of a message of 0.1.0 or 0.2.0. The ledger cannot stop that, because the `TxId` is only in a payload, so a program of the debtor must parse the messages first.
 The client library cannot be that program: the ISO 20022 code is built on it. It could refuse every transfer until the marker exists, which would also stop each bank that never sent a message.
 
-A scan that ends within 32 rounds of the upgrade can miss a batch that the old release left in flight.
+## Second check
+
+A model that did not write the fix read it, and ran its tests. The two copies of a message of 0.3.0 are refused.
+
+- A scan that ended within 32 rounds of the upgrade could miss a batch that the old release had left in flight. A member's first migration now commits a marker, and each scan ends at most 32 blocks after that.
+  `a_migration_waits_for_the_blocks_that_can_include_a_batch_in_flight` failed before. The first scan takes that much longer.
+- The argument about the library holds for 0.1.0. For 0.2.0 it does not: an alias follows from the `TxId` and the values, so the library could look it up without parsing a message.
+  That would put a read before each transfer of such a member, which `try_submit` cannot await. It was not attempted, because `pelham migrate`, a step of the upgrade, closes both cases.

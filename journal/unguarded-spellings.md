@@ -27,3 +27,11 @@ failed with the fix disabled. A script also paid with the program of 0.3.0, upgr
   Refusing each row with the values of such a payment would refuse every monthly rent. The listed spellings are still looked up.
 - `Client::transfer` sends exactly the instruction that it is given, and writes no guard. `Submission::settle_transfers` does. `known_issue_an_unlisted_spelling_that_the_library_paid_pays_again` has the same result as the case above.
 - A listed spelling whose outcome is still unknown does not stop a row. A guard would not help: the row may execute first, and the other interfaces pay after a row with another spelling.
+
+## Second check
+
+A model that did not write the fix paid `iNv-1` with the programs of each release, upgraded, and sent the row `INV-1`. It was refused after 0.2.0 and 0.3.0, and paid after 0.1.0.
+
+- The argument for 0.1.0 and lost keys holds: the ledger has too little to tell a respelled row from a new payment with the same values.
+- For the library the argument is one of cost, not of impossibility, because it does store the reference. Either it would send guards and retry their conflicts, so that one call is no longer one instruction,
+  or each file would read the payloads since the last one, which the table rejects. Neither was attempted.

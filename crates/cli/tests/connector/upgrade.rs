@@ -85,3 +85,17 @@ fn a_migration_reads_no_transfer_long_after_the_first_payment_of_this_release() 
     cluster.run_as(0, "migrate").expect_exit(0);
     cluster.run_as(0, "transfer --to 1 --amount 1 --currency EUR --id TX-1").expect_exit(0);
 }
+
+#[test]
+fn a_migration_waits_for_the_blocks_that_can_include_a_batch_in_flight() {
+    let cluster = start_upgraded_cluster();
+    let transfer = "transfer --to 2 --amount 1 --currency EUR --json";
+    let fetch_height = || cluster.run_as(1, transfer).expect_json(0)["height"].as_u64().unwrap();
+    let start_height = fetch_height();
+    std::fs::write(cluster.get_path("rows.csv"), "id,creditor,amount,currency\nA,1,1,EUR\n")
+        .unwrap();
+    cluster.run_as(0, "submit rows.csv").expect_exit(0);
+    let row_height =
+        cluster.run_as(0, "lookup A --json").expect_json(0)["height"].as_u64().unwrap();
+    assert!(row_height > start_height + BATCH_WINDOW_ROUNDS, "{start_height} {row_height}");
+}
