@@ -77,6 +77,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         file.check_spare_key(configuration)?;
         file.check_moved_validators(configuration)?;
         file.check_reopened_account(configuration)?;
+        file.check_revoked_key(&session).await?;
         if let Action::Change(Operation::ActivateCommittee(activation)) = &file.proposed.action {
             arguments.shares.check_shares(&session, activation).await?;
         }

@@ -3,16 +3,21 @@
 use std::{fmt, path::Path, time::UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
+use pelham_client::ReadOptions;
 use pelham_config::{PUBLIC_MODE, write_atomically};
 use pelham_crypto::signature::PublicKey;
 use pelham_types::{
-    Action, BlockId, CertifiedConfiguration, ClientKeys, Configuration, Digest, Network, Operation,
-    ProposedAction, TransferId, wire,
+    AccountId, Action, BlockId, CertifiedConfiguration, ClientKeys, Configuration, Digest,
+    KeyRecord, Network, OPERATOR, Operation, Outcome, ProposedAction, TransferId, wire,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{MAX_VALID_HOURS, compute_operator_rule, describe_action};
-use crate::{files, views::format_time};
+use crate::{
+    files,
+    session::{Session, convert_read_error},
+    views::format_time,
+};
 
 const FORMAT_VERSION: u32 = 1;
 /// The first byte of `certified_configuration`.
@@ -174,6 +179,30 @@ impl ProposalFile {
         Ok(())
     }
 
+    /// Fails if the action revokes the key of a member to which the operators have given a new one
+    /// since the proposal. A rotation does not count, because a thief can rotate a stolen key.
+    pub async fn check_revoked_key(&self, session: &Session) -> anyhow::Result<()> {
+        let Action::Change(Operation::ReplaceKey { member, key: None }) = self.proposed.action
+        else {
+            return Ok(());
+        };
+        let account = session.get_configuration().get_account(member);
+        for [previous, record] in
+            account.iter().flat_map(|it| it.keys.get_records().array_windows())
+        {
+            if record.added_height > self.certified.configuration.height {
+                ensure!(
+                    previous.revoked_height == Some(record.added_height)
+                        && !has_replacement_entry(session, member, record).await?,
+                    "the operators have given member {member} a new key since this proposal, at \
+                     height {}; nothing was submitted; to revoke its current key, propose that again",
+                    record.added_height
+                );
+            }
+        }
+        Ok(())
+    }
+
     pub fn has_all_approvals(&self) -> bool {
         self.proposed.approvals.len() >= self.certified.configuration.operator_threshold.into()
     }
@@ -199,6 +228,20 @@ impl ProposalFile {
             required_approvals: configuration.operator_threshold,
         })
     }
+}
+
+/// Returns whether the block that added `record` has applied the operators' `ReplaceKey` for it.
+async fn has_replacement_entry(
+    session: &Session,
+    member: AccountId,
+    record: &KeyRecord,
+) -> anyhow::Result<bool> {
+    let operation = Operation::ReplaceKey { member, key: Some(record.key) };
+    let block = session.client.get_block(record.added_height, ReadOptions::default()).await;
+    Ok(block.map_err(convert_read_error)?.entries.iter().map(|it| it.get_entry()).any(|entry| {
+        (entry.debtor, entry.outcome) == (OPERATOR, Outcome::Applied)
+            && entry.instruction == operation.to_instruction(entry.instruction.id)
+    }))
 }
 
 impl fmt::Display for ProposalReport {

@@ -6,7 +6,7 @@ use pelham_client::TransferResult;
 use pelham_types::{Outcome, ProposedAction};
 use serde_json::Value;
 
-use crate::{OPERATOR, support::TestCluster};
+use crate::{KEY_REFUSED, OPERATOR, support::TestCluster};
 
 #[test]
 fn pending_proposals_cannot_together_leave_no_spare_operator_key() {
@@ -148,4 +148,26 @@ fn timing_change_keeps_the_tick_that_it_does_not_give() {
         let configuration = test.run_as(OPERATOR, "configuration --json").expect_json(0);
         assert_eq!(configuration["timing"]["tick_ms"], tick_ms, "{options}");
     }
+}
+
+#[test]
+fn pending_revocation_covers_a_rotated_key_but_none_that_the_operators_have_installed() {
+    let test = TestCluster::start();
+    for member in 1..=3 {
+        let revocation = format!("member revoke-key --member {member} --proposal {member}.json");
+        test.run_as(OPERATOR, &revocation).expect_exit(0);
+    }
+    test.apply_change("member revoke-key --member 2");
+    for member in 1..=2 {
+        let key = test.run_as(member, "key generate").expect_exit(0).stdout;
+        test.apply_change(&format!("member replace-key --member {member} --key {}", key.trim()));
+        test.run_as(member, "key rotate").expect_exit(0);
+        test.run_as(OPERATOR, &format!("approve {member}.json"))
+            .expect_error(2, "a new key since this proposal");
+        assert_eq!(test.pay_one_euro(member, 0), "settled");
+    }
+    // A thief can rotate the key, so a rotation must not void the proposal.
+    test.run_as(3, "key rotate").expect_exit(0);
+    test.apply_change("approve 3.json");
+    test.run_as(3, "key rotate").expect_error(2, KEY_REFUSED);
 }
