@@ -23,3 +23,6 @@ My first version discounted such acknowledgements even if only the smallest pack
 
 `peer_that_is_only_late_gets_few_repeats` failed in 37 of 1,000 runs, on 0.3.0 too. The test was wrong: it allowed 5 heartbeats in a second, but their interval is drawn from 125 to 342 ms, on purpose.
 It now counts both kinds of packet. It allows no repeat, where it had allowed one or two in most runs, and no two heartbeats within 125 ms.
+
+A second model reviewer found that replacement stricter on repeats, but **weaker on heartbeats**: it passed 8 a second, where the old test allowed 5. The test now runs 50 times, keeps both assertions in each, and allows 5 a second over all.
+In 200 runs it counted 210 to 232 of the permitted 250.

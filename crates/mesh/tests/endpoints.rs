@@ -304,8 +304,9 @@ fn link_is_intermittent_while_cut_offs_follow_each_other() {
     assert_eq!(cluster.get_connectivity(0, 2), Connectivity::Responsive);
 }
 
-#[test]
-fn peer_that_is_only_late_gets_few_repeats() {
+/// Sends 20 messages in 1 s to a peer that answers nothing, and asserts that none is repeated.
+/// Returns the number of heartbeats.
+fn count_heartbeats_to_late_peer() -> usize {
     let mut cluster = Cluster::start_connected(3, 60_000);
     let (mut message_lengths, mut heartbeat_times_ms) = (Vec::new(), Vec::new());
     for step in 1..=20 {
@@ -323,6 +324,13 @@ fn peer_that_is_only_late_gets_few_repeats() {
     // The jitter shortens the heartbeat's interval of 250 ms by at most half.
     let is_spaced = heartbeat_times_ms.is_sorted_by(|first_ms, next_ms| first_ms + 125 <= *next_ms);
     assert!(is_spaced, "heartbeats at {heartbeat_times_ms:?} ms");
+    heartbeat_times_ms.len()
+}
+
+#[test]
+fn peer_that_is_only_late_gets_few_repeats() {
+    let heartbeat_count: usize = (0..50).map(|_| count_heartbeats_to_late_peer()).sum();
+    assert!(heartbeat_count <= 50 * 5, "{heartbeat_count} heartbeats in 50 s");
 }
 
 #[test]
