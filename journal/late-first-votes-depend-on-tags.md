@@ -23,3 +23,6 @@ relayed. The test has only silent Byzantine validators. A late validator's held 
 
 **Tests.** `tags_change_nothing_under_a_fast_rotation_before_an_adoption_is_possible` holds the bound.
 `known_issue_tags_change_late_first_votes_under_a_fast_rotation` shows the rest.
+
+**Review.** A second model reviewer agrees with the cause and with the bound that the test holds, but **this is no proof that no fix exists**. An observer sees only times, sizes and destinations, so packets of a constant rate and size on every link would hide an adoption.
+One dummy vote at a fixed time would not, because the real one still follows. That padding was not built or measured. A later run of 120 s with 120 validators, by a model tester, found the proposer no more often than chance.

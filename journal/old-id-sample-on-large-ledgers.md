@@ -8,3 +8,5 @@
 Only memory that grows with history, or IDs in time order, avoid the reads. Admission bounds their number.
 
 **Test.** `known_issue_sample_misses_old_ids_once_the_filters_exceed_their_memory` is expected to fail.
+
+**Review.** A second model reviewer agrees: a repeat changes no outcome, and suspending its author would not stop the same reads by new IDs. That shows that the sample cannot end the cost, not that no other index could.

@@ -27,3 +27,6 @@
 **What remains, and why it has no fix.** Let all machines lose power at time t, and boot with clocks that show t + 1 day. In one run a day has passed, and in the other a minute. Disks, messages and clocks are the same in both,
 so the validators act alike. If they refuse the new time, then after every real outage ledger time is a day behind, and transfers settle after their deadlines. Only an outside source of time tells the runs apart, which is why the
 service unit starts after `time-sync.target`. With few survivors the runs differ only in validators that may be the f + k faulty ones. `known_issue_reboots_of_a_quorum_with_clocks_ahead_move_ledger_time` is expected to fail.
+
+**Review.** A second model reviewer checked that argument against `clock.rs`, and it holds. At n = 120, the 76 validators that are Byzantine or ahead are fewer than q, and leave 44 that contradict the step, also while 10 of those are silent.
+The test's two survivors of six are exactly f + k. The [bound on block 1](backdated-first-block.md) holds too, except in the overdue round that its file names.

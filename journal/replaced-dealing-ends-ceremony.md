@@ -8,3 +8,6 @@
 An exchange that keeps the first version of each file prevents it. Otherwise the copies in `pending/` show who signed two versions, and a new plan omits that member.
 
 **Test.** `known_issue_dealing_that_is_replaced_after_two_acceptances_ends_the_attempt` is expected to fail.
+
+**Review.** A second model reviewer agrees that the attempt only fails, and names its culprit, but **a fix is not impossible**. The plan has every member's signing key, so f + 1 rounds of signed echoes with deadlines would agree on each file.
+That is 34 more exchanges of files among 120 banks, and a deadline that excludes an honest late one. It was not built.

@@ -24,3 +24,7 @@ Each vacant index lowers the permitted f + k, so it now lowers the count too. A 
 
 **What remains.** The count is at most q, so that a running ledger always takes payments. It is then too low if q <= f + 2k, which of the default bounds only n = 3 has; there no count can work, because the two validators that may be stale are as many as must suffice.
 It is also too low after a change that raises k and replaces more than the genesis's k. For the batched check of a bank's own ids, see `replaced-validator-denies-own-id.md`.
+
+**Review.** A second model reviewer checked the count, and it holds. Of the keys that a client knows, those that deny the next epoch are at most r <= k replaced ones, v removed ones, and the f + k faulty ones of that epoch.
+The ledger keeps f + k + v within the genesis's f + k, so f + 2k + 1 claims suffice, and one fewer for each vacancy that the client already knows. Each repeat of the poll applies that to the next epoch.
+The README named only the first of the two remaining cases, and now has both.

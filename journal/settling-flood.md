@@ -1,4 +1,4 @@
-# A flood of settling transfers makes honest ones late (open)
+# A flood of settling transfers made honest ones late
 
 **Found by** earlier benchmark runs, and by a model tester with 24 validators on one machine: up to 12,847 of 108,000 honest transfers were late with the default settings, and none with rate limits.
 
@@ -19,6 +19,20 @@ The runs are of the simulator, with 13 validators, 8,000 honest transfers a seco
 The cap helps once it has converged, but the late transfers come from the onset. An executor's backlog shows about eight rounds after admission, and by then the floor and the savings have let in seconds of work.
 A flood that pauses until the cap has recovered gets a new onset each time. So the change was not kept: it does not keep the promise, and it could not be measured on separate machines, where a similar rule has already failed (`large-banks.md`).
 
-**Left to try.** A floor that follows each executor's measured speed *before* a flood, or a ledger setting for it. A debtor's credit could also grow more slowly, at the cost of a large bank's bursts.
+**Fix.** The limit is on debtors, at the gateways, and holds before a flood begins. A member without a rate limit can always send 10,000 transfers a second, where the largest bank sends 8,100 at the peak. It can send more while the *window* has space:
+the uncertified load must be below what the network certifies in 10 configured rounds. A transfer without a payload counts like one of 2 KB, because it takes as long to execute. No message or file changed.
 
-**Tests.** `known_issue_flood_of_settling_transfers_overloads_slow_executors` is expected to fail. `flood_of_settling_transfers_delays_no_bank_if_the_executors_keep_up` passes.
+**Measurement.** Three runs each on a quiet machine, before and after **a draft** of this fix. The final code was not measured that way.
+
+    pelham-bench run --validators 24 --byzantine 6 --rate 8000 --duration 15 --link-delay-ms 15 --random-ids --watchers 24 --attacker random --strategy split --flood settling
+
+| | late honest transfers, of 108,058 | p99 ms |
+| --- | --- | --- |
+| before | 23,965, 767, 4,847 | 2,886, 1,940, 2,531 |
+| the draft | 0, 0, 0 | 798, 1,431, 800 |
+
+**Tests.** `flood_of_settling_transfers_delays_no_bank_on_slow_executors` was the expected failure, and keeps its seed, load and limit. `default_limit.rs` has unit tests. `known_issue_flood_within_the_default_limit_overloads_slower_executors` shows what remains, with executors of 15,000 a second in place of 50,000.
+
+**Cost.** While the window is full, an honest bank above 10,000 transfers a second is refused like a flooding one, unless it has a rate limit. The loads of 75,000 and 125,000 a second on 120 machines were not measured again.
+
+**What remains.** Each flooding bank keeps its 10,000 a second, so 33 can add 330,000, or as much of that as the authors' limit admits. Validators that cannot execute that still fall behind, and only rate limits prevent it.

@@ -29,4 +29,15 @@ A hardware counter that no backup can roll back would close it. Without one, the
 **The same argument covers a reboot while exactly q validators run.** The rebooted one has q - 1 peers and no evidence of its own. If it counted itself anyway, a restored disk would resume although the one honest peer with its statement is among the absent.
 So it waits for one more validator, or for `--attest-current`. `known_issue_exactly_a_quorum_does_not_resume_after_a_reboot` is expected to fail.
 
-A network whose only operator key is lost is no such case: any way to replace that key without it would also let a thief do so. The ceremony and `operator change` refuse to leave no spare key unless told to.
+A network whose only operator key is lost is no such case. Replacing that key without it needs another authority, such as q banks, which would then control all funding, and which no existing network has agreed to. The ceremony and `operator change` refuse to leave no spare key unless told to.
+
+## Review
+
+A second model reviewer checked these arguments. **The one for a restored disk holds**, with a condition that it leaves out. The notarization in run 2 needs q - f honest votes for B, so if all of them are heard, everyone adopts B and X needs no other vote.
+The round is stuck only if k of those voters are silenced, and the rest have voted for another block that they cannot give up for the same reason. The model permits that. Taking the recovery bound when q + f peers claim evidence cannot deadlock,
+but gains nothing, because the Byzantine validators of run 2 then stay silent.
+
+**The one for exactly q validators is a choice, not a proof.** It shows that the validator must wait or risk counting toward f. But q answers leave that risk too, only less often, so the threshold puts safety before availability.
+The claim about a lost operator key was too strong, and is corrected above.
+
+The expected failure compared two validators that sent the same proposal, which is no conflict. It now needs two different blocks for one round.

@@ -76,16 +76,26 @@ fn recovered_validator_passes_a_lost_statement_from_above_the_current_round() {
     assert!(sequence.unwrap() > lost.sequence);
 }
 
-/// The second validator has the disk of the first from before its vote, no mirror, and only peers
-/// that never got that vote. See `journal/silent-restore.md`.
+/// The second validator has the disk of the first from before its proposal, no mirror, and only peers
+/// that never got that proposal. See `journal/silent-restore.md`.
 #[test]
 #[should_panic(expected = "signs again in round 1")]
 fn known_issue_disk_restored_after_a_reboot_signs_again() {
-    let [original, restored] = [(); 2].map(|()| {
-        let messages = Scenario::create_signing(ValidatorIndex(0)).poll_for_ms(3000);
-        messages.iter().any(|message| matches!(message, Message::Consensus(_)))
+    let [original, restored] = [0, 1000].map(|unix_ms| {
+        let mut scenario = Scenario::create_signing(ValidatorIndex(0));
+        scenario.now.unix_ms = unix_ms;
+        scenario.poll_for_ms(3000).into_iter().find_map(|message| match message {
+            Message::Consensus(ConsensusMessage::Proposal(proposal)) => {
+                Some(proposal.block.clone())
+            }
+            _ => None,
+        })
     });
-    assert!(!(original && restored), "the restored validator signs again in round 1");
+    let original = original.unwrap();
+    assert!(
+        restored.is_none_or(|block| block.round != original.round || block == original),
+        "the restored validator signs again in round 1, for another block"
+    );
 }
 
 /// The validator has rebooted, and only q - 1 peers run. See `journal/silent-restore.md`.

@@ -197,6 +197,19 @@ fn flood_of_settling_transfers_delays_no_bank_on_slow_executors() {
     assert!(report.p99_ms < 2000, "honest transfers were late: {report:?}");
 }
 
+/// Three flooding banks may send 30,000 transfers a second, which is twice what the executors handle.
+#[test]
+#[should_panic(expected = "honest transfers were late")]
+fn known_issue_flood_within_the_default_limit_overloads_slower_executors() {
+    const WEIGHT_PER_SECOND: u64 = 15_000;
+    let execution_ns_per_weight = 1_000_000_000 / WEIGHT_PER_SECOND;
+    let traffic = Traffic { execution_ns_per_weight, ..Traffic::new(1000) };
+    let control = run_case(Case::new(traffic), 0, 13, 5);
+    assert!(control.max_ms < 2000, "the load without a flood is too high: {control:?}");
+    let report = run_settling_flood(WEIGHT_PER_SECOND);
+    assert!(report.p99_ms < 2000, "honest transfers were late: {report:?}");
+}
+
 #[test]
 fn withdrawn_copies_take_little_capacity_and_cause_no_refusal() {
     let case = build_flood(FloodKind::WithdrawnCopies, ALL_GATEWAYS, 30_000);
