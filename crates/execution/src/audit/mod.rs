@@ -134,13 +134,15 @@ impl Audit {
 
     /// Continues from the `state` of an earlier audit. Returns false, and changes nothing, if the
     /// directory is another one, or has since been rebuilt, restored heights or written that one again, or
-    /// if the state lacks a batch that a later block may skip.
+    /// if the state lacks a batch that a later block may skip, or ends in a certificate gap that is now filled.
     pub fn resume(&mut self, state: AuditState) -> Result<bool, AuditError> {
         let (source, height) = (&self.source, state.report.executed_height);
         if state.ledger.get_network_id() != source.network.id
             || height > source.checkpoint.get_executed_height()
             || state.evidence.unwrap_or_default().restored_position
                 != source.history.restored.get_progress().log_position
+            || (source.history.fetched_certificates)
+                .has_certificate_in(state.get_proven_height() + 1..height + 1)
         {
             return Ok(false);
         }

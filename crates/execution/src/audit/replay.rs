@@ -46,9 +46,9 @@ impl Audit {
         state.report.batch_count += batches.len() as u64;
         state.report.bundle_count += iter_bundles(batches).count() as u64;
         state.report.unauthorized_bundle_count += execution.unauthorized_bundle_count;
+        let gap = state.get_proven_height() + 1..height;
         let evidence = state.evidence.get_or_insert_default();
         evidence.writer_id = record.writer_id;
-        let gap = state.report.certified_height.max(evidence.last_fetched_height) + 1..height;
         if (holdings.has_certificate || *has_fetched_certificate)
             && gap.end - gap.start > MAX_CERTIFICATE_DISTANCE
         {

@@ -111,6 +111,11 @@ impl AuditState {
         Ok(state)
     }
 
+    /// Returns the last audited height with a stored or a fetched certificate.
+    pub(super) fn get_proven_height(&self) -> Height {
+        self.report.certified_height.max(self.evidence.unwrap_or_default().last_fetched_height)
+    }
+
     pub(super) fn is_resumable(&self) -> bool {
         self.incomplete_heights.len() < MAX_INCOMPLETE_HEIGHTS
     }

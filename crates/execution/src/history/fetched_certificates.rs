@@ -38,6 +38,13 @@ impl FetchedCertificates {
         self.0.read_slot(height / INTERVAL_HEIGHTS).ok().flatten()
     }
 
+    /// Returns whether one of `heights` has a certificate.
+    pub fn has_certificate_in(&self, heights: Range<Height>) -> bool {
+        let indexes = heights.start / INTERVAL_HEIGHTS..heights.end.div_ceil(INTERVAL_HEIGHTS);
+        let mut found = indexes.filter_map(|index| self.read_certificate(index * INTERVAL_HEIGHTS));
+        found.any(|(height, _)| heights.contains(&height))
+    }
+
     /// Durably replaces the certificate of the interval that contains `height`.
     pub fn write_certificate(&self, height: Height, certificate: Certificate) -> Result<()> {
         self.0.write_slot(height / INTERVAL_HEIGHTS, &(height, certificate))?;

@@ -1,7 +1,7 @@
 //! A history with more consecutive heights without a certificate than a receipt can bridge.
 
 use pelham_execution::{
-    AuditError, StoreConfig, StoreError,
+    Audit, AuditError, AuditState, StoreConfig, StoreError,
     testing::{TestChain, TestValidator, audit_directory},
 };
 use pelham_faultfs::MemoryFileSystem;
@@ -20,12 +20,20 @@ fn fetched_certificates_prove_a_long_gap_and_complete_its_audit() {
         TestValidator::open(disk.clone(), chain.network.clone(), OWN_INDEX, StoreConfig::default())
     };
     let run_audit = || audit_directory(disk.clone(), chain.network.clone(), OWN_INDEX);
+    let mut state: Option<Vec<u8>> = None;
+    let mut resume_audit = || {
+        let mut audit = Audit::open(disk.clone(), chain.network.clone(), OWN_INDEX).unwrap();
+        if let Some(bytes) = &state {
+            audit.resume(AuditState::decode("state", bytes).unwrap()).unwrap();
+        }
+        audit.run(|_, new| state = new.map(AuditState::encode).or(state.take()))
+    };
     let mut validator = open_validator().unwrap();
     validator.catch_up(&chain, true).unwrap();
     validator.write_checkpoint().unwrap();
     let store = validator.store;
     assert!(matches!(store.get_header_proof(1), Err(StoreError::CertificateTooDistant { .. })));
-    assert!(matches!(run_audit(), Err(AuditError::CertificateGap(gap)) if gap == (1..16_400)));
+    assert!(matches!(resume_audit(), Err(AuditError::CertificateGap(gap)) if gap == (1..16_400)));
 
     let mut height = 1;
     while let Some(interval) = store.get_certificate_interval(height) {
@@ -51,4 +59,6 @@ fn fetched_certificates_prove_a_long_gap_and_complete_its_audit() {
     let PeerResponse::Headers(headers) = response else { panic!("{response:?}") };
     assert!(headers.iter().map(|x| x.1.is_some()).eq((1..=6).map(|height| height == 6)));
     assert_eq!(run_audit().unwrap().certified_height, 16_400);
+    assert_eq!(resume_audit().unwrap().resumed_height, 0);
+    assert_eq!(resume_audit().unwrap().resumed_height, 16_400);
 }
