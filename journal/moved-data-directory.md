@@ -9,6 +9,9 @@ The cluster commands also identified a process by the path in its arguments.
 
 **Fix.** Every name is resolved relative to the locked descriptor. The cluster commands identify a process by the directory that it has locked, and use its arguments only before it has one.
 
-**Not changed.** The key file, `timing.json` and evidence are still written by path, on a committee change, a timing change and an equivocation. The manual says to restart a validator after a move.
+A second model tester showed, with the script `moved_validator_writes_timing_by_path`, that `timing.json` still went to the other network, which then kept that timing.
+That file, evidence and the measurement of free space now use descriptors too. Both files get mode 0600, like the rest of the directory.
+
+**Not changed.** The key file is still written by path, on a committee change. The manual says to restart a validator after a move.
 
 **Tests.** `moved_cluster_keeps_running_and_a_new_one_can_take_its_path` fails with the earlier program. `files_stay_in_the_locked_directory_when_another_takes_its_path` covers the file system.

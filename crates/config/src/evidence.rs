@@ -1,11 +1,9 @@
 //! `evidence-INDEX.json`. Files of release 0.1.0 have no `format_version`, which means 1.
 
-use std::path::Path;
-
 use pelham_types::Evidence;
 use serde::Serialize;
 
-use crate::{ConfigError, PUBLIC_MODE, version::FORMAT_VERSION, write_atomically};
+use crate::version::FORMAT_VERSION;
 
 #[derive(Serialize)]
 struct EvidenceFile<'a> {
@@ -14,9 +12,8 @@ struct EvidenceFile<'a> {
     evidence: &'a Evidence,
 }
 
-/// Writes an evidence file.
-pub fn save_evidence(path: &Path, evidence: &Evidence) -> Result<(), ConfigError> {
+/// Returns the content of an evidence file.
+pub fn encode_evidence(evidence: &Evidence) -> Vec<u8> {
     let file = EvidenceFile { format_version: FORMAT_VERSION, evidence };
-    let content = serde_json::to_vec_pretty(&file).expect("evidence has no maps");
-    write_atomically(path, &content, PUBLIC_MODE)
+    serde_json::to_vec_pretty(&file).expect("evidence has no maps")
 }

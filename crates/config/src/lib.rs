@@ -24,7 +24,7 @@ mod version;
 
 pub use client::{ClientConfig, ClientCredentials};
 pub use error::ConfigError;
-pub use evidence::save_evidence;
+pub use evidence::encode_evidence;
 pub use file::{PRIVATE_MODE, PUBLIC_MODE, create_directories, sync_directory, write_atomically};
 pub use genesis::{load_genesis, load_network, save_genesis};
 pub use secret::{

@@ -1,7 +1,8 @@
 //! The thread that moves segments to the archive, and measures the data directory.
 
 use std::{
-    path::{Path, PathBuf},
+    fs::File,
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -111,7 +112,8 @@ pub fn attach_archive(
 /// No error of this thread stops the validator.
 pub(crate) struct ArchiveLoop {
     pub file_system: Arc<ArchivedFileSystem>,
-    directory: PathBuf,
+    /// The open data directory, whose path may come to name another one.
+    directory: Option<Arc<File>>,
     /// `None` without `archive_url`.
     archiver: Option<Archiver>,
     step_interval: Duration,
@@ -145,7 +147,7 @@ impl ArchiveLoop {
         };
         Self {
             file_system,
-            directory: config.data_directory.clone(),
+            directory: File::open(&config.data_directory).ok().map(Arc::new),
             archiver,
             step_interval,
             report,
@@ -195,7 +197,8 @@ impl ArchiveLoop {
         let (directory, is_moving) = (self.directory.clone(), self.is_moving.clone());
         let run_monitor = move || {
             loop {
-                let (free_bytes, size_bytes) = measure_space(&directory).unwrap_or((u64::MAX, 0));
+                let (free_bytes, size_bytes) =
+                    measure_space(directory.as_deref()).unwrap_or((u64::MAX, 0));
                 let is_low = is_space_low(free_bytes, size_bytes);
                 store.archive.set_freeing_space(is_low && is_moving.load(Ordering::Relaxed));
                 let interval = if is_low { Duration::ZERO } else { compute_fill_time(free_bytes) };
@@ -291,7 +294,7 @@ impl ArchiveLoop {
 
     fn measure_disk(&self) {
         let (hot_bytes, disk) =
-            (measure_hot_bytes(&self.file_system), measure_space(&self.directory));
+            (measure_hot_bytes(&self.file_system), measure_space(self.directory.as_deref()));
         let mut report = self.report.lock();
         report.archived_bytes = self.file_system.get_archived_bytes();
         report.hot_bytes = hot_bytes.unwrap_or(report.hot_bytes);
@@ -302,8 +305,8 @@ impl ArchiveLoop {
 }
 
 /// Returns the free and the total bytes of the file system of `directory`.
-fn measure_space(directory: &Path) -> Option<(u64, u64)> {
-    let disk = rustix::fs::statvfs(directory).ok()?;
+fn measure_space(directory: Option<&File>) -> Option<(u64, u64)> {
+    let disk = rustix::fs::fstatvfs(directory?).ok()?;
     Some((disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize))
 }
 

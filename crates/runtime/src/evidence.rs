@@ -3,38 +3,35 @@
 //!
 //! Only the first evidence against each validator key is kept, which bounds the disk space.
 
-use std::{
-    collections::HashSet,
-    fs,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{collections::HashSet, sync::Arc};
 
 use parking_lot::Mutex;
-use pelham_config::save_evidence;
+use pelham_config::encode_evidence;
 use pelham_crypto::signature::PublicKey;
+use pelham_storage::{Access, FileSystem, state_file};
 use pelham_types::{Evidence, Network};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 const FILE_PREFIX: &str = "evidence-";
 
 pub(crate) struct EvidenceStore {
-    directory: PathBuf,
+    file_system: Arc<dyn FileSystem>,
     network: Arc<Network>,
     signer_keys: Mutex<HashSet<PublicKey>>,
 }
 
 impl EvidenceStore {
     /// `network` may be in any epoch.
-    pub fn open(directory: &Path, network: Arc<Network>) -> Self {
-        let read_key = |entry: fs::DirEntry| {
-            let evidence: Evidence = serde_json::from_slice(&fs::read(entry.path()).ok()?).ok()?;
+    pub fn open(file_system: Arc<dyn FileSystem>, network: Arc<Network>) -> Self {
+        let read_key = |name: String| {
+            let content = state_file::read_contents(&*file_system, &name).ok()??;
+            let evidence: Evidence = serde_json::from_slice(&content).ok()?;
             Some(evidence.find_signer(&network)?.1)
         };
-        let entries = fs::read_dir(directory).into_iter().flatten().flatten();
-        let files = entries.filter(|it| it.file_name().to_string_lossy().starts_with(FILE_PREFIX));
+        let names = file_system.list_files().into_iter().flatten();
+        let files = names.filter(|name| name.starts_with(FILE_PREFIX) && name.ends_with(".json"));
         let signer_keys = Mutex::new(files.filter_map(read_key).collect());
-        Self { directory: directory.into(), network, signer_keys }
+        Self { file_system, network, signer_keys }
     }
 
     /// Returns whether there is evidence against the validator with `key`.
@@ -50,12 +47,16 @@ impl EvidenceStore {
         }
         let store = self.clone();
         Some(spawn_blocking(move || {
-            let mut path = store.directory.join(format!("{FILE_PREFIX}{signer}.json"));
-            if path.exists() {
-                path.set_file_name(format!("{FILE_PREFIX}{signer}-epoch-{epoch_number}.json"));
+            let (file_system, mut name) =
+                (&*store.file_system, format!("{FILE_PREFIX}{signer}.json"));
+            let error_kind = file_system.open_file(&name, Access::Buffered).err().map(|x| x.kind());
+            if error_kind != Some(std::io::ErrorKind::NotFound) {
+                name = format!("{FILE_PREFIX}{signer}-epoch-{epoch_number}.json");
             }
-            tracing::warn!(signer = signer.0, file = %path.display(), "a validator signed conflicting votes");
-            if let Err(error) = save_evidence(&path, &evidence) {
+            tracing::warn!(signer = signer.0, file = %name, "a validator signed conflicting votes");
+            if let Err(error) =
+                state_file::write_contents(file_system, &name, &encode_evidence(&evidence))
+            {
                 tracing::error!(signer = signer.0, %error, "cannot save the evidence");
                 store.signer_keys.lock().remove(&key);
             }
@@ -98,6 +99,9 @@ mod tests {
     #[test]
     fn first_evidence_against_each_key_survives_restarts() {
         let directory = tempfile::tempdir().unwrap();
+        let [old_path, new_path] = ["old", "new"].map(|name| directory.path().join(name));
+        let file_system = Arc::new(pelham_storage::DiskFileSystem::open(&old_path).unwrap());
+        std::fs::rename(old_path, &new_path).unwrap();
         let bounds = FaultBounds::from_validator_count(6).unwrap();
         let genesis = DevelopmentNetwork::generate(bounds, &mut rand::rng()).genesis;
         let network = Arc::new(Network::new(genesis).unwrap());
@@ -107,14 +111,14 @@ mod tests {
             (SUCCESSOR_KEY, encode_successor_proof(&network), "evidence-4-epoch-1.json"),
         ] {
             for sequence in [1, 2] {
-                let store = Arc::new(EvidenceStore::open(directory.path(), network.clone()));
+                let store = Arc::new(EvidenceStore::open(file_system.clone(), network.clone()));
                 assert_eq!(store.has_evidence(&key), sequence == 2);
                 runtime.block_on(async {
                     if let Some(write) = store.record_evidence(build_evidence(sequence, &proof)) {
                         write.await.unwrap();
                     }
                 });
-                let content = fs::read(directory.path().join(name)).unwrap();
+                let content = std::fs::read(new_path.join(name)).unwrap();
                 assert_eq!(
                     serde_json::from_slice::<Evidence>(&content).unwrap(),
                     build_evidence(1, &proof)

@@ -1,12 +1,8 @@
 //! Carries the ledger's timing to the next start, which needs it before the ledger is open.
 
-use std::{
-    io::ErrorKind,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{io::ErrorKind, path::Path, sync::Arc};
 
-use pelham_config::{PUBLIC_MODE, write_atomically};
+use pelham_storage::{FileSystem, state_file};
 use pelham_types::{Configuration, Timing};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -35,20 +31,20 @@ pub(crate) fn load_timing(data_directory: &Path) -> Option<Timing> {
 
 /// Saves each timing that the ledger sets. The process runs with `active`.
 pub(crate) async fn save_timings(
-    data_directory: PathBuf,
+    file_system: Arc<dyn FileSystem>,
     active: Timing,
     mut configurations: watch::Receiver<Arc<Configuration>>,
 ) {
-    let mut saved = load_timing(&data_directory);
+    let mut saved = state_file::read_contents(&*file_system, FILE_NAME).ok().flatten();
     configurations.mark_changed();
     while configurations.changed().await.is_ok() {
-        let timing = configurations.borrow_and_update().timing;
-        let Some(timing) = timing.filter(|timing| saved.replace(*timing) != Some(*timing)) else {
-            continue;
-        };
+        let Some(timing) = configurations.borrow_and_update().timing else { continue };
         let content = serde_json::to_vec(&TimingFile { format_version: FORMAT_VERSION, timing });
         let content = content.expect("the file has only integers");
-        match write_atomically(&data_directory.join(FILE_NAME), &content, PUBLIC_MODE) {
+        if saved.as_ref() == Some(&content) {
+            continue;
+        }
+        match state_file::write_contents(&*file_system, FILE_NAME, saved.insert(content)) {
             Ok(()) if timing == active => {}
             Ok(()) => tracing::warn!(?timing, "the timing has changed; restart to apply it"),
             Err(error) => tracing::error!(%error, "cannot save the new timing"),

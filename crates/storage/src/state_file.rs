@@ -22,13 +22,17 @@ pub fn write_atomically(
     version: u32,
     payload: &[u8],
 ) -> Result<()> {
-    let contents = encode_contents(version, payload);
+    write_contents(file_system, name, &encode_contents(version, payload))
+}
+
+/// Like [`write_atomically`], for `contents` in any format.
+pub fn write_contents(file_system: &dyn FileSystem, name: &str, contents: &[u8]) -> Result<()> {
     if contents.len() as u64 > MAX_FILE_BYTES {
         return Err(StorageError::invalid_request(name, "the payload exceeds 1 GiB"));
     }
     let temporary_name = format!("{name}.tmp");
     let file = file_system.create_file(&temporary_name, Access::Buffered).for_file(name)?;
-    file.write_all_at(&contents, 0).for_file(name)?;
+    file.write_all_at(contents, 0).for_file(name)?;
     file.sync_data().for_file(name)?;
     file_system.rename_file(&temporary_name, name).for_file(name)?;
     file_system.sync_directory().for_file(name)
@@ -39,13 +43,19 @@ pub fn write_atomically(
 /// The payload is durable even if its writer was killed before it synced the directory.
 pub fn read(file_system: &dyn FileSystem, name: &str, version: u32) -> Result<Option<Vec<u8>>> {
     file_system.sync_directory().for_file(name)?;
+    let Some(contents) = read_contents(file_system, name)? else { return Ok(None) };
+    Ok(Some(decode_contents(name, version, &contents)?.to_vec()))
+}
+
+/// Returns all bytes of the file `name`, or `None` if there is no such file.
+pub fn read_contents(file_system: &dyn FileSystem, name: &str) -> Result<Option<Vec<u8>>> {
     let file = match file_system.open_file(name, Access::Buffered) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result.for_file(name)?,
     };
     let mut contents = vec![0; file.get_length().for_file(name)?.min(MAX_FILE_BYTES) as usize];
     file.read_exact_at(&mut contents, 0).for_file(name)?;
-    Ok(Some(decode_contents(name, version, &contents)?.to_vec()))
+    Ok(Some(contents))
 }
 
 /// Calls [`write_atomically`] with the Borsh encoding of `value`.

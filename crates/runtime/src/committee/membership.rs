@@ -31,7 +31,7 @@ pub(crate) struct LocalMember {
     pub membership: Arc<Membership>,
     pub server: Arc<CommitteeServer>,
     /// The data directory, without the archive.
-    file_system: Arc<dyn FileSystem>,
+    pub file_system: Arc<dyn FileSystem>,
     pub mirror: Arc<dyn MirrorMemory>,
     transport: Arc<TlsTransport>,
 }
