@@ -100,6 +100,11 @@ impl Store {
         {
             return Ok(PeerResponse::Unavailable);
         }
+        Ok(PeerResponse::IdLinks(self.read_id_links(indexes)?.into()))
+    }
+
+    /// Returns the full links `indexes`, which are verified against the digests that follow them.
+    pub(crate) fn read_id_links(&self, indexes: &Range<u64>) -> Result<Vec<u8>> {
         let [start, end] = [indexes.start, indexes.end].map(|x| x * IdChain::LINK_BYTES as u64);
         let mut links = self.history.read_id_chain(start..end + IdChain::count_bytes(0))?;
         let next_digest = IdChain::get_first_digest(&links.split_off((end - start) as usize));
@@ -107,7 +112,7 @@ impl Store {
             let reason = format!("the links {indexes:?} do not match their digests");
             return Err(StorageError::damaged(ID_CHAIN_NAME, reason).into());
         }
-        Ok(PeerResponse::IdLinks(links.into()))
+        Ok(links)
     }
 }
 

@@ -5,7 +5,7 @@ use std::{sync::Arc, thread, time::Duration};
 
 use parking_lot::Mutex;
 use pelham_archive::{ArchivedFileSystem, SCAN_STEPS_PER_SECOND, Scanner};
-use pelham_execution::{BlockSink, HistoryRestorer, LogVerifier, Store};
+use pelham_execution::{BlockSink, HistoryRestorer, IdVerifier, LogVerifier, Store};
 use pelham_snapshot::{Backfill, DownloadSetup};
 
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
 };
 
 const SCAN_STEP_INTERVAL: Duration = Duration::from_millis(1000 / SCAN_STEPS_PER_SECOND);
-/// The least time between the starts of two scans of the local log. The first starts with the validator.
+/// The least time between the starts of two scans of the local logs or IDs. The first starts with the validator.
 const LOG_SCAN_INTERVAL_STEPS: u64 = 7 * 86_400 * SCAN_STEPS_PER_SECOND;
 const RESTORATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -30,14 +30,22 @@ pub(crate) fn start_archive_scan(
     store.archive.set_unreachable(file_system.get_archived_bytes() > 0);
     let mut scanner = Scanner::new(file_system, store.clone());
     let (mut log_verifier, mut step_count) = (LogVerifier::new(store.clone()), 0u64);
+    let mut id_verifier = IdVerifier::new(store.clone());
     let run_scan = move || {
         loop {
             step_count += 1;
-            if step_count.is_multiple_of(LOG_SCAN_INTERVAL_STEPS) && log_verifier.is_finished() {
+            let is_scan_due = step_count.is_multiple_of(LOG_SCAN_INTERVAL_STEPS);
+            if is_scan_due && log_verifier.is_finished() {
                 log_verifier = LogVerifier::new(store.clone());
             }
             if let Err(error) = log_verifier.run_step() {
                 tracing::debug!("cannot verify the log: {error}");
+            }
+            if is_scan_due && id_verifier.is_finished() {
+                id_verifier = IdVerifier::new(store.clone());
+            }
+            if let Err(error) = id_verifier.run_step() {
+                tracing::debug!("cannot verify the IDs: {error}");
             }
             let error = scanner.run_step().err();
             report.lock().scan_error = error.map(|error| error.to_string());

@@ -26,7 +26,7 @@ pub use error::{ArchiveFailure, IoContext, Result, StorageError};
 pub use file_system::{Access, DiskFileSystem, File, FileSystem, PAGE_BYTES, ReadOnlyFileSystem};
 pub use id_index::{
     EntrySetDigest, IdIndex, IdIndexConfig, IdIndexImporter, IdIndexReader, IdIndexStatistics,
-    IdLookup, Job, StagedEntries,
+    IdLookup, IndexScan, Job, StagedEntries,
 };
 pub use log::{Log, LogLocation, LogPosition, LogReader, SyncJob, Synced};
 pub use segment_name::Series;

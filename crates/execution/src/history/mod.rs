@@ -29,6 +29,7 @@ use pelham_storage::{
 use pelham_types::{Height, StateProof};
 use twox_hash::XxHash3_64;
 
+use self::entry_table::EntryGroups;
 pub use self::{
     backfilled::{BACKFILL_LOG_NAME, BACKFILL_PREFIX, BackfillProgress, BackfilledHistory},
     entry_table::GROUP_ENTRIES,
@@ -37,10 +38,9 @@ pub use self::{
     height_finder::HeightFinder,
     lost_segments::{LossState, LostSegments},
     part::{HistoryPart, PartNames, open_history_file},
-    restored::{RESTORED_PREFIX, RestoredHeight, RestoredHistory},
+    restored::{RESTORED_LOG_NAME, RESTORED_PREFIX, RestoredHeight, RestoredHistory},
     writer::HistoryWriter,
 };
-use self::{entry_table::EntryGroups, restored::RESTORED_LOG_NAME};
 use crate::LOG_NAME;
 
 /// The prefix of the names of the history files.

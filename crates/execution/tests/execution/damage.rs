@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use pelham_execution::{
-    BlockSink, HistoryRestorer, LogVerifier, RepairedBatch, StoreConfig, StoreError, discard_store,
+    BlockSink, HistoryRestorer, IdVerifier, LogVerifier, RepairedBatch, StoreConfig, StoreError,
+    discard_store,
     testing::{
         TestChain, TestValidator, audit_directory, copy_store_by_snapshot, install_snapshot,
     },
@@ -198,6 +199,66 @@ fn damage_in_a_log_record_of_no_block_is_found_and_then_passes_the_audit() {
     assert_eq!(validator.restore_history(&chain).unwrap(), 0);
     assert!(verify_log().is_empty());
     assert_complete(&disk, &chain, "a record of no block");
+}
+
+#[test]
+fn scan_finds_each_further_damage_in_a_restored_log_segment() {
+    let chain = build_chain(200);
+    let disk = create_replaced_disk(&chain);
+    let logs =
+        ["log", "store.repair.log", "store.history.backfill.log", "store.history.restored.log"];
+    for name in logs.map(|log| format!("{log}.00000000.segment")) {
+        let restore_damage = |add_damage: &dyn Fn() -> bool| {
+            let validator = open_validator(&disk, &chain).unwrap();
+            assert!(verify_logs(&validator).is_empty() && add_damage(), "{name}");
+            assert_eq!(verify_logs(&validator), [&*name]);
+            validator.restore_history(&chain).expect(&name);
+            validator.repair_chunks(&chain).expect(&name);
+            assert!(verify_logs(&validator).is_empty(), "{name}");
+            assert_eq!(count_failed_reads(&validator, &chain), 0, "{name}");
+        };
+        // The first two offsets are in one group.
+        for offset in [4196, 4296, 8292] {
+            restore_damage(&|| disk.corrupt_byte(&name, offset));
+            assert_complete(&disk, &chain, &name);
+        }
+        let readable = disk.take_snapshot();
+        restore_damage(&|| disk.fail_reads_at(&name, 12_388));
+        disk.restore_snapshot(&readable);
+    }
+}
+
+/// Runs a whole scan of the IDs, and returns whether the store has damage.
+fn verify_ids(validator: &TestValidator) -> bool {
+    let mut verifier = IdVerifier::new(validator.store.clone());
+    while !verifier.is_finished() {
+        _ = verifier.run_step();
+    }
+    validator.store.has_unrestored_data()
+}
+
+#[test]
+fn scan_finds_damage_in_the_id_index_and_in_each_part_of_the_id_chain() {
+    const CHAIN_NAME: &str = "store.history.ids";
+    let chain = build_chain(100);
+    assert!(!verify_ids(&open_validator(&MemoryFileSystem::new(1), &chain).unwrap()));
+    let disk = create_replaced_disk(&chain);
+    assert!(!verify_ids(&open_validator(&disk, &chain).unwrap()));
+    let (intact, names) = (disk.take_snapshot(), disk.list_files().unwrap());
+    let chain_bytes = disk.open_file(CHAIN_NAME, Access::Buffered).unwrap().get_length().unwrap();
+    let run_name = names.iter().find(|name| name.ends_with(".run")).unwrap();
+    for (name, offset) in
+        [(CHAIN_NAME, 3), (CHAIN_NAME, 100), (CHAIN_NAME, chain_bytes - 1), (run_name, 4196)]
+    {
+        disk.restore_snapshot(&intact);
+        let validator = open_validator(&disk, &chain).unwrap();
+        assert!(disk.corrupt_byte(name, offset));
+        assert!(verify_ids(&validator), "{name} at {offset}");
+        validator.restore_history(&chain).unwrap();
+        drop(validator);
+        assert_complete(&disk, &chain, name);
+        assert!(!verify_ids(&open_validator(&disk, &chain).unwrap()));
+    }
 }
 
 #[test]

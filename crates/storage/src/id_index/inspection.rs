@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::IdIndexReader;
 use super::key::Entry;
 use super::merge::open_cursors;
+use super::pages::TRANSFER_PAGES;
 use super::run_writer::Source;
 use crate::Result;
 
@@ -77,6 +78,49 @@ impl EntrySetDigest {
             }
         }
         Ok(found == *self)
+    }
+}
+
+/// A verification of the runs' entry and filter pages in steps. It keeps no run open, so a merge
+/// still frees the disk space of its inputs.
+#[derive(Debug)]
+pub struct IndexScan {
+    /// The number of each unfinished run, and its remaining pages. The last is the current one.
+    runs: Vec<(u64, Range<usize>)>,
+}
+
+impl IndexScan {
+    /// Starts a scan of the current runs of `index`.
+    pub fn new(index: &IdIndexReader) -> Self {
+        let runs = index.list_runs();
+        let descriptors = runs.iter().map(|run| &run.descriptor);
+        let runs = descriptors
+            .map(|x| (x.number, 0..x.entry_page_count as usize + x.get_filter_page_count()));
+        Self { runs: runs.collect() }
+    }
+
+    /// Returns whether the scan has reached its end.
+    pub fn is_finished(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// Verifies the checksums of the next 0.5 MiB. The scan advances even after an error.
+    pub fn verify_pages(&mut self, index: &IdIndexReader) -> Result<()> {
+        let (current_runs, mut remaining_count) = (index.list_runs(), TRANSFER_PAGES);
+        while remaining_count > 0
+            && let Some((number, pages)) = self.runs.pop()
+        {
+            let Some(run) = current_runs.iter().find(|run| run.descriptor.number == number) else {
+                continue;
+            };
+            let page_count = pages.len().min(remaining_count);
+            remaining_count -= page_count;
+            if page_count < pages.len() {
+                self.runs.push((number, pages.start + page_count..pages.end));
+            }
+            run.pages.scan_pages(pages.start, page_count, |_| ())?;
+        }
+        Ok(())
     }
 }
 

@@ -43,7 +43,7 @@ use std::sync::Arc;
 
 use self::compactor::Compactor;
 pub use self::importer::IdIndexImporter;
-pub use self::inspection::EntrySetDigest;
+pub use self::inspection::{EntrySetDigest, IndexScan};
 pub use self::job::Job;
 use self::job::{Scheduler, Task};
 use self::key::{Entry, Key, Permutation};

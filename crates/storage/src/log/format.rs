@@ -47,6 +47,11 @@ impl LogPosition {
     /// The position before the first record.
     pub const START: Self = Self { segment: 0, offset: 0 };
 
+    /// Returns the start of the segment `segment`.
+    pub fn from_segment_index(segment: u32) -> Self {
+        Self { segment, offset: 0 }
+    }
+
     /// Returns the index of the segment that holds this position.
     pub fn get_segment_index(self) -> u32 {
         self.segment

@@ -184,6 +184,17 @@ impl LogReader {
         self.scan_segments(start, |_| false, visit)
     }
 
+    /// Reads all of `segment`, and returns an error that identifies its damage, if it has any. The
+    /// message changes with further damage, and not with further records.
+    pub fn describe_damage(&self, segment: u32) -> Result<Option<StorageError>> {
+        let end = self.get_synced_position();
+        let checksum = self.segments.open_scanner(segment)?.hash_invalid_groups(segment, end)?;
+        Ok(checksum.map(|checksum| {
+            let reason = format!("it has invalid records, whose checksum is {checksum:016x}");
+            StorageError::damaged(&self.segments.get_name(segment), reason)
+        }))
+    }
+
     /// Like [`Self::scan`], without the segments whose index satisfies `is_skipped`.
     pub fn scan_segments(
         &self,
