@@ -141,6 +141,10 @@ fn moved_cluster_keeps_running_and_a_new_one_can_take_its_path() {
     run_command("cluster start --validators 4 --directory original");
     fs::rename(&original, &moved).unwrap();
     run_command("cluster start --validators 4 --directory original");
+    run_command("timing set --round-trip-ms 40 --config moved/operator/client.toml");
+    let has_timing = |cluster: &Path| cluster.join("members/0/data/timing.json").exists();
+    wait_until("the moved validator has saved the timing", || has_timing(&moved).then_some(()));
+    assert!(!has_timing(&original));
     for name in ["moved", "original"] {
         let config = format!("--config {name}/members/0/client.toml");
         run_command(&format!("transfer --to 1 --amount 1 --currency EUR {config}"));
