@@ -14,4 +14,4 @@ That file, evidence and the measurement of free space now use descriptors too. B
 
 **Not changed.** The key file is still written by path, on a committee change. The manual says to restart a validator after a move.
 
-**Tests.** `moved_cluster_keeps_running_and_a_new_one_can_take_its_path` fails with the earlier program. `files_stay_in_the_locked_directory_when_another_takes_its_path` covers the file system.
+**Tests.** `moved_cluster_keeps_running_and_a_new_one_can_take_its_path` fails with the earlier program, and also sets a timing. `files_stay_in_the_locked_directory_when_another_takes_its_path` covers the file system.
