@@ -318,9 +318,9 @@ fn send_batch_during_overload(connector: &TestConnector) -> bool {
         });
         thread::sleep(Duration::from_secs(3));
         let started_at = Instant::now();
-        let second = scope.spawn(|| (connector.post_body("/v1/batches", batch), Instant::now()));
+        let second = scope.spawn(|| (connector.post_once("/v1/batches", batch), Instant::now()));
         let was_stalled = wait_until("the second batch stalls or ends", || {
-            let is_stalled = connector.post_body("/v1/batches", build_batch(0, 0)).status == 429;
+            let is_stalled = connector.post_once("/v1/batches", build_batch(0, 0)).status == 429;
             (is_stalled || second.is_finished()).then_some(is_stalled)
         });
         let (stalled_at, (response, ended_at)) = (Instant::now(), second.join().unwrap());
@@ -351,7 +351,7 @@ fn a_stalled_message_makes_new_submissions_fail_with_429() {
     socket.write_all(PACS008.as_bytes()).unwrap();
     // An empty batch waits for nothing, so it cannot cause the refusal itself.
     wait_until("a submission is refused", || {
-        (connector.post_body("/v1/batches", build_batch(0, 0)).status == 429).then_some(())
+        (connector.post_once("/v1/batches", build_batch(0, 0)).status == 429).then_some(())
     });
 }
 

@@ -58,7 +58,18 @@ impl TestConnector {
         request.header("authorization", &self.authorization).call().unwrap().into()
     }
 
+    /// Repeats the request while another one is stalled, which a busy machine can cause at any time.
     pub fn post_body(&self, path: &str, body: impl ToString) -> Response {
+        let body = body.to_string();
+        let is_stalled = |response: &Response| {
+            response.status == 429 && response.text.contains("transfers that wait for the network")
+        };
+        wait_until("no submission is stalled", || {
+            Some(self.post_once(path, &body)).filter(|response| !is_stalled(response))
+        })
+    }
+
+    pub fn post_once(&self, path: &str, body: impl ToString) -> Response {
         let request = self.agent.post(self.url.clone() + path);
         request.header("authorization", &self.authorization).send(body.to_string()).unwrap().into()
     }

@@ -85,7 +85,7 @@ fn without_a_quorum_outcomes_are_unknown_and_excess_load_gets_429() {
     let transfer = json!({"id": "A", "creditor": 1, "amount": "1", "currency": "EUR"});
     let mut responses = thread::scope(|scope| {
         let requests =
-            [(); 2].map(|()| scope.spawn(|| connector.post_body("/v1/transfers", &transfer)));
+            [(); 2].map(|()| scope.spawn(|| connector.post_once("/v1/transfers", &transfer)));
         requests.map(|request| request.join().unwrap())
     });
     responses.sort_by_key(|response| response.status);

@@ -159,6 +159,15 @@ impl GatewayPool {
             Connection::Closed { retry_at_ms: now_ms + RECONNECT_MS };
     }
 
+    /// Lets each closed connection be opened again at once.
+    pub fn cancel_reconnect_delays(&mut self) {
+        for gateway in &mut self.gateways {
+            if let Connection::Closed { retry_at_ms } = &mut gateway.connection {
+                *retry_at_ms = 0;
+            }
+        }
+    }
+
     /// Records that the gateway's copy of a bundle was executed in time.
     pub fn record_success(&mut self, index: ValidatorIndex) {
         let gateway = self.get_gateway_mut(index);

@@ -238,6 +238,7 @@ impl Driver {
             for gateway in std::mem::take(&mut self.links).into_keys() {
                 self.router.handle_event(self.get_time_ms(), gateway, GatewayEvent::Closed);
             }
+            self.router.handle_key_change();
         }
     }
 

@@ -712,3 +712,16 @@ fn copies_of_young_bundles_leave_a_part_of_the_debt_for_old_ones() {
     }
     panic!("the debt limited no copy: {first_denied:?}");
 }
+
+#[test]
+fn closed_gateways_are_connected_at_once_after_a_key_change() {
+    let (mut router, now_ms) = create_warm_router(30);
+    for gateway in ValidatorIndex::iter_first(7) {
+        router.handle_event(now_ms, gateway, GatewayEvent::Closed);
+    }
+    let has_connect =
+        |actions: Vec<Action>| actions.iter().any(|x| matches!(x, Action::Connect(_)));
+    assert!(!has_connect(router.poll_actions(now_ms)));
+    router.handle_key_change();
+    assert!(has_connect(router.poll_actions(now_ms)));
+}
