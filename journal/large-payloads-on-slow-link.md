@@ -17,3 +17,6 @@ now passes too, but takes 264 s.
 **What failed.** Both tests first allowed no retry. A read can still time out once, if no response has begun to arrive because handshakes wait behind the copies. So they retry, as a stream does.
 
 **Cost.** A replica that trickles looks like a slow link. After a second without any delivery, each further silent replica in a row then doubles the wait, and a read that no replica can answer fails after 300 s in place of 10 s.
+
+**The connector's payload route** still failed, which a model tester showed (`payload_route_starves_on_slow_link`): the route's own timeout cancelled the paced read. It now covers only the look-up.
+`a_payload_that_takes_longer_than_the_read_timeout_arrives` failed before.

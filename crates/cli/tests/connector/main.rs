@@ -25,6 +25,7 @@ mod released_payments;
 mod repeats;
 mod respelling;
 mod shared_references;
+mod slow_link;
 mod spellings;
 mod statements;
 #[path = "../support/mod.rs"]

@@ -180,10 +180,18 @@ pub(super) async fn get_payload(
     Path(id): Path<String>,
     Query(query): Query<LookupQuery>,
 ) -> Result<Bytes, ApiError> {
-    service.limit_read(read_payload(&service, &id, &query)).await
+    let certified = service.limit_read(find_readable_entry(&service, &id, &query)).await?;
+    // The client ends this read itself, and extends its timeout while a response is arriving.
+    let payload = service.client.get_payload(&certified, ReadOptions::default()).await?;
+    payload.into_result().map_err(|x| ApiError::new(StatusCode::GONE, x.code, x.to_string()))
 }
 
-async fn read_payload(service: &Service, id: &str, query: &LookupQuery) -> Result<Bytes, ApiError> {
+/// Like [`find_entry`], but fails with 403 if the member may not read the entry's payload.
+async fn find_readable_entry(
+    service: &Service,
+    id: &str,
+    query: &LookupQuery,
+) -> Result<CertifiedEntry, ApiError> {
     let certified = find_entry(service, id, query).await?;
     let entry = certified.get_entry();
     let check_access = |configuration: &Configuration| {
@@ -195,8 +203,7 @@ async fn read_payload(service: &Service, id: &str, query: &LookupQuery) -> Resul
     if !entry.has_party(service.client.get_member()) {
         service.check_configuration(check_access).await?;
     }
-    let payload = service.client.get_payload(&certified, ReadOptions::default()).await?;
-    payload.into_result().map_err(|x| ApiError::new(StatusCode::GONE, x.code, x.to_string()))
+    Ok(certified)
 }
 
 /// Get a member's balances
