@@ -14,3 +14,5 @@ It now exits with 2 and prints nothing as valid, or with 1 if the entry is a pay
 **Test.** `test_a_receipt_with_unverified_text_is_refused` and `test_an_operation_and_a_malformed_genesis_are_unverifiable`.
 
 **Cost.** The submitter's receipt of a change needs `pelham verify`, or the deletion of that field.
+
+A model tester then got the exit code 1 for a true receipt with a genesis of a later version, without members, or whose key is no point (`python_verifier_blames_receipt_for_genesis`). Each now gives 2, and is in the test of a malformed genesis.

@@ -167,6 +167,10 @@ class ExamplesTest(unittest.TestCase):
         self.assertIn("valid: ", run_command(*verify, genesis))
         for malformed_genesis in [path, config]:
             run_command(*verify, malformed_genesis, expected_exit_code=2)
+        changed_genesis = self.directory / "changed-genesis.json"
+        for name, value in [("format_version", 2), ("members", []), ("committee_key", "00" * 96)]:
+            changed_genesis.write_text(json.dumps({**self.load_json("genesis.json"), name: value}))
+            run_command(*verify, changed_genesis, expected_exit_code=2)
 
     def test_only_a_rejection_exits_with_1(self) -> None:
         result = self.settle_payment("unsaved", "1", "--receipt", "/dev/full", exit_code=3)

@@ -14,6 +14,7 @@ from blake3 import blake3
 from eth_typing import BLSPubkey, BLSSignature
 from py_ecc.bls.g2_primitives import pubkey_to_G1, signature_to_G2, subgroup_check
 from py_ecc.bls.hash_to_curve import hash_to_G1
+from py_ecc.bls.typing import G2Uncompressed
 from py_ecc.optimized_bls12_381.optimized_curve import G2, is_inf
 from py_ecc.optimized_bls12_381.optimized_pairing import pairing
 
@@ -90,8 +91,11 @@ def load_genesis(path: Path) -> JsonObject:
     """Raises UnverifiableError for a malformed file, which says nothing about the receipt."""
     try:
         genesis = load_document(path)
+        require_condition(genesis["format_version"] == 1, "format_version is not 1")
+        min_member_count = 3 * genesis["byzantine_count"] + 2 * genesis["silenced_count"] + 1
+        require_condition(len(genesis["members"]) >= min_member_count, "members is too short")
         compute_network_id(genesis)
-        decode_hex(genesis["committee_key"], 96)
+        decode_committee_key(genesis["committee_key"])
     except MALFORMED_INPUT_ERRORS as error:
         raise UnverifiableError(f"{path} is no genesis: {error!r}") from error
     return genesis
@@ -203,12 +207,18 @@ def compute_header_digest(network_id: bytes, header: JsonObject) -> bytes:
     return blake3(encode_string("pelham/header") + network_id + encoded).digest()
 
 
-def verify_certificate(committee_key: str, message: bytes, certificate: str) -> None:
+def decode_committee_key(text: str) -> G2Uncompressed:
     # py_ecc names its decoders for Ethereum, which has keys in G1 and signatures in G2.
-    key = signature_to_G2(BLSSignature(decode_hex(committee_key, 96)))
+    key = signature_to_G2(BLSSignature(decode_hex(text, 96)))
+    is_valid = subgroup_check(key) and not is_inf(key)
+    require_condition(is_valid, "committee_key is not in its subgroup")
+    return key
+
+
+def verify_certificate(committee_key: str, message: bytes, certificate: str) -> None:
+    key = decode_committee_key(committee_key)
     signature = pubkey_to_G1(BLSPubkey(decode_hex(certificate, 48)))
-    is_in_group = subgroup_check(key) and subgroup_check(signature)
-    require_condition(is_in_group and not is_inf(key), "a point is not in its subgroup")
+    require_condition(subgroup_check(signature), "the certificate is not in its subgroup")
     hashed_message = hash_to_G1(message, CIPHERSUITE, hashlib.sha256)  # type: ignore[arg-type]
     is_valid = pairing(G2, signature) == pairing(key, hashed_message)
     require_condition(is_valid, "the certificate is not this network's signature")
