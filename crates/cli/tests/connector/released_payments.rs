@@ -2,7 +2,7 @@
 
 use pelham_client::{Guard, Transfer, TransferResult};
 use pelham_golden::RELEASE_0_2;
-use pelham_iso20022::derive_custom_id;
+use pelham_iso20022::{derive_custom_id, format_ledger_reference};
 use pelham_types::{AccountId, CurrencyCode, OPERATOR, Outcome, TransferId, derive_transfer_id};
 
 use crate::{
@@ -12,6 +12,7 @@ use crate::{
     list_texts,
     messages::{build_message, combine_messages, post_message, summarize_report},
     process::TestConnector,
+    respelling::submit_row,
     support::{
         TestCluster,
         golden::{GoldenCluster, start_upgraded_cluster},
@@ -126,4 +127,47 @@ fn a_delivered_notice_about_a_whole_message_keeps_its_status() {
     send_transfer(&cluster, transfer.with_id(derive_custom_id("pelham/notice", &key)));
     assert_eq!(submit_message(&cluster, &notice), "ACTC");
     assert_eq!(submit_message(&cluster, &notice.replace("EXAMPLE-0008", "OTHER")), "FF01");
+}
+
+#[test]
+fn a_row_repeats_no_message_of_0_2_whose_transaction_id_was_reused() {
+    for is_migrated in [true, false] {
+        let mut golden = GoldenCluster::from_release(RELEASE_0_2);
+        golden.test.start_validators(0..6);
+        let reuse = build_message(77, "TxId UETR").replace("TX-77", "TX-3").replace("125.50", "7");
+        assert_eq!(submit_message(&golden.test, &reuse.replace("BKA", "GLD")), "ACSC");
+        if is_migrated {
+            golden.test.run_as(0, "migrate").expect_exit(0);
+        }
+        submit_row(&golden.test, "tx-3,1,125.50", "").expect_error(2, "would pay again");
+        submit_row(&golden.test, "tx-unused,1,125.50", "").expect_exit(0);
+    }
+}
+
+#[test]
+fn each_of_two_similar_payments_of_an_earlier_release_keeps_its_own_location() {
+    for (element, first_names, first_id) in
+        [("TxId", "TxId", "TX-1"), ("EndToEndId", "", "ORDER-1")]
+    {
+        let cluster = start_upgraded_cluster();
+        let (first, second) = (build_message(1, first_names), build_message(1, "TxId UETR"));
+        let second = second.replace("M-1", "M-2");
+        let second_id = list_texts(&second, "UETR")[0].parse().unwrap();
+        let payments = [(first, derive_transfer_id(first_id)), (second, second_id)];
+        let locations = payments.clone().map(|(message, id)| {
+            let transfer = Transfer::new(AccountId(1), EUR, 12_550).with_id(id);
+            let TransferResult::Certified(entry) =
+                send_transfer(&cluster, transfer.with_payload(message))
+            else {
+                panic!("{id} has no entry")
+            };
+            format_ledger_reference(entry.get_cursor())
+        });
+        cluster.run_as(0, &format!("register {element}")).expect_exit(0);
+        let connector = TestConnector::start(&cluster, 0, "");
+        for ((message, _), location) in payments.iter().zip(&locations).cycle().take(4) {
+            let report = post_message(&connector, message);
+            assert_eq!(list_texts(&report, "ClrSysRef"), [location.as_str()], "{element}");
+        }
+    }
 }

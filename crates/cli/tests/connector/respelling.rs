@@ -16,7 +16,7 @@ use crate::{
     support::{CommandResult, TestCluster, golden::start_upgraded_cluster},
 };
 
-fn submit_row(cluster: &TestCluster, row: &str, options: &str) -> CommandResult {
+pub fn submit_row(cluster: &TestCluster, row: &str, options: &str) -> CommandResult {
     write_files(cluster, &[("a.csv", &format!("{HEADER}{row},EUR\n"))]);
     cluster.run_as(0, &format!("submit a.csv {options}"))
 }
@@ -157,6 +157,16 @@ fn a_large_file_is_checked_for_the_spellings_of_a_transaction_id() {
     cluster.run_as(0, "submit b.xml").expect_exit(0);
     let rows = String::from_iter((0..6000).map(|index| format!("R-{index},1,1,EUR\n")));
     submit_row(&cluster, &format!("{rows}42,1,125.50"), "").expect_error(2, "\"0042\"");
+}
+
+#[test]
+fn a_large_file_is_checked_for_a_transaction_id_that_a_rejected_transfer_had_first() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "transfer --to 1 --amount 9000000 --currency EUR --id 0042").expect_exit(1);
+    write_files(&cluster, &[("b.xml", &PACS008.replace("<UETR>", "<TxId>0042</TxId><UETR>"))]);
+    cluster.run_as(0, "submit b.xml").expect_exit(0);
+    let rows = String::from_iter((0..6000).map(|index| format!("R-{index},1,1,EUR\n")));
+    submit_row(&cluster, &format!("{rows}42,1,125.50"), "").expect_error(2, "would pay again");
 }
 
 fn pay_with_library(cluster: &TestCluster, reference: &str) {

@@ -450,14 +450,25 @@ impl Identity {
         Ok(!is_only_of_message && is_reused(ledger, id).await?)
     }
 
-    /// Returns whether [`Self::record_unused_ids`] may have anything to commit. It reads no entry.
+    /// Returns whether [`Self::record_unused_ids`] may have anything to commit.
     pub(super) async fn may_lack_records(&self, ledger: &Ledger<'_>) -> Result<bool, Unavailable> {
-        let mut reads = Vec::from_iter(self.list_other_ids().into_iter().map(|id| (id, false)));
-        reads.extend(self.transaction_id.map(|id| (derive_reuse_id(id), true)));
-        let reads = reads.into_iter().map(|(id, is_missing_if_present)| async move {
-            Ok(ledger.wait_for_presence(id).await? == is_missing_if_present)
-        });
-        Ok(try_join_all(reads).await?.contains(&true))
+        let reads = self.list_other_ids().into_iter().map(|id| ledger.wait_for_presence(id));
+        if try_join_all(reads).await?.contains(&false) {
+            return Ok(true);
+        }
+        let Some(id) = self.transaction_id else { return Ok(false) };
+        // Release 0.2.0 left the id of a `TxId` unused, so another payment can hold it without a marker.
+        let read_record = async {
+            match ledger.find_entry(id, 0).await? {
+                Some(holder) if holder.get_entry().is_record() => {
+                    fetch_record(ledger, &holder).await
+                }
+                _ => Ok(None),
+            }
+        };
+        let (record, has_marker) =
+            try_join(read_record, ledger.wait_for_presence(derive_reuse_id(id))).await?;
+        Ok(has_marker || record.is_none_or(|record| record.id != self.record.id))
     }
 
     /// Commits the records that the guards of this payment, which has an entry, would have made.

@@ -1,6 +1,6 @@
 //! Settles one transaction of a pacs.008 or pacs.009, or finds the outcome of its earlier submission.
 
-use futures_util::future::try_join;
+use futures_util::future::{try_join, try_join3};
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_iso20022::{
     IdElement, Payment, Reason, Rejection,
@@ -279,8 +279,23 @@ impl PreparedTransaction {
             Ok(self.build_identity(id, payment).record.is_held_by(ledger, id).await?.then_some(id))
         };
         let by_alias = self.build_claim(payment).find_earlier_id(ledger);
-        let (by_alias, by_end_to_end) = try_join(by_alias, by_end_to_end).await?;
-        Ok(by_alias.or(by_end_to_end))
+        let (by_first_reference, by_alias, by_end_to_end) =
+            try_join3(self.find_released_settlement(ledger), by_alias, by_end_to_end).await?;
+        Ok(by_first_reference.or(by_alias).or(by_end_to_end))
+    }
+
+    /// Returns the id of the first reference, which releases before 0.3.0 used, if exactly this
+    /// transaction settled under it. They may also have paid what is now a copy of it.
+    async fn find_released_settlement(
+        &self,
+        ledger: &Ledger<'_>,
+    ) -> Result<Option<TransferId>, Unavailable> {
+        let Some(id) = self.transaction.references.derive_unchecked_id() else { return Ok(None) };
+        let entry = ledger.find_entry(id, 0).await?;
+        let Some(entry) = entry.filter(|x| x.get_outcome() == Outcome::Settled) else {
+            return Ok(None);
+        };
+        Ok((self.compare_entry(ledger, &entry, true).await? == Similarity::Identical).then_some(id))
     }
 
     /// Returns the one of `entries` that the answer is about, and whether it is this transaction.

@@ -214,7 +214,8 @@ async fn find_problem(
                 return describe_entry(&entry, Some(spelling));
             }
         }
-        // A `TxId` that several payments have leads to the first of them only.
+        // A `TxId` that several payments have leads to the first of them only. Release 0.2.0 marked none.
+        Migration::References.finish_migration(ledger).await?;
         if let Some(record) = ledger.find_entry(derive_reuse_id(*id), 0).await? {
             return describe_entry(&record, None);
         }

@@ -11,7 +11,7 @@ use crate::identity::ALIAS_MARKER_IDS;
 /// Limits each of the two sets to about 140 MB.
 const MAX_TRANSFER_COUNT: usize = 7_000_000;
 
-/// The ids of the transfers and of their `TxId` records, and separately their creditors, currencies and amounts.
+/// The ids of the transfers and of their `TxId`s, and separately their creditors, currencies and amounts.
 #[derive(Default)]
 pub(super) struct SettledTransfers {
     ids: HashSet<TransferId>,
@@ -36,11 +36,12 @@ impl SettledTransfers {
                 let instruction = entry.instruction;
                 if entry.debtor != member {
                     continue;
-                } else if entry.is_record() {
+                } else if transfer.entry.get_outcome() != Outcome::Settled {
+                    // The id of a record or a rejection may be the `TxId` of a settled payment.
                     let is_reference = instruction.id.get_version() == Some(uuid::Version::Sha1);
                     settled.ids.extend(is_reference.then_some(instruction.id));
                     settled.has_aliases |= ALIAS_MARKER_IDS.contains(&instruction.id);
-                } else if transfer.entry.get_outcome() == Outcome::Settled {
+                } else {
                     settled.ids.insert(instruction.id);
                     settled.values.insert((
                         instruction.creditor,
@@ -60,7 +61,7 @@ impl SettledTransfers {
         self.has_aliases || self.ids.contains(&id)
     }
 
-    /// Returns whether the id of `payment` has not settled, but another with its values has.
+    /// Returns whether the id of `payment` is unused, but a transfer with its values has settled.
     pub(super) fn may_have_other_id(&self, payment: &Payment) -> bool {
         !self.ids.contains(&payment.id)
             && self.values.contains(&(payment.creditor, payment.currency.code, payment.amount))

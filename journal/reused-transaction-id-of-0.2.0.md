@@ -1,0 +1,12 @@
+# A CSV row repeated a payment whose `TxId` another had too
+
+**Found** by a model tester. Release 0.2.0 paid a message with the `TxId` 000042, a later message used that `TxId` again, and the row `42` repeated the first, also after `pelham migrate`.
+
+**Cause.** That release left the id of a `TxId` unused, so the later payment took it without marking a reuse. The migration only checked that the id had an entry, and a row did not wait for that migration.
+The same mistake was in the scan for large files: it omitted rejected transfers, so it ruled out a `TxId` that a rejection had first.
+
+**Fix.** The migration reads the id's record, and marks the reuse if that is another payment's. A row waits for it if one of its spellings belongs to another payment. The scan keeps the ids of rejections.
+
+**Tests.** `a_row_repeats_no_message_of_0_2_whose_transaction_id_was_reused` and `a_large_file_is_checked_for_a_transaction_id_that_a_rejected_transfer_had_first` both paid twice before the fix.
+
+**Cost.** The migration reads one more record for each message of 0.3.0 with a `TxId` beside its id.
