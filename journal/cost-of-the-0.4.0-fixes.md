@@ -2,15 +2,21 @@
 
 One machine of 32 AMD EPYC cores, alternating runs, no warm-up:
 
-    pelham-bench run --validators 40 --rate 30000 --duration 12 --link-delay-ms 15 --watchers 40 --random-ids --byzantine 11 --strategy mixed --attacker random
+    pelham-bench run --validators 40 --rate 30000 --duration 12 --link-delay-ms 15 --watchers 40 --random-ids --byzantine 11 --strategy mixed --attacker ATTACKER
 
-| commit | p99 ms | worst 5 s, per s | late |
-| --- | --- | --- | --- |
-| 99a9f91 | 2,902, 783, 932 | 20,751, 27,588, 25,596 | 34,008, 0, 0 |
-| f6ede7a | 756, 832, 915 | 26,933, 27,583, 27,286 | 0, 0, 0 |
+| attacker | commit | p99 ms | worst 5 s, per s | late, of 360,000 |
+| --- | --- | --- | --- | --- |
+| `random` | 99a9f91 | 2,902, 783, 932 | 20,751, 27,588, 25,596 | 34,008, 0, 0 |
+| | f6ede7a | 756, 832, 915 | 26,933, 27,583, 27,286 | 0, 0, 0 |
+| `random` | 99a9f91 | 3,052, 745, 923 | 19,864, 27,647, 27,612 | 37,409, 0, 0 |
+| | cf1a06f | 792, 778, 769 | 27,110, 27,554, 27,319 | 0, 0, 0 |
+| `rotate` | 99a9f91 | 757, 820, 709 | 28,041, 27,814, 27,900 | 0, 0, 0 |
+| | cf1a06f | 605, 706, 754 | 27,838, 27,602, 27,169 | 0, 0, 0 |
+| `rotate --silence-by pause` | 99a9f91 | 1,812, 743, 729 | 27,175, 27,724, 27,865 | 1,314, 0, 0 |
+| | da68ffa | 644, 804, 799 | 27,784, 27,000, 26,548 | 0, 0, 0 |
 
-The first run of 99a9f91 was the machine's first, so it shows no gain. `respelled-csv-ids.md` has the cost of CSV guards.
-The commits after f6ede7a were not timed. They include the marker in each bundle of a command or a connector.
+Each late run of 99a9f91 was its machine's first, so the table shows no gain. The median processor time rose by 1.4%, which is within the range of 99a9f91's runs. `respelled-csv-ids.md` has the cost of CSV guards.
+The benchmark uses the client library, so these runs omit the marker in each bundle of a command or a connector.
 
-That marker also broke two checks, which counted every entry as a transfer: the metrics test, and the black-box check's streams, authenticity and outcomes. The black-box check now omits
+That marker broke two checks, which counted every entry as a transfer: the metrics test, and the black-box check's streams, authenticity and outcomes. The black-box check now omits
 an entry that no client submitted only if it is a record with the amount 0, and was not settled. No second person has checked that change.

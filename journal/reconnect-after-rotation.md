@@ -12,3 +12,4 @@
 so the tests' caller now repeats a request after exactly that 429. The tests of the 429 itself do not.
 
 **Leads that did not show.** Two connectors got each of 412 messages at once, during 36 changes each of the debtor's key, the creditor's key and the supervisor, and 36 `replace-key` changes. Exactly one reported each payment as new, and no connector exited.
+A second model reviewer checked that change: the 429 precedes any sending, the repeats have a deadline, and the test still requires that each answer calls its payment new.
