@@ -308,6 +308,16 @@ impl Repair {
         Ok(())
     }
 
+    /// Saves the progress if the log has entered another segment, so that the earlier ones can move.
+    fn seal_complete_segments(&self) -> Result<()> {
+        let end_position = self.writer.lock().log.as_ref().map(Log::get_end_position);
+        let replay_index = self.get_replay_position().get_segment_index();
+        match end_position.is_some_and(|end| end.get_segment_index() > replay_index) {
+            true => self.save_progress(),
+            false => Ok(()),
+        }
+    }
+
     fn save_progress(&self) -> Result<()> {
         let mut writer = self.writer.lock();
         let progress = Progress {

@@ -14,6 +14,9 @@ use crate::{
 
 /// The most heights that one call examines.
 const MAX_PLANNED_HEIGHTS: usize = 256;
+/// With an archive, a plan ends once its payloads have this multiple of `segment_bytes`. That is an
+/// eighth of `max_hot_bytes`, which remains when a backlog starts.
+const MAX_PLANNED_SEGMENT_COUNT: usize = 4;
 
 impl ChunkRepair<'_> {
     /// Returns the number of executed batches that await chunk repair. A height counts in full
@@ -48,11 +51,15 @@ impl ChunkRepair<'_> {
     }
 
     /// Returns the next batches to repair, until their bundles' total weight reaches
-    /// `weight_limit`. The list may be empty even though other batches await repair.
+    /// `weight_limit` or their payloads fill a few segments. The list may be empty even though other
+    /// batches await repair.
     pub fn plan_repair(&self, weight_limit: u32) -> Result<Vec<MissingBatch>> {
         let mut queue = self.files.queue.lock();
         queue.extend_to(self.store.get_executed_height());
-        let mut plan = Plan { batches: Vec::new(), remaining_weight: weight_limit };
+        let remaining_bytes = (self.files.segment_bytes)
+            .map_or(usize::MAX, |bytes| MAX_PLANNED_SEGMENT_COUNT * bytes as usize);
+        let mut plan =
+            Plan { batches: Vec::new(), remaining_weight: weight_limit, remaining_bytes };
         let mut heights = 0..0;
         // The heights below a snapshot wait until all of them are backfilled.
         let missing = self.store.get_missing_heights();
@@ -78,7 +85,7 @@ impl ChunkRepair<'_> {
             }
             if plan.batches.is_empty() {
                 queue.finish_from(heights.end);
-            } else if heights.is_empty() || plan.remaining_weight == 0 {
+            } else if heights.is_empty() || plan.is_full() {
                 break;
             }
         }
@@ -90,6 +97,7 @@ impl ChunkRepair<'_> {
         if !batches.is_empty() {
             self.files.write_chunks(batches)?;
             self.store.chunk_caches.invalidate_absences();
+            self.files.seal_complete_segments()?;
         }
         Ok(())
     }
@@ -139,7 +147,7 @@ impl ChunkRepair<'_> {
         let batches = self.store.history.read_record(summary)?.batches;
         let first_sequence = summary.totals.batch_count - batches.len() as u64;
         for (sequence, batch) in (first_sequence..).zip(batches) {
-            if plan.remaining_weight == 0
+            if plan.is_full()
                 || !batch.needs_repair()
                 || (self.files.locate_chunks(sequence)?)
                     .is_some_and(|x| !self.are_repaired_chunks_lost(x))
@@ -150,6 +158,8 @@ impl ChunkRepair<'_> {
             let mut bundles = Vec::with_capacity(content.bundle_digests.len());
             for (commitment, bundle) in PayloadCommitment::iter_bundles(height, &content) {
                 plan.remaining_weight = plan.remaining_weight.saturating_sub(bundle.get_weight());
+                plan.remaining_bytes =
+                    plan.remaining_bytes.saturating_sub(commitment.payload_length);
                 bundles.push(commitment);
             }
             plan.batches.push(MissingBatch { height, sequence, bundles });
@@ -161,4 +171,11 @@ impl ChunkRepair<'_> {
 struct Plan {
     batches: Vec<MissingBatch>,
     remaining_weight: u32,
+    remaining_bytes: usize,
+}
+
+impl Plan {
+    fn is_full(&self) -> bool {
+        self.remaining_weight == 0 || self.remaining_bytes == 0
+    }
 }

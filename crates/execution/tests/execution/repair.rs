@@ -5,8 +5,9 @@ use pelham_execution::{
     testing::{TestChain, TestValidator},
 };
 use pelham_faultfs::MemoryFileSystem;
+use pelham_storage::{FileSystem, Series};
 use pelham_types::{
-    Height,
+    AccountId, Height,
     peer_protocol::{BundleAddress, PeerRequest, PeerResponse},
 };
 
@@ -124,4 +125,29 @@ fn damaged_repair_files_are_repaired_again() {
     assert_eq!(store.get_certified_height(), 20);
     assert_eq!(repair_all_batches(&store, &chain).len(), batch_count);
     assert_eq!(list_chunkless_batches(&store, &chain), [0; 0]);
+}
+
+#[test]
+fn repair_steps_write_few_segments_and_seal_the_complete_ones() {
+    const SEGMENT_BYTES: usize = 64 << 10;
+    const PAYLOAD_BYTES: usize = 30_000;
+    let mut chain = build_chain(0);
+    for _ in 0..40 {
+        let bundle = chain.generate_bundle(AccountId(0), 1, PAYLOAD_BYTES);
+        chain.add_block(vec![vec![bundle]]);
+    }
+    let config = StoreConfig { segment_bytes: Some(SEGMENT_BYTES as u32), ..Default::default() };
+    let (disk, network) = (MemoryFileSystem::new(1), chain.network.clone());
+    let mut validator = TestValidator::open(disk.clone(), network, OWN_INDEX, config).unwrap();
+    validator.catch_up(&chain, false).unwrap();
+    let store = &validator.store;
+    let plan = store.get_chunk_repair().plan_repair(u32::MAX).unwrap();
+    assert_eq!(plan.len(), (4 * SEGMENT_BYTES).div_ceil(PAYLOAD_BYTES));
+
+    assert_eq!(repair_all_batches(store, &chain).len(), 40);
+    let (series, names) = (Series::from_log_name("store.repair.log"), disk.list_files().unwrap());
+    let last_index = names.iter().filter_map(|name| series.parse_file_name(name)).max().unwrap();
+    let counts = store.count_sealed_segments().unwrap();
+    let (_, sealed_count) = counts.iter().find(|(other, _)| *other == series).unwrap();
+    assert!(last_index > 2 && sealed_count + 1 >= last_index, "{sealed_count} of {last_index}");
 }
