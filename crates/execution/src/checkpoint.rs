@@ -5,7 +5,11 @@ use pelham_ledger::Ledger;
 use pelham_storage::{FileSystem, IdIndex, LogPosition, StorageError, state_file};
 use pelham_types::{BlockId, Height, Network, ValidatorIndex, wire};
 
-use crate::{StoreError, error::Result, history::Totals};
+use crate::{
+    StoreError,
+    error::Result,
+    history::{BackfillProgress, Totals},
+};
 
 /// The name of the ID index, whose checkpoint is the store's.
 pub const INDEX_NAME: &str = "store.ids";
@@ -126,6 +130,16 @@ pub fn read_copy(file_system: &dyn FileSystem) -> pelham_storage::Result<Option<
         Err(error) if error.get_unreadable_file().is_some() => Ok(None),
         result => result,
     }
+}
+
+/// Returns whether another file shows that the store has had a checkpoint.
+pub fn requires_manifest(file_system: &dyn FileSystem) -> pelham_storage::Result<bool> {
+    Ok(read_copy(file_system)?.is_some() || BackfillProgress::read_file(file_system)?.is_some())
+}
+
+/// Returns the error for a store that [requires](requires_manifest) a manifest, and has none.
+pub fn create_missing_manifest_error() -> StorageError {
+    StorageError::damaged(INDEX_NAME, "its manifest is missing")
 }
 
 /// Writes [`COPY_NAME`]. The history must be durable up to the encoded `state`.

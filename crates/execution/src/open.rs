@@ -11,12 +11,12 @@ use pelham_types::{Height, Network, ValidatorIndex};
 
 use crate::{
     DamageReport, Executor, ID_CHAIN_NAME, LOG_NAME, Store, StoreError,
-    checkpoint::{INDEX_NAME, SavedState, read_copy, write_copy},
-    error::Result,
-    history::{
-        BackfillProgress, CERTIFICATES_NAME, HistoryPart, RestoredHistory, Totals,
-        create_damage_error,
+    checkpoint::{
+        INDEX_NAME, SavedState, create_missing_manifest_error, read_copy, requires_manifest,
+        write_copy,
     },
+    error::Result,
+    history::{CERTIFICATES_NAME, HistoryPart, RestoredHistory, Totals, create_damage_error},
     rebuild::discard_ledger,
     repair::CHUNK_LOG_NAME,
 };
@@ -156,8 +156,8 @@ impl StoreFiles {
         let (saved, copy) =
             (IdIndex::read_user_state(file_system, INDEX_NAME)?, read_copy(file_system)?);
         let Some(bytes) = saved else {
-            if copy.is_some() || BackfillProgress::read_file(file_system)?.is_some() {
-                return Err(StorageError::damaged(INDEX_NAME, "its manifest is missing").into());
+            if requires_manifest(file_system)? {
+                return Err(create_missing_manifest_error().into());
             }
             discard_ledger(file_system)?;
             return Ok(SavedState::new(&self.network, self.own_index));

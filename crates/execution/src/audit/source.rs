@@ -4,6 +4,8 @@ use std::{
     collections::BTreeSet,
     ops::{ControlFlow, Range},
     sync::Arc,
+    thread,
+    time::Duration,
 };
 
 use pelham_storage::{
@@ -15,7 +17,7 @@ use pelham_types::{BatchId, Height, Network, ValidatorIndex};
 use super::AuditError;
 use crate::{
     DamageReport, LOG_NAME, LossState, StoreError,
-    checkpoint::{INDEX_NAME, SavedState},
+    checkpoint::{INDEX_NAME, SavedState, create_missing_manifest_error, requires_manifest},
     decode_batch_record_id,
     history::{BACKFILL_LOG_NAME, History},
     repair::RepairedChunks,
@@ -23,6 +25,11 @@ use crate::{
 
 /// The audit may run beside the validator, and looks up only repeated IDs.
 const MAX_FILTER_BYTES: u64 = 64 << 20;
+/// Sixteen times the default interval between checkpoints. Earlier releases wrote no copy of the
+/// checkpoint, so only the length of their history shows that a manifest is missing.
+const MAX_HEIGHT_WITHOUT_CHECKPOINT: Height = 4096;
+/// The delay before a new view. A running validator writes its first manifest just after the copy.
+const MANIFEST_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// A consistent view, also beside a running validator: each file is opened after those that refer
 /// to it. The open runs of the index stay readable when a merge removes them.
@@ -62,6 +69,12 @@ impl Source {
         }
         let checkpoint = match saved {
             Some(bytes) => SavedState::decode(&network, own_index, &bytes)?,
+            None if last_height > MAX_HEIGHT_WITHOUT_CHECKPOINT
+                || requires_manifest(&*file_system)? =>
+            {
+                thread::sleep(MANIFEST_RETRY_DELAY);
+                return Err(create_missing_manifest_error().into());
+            }
             None => create_initial_state(&history, &network, own_index)?,
         };
         let mut logged_batches = BTreeSet::new();

@@ -124,6 +124,30 @@ fn a_damaged_file_fails() {
 }
 
 #[test]
+fn a_missing_manifest_fails() {
+    let chain = build_chain(20);
+    let (disk, mut validator) = execute_chain(&chain, true);
+    validator.write_checkpoint().unwrap();
+    disk.remove_file("store.ids.manifest").unwrap();
+    assert_failure(disk, &chain, "its manifest is missing");
+}
+
+#[test]
+fn a_missing_manifest_of_a_long_history_fails_without_the_copy_of_the_checkpoint() {
+    let (mut chain, disk) = (build_chain(0), MemoryFileSystem::new(1));
+    while chain.get_height() <= 4096 {
+        chain.add_block(Vec::new());
+    }
+    let mut validator = open_without_checkpoints(&disk, &chain);
+    validator.execute_heights(&chain, 1..=chain.get_height(), true).unwrap();
+    validator.write_checkpoint().unwrap();
+    for name in ["store.ids.manifest", "store.checkpoint"] {
+        disk.remove_file(name).unwrap();
+    }
+    assert_failure(disk, &chain, "its manifest is missing");
+}
+
+#[test]
 fn overwritten_certificates_fail() {
     let chain = build_chain(20);
     for (byte, expected_text) in [(0, "slot of height 1 is erased"), (7, "slot 1 is invalid")] {
