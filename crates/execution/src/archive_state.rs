@@ -72,7 +72,8 @@ impl ArchiveState {
     /// Returns whether sealed segments keep the data directory near its limit. Whatever restores a
     /// lost disk's history must then wait, or it would outrun the archive and fill the disk.
     pub fn has_backlog(&self) -> bool {
-        self.has_backlog.load(Ordering::Relaxed)
+        // The archiver reports a backlog only after a move, during which the disk can fill.
+        self.has_backlog.load(Ordering::Relaxed) || self.is_freeing_space()
     }
 
     /// Returns whether the disk is nearly full, and segments are moving. Unlike a backlog, that ends

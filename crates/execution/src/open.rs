@@ -66,6 +66,12 @@ impl StoreConfig {
         self.segment_bytes.map(|bytes| bytes / 4)
     }
 
+    /// Returns the most data that one step of a restoration should write. Four segments are an eighth
+    /// of `max_hot_bytes`, which is what remains when the archiver reports a backlog.
+    pub(crate) fn get_max_step_bytes(&self) -> usize {
+        self.segment_bytes.map_or(usize::MAX, |bytes| 4 * bytes as usize)
+    }
+
     /// Returns limits so small that a short test exercises checkpoints, merges and cache misses.
     pub fn with_small_limits() -> Self {
         Self {

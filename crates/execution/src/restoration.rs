@@ -348,7 +348,7 @@ impl BlockSink for HistoryRestorer {
         self.unsaved.height_count += 1;
         if self.is_finished()
             || self.unsaved.height_count >= store.config.checkpoint_block_count
-            || self.unsaved.size_bytes >= MAX_BUFFERED_BYTES
+            || self.unsaved.size_bytes >= MAX_BUFFERED_BYTES.min(store.config.get_max_step_bytes())
         {
             self.save_progress()?;
         }

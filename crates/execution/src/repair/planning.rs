@@ -14,9 +14,6 @@ use crate::{
 
 /// The most heights that one call examines.
 const MAX_PLANNED_HEIGHTS: usize = 256;
-/// With an archive, a plan ends once its payloads have this multiple of `segment_bytes`. That is an
-/// eighth of `max_hot_bytes`, which remains when a backlog starts.
-const MAX_PLANNED_SEGMENT_COUNT: usize = 4;
 
 impl ChunkRepair<'_> {
     /// Returns the number of executed batches that await chunk repair. A height counts in full
@@ -56,8 +53,7 @@ impl ChunkRepair<'_> {
     pub fn plan_repair(&self, weight_limit: u32) -> Result<Vec<MissingBatch>> {
         let mut queue = self.files.queue.lock();
         queue.extend_to(self.store.get_executed_height());
-        let remaining_bytes = (self.files.segment_bytes)
-            .map_or(usize::MAX, |bytes| MAX_PLANNED_SEGMENT_COUNT * bytes as usize);
+        let remaining_bytes = self.store.config.get_max_step_bytes();
         let mut plan =
             Plan { batches: Vec::new(), remaining_weight: weight_limit, remaining_bytes };
         let mut heights = 0..0;
