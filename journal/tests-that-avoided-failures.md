@@ -25,3 +25,5 @@ With n = 27, f = 2 and k = 10 the first late seed is 173, with 2,069 ms. I expec
 
 `named_attacks_keep_the_deadline` and `congestion_at_every_gateway_is_not_amplified` drew fresh seeds, so each could fail on a commit that had passed. Both now count their seeds from 0, and the second has about twice as many.
 No seed was selected, and neither test was failing. The cost is that repeated runs explore nothing new. CI's step with 200 fresh simulator seeds remains.
+
+The first version of that change also extended a sample with a late run to 384 runs. A second model reviewer found that two late runs among the first 48 then passed. The extension is gone, so the limits are the original ones.

@@ -14,9 +14,6 @@ use crate::SECOND_US;
 /// One run has 100 bundles, so its p99 is its maximum, which has a geometric tail. One run in this
 /// many may be late under the attacks that allow any.
 const RUN_COUNT: usize = 48;
-/// About one run in 500 is late. So a sample with a late run is extended to this many groups, in
-/// which a harmless change of the code exceeds the allowed share with a probability below 1e-6.
-const EXTENDED_GROUP_COUNT: usize = 8;
 
 fn read_file(name: &str) -> String {
     fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("attacks").join(name)).unwrap()
@@ -58,21 +55,19 @@ fn named_attacks_keep_the_deadline() {
     // A victim of a rotation is free for a fifth of the time.
     let testbed = create_testbed(FaultBounds::new(18, 3, 4).unwrap(), 4 * SECOND_US);
     let is_late = |run: &Measurement| run.get_percentile_ms(100) >= 2000;
+    // About one run in 500 is late under `fast-rotation`, so it needs more runs for a stable share.
     for (name, group_count, max_late_count, mean_limit_ms) in [
-        ("fast-rotation", 4, EXTENDED_GROUP_COUNT, 1350),
-        ("fast-partial-rotation", 1, EXTENDED_GROUP_COUNT, 1350),
-        ("fast-random", 1, EXTENDED_GROUP_COUNT, 1350),
-        ("fast-sweep", 1, EXTENDED_GROUP_COUNT, 1350),
-        ("small-pool", 1, EXTENDED_GROUP_COUNT, 1350),
+        ("fast-rotation", 4, 4, 1350),
+        ("fast-partial-rotation", 1, 1, 1350),
+        ("fast-random", 1, 1, 1350),
+        ("fast-sweep", 1, 1, 1350),
+        ("small-pool", 1, 1, 1350),
         ("inbound-then-pause", 1, 0, 700),
         ("pause-rotation", 1, 0, 700),
         ("moving-pause-rotation", 1, 0, 700),
     ] {
-        let mut groups = (0..EXTENDED_GROUP_COUNT).map(|index| measure_group(testbed, name, index));
-        let mut runs = Vec::from_iter(groups.by_ref().take(group_count).flatten());
-        if runs.iter().any(|(_, run)| is_late(run)) {
-            runs.extend(groups.flatten());
-        }
+        let runs =
+            Vec::from_iter((0..group_count).flat_map(|index| measure_group(testbed, name, index)));
         let (mut total, mut late_seeds) = (Measurement::default(), Vec::new());
         let maximum_sum_ms: u64 = runs.iter().map(|(_, run)| run.get_percentile_ms(100)).sum();
         let mean_maximum_ms = maximum_sum_ms / runs.len() as u64;
