@@ -4,7 +4,7 @@
 
 **Cause.** A resolution only set the deadline of valid transactions to 0. A return has no id until its original exists. CNOR and AM03 had the same gap: the message paid once the member or currency was added.
 
-**Fix.** A future payment is sent with the deadline 0. For CNOR and AM03, the resolution of a credit transfer records its other references and closes the id under which it would settle, unless it is an advice or one of those references is in use. A return gets *closures*: entries whose ids follow from its `RtrId` or `MsgId` and the original's references. The resolver writes them and then searches for the original, and a submitter finds the original and then reads them, so one always sees the other. It closes nothing unless the return states the registered element and no entry has any stated reference, because otherwise a correct copy may have settled.
+**Fix.** A future payment is sent with the deadline 0. For CNOR and AM03, the resolution of a credit transfer records its other references and closes the id under which it would settle, unless it is an advice or one of those references is in use. A return gets *closures*: entries whose ids follow from its `RtrId` or `MsgId` and the original's references. The resolver writes them and then searches for the original, and a submitter finds the original and then reads them, so one always sees the other. It answers AB03 only if the return states the registered element and [no entry has any stated reference](resolved-return-with-reused-reference.md), because otherwise a correct copy may have settled.
 
 **Test.** `a_resolved_transaction_never_pays_once_it_has_become_valid` and `a_return_that_is_resolved_before_its_original_never_pays` failed before the fix. An existing test expected PDNG for the future payment, and now expects AB03.
 

@@ -319,3 +319,48 @@ fn a_status_request_never_gets_the_outcome_of_another_return() {
         ],
     );
 }
+
+#[test]
+fn a_return_keeps_its_status_after_one_with_its_message_id_and_a_placeholder() {
+    let cluster = TestCluster::start();
+    assert_statuses(&TestConnector::start(&cluster, 0, ""), [(PACS008.into(), "ACSC")]);
+    let creditor = TestConnector::start(&cluster, 1, "");
+    // Release 0.3.0 took the placeholder for a `RtrId`, and sent both.
+    for (number, (id, amount)) in (1..).zip([("NOTPROVIDED", "40"), ("R-2", "30")]) {
+        let message = PACS004.replace("RETURN-1", id).replace("120.00", amount);
+        write_files(&cluster, &[("payload", &message)]);
+        let values = format!("--to 0 --amount {amount} --currency EUR --payload payload");
+        cluster
+            .run_as(1, &format!("transfer --id pacs.004/0/{UETR}/{number} {values}"))
+            .expect_exit(0);
+        assert_statuses(
+            &creditor,
+            [(message.replace("11:05", "12:00"), "ACSC"), (message, "ACSC")],
+        );
+    }
+}
+
+#[test]
+fn a_status_request_is_pending_if_returns_of_several_payments_have_its_names() {
+    let cluster = TestCluster::start();
+    let creditor = TestConnector::start(&cluster, 1, "");
+    let names = [("M-1", "R-1"), ("M-1", "R-2"), ("M-2", "R-1"), ("M-2", "R-2"), ("M-2", "R-3")];
+    let locations = Vec::from_iter(names.iter().enumerate().map(|(index, (message_id, id))| {
+        let arguments = format!("transfer --id INV-{index} --to 1 --amount 120 --currency EUR");
+        cluster.run_as(0, &arguments).expect_exit(0);
+        let message = name_original(PACS004, &format!("TxId=INV-{index}"))
+            .replace("EXAMPLE-0004", message_id)
+            .replace("RETURN-1", id);
+        list_texts(&post_message(&creditor, &message), "ClrSysRef").remove(0)
+    }));
+    let fetch_report = |(message_id, id): (&str, &str)| {
+        let items = format!("pacs.004={message_id} TxId={id} InstdAgt=BKAAZZ00");
+        post_message(&creditor, &name_original(PACS028, &items))
+    };
+    let report = fetch_report(("NOTPROVIDED", "R-1"));
+    assert!(report.contains("PDNG") && report.contains("several"), "{report}");
+    assert_eq!(list_texts(&fetch_report(("NOTPROVIDED", "R-3")), "ClrSysRef"), locations[4..]);
+    for (name, location) in names.into_iter().zip(locations) {
+        assert_eq!(list_texts(&fetch_report(name), "ClrSysRef"), [location], "{name:?}");
+    }
+}

@@ -5,8 +5,9 @@ use std::fs;
 use pelham_types::OPERATOR;
 
 use crate::{
-    PACS008,
-    exceptions::{CAMT056, assert_statuses, build_return},
+    PACS008, UETR,
+    exceptions::{CAMT056, PACS004, PACS028, assert_statuses, build_return},
+    identity::name_original,
     list_texts,
     messages::{assert_payment_count, build_message, combine_messages, post_message},
     process::TestConnector,
@@ -72,4 +73,25 @@ fn a_large_message_gets_its_outcomes_after_a_rotation() {
     for copy in [message.replace("09:15", "10:30"), message] {
         assert_eq!(list_texts(&post_message(&connector, &copy), "ClrSysRef"), locations);
     }
+}
+
+#[test]
+fn a_return_with_both_references_finds_the_payment_whose_id_is_its_transaction_id() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register TxId").expect_exit(0);
+    let payments = [1, 2].map(|index| (build_message(index, "TxId UETR"), "ACSC"));
+    assert_statuses(&TestConnector::start(&cluster, 0, ""), payments);
+    let format_items =
+        |index: u32| format!("EndToEndId=ORDER-1 TxId=TX-1 UETR={index:08}{}", &UETR[8..]);
+    let query = format!("pacs.004=EXAMPLE-0004 {} InstdAgt=BKAAZZ00", format_items(1));
+    assert_statuses(
+        &replace_lost_key(&cluster, 1),
+        [
+            (name_original(PACS004, &format_items(2)), "PDNG"),
+            (name_original(PACS004, &format_items(1)), "ACSC"),
+            (name_original(PACS004, &format_items(1)), "ACSC"),
+            (name_original(PACS028, &query), "ACSC"),
+            (name_original(PACS028, &query.replace("ORDER-1", "ORDER-2")), "PDNG"),
+        ],
+    );
 }

@@ -12,6 +12,7 @@ use crate::{
     PACS008, UETR,
     exceptions::{CAMT056, PACS004, assert_statuses, build_return, replace_element},
     files::{read_file, write_files},
+    identity::name_original,
     list_texts,
     messages::{
         assert_payment_count, build_message, combine_messages, post_message, summarize_report,
@@ -149,6 +150,41 @@ fn a_return_that_is_resolved_before_its_original_never_pays() {
     assert_statuses(&creditor, [(build_return("R-2", "20"), "ACSC")]);
     let balances = creditor.get_path("/v1/balances?member=0").expect_json(200);
     assert_eq!(balances["balances"]["EUR"], "999894.50");
+}
+
+#[test]
+fn a_resolved_return_never_pays_if_another_payment_has_a_reference_of_its_original() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    let build_payment = |index| build_message(index, "TxId UETR").replace("TX-2", "TX-1");
+    let build_named_return = |index: u32| {
+        let items = format!("EndToEndId=ORDER-{index} TxId=TX-1 UETR={index:08}{}", &UETR[8..]);
+        name_original(PACS004, &items)
+    };
+    assert_statuses(&debtor, [(build_payment(1), "ACSC")]);
+    // The `UETR` may be a mistake, and a corrected copy may have settled, so this is no AB03.
+    assert_eq!(resolve_message(&creditor, &build_named_return(2)), "RJCT AG09");
+    assert_statuses(&debtor, [(build_payment(2), "ACSC")]);
+    assert_statuses(
+        &creditor,
+        [(build_named_return(2), "RJCT AB03"), (build_named_return(1), "ACSC")],
+    );
+}
+
+#[test]
+fn a_resolved_return_does_not_stop_a_return_to_another_bank_with_the_same_references() {
+    let cluster = TestCluster::start();
+    let creditor = TestConnector::start(&cluster, 1, "");
+    let message = name_original(PACS004, "TxId=INV-1");
+    assert_eq!(resolve_message(&creditor, &message), "RJCT AB03");
+    for member in [0, 2] {
+        let arguments = "transfer --id INV-1 --to 1 --amount 125.50 --currency EUR";
+        cluster.run_as(member, arguments).expect_exit(0);
+    }
+    assert_statuses(
+        &creditor,
+        [(message.replace("BKAAZZ00", "BKACZZ00"), "ACSC"), (message, "RJCT AB03")],
+    );
 }
 
 #[test]

@@ -67,13 +67,18 @@ impl OriginalSearch<'_> {
     }
 
     async fn find_by_references(&self, ledger: &Ledger<'_>) -> Result<Match, Unavailable> {
-        let (mut mismatch, mut closed_entry) = (None, None);
+        let (mut mismatch, mut closed_entry, mut uetr_record_height) = (None, None, None);
         for (index, (element, id)) in
             Vec::from_iter(self.original.references.iter_ids().enumerate())
         {
             let Some(entry) = ledger.find_debtor_entry(self.debtor, id, 0).await? else { continue };
-            if is_own_payment(ledger, &entry) {
-                let is_unique = index == 0 && element != IdElement::EndToEndId;
+            // One commit holds a payment whose id is its `TxId`, and the record of its `UETR`.
+            let height = Some(entry.get_cursor().height);
+            if element == IdElement::Uetr && entry.get_entry().is_record() {
+                uetr_record_height = height;
+            } else if is_own_payment(ledger, &entry) {
+                let is_unique = element != IdElement::EndToEndId
+                    && (index == 0 || uetr_record_height == height);
                 match self.compare_entry(ledger, entry, is_unique).await? {
                     Ok(found) if self.is_selected_by(ledger, element, &found.1).await? => {
                         return Ok(Ok(found));
@@ -200,7 +205,7 @@ impl OriginalSearch<'_> {
     }
 
     /// Returns the distinct elements that may identify the payment, in the order of precedence.
-    async fn list_elements(&self, ledger: &Ledger<'_>) -> Result<Vec<IdElement>, Unavailable> {
+    pub async fn list_elements(&self, ledger: &Ledger<'_>) -> Result<Vec<IdElement>, Unavailable> {
         let (registry, type_name) = (ledger.get_registry(), self.original.get_type_name());
         let mut elements =
             registry.list_elements(ledger, self.debtor, type_name.as_deref()).await?;

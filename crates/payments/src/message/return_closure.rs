@@ -10,9 +10,13 @@ use std::collections::BTreeSet;
 use futures_util::future::try_join_all;
 use pelham_client::Cursor;
 use pelham_iso20022::{IdElement, Payment, Transaction, camt053::Booking, derive_custom_id};
-use pelham_types::TransferId;
+use pelham_types::{AccountId, TransferId};
 
+use super::original::OriginalSearch;
 use crate::ledger::{Ledger, Unavailable};
+
+/// The id of a reference or a location, and the debtor unless that id is unique among all debtors.
+type OriginalName = (Option<AccountId>, TransferId);
 
 /// Two returns are the same if they have one `RtrId` or, if either has none, one `MsgId`.
 #[derive(borsh::BorshSerialize)]
@@ -24,11 +28,46 @@ enum ReturnName<'a> {
     IdentifierWithAmount(String, i64),
 }
 
-/// Commits the closures of the return `transaction`.
+/// Commits the closures of the return `transaction`, whose original is certified.
 pub(super) async fn close_return(
     ledger: &Ledger<'_>,
     transaction: &Transaction,
     payment: &Payment,
+) -> Result<(), Unavailable> {
+    let originals = list_stated_originals(transaction, payment.creditor);
+    write_closures(ledger, transaction, payment, &originals).await
+}
+
+/// Like [`close_return`] after `search` has found no original. Omits each name that selects an entry,
+/// because its closure would stop a corrected copy, or the return of another payment.
+pub(super) async fn close_early_return(
+    ledger: &Ledger<'_>,
+    transaction: &Transaction,
+    payment: &Payment,
+    search: &OriginalSearch<'_>,
+) -> Result<(), Unavailable> {
+    let (references, mut used_ids) = (&search.original.references, BTreeSet::new());
+    for entry in search.list_candidates(ledger).await? {
+        used_ids.extend([entry.get_entry().instruction.id, derive_location_id(entry.get_cursor())]);
+    }
+    // No later payment can have a `UETR` that is in use.
+    if references.derive_id(IdElement::Uetr).is_some_and(|id| used_ids.contains(&id)) {
+        return Ok(());
+    }
+    let mut originals = list_stated_originals(transaction, search.debtor);
+    if search.list_elements(ledger).await? == [IdElement::EndToEndId] {
+        let id = references.derive_id(IdElement::EndToEndId);
+        originals.extend(id.map(|id| (Some(search.debtor), id)));
+    }
+    originals.retain(|(_, id)| !used_ids.contains(id));
+    write_closures(ledger, transaction, payment, &originals).await
+}
+
+async fn write_closures(
+    ledger: &Ledger<'_>,
+    transaction: &Transaction,
+    payment: &Payment,
+    originals: &[OriginalName],
 ) -> Result<(), Unavailable> {
     let (message_id, mut names) =
         (transaction.get_message_id(), list_id_names(transaction, payment));
@@ -36,7 +75,7 @@ pub(super) async fn close_return(
         true => ReturnName::MessageWithoutReturnId(message_id),
         false => ReturnName::MessageWithReturnId(message_id),
     });
-    let ids = derive_closure_ids(&list_stated_originals(transaction), &names).into_iter();
+    let ids = derive_closure_ids(originals, &names).into_iter();
     try_join_all(ids.map(|id| ledger.write_once(ledger.build_marker(id)))).await.map(drop)
 }
 
@@ -51,12 +90,15 @@ pub(super) async fn is_return_closed(
         (transaction.get_message_id(), list_id_names(transaction, payment));
     names.extend(names.is_empty().then_some(ReturnName::MessageWithReturnId(message_id)));
     names.push(ReturnName::MessageWithoutReturnId(message_id));
-    let mut originals = list_stated_originals(transaction);
-    originals.extend(transaction.references.derive_id(IdElement::EndToEndId));
+    let debtor = payment.creditor;
+    let mut originals = list_stated_originals(transaction, debtor);
+    let end_to_end_id = transaction.references.derive_id(IdElement::EndToEndId);
+    originals.extend(end_to_end_id.map(|id| (Some(debtor), id)));
     // The resolver may have stated any of the original's references.
     if let Some(Booking { entry, location, references, .. }) = original {
-        originals.extend([entry.instruction.id, derive_location_id(*location)]);
-        originals.extend(references.to_references().iter_ids().map(|(_, id)| id));
+        let (id, location_id) = (entry.instruction.id, derive_location_id(*location));
+        originals.extend([(None, id), (Some(debtor), id), (None, location_id)]);
+        originals.extend(references.to_references().iter_ids().map(|x| build_name(debtor, x)));
     }
     let ids = derive_closure_ids(&originals, &names).into_iter();
     Ok(try_join_all(ids.map(|id| ledger.find_entry(id, 0))).await?.iter().any(Option::is_some))
@@ -70,22 +112,26 @@ fn list_id_names<'a>(transaction: &'a Transaction, payment: &Payment) -> Vec<Ret
 }
 
 /// Many payments may have one `EndToEndId`, so it counts only if nothing else is stated.
-fn list_stated_originals(transaction: &Transaction) -> Vec<TransferId> {
+fn list_stated_originals(transaction: &Transaction, debtor: AccountId) -> Vec<OriginalName> {
     let Some(original) = transaction.get_original() else { return Vec::new() };
-    let mut ids = Vec::from_iter(original.location.map(derive_location_id));
+    let mut names = Vec::from_iter(original.location.map(|x| (None, derive_location_id(x))));
     for (element, id) in original.references.iter_ids() {
-        if element != IdElement::EndToEndId || ids.is_empty() {
-            ids.push(id);
+        if element != IdElement::EndToEndId || names.is_empty() {
+            names.push(build_name(debtor, (element, id)));
         }
     }
-    ids
+    names
+}
+
+fn build_name(debtor: AccountId, (element, id): (IdElement, TransferId)) -> OriginalName {
+    ((element != IdElement::Uetr).then_some(debtor), id)
 }
 
 fn derive_location_id(location: Cursor) -> TransferId {
     derive_custom_id("pelham/return/location", &location)
 }
 
-fn derive_closure_ids(originals: &[TransferId], names: &[ReturnName]) -> BTreeSet<TransferId> {
+fn derive_closure_ids(originals: &[OriginalName], names: &[ReturnName]) -> BTreeSet<TransferId> {
     let keys = originals.iter().flat_map(|original| names.iter().map(move |name| (original, name)));
     keys.map(|key| derive_custom_id("pelham/return/closure", &key)).collect()
 }

@@ -1,14 +1,15 @@
 //! Leads from a return's own references to the payment that it returns.
 //!
 //! A return's transfer id follows from the payment's. A status request about the return has its
-//! `RtrId` in `OrgnlTxId`, so it cannot name a payment that `TxId` identifies. The ids and the payload
-//! of the index entries are stored formats.
+//! `RtrId` in `OrgnlTxId`, so it cannot name a payment that `TxId` identifies. An index entry holds the
+//! first payment of its name, and the return of any other payment marks that name as *shared*. The ids
+//! and the payload of the entries are stored formats.
 
 use std::collections::BTreeSet;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use pelham_client::Transfer;
-use pelham_iso20022::{IdElement, OriginalPayment, Transaction, derive_custom_id};
+use pelham_iso20022::{IdElement, OriginalPayment, References, Transaction, derive_custom_id};
 use pelham_types::{AccountId, Entry, OPERATOR, TransferId};
 
 use crate::ledger::{Ledger, Unavailable, encode_value};
@@ -26,38 +27,59 @@ pub(super) async fn index_return(
     if references.derive_id(IdElement::Uetr) == Some(instruction.id) {
         return Ok(());
     }
-    let names = [references.transaction_id.as_deref(), transaction.get_message_id()];
     let transfer = Transfer::new(OPERATOR, instruction.currency, 0)
         .with_payload(encode_value(FORMAT_VERSION, &instruction.id));
-    let ids = derive_index_ids(debtor, &names, references.end_to_end_id.as_deref()).into_iter();
-    try_join_all(ids.map(|id| ledger.write_once(transfer.clone().with_id(id)))).await.map(drop)
+    let write_entry = |id| {
+        let write = ledger.try_write(transfer.clone().with_id(id));
+        async move {
+            if let Err(holder) = write.await?
+                && ledger.fetch_value(&holder, FORMAT_VERSION).await? != Some(instruction.id)
+            {
+                ledger.write_once(ledger.build_marker(derive_shared_id(id))).await?;
+            }
+            Ok(())
+        }
+    };
+    let ids = derive_index_ids(debtor, references, transaction.get_message_id());
+    try_join_all(ids.into_iter().map(write_entry)).await.map(drop)
 }
 
-/// Returns the ids of the payments by `debtor` of which the member's return may be `subject`.
+/// Returns the ids of the payments by `debtor` of which the member's return may be `subject`, and
+/// whether a name was skipped because it is shared.
 pub(super) async fn find_returned_ids(
     ledger: &Ledger<'_>,
     debtor: AccountId,
     OriginalPayment { references, message_id, .. }: &OriginalPayment,
-) -> Result<Vec<TransferId>, Unavailable> {
-    let names =
-        [&references.transaction_id, &references.instruction_id, message_id].map(Option::as_deref);
-    let index_ids = derive_index_ids(debtor, &names, references.end_to_end_id.as_deref());
-    let mut ids = Vec::new();
-    let entries = try_join_all(index_ids.into_iter().map(|id| ledger.find_entry(id, 0))).await?;
-    for entry in entries.iter().flatten() {
-        ids.extend(ledger.fetch_value::<TransferId>(entry, FORMAT_VERSION).await?);
+) -> Result<(Vec<TransferId>, bool), Unavailable> {
+    let read_entries =
+        |id| try_join(ledger.find_entry(id, 0), ledger.find_entry(derive_shared_id(id), 0));
+    let index_ids = derive_index_ids(debtor, references, message_id.as_deref());
+    let (mut ids, mut has_shared_name) = (Vec::new(), false);
+    for (entry, marker) in try_join_all(index_ids.into_iter().map(read_entries)).await? {
+        has_shared_name |= marker.is_some();
+        if let (Some(entry), None) = (entry, marker) {
+            ids.extend(ledger.fetch_value::<TransferId>(&entry, FORMAT_VERSION).await?);
+        }
     }
-    ids.dedup();
-    Ok(ids)
+    Ok((ids, has_shared_name))
 }
 
-/// Each of `names` is a `RtrId` or a `MsgId`. Several returns may share one, and either message may
-/// omit `OrgnlEndToEndId`, so each name has an id with it and one without it.
+/// A name is a `RtrId`, a `MsgId` or both. Either message may omit `OrgnlEndToEndId`, so a single
+/// name has an id with it and one without it.
 fn derive_index_ids(
     debtor: AccountId,
-    names: &[Option<&str>],
-    end_to_end_id: Option<&str>,
+    References { transaction_id, instruction_id, end_to_end_id, .. }: &References,
+    message_id: Option<&str>,
 ) -> BTreeSet<TransferId> {
-    let keys = names.iter().flatten().flat_map(|name| [(name, end_to_end_id), (name, None)]);
-    keys.map(|key| derive_custom_id("pelham/return/index", &(debtor, key))).collect()
+    let return_ids = [transaction_id, instruction_id].into_iter().filter_map(Option::as_deref);
+    let names = return_ids.clone().chain(message_id);
+    let keys = names.flat_map(|name| [(name, end_to_end_id.as_deref()), (name, None)]);
+    let pairs = return_ids.filter_map(|return_id| Some((debtor, return_id, message_id?)));
+    keys.map(|key| derive_custom_id("pelham/return/index", &(debtor, key)))
+        .chain(pairs.map(|key| derive_custom_id("pelham/return/index/message", &key)))
+        .collect()
+}
+
+fn derive_shared_id(index_id: TransferId) -> TransferId {
+    derive_custom_id("pelham/return/index/shared", &index_id)
 }

@@ -17,7 +17,7 @@ use pelham_types::{AccountId, Entry, Height, Outcome, TransferId, derive_transfe
 
 use super::{
     original::{Match, OriginalSearch},
-    return_closure::{close_return, is_return_closed},
+    return_closure::{close_early_return, close_return, is_return_closed},
     return_index::index_return,
     transaction::PreparedTransaction,
 };
@@ -58,15 +58,9 @@ impl PreparedTransaction {
         let debtor = payment.creditor;
         let search = OriginalSearch { original, debtor, counterparty: Some(debtor) };
         let mut found = search.find_payment_with_retry(ledger).await?;
-        // With a candidate, or without the registered element, the original may exist, and a copy
-        // that names it correctly may have settled.
         let is_unknown = |x: &Rejection| x.reason == Reason::UnknownOriginal;
-        if self.is_resolution
-            && self.order.is_ok()
-            && found.as_ref().is_err_and(is_unknown)
-            && search.list_candidates(ledger).await?.is_empty()
-        {
-            close_return(ledger, &self.transaction, &payment).await?;
+        if self.is_resolution && self.order.is_ok() && found.as_ref().is_err_and(is_unknown) {
+            close_early_return(ledger, &self.transaction, &payment, &search).await?;
             found = search.find_payment(ledger).await?;
         }
         let original = check_returnable(found, &payment);
@@ -90,6 +84,8 @@ impl PreparedTransaction {
             return Ok(self.report_repeat(entry));
         }
         final_height.ok_or(Unavailable)?;
+        // With a candidate, or without the registered element, the original may exist, and a copy
+        // that names it correctly may have settled.
         let is_expired = is_closed && candidates.is_empty() && is_unknown(&rejection);
         Ok(if is_expired { self.report_closure() } else { self.reject_return(rejection) })
     }
@@ -191,7 +187,17 @@ impl PreparedTransaction {
                 continue;
             };
             if self.is_same_return(&payment, &booking) {
-                return self.report_submitted(ledger, id, TransferResult::Conflict(holder)).await;
+                // An earlier release may have told the two apart, and given this one a later number.
+                let copy = match self.matches_entry(ledger, &holder, true).await? {
+                    true => Some(holder.clone()),
+                    false => {
+                        self.find_copy(ledger, original.debtor, original.instruction.id).await?
+                    }
+                };
+                return Ok(match copy {
+                    Some(entry) => self.report_repeat(entry),
+                    None => self.report_result(id, &TransferResult::Conflict(holder)),
+                });
             }
             if holder.get_outcome() == Outcome::Settled {
                 remaining_amount = (remaining_amount - booking.entry.instruction.amount).max(0);

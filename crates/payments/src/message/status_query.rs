@@ -16,6 +16,7 @@ use super::{
     returns::iter_return_references,
 };
 use crate::{
+    booking::build_booking,
     ledger::{Ledger, Unavailable},
     settlement::get_status,
 };
@@ -78,12 +79,16 @@ impl PreparedQuery {
             return search.find_payment(ledger).await;
         }
         let mut found = self.list_returns(ledger, self.list_stated_payments(ledger).await?).await?;
+        let mut has_shared_name = false;
         if found.is_empty() {
-            found = self
-                .list_returns(ledger, find_returned_ids(ledger, debtor, original).await?)
-                .await?;
+            let payment_ids;
+            (payment_ids, has_shared_name) = find_returned_ids(ledger, debtor, original).await?;
+            found = self.list_returns(ledger, payment_ids).await?;
         }
         let detail = match found.len() {
+            0 if has_shared_name => {
+                "none or several certified returns match; state the RtrId and the MsgId, or the ClrSysRef"
+            }
             0 => {
                 "no certified return matches; state the payment's OrgnlUETR if it has one, and the RtrId or MsgId"
             }
@@ -115,14 +120,26 @@ impl PreparedQuery {
         let mut returns = Vec::new();
         for id in BTreeSet::from_iter(payment_ids) {
             let entry = ledger.find_debtor_entry(self.debtor, id, 0).await?;
-            let Some(payment) = fetch_own_booking(ledger, entry.as_ref()).await? else { continue };
+            let Some(payment) = entry.filter(|x| is_own_payment(ledger, x)) else { continue };
+            let readable = ledger.fetch_booking(&payment).await?;
+            // If the key of the payment is lost, its return still states its references.
+            let describe_payment = |Booking { references, .. }: &Booking| {
+                readable.clone().unwrap_or_else(|| Booking {
+                    references: references.clone(),
+                    ..build_booking(&payment, None)
+                })
+            };
             for reference in iter_return_references(self.debtor, id) {
                 let (creditor, id) =
-                    (payment.entry.instruction.creditor, derive_transfer_id(&reference));
+                    (payment.get_entry().instruction.creditor, derive_transfer_id(&reference));
                 let Some(entry) = ledger.find_debtor_entry(creditor, id, 0).await? else { break };
                 if entry.get_entry().instruction.creditor == self.debtor
                     && let Some(booking) = fetch_own_booking(ledger, Some(&entry)).await?
-                    && self.query.matches_return(&ledger.get_configuration(), &booking, &payment)
+                    && self.query.matches_return(
+                        &ledger.get_configuration(),
+                        &booking,
+                        &describe_payment(&booking),
+                    )
                 {
                     returns.push((entry, booking));
                 }
