@@ -8,4 +8,4 @@
 
 **Test.** `only_a_return_within_its_original_is_shown_as_one` failed before the fix.
 
-**Cost.** N look-ups for return N. A stream with references waits at a return while its original is in an unavailable archive.
+**Cost.** [Up to N look-ups](return-checks-stall-reads.md) for return N. A stream with references waits at a return while its original is in an unavailable archive.
