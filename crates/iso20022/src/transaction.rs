@@ -215,7 +215,9 @@ impl Transaction {
         let receivers = self.agents.iter().flat_map(Agents::get_receivers).flatten();
         let receivers: Vec<_> = receivers.map(ToString::to_string).collect();
         let original_key = (end_to_end_id, transaction_id, uetr, original.location, receivers);
-        derive_custom_id("pelham/return", &(&self.references.transaction_id, original_key))
+        let return_id = &self.references.transaction_id;
+        let message_id = self.get_message_id().filter(|_| return_id.is_none());
+        derive_custom_id("pelham/return", &(return_id, message_id, original_key))
     }
 
     /// Returns the id that follows from `MsgId`, `EndToEndId`, the currency and the amount, under any

@@ -133,8 +133,7 @@ impl Settler {
     /// Returns the member's element for `type_name`, if any, or `None` if the ledger gave no answer.
     pub async fn fetch_element(&self, type_name: &str) -> Option<Option<IdElement>> {
         let submission = self.begin_submission();
-        let (ledger, member) = (Ledger::new(&submission), self.client.get_member());
-        Some(self.registry.list_elements(&ledger, member, Some(type_name)).await.ok()?.pop())
+        self.registry.fetch_own_element(&Ledger::new(&submission), type_name).await.ok()
     }
 
     /// Starts the timeout.

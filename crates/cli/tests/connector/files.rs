@@ -5,7 +5,13 @@ use std::{collections::BTreeMap, fs};
 use pelham_types::OPERATOR;
 use serde_json::json;
 
-use crate::{PACS008, PACS009, PAYMENTS, UETR, list_texts, support::TestCluster};
+use crate::{
+    PACS008, PACS009, PAYMENTS, UETR,
+    exceptions::{build_return, replace_element},
+    list_texts,
+    messages::build_message,
+    support::TestCluster,
+};
 
 pub const HEADER: &str = "id,creditor,amount,currency\n";
 
@@ -137,4 +143,33 @@ fn statements_reconcile_for_heights_and_times() {
     assert_eq!(statement["rows"][4]["transfer_id"], UETR);
     cluster.run_as(1, "statement --to-time 2999-01-01").expect_error(2, "omit the end");
     cluster.run_as(1, "statement --to-time 2027-01-04T09:00").expect_error(2, "with an offset");
+}
+
+#[test]
+fn inputs_are_compared_by_the_registered_element() {
+    for (element, prefix) in [("TxId", "TX"), ("EndToEndId", "ORDER")] {
+        let cluster = TestCluster::start();
+        cluster.run_as(0, &format!("register {element}")).expect_exit(0);
+        let [first, second] = [1, 2].map(|index| build_message(index, "TxId UETR"));
+        let repeat = second.replace(&format!("{prefix}-2"), &format!("{prefix}-1"));
+        let row = format!("{HEADER}{prefix}-1,1,5,EUR\n");
+        write_files(&cluster, &[("a.xml", &first), ("b.xml", &second)]);
+        write_files(&cluster, &[("c.xml", &repeat), ("d.csv", &row)]);
+        for arguments in ["a.xml c.xml --check", "a.xml c.xml", "d.csv a.xml"] {
+            cluster.run_as(0, &format!("submit {arguments}")).expect_error(2, "repeats the id");
+        }
+        let report = cluster.run_as(0, "submit a.xml b.xml --json").expect_json(0);
+        assert_eq!([&report["settled_count"], &report["already_settled_count"]], [2, 0]);
+    }
+}
+
+#[test]
+fn returns_without_a_return_id_are_compared_by_their_message_ids() {
+    let cluster = TestCluster::start();
+    let [first, second] = [("M-1", "1"), ("M-2", "2")]
+        .map(|(id, amount)| replace_element(&build_return(id, amount), "RtrId", ""));
+    write_files(&cluster, &[("a.xml", PACS008), ("b.xml", &first), ("c.xml", &second)]);
+    cluster.run_as(0, "submit a.xml").expect_exit(0);
+    cluster.run_as(1, "submit b.xml ./b.xml").expect_error(2, "repeats the id");
+    assert_eq!(cluster.run_as(1, "submit b.xml c.xml --json").expect_json(0)["settled_count"], 2);
 }

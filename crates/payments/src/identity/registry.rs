@@ -131,6 +131,20 @@ impl Registry {
         Some(self.select_cell(type_name)?.get()?.element)
     }
 
+    /// Returns the member's element for `type_name`. With a summary, it needs no archive.
+    pub async fn fetch_own_element(
+        &self,
+        ledger: &Ledger<'_>,
+        type_name: &str,
+    ) -> Result<Option<IdElement>, Unavailable> {
+        match list_summaries(ledger).await?.into_iter().find(|summary| summary.0 == type_name) {
+            Some((_, element, _)) => Ok(Some(element)),
+            None => {
+                Ok(self.list_elements(ledger, ledger.get_member(), Some(type_name)).await?.pop())
+            }
+        }
+    }
+
     /// Returns the elements that `debtor` has registered for `type_name`, or else for any type.
     pub async fn list_elements(
         &self,

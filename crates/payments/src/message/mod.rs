@@ -22,11 +22,11 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use pelham_client::Transfer;
 use pelham_iso20022::{
-    Reason, Rejection, Request,
+    IdElement, Reason, Rejection, Request,
     pacs002::{Status, StatusReport, TransactionStatus},
     scan_identity,
 };
-use pelham_types::{AccountId, Configuration};
+use pelham_types::{AccountId, Configuration, TransferId};
 
 pub(crate) use self::returns::{MAX_RETURN_COUNT, iter_return_references};
 use self::{
@@ -123,6 +123,22 @@ impl PreparedMessage {
         payments.chain(self.notice.iter().map(|notice| notice.transfer.clone())).collect()
     }
 
+    /// Returns the message type, such as `pacs.008`, if a credit transfer passed the checks.
+    pub fn get_credit_transfer_type(&self) -> Option<&'static str> {
+        self.iter_credit_transfers().next().map(|item| item.transaction.get_type_name())
+    }
+
+    /// Returns the transfer ids of the valid credit transfers if their debtor has registered `element`.
+    pub fn derive_ids(&self, element: IdElement) -> HashSet<TransferId> {
+        let references = self.iter_credit_transfers().map(|item| &item.transaction.references);
+        references.filter_map(|item| item.derive_id(element)).collect()
+    }
+
+    /// Iterates over the credit transfers that passed the checks.
+    fn iter_credit_transfers(&self) -> impl Iterator<Item = &PreparedTransaction> {
+        self.transactions.iter().filter(|item| item.order.is_ok() && !item.transaction.is_return())
+    }
+
     /// Returns the report before anything is sent, in which each valid transaction is pending.
     pub fn build_local_report(&self) -> StatusReport {
         self.build_report(self.transactions.iter().map(|item| item.get_local_status()).collect())
@@ -166,11 +182,7 @@ impl PreparedMessage {
         &self,
         ledger: &Ledger<'_>,
     ) -> Result<Option<Registration>, Unavailable> {
-        let valid = self
-            .transactions
-            .iter()
-            .filter(|item| item.order.is_ok() && !item.transaction.is_return());
-        let first = valid.min_by_key(|item| {
+        let first = self.iter_credit_transfers().min_by_key(|item| {
             let references = &item.transaction.references;
             references.uetr.is_none() && references.transaction_id.is_none()
         });

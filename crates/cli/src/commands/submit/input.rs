@@ -1,7 +1,7 @@
 //! Reading and checking of every input before any is sent.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashMap, HashSet},
     ffi::OsStr,
     fs::{self, File},
     io::{self, BufRead, BufReader, Read},
@@ -10,9 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use pelham_iso20022::MAX_MESSAGE_BYTES;
+use pelham_iso20022::{IdElement, MAX_MESSAGE_BYTES};
 use pelham_payments::{
-    find_duplicates,
+    Settler, find_duplicates,
     message::PreparedMessage,
     payment_file::{CheckOptions, PaymentFile},
 };
@@ -69,13 +69,29 @@ impl Input {
         matches!(self.content, Content::Message(_))
     }
 
-    /// Returns the transfer id of each payment that would be sent, and its line in a CSV file.
+    fn get_credit_transfer_type(&self) -> Option<&'static str> {
+        let Content::Message(message) = &self.content else { return None };
+        message.get_credit_transfer_type()
+    }
+
+    /// Returns the id of each payment that would be sent, and its line in a CSV file. That of a credit
+    /// transfer follows from its first element.
     fn iter_ids(&self) -> IdIterator<'_> {
         match &self.content {
             Content::Table(file) => Box::new(file.iter_ids().map(add_line)),
             Content::Message(message) => {
                 Box::new(message.list_transfers().into_iter().map(|item| Ok((item.id, None))))
             }
+        }
+    }
+
+    /// Like [`Self::iter_ids`], with the registered `elements` by message type.
+    fn iter_registered_ids(&self, elements: &HashMap<&str, IdElement>) -> IdIterator<'_> {
+        match (&self.content, self.get_credit_transfer_type().and_then(|x| elements.get(x))) {
+            (Content::Message(message), Some(element)) => {
+                Box::new(message.derive_ids(*element).into_iter().map(|id| Ok((id, None))))
+            }
+            _ => self.iter_ids(),
         }
     }
 
@@ -107,14 +123,7 @@ pub fn check_unique_ids(inputs: &[Input]) -> anyhow::Result<()> {
     if inputs.len() < 2 {
         return Ok(());
     }
-    if let Some(Repeat { id, first_location, location, count }) =
-        find_repeat(inputs, Input::iter_ids)?
-    {
-        bail!(
-            "{location} repeats the id {id} of {first_location} (repeated ids: {count}); give each \
-             payment its own id, or remove the copy"
-        );
-    }
+    refuse_repeated_id(inputs, Input::iter_ids)?;
     if let Some(Repeat { first_location, location, .. }) =
         find_repeat(inputs, Input::iter_guard_ids)?
     {
@@ -126,9 +135,40 @@ pub fn check_unique_ids(inputs: &[Input]) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Like [`check_unique_ids`] for the ids that follow from the member's registered elements. Returns
+/// false if the ledger gave no answer.
+pub async fn check_registered_ids(settler: &Settler, inputs: &[Input]) -> anyhow::Result<bool> {
+    if inputs.len() < 2 {
+        return Ok(true);
+    }
+    let mut elements = HashMap::new();
+    for type_name in BTreeSet::from_iter(inputs.iter().filter_map(Input::get_credit_transfer_type))
+    {
+        let Some(element) = settler.fetch_element(type_name).await else { return Ok(false) };
+        elements.extend(element.map(|element| (type_name, element)));
+    }
+    if !elements.is_empty() {
+        refuse_repeated_id(inputs, |input| input.iter_registered_ids(&elements))?;
+    }
+    Ok(true)
+}
+
+fn refuse_repeated_id(
+    inputs: &[Input],
+    iter_ids: impl Fn(&Input) -> IdIterator<'_>,
+) -> anyhow::Result<()> {
+    if let Some(Repeat { id, first_location, location, count }) = find_repeat(inputs, iter_ids)? {
+        bail!(
+            "{location} repeats the id {id} of {first_location} (repeated ids: {count}); give each \
+             payment its own id, or remove the copy"
+        );
+    }
+    Ok(())
+}
+
 fn find_repeat(
     inputs: &[Input],
-    iter_ids: fn(&Input) -> IdIterator<'_>,
+    iter_ids: impl Fn(&Input) -> IdIterator<'_>,
 ) -> io::Result<Option<Repeat>> {
     let list_ids = || {
         inputs.iter().enumerate().flat_map(|(index, input)| {

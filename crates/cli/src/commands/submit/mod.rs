@@ -6,7 +6,7 @@ mod report;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use futures_util::{StreamExt, stream};
 use pelham_payments::{
     OutcomeCounts, Settler, Submission,
@@ -77,11 +77,20 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         .collect::<anyhow::Result<Vec<_>>>()?;
     input::check_unique_ids(&inputs).context("nothing was sent")?;
     if arguments.check {
+        let settler = Settler::new(session.client.clone(), session.options.read_timeout);
+        if !input::check_registered_ids(&settler, &inputs).await? {
+            let error =
+                anyhow!("cannot read the member's registered element; run the command again");
+            return Err(Exit::Unknown.wrap_error(error));
+        }
         let files = inputs.iter().map(FileReport::from_checked).collect::<anyhow::Result<_>>()?;
         return Report::new(files, true).print_report(session.output);
     }
     input::prepare_outputs(&inputs).context("nothing was sent")?;
     let settler = session.create_settler()?;
+    if !input::check_registered_ids(&settler, &inputs).await.context("nothing was sent")? {
+        settler.cancel_submissions();
+    }
     if !arguments.intact_ids {
         check_earlier_spellings(&settler, &inputs).await?;
     }
