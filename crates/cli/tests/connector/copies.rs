@@ -364,3 +364,21 @@ fn a_status_request_is_pending_if_returns_of_several_payments_have_its_names() {
         assert_eq!(list_texts(&fetch_report(name), "ClrSysRef"), [location], "{name:?}");
     }
 }
+
+#[test]
+fn known_issue_a_status_request_misses_a_return_of_0_3_that_reused_a_return_id() {
+    let cluster = TestCluster::start();
+    let creditor = TestConnector::start(&cluster, 1, "");
+    let [(first, _), (second, id)] = ["INV-1", "INV-2"].map(|reference| {
+        let arguments = format!("transfer --id {reference} --to 1 --amount 120 --currency EUR");
+        cluster.run_as(0, &arguments).expect_exit(0);
+        (name_original(PACS004, &format!("TxId={reference}")), derive_transfer_id(reference))
+    });
+    assert_statuses(&creditor, [(first, "ACSC")]);
+    // That release wrote nothing else for a return whose names were in use.
+    write_files(&cluster, &[("payload", &second)]);
+    let values = "--to 0 --amount 120 --currency EUR --payload payload";
+    cluster.run_as(1, &format!("transfer --id pacs.004/0/{id}/1 {values}")).expect_exit(0);
+    let query = name_original(PACS028, "pacs.004=NOTPROVIDED TxId=RETURN-1 InstdAgt=BKAAZZ00");
+    assert_statuses(&creditor, [(query.clone(), "ACSC"), (second, "ACSC"), (query, "PDNG")]);
+}
