@@ -52,6 +52,7 @@ pub(crate) fn check_payment_type(element: Node) -> Result<(), Rejection> {
     for (path, code, meaning) in [
         ("PmtTpInf/ClrChanl", "BOOK", "a transfer within one bank"),
         ("PmtTpInf/LclInstrm/Prtry", "ADV", "an advice"),
+        ("PmtTpInf/LclInstrm/Cd", "ADV", "an advice"),
     ] {
         if find_text(element, path).is_some_and(|text| text == code) {
             return reject_method(&format!("{path} {code} marks {meaning}"));

@@ -108,6 +108,7 @@ fn only_a_settlement_instruction_pays() {
             add_elements("", "<PmtTpInf><LclInstrm><Prtry>ADV</Prtry></LclInstrm></PmtTpInf>"),
             "AG03",
         ),
+        (add_elements("", "<PmtTpInf><LclInstrm><Cd>ADV</Cd></LclInstrm></PmtTpInf>"), "AG03"),
         (add_header("<BizSvc>swift.cbprplus.adv.02</BizSvc>"), "AG03"),
         (add_header("<CpyDplct>COPY</CpyDplct>"), "AG03"),
         (add_header("<CpyDplct>DUPL</CpyDplct>"), "AG03"),

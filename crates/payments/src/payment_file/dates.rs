@@ -1,6 +1,6 @@
 //! Finds the dates in free text, in the notations of people, spreadsheets and exports.
 
-use std::ops::Range;
+use std::{iter, ops::Range};
 
 use jiff::civil::Date;
 
@@ -22,6 +22,8 @@ const MONTH_NAMES: [&str; 12] = [
 /// Words between the parts of a date, as in `30th of June`.
 const FILLER_WORDS: [&str; 11] =
     ["st", "nd", "rd", "th", "of", "er", "de", "del", "年", "月", "日"];
+/// Words after which two numbers are a day and a month.
+const DATE_PREFIXES: [&str; 8] = ["on", "due", "by", "date", "am", "zum", "le", "el"];
 
 /// A part of a text that can be read as a date.
 pub(super) struct DateMatch {
@@ -80,6 +82,29 @@ pub(super) fn find_dates(text: &str, current_year: i16) -> Vec<DateMatch> {
         }
     }
     matches
+}
+
+/// Returns an upcoming day and month in digits: `15.02.`, or `02/15` after a word that announces a
+/// date. Elsewhere, the latter is usually a month and a year, or a part of a whole.
+pub(super) fn find_upcoming_date(text: &str, today: Date) -> Option<Date> {
+    let (text, year) = (text.to_lowercase(), today.year().to_string());
+    let is_boundary = |character: char| character.is_whitespace() || "()[]:;,=".contains(character);
+    let words = Vec::from_iter(text.split(is_boundary).filter(|word| !word.is_empty()));
+    let list_readings = |(previous, word): (&str, &str)| {
+        let dotted = word.strip_suffix('.').and_then(|word| word.split_once('.'));
+        let slashed = word.trim_end_matches('.').split_once('/');
+        let slashed = slashed.filter(|_| DATE_PREFIXES.contains(&previous));
+        [dotted, slashed, slashed.map(|(month, day)| (day, month))]
+            .map(|parts| parts.and_then(|(day, month)| build_date([&year, month, day])))
+    };
+    let pairs = iter::once("").chain(words.iter().copied()).zip(words.iter().copied());
+    pairs.flat_map(list_readings).flatten().find(|date| is_upcoming(*date, today))
+}
+
+/// Returns whether `date`, whose year was not stated, is nearer in the future than in the past.
+pub(super) fn is_upcoming(date: Date, today: Date) -> bool {
+    let day_count = (date.day_of_year() - today.day_of_year()).rem_euclid(365);
+    date.year() == today.year() && (1..=365 / 2).contains(&day_count)
 }
 
 /// Returns each run of digits, and each run of letters that is no filler word.

@@ -8,7 +8,7 @@ use jiff::civil::Date;
 
 use super::{
     FileError, MAX_LISTED_PROBLEMS,
-    dates::{DateMatch, DateNotation, find_dates},
+    dates::{DateMatch, DateNotation, find_dates, find_upcoming_date, is_upcoming},
     record::Field,
 };
 
@@ -129,7 +129,9 @@ fn is_condition_value(value: &str, today: Date) -> bool {
     };
     let is_word_boundary =
         |character: char| character.is_whitespace() || "()[]:;,=".contains(character);
-    if value.split(is_word_boundary).any(is_future_word) {
+    if value.split(is_word_boundary).any(is_future_word)
+        || find_upcoming_date(value, today).is_some()
+    {
         return true;
     }
     let first_word = value.split([' ', 'T']).next().unwrap_or(value);
@@ -137,12 +139,6 @@ fn is_condition_value(value: &str, today: Date) -> bool {
         .into_iter()
         .flat_map(|text| find_dates(text, today.year()))
         .any(is_condition)
-}
-
-/// Returns whether `date`, whose year was not stated, is nearer in the future than in the past.
-fn is_upcoming(date: Date, today: Date) -> bool {
-    let day_count = (date.day_of_year() - today.day_of_year()).rem_euclid(365);
-    date.year() == today.year() && (1..=365 / 2).contains(&day_count)
 }
 
 fn join_letters(text: &str) -> String {
@@ -169,6 +165,8 @@ mod tests {
             "fällig am 3. März",
             "due (20270215)",
             "valuta:20270215",
+            "pay on 15.02.",
+            "due 02/15, rent",
         ] {
             assert!(
                 is_condition_value(value, january) && is_condition_value(value, december),
@@ -182,6 +180,10 @@ mod tests {
             "lot A-15 March",
             "ref FEB-15-0042x",
             "INV-20270215",
+            "rent 02/27",
+            "order of 15.12.",
+            "section 1.5.2.",
+            "fee 15.02",
         ] {
             assert!(!is_condition_value(value, january), "{value}");
         }

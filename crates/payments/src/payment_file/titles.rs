@@ -2,20 +2,27 @@
 
 use jiff::civil::Date;
 
-use super::{dates::find_dates, ignored_columns::has_state_word};
+use super::{
+    dates::{DateMatch, DateNotation, find_dates, find_upcoming_date, is_upcoming},
+    ignored_columns::has_state_word,
+};
 
 /// Returns the problem of the title row `text`, and the fix. A date up to `today` is no condition.
 pub(super) fn check_title(text: &str, today: Date) -> Result<(), String> {
     let text = text.to_lowercase();
-    let find_latest_date =
-        |text: &str| find_dates(text, today.year()).into_iter().map(|item| item.date).max();
     let words = Vec::from_iter(text.split_inclusive(|character: char| !character.is_alphabetic()));
     let is_label =
         |word: &&str| word.trim_end_matches(|last: char| !last.is_alphabetic()) == "date";
     let has_unread_date = (words.iter().rposition(is_label))
-        .is_some_and(|index| find_latest_date(&words[index..].concat()).is_none());
-    let cause = match find_latest_date(&text) {
-        Some(date) if date > today => format!("what may be the future date {date}"),
+        .is_some_and(|index| find_dates(&words[index..].concat(), today.year()).is_empty());
+    let is_future = |item: &DateMatch| {
+        item.date > today
+            || (item.notation == DateNotation::MonthAndNumber && is_upcoming(item.date, today))
+    };
+    let future_date =
+        (find_dates(&text, today.year()).into_iter()).filter(is_future).map(|item| item.date).max();
+    let cause = match future_date.or_else(|| find_upcoming_date(&text, today)) {
+        Some(date) => format!("what may be the future date {date}"),
         _ if has_unread_date => "a date in an unknown format".into(),
         _ if has_state_word(&text) => "a state such as draft or cancelled".into(),
         _ => return Ok(()),
@@ -48,6 +55,8 @@ mod tests {
             "2027年6月30日",
             "30062027",
             "30 June",
+            "zum 30.06.",
+            "Execute on 06/30",
             "Created 2026-01-05; value date 30JUN27",
         ] {
             let message =
@@ -66,6 +75,7 @@ mod tests {
         ] {
             assert!(check(title).is_err(), "{title}");
         }
+        assert!(check_title("Pay on 15 January", jiff::civil::date(2026, 12, 20)).is_err());
         for title in [
             "value date: 2027-01-08",
             "Exported 28.12.2026 09:30",
