@@ -12,3 +12,7 @@
 **Cost.** A transaction with a content guard looks the closure up first, unless its currency and its creditor's names date from the genesis. A guard would need no read, but would be a fourth, and would collide between payments to different banks.
 
 **Limit.** Such a copy that is already in flight during the resolution is not stopped. The creditor or currency must then be added between the resolver's check and its commit.
+
+**What remains.** A model tester's random test found that a resolution keeps CNOR or AM03 if another payment has the `TxId`, and either the `MsgId` or no `UETR`. The transaction can then pay once the bank or currency is added.
+That payment may be its corrected copy, and without values nothing tells the two apart. AB03 would make the bank pay a settled payment again. Closing the id silently fails too, because the next resolution would report that closure.
+`known_issue_a_resolution_closes_nothing_beside_a_possible_corrected_copy` shows it.

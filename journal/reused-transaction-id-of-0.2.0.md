@@ -10,3 +10,9 @@ The same mistake was in the scan for large files: it omitted rejected transfers,
 **Tests.** `a_row_repeats_no_message_of_0_2_whose_transaction_id_was_reused` and `a_large_file_is_checked_for_a_transaction_id_that_a_rejected_transfer_had_first` both paid twice before the fix.
 
 **Cost.** The migration reads one more record for each message of 0.3.0 with a `TxId` beside its id.
+
+## A command with other values
+
+A model tester also paid 99.00 under the `TxId` of a 0.2.0 message of 100.00 (`released_transaction_id_is_no_conflict`), because an alias shows a `TxId` only to a transfer with the same values.
+A member with aliases now waits for the migration before any transfer whose id may be a `TxId`. Without `pelham migrate`, its first such payment takes that long and needs the archive.
+`a_command_pays_no_other_amount_under_the_transaction_id_of_a_message_of_0_2` failed before.

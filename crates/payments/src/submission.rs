@@ -352,7 +352,7 @@ impl Submission {
                 return Some(record);
             }
         }
-        follow_records(ledger, holder).await.ok()?.ok()
+        Some(follow_records(ledger, holder.clone()).await.ok()?.unwrap_or(holder))
     }
 
     /// A transfer that was not sent is unknown too, because an earlier attempt may have sent it.

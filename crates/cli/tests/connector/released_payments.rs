@@ -7,7 +7,7 @@ use pelham_types::{AccountId, CurrencyCode, OPERATOR, Outcome, TransferId, deriv
 
 use crate::{
     copies::{EUR, build_record, send_transfer},
-    exceptions::{CAMT056, replace_element},
+    exceptions::{CAMT056, assert_statuses, replace_element},
     identity::convert_to_pacs009,
     list_texts,
     messages::{build_message, combine_messages, post_message, summarize_report},
@@ -170,4 +170,52 @@ fn each_of_two_similar_payments_of_an_earlier_release_keeps_its_own_location() {
             assert_eq!(list_texts(&report, "ClrSysRef"), [location.as_str()], "{element}");
         }
     }
+}
+
+/// Release 0.3.0 stored no refusal, and its bank may have paid again with new references.
+#[test]
+fn a_transaction_that_0_3_may_have_refused_for_a_shared_reference_never_pays() {
+    let cluster = start_upgraded_cluster();
+    write_registration(&cluster, *b"XEE");
+    let id = derive_transfer_id("ORDER-1");
+    let payload = build_record(id, true, 12_550).0.into();
+    let guard = Guard { id: derive_transfer_id("TX-1"), payload };
+    pay_with_guard(&cluster, build_message(1, "TxId UETR"), id, guard);
+    let transfer = Transfer::new(AccountId(1), EUR, 12_550).with_id(derive_transfer_id("ORDER-2"));
+    send_transfer(&cluster, transfer.with_payload(build_message(2, "")));
+    let build = |index: u32, own: &str, text: &str| {
+        build_message(index, "TxId").replace(&format!("{own}-{index}"), text).replace("125.50", "7")
+    };
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [
+            (build(3, "ORDER", "TX-1"), "RJCT AM05 ORIGINAL-ACSC"),
+            (build(4, "TX", "ORDER-2"), "RJCT AM05 ORIGINAL-ACSC"),
+            (build_message(5, "TxId"), "ACSC"),
+            (build(6, "ORDER", "TX-5"), "ACSC"),
+            (build_message(7, ""), "ACSC"),
+            (build(8, "TX", "ORDER-7"), "ACSC"),
+        ],
+    );
+}
+
+#[test]
+fn a_transaction_id_that_expired_before_the_upgrade_stays_used() {
+    let cluster = start_upgraded_cluster();
+    write_registration(&cluster, *b"XUE");
+    let id = list_texts(&build_message(1, "UETR"), "UETR")[0].parse().unwrap();
+    let payload = build_record(id, true, 12_550).0.into();
+    let guards = vec![Guard { id: derive_transfer_id("TX-1"), payload }];
+    let transfer = Transfer::new(AccountId(1), EUR, 12_550).with_id(id);
+    send_transfer(&cluster, Transfer { guards, expires_at_ms: Some(0), ..transfer });
+    let reuse = build_message(2, "TxId UETR").replace("TX-2", "TX-1");
+    assert_eq!(submit_message(&cluster, &reuse), "RJCT AM05 ORIGINAL-RJCT-AB03");
+}
+
+#[test]
+fn a_command_pays_no_other_amount_under_the_transaction_id_of_a_message_of_0_2() {
+    let mut golden = GoldenCluster::from_release(RELEASE_0_2);
+    golden.test.start_validators(0..6);
+    let transfer = "transfer --to 1 --amount 99 --currency EUR --id TX-3 --json";
+    assert_eq!(golden.test.run_as(0, transfer).expect_json(1)["outcome"], "conflict");
 }

@@ -153,3 +153,51 @@ fn a_resolution_with_an_unknown_creditor_or_currency_stops_a_copy_of_the_other_t
         );
     }
 }
+
+#[test]
+fn a_copy_of_the_other_type_pays_nothing_although_a_third_payment_has_its_content() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR --message-type pacs.008").expect_exit(0);
+    cluster.run_as(0, "register TxId --message-type pacs.009").expect_exit(0);
+    let build = |index: u32, names| {
+        let message = build_message(index, names).replace(&format!("ORDER-{index}"), "ORDER-1");
+        message.replace(&format!("M-{index}"), "M-1")
+    };
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [
+            (convert_to_pacs009(&build(1, "TxId UETR")), "ACSC"),
+            (convert_to_pacs009(&build(2, "TxId")), "ACSC"),
+            (build(3, "UETR"), "RJCT AM05 ORIGINAL-ACSC"),
+            (convert_to_pacs009(&build(2, "TxId")), "ACSC"),
+            (convert_to_pacs009(&build(4, "TxId")), "ACSC"),
+            (build(5, "TxId UETR"), "ACSC"),
+        ],
+    );
+    assert_payment_count(&cluster, 4);
+}
+
+#[test]
+fn a_transfer_under_the_transaction_id_of_an_unsent_transaction_is_a_conflict() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register EndToEndId").expect_exit(0);
+    let connector = TestConnector::start(&cluster, 0, "");
+    let build = |index| build_message(index, "TxId UETR").replace("BKAB", "NONE");
+    assert_eq!(resolve_message(&connector, &build(1)), "RJCT AB03");
+    assert_eq!(
+        resolve_message(&connector, &build(2).replace("00000002", "00000001")),
+        "RJCT CNOR ORIGINAL-RJCT-AB03"
+    );
+    let transfer = "transfer --to 1 --amount 5 --currency EUR --id TX-2 --json";
+    assert_eq!(cluster.run_as(0, transfer).expect_json(1)["outcome"], "conflict");
+}
+
+#[test]
+#[should_panic(expected = "the resolution closed nothing")]
+fn known_issue_a_resolution_closes_nothing_beside_a_possible_corrected_copy() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    assert_statuses(&connector, [(build_reuse(1), "ACSC")]);
+    let message = build_reuse(2).replace("M-2", "M-1").replace("BKAB", "NONE");
+    assert_eq!(resolve_message(&connector, &message), "RJCT AB03", "the resolution closed nothing");
+}

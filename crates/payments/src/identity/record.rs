@@ -84,6 +84,10 @@ impl Record {
         self.end_to_end_hash == other.end_to_end_hash
     }
 
+    pub(super) fn has_both_elements(&self) -> bool {
+        self.has_uetr && self.has_transaction_id
+    }
+
     /// Returns whether both have a `UETR` or both a `TxId`, so that this reference tells them apart.
     pub(super) fn has_common_element(&self, other: &Self) -> bool {
         (self.has_uetr && other.has_uetr) || (self.has_transaction_id && other.has_transaction_id)

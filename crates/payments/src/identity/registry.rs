@@ -52,7 +52,7 @@ pub(crate) struct Registration {
 /// What a process knows of the write-once entries.
 #[derive(Default)]
 pub(crate) struct Registry {
-    /// At most three for each member.
+    /// At most three for each member, and the own summaries.
     known_markers: Mutex<HashMap<(AccountId, TransferId), Marker>>,
     /// In the order of [`CREDIT_TRANSFER_TYPES`].
     own_registrations: [OnceCell<Registration>; 2],
@@ -187,6 +187,27 @@ impl Registry {
         let history =
             self.find_marker(ledger, entry.get_entry().debtor, derive_history_id()).await?;
         Ok(history.is_some_and(|(_, location)| location < entry.get_cursor()))
+    }
+
+    /// Returns whether a release before 0.4.0 may have refused a transaction because of the member's
+    /// `entry`. Those stored no refusal, so their rules must keep applying to it.
+    pub async fn is_before_upgrade(
+        &self,
+        ledger: &Ledger<'_>,
+        entry: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        if ledger.get_client().get_network().genesis.excludes_old_releases {
+            return Ok(false);
+        }
+        // No earlier release wrote a summary, and this one pays no message without one.
+        for summary in list_summaries(ledger).await? {
+            let marker =
+                self.find_marker(ledger, ledger.get_member(), derive_summary_id(summary)).await?;
+            if marker.is_some_and(|(_, location)| location < entry.get_cursor()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Commits and returns the summary of each message type that has a registration.

@@ -5,7 +5,7 @@ use pelham_client::{CertifiedEntry, Transfer};
 use pelham_iso20022::{
     IdElement, References, camt053::Booking, derive_custom_id, derive_fallback_id,
 };
-use pelham_types::{Height, TransferId};
+use pelham_types::{Height, Outcome, TransferId};
 
 use super::{Record, fetch_record, follow_records};
 use crate::{
@@ -14,8 +14,8 @@ use crate::{
 };
 
 /// Each further attempt needs a migration, or a concurrent submission that took one of a
-/// transaction's nine ids.
-pub(crate) const MAX_ATTEMPT_COUNT: usize = 11;
+/// transaction's ten ids.
+pub(crate) const MAX_ATTEMPT_COUNT: usize = 12;
 
 /// A transaction's transfer id, and the ids of its other references.
 pub(crate) struct Identity {
@@ -133,6 +133,7 @@ impl Identity {
             !self.record.has_same_end_to_end_id(&other)
                 && (self.stated_ids[1].is_some() || !self.record.has_same_content(&other))
         });
+        let is_other = is_other && !registry.is_before_upgrade(ledger, &holder).await?;
         let fallback_id = derive_fallback_id(id);
         if !is_other && ledger.find_entry(fallback_id, 0).await?.is_none() {
             return Ok(self);
@@ -247,7 +248,9 @@ impl Identity {
         holder: &CertifiedEntry,
     ) -> Result<bool, Unavailable> {
         let entry = holder.get_entry();
-        let other = if entry.is_closed_id() {
+        let is_before_upgrade = || ledger.get_registry().is_before_upgrade(ledger, holder);
+        let is_expired_record = entry.is_record() && entry.outcome == Outcome::Expired;
+        let other = if entry.is_closed_id() || (is_expired_record && is_before_upgrade().await?) {
             None
         } else if entry.is_record() {
             fetch_record(ledger, holder).await?
@@ -263,7 +266,10 @@ impl Identity {
                         && !self.record.has_same_content(&other)
                 }
             };
-            if is_other && references.derive_id(IdElement::EndToEndId) == Some(id) {
+            if is_other
+                && references.derive_id(IdElement::EndToEndId) == Some(id)
+                && !is_before_upgrade().await?
+            {
                 return Ok(false);
             }
             Some(other)
@@ -342,21 +348,30 @@ impl Identity {
         Err(Unavailable)
     }
 
-    /// Returns the content id and its entry, unless that belongs to another payment.
+    /// Returns the content id and its entry, unless that belongs to another payment. A payment with a
+    /// `UETR` and a `TxId` stops no transaction that has either, so those with only one share a second id.
     async fn find_content_holder(
         &self,
         ledger: &Ledger<'_>,
         min_height: Height,
     ) -> Result<Option<(TransferId, Option<CertifiedEntry>)>, Unavailable> {
-        let Some(id) = self.content_id else { return Ok(None) };
-        let holder = ledger.find_entry(id, min_height).await?;
-        if let Some(entry) = holder.as_ref().filter(|entry| entry.get_entry().is_record())
-            && let Some(other) = fetch_record(ledger, entry).await?
-            && self.record.has_common_element(&other)
-        {
-            return Ok(None);
+        let Some(first_id) = self.content_id else { return Ok(None) };
+        for id in [first_id, derive_custom_id("pelham/record/second-content", &first_id)] {
+            let holder = ledger.find_entry(id, min_height).await?;
+            let other = match holder.as_ref().filter(|entry| entry.get_entry().is_record()) {
+                Some(entry) => fetch_record(ledger, entry).await?,
+                None => None,
+            };
+            match other.filter(|other| self.record.has_common_element(other)) {
+                None => return Ok(Some((id, holder))),
+                Some(other)
+                    if other.has_both_elements()
+                        && !self.record.has_both_elements()
+                        && !self.has_reference(other.id) => {}
+                Some(_) => break,
+            }
         }
-        Ok(Some((id, holder)))
+        Ok(None)
     }
 
     /// Makes `unused_ids` lead to `entry`, so that a copy with only those references does not pay.
@@ -505,7 +520,7 @@ async fn write_records(
 
 impl Record {
     /// Returns whether the entry under `id`, which follows from `EndToEndId`, is this payment, or
-    /// was closed before the registration, when it may have meant this payment.
+    /// was closed before the registration or the upgrade, when it may have meant this payment.
     pub async fn is_held_by(
         &self,
         ledger: &Ledger<'_>,
@@ -513,7 +528,9 @@ impl Record {
     ) -> Result<bool, Unavailable> {
         let Some(entry) = ledger.find_entry(id, 0).await? else { return Ok(false) };
         if entry.get_entry().is_closed_id() {
-            return Ok(!ledger.get_registry().is_after_registration(ledger, &entry).await?);
+            let registry = ledger.get_registry();
+            return Ok(!registry.is_after_registration(ledger, &entry).await?
+                || registry.is_before_upgrade(ledger, &entry).await?);
         }
         Ok(self.has_values(&entry.get_entry().instruction)
             && self.has_same_message(&describe_payment(ledger, &entry).await?))
