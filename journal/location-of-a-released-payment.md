@@ -10,4 +10,8 @@
 
 **Cost.** One more look-up beside those of the aliases.
 
-**The tester's other lead** was copies that had got ACSC and now got PDNG, AG09 or CH21. Those runs had no PDNG or AG09. Two copies without the registered element got CH21 with `ORIGINAL-ACSC` and the original's location, as the table of duplicates allows.
+**A second cause.** Release 0.1.0 sent the whole message as each payload, so its hash also matched a transaction whose `EndToEndId` was its neighbor's `TxId`. That one got ACSC, and the settled one AM05.
+The hash now counts only under the transaction's own first reference. `an_unsplit_message_of_0_1_gives_no_transaction_the_status_of_another` failed before.
+
+**The tester's other lead** was copies that had got ACSC and now got PDNG, AG09 or CH21. Those runs had no PDNG or AG09. In six runs, eight copies without the registered element got CH21, which the manual allows: seven with `ORIGINAL-ACSC`, and one without, because its `TxId` had been reused since.
+Three regenerated copies matched two settled payments each, and got the location of the other one.

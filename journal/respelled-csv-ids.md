@@ -26,7 +26,7 @@ ledger confirms it while the original waits at a gateway.
 - *One canonical form for all dates*, the unordered pair of day and month. It makes `2027-01-05` and `2027-05-01` one payment, which refuses a monthly rent.
 - *Refusing every number that is a recent date serial.* Three years are 1.2% of the five-digit numbers, so 70% of files with 100 random invoice numbers would
   stop. Exempting consecutive ids is unsafe, because `1-2` and `1-3` become consecutive. A serial is now accepted if another id of the file has five digits and is
-  no recent serial. A file that mixes such ids with `1-2` can still pay twice.
+  no recent serial. A file that mixes such ids with `1-2` can still pay twice: see `known_issue_a_date_serial_pays_again_beside_another_id_of_five_digits`.
 - *Guards in the command line and JSON.* Programs use `42` and `0042` as different ids, and it would double the entries of the main path.
 - *The full product of signs and zeros in the look-up*: about 1,000 look-ups a row.
 

@@ -7,6 +7,6 @@
 **Fix.** Only a holder with both references lets both a payment with only a `TxId` and its copy with only a `UETR` pass. Those now share a second id.
 An unbounded chain would cost a bank with a constant `MsgId` one read for each earlier payment.
 
-**Test.** `a_copy_of_the_other_type_pays_nothing_although_a_third_payment_has_its_content` failed before the fix.
+**Test.** `a_copy_of_the_other_type_pays_nothing_although_a_third_payment_has_its_content` and `a_copy_of_the_other_type_repeats_no_payment_of_0_3_that_shares_its_content` failed before the fix.
 
-**Cost.** One more look-up and record in that case. A payment of 0.3.0 has no second id.
+**Cost.** One more look-up and record in that case. The migration of contents writes it for earlier payments, and reads one more record for each.

@@ -35,3 +35,6 @@ A model that did not write the fix paid `iNv-1` with the programs of each releas
 - The argument for 0.1.0 and lost keys holds: the ledger has too little to tell a respelled row from a new payment with the same values.
 - For the library the argument is one of cost, not of impossibility, because it does store the reference. Either it would send guards and retry their conflicts, so that one call is no longer one instruction,
   or each file would read the payloads since the last one, which the table rejects. Neither was attempted.
+  Neither would close the case: a program can also pass the id's UUID without its text, which is the case of 0.1.0.
+
+`known_issue_an_unlisted_spelling_that_0_1_paid_without_its_text_pays_again` and `known_issue_an_unlisted_spelling_under_a_lost_key_pays_again` show the other two cases.

@@ -219,3 +219,33 @@ fn a_command_pays_no_other_amount_under_the_transaction_id_of_a_message_of_0_2()
     let transfer = "transfer --to 1 --amount 99 --currency EUR --id TX-3 --json";
     assert_eq!(golden.test.run_as(0, transfer).expect_json(1)["outcome"], "conflict");
 }
+
+#[test]
+fn an_unsplit_message_of_0_1_gives_no_transaction_the_status_of_another() {
+    let cluster = start_upgraded_cluster();
+    let parts = [build_message(1, "").replace("ORDER-1", "TX-2"), build_message(2, "TxId UETR")];
+    let message = combine_messages(parts);
+    let id = list_texts(&message, "UETR")[0].parse().unwrap();
+    let payload = build_record(id, true, 12_550).0.into();
+    let guard = Guard { id: derive_transfer_id("TX-2"), payload };
+    pay_with_guard(&cluster, message.clone(), id, guard);
+    cluster.run_as(0, "register EndToEndId").expect_exit(0);
+    assert_eq!(submit_message(&cluster, &message), "RJCT ACSC AM05 ORIGINAL-ACSC");
+}
+
+#[test]
+fn a_copy_of_the_other_type_repeats_no_payment_of_0_3_that_shares_its_content() {
+    let cluster = start_upgraded_cluster();
+    let build = |index: u32, names| {
+        let message = build_message(index, names).replace(&format!("ORDER-{index}"), "ORDER-1");
+        message.replace(&format!("M-{index}"), "M-1")
+    };
+    for (index, names) in [(1, "TxId UETR"), (2, "TxId")] {
+        let transfer = Transfer::new(AccountId(1), EUR, 12_550)
+            .with_id(derive_transfer_id(&format!("TX-{index}")));
+        send_transfer(&cluster, transfer.with_payload(convert_to_pacs009(&build(index, names))));
+    }
+    cluster.run_as(0, "register UETR --message-type pacs.008").expect_exit(0);
+    cluster.run_as(0, "register TxId --message-type pacs.009").expect_exit(0);
+    assert_eq!(submit_message(&cluster, &build(3, "UETR")), "RJCT AM05 ORIGINAL-ACSC");
+}

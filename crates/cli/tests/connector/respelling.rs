@@ -1,8 +1,9 @@
 //! A CSV payment settles once, however a spreadsheet respells its id.
 
-use std::{process::Stdio, thread};
+use std::{process::Stdio, thread, time::SystemTime};
 
 use pelham_client::Transfer;
+use pelham_iso20022::format_time;
 use pelham_types::{AccountId, derive_transfer_id};
 use serde_json::json;
 
@@ -11,6 +12,7 @@ use crate::{
     copies::{EUR, send_transfer},
     exceptions::assert_statuses,
     files::{HEADER, read_file, select_columns, write_files},
+    lost_keys::replace_lost_key,
     messages::{assert_payment_count, build_message},
     process::TestConnector,
     support::{CommandResult, TestCluster, golden::start_upgraded_cluster},
@@ -193,4 +195,33 @@ fn known_issue_an_unlisted_spelling_that_the_library_paid_pays_again() {
     let cluster = TestCluster::start();
     pay_with_library(&cluster, "iNv-1");
     assert_ne!(submit_row(&cluster, "INV-1,1,5", "").exit_code, Some(0), "the copy paid again");
+}
+
+#[test]
+#[should_panic(expected = "the copy paid again")]
+fn known_issue_an_unlisted_spelling_that_0_1_paid_without_its_text_pays_again() {
+    let cluster = start_upgraded_cluster();
+    let transfer = Transfer::new(AccountId(1), EUR, 500).with_id(derive_transfer_id("iNv-1"));
+    send_transfer(&cluster, transfer);
+    assert_ne!(submit_row(&cluster, "INV-1,1,5", "").exit_code, Some(0), "the copy paid again");
+}
+
+#[test]
+#[should_panic(expected = "the copy paid again")]
+fn known_issue_an_unlisted_spelling_under_a_lost_key_pays_again() {
+    let cluster = start_upgraded_cluster();
+    pay_with_library(&cluster, "iNv-1");
+    drop(replace_lost_key(&cluster, 0));
+    assert_ne!(submit_row(&cluster, "INV-1,1,5", "").exit_code, Some(0), "the copy paid again");
+}
+
+#[test]
+#[should_panic(expected = "the copy paid again")]
+fn known_issue_a_date_serial_pays_again_beside_another_id_of_five_digits() {
+    const UNIX_EPOCH_SERIAL: u64 = 25_569;
+    let cluster = TestCluster::start();
+    let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    submit_row(&cluster, &format!("{},1,5", &format_time(time_ms)[..10]), "").expect_exit(0);
+    let rows = format!("12345,1,1,EUR\n{},1,5", UNIX_EPOCH_SERIAL + time_ms / 86_400_000);
+    assert_ne!(submit_row(&cluster, &rows, "").exit_code, Some(0), "the copy paid again");
 }

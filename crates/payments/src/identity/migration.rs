@@ -20,6 +20,7 @@ use super::{
     history::{MIN_MESSAGE_BYTES, is_message, list_messages},
     record::get_values,
     scan::{ScanEnd, scan_entries},
+    search::derive_second_content_id,
 };
 use crate::{
     Settler,
@@ -170,7 +171,17 @@ async fn record_contents(
     for record in messages.iter().flatten().map(Record::from_booking) {
         groups.entry(record.derive_content_id(0)).or_default().push(record);
     }
-    let writes = groups.into_values().map(|records| record_equal_contents(ledger, records));
+    let writes = groups.into_iter().map(|(first_id, records)| async move {
+        let with_one_element = records.iter().copied().find(|x| !x.has_both_elements());
+        record_equal_contents(ledger, records).await?;
+        if let Some(record) = with_one_element
+            && let Some(holder) = ledger.find_entry(first_id, 0).await?
+            && fetch_record(ledger, &holder).await?.is_some_and(|x| x.has_both_elements())
+        {
+            ledger.write_once(record.to_transfer(derive_second_content_id(first_id))).await?;
+        }
+        Ok(())
+    });
     try_join_all(Vec::from_iter(writes)).await.map(drop)
 }
 

@@ -356,7 +356,7 @@ impl Identity {
         min_height: Height,
     ) -> Result<Option<(TransferId, Option<CertifiedEntry>)>, Unavailable> {
         let Some(first_id) = self.content_id else { return Ok(None) };
-        for id in [first_id, derive_custom_id("pelham/record/second-content", &first_id)] {
+        for id in [first_id, derive_second_content_id(first_id)] {
             let holder = ledger.find_entry(id, min_height).await?;
             let other = match holder.as_ref().filter(|entry| entry.get_entry().is_record()) {
                 Some(entry) => fetch_record(ledger, entry).await?,
@@ -545,6 +545,11 @@ pub(crate) async fn is_reused(ledger: &Ledger<'_>, id: TransferId) -> Result<boo
 /// Returns the id that has an entry if the transfer or record `id` is also another payment's `TxId`.
 pub(crate) fn derive_reuse_id(id: TransferId) -> TransferId {
     derive_custom_id("pelham/record/reuse", &id)
+}
+
+/// Returns the content id of a transaction with one reference if the holder of `first_id` has both.
+pub(super) fn derive_second_content_id(first_id: TransferId) -> TransferId {
+    derive_custom_id("pelham/record/second-content", &first_id)
 }
 
 async fn describe_payment(

@@ -33,11 +33,9 @@ pub(super) fn prepare_transactions(
         let references = &transaction.references;
         let mut payload_hashes =
             Vec::from_iter(payload.as_deref().map(|x| (x.len(), hash_bytes(x))));
-        if payload.is_ok()
-            && references.derive_unchecked_id().is_some_and(|id| !shared_ids.contains(&id))
-        {
-            payload_hashes.push((bytes.len(), whole_hash));
-        }
+        let unsplit_payload = (references.derive_unchecked_id())
+            .filter(|id| payload.is_ok() && !shared_ids.contains(id))
+            .map(|id| (id, (bytes.len(), whole_hash)));
         if let Some(full_payload) = full_payloads.next() {
             payload_hashes.extend(full_payload.as_deref().map(|x| (x.len(), hash_bytes(x))));
             payload = full_payload;
@@ -65,6 +63,7 @@ pub(super) fn prepare_transactions(
             early_payload,
             is_resolution: false,
             payload_hashes,
+            unsplit_payload,
             reference_index: count_key(&mut reference_counts, end_to_end_id),
             repeat_index: values.map_or(0, |x| count_key(&mut repeat_counts, (end_to_end_id, x))),
         }

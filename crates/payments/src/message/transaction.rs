@@ -25,9 +25,11 @@ pub(super) struct PreparedTransaction {
     pub early_payload: Option<Bytes>,
     /// Whether the transaction is to get a final outcome without paying.
     pub is_resolution: bool,
-    /// The lengths and hashes of the plaintexts that prove an entry to be this transaction: the
-    /// split message, and the whole one, which release 0.1.0 sent. Empty if the payload is too large.
+    /// The lengths and hashes of the plaintexts that prove an entry to be this transaction. Empty
+    /// if the payload is too large.
     pub payload_hashes: Vec<(usize, Digest)>,
+    /// The id under which release 0.1.0 sent the whole message, and that message's length and hash.
+    pub unsplit_payload: Option<(TransferId, (usize, Digest))>,
     /// The number of earlier transactions in the message with this `EndToEndId`.
     pub reference_index: u32,
     /// The number of those that are no advices and have this creditor, currency and amount.
@@ -184,14 +186,16 @@ impl PreparedTransaction {
         if !self.may_have_values(ledger, instruction) {
             return Ok(Similarity::Different);
         }
-        let is_own_hash = |hash| self.payload_hashes.iter().any(|own| own.1 == hash);
+        let unsplit = self.unsplit_payload.filter(|item| item.0 == instruction.id);
+        let iter_hashes = || self.payload_hashes.iter().copied().chain(unsplit.map(|item| item.1));
+        let is_own_hash = |hash| iter_hashes().any(|own| own.1 == hash);
         if is_own_hash(instruction.payload_hash) {
             return Ok(Similarity::Identical);
         }
         let accepts_copy =
             accepts_copy && self.payment.is_some_and(|payment| payment.has_values(instruction));
         let length = instruction.payload_length as usize;
-        if !accepts_copy && self.payload_hashes.iter().all(|own| own.0 != length) {
+        if !accepts_copy && iter_hashes().all(|own| own.0 != length) {
             return Ok(Similarity::Different);
         }
         let has_id =
