@@ -1,18 +1,18 @@
 //! The one task that decides which of the member's keys a client uses, or that it has none.
 //!
 //! A revoked key cannot read the certificate of its revocation. So a key counts as unusable if a
-//! certified configuration lists it as revoked, or if f + k + 1 validators refuse it in one probe.
-//! Silence and failed connections decide nothing.
+//! certified configuration lists it as revoked, or if f + k + 1 validators, and at least n - q + 1,
+//! refuse it in one probe. Silence and failed connections decide nothing.
 
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream};
 use pelham_crypto::signature::{PublicKey, SigningKey};
-use pelham_tls::Identity;
+use pelham_tls::{Identity, NetworkError};
 use pelham_types::{AccountId, ClientKeys, Configuration};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::endpoint::Endpoint;
+use crate::{endpoint::Endpoint, read::count_required_claims};
 
 /// A validator may refuse a new key for this long, until it has executed the block that adds it.
 const REFUSAL_PERIOD: Duration = Duration::from_millis(700);
@@ -131,7 +131,11 @@ impl KeyFollower {
         let endpoint = &*self.endpoint;
         let identity = &Identity::new(&key.to_bytes(), endpoint.network.id.0);
         let probe_validator = |validator| async move {
-            match endpoint.connect_as(identity, validator).await {
+            let mut result = endpoint.connect_as(identity, validator).await;
+            if result.as_ref().is_err_and(NetworkError::is_key_mismatch) {
+                result = endpoint.connect_to_successor(identity, validator).await.unwrap_or(result);
+            }
+            match result {
                 Ok(connection) => match endpoint.exchange_configuration(connection).await {
                     Some(()) if self.is_current(&key.get_public_key()) => ProbeResult::Accepted,
                     // The key is another account's, or its revocation has just been certified.
@@ -143,10 +147,11 @@ impl KeyFollower {
             }
         };
         let required_count = endpoint.network.bounds.get_unimpaired_quorum();
+        let required_refusal_count = count_required_claims(endpoint.network.bounds);
         // Up to f + k validators never answer.
         let mut results = stream::iter(endpoint.validator_order.clone())
             .map(probe_validator)
-            .buffer_unordered(2 * required_count - 1);
+            .buffer_unordered(required_count - 1 + required_refusal_count);
         let (mut accepted_count, mut refused_count) = (0, 0);
         while let Some(result) = results.next().await {
             accepted_count += usize::from(result == ProbeResult::Accepted);
@@ -154,7 +159,7 @@ impl KeyFollower {
             if accepted_count >= if is_used { required_count } else { 1 } {
                 return ProbeResult::Accepted;
             }
-            if refused_count >= required_count {
+            if refused_count >= required_refusal_count {
                 return ProbeResult::Refused;
             }
         }

@@ -120,6 +120,7 @@ fn many_retired_keys_delay_neither_a_refusal_nor_the_current_key() {
 #[test]
 fn a_replaced_key_is_found_after_every_validator_has_rotated_its_keys() {
     let test = TestCluster::start();
+    test.apply_change("member revoke-key --member 2");
     let key = test.run_as(0, "key generate").expect_exit(0).stdout;
     test.apply_change(&format!("member replace-key --member 0 --key {key}"));
     for index in 0..6 {
@@ -130,4 +131,5 @@ fn a_replaced_key_is_found_after_every_validator_has_rotated_its_keys() {
         test.wait_for_epoch(0..6, index + 1);
     }
     assert_eq!(test.pay_one_euro(0, 1), "settled");
+    test.run_as(2, "balance --timeout 30").expect_error(2, KEY_REFUSED);
 }

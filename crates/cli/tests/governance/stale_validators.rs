@@ -186,3 +186,21 @@ fn a_read_from_a_replaced_index_does_not_wait_for_its_old_address() {
     let _silent_host = std::net::TcpListener::bind(old_address).unwrap();
     test.run_as(0, "balance --validator 2").expect_exit(0);
 }
+
+/// With f = 0 and k = 1, two validators are f + k + 1, although the other four are a quorum.
+#[test]
+fn refusals_of_a_minority_do_not_make_a_key_unusable() {
+    let (runtime, mut test) = (Runtime::new().unwrap(), TestCluster::start_with_small_polls());
+    test.kill_validators(0..6);
+    for index in [4, 5] {
+        let path = test.get_path(&format!("cluster/members/{index}/validator.key"));
+        let keys = pelham_config::load_secret::<ValidatorKeys>(&path).unwrap();
+        let network = test.cluster.get_network();
+        let identity = Identity::new(&keys.identity.to_bytes(), network.id.0);
+        let address = &network.genesis.members[index].service_address;
+        let mut listener =
+            runtime.block_on(Listener::bind(address, &identity, Vec::new())).unwrap();
+        runtime.spawn(async move { listener.accept().await });
+    }
+    test.run_as(0, "balance --timeout 6").expect_exit(3);
+}

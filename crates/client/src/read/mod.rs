@@ -166,7 +166,7 @@ impl Reader {
 
 /// Returns the number of claims that show an absence under a known committee. One of them is honest and
 /// not cut off, and one is from the quorum that certifies blocks, however the network is partitioned.
-fn count_required_claims(bounds: FaultBounds) -> usize {
+pub(crate) fn count_required_claims(bounds: FaultBounds) -> usize {
     bounds.get_unimpaired_quorum().max(bounds.validator_count - bounds.quorum + 1)
 }
 

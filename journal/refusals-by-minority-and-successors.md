@@ -1,0 +1,24 @@
+# The key search counted too few refusals, or none
+
+**Found by** a model tester. The reproduction scripts are named below.
+
+## `cut_off_minority_refuses_rotated_key`
+
+**How it showed.** Two of five validators were cut off from the mesh. After `key rotate`, connectors with a valid key exited, because those two refused it.
+
+**Cause.** f + k + 1 refusals sufficed, which is a minority of some committees. Reads already needed n - q + 1.
+
+**Fix.** The search uses the same count. **Test.** `refusals_of_a_minority_do_not_make_a_key_unusable`. Its first version passed without the fix, because paused validators held all the probe's slots.
+
+## `revoked_key_unknown_after_validator_rotations`
+
+**How it showed.** Once most validators had rotated their keys, a program that started with a revoked key saw only an outage. Commands exited with 3, and a connector ran for ever.
+
+**Cause.** A refusal counts only from a known validator key, and a refused client cannot read the configuration that has the new ones.
+
+**Fix.** After a mismatch, the probe asks the same listener for its committee proof, which any key gets. It verifies it, and counts a refusal by the key that this later epoch lists for that index.
+Counting the mismatch itself was rejected: any listener could then end a connector.
+
+**Test.** The last step of `a_replaced_key_is_found_after_every_validator_has_rotated_its_keys`, which timed out before.
+
+**What remains.** A refused client still learns no new address, so it reports an outage if most validators have moved from those of its `genesis.json`.
