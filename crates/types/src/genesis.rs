@@ -297,7 +297,7 @@ fn list_identifiers(member: &Member) -> impl Iterator<Item = &str> {
 }
 
 pub(crate) fn check_timing(timing: Timing) -> Result<(), GenesisError> {
-    check_range("tick_ms", timing.tick_ms, 1, 1000)?;
+    check_range("tick_ms", timing.tick_ms, 1, Timing::MAX_TICK_MS)?;
     check_range("round_trip_ms", timing.round_trip_ms, 0, 2000)
 }
 

@@ -81,6 +81,9 @@ pub struct TimingPolicy {
 }
 
 impl Timing {
+    /// The longest tick that a genesis or an operation may set.
+    pub const MAX_TICK_MS: u64 = 1000;
+
     /// Returns the default pace for validators on their own machines.
     pub fn from_round_trip(round_trip_ms: u64) -> Self {
         Self { round_trip_ms, tick_ms: 25 }

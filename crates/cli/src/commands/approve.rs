@@ -68,12 +68,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let session = arguments.client.open_operator_session().await?;
     let configuration = session.get_configuration();
     file.proposed.retain_valid_approvals(&network.id, configuration);
-    let (count, threshold) = (file.proposed.approvals.len(), configuration.operator_threshold);
-    ensure!(
-        count >= threshold.into(),
-        "the operator keys have changed: {count} of the approvals still count, and {threshold} are needed"
-    );
     if find_entry(&session, file.proposed.to_instruction().id).await?.is_none() {
+        let (count, threshold) = (file.proposed.approvals.len(), configuration.operator_threshold);
+        ensure!(
+            count >= threshold.into(),
+            "the operator keys have changed: {count} of the approvals still count, and {threshold} are needed"
+        );
         file.check_spare_key(configuration)?;
         file.check_moved_validators(configuration)?;
         file.check_reopened_account(configuration)?;

@@ -89,18 +89,37 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
         Action::Change(arguments) => change_committee(&arguments).await,
         Action::Activate(arguments) => activate_plan(&arguments, None).await,
         Action::SetAddresses { index, addresses, operator } => {
-            let session = operator.client.open_operator_session().await?;
-            let (validator_key, addresses): (_, ValidatorAddresses) =
-                (get_validator(&session, index)?.validator_key, addresses.into());
-            check_new_addresses(&session, &[(index, Some(addresses.clone()))])?;
-            operator
-                .run_operation(
-                    &session,
-                    Operation::SetValidatorAddresses { validator_key, addresses },
-                )
-                .await
+            set_addresses(&operator, index, addresses.into()).await
         }
     }
+}
+
+async fn set_addresses(
+    operator: &OperatorArguments,
+    index: ValidatorIndex,
+    addresses: ValidatorAddresses,
+) -> anyhow::Result<Exit> {
+    let session = operator.client.open_operator_session().await?;
+    let operation = get_validator(&session, index).map(|it| Operation::SetValidatorAddresses {
+        validator_key: it.validator_key,
+        addresses: addresses.clone(),
+    });
+    let Some(entry) = operator.find_earlier_entry(&session).await? else {
+        let operation = operation?;
+        check_new_addresses(&session, &[(index, Some(addresses))])?;
+        return operator.run_operation(&session, operation).await;
+    };
+    // The operation names the validator by its key, and the ledger keeps no earlier committees.
+    let (instruction, height) = (entry.get_entry().instruction, entry.get_header().height);
+    let boundary = session.get_configuration().committee.epoch.boundaries.last();
+    ensure!(
+        boundary.is_none_or(|block| block.round < height)
+            || operation.as_ref().is_ok_and(|it| instruction == it.to_instruction(instruction.id)),
+        "--id has the outcome {} at height {height}, but the committee has changed since, so it is \
+         unknown whether that action was this move; nothing was submitted; check `pelham committee show`",
+        entry.get_outcome().get_name()
+    );
+    operator.run_operation(&session, operation?).await
 }
 
 async fn change_committee(arguments: &ChangeArguments) -> anyhow::Result<Exit> {

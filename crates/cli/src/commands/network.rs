@@ -106,9 +106,15 @@ pub async fn set_timing(action: TimingAction) -> anyhow::Result<Exit> {
     let TimingAction::Set { round_trip_ms, tick_ms, operator } = action;
     let session = operator.client.open_operator_session().await?;
     let current = session.get_configuration().timing.unwrap_or(session.network.genesis.timing);
-    let timing =
-        Timing { round_trip_ms: round_trip_ms.into(), tick_ms: tick_ms.unwrap_or(current.tick_ms) };
-    operator.run_operation(&session, Operation::SetTiming(timing)).await
+    let build_operation =
+        |tick_ms| Operation::SetTiming(Timing { round_trip_ms: round_trip_ms.into(), tick_ms });
+    // A repeat keeps the tick of its first run, whose entry has only the operation's digest.
+    let earlier = operator.find_earlier_entry(&session).await?.map(|it| it.get_entry().instruction);
+    let earlier_tick_ms = earlier.and_then(|it| {
+        (1..=Timing::MAX_TICK_MS).find(|&ms| it == build_operation(ms).to_instruction(it.id))
+    });
+    let tick_ms = tick_ms.or(earlier_tick_ms).unwrap_or(current.tick_ms);
+    operator.run_operation(&session, build_operation(tick_ms)).await
 }
 
 pub async fn set_supervisor(action: SupervisorAction) -> anyhow::Result<Exit> {

@@ -171,3 +171,36 @@ fn pending_revocation_covers_a_rotated_key_but_none_that_the_operators_have_inst
     test.apply_change("approve 3.json");
     test.run_as(3, "key rotate").expect_error(2, KEY_REFUSED);
 }
+
+#[test]
+fn repeated_approval_gets_its_outcome_after_an_approvers_key_is_revoked() {
+    let test = TestCluster::start();
+    let funding = "fund --member 1 --amount 50 --currency EUR --id deposit --proposal deposit.json";
+    test.run_as(OPERATOR, funding).expect_exit(0);
+    let first = test.run_json("cluster/operator", "approve deposit.json", 0);
+    test.apply_change("key rotate");
+    let repeat = test.run_json("cluster/operator", "approve deposit.json", 0);
+    assert_eq!([&repeat["height"], &repeat["outcome"]], [&first["height"], &first["outcome"]]);
+}
+
+#[test]
+fn repeated_timing_change_gets_its_outcome_after_the_tick_has_changed() {
+    let test = TestCluster::start();
+    let change = "timing set --round-trip-ms 40 --id timing";
+    let first = test.apply_change(change);
+    test.apply_change("timing set --round-trip-ms 40 --tick-ms 333");
+    assert_eq!(test.apply_change(change)["height"], first["height"]);
+    let other = test.run_json("cluster/operator", "timing set --round-trip-ms 41 --id timing", 1);
+    assert_eq!(other["outcome"], "conflict");
+}
+
+#[test]
+fn repeated_move_is_no_conflict_after_its_validator_has_left() {
+    let mut test = TestCluster::start();
+    let change = "committee set-addresses --index 5 --mesh-address 127.0.0.1:1 \
+                  --service-address 127.0.0.1:2 --id move";
+    test.kill_validators([5]);
+    let height = &test.apply_change(change)["height"];
+    test.apply_change("committee change --remove 5 --byzantine-count 0");
+    test.run_as(OPERATOR, change).expect_error(2, &format!("applied at height {height}"));
+}
