@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, fmt, path::PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
-use pelham_ceremony::{check_ip_versions, check_new_address};
 use pelham_client::{CertifiedEntry, ReadOptions};
 use pelham_crypto::{hash_value, signature::PublicKey};
 use pelham_types::{
@@ -100,14 +99,10 @@ async fn set_addresses(
     addresses: ValidatorAddresses,
 ) -> anyhow::Result<Exit> {
     let session = operator.client.open_operator_session().await?;
-    let operation = get_validator(&session, index).map(|it| Operation::SetValidatorAddresses {
-        validator_key: it.validator_key,
-        addresses: addresses.clone(),
-    });
+    let operation = get_validator(&session, index)
+        .map(|it| Operation::SetValidatorAddresses { validator_key: it.validator_key, addresses });
     let Some(entry) = operator.find_earlier_entry(&session).await? else {
-        let operation = operation?;
-        check_new_addresses(&session, &[(index, Some(addresses))])?;
-        return operator.run_operation(&session, operation).await;
+        return operator.run_operation(&session, operation?).await;
     };
     // The operation names the validator by its key, and the ledger keeps no earlier committees.
     let (instruction, height) = (entry.get_entry().instruction, entry.get_header().height);
@@ -165,35 +160,6 @@ async fn report_earlier_activation(
 fn get_validator(session: &Session, index: ValidatorIndex) -> anyhow::Result<&ValidatorInfo> {
     let validator_set = &session.get_configuration().committee.epoch.validator_set;
     validator_set.get_validator(index).with_context(|| format!("index {index} has no validator"))
-}
-
-/// Fails if `changes`, in which `None` removes a validator, have a new address that is malformed or
-/// another validator's, or would begin to mix IPv4 and IPv6.
-fn check_new_addresses(
-    session: &Session,
-    changes: &[(ValidatorIndex, Option<ValidatorAddresses>)],
-) -> anyhow::Result<()> {
-    let validators = session.get_configuration().committee.epoch.validator_set.iter_validators();
-    let current = BTreeMap::from_iter(
-        validators.map(|(index, it)| (index, Some(session.network.get_addresses(index, it)))),
-    );
-    let mut next = current.clone();
-    next.extend(changes.iter().cloned());
-    let getters: [fn(&ValidatorAddresses) -> &str; 2] =
-        [|it| &it.mesh_address, |it| &it.service_address];
-    for (index, changed) in changes.iter().filter(|(index, it)| current.get(index) != Some(it)) {
-        let Some(addresses) = changed else { continue };
-        for get_address in getters {
-            let others = next.iter().filter(|it| it.0 != index).flat_map(|it| it.1);
-            check_new_address(get_address(addresses), others.map(get_address))?;
-        }
-    }
-    let [current, next] = [&current, &next].map(|addresses| {
-        check_ip_versions(
-            addresses.values().flatten().map(|it| [&*it.mesh_address, &*it.service_address]),
-        )
-    });
-    Ok(if current.is_ok() { next } else { Ok(()) }?)
 }
 
 impl ChangeArguments {
@@ -260,10 +226,6 @@ impl ChangeArguments {
             validators.push((index, Some(validator_info.into())));
         }
         validators.sort_by_key(|(index, _)| *index);
-        let resolve_change = |(index, validator_info): &(_, Option<Box<ValidatorInfo>>)| {
-            (*index, validator_info.as_ref().map(|it| session.network.get_addresses(*index, it)))
-        };
-        check_new_addresses(session, &Vec::from_iter(validators.iter().map(resolve_change)))?;
         let epoch = &session.get_configuration().committee.epoch;
         Ok(ValidatorSetChange {
             epoch_number: epoch.get_number() + 1,

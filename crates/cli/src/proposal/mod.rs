@@ -1,5 +1,6 @@
 //! Funding and changes: carried out at once, or saved as a proposal that other operators approve.
 
+mod addresses;
 mod description;
 mod file;
 
@@ -308,6 +309,7 @@ async fn check_action(session: &Session, proposed: &ProposedAction) -> anyhow::R
         return Ok(true);
     }
     let Action::Change(operation) = &proposed.action else { return Ok(false) };
+    addresses::check_addresses(session, operation)?;
     let balances = client.get_balances(None, options).await.map_err(convert_read_error)?;
     let context = OperationContext {
         block_digest: pelham_types::Digest::ZERO,

@@ -168,3 +168,29 @@ fn move_to_a_malformed_or_occupied_address_is_refused() {
         test.run_as(OPERATOR, &command).expect_error(2, expected);
     }
 }
+
+#[test]
+fn move_is_refused_if_its_address_has_since_been_taken_or_planned() {
+    let mut test = TestCluster::start();
+    let [mesh, service, _] = find_free_addresses();
+    let options = format!("--mesh-address {mesh} --service-address {service}");
+    let genesis = "--genesis cluster/genesis.json";
+    test.run_command(&format!(
+        "validator keygen {genesis} --index 6 --name New --directory new {options}"
+    ))
+    .expect_exit(0);
+    for (name, change) in [
+        ("2", format!("set-addresses --index 2 {options}")),
+        ("3", format!("set-addresses --index 3 {options}")),
+        ("addition", "change --add new/validator.json".into()),
+        ("renewal", "change".into()),
+    ] {
+        test.run_as(OPERATOR, &format!("committee {change} --proposal {name}.json")).expect_exit(0);
+    }
+    test.kill_validators([2]);
+    for applied in ["addition", "2"] {
+        test.apply_change(&format!("approve {applied}.json"));
+        test.run_as(OPERATOR, "approve 3.json").expect_error(2, "belongs to another validator");
+        test.apply_change("approve renewal.json");
+    }
+}
