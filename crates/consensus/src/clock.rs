@@ -5,9 +5,10 @@
 //! small, if the proposals of f + k + 1 validators confirm it, or if it has lasted for a long time.
 //! A step forward also needs that fewer than f + k + 1 proposals contradict it, because any number
 //! of validators may have booted during the step, and those cannot check it. That rule applies only
-//! to a *corroborated* time, with which q proposals have agreed since the machine's boot.
+//! to a *corroborated* time, with which q proposals have agreed since the machine's boot. Nothing
+//! confirms a step back from such a time, because delayed proposals look like stepped ones.
 
-use pelham_types::{FaultBounds, MAX_CLOCK_SKEW_MS, MemberSet, ValidatorIndex};
+use pelham_types::{FaultBounds, MAX_CLOCK_SKEW_MS, MemberSet, Round, ValidatorIndex};
 
 /// A step up to this size is followed at once.
 const MAX_UNCONFIRMED_STEP_MS: i128 = 2000;
@@ -25,6 +26,10 @@ pub(crate) struct GuardedClock {
     offset_ms: Option<i128>,
     /// The timestamp of each validator's latest proposal, and the offset when it first arrived.
     proposals: Vec<Option<(u64, i128)>>,
+    /// The round of each validator's first received proposal, which may be as old as a stall.
+    first_rounds: Vec<Option<Round>>,
+    /// The validators that have proposed in a later round since. Only they corroborate a time.
+    advanced_validators: MemberSet,
     /// The wall clock's offset while it is not followed, and the time at which that offset began.
     pending_step: Option<(i128, u64)>,
     /// The latest reading at which a corroborated time was the wall clock's: monotonic and Unix time.
@@ -43,6 +48,8 @@ impl GuardedClock {
             is_corroborated: false,
             offset_ms: None,
             proposals: vec![None; bounds.validator_count],
+            first_rounds: vec![None; bounds.validator_count],
+            advanced_validators: MemberSet::default(),
             pending_step: None,
             accepted_reading: None,
         }
@@ -74,6 +81,13 @@ impl GuardedClock {
         self.is_corroborated = previous.is_corroborated;
     }
 
+    /// Records that `sender` has proposed in `round`.
+    pub fn record_round(&mut self, sender: ValidatorIndex, round: Round) {
+        if *self.first_rounds[usize::from(sender)].get_or_insert(round) < round {
+            self.advanced_validators.insert(sender);
+        }
+    }
+
     /// Records the timestamp of `sender`'s proposal. A repeat changes nothing.
     pub fn record_proposal(&mut self, now_us: u64, sender: ValidatorIndex, timestamp_ms: u64) {
         let latest = &mut self.proposals[usize::from(sender)];
@@ -90,9 +104,11 @@ impl GuardedClock {
         if (wall_offset_ms - offset_ms).abs() > MAX_UNCONFIRMED_STEP_MS {
             offset_ms = self.apply_confirmations(offset_ms, wall_offset_ms);
         }
-        if (wall_offset_ms - offset_ms).abs() <= MAX_UNCONFIRMED_STEP_MS
-            || now_us >= self.track_step(now_us, wall_offset_ms - offset_ms, wall_offset_ms)
+        let is_near = (wall_offset_ms - offset_ms).abs() <= MAX_UNCONFIRMED_STEP_MS;
+        if is_near || now_us >= self.track_step(now_us, wall_offset_ms - offset_ms, wall_offset_ms)
         {
+            // No proposal has agreed with a time that only the timeout has set.
+            self.is_corroborated &= is_near;
             (offset_ms, self.pending_step) = (wall_offset_ms, None);
             self.accepted_reading = self.is_corroborated.then_some((now_us, wall_clock_ms));
         }
@@ -101,14 +117,16 @@ impl GuardedClock {
     }
 
     fn has_agreeing_quorum(&self, offset_ms: i128) -> bool {
-        let is_near = |(_, ms): &&(u64, i128)| ms.abs_diff(offset_ms) <= MAX_CLOCK_SKEW_MS.into();
-        self.proposals.iter().flatten().filter(is_near).count() >= self.bounds.quorum
+        let is_near = |(_, ms): &(u64, i128)| ms.abs_diff(offset_ms) <= MAX_CLOCK_SKEW_MS.into();
+        let senders = self.advanced_validators.iter();
+        senders.filter_map(|x| self.proposals[usize::from(x)]).filter(is_near).count()
+            >= self.bounds.quorum
     }
 
     /// Moves `offset_ms` toward `wall_offset_ms` as far as an honest validator's clock confirms.
     /// Timestamps are rounded down and arrive late, so each is a lower bound of its sender's time,
     /// usually by under half of [`MAX_UNCONFIRMED_STEP_MS`]. After a pause they are far older, so
-    /// they confirm a step back only if they are near the wall clock.
+    /// they confirm a step back only from an uncorroborated time, and if they are near the wall clock.
     fn apply_confirmations(&self, offset_ms: i128, wall_offset_ms: i128) -> i128 {
         let mut offsets_ms: Vec<_> = self.proposals.iter().flatten().map(|(_, ms)| *ms).collect();
         if self.is_corroborated && wall_offset_ms > offset_ms {
@@ -124,7 +142,8 @@ impl GuardedClock {
         if wall_offset_ms > offset_ms {
             let confirmed_ms = if self.is_corroborated { high_ms.min(low_ms) } else { high_ms };
             offset_ms.max(confirmed_ms.min(wall_offset_ms))
-        } else if low_ms + MAX_UNCONFIRMED_STEP_MS < offset_ms
+        } else if !self.is_corroborated
+            && low_ms + MAX_UNCONFIRMED_STEP_MS < offset_ms
             && low_ms <= wall_offset_ms + i128::from(MAX_CLOCK_SKEW_MS)
         {
             wall_offset_ms.max(low_ms + MAX_UNCONFIRMED_STEP_MS / 2)
@@ -158,7 +177,11 @@ mod tests {
 
     fn create_clock(validator_count: usize) -> GuardedClock {
         let bounds = FaultBounds::from_validator_count(validator_count).unwrap();
-        GuardedClock::new(bounds, bounds.iter_members().collect())
+        let mut clock = GuardedClock::new(bounds, bounds.iter_members().collect());
+        for sender in bounds.iter_members() {
+            (1..=2).for_each(|round| clock.record_round(sender, round));
+        }
+        clock
     }
 
     /// Returns a clock for f = 1 and k = 1 that read `START_MS` at monotonic time 0.
@@ -179,6 +202,7 @@ mod tests {
     fn large_step_needs_more_proposals_than_the_byzantine_and_the_restarted_validators() {
         for stepped_ms in STEPPED_MS {
             let mut clock = start_clock();
+            clock.is_corroborated = stepped_ms > START_MS;
             clock.proposals[5] = None;
             clock.validators.remove(ValidatorIndex(5));
             clock.record_proposal(0, ValidatorIndex(1), stepped_ms);
@@ -224,6 +248,24 @@ mod tests {
         assert_eq!(clock.read_unix_ms(0, START_MS), START_MS);
     }
 
+    /// Three of six have booted with the time at which the network stalled, a minute ago.
+    #[test]
+    fn proposals_of_a_stalled_round_do_not_corroborate_a_slow_boot() {
+        let (bounds, slow_ms) = (FaultBounds::from_validator_count(6).unwrap(), START_MS - 60_000);
+        let mut clock = GuardedClock::new(bounds, bounds.iter_members().collect());
+        for (round, survivor_ms) in [(7, slow_ms), (7, slow_ms), (8, START_MS)] {
+            for (sender, time_ms) in
+                ValidatorIndex::enumerate([[slow_ms; 3], [survivor_ms; 3]].concat())
+            {
+                clock.record_round(sender, round);
+                clock.record_proposal(0, sender, time_ms);
+                assert_eq!(clock.read_unix_ms(0, slow_ms), slow_ms);
+            }
+        }
+        assert_eq!(clock.get_accepted_reading(), None);
+        assert_eq!(clock.read_unix_ms(0, START_MS), START_MS);
+    }
+
     #[test]
     fn wall_clock_that_is_ahead_of_the_inherited_time_is_an_unconfirmed_step() {
         let mut clock = create_clock(6);
@@ -244,10 +286,34 @@ mod tests {
     #[test]
     fn proposals_that_have_waited_during_a_pause_confirm_no_part_of_a_step_back() {
         let (mut clock, pause_ms) = (start_clock(), 30_000);
+        clock.is_corroborated = false;
         ValidatorIndex::iter_first(6)
             .for_each(|sender| clock.record_proposal(1000 * pause_ms, sender, START_MS + 1000));
         let wall_clock_ms = START_MS + pause_ms - 3_600_000;
         assert_eq!(clock.read_unix_ms(1000 * pause_ms, wall_clock_ms), START_MS + pause_ms);
+    }
+
+    #[test]
+    fn delayed_proposals_confirm_no_step_back_from_a_corroborated_time() {
+        for (delay_ms, step_ms) in [(4000, 8000), (60_000, 60_000)] {
+            let mut clock = start_clock();
+            ValidatorIndex::iter_first(6)
+                .for_each(|sender| clock.record_proposal(1000 * delay_ms, sender, START_MS + 1));
+            let right_ms = START_MS + delay_ms;
+            assert_eq!(clock.read_unix_ms(1000 * delay_ms, right_ms - step_ms), right_ms);
+        }
+    }
+
+    #[test]
+    fn time_that_was_followed_after_the_timeout_is_corrected_by_confirmations() {
+        let (now_us, right_ms) =
+            (STEP_CONFIRMATION_TIMEOUT_US, START_MS + STEP_CONFIRMATION_TIMEOUT_US / 1000);
+        for (stepped_ms, expected_ms) in STEPPED_MS.map(|ms| (ms, ms + now_us / 1000)) {
+            let mut clock = start_clock();
+            clock.read_unix_ms(0, stepped_ms);
+            assert_eq!(clock.read_unix_ms(now_us, expected_ms), expected_ms);
+            assert_eq!(clock.read_unix_ms(now_us, right_ms), right_ms);
+        }
     }
 
     #[test]

@@ -445,6 +445,21 @@ fn overdue_round_waives_the_clock_check_of_a_well_supported_block() {
     assert!(scenario.take_step(1).votes.contains(&future));
 }
 
+#[test]
+fn time_without_a_reachable_quorum_does_not_make_a_round_overdue() {
+    let mut scenario = Scenario::new();
+    let future = scenario.build_proposal(0, scenario.get_genesis(), UNIX_MS + 10_800_000, &[]);
+    scenario.take_step(0);
+    scenario.receive_proposals(1..5);
+    scenario.take_step(TIMEOUTS.grace_us);
+    scenario.receive_votes(0..3, &future);
+    let cut_off = scenario.peers.split_off(2);
+    assert!(!scenario.take_step(TIMEOUTS.stall_us + 2 * MAX_STEP_US).votes.contains(&future));
+    scenario.peers.extend(cut_off);
+    assert!(!scenario.take_step(MAX_STEP_US - 1).votes.contains(&future));
+    assert!(scenario.take_step(1).votes.contains(&future));
+}
+
 /// Opens each round after `first_round` up to `last_round`, and returns whether the first vote
 /// of the last one follows the normal grace period.
 fn has_normal_timeouts(scenario: &mut Scenario, first_round: u64, last_round: u64) -> bool {
