@@ -1,4 +1,4 @@
-# The key search counted too few refusals, or none
+# The key search counted the wrong refusals, or none
 
 **Found by** a model tester. The reproduction scripts are named below.
 
@@ -9,6 +9,18 @@
 **Cause.** f + k + 1 refusals sufficed, which is a minority of some committees. Reads already needed n - q + 1.
 
 **Fix.** The search uses the same count. **Test.** `refusals_of_a_minority_do_not_make_a_key_unusable`. Its first version passed without the fix, because paused validators held all the probe's slots.
+
+## `slow_links_refuse_rotated_key`
+
+**How it showed.** The same exit, within the fault bounds: three of six validators executed the rotation 2 s before the others.
+
+**Cause.** Those refused the old key and the others the new one, and the first refusals ended each probe. I had missed that when I raised the count.
+
+**Fix.** Another key counts as refused only if all validators that refused the key in use, in the probe before, refuse it too.
+
+**Test.** `different_validators_that_refuse_each_key_do_not_make_both_unusable`, which failed before.
+
+**Cost.** A Byzantine validator that refuses one key of a file quickly and ignores the others can keep the search undecided. The program then reports an outage, not a refusal.
 
 ## `revoked_key_unknown_after_validator_rotations`
 

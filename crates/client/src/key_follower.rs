@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{StreamExt, stream};
 use pelham_crypto::signature::{PublicKey, SigningKey};
 use pelham_tls::{Identity, NetworkError};
-use pelham_types::{AccountId, ClientKeys, Configuration};
+use pelham_types::{AccountId, ClientKeys, Configuration, MemberSet};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{endpoint::Endpoint, read::count_required_claims};
@@ -36,7 +36,8 @@ pub(crate) enum KeyStatus {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ProbeResult {
     Accepted,
-    Refused,
+    /// Holds the validators that have refused the key.
+    Refused(MemberSet),
     Undecided,
 }
 
@@ -81,7 +82,7 @@ pub(crate) async fn follow_keys(endpoint: Arc<Endpoint>, owner: Option<AccountId
 impl KeyFollower {
     /// Probes the keys until there is evidence for a result.
     async fn search_keys(&self, used_key: PublicKey) -> SearchResult {
-        let started_at = Instant::now();
+        let (started_at, mut used_key_refusers) = (Instant::now(), MemberSet::default());
         loop {
             let is_conclusive = started_at.elapsed() >= REFUSAL_PERIOD;
             self.endpoint.reload_keys();
@@ -94,8 +95,11 @@ impl KeyFollower {
                 keys.rotate(key.clone());
                 return SearchResult::Successor(keys.into());
             }
+            let earlier_refusers = used_key_refusers;
             let probe_key = |key: SigningKey| async move {
-                let probe = self.probe_key(&key, key.get_public_key() == used_key);
+                let is_used = key.get_public_key() == used_key;
+                let awaited = if is_used { MemberSet::default() } else { earlier_refusers };
+                let probe = self.probe_key(&key, is_used, awaited);
                 let result = timeout(PROBE_TIMEOUT, probe).await;
                 (key, result.unwrap_or(ProbeResult::Undecided))
             };
@@ -103,13 +107,17 @@ impl KeyFollower {
                 stream::iter(candidates).map(probe_key).buffer_unordered(MAX_CONCURRENT_PROBES);
             let (mut is_used_key_refused, mut are_all_refused) = (is_used_key_revoked, true);
             while let Some((key, result)) = probes.next().await {
+                let is_refused = matches!(result, ProbeResult::Refused(_));
                 if key.get_public_key() == used_key {
-                    is_used_key_refused = result == ProbeResult::Refused;
+                    is_used_key_refused = is_refused;
+                    if let ProbeResult::Refused(refusers) = result {
+                        used_key_refusers = refusers;
+                    }
                 } else if result == ProbeResult::Accepted {
                     keys.rotate(key);
                     return SearchResult::Successor(keys.into());
                 }
-                are_all_refused &= result == ProbeResult::Refused;
+                are_all_refused &= is_refused;
             }
             if !is_used_key_refused {
                 return SearchResult::Unchanged;
@@ -127,7 +135,10 @@ impl KeyFollower {
 
     /// Connects to each validator once with `key`, and adopts the configurations that they send. One
     /// acceptance suffices for a switch to `key`, but not to disprove the refusals of a key `is_used`.
-    async fn probe_key(&self, key: &SigningKey, is_used: bool) -> ProbeResult {
+    ///
+    /// The refusals must include all of `awaited`, which have refused the key in use. Validators that
+    /// lag refuse its successor, but those have executed the change.
+    async fn probe_key(&self, key: &SigningKey, is_used: bool, awaited: MemberSet) -> ProbeResult {
         let endpoint = &*self.endpoint;
         let identity = &Identity::new(&key.to_bytes(), endpoint.network.id.0);
         let probe_validator = |validator| async move {
@@ -135,14 +146,15 @@ impl KeyFollower {
             if result.as_ref().is_err_and(NetworkError::is_key_mismatch) {
                 result = endpoint.connect_to_successor(identity, validator).await.unwrap_or(result);
             }
+            let refusal = ProbeResult::Refused(MemberSet::from_iter([validator]));
             match result {
                 Ok(connection) => match endpoint.exchange_configuration(connection).await {
                     Some(()) if self.is_current(&key.get_public_key()) => ProbeResult::Accepted,
                     // The key is another account's, or its revocation has just been certified.
-                    Some(()) if self.is_listed(&key.get_public_key()) => ProbeResult::Refused,
+                    Some(()) if self.is_listed(&key.get_public_key()) => refusal,
                     _ => ProbeResult::Undecided,
                 },
-                Err(error) if error.is_key_refused() => ProbeResult::Refused,
+                Err(error) if error.is_key_refused() => refusal,
                 Err(_) => ProbeResult::Undecided,
             }
         };
@@ -152,15 +164,17 @@ impl KeyFollower {
         let mut results = stream::iter(endpoint.validator_order.clone())
             .map(probe_validator)
             .buffer_unordered(required_count - 1 + required_refusal_count);
-        let (mut accepted_count, mut refused_count) = (0, 0);
+        let (mut accepted_count, mut refusers) = (0, MemberSet::default());
         while let Some(result) = results.next().await {
             accepted_count += usize::from(result == ProbeResult::Accepted);
-            refused_count += usize::from(result == ProbeResult::Refused);
+            if let ProbeResult::Refused(validators) = result {
+                refusers = refusers.unite(&validators);
+            }
             if accepted_count >= if is_used { required_count } else { 1 } {
                 return ProbeResult::Accepted;
             }
-            if refused_count >= required_refusal_count {
-                return ProbeResult::Refused;
+            if refusers.len() >= required_refusal_count && awaited.subtract(&refusers).is_empty() {
+                return ProbeResult::Refused(refusers);
             }
         }
         ProbeResult::Undecided

@@ -187,20 +187,50 @@ fn a_read_from_a_replaced_index_does_not_wait_for_its_old_address() {
     test.run_as(0, "balance --validator 2").expect_exit(0);
 }
 
+/// Listens like the genesis validator `index`, refuses all keys but `allowed_keys`, and answers nothing.
+fn start_silent_listener(
+    runtime: &Runtime,
+    test: &TestCluster,
+    index: usize,
+    allowed_keys: Vec<pelham_tls::PublicKey>,
+) {
+    let path = test.get_path(&format!("cluster/members/{index}/validator.key"));
+    let keys = pelham_config::load_secret::<ValidatorKeys>(&path).unwrap();
+    let network = test.cluster.get_network();
+    let identity = Identity::new(&keys.identity.to_bytes(), network.id.0);
+    let address = &network.genesis.members[index].service_address;
+    let mut listener = runtime.block_on(Listener::bind(address, &identity, allowed_keys)).unwrap();
+    runtime.spawn(async move {
+        loop {
+            listener.accept().await;
+        }
+    });
+}
+
 /// With f = 0 and k = 1, two validators are f + k + 1, although the other four are a quorum.
 #[test]
 fn refusals_of_a_minority_do_not_make_a_key_unusable() {
     let (runtime, mut test) = (Runtime::new().unwrap(), TestCluster::start_with_small_polls());
     test.kill_validators(0..6);
-    for index in [4, 5] {
-        let path = test.get_path(&format!("cluster/members/{index}/validator.key"));
-        let keys = pelham_config::load_secret::<ValidatorKeys>(&path).unwrap();
-        let network = test.cluster.get_network();
-        let identity = Identity::new(&keys.identity.to_bytes(), network.id.0);
-        let address = &network.genesis.members[index].service_address;
-        let mut listener =
-            runtime.block_on(Listener::bind(address, &identity, Vec::new())).unwrap();
-        runtime.spawn(async move { listener.accept().await });
-    }
+    (4..6).for_each(|index| start_silent_listener(&runtime, &test, index, Vec::new()));
     test.run_as(0, "balance --timeout 6").expect_exit(3);
+}
+
+/// Validators 0 to 2 refuse the old key. The others have not executed its replacement, and refuse the new one.
+#[test]
+fn different_validators_that_refuse_each_key_do_not_make_both_unusable() {
+    let (runtime, mut test) = (Runtime::new().unwrap(), TestCluster::start());
+    let key = test.run_as(0, "key generate").expect_exit(0).stdout;
+    let height =
+        &test.apply_change(&format!("member replace-key --member 0 --key {key}"))["height"];
+    for index in 0..3 {
+        test.run_as(1, &format!("balance --validator {index} --min-height {height} --timeout 60"))
+            .expect_exit(0);
+    }
+    test.kill_validators(3..6);
+    let old_key = test.cluster.get_network().genesis.members[0].client_key.0;
+    (3..6).for_each(|index| start_silent_listener(&runtime, &test, index, vec![old_key]));
+    for _ in 0..8 {
+        test.run_as(0, "balance --validator 0 --timeout 60").expect_exit(0);
+    }
 }
