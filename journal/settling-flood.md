@@ -22,17 +22,22 @@ A flood that pauses until the cap has recovered gets a new onset each time. So t
 **Fix.** The limit is on debtors, at the gateways, and holds before a flood begins. A member without a rate limit can always send 10,000 transfers a second, where the largest bank sends 8,100 at the peak. It can send more while the *window* has space:
 the uncertified load must be below what the network certifies in 10 configured rounds. A transfer without a payload counts like one of 2 KB, because it takes as long to execute. No message or file changed.
 
-**Measurement.** Three runs each on a quiet machine, before and after **a draft** of this fix. The final code was not measured that way.
+**Measurement.** Three runs each, alternately, on a quiet machine, with the seeds 901 to 903.
 
     pelham-bench run --validators 24 --byzantine 6 --rate 8000 --duration 15 --link-delay-ms 15 --random-ids --watchers 24 --attacker random --strategy split --flood settling
 
-| | late honest transfers, of 108,058 | p99 ms |
+| | late honest transfers, of about 108,000 | p99 ms |
 | --- | --- | --- |
-| before | 23,965, 767, 4,847 | 2,886, 1,940, 2,531 |
-| the draft | 0, 0, 0 | 798, 1,431, 800 |
+| 99a9f91 | 44,221, 58,358, 53,433 | 4,600, 4,874, 4,506 |
+| da68ffa9, with the fix | 0, 0, 0 | 1,578, 796, 782 |
 
 **Tests.** `flood_of_settling_transfers_delays_no_bank_on_slow_executors` was the expected failure, and keeps its seed, load and limit. `default_limit.rs` has unit tests. `known_issue_flood_within_the_default_limit_overloads_slower_executors` shows what remains, with executors of 15,000 a second in place of 50,000.
 
 **Cost.** While the window is full, an honest bank above 10,000 transfers a second is refused like a flooding one, unless it has a rate limit. The loads of 75,000 and 125,000 a second on 120 machines were not measured again.
+
+The window also fills without a flood, if a certificate takes 10 configured rounds anyway. A model tester made each fsync 30 ms slower, with 6 validators and one bank at 25,000/s (`default_limit_delays_honest_bank`, three runs each).
+It got 15,725 to 17,872/s and a p99 of 6.7 to 9.9 s, against 23,499 to 24,044/s and 0.8 to 1.0 s with a rate limit. It did not show with 15 ms, or with 30,000/s from six banks.
+A window that follows the measured rounds was not tried: a flood slows those too, and would widen it. The fix stays, because the old bug hit the promised load, and this cost needs a bank above it.
+`known_issue_slow_rounds_hold_a_large_debtor_to_the_default_rate` shows it.
 
 **What remains.** Each flooding bank keeps its 10,000 a second, so 33 can add 330,000, or as much of that as the authors' limit admits. Validators that cannot execute that still fall behind, and only rate limits prevent it.

@@ -27,3 +27,7 @@ With n = 27, f = 2 and k = 10 the first late seed is 173, with 2,069 ms. I expec
 No seed was selected, and neither test was failing. The cost is that repeated runs explore nothing new. CI's step with 200 fresh simulator seeds remains.
 
 The first version of that change also extended a sample with a late run to 384 runs. A second model reviewer found that two late runs among the first 48 then passed. The extension is gone, so the limits are the original ones.
+
+## The replacement of one of 120
+
+A second model reviewer found that `.ci/run` omits both `replacement_of_one_of_120_*` tests, and runs only their version with 24 validators. Both passed on d2769979, with gaps of 0.66 and 0.73 s, in 12 minutes on two cores of a busy machine.

@@ -150,6 +150,22 @@ mod tests {
         assert!(limit.is_admitted(HEAVY_DEBTOR));
     }
 
+    /// Slow disks make every bundle take 700 ms, although the validators have spare capacity.
+    #[test]
+    #[should_panic(expected = "a steady load was refused")]
+    fn known_issue_slow_rounds_hold_a_large_debtor_to_the_default_rate() {
+        const INTERVAL_MS: u64 = 100;
+        const COST: u64 = 25 * INTERVAL_MS * MIN_COST_PER_TRANSFER;
+        let bounds = FaultBounds::from_validator_count(6).unwrap();
+        let mut limit = DefaultLimit::new(bounds, Timing::from_round_trip(30));
+        for step in 0..100 {
+            limit.advance_time(1000 * INTERVAL_MS * u64::from(step), step.into());
+            limit.record_certified(&Digest([u8::wrapping_sub(step, 7); 32]));
+            assert!(step < 50 || limit.is_admitted(HEAVY_DEBTOR), "a steady load was refused");
+            limit.record_stored(HEAVY_DEBTOR, Digest([step; 32]), COST);
+        }
+    }
+
     #[test]
     fn bundles_that_are_never_certified_leave_the_window_also_if_the_round_falls() {
         for round in [10 + MAX_PENDING_ROUNDS, 9] {

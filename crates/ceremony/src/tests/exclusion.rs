@@ -61,6 +61,24 @@ fn member_that_was_absent_after_its_commitment_joins_later() {
     assert_eq!(fixture.complete_without(&[5, 0, 1, 2], "5").id, network.id);
 }
 
+/// The member's copy of the exchange keeps its own dealing in place of the absence marker.
+#[test]
+#[should_panic(expected = "the late member cannot finish")]
+fn known_issue_member_that_has_read_its_own_skipped_dealing_cannot_finish() {
+    let fixture = Fixture::new();
+    fixture.run_member(5).unwrap();
+    run_members(&fixture, 0..5, "");
+    let (path, copy_path) =
+        (fixture.get_path("exchange/dealing/5.json"), fixture.get_path("marker.json"));
+    fixture.run_with_plan("skip --step dealing --without 5").unwrap();
+    fixture.complete_without(&[0, 1, 2, 3, 4], "5");
+    fs::rename(&path, &copy_path).unwrap();
+    run_members(&fixture, 5..6, "--without 5");
+    fs::rename(&copy_path, &path).unwrap();
+    let result = fixture.run_with_plan("run --directory ROOT/5 --without 5");
+    assert!(result.is_ok(), "the late member cannot finish: {result:?}");
+}
+
 #[test]
 fn commitment_that_replaces_its_absence_marker_excludes_no_other_member() {
     let fixture = Fixture::new();
