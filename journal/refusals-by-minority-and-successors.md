@@ -17,8 +17,9 @@
 **Cause.** Those refused the old key and the others the new one, and the first refusals ended each probe. I had missed that when I raised the count.
 
 **Fix.** Another key counts as refused only if all validators that refused the key in use, in the probe before, refuse it too.
+That alone left the script failing: once the client had switched, the lagging validators refused the key in use, and the old one was no candidate any more. So a validator that still accepts a key's predecessor does not count.
 
-**Test.** `different_validators_that_refuse_each_key_do_not_make_both_unusable`, which failed before.
+**Tests.** `different_validators_that_refuse_each_key_do_not_make_both_unusable` and `validators_that_lag_behind_a_rotation_do_not_make_the_new_key_unusable`, which failed before.
 
 **Cost.** A Byzantine validator that refuses one key of a file quickly and ignores the others can keep the search undecided. The program then reports an outage, not a refusal.
 

@@ -140,8 +140,17 @@ impl KeyFollower {
     /// lag refuse its successor, but those have executed the change.
     async fn probe_key(&self, key: &SigningKey, is_used: bool, awaited: MemberSet) -> ProbeResult {
         let endpoint = &*self.endpoint;
-        let identity = &Identity::new(&key.to_bytes(), endpoint.network.id.0);
+        let build_identity =
+            |key: &SigningKey| Identity::new(&key.to_bytes(), endpoint.network.id.0);
+        let identity = &build_identity(key);
+        let predecessor = &self.find_predecessor(key).as_ref().map(build_identity);
         let probe_validator = |validator| async move {
+            // A validator that accepts the predecessor has not executed the block that adds `key`.
+            if let Some(predecessor) = predecessor
+                && endpoint.connect_as(predecessor, validator).await.is_ok()
+            {
+                return ProbeResult::Undecided;
+            }
             let mut result = endpoint.connect_as(identity, validator).await;
             if result.as_ref().is_err_and(NetworkError::is_key_mismatch) {
                 result = endpoint.connect_to_successor(identity, validator).await.unwrap_or(result);
@@ -178,6 +187,17 @@ impl KeyFollower {
             }
         }
         ProbeResult::Undecided
+    }
+
+    /// Returns the own key that `key` has replaced in the known configuration.
+    fn find_predecessor(&self, key: &SigningKey) -> Option<SigningKey> {
+        let configuration = self.endpoint.get_configuration();
+        let find_record = |key: &SigningKey| Some(configuration.find_key(&key.get_public_key())?.1);
+        let height = find_record(key)?.added_height;
+        let is_replaced = |key: &&SigningKey| {
+            find_record(key).is_some_and(|it| it.revoked_height == Some(height))
+        };
+        self.get_keys().iter().find(is_replaced).cloned()
     }
 
     fn get_keys(&self) -> ClientKeys {

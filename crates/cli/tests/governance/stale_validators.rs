@@ -16,7 +16,10 @@ use pelham_types::{
 };
 use tokio::{runtime::Runtime, time::timeout};
 
-use crate::support::{TestCluster, wait_until};
+use crate::{
+    connector::TestConnector,
+    support::{TestCluster, wait_until},
+};
 
 /// Answers like the genesis validator `index` after it has lost its peers at `certified`.
 async fn serve_old_state(
@@ -233,4 +236,17 @@ fn different_validators_that_refuse_each_key_do_not_make_both_unusable() {
     for _ in 0..8 {
         test.run_as(0, "balance --validator 0 --timeout 60").expect_exit(0);
     }
+}
+
+#[test]
+fn validators_that_lag_behind_a_rotation_do_not_make_the_new_key_unusable() {
+    let (runtime, mut test) = (Runtime::new().unwrap(), TestCluster::start());
+    let old_key = test.cluster.get_network().genesis.members[0].client_key.0;
+    test.run_as(0, "key rotate").expect_exit(0);
+    let mut connector = TestConnector::start(&test, 0, "");
+    assert_eq!(test.pay_one_euro(0, 1), "settled");
+    test.kill_validators(2..6);
+    (2..6).for_each(|index| start_silent_listener(&runtime, &test, index, vec![old_key]));
+    let exit_status = connector.process.wait_for_exit(Duration::from_secs(8));
+    assert!(exit_status.is_none(), "the connector has exited: {exit_status:?}");
 }
