@@ -433,26 +433,36 @@ fn wall_clock_step_changes_neither_timestamps_nor_votes() {
     }
 }
 
-#[test]
-fn overdue_round_waives_the_clock_check_of_a_well_supported_block() {
+/// Returns a split round in which f + k + 1 peers have voted for a block that is three hours ahead.
+fn create_round_with_future_block() -> (Scenario, std::sync::Arc<pelham_types::Proposal>) {
     let mut scenario = Scenario::new();
     let future = scenario.build_proposal(0, scenario.get_genesis(), UNIX_MS + 10_800_000, &[]);
     scenario.take_step(0);
     scenario.receive_proposals(1..5);
     scenario.take_step(TIMEOUTS.grace_us);
     scenario.receive_votes(0..3, &future);
+    (scenario, future)
+}
+
+#[test]
+fn overdue_round_waives_the_clock_check_of_a_well_supported_block() {
+    let (mut scenario, future) = create_round_with_future_block();
     assert!(!scenario.take_step(TIMEOUTS.stall_us + MAX_STEP_US - 1).votes.contains(&future));
     assert!(scenario.take_step(1).votes.contains(&future));
 }
 
+/// The peers are heard, but no vote for a correctly dated block arrives.
+#[test]
+#[should_panic(expected = "a future time was adopted")]
+fn known_issue_long_split_round_admits_the_time_of_more_than_k_fast_clocks() {
+    let (mut scenario, future) = create_round_with_future_block();
+    let votes = scenario.take_step(TIMEOUTS.stall_us + MAX_STEP_US).votes;
+    assert!(!votes.contains(&future), "a future time was adopted");
+}
+
 #[test]
 fn time_without_a_reachable_quorum_does_not_make_a_round_overdue() {
-    let mut scenario = Scenario::new();
-    let future = scenario.build_proposal(0, scenario.get_genesis(), UNIX_MS + 10_800_000, &[]);
-    scenario.take_step(0);
-    scenario.receive_proposals(1..5);
-    scenario.take_step(TIMEOUTS.grace_us);
-    scenario.receive_votes(0..3, &future);
+    let (mut scenario, future) = create_round_with_future_block();
     let cut_off = scenario.peers.split_off(2);
     assert!(!scenario.take_step(TIMEOUTS.stall_us + 2 * MAX_STEP_US).votes.contains(&future));
     scenario.peers.extend(cut_off);
