@@ -1,5 +1,7 @@
 //! A transfer id that a record of another transaction holds. Member 0 pays member 1.
 
+use std::{thread, time::Duration};
+
 use crate::{
     exceptions::assert_statuses,
     identity::convert_to_pacs009,
@@ -72,5 +74,29 @@ fn a_row_with_another_spelling_of_a_fallback_id_is_refused() {
         let rows = format!("id,creditor,amount,currency\n42,1,{amount},EUR\n");
         std::fs::write(cluster.get_path("rows.csv"), rows).unwrap();
         cluster.run_as(0, "submit rows.csv").expect_exit(exit_code);
+    }
+}
+
+/// A record can take a transaction's id between any two of its reads.
+#[test]
+fn concurrent_payments_whose_references_are_overlapping_counters_all_settle() {
+    const CHAIN_COUNT: u32 = 40;
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register EndToEndId").expect_exit(0);
+    let connector = &TestConnector::start(&cluster, 0, "");
+    for round in 0..4 {
+        thread::scope(|scope| {
+            let chains = round * CHAIN_COUNT..(round + 1) * CHAIN_COUNT;
+            for index in chains.flat_map(|chain| 10 * chain..10 * chain + 4) {
+                let message = build_message(index, "TxId UETR")
+                    .replace(&format!("TX-{index}"), &format!("ORDER-{}", index + 1))
+                    .replace("125.50", &format!("1.{}", index % 10));
+                scope.spawn(move || {
+                    let delay_ms = if index % 3 == 0 { index * 37 % 300 } else { 0 };
+                    thread::sleep(Duration::from_millis(delay_ms.into()));
+                    assert_statuses(connector, [(message, "ACSC")]);
+                });
+            }
+        });
     }
 }

@@ -13,9 +13,9 @@ use crate::{
     ledger::{Ledger, Unavailable},
 };
 
-/// Each further attempt needs a migration, or a concurrent submission that took one of a
+/// Each further attempt needs a migration, the fallback id, or a concurrent submission that took one of a
 /// transaction's ten ids.
-pub(crate) const MAX_ATTEMPT_COUNT: usize = 12;
+pub(crate) const MAX_ATTEMPT_COUNT: usize = 13;
 
 /// A transaction's transfer id, and the ids of its other references.
 pub(crate) struct Identity {

@@ -132,10 +132,16 @@ impl PreparedTransaction {
         mut identity: Identity,
         transfer: Transfer,
     ) -> Result<TransactionStatus, Unavailable> {
+        let type_name = self.transaction.get_type_name();
         for _ in 0..MAX_ATTEMPT_COUNT {
-            identity = identity.with_unused_id(ledger, self.transaction.get_type_name()).await?;
             let has_copy_ids = Migration::References.is_finished(ledger);
             let search = identity.search_entries(ledger, 0).await?;
+            // This follows the search, because another payment's record can take the id at any time.
+            let searched_id = identity.record.id;
+            identity = identity.with_unused_id(ledger, type_name).await?;
+            if identity.record.id != searched_id {
+                continue;
+            }
             if let Some((entry, is_copy)) = self.select_entry(ledger, &search.entries, true).await?
             {
                 if !identity.record_references(ledger, &search.unused_ids, &entry).await? {
