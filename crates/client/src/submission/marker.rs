@@ -70,12 +70,14 @@ impl MarkerSet {
         reader: &Arc<Reader>,
         entry: &CertifiedEntry,
     ) -> Result<bool, ReadError> {
-        let (cursor, payload_hash) =
-            (entry.get_cursor(), entry.get_entry().instruction.payload_hash);
+        let (cursor, instruction) = (entry.get_cursor(), entry.get_entry().instruction);
+        // The set has only the hashes of the transfer, not those of its guards.
+        let is_relevant =
+            |copy: &&MarkedCopy| instruction.is_guard() || copy.1 == instruction.payload_hash;
         loop {
             let undecided = {
                 let copies = self.0.lock();
-                let mut markers = copies.iter().filter(|x| x.1 == payload_hash).map(|x| &x.0);
+                let mut markers = copies.iter().filter(is_relevant).map(|x| &x.0);
                 if markers.clone().any(|marker| marker.precedes(cursor) == Some(true)) {
                     return Ok(true);
                 }

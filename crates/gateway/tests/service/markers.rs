@@ -1,9 +1,11 @@
 //! Which of several submissions of one transfer has made its entry.
 
-use pelham_client::{CertifiedEntry, Client, MarkerSet, PendingTransfer, Transfer, TransferResult};
+use pelham_client::{
+    CertifiedEntry, Client, Guard, Lookup, MarkerSet, PendingTransfer, Transfer, TransferResult,
+};
 use pelham_crypto::signature::SigningKey;
 use pelham_execution::testing::EUR;
-use pelham_types::{AccountId, Bundle, Operation, client_protocol::ServerMessage};
+use pelham_types::{AccountId, Bundle, Operation, TransferId, client_protocol::ServerMessage};
 
 use crate::{
     client_submission::advance_ledger_time,
@@ -131,4 +133,20 @@ async fn a_gateway_that_omits_the_marker_cannot_make_a_payment_look_like_a_repea
     });
     let client = fixture.create_client(AccountId(0));
     assert_eq!(submit_transfers(&client, &generate_transfers(1)).await, [true]);
+}
+
+/// After a key rotation, a transfer that is signed again conflicts with its own first guard.
+#[tokio::test]
+async fn a_submission_owns_the_entry_of_its_guard() {
+    let fixture = Fixture::start().await;
+    advance_ledger_time(&fixture, 0);
+    fixture.start_certifying();
+    let (client, markers) = (fixture.create_client(AccountId(2)), MarkerSet::default());
+    let guard = Guard { id: TransferId::now_v7(), payload: "record".into() };
+    let transfer = Transfer { guards: vec![guard.clone()], ..generate_transfers(1).remove(0) };
+    wait_for_entry(client.submit_marked(transfer, &markers).await.unwrap()).await;
+    let lookup = client.lookup_transfer(AccountId(2), guard.id, Default::default()).await;
+    let Ok(Lookup::Found(entry)) = lookup else { panic!("{lookup:?}") };
+    assert!(client.is_own_entry(&entry, &markers).await.unwrap());
+    assert!(!client.is_own_entry(&entry, &MarkerSet::default()).await.unwrap());
 }
