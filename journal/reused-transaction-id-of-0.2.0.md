@@ -16,3 +16,8 @@ The same mistake was in the scan for large files: it omitted rejected transfers,
 A model tester also paid 99.00 under the `TxId` of a 0.2.0 message of 100.00 (`released_transaction_id_is_no_conflict`), because an alias shows a `TxId` only to a transfer with the same values.
 A member with aliases now waits for the migration before any transfer whose id may be a `TxId`. Without `pelham migrate`, its first such payment takes that long and needs the archive.
 `a_command_pays_no_other_amount_under_the_transaction_id_of_a_message_of_0_2` failed before.
+
+## Two payments that are now one
+
+A model tester also had 0.1.0 pay two transactions with one `TxId`, `MsgId` and `EndToEndId`, and a row repeated the second (`csv_row_repeats_first_release_payment`). Today's rules call those one payment, so the migration marked no reuse.
+It now does whenever the `TxId` leads to another entry. `a_row_repeats_neither_of_two_released_payments_that_differ_only_in_uetr_and_amount` failed before.

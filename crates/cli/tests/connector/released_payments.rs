@@ -249,3 +249,21 @@ fn a_copy_of_the_other_type_repeats_no_payment_of_0_3_that_shares_its_content() 
     cluster.run_as(0, "register TxId --message-type pacs.009").expect_exit(0);
     assert_eq!(submit_message(&cluster, &build(3, "UETR")), "RJCT AM05 ORIGINAL-ACSC");
 }
+
+#[test]
+fn a_row_repeats_neither_of_two_released_payments_that_differ_only_in_uetr_and_amount() {
+    let cluster = start_upgraded_cluster();
+    for (index, amount) in [(1, 7), (2, 8)] {
+        let message = build_message(1, "TxId UETR").replace("00000001", &format!("{index:08}"));
+        let id = list_texts(&message, "UETR")[0].parse().unwrap();
+        let transfer = Transfer::new(AccountId(1), EUR, 100 * amount).with_id(id);
+        send_transfer(
+            &cluster,
+            transfer.with_payload(message.replace("125.50", &amount.to_string())),
+        );
+    }
+    cluster.run_as(0, "migrate").expect_exit(0);
+    for amount in [7, 8] {
+        submit_row(&cluster, &format!("tx-1,1,{amount}"), "").expect_error(2, "would pay again");
+    }
+}

@@ -501,10 +501,25 @@ impl Identity {
                 SearchResult { reserved_id: None, ..self.search_entries(ledger, 0).await? };
             let write = write_records(ledger, self.record, &search.unused_ids);
             if try_join(write, self.record_reuse(ledger, &search)).await? == (true, true) {
-                return Ok(());
+                return self.mark_repeated_transaction_id(ledger).await;
             }
         }
         Err(Unavailable)
+    }
+
+    /// Marks the `TxId` as reused if it leads to another entry than this payment's. Releases before
+    /// 0.3.0 also sent two transactions that are now one payment.
+    async fn mark_repeated_transaction_id(&self, ledger: &Ledger<'_>) -> Result<(), Unavailable> {
+        if let Some(id) = self.transaction_id
+            && let Some(holder) = ledger.find_entry(id, 0).await?
+            && let Ok(entry) = follow_records(ledger, holder).await?
+            && let instruction = entry.get_entry().instruction
+            && instruction.amount != 0
+            && instruction.id != self.record.id
+        {
+            ledger.write_once(ledger.build_marker(derive_reuse_id(id))).await?;
+        }
+        Ok(())
     }
 }
 
