@@ -9,3 +9,5 @@
 **Tests.** `one_lookup_for_each_entry_decides_all_returns_of_a_payment` and `lookups_stop_after_an_absent_number` count the look-ups. They call the new function, so only the script failed before the fix.
 
 Nothing is kept between pages. A page with the 100th return of each of N payments still takes 100 N look-ups.
+
+The check still waits while the original is only in unavailable archives: `known_issue_outage_stops_the_references_at_the_return_of_an_archived_payment`. Omitting the reference would show a valid return as an ordinary transfer, and make a statement depend on the time of its read.

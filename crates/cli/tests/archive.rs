@@ -282,6 +282,25 @@ fn outage_stops_no_message_of_a_member_whose_registration_is_archived() {
 }
 
 #[test]
+fn known_issue_outage_stops_the_references_at_the_return_of_an_archived_payment() {
+    let (mut cluster, early) = ArchivedCluster::start(1);
+    cluster.wait_for_moved_segments("store.history.records");
+    *cluster.server.fault.lock() = Some(ServerFault::Disconnect);
+    // A restart empties the caches.
+    cluster.test.kill_validators(0..6);
+    cluster.test.start_validators(0..6);
+    let [_, ordinary, returned] =
+        ["A".into(), "B".into(), format!("pacs.004/0/{}/1", early[0].0.id)].map(|id: String| {
+            let transfer = format!("transfer --id {id} --to 0 --amount 0.01 --currency EUR --json");
+            let height = cluster.test.run_as(1, &transfer).expect_json(0)["height"].take();
+            format!("statement --from-height {height} --to-height {height} --min-height {height}")
+        });
+    cluster.test.run_as(0, &format!("{ordinary} --timeout 60")).expect_exit(0);
+    cluster.test.run_as(0, &format!("{returned} --timeout 60 --no-references")).expect_exit(0);
+    cluster.test.run_as(0, &format!("{returned} --timeout 3")).expect_exit(3);
+}
+
+#[test]
 fn the_first_balances_are_copied_although_no_segment_is_due() {
     let (cluster, _) = ArchivedCluster::start(1 << 40);
     let directory = cluster.test.cluster.get_data_directory(ValidatorIndex(0));
