@@ -25,21 +25,17 @@ pub(crate) async fn submit_action(
     reader: &Arc<Reader>,
     action: &ProposedAction,
 ) -> TransferResult {
-    let key = &endpoint.get_credentials().key;
-    let (bundle, payloads) = action.sign_bundle(&endpoint.network, endpoint.member, key);
-    let instruction = bundle.instructions[0];
-    let request = ClientRequest::Submit { bundle, payloads: payloads.into() };
-    let message = wire::encode_message(&(0u64, request));
+    let id = action.to_instruction().id;
     let wait_for_entry = async {
         let (mut attempts, mut hedge_timer) = (FuturesUnordered::new(), interval(HEDGE_INTERVAL));
         let mut gateways = endpoint.validator_order.iter().copied().cycle();
-        let mut lookup = pin!(wait_for_lookup(reader, instruction.id));
+        let mut lookup = pin!(wait_for_lookup(reader, id));
         loop {
             tokio::select! {
                 entry = &mut lookup => return entry,
                 Some(result) = attempts.next() => if let Some(entry) = result { return entry },
                 _ = hedge_timer.tick() => attempts.extend(
-                    gateways.next().map(|gateway| send_bundle(endpoint, gateway, &message, instruction.id)),
+                    gateways.next().map(|gateway| send_bundle(endpoint, gateway, action, id)),
                 ),
             }
         }
@@ -68,12 +64,16 @@ async fn wait_for_lookup(reader: &Arc<Reader>, id: TransferId) -> CertifiedEntry
 async fn send_bundle(
     endpoint: &Endpoint,
     gateway: ValidatorIndex,
-    message: &[u8],
+    action: &ProposedAction,
     id: TransferId,
 ) -> Option<CertifiedEntry> {
     let exchange = async {
         let (mut reader, mut writer) = endpoint.connect(gateway).await.ok()?;
-        writer.write_message(message).await.ok()?;
+        // The key may have been replaced since an earlier attempt.
+        let key = &endpoint.get_credentials().key;
+        let (bundle, payloads) = action.sign_bundle(&endpoint.network, endpoint.member, key);
+        let request = ClientRequest::Submit { bundle, payloads: payloads.into() };
+        writer.write_message(&wire::encode_message(&(0u64, request))).await.ok()?;
         loop {
             match wire::decode_message::<(u64, _)>(&reader.read_message().await.ok()??).ok()?.1 {
                 ServerMessage::Outcomes(entries) => return Some(entries),

@@ -8,7 +8,9 @@ use std::{
     time::Duration,
 };
 
+use pelham_client::TransferResult;
 use pelham_cluster::Signal;
+use pelham_types::{AccountId, Action, CurrencyCode, Outcome, ProposedAction};
 use serde_json::json;
 
 use crate::{
@@ -186,4 +188,24 @@ fn an_idle_connector_keeps_polling() {
     // More than the polls for signing, of which there are at most four until the timeout.
     let expected_count = count_reads() + 10;
     wait_until("the connector has polled", || (count_reads() >= expected_count).then_some(()));
+}
+
+#[test]
+fn library_signs_an_action_again_after_a_rotation_that_it_has_missed() {
+    let (test, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
+    let client =
+        runtime.block_on(async { test.cluster.create_client(pelham_types::OPERATOR) }).unwrap();
+    let config_file = test.cluster.get_client_config_file(pelham_types::OPERATOR);
+    let key_file = pelham_config::ClientConfig::load(&config_file).unwrap().key_file;
+    client.follow_rotations(move || pelham_config::load_secret(&key_file).ok());
+    test.run_as(OPERATOR, "key rotate").expect_exit(0);
+    let funding = ProposedAction {
+        reference: "funding".into(),
+        expires_at_ms: u64::MAX,
+        action: Action::Fund { member: AccountId(1), currency: CurrencyCode(*b"EUR"), amount: 1 },
+        approvals: Vec::new(),
+    };
+    let result = runtime.block_on(client.submit_action(&funding));
+    let TransferResult::Certified(entry) = result else { panic!("{result:?}") };
+    assert_eq!(entry.get_outcome(), Outcome::Settled);
 }
