@@ -165,8 +165,10 @@ impl Repair {
     ) -> pelham_storage::Result<Self> {
         let mut progress = Progress::read_file(&*file_system)?;
         let position = progress.log_position;
+        let locations = SlotFile::open(file_system.clone(), LOCATIONS_NAME)?;
+        let is_unused = position == LogPosition::START && locations.read_slot_count()? == 0;
         let mut log = match Log::open(file_system.clone(), CHUNK_LOG_NAME, position, |_, _| ()) {
-            Err(StorageError::Missing { .. }) if position == LogPosition::START => None,
+            Err(StorageError::Missing { .. }) if is_unused => None,
             result => Some(result?.resize_segments(segment_bytes)?),
         };
         log.iter_mut().try_for_each(Log::end_oversized_segment)?;
@@ -178,7 +180,7 @@ impl Repair {
             state_file::write_value(&*file_system, PROGRESS_NAME, FORMAT_VERSION, &progress)?;
         }
         Ok(Self {
-            locations: SlotFile::open(file_system.clone(), LOCATIONS_NAME)?,
+            locations,
             file_system,
             segment_bytes,
             reader: log.as_ref().map_or_else(OnceLock::new, |log| log.get_reader().into()),

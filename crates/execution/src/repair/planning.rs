@@ -30,6 +30,7 @@ impl ChunkRepair<'_> {
         excluded_heights: &BTreeSet<Height>,
     ) -> Result<u64> {
         let queue = self.files.queue.lock().clone();
+        let excluded_heights = excluded_heights | queue.get_complete_heights();
         let count_candidates = self.build_candidate_counter();
         let count_batches = |heights: Range<Height>| -> Result<u64> {
             let before = count_candidates(self.store.history.read_totals(heights.start - 1)?);
@@ -37,14 +38,22 @@ impl ChunkRepair<'_> {
                 .saturating_sub(before))
         };
         let count_included = |heights: Range<Height>| {
-            let excluded = excluded_heights.range(heights.clone());
-            let excluded_count: Result<u64> = excluded.map(|&x| count_batches(x..x + 1)).sum();
+            let excluded = Vec::from_iter(excluded_heights.range(heights.clone()).copied());
+            let runs = excluded.chunk_by(|left, right| left + 1 == *right);
+            let excluded_count: Result<u64> =
+                runs.map(|run| count_batches(run[0]..run[0] + run.len() as u64)).sum();
             Ok(count_batches(heights)?.saturating_sub(excluded_count?))
         };
         (queue.iter_ranges(self.store.get_executed_height()))
             .filter(|heights| heights.start < end_height)
             .map(|heights| count_included(heights.start..heights.end.min(end_height)))
             .sum()
+    }
+
+    /// Removes those of `heights` that a plan has found to need no repair.
+    pub fn retain_unrepaired_heights(&self, heights: &mut BTreeSet<Height>) {
+        let queue = self.files.queue.lock().clone();
+        heights.retain(|x| queue.contains_height(*x) && !queue.get_complete_heights().contains(x));
     }
 
     /// Returns the next batches to repair, until their bundles' total weight reaches
@@ -78,6 +87,10 @@ impl ChunkRepair<'_> {
             {
                 queue.postpone_from(heights.end);
                 return Err(error);
+            }
+            if let Some(height) = summary.map(|summary| summary.header.height) {
+                let is_complete = plan.batches.last().is_none_or(|batch| batch.height != height);
+                queue.set_height_complete(height, is_complete);
             }
             if plan.batches.is_empty() {
                 queue.finish_from(heights.end);

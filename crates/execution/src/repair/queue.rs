@@ -1,12 +1,17 @@
 //! The heights that may still have batches without chunks.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_types::Height;
 
 /// At this count, newer heights wait until a range has been finished.
 const MAX_RANGE_COUNT: usize = 64;
+/// Further complete heights count as unrepaired until they leave their range.
+const MAX_COMPLETE_HEIGHT_COUNT: usize = 1 << 16;
 
 /// Ranges of heights. Repair works from the end of the last range downward.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -14,6 +19,9 @@ pub struct RepairQueue {
     /// Heights above this one have not been queued yet.
     queued_height: Height,
     ranges: VecDeque<(Height, Height)>,
+    /// Heights that need no repair, and stay in a range because a higher one of their plan does.
+    #[borsh(skip)]
+    complete_heights: BTreeSet<Height>,
 }
 
 impl RepairQueue {
@@ -44,8 +52,22 @@ impl RepairQueue {
         self.iter_ranges(height).any(|range| range.contains(&height))
     }
 
+    /// Records whether a plan has found all chunks of the queued `height`.
+    pub fn set_height_complete(&mut self, height: Height, is_complete: bool) {
+        if is_complete && self.complete_heights.len() < MAX_COMPLETE_HEIGHT_COUNT {
+            self.complete_heights.insert(height);
+        } else if !is_complete {
+            self.complete_heights.remove(&height);
+        }
+    }
+
+    pub fn get_complete_heights(&self) -> &BTreeSet<Height> {
+        &self.complete_heights
+    }
+
     /// Queues `height` again, behind all others.
     pub fn requeue_height(&mut self, height: Height) {
+        self.set_height_complete(height, false);
         if self.contains_height(height) {
             return;
         }
@@ -64,6 +86,14 @@ impl RepairQueue {
 
     /// Removes the heights at or above `height` from the current range.
     pub fn finish_from(&mut self, height: Height) {
+        if let Some(Range { start, end }) = self.get_current_range() {
+            let heights = height.clamp(start, end)..end;
+            self.complete_heights.extract_if(heights, |_| true).for_each(drop);
+        }
+        self.shorten_current_range(height);
+    }
+
+    fn shorten_current_range(&mut self, height: Height) {
         if let Some((start, end)) = self.ranges.pop_back()
             && start < height
         {
@@ -74,10 +104,12 @@ impl RepairQueue {
     /// Moves the current range's heights at or above `height` behind all others.
     pub fn postpone_from(&mut self, height: Height) {
         let Some(Range { start, end }) = self.get_current_range() else { return };
+        // Without this merge, a long run of failing plans would use up the ranges.
+        let adjacent = self.ranges.pop_front_if(|first| first.0 == end);
         let has_capacity = self.ranges.len() < MAX_RANGE_COUNT;
         let split = if has_capacity { height.clamp(start, end - 1) } else { start };
-        self.finish_from(split);
-        self.ranges.push_front((split, end));
+        self.shorten_current_range(split);
+        self.ranges.push_front((split, adjacent.map_or(end, |(_, end)| end)));
     }
 
     /// Iterates over all unfinished heights, including those that have not been queued yet.

@@ -1,5 +1,7 @@
 //! Planning and storing chunk repairs.
 
+use std::collections::BTreeSet;
+
 use pelham_execution::{
     MissingBatch, RepairedBatch, Store, StoreConfig,
     testing::{TestChain, TestValidator},
@@ -15,13 +17,18 @@ use crate::{OWN_INDEX, build_chain, execute_chain, open_validator};
 
 /// Repairs at most one batch, and returns its height.
 fn repair_next_batch(store: &Store, chain: &TestChain) -> Option<Height> {
-    let MissingBatch { height, sequence, bundles } =
-        store.get_chunk_repair().plan_repair(1).unwrap().pop()?;
+    let batch = store.get_chunk_repair().plan_repair(1).unwrap().pop()?;
+    let height = batch.height;
+    write_batch_chunks(store, chain, batch);
+    Some(height)
+}
+
+fn write_batch_chunks(store: &Store, chain: &TestChain, batch: MissingBatch) {
+    let MissingBatch { height, sequence, bundles } = batch;
     let author = usize::from(bundles[0].address.batch.name.author);
     let bundles = chain.get_block(height).batches[author].1.iter();
     let chunks = bundles.map(|bundle| Some(bundle.chunks.get_validator_chunk(OWN_INDEX))).collect();
     store.get_chunk_repair().write_repaired_chunks(&[RepairedBatch { sequence, chunks }]).unwrap();
-    Some(height)
 }
 
 fn repair_all_batches(store: &Store, chain: &TestChain) -> Vec<Height> {
@@ -150,4 +157,75 @@ fn repair_steps_write_few_segments_and_seal_the_complete_ones() {
     let counts = store.count_sealed_segments().unwrap();
     let (_, sealed_count) = counts.iter().find(|(other, _)| *other == series).unwrap();
     assert!(last_index > 2 && sealed_count + 1 >= last_index, "{sealed_count} of {last_index}");
+}
+
+/// Runs `step_count` repair steps in which the heights that satisfy `is_lost` fail, and returns those.
+fn repair_available_heights(
+    store: &Store,
+    chain: &TestChain,
+    (step_count, weight_limit): (usize, u32),
+    is_lost: impl Fn(Height) -> bool,
+) -> BTreeSet<Height> {
+    let (repair, mut lost_heights) = (store.get_chunk_repair(), BTreeSet::new());
+    for _ in 0..step_count {
+        let plan = repair.plan_repair(weight_limit).unwrap();
+        let (lost, available): (Vec<_>, Vec<_>) = plan.into_iter().partition(|x| is_lost(x.height));
+        available.into_iter().for_each(|batch| write_batch_chunks(store, chain, batch));
+        lost.last().into_iter().for_each(|batch| repair.postpone_repair(batch.height));
+        lost_heights.extend(lost.iter().map(|batch| batch.height));
+    }
+    lost_heights
+}
+
+fn build_chain_without_empty_blocks(block_count: usize) -> TestChain {
+    let mut chain = build_chain(0);
+    for _ in 0..block_count {
+        let bundle = chain.generate_bundle(AccountId(0), 1, 10);
+        chain.add_block(vec![vec![bundle]]);
+    }
+    chain
+}
+
+#[test]
+fn repaired_heights_between_lost_ones_do_not_count_as_unrepaired() {
+    let chain = build_chain_without_empty_blocks(20);
+    let store = execute_chain(&chain, false).1.store;
+    let lost = repair_available_heights(&store, &chain, (5, u32::MAX), |height| height % 7 == 0);
+    let repair = store.get_chunk_repair();
+    assert_eq!(repair.get_unrepaired_batch_count().unwrap(), 2);
+    let mut heights = BTreeSet::from_iter(1..=20);
+    repair.retain_unrepaired_heights(&mut heights);
+    assert_eq!(heights, lost);
+}
+
+#[test]
+fn repair_reaches_the_heights_below_a_long_run_of_lost_ones() {
+    let chain = build_chain_without_empty_blocks(100);
+    let store = execute_chain(&chain, false).1.store;
+    let lost = repair_available_heights(&store, &chain, (300, 1), |height| height > 10);
+    assert_eq!(store.get_chunk_repair().count_unrepaired_batches(101, &lost).unwrap(), 0);
+}
+
+#[test]
+#[should_panic(expected = "the repair queue is full")]
+fn known_issue_repair_stops_below_64_separate_runs_of_lost_heights() {
+    let chain = build_chain_without_empty_blocks(200);
+    let store = execute_chain(&chain, false).1.store;
+    let lost = repair_available_heights(&store, &chain, (2000, 1), |height| height % 2 == 0);
+    let count = store.get_chunk_repair().count_unrepaired_batches(201, &lost).unwrap();
+    assert_eq!(count, 0, "the repair queue is full");
+}
+
+#[test]
+fn missing_format_file_is_found_before_the_first_saved_progress() {
+    let chain = build_chain(20);
+    let (disk, mut validator) = execute_chain(&chain, false);
+    validator.write_checkpoint().unwrap();
+    let batch_count = repair_all_batches(&validator.store, &chain).len();
+    drop(validator);
+    assert!(!disk.list_files().unwrap().contains(&"store.repair.progress".into()));
+    disk.remove_file("store.repair.log.format").unwrap();
+    let store = open_validator(&disk, &chain).unwrap().store;
+    assert!(store.has_unrestored_data());
+    assert_eq!(repair_all_batches(&store, &chain).len(), batch_count);
 }
