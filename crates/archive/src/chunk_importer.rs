@@ -21,10 +21,10 @@ const FORMAT_VERSION: u32 = 1;
 /// Overlaps the archive's latency, the decoding and the local writes.
 const CONCURRENT_SEGMENT_COUNT: u32 = 4;
 
-/// The next segment to import into the store that started at `snapshot_height`.
+/// The next segment to import for the heights up to `last_height`.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 struct Cursor {
-    snapshot_height: Height,
+    last_height: Height,
     generation_number: u32,
     segment_offset: u32,
 }
@@ -37,23 +37,26 @@ pub struct ChunkImporter {
 }
 
 impl ChunkImporter {
-    /// Reads the saved cursor. The import must wait until `store` has no missing heights.
-    pub fn new(file_system: Arc<ArchivedFileSystem>, store: Arc<Store>) -> Self {
-        let snapshot_height = store.get_snapshot_height();
+    /// Reads the saved cursor. The import covers the executed heights up to `last_height`, and must
+    /// wait until `store` has no missing heights.
+    pub fn new(
+        file_system: Arc<ArchivedFileSystem>,
+        store: Arc<Store>,
+        last_height: Height,
+    ) -> Self {
         let saved = state_file::read_value::<Cursor>(&*file_system, CURSOR_NAME, FORMAT_VERSION);
-        let cursor =
-            (saved.ok().flatten().filter(|saved| saved.snapshot_height == snapshot_height))
-                .unwrap_or(Cursor { snapshot_height, ..Cursor::default() });
+        let cursor = (saved.ok().flatten().filter(|saved| saved.last_height == last_height))
+            .unwrap_or(Cursor { last_height, ..Cursor::default() });
         Self { file_system, store, cursor }
     }
 
-    /// Returns false if no segment remains, or no chunk of a backfilled height is missing.
+    /// Returns false if no segment remains, or no chunk of those heights is missing.
     pub fn import_next_segments(&mut self) -> Result<bool, StoreError> {
-        let Cursor { snapshot_height, generation_number, .. } = self.cursor;
+        let Cursor { last_height, generation_number, .. } = self.cursor;
         if self
             .store
             .get_chunk_repair()
-            .count_unrepaired_batches(snapshot_height + 1, &Default::default())?
+            .count_unrepaired_batches(last_height + 1, &Default::default())?
             == 0
             || !self.file_system.has_generation(generation_number).map_err(StorageError::from)?
         {
@@ -100,7 +103,8 @@ impl ChunkImporter {
             LogReader::open_foreign_segment(file_system, &log.log_format, index, open_segment)
                 .map_err(StoreError::from)
                 .and_then(|(reader, start)| {
-                    self.store.get_chunk_repair().import_chunks(&log.log_name, &reader, start)
+                    let repair = self.store.get_chunk_repair();
+                    repair.import_chunks(&log.log_name, &reader, start, self.cursor.last_height)
                 });
         match result {
             Ok(batch_count) => tracing::info!(key, batch_count, "restored chunks from the archive"),

@@ -19,6 +19,7 @@ use pelham_archive::{
 use pelham_config::ValidatorConfig;
 use pelham_execution::{Store, StoreError, read_sealed_counts};
 use pelham_storage::{FileSystem, StorageError};
+use pelham_sync::SyncService;
 use pelham_types::{Network, ValidatorIndex};
 use serde::Serialize;
 
@@ -33,6 +34,7 @@ const FAST_DISK_BYTES_PER_SECOND: u64 = 200 << 20;
 /// backlog, for which the import after a lost disk waits. See `journal/start-time.md`.
 const MAX_UPLOAD_COUNT: u32 = 4;
 const IMPORT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const UNRECOVERABLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MIN_STEP_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_LOW_SPACE_STEP_INTERVAL: Duration = Duration::from_millis(10);
@@ -326,17 +328,35 @@ pub(crate) fn wait_for_archiver(store: &Store) {
     }
 }
 
-/// Returns once `importer` has finished or a write has failed. Chunk repair does not wait for it.
-pub(crate) fn import_archived_chunks(mut importer: ChunkImporter, store: &Store) {
+/// Imports the chunks of the backfilled heights, and then of those whose payloads the peers cannot
+/// provide, as after a network restart. Returns only once a write has failed. Chunk repair does not
+/// wait for it.
+pub(crate) fn import_archived_chunks(
+    file_system: &Arc<ArchivedFileSystem>,
+    store: &Arc<Store>,
+    sync: &SyncService,
+) {
+    let mut last_height = store.get_snapshot_height();
+    while run_import(ChunkImporter::new(file_system.clone(), store.clone(), last_height), store) {
+        let imported_height = last_height;
+        while last_height <= imported_height {
+            thread::sleep(UNRECOVERABLE_POLL_INTERVAL);
+            last_height = sync.get_last_unrecoverable_height();
+        }
+    }
+}
+
+/// Returns true once `importer` has finished, and false once a write has failed.
+fn run_import(mut importer: ChunkImporter, store: &Store) -> bool {
     loop {
         wait_for_archiver(store);
         match importer.import_next_segments() {
             Ok(true) => {}
-            Ok(false) => return,
+            Ok(false) => return true,
             Err(error) => {
                 tracing::warn!("cannot restore chunks from the archive: {error}");
                 if !can_retry(&error) {
-                    return;
+                    return false;
                 }
                 thread::sleep(IMPORT_RETRY_INTERVAL);
             }

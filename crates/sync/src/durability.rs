@@ -100,6 +100,11 @@ impl SyncService {
         }
     }
 
+    /// Returns the last height with a payload that too few validators can provide, or 0.
+    pub fn get_last_unrecoverable_height(&self) -> Height {
+        self.repair_reports.lock().unrecoverable_heights.last().copied().unwrap_or(0)
+    }
+
     /// Polls the peers in turn, for as long as the validator runs.
     pub(crate) async fn poll_repair_status(&self) -> std::convert::Infallible {
         let mut peers = self.live_holders.ranking.lock().get_preference_order().to_vec();

@@ -216,6 +216,7 @@ impl SyncService {
                     tracing::info!(lost_batch_count, payload_mb_per_s, "repairing chunks");
                 }
                 (saved_at, payload_bytes) = (Instant::now(), 0);
+                self.forget_imported_heights().await;
                 let store = self.store.clone();
                 if let Err(error) =
                     run_blocking(move || store.get_chunk_repair().save_repair_progress()).await
@@ -289,6 +290,18 @@ impl SyncService {
             tracing::info!("payloads that were lost are available again");
             heights.clear();
         }
+    }
+
+    /// Forgets the unrecoverable heights whose chunks have since come from the archive.
+    async fn forget_imported_heights(&self) {
+        let store = self.store.clone();
+        let mut heights = self.repair_reports.lock().unrecoverable_heights.clone();
+        let retain_heights = move || {
+            store.get_chunk_repair().retain_unrepaired_heights(&mut heights);
+            heights
+        };
+        let heights = run_blocking(retain_heights).await;
+        self.repair_reports.lock().unrecoverable_heights = heights;
     }
 
     /// Records the heights at which all of `failed_bundles` are unrecoverable, which takes more than

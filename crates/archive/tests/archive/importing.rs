@@ -33,8 +33,8 @@ fn replace_disk() -> (Arc<MemoryFileSystem>, Arc<MemoryBackend>) {
 }
 
 fn import_chunks(process: &Process) -> Result<(), StoreError> {
-    let mut importer =
-        ChunkImporter::new(process.file_system.clone(), process.validator.store.clone());
+    let store = process.validator.store.clone();
+    let mut importer = ChunkImporter::new(process.file_system.clone(), store, LAST_HEIGHT);
     while importer.import_next_segments()? {}
     Ok(())
 }
@@ -123,8 +123,12 @@ fn a_record_that_resolves_to_other_bundles_is_not_imported() {
         let mut log = Log::create(MemoryFileSystem::new(3), LOG_NAME).unwrap();
         BatchWriter::default().append_batch(&mut log, batch, &chunks);
         log.sync().unwrap();
-        let result =
-            store.get_chunk_repair().import_chunks(LOG_NAME, &log.get_reader(), LogPosition::START);
+        let result = store.get_chunk_repair().import_chunks(
+            LOG_NAME,
+            &log.get_reader(),
+            LogPosition::START,
+            LAST_HEIGHT,
+        );
         assert_eq!(result.unwrap(), expected_count);
     }
 }
@@ -143,8 +147,18 @@ fn repaired_chunks_of_abandoned_blocks_are_not_imported() {
 
     let (name, start) = (CHUNK_LOG_NAMES[1], LogPosition::START);
     let log = LogReader::open(old_disk, name, start, |_, _| ()).unwrap();
-    let count = process.validator.store.get_chunk_repair().import_chunks(name, &log, start);
+    let count =
+        process.validator.store.get_chunk_repair().import_chunks(name, &log, start, LAST_HEIGHT);
     let common_count: usize = (1..=30).map(|height| CHAIN.get_block(height).batches.len()).sum();
     assert_eq!(count.unwrap(), common_count);
     assert!(list_chunkless_heights(&process)[0] > 30);
+}
+
+#[test]
+fn archived_chunks_are_restored_for_heights_that_were_executed_without_a_snapshot() {
+    let mut process = Process::open(&MemoryFileSystem::new(3), replace_disk().1).unwrap();
+    process.validator.execute_heights(&CHAIN, 1..=LAST_HEIGHT, false).unwrap();
+    assert!(list_chunkless_heights(&process)[0] < 10);
+    import_chunks(&process).unwrap();
+    assert!(list_chunkless_heights(&process)[0] > LAST_HEIGHT / 2);
 }

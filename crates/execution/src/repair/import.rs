@@ -31,16 +31,16 @@ const MAX_CACHED_HEIGHTS: usize = 1024;
 type ChunklessBatches = BTreeMap<Height, BTreeMap<BatchId, u64>>;
 
 impl ChunkRepair<'_> {
-    /// Stores the chunks of backfilled heights that `log` holds from `position` on. `log_name` is
-    /// one of [`CHUNK_LOG_NAMES`]. Returns the number of batches whose chunks were missing.
+    /// Stores the chunks of the executed heights up to `last_height` that `log` holds from `position`
+    /// on. `log_name` is one of [`CHUNK_LOG_NAMES`]. Returns the number of batches that lacked them.
     pub fn import_chunks(
         &self,
         log_name: &str,
         log: &LogReader,
         mut position: LogPosition,
+        last_height: Height,
     ) -> Result<usize> {
-        let end_sequence =
-            self.store.history.read_totals(self.store.get_snapshot_height())?.batch_count;
+        let end_sequence = self.store.history.read_totals(last_height)?.batch_count;
         let (mut cache, mut imported_count) = (ChunklessBatches::new(), 0);
         while position < log.get_synced_position() {
             let (mut repaired, mut logged, mut scanned_bytes) = (Vec::new(), Vec::new(), 0);
@@ -61,7 +61,9 @@ impl ChunkRepair<'_> {
                 }
             })?;
             for batch in &logged {
-                let Some(sequence) = self.find_chunkless_batch(&batch.id, &mut cache)? else {
+                let Some(sequence) =
+                    self.find_chunkless_batch(&batch.id, last_height, &mut cache)?
+                else {
                     continue;
                 };
                 match read_batches(log, &[batch], &mut ResponseBudget::new(usize::MAX)) {
@@ -85,7 +87,7 @@ impl ChunkRepair<'_> {
                     && matches!(self.files.locations.read_slot(sequence), Ok(None))
             });
             if log_name == CHUNK_LOG_NAME {
-                repaired = self.select_verified_batches(repaired)?;
+                repaired = self.select_verified_batches(repaired, last_height)?;
             }
             self.write_repaired_chunks(&repaired)?;
             imported_count += repaired.len();
@@ -94,18 +96,19 @@ impl ChunkRepair<'_> {
         Ok(imported_count)
     }
 
-    /// Returns those of `batches` whose chunks all match the backfilled batch of their sequence
+    /// Returns those of `batches` whose chunks all match the executed batch of their sequence
     /// number. The verdict of a bad encoding cannot be verified, so the peers provide it.
     fn select_verified_batches(
         &self,
         mut batches: Vec<RepairedBatch>,
+        last_height: Height,
     ) -> Result<Vec<RepairedBatch>> {
         let Store { history, network, own_index, .. } = self.store;
         batches.retain(|batch| batch.chunks.iter().all(Option::is_some));
         batches.sort_by_key(|batch| batch.sequence);
         let (mut batches, mut verified) = (batches.into_iter().peekable(), Vec::new());
         while let Some(&RepairedBatch { sequence, .. }) = batches.peek() {
-            let heights = 1..self.store.get_snapshot_height() + 1;
+            let heights = 1..last_height + 1;
             let summary =
                 history.find_first_summary(heights, |x| x.totals.batch_count > sequence)?;
             let Some(summary @ BlockSummary { header, totals, .. }) = summary else { break };
@@ -128,16 +131,17 @@ impl ChunkRepair<'_> {
         Ok(verified)
     }
 
-    /// Returns the sequence number of the batch `id`, if a backfilled height includes it.
+    /// Returns the sequence number of the batch `id`, if a height up to `last_height` includes it.
     fn find_chunkless_batch(
         &self,
         id: &BatchId,
+        last_height: Height,
         cache: &mut ChunklessBatches,
     ) -> Result<Option<u64>> {
         if cache.len() > MAX_CACHED_HEIGHTS {
             cache.clear();
         }
-        let last_height = self.store.get_snapshot_height().min(id.name.round + BATCH_WINDOW_ROUNDS);
+        let last_height = last_height.min(id.name.round + BATCH_WINDOW_ROUNDS);
         for height in id.name.round + 1..=last_height {
             if let Entry::Vacant(entry) = cache.entry(height) {
                 let summary = self.store.history.read_summary(height)?;
