@@ -231,7 +231,13 @@ impl Archiver {
             match file_system.local.open_file(&objects.file_name, Access::Buffered) {
                 // The segment is listed without objects, so that the later ones can move.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok((0, damage)),
-                _ => Ok((self.upload_segment(&objects, damage.is_some())?, damage)),
+                _ => match self.upload_segment(&objects, damage.is_some()) {
+                    // Only the upload reads the pages of a history segment.
+                    Err(error) if error.get_unreadable_file() == Some(&objects.file_name) => {
+                        Ok((self.upload_segment(&objects, true)?, Some(error)))
+                    }
+                    result => Ok((result?, damage)),
+                },
             }
         };
         let uploads = map_concurrently(indexes, upload_segment).inspect_err(|error| {

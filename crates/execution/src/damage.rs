@@ -126,6 +126,11 @@ impl DamageReport {
         }
     }
 
+    /// Requires another pass, because the page may have held data of heights outside the current one.
+    pub(crate) fn report_cleared_page(&self, name: &str) {
+        self.report_file(name, &format!("an unreadable page of {name} was cleared"));
+    }
+
     /// Makes the report durable, unless it is.
     pub(crate) fn save_report(&self) -> Result<()> {
         let mut saved_bytes = self.saved_bytes.lock();

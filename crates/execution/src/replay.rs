@@ -126,5 +126,8 @@ fn correct_id_chain(store: &Store, ledger: &Ledger, execution: &Execution) -> Re
         Err(error) if error.get_unreadable_file().is_none() => return Err(error),
         _ => tracing::warn!(height = execution.header.height, "correcting {ID_CHAIN_NAME}"),
     }
+    if file.clear_unreadable_pages(start..end)? {
+        store.damage.report_cleared_page(ID_CHAIN_NAME);
+    }
     file.write_range_durably(&expected, start).for_file(ID_CHAIN_NAME)
 }

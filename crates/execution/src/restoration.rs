@@ -22,7 +22,7 @@ use crate::{
     batch_record::read_batches,
     error::Result,
     history::{BatchReference, BlockRecord, BlockSummary, LossState, RestoredHeight, Totals},
-    repair::are_chunks_valid,
+    repair::{LOCATIONS_NAME, are_chunks_valid},
     replay::Replayer,
     sealing::SealingPoint,
 };
@@ -280,7 +280,10 @@ impl HistoryRestorer {
                 None => return Err(error.into()),
             },
         }
-        repair.forget_chunks(sequence).map(|()| false)
+        if repair.forget_chunks(sequence)? {
+            damage.report_cleared_page(LOCATIONS_NAME);
+        }
+        Ok(false)
     }
 
     fn save_progress(&mut self) -> Result<()> {

@@ -103,6 +103,18 @@ impl<Value: SlotValue> SlotFile<Value> {
         self.write_slot_bytes(index, &Self::encode_slot(index, wire::to_bytes(value)))
     }
 
+    /// Makes the slot `index` writable if the disk cannot read it. Returns whether that has made
+    /// the slots of its page blank.
+    pub fn clear_unreadable_slot(&self, index: u64) -> Result<bool> {
+        match self.read_slot_bytes(index) {
+            Err(error) if error.get_unreadable_file().is_some() => {
+                let offsets = index * Self::SLOT_BYTES..(index + 1) * Self::SLOT_BYTES;
+                self.file.clear_unreadable_pages(offsets)
+            }
+            _ => Ok(false),
+        }
+    }
+
     pub fn write_empty_slot(&self, index: u64) -> Result<()> {
         self.write_slot_bytes(index, &Self::encode_empty(index))
     }

@@ -18,8 +18,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
 use crate::{
-    Access, File, FileSystem, IoContext, ReadOnlyFileSystem, Result, Series, StorageError,
-    state_file,
+    Access, File, FileSystem, IoContext, PAGE_BYTES, ReadOnlyFileSystem, Result, Series,
+    StorageError, state_file,
 };
 
 const FORMAT_VERSION: u32 = 1;
@@ -177,6 +177,31 @@ impl SegmentedFile {
             let file = self.file_system.open_file(&name, Access::Buffered)?;
             file.write_all_at(&bytes[range], offset).and_then(|()| file.sync_data())
         })
+    }
+
+    /// Durably overwrites with zeros each complete page of `offsets` that the disk cannot read, and
+    /// returns whether there was one. A write to a part of such a page fails, because it reads the rest.
+    pub fn clear_unreadable_pages(&self, offsets: Range<u64>) -> Result<bool> {
+        let (name, mut has_cleared) = (&self.series.name, false);
+        let clear_pages = |index, offset: u64, range: Range<usize>| {
+            let file =
+                self.file_system.open_file(&self.series.get_file_name(index), Access::Direct)?;
+            let page_bytes = PAGE_BYTES as u64;
+            let end = (offset + range.len() as u64).div_ceil(page_bytes);
+            for page_index in offset / page_bytes..end.min(file.get_length()? / page_bytes) {
+                let page_offset = page_index * page_bytes;
+                let result = file.read_exact_at(&mut [0; PAGE_BYTES], page_offset).for_file(name);
+                if result.is_err_and(|error| error.get_unreadable_file().is_some()) {
+                    file.write_all_at(&[0; PAGE_BYTES], page_offset)?;
+                    file.sync_data()?;
+                    has_cleared = true;
+                }
+            }
+            Ok(())
+        };
+        let length = (offsets.end - offsets.start) as usize;
+        self.visit_segments(offsets.start, length, clear_pages).for_file(name)?;
+        Ok(has_cleared)
     }
 
     /// Drops the cached handles, which would retain the disk space of removed segments.

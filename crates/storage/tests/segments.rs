@@ -66,3 +66,18 @@ fn resized_log_replays_every_record() {
     }
     assert!(disk.list_files().unwrap().contains(&"log.00000024.segment".to_owned()));
 }
+
+#[test]
+fn only_an_unreadable_page_is_cleared() {
+    let disk = MemoryFileSystem::new(0);
+    let file = SegmentedFile::open(disk.clone(), "file").unwrap();
+    let mut expected = vec![7; 3 * 4096 + 100];
+    file.write_all_at(&expected, 0).unwrap();
+    file.sync_data().unwrap();
+    assert!(disk.fail_reads_at("file", 5000));
+    assert!(!file.clear_unreadable_pages(10..4096).unwrap());
+    assert!(file.clear_unreadable_pages(4090..4100).unwrap());
+    assert!(!file.clear_unreadable_pages(0..expected.len() as u64).unwrap());
+    expected[4096..8192].fill(0);
+    assert_eq!(read_file(&file), expected);
+}

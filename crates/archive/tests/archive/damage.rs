@@ -228,6 +228,21 @@ fn truncated_certificates_are_restored_after_their_move_or_a_restart() {
 }
 
 #[test]
+fn history_segment_with_an_unreadable_sector_is_reported_and_moves() {
+    for name in ["records", "summaries", "certificates"].map(|x| format!("store.history.{x}")) {
+        let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
+        let mut process = Process::open(&disk, backend.clone()).unwrap();
+        process.execute_to(1400).unwrap();
+        assert!(disk.fail_reads_at(&name, 1000));
+        process.move_segments().unwrap();
+        assert!(!process.has_local_file(&name));
+        assert_eq!(process.validator.store.damage.list_unrestored_files(), [name]);
+        restore_all_data(&process, &backend);
+        process.check_all_data(1400);
+    }
+}
+
+#[test]
 fn unreadable_sector_in_either_catalog_does_not_stop_a_start() {
     let (disk, backend, _) = create_archived_ledger(150);
     for name in ["archive.catalog", "archive.catalog.copy", "archive.catalog"] {

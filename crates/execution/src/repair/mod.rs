@@ -231,11 +231,13 @@ impl Repair {
         decode_record(sequence, &record)
     }
 
-    /// Makes the batch `sequence` count as unrepaired.
-    pub fn forget_chunks(&self, sequence: u64) -> Result<()> {
+    /// Makes the batch `sequence` count as unrepaired. Returns whether other batches have lost their
+    /// locations too, because they shared an unreadable page.
+    pub fn forget_chunks(&self, sequence: u64) -> Result<bool> {
         let mut writer = self.writer.lock();
+        let has_cleared_page = self.locations.clear_unreadable_slot(sequence)?;
         self.locations.write_empty_slot(sequence)?;
-        self.sync_locations(&mut writer)
+        self.sync_locations(&mut writer).map(|()| has_cleared_page)
     }
 
     pub fn get_reader(&self) -> Option<&LogReader> {

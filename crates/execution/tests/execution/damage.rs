@@ -132,6 +132,24 @@ fn unreadable_sector_in_the_history_the_index_or_the_chunk_locations_is_restored
 }
 
 #[test]
+fn pass_overwrites_a_whole_unreadable_page_and_restores_all_its_data() {
+    let chain = build_chain(400);
+    for name in ["store.history.ids", "store.repair.locations"] {
+        let (disk, validator) = execute_chain(&chain, false);
+        validator.repair_chunks(&chain).unwrap();
+        drop(validator);
+        let validator = open_validator(&disk, &chain).unwrap();
+        assert!(disk.fail_reads_at(name, 4000));
+        assert!(verify_ids(&validator) || count_failed_reads(&validator, &chain) > 0);
+        validator.restore_history(&chain).unwrap();
+        validator.repair_chunks(&chain).unwrap();
+        assert!(!verify_ids(&validator), "{name}");
+        drop(validator);
+        assert_complete(&disk, &chain, name);
+    }
+}
+
+#[test]
 fn io_error_on_a_log_stops_the_start_and_sets_nothing_aside() {
     let chain = build_chain(60);
     let disk = create_replaced_disk(&chain);
