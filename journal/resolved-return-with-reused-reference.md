@@ -9,3 +9,5 @@
 The answer stays AG09 while a stated reference has an entry. The creditor cannot read the debtor's record, so the new `UETR` may be a mistake in a return whose corrected copy has settled. AB03 would invite a second return.
 
 **Tests.** `a_resolved_return_never_pays_if_another_payment_has_a_reference_of_its_original` and `a_resolved_return_does_not_stop_a_return_to_another_bank_with_the_same_references` failed before the fix.
+
+The first fix wrote no closure if a registered `EndToEndId` was another payment's `TxId`, as a model tester's script `resolved_return_pays_with_fallback_id` showed. It now closes the fallback id: `a_resolved_return_never_pays_if_its_original_takes_a_fallback_id`.

@@ -4,10 +4,12 @@
 
 **Cause.** The index entry of a `RtrId` or `MsgId` is written once, so it held only the first payment.
 
-**Fix.** A return that finds another payment in such an entry marks the name as shared, and a request skips a shared name. That alone would leave no usable name for a bank that counts `RtrId` from 1 in each message, so the pair of `RtrId` and `MsgId` has an entry too. A list of payments for each name would take a quadratic number of commits for a large message.
+**Fix.** A return that finds another payment in such an entry marks the name as shared, and a shared name alone gives PDNG. That would leave no usable name for a bank that counts `RtrId` from 1 in each message, so the pair of `RtrId` and `MsgId` has an entry too. A list of payments for each name would take a quadratic number of commits for a large message.
 
 Returns of 0.3.0 get these entries only when they are sent again.
 
 **Test.** `a_status_request_is_pending_if_returns_of_several_payments_have_its_names` failed before the fix.
 
-**Cost.** One more record for each return that has index entries. With a shared name, such as the `MsgId` of several returns, it also reads one payload and waits for one more commit.
+A model tester's scripts showed four errors in the first fix. It skipped the holder of a shared name, which hid a return of 0.3.0 (`released_status_of_other_return`, `released_return_status_is_lost`) and one that the request identified by `UETR` (`status_with_uetr_becomes_pending`). Now every holder is searched, and a single match counts if the request has a `UETR`, an unshared name or an unshared pair. A return that named its original by `UETR` had no index entries, and so marked nothing (`status_ignores_return_by_uetr`). Every return now has them. `a_return_of_0_3_keeps_its_status_until_another_has_both_of_its_names` and `a_status_request_needs_the_uetr_if_returns_of_messages_share_a_return_id` failed with the first fix.
+
+**Cost.** Up to five records for each return, instead of none for one by `UETR` and up to four for any other. With a shared name, such as the `MsgId` of several returns, it also reads one payload and waits for one more commit.

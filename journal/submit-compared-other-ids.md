@@ -9,3 +9,5 @@
 **Tests.** `inputs_are_compared_by_the_registered_element` and `returns_without_a_return_id_are_compared_by_their_message_ids` failed before the fix.
 
 **Cost.** One round of look-ups for each message type, in a command with several inputs.
+
+The first pass still compared a sole `EndToEndId` with other inputs' `TxId`, as a model tester's script `submit_refuses_distinct_payments` showed. It now omits those: `an_end_to_end_id_may_be_the_transaction_id_of_another_input`.

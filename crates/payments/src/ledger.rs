@@ -39,8 +39,8 @@ const TIME_POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Unavailable;
 
-/// The debtor and the id of the member's entries in one block, by position.
-type BlockIds = HashMap<u32, (AccountId, TransferId)>;
+/// The debtor, the id and the number of guards of the member's entries in one block, by position.
+type BlockIds = HashMap<u32, (AccountId, TransferId, u32)>;
 
 /// A submission, with a limit on concurrent reads.
 pub(crate) struct Ledger<'a> {
@@ -206,21 +206,46 @@ impl<'a> Ledger<'a> {
         {
             return Ok(None);
         }
+        match self.read_block_item(location).await? {
+            Some((debtor, id, _)) => self.find_debtor_entry(debtor, id, 0).await,
+            None => Ok(None),
+        }
+    }
+
+    /// Returns whether `record` is one of the guards that directly precede the member's `payment`.
+    pub async fn is_guard_of(
+        &self,
+        record: &CertifiedEntry,
+        payment: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        let (first, last) = (record.get_cursor(), payment.get_cursor());
+        if !record.get_entry().instruction.is_guard() || first.height != last.height || first > last
+        {
+            return Ok(false);
+        }
+        let distance = last.position - first.position;
+        Ok(distance == 1 || self.read_block_item(last).await?.is_some_and(|x| distance <= x.2))
+    }
+
+    async fn read_block_item(
+        &self,
+        location: Cursor,
+    ) -> Result<Option<(AccountId, TransferId, u32)>, Unavailable> {
         // A certified entry would keep its whole block in memory, so only the ids are kept.
         let read_ids = || async {
             let read = || self.client.get_block(location.height, ReadOptions::default());
-            let block = self.run_read(BLOCK_WEIGHT, read).await?;
-            let own = block.entries.iter().filter(|x| x.get_entry().has_party(self.get_member()));
-            Ok(BlockIds::from_iter(own.map(|item| {
-                let Entry { debtor, instruction, .. } = *item.get_entry();
-                (item.get_cursor().position, (debtor, instruction.id))
-            })))
+            let (mut ids, mut guard_count) = (BlockIds::new(), 0);
+            for item in &self.run_read(BLOCK_WEIGHT, read).await?.entries {
+                let entry @ Entry { debtor, instruction, .. } = *item.get_entry();
+                if entry.has_party(self.get_member()) {
+                    ids.insert(item.get_cursor().position, (debtor, instruction.id, guard_count));
+                }
+                guard_count = if instruction.is_guard() { guard_count + 1 } else { 0 };
+            }
+            Ok(ids)
         };
         let cell = Arc::clone(self.block_ids.lock().entry(location.height).or_default());
-        match cell.get_or_try_init(read_ids).await?.get(&location.position) {
-            Some(&(debtor, id)) => self.find_debtor_entry(debtor, id, 0).await,
-            None => Ok(None),
-        }
+        Ok(cell.get_or_try_init(read_ids).await?.get(&location.position).copied())
     }
 
     /// Returns whether the header at `height` has version 1, which only release 0.1.0 made.

@@ -382,3 +382,63 @@ fn known_issue_a_status_request_misses_a_return_of_0_3_that_reused_a_return_id()
     let query = name_original(PACS028, "pacs.004=NOTPROVIDED TxId=RETURN-1 InstdAgt=BKAAZZ00");
     assert_statuses(&creditor, [(query.clone(), "ACSC"), (second, "ACSC"), (query, "PDNG")]);
 }
+
+#[test]
+fn a_status_request_needs_the_uetr_if_returns_of_messages_share_a_return_id() {
+    for element in ["UETR", "TxId"] {
+        let cluster = TestCluster::start();
+        cluster.run_as(0, &format!("register {element}")).expect_exit(0);
+        let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+        let build_query = |items: &str| {
+            let items = format!("pacs.004=NOTPROVIDED TxId=RETURN-1 {items}InstdAgt=BKAAZZ00");
+            name_original(PACS028, &items)
+        };
+        for (index, expected) in [(1, "ACSC"), (2, "PDNG")] {
+            assert_statuses(&debtor, [(build_message(index, "TxId UETR"), "ACSC")]);
+            let items = format!("TxId=TX-{index} UETR={index:08}{}", &UETR[8..]);
+            assert_statuses(
+                &creditor,
+                [
+                    (name_original(PACS004, &items), "ACSC"),
+                    (build_query(""), expected),
+                    (build_query(&format!("UETR=00000001{} ", &UETR[8..])), "ACSC"),
+                ],
+            );
+        }
+    }
+}
+
+#[test]
+fn a_return_of_0_3_keeps_its_status_until_another_has_both_of_its_names() {
+    let cluster = TestCluster::start();
+    let build_named_return = |index: u32, message_id, id| {
+        let arguments = format!("transfer --id INV-{index} --to 1 --amount 120 --currency EUR");
+        cluster.run_as(0, &arguments).expect_exit(0);
+        let message = name_original(PACS004, &format!("TxId=INV-{index}"));
+        message.replace("EXAMPLE-0004", message_id).replace("RETURN-1", id)
+    };
+    let message = build_named_return(0, "M-1", "R-1");
+    write_files(&cluster, &[("payload", &message)]);
+    let (id, values) = (derive_transfer_id("INV-0"), "--currency EUR --payload payload");
+    let arguments = format!("transfer --id pacs.004/0/{id}/1 --to 0 --amount 120 {values}");
+    cluster.run_as(1, &arguments).expect_exit(0);
+    // That release wrote an index entry for each name, and none for their pair.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = cluster.cluster.create_client(AccountId(1)).unwrap();
+        for name in ["M-1", "R-1"] {
+            let key = (AccountId(0), (name, None::<&str>));
+            let entry = Transfer::new(OPERATOR, EUR, 0)
+                .with_id(derive_custom_id("pelham/return/index", &key))
+                .with_payload([&[3], &id.as_bytes()[..]].concat());
+            assert!(matches!(client.transfer(entry).await, Ok(TransferResult::Certified(_))));
+        }
+    });
+    let creditor = TestConnector::start(&cluster, 1, "");
+    let query = name_original(PACS028, "pacs.004=M-1 TxId=R-1 InstdAgt=BKAAZZ00");
+    for (index, message_id, id, expected) in
+        [(1, "M-2", "R-1", "ACSC"), (2, "M-1", "R-2", "ACSC"), (3, "M-1", "R-1", "PDNG")]
+    {
+        let message = build_named_return(index, message_id, id);
+        assert_statuses(&creditor, [(message, "ACSC"), (query.clone(), expected)]);
+    }
+}

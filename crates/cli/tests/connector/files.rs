@@ -173,3 +173,14 @@ fn returns_without_a_return_id_are_compared_by_their_message_ids() {
     cluster.run_as(1, "submit b.xml ./b.xml").expect_error(2, "repeats the id");
     assert_eq!(cluster.run_as(1, "submit b.xml c.xml --json").expect_json(0)["settled_count"], 2);
 }
+
+#[test]
+fn an_end_to_end_id_may_be_the_transaction_id_of_another_input() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register EndToEndId").expect_exit(0);
+    let second = build_message(2, "").replace("ORDER-2", "TX-1").replace("125.50", "7");
+    write_files(&cluster, &[("a.xml", &build_message(1, "TxId")), ("b.xml", &second)]);
+    write_files(&cluster, &[("c.xml", &second)]);
+    cluster.run_as(0, "submit b.xml c.xml").expect_error(2, "repeats the id");
+    assert_eq!(cluster.run_as(0, "submit a.xml b.xml --json").expect_json(0)["settled_count"], 2);
+}

@@ -79,15 +79,21 @@ fn a_large_message_gets_its_outcomes_after_a_rotation() {
 fn a_return_with_both_references_finds_the_payment_whose_id_is_its_transaction_id() {
     let cluster = TestCluster::start();
     cluster.run_as(0, "register TxId").expect_exit(0);
-    let payments = [1, 2].map(|index| (build_message(index, "TxId UETR"), "ACSC"));
-    assert_statuses(&TestConnector::start(&cluster, 0, ""), payments);
+    // The spellings of a numeric `TxId` add guards between the record of the `UETR` and the payment.
+    let payments = (0..3).map(|x| build_message(x, "TxId UETR").replace("TX-1", "00001001"));
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [(combine_messages(payments), "ACSC ACSC ACSC")],
+    );
     let format_items =
-        |index: u32| format!("EndToEndId=ORDER-1 TxId=TX-1 UETR={index:08}{}", &UETR[8..]);
+        |index: u32| format!("EndToEndId=ORDER-1 TxId=00001001 UETR={index:08}{}", &UETR[8..]);
     let query = format!("pacs.004=EXAMPLE-0004 {} InstdAgt=BKAAZZ00", format_items(1));
     assert_statuses(
         &replace_lost_key(&cluster, 1),
         [
+            (name_original(PACS004, &format_items(0)), "PDNG"),
             (name_original(PACS004, &format_items(2)), "PDNG"),
+            (name_original(PACS004, &format!("TxId=TX-2 UETR=00000002{}", &UETR[8..])), "ACSC"),
             (name_original(PACS004, &format_items(1)), "ACSC"),
             (name_original(PACS004, &format_items(1)), "ACSC"),
             (name_original(PACS028, &query), "ACSC"),

@@ -172,6 +172,18 @@ fn a_resolved_return_never_pays_if_another_payment_has_a_reference_of_its_origin
 }
 
 #[test]
+fn a_resolved_return_never_pays_if_its_original_takes_a_fallback_id() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register EndToEndId").expect_exit(0);
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    assert_statuses(&debtor, [(build_message(1, "TxId").replace("125.50", "7"), "ACSC")]);
+    let message = name_original(PACS004, "pacs.008=M-2 EndToEndId=TX-1");
+    assert_eq!(resolve_message(&creditor, &message), "RJCT AG09");
+    assert_statuses(&debtor, [(build_message(2, "").replace("ORDER-2", "TX-1"), "ACSC")]);
+    assert_statuses(&creditor, [(message, "RJCT AB03")]);
+}
+
+#[test]
 fn a_resolved_return_does_not_stop_a_return_to_another_bank_with_the_same_references() {
     let cluster = TestCluster::start();
     let creditor = TestConnector::start(&cluster, 1, "");

@@ -123,6 +123,17 @@ impl PreparedMessage {
         payments.chain(self.notice.iter().map(|notice| notice.transfer.clone())).collect()
     }
 
+    /// Returns the ids of [`Self::list_transfers`], except those that follow from an `EndToEndId`. That
+    /// may be another payment's `TxId`.
+    pub fn list_stated_ids(&self) -> Vec<TransferId> {
+        let is_stated = |item: &&PreparedTransaction| {
+            let first = item.transaction.references.get_first_element();
+            item.transaction.is_return() || first.is_some_and(|x| x.0 != IdElement::EndToEndId)
+        };
+        let payments = self.transactions.iter().filter(is_stated).filter_map(|x| x.to_transfer());
+        payments.map(|x| x.id).chain(self.notice.iter().map(|notice| notice.transfer.id)).collect()
+    }
+
     /// Returns the message type, such as `pacs.008`, if a credit transfer passed the checks.
     pub fn get_credit_transfer_type(&self) -> Option<&'static str> {
         self.iter_credit_transfers().next().map(|item| item.transaction.get_type_name())

@@ -67,18 +67,23 @@ impl OriginalSearch<'_> {
     }
 
     async fn find_by_references(&self, ledger: &Ledger<'_>) -> Result<Match, Unavailable> {
-        let (mut mismatch, mut closed_entry, mut uetr_record_height) = (None, None, None);
+        let (mut mismatch, mut closed_entry, mut uetr_record) = (None, None, None);
         for (index, (element, id)) in
             Vec::from_iter(self.original.references.iter_ids().enumerate())
         {
             let Some(entry) = ledger.find_debtor_entry(self.debtor, id, 0).await? else { continue };
-            // One commit holds a payment whose id is its `TxId`, and the record of its `UETR`.
-            let height = Some(entry.get_cursor().height);
             if element == IdElement::Uetr && entry.get_entry().is_record() {
-                uetr_record_height = height;
+                uetr_record = Some(entry);
             } else if is_own_payment(ledger, &entry) {
-                let is_unique = element != IdElement::EndToEndId
-                    && (index == 0 || uetr_record_height == height);
+                let is_unique = match (element, &uetr_record) {
+                    (IdElement::EndToEndId, _) => false,
+                    // Only an unreadable payment needs this check, which may read a block.
+                    (_, Some(record)) => {
+                        ledger.fetch_payload(&entry).await?.is_none()
+                            && ledger.is_guard_of(record, &entry).await?
+                    }
+                    _ => index == 0,
+                };
                 match self.compare_entry(ledger, entry, is_unique).await? {
                     Ok(found) if self.is_selected_by(ledger, element, &found.1).await? => {
                         return Ok(Ok(found));

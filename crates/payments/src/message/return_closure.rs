@@ -9,7 +9,9 @@ use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
 use pelham_client::Cursor;
-use pelham_iso20022::{IdElement, Payment, Transaction, camt053::Booking, derive_custom_id};
+use pelham_iso20022::{
+    IdElement, Payment, Transaction, camt053::Booking, derive_custom_id, derive_fallback_id,
+};
 use pelham_types::{AccountId, TransferId};
 
 use super::original::OriginalSearch;
@@ -47,7 +49,8 @@ pub(super) async fn close_early_return(
     search: &OriginalSearch<'_>,
 ) -> Result<(), Unavailable> {
     let (references, mut used_ids) = (&search.original.references, BTreeSet::new());
-    for entry in search.list_candidates(ledger).await? {
+    let candidates = search.list_candidates(ledger).await?;
+    for entry in &candidates {
         used_ids.extend([entry.get_entry().instruction.id, derive_location_id(entry.get_cursor())]);
     }
     // No later payment can have a `UETR` that is in use.
@@ -55,9 +58,12 @@ pub(super) async fn close_early_return(
         return Ok(());
     }
     let mut originals = list_stated_originals(transaction, search.debtor);
-    if search.list_elements(ledger).await? == [IdElement::EndToEndId] {
-        let id = references.derive_id(IdElement::EndToEndId);
-        originals.extend(id.map(|id| (Some(search.debtor), id)));
+    if let Some(id) = references.derive_id(IdElement::EndToEndId)
+        && search.list_elements(ledger).await? == [IdElement::EndToEndId]
+    {
+        let mut entries = candidates.iter().map(|entry| entry.get_entry());
+        let has_record = entries.any(|entry| entry.instruction.id == id && entry.is_record());
+        originals.push((Some(search.debtor), if has_record { derive_fallback_id(id) } else { id }));
     }
     originals.retain(|(_, id)| !used_ids.contains(id));
     write_closures(ledger, transaction, payment, &originals).await

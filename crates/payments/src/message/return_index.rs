@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use futures_util::future::{try_join, try_join_all};
 use pelham_client::Transfer;
-use pelham_iso20022::{IdElement, OriginalPayment, References, Transaction, derive_custom_id};
+use pelham_iso20022::{BankReferences, OriginalPayment, References, Transaction, derive_custom_id};
 use pelham_types::{AccountId, Entry, OPERATOR, TransferId};
 
 use crate::ledger::{Ledger, Unavailable, encode_value};
@@ -17,16 +17,39 @@ use crate::ledger::{Ledger, Unavailable, encode_value};
 /// The first byte of an index entry's payload.
 const FORMAT_VERSION: u8 = 3;
 
-/// Commits the index entries of `transaction`, unless it names the returned entry by its `UETR`.
+/// What the index holds under the names in a status request.
+#[derive(Default)]
+pub(super) struct IndexedPayments {
+    /// The first payment of each name.
+    pub ids: Vec<TransferId>,
+    /// The payments of the names that are not shared.
+    unshared_ids: Vec<TransferId>,
+    pub has_shared_name: bool,
+    has_shared_pair: bool,
+}
+
+impl IndexedPayments {
+    /// Returns whether no return of a payment outside `ids` can match `subject`, as `found` does.
+    pub fn is_complete(&self, subject: &OriginalPayment, found: &BankReferences) -> bool {
+        let References { transaction_id, instruction_id, uetr, .. } = &subject.references;
+        let states_pair = subject.message_id.is_some()
+            && found.return_id.is_some()
+            && [transaction_id, instruction_id].contains(&&found.return_id);
+        let payment_id = found.original_id.as_ref().and_then(|text| text.parse().ok());
+        uetr.is_some()
+            || payment_id.is_some_and(|id| self.unshared_ids.contains(&id))
+            // Release 0.3.0 wrote no entry for a pair.
+            || (states_pair && !self.has_shared_pair)
+    }
+}
+
+/// Commits the index entries of `transaction`.
 pub(super) async fn index_return(
     ledger: &Ledger<'_>,
     transaction: &Transaction,
     Entry { debtor, instruction, .. }: Entry,
 ) -> Result<(), Unavailable> {
     let references = &transaction.references;
-    if references.derive_id(IdElement::Uetr) == Some(instruction.id) {
-        return Ok(());
-    }
     let transfer = Transfer::new(OPERATOR, instruction.currency, 0)
         .with_payload(encode_value(FORMAT_VERSION, &instruction.id));
     let write_entry = |id| {
@@ -40,44 +63,49 @@ pub(super) async fn index_return(
             Ok(())
         }
     };
-    let ids = derive_index_ids(debtor, references, transaction.get_message_id());
+    let (mut ids, pair_ids) = derive_index_ids(debtor, references, transaction.get_message_id());
+    ids.extend(pair_ids);
     try_join_all(ids.into_iter().map(write_entry)).await.map(drop)
 }
 
-/// Returns the ids of the payments by `debtor` of which the member's return may be `subject`, and
-/// whether a name was skipped because it is shared.
+/// Returns payments by `debtor` of which the member's return may be `subject`.
 pub(super) async fn find_returned_ids(
     ledger: &Ledger<'_>,
     debtor: AccountId,
     OriginalPayment { references, message_id, .. }: &OriginalPayment,
-) -> Result<(Vec<TransferId>, bool), Unavailable> {
+) -> Result<IndexedPayments, Unavailable> {
     let read_entries =
         |id| try_join(ledger.find_entry(id, 0), ledger.find_entry(derive_shared_id(id), 0));
-    let index_ids = derive_index_ids(debtor, references, message_id.as_deref());
-    let (mut ids, mut has_shared_name) = (Vec::new(), false);
-    for (entry, marker) in try_join_all(index_ids.into_iter().map(read_entries)).await? {
-        has_shared_name |= marker.is_some();
-        if let (Some(entry), None) = (entry, marker) {
-            ids.extend(ledger.fetch_value::<TransferId>(&entry, FORMAT_VERSION).await?);
-        }
+    let (name_ids, pair_ids) = derive_index_ids(debtor, references, message_id.as_deref());
+    let index_ids = Vec::from_iter(name_ids.union(&pair_ids).copied());
+    let results = try_join_all(index_ids.iter().copied().map(read_entries)).await?;
+    let mut payments = IndexedPayments::default();
+    for (index_id, (entry, marker)) in index_ids.iter().zip(results) {
+        payments.has_shared_name |= marker.is_some();
+        payments.has_shared_pair |= marker.is_some() && pair_ids.contains(index_id);
+        let Some(entry) = entry else { continue };
+        let id = ledger.fetch_value::<TransferId>(&entry, FORMAT_VERSION).await?;
+        payments.ids.extend(id);
+        payments.unshared_ids.extend(id.filter(|_| marker.is_none()));
     }
-    Ok((ids, has_shared_name))
+    Ok(payments)
 }
 
-/// A name is a `RtrId`, a `MsgId` or both. Either message may omit `OrgnlEndToEndId`, so a single
-/// name has an id with it and one without it.
+/// Returns the ids of the single names, a `RtrId` or a `MsgId`, and those of their pairs. Either
+/// message may omit `OrgnlEndToEndId`, so a single name has an id with it and one without it.
 fn derive_index_ids(
     debtor: AccountId,
     References { transaction_id, instruction_id, end_to_end_id, .. }: &References,
     message_id: Option<&str>,
-) -> BTreeSet<TransferId> {
+) -> (BTreeSet<TransferId>, BTreeSet<TransferId>) {
     let return_ids = [transaction_id, instruction_id].into_iter().filter_map(Option::as_deref);
     let names = return_ids.clone().chain(message_id);
     let keys = names.flat_map(|name| [(name, end_to_end_id.as_deref()), (name, None)]);
     let pairs = return_ids.filter_map(|return_id| Some((debtor, return_id, message_id?)));
-    keys.map(|key| derive_custom_id("pelham/return/index", &(debtor, key)))
-        .chain(pairs.map(|key| derive_custom_id("pelham/return/index/message", &key)))
-        .collect()
+    (
+        keys.map(|key| derive_custom_id("pelham/return/index", &(debtor, key))).collect(),
+        pairs.map(|key| derive_custom_id("pelham/return/index/message", &key)).collect(),
+    )
 }
 
 fn derive_shared_id(index_id: TransferId) -> TransferId {

@@ -81,9 +81,13 @@ impl PreparedQuery {
         let mut found = self.list_returns(ledger, self.list_stated_payments(ledger).await?).await?;
         let mut has_shared_name = false;
         if found.is_empty() {
-            let payment_ids;
-            (payment_ids, has_shared_name) = find_returned_ids(ledger, debtor, original).await?;
-            found = self.list_returns(ledger, payment_ids).await?;
+            let payments = find_returned_ids(ledger, debtor, original).await?;
+            has_shared_name = payments.has_shared_name;
+            found = self.list_returns(ledger, payments.ids.clone()).await?;
+            if matches!(&found[..], [(_, only)] if !payments.is_complete(original, &only.references))
+            {
+                found.clear();
+            }
         }
         let detail = match found.len() {
             0 if has_shared_name => {

@@ -75,12 +75,12 @@ impl Input {
     }
 
     /// Returns the id of each payment that would be sent, and its line in a CSV file. That of a credit
-    /// transfer follows from its first element.
+    /// transfer follows from its `UETR`, or else its `TxId`.
     fn iter_ids(&self) -> IdIterator<'_> {
         match &self.content {
             Content::Table(file) => Box::new(file.iter_ids().map(add_line)),
             Content::Message(message) => {
-                Box::new(message.list_transfers().into_iter().map(|item| Ok((item.id, None))))
+                Box::new(message.list_stated_ids().into_iter().map(|id| Ok((id, None))))
             }
         }
     }
