@@ -19,4 +19,5 @@ Each late run of 99a9f91 was its machine's first, so the table shows no gain. Th
 The benchmark uses the client library, so these runs omit the marker in each bundle of a command or a connector.
 
 That marker broke two checks, which counted every entry as a transfer: the metrics test, and the black-box check's streams, authenticity and outcomes. The black-box check now omits
-an entry that no client submitted only if it is a record with the amount 0, and was not settled. No second person has checked that change.
+an entry that no client submitted only if it is a rejected record with the amount 0, no payload, and a UUIDv7 or one of the eight ids of an upgrade.
+A model tester checked the first version, which checked neither the payload nor the id, and found that it could hide a forged record that uses up a bank's id. The mutation `forged record` now shows that it cannot, unless that id is a UUIDv7. The number of markers is not checked.

@@ -3,9 +3,11 @@
 import copy
 from collections.abc import Iterator
 from dataclasses import replace
+from uuid import NAMESPACE_URL, uuid5
 
 import cluster_checks as checks
 from cluster_checks import Check
+from ledger_model import OPERATOR
 from record import Block, ConnectorAnswer, Entry, Record, Submission
 
 
@@ -36,6 +38,10 @@ def mutate_ledger(record: Record) -> Iterator[tuple[Check, str, Record]]:
     yield checks.check_uniqueness, "second entry", replace_last_entry(record, entry, moved)
     forged = replace(entry, instruction=replace(entry.instruction, payload_length=7))
     yield checks.check_authenticity, "forged entry", replace_last_entry(record, forged)
+    derived_id = str(uuid5(NAMESPACE_URL, "INV-1"))
+    item = replace(entry.instruction, id=derived_id, creditor=OPERATOR, amount=0, payload_length=0)
+    forged = replace(entry, instruction=item, outcome="unknown_creditor")
+    yield checks.check_authenticity, "forged record", replace_last_entry(record, entry, forged)
     lost_operation = replace(record, operation_count=record.operation_count + 1)
     yield checks.check_authenticity, "lost operation", lost_operation
     for outcome in {"settled", "insufficient_funds"} - {entry.outcome}:

@@ -2,12 +2,16 @@
 
 from dataclasses import dataclass, field
 from typing import Any
+from uuid import UUID
 
 from ledger_model import OPERATOR, Account, Instruction, TransferKey
+from upgrade_records import UPGRADE_RECORD_IDS
 
 JsonObject = dict[str, Any]
 
 CURRENCY_EXPONENTS = {"EUR": 2, "GBP": 2, "JPY": 0, "USD": 2}
+# An id that is derived from a bank's text has another version.
+MARKER_UUID_VERSION = 7
 # The genesis lacks it.
 ADDED_CURRENCY = "CHF"
 ALL_CURRENCY_EXPONENTS = CURRENCY_EXPONENTS | {ADDED_CURRENCY: 2}
@@ -27,8 +31,10 @@ class Entry:
     @property
     def has_marker_values(self) -> bool:
         item = self.instruction
-        is_record = (item.creditor, item.amount) == (OPERATOR, 0)
-        return is_record and self.outcome in ("unknown_creditor", "expired")
+        is_record = (item.creditor, item.amount, item.payload_length) == (OPERATOR, 0, 0)
+        is_rejected = self.outcome in ("unknown_creditor", "expired")
+        is_random = UUID(item.id).version == MARKER_UUID_VERSION
+        return is_record and is_rejected and (is_random or item.id in UPGRADE_RECORD_IDS)
 
 
 @dataclass(frozen=True)
@@ -179,7 +185,7 @@ class Record:
         return {entry.instruction.key: entry for entry in self.list_entries()}
 
     def list_transfer_entries(self) -> list[Entry]:
-        """Omits the marker with which a command or a connector starts each bundle."""
+        """Omits the marker that starts each bundle, and the records of an upgrade."""
         keys = {submission.instruction.key for submission in self.submissions}
         return [
             entry
