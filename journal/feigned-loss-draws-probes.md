@@ -26,3 +26,4 @@ It now counts both kinds of packet. It allows no repeat, where it had allowed on
 
 A second model reviewer found that replacement stricter on repeats, but **weaker on heartbeats**: it passed 8 a second, where the old test allowed 5. The test now runs 50 times, keeps both assertions in each, and allows 5 a second over all.
 In 200 runs it counted 210 to 232 of the permitted 250.
+A third model reviewer noted that the first test allowed 5 in each run, where 5 is now the mean of 50. It accepted that, because the interval is random on purpose.

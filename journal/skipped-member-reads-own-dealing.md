@@ -1,12 +1,16 @@
-# A skipped member whose dealing was only late cannot finish (open)
+# A skipped member whose dealing was only late could not finish
 
 **Found by** a model tester, with the reproduction script `late_ceremony_member_cannot_finish`.
 
-**How it shows.** The others finish without the member. Its own run then says that all of them are excluded, for ever. No secret is revealed, and the network works, but that validator counts toward f + k until it is replaced.
+**How it showed.** The others finished without the member. Its own run then said that all of them were excluded, for ever, and its validator counted toward f + k. A late answer did the same.
 
-**Cause.** `rsync --ignore-existing` keeps the member's own dealing in place of the absence marker. The member includes that dealing, and saves a result that the exchange can no longer change.
+**Cause.** `rsync --ignore-existing` keeps the member's own dealing in place of the absence marker. The member included that dealing, and saved a result that the exchange could no longer change.
 
-**Not fixed.** `--without` does not say at which step a member was skipped, and it may have run without that option. It would have to discard a saved step once the others' verdicts contradict it,
-but [saved steps](ceremony-exclusion.md) are what keeps a member from contradicting itself and disclosing a share. That was not attempted. The manual now says how to avoid it.
+**Fix.** If a member that `--without` names cannot finish, it replays the exchange with itself absent from the dealings, and then from the answers. No other step determines the key.
+It installs the result only if every remaining member has confirmed that network id, like any late member.
 
-**Test.** `known_issue_member_that_has_read_its_own_skipped_dealing_cannot_finish` is expected to fail.
+Discarding a [saved step](ceremony-exclusion.md) was rejected, because those keep a member from contradicting itself and disclosing a share. A replay changes none, and signs only a confirmation, if the member has none yet.
+
+**Tests.** `member_that_has_read_its_own_skipped_dealing_finishes_without_signing_again` and `member_that_has_read_its_own_skipped_answer_finishes` failed before. The first has the steps of the script, which was lost.
+
+**Cost.** A replay saves nothing, so an excluded member that waits computes its share again in each poll.

@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 
 use pelham_config::{load_secret, save_secret};
-use pelham_crypto::threshold::SignatureShare;
+use pelham_crypto::threshold::{SecretShare, SignatureShare};
 use pelham_types::{Genesis, ValidatorIndex, ValidatorKeys};
 use rand::Rng;
 use zeroize::Zeroizing;
 
-use crate::directory::{MemberKeys, PrivateDirectory, load_or_create_secret};
+use crate::directory::{MAX_SAVED_FILE_BYTES, MemberKeys, PrivateDirectory, load_or_create_secret};
 use crate::dkg::Outcome;
 use crate::exchange::{Exchange, Slot};
 use crate::files::{allow_missing, load_json, save_json};
@@ -21,9 +21,6 @@ use crate::validation::{
     check_dealings,
 };
 use crate::{CeremonyError, Misbehavior};
-
-/// The member's own saved files are as large as the plan makes them.
-const MAX_SAVED_FILE_BYTES: u64 = u64::MAX;
 
 /// Why an attempt has no genesis yet.
 pub enum Interruption {
@@ -44,6 +41,9 @@ pub struct Attempt<'a> {
     agreed_exclusions: &'a [ValidatorIndex],
     /// The private directory of this attempt.
     path: PathBuf,
+    /// The step in which a replay treats this member as absent. A replay publishes nothing, and
+    /// neither reads nor writes the saved results of steps.
+    skipped_step: Option<&'static str>,
     pub keys: MemberKeys,
     pub participant: Participant<'a>,
 }
@@ -67,13 +67,53 @@ impl<'a> Attempt<'a> {
             exchange,
             agreed_exclusions,
             path,
+            skipped_step: None,
             keys,
             participant: Participant { plan, index, seed },
         })
     }
 
     /// Returns the genesis and the validator's keys once all remaining members have confirmed it.
-    pub fn advance_steps(self) -> Result<(Genesis, ValidatorKeys), Interruption> {
+    pub fn advance_steps(mut self) -> Result<(Genesis, ValidatorKeys), Interruption> {
+        let (genesis, share) = self.run_steps().or_else(|cause| self.replay_steps(cause))?;
+        let MemberKeys { identity, ring } = self.keys;
+        Ok((genesis, ValidatorKeys { index: self.participant.index, identity, ring, share }))
+    }
+
+    /// Finishes for an excluded member whose exchange has its own late message in place of the
+    /// absence marker, so that its key includes a polynomial which the other members have omitted.
+    /// Returns `cause` if that does not explain the interruption.
+    fn replay_steps(
+        &mut self,
+        cause: Interruption,
+    ) -> Result<(Genesis, SecretShare), Interruption> {
+        let own_index = self.participant.index;
+        if !self.agreed_exclusions.contains(&own_index) {
+            return Err(cause);
+        }
+        let mut interruption = cause;
+        // Only the authors of these steps determine the key.
+        for step in [Dealing::STEP, Answer::STEP] {
+            self.skipped_step = Some(step);
+            match self.run_steps() {
+                Ok((genesis, share)) => {
+                    let network_id = genesis.compute_network_id();
+                    self.load_or_create_message(|| Ok(Confirmation { network_id }))?;
+                    return Ok((genesis, share));
+                }
+                Err(Interruption::Waiting { step, missing_members })
+                    if matches!(interruption, Interruption::Failed(_))
+                        && !missing_members.contains(&own_index) =>
+                {
+                    interruption = Interruption::Waiting { step, missing_members };
+                }
+                Err(_) => {}
+            }
+        }
+        Err(interruption)
+    }
+
+    fn run_steps(&self) -> Result<(Genesis, SecretShare), Interruption> {
         let (participant, plan) = (&self.participant, &self.exchange.plan);
         let commitments = self.run_step(
             Vec::from_iter(plan.bounds.iter_members()),
@@ -100,9 +140,7 @@ impl<'a> Attempt<'a> {
             || Ok(Confirmation { network_id }),
             |confirmations| Ok(check_confirmations(network_id, confirmations)),
         )?;
-
-        let MemberKeys { identity, ring } = self.keys;
-        Ok((genesis, ValidatorKeys { index: self.participant.index, identity, ring, share }))
+        Ok((genesis, share))
     }
 
     fn exchange_verdicts(
@@ -161,6 +199,9 @@ impl<'a> Attempt<'a> {
         dealings: &Messages<Dealing>,
         answers: Option<&Messages<Answer>>,
     ) -> Result<Result<Outcome, Vec<ValidatorIndex>>, CeremonyError> {
+        if self.skipped_step.is_some() {
+            return self.participant.compute_outcome(commitments, dealings, answers);
+        }
         let path = self.path.join(answers.map_or("outcome.key", |_| "answered-outcome.key"));
         if let Some(outcome) = allow_missing(load_secret(&path))? {
             return Ok(Ok(outcome));
@@ -190,17 +231,33 @@ impl<'a> Attempt<'a> {
         create_body: impl FnOnce() -> Result<B, CeremonyError>,
         find_faults: impl FnOnce(&Messages<B>) -> Result<Faults, CeremonyError>,
     ) -> Result<Messages<B>, Interruption> {
-        let Participant { plan, index: own_index, .. } = self.participant;
-        self.exchange.publish_message(own_index, &self.load_or_create_message(create_body)?)?;
+        if self.skipped_step.is_some() {
+            return self.collect_messages(authors, find_faults);
+        }
+        let message = self.load_or_create_message(create_body)?;
+        self.exchange.publish_message(self.participant.index, &message)?;
 
         let saved_path = self.path.join(format!("{}.json", B::STEP));
         if let Some(messages) = allow_missing(load_json(&saved_path, MAX_SAVED_FILE_BYTES))? {
             return Ok(messages);
         }
+        let messages = self.collect_messages(authors, find_faults)?;
+        save_json(&saved_path, &messages)?;
+        Ok(messages)
+    }
+
+    /// Reads the messages of `authors`, and removes those of the faulty ones if that is agreed.
+    fn collect_messages<B: Body>(
+        &self,
+        authors: Vec<ValidatorIndex>,
+        find_faults: impl FnOnce(&Messages<B>) -> Result<Faults, CeremonyError>,
+    ) -> Result<Messages<B>, Interruption> {
+        let Participant { plan, index: own_index, .. } = self.participant;
         let mut messages = Messages(vec![None; plan.bounds.validator_count]);
         let (mut faults, mut missing_members) = (Faults::new(), Vec::new());
         for author in authors {
-            match self.exchange.load_slot(author)? {
+            let is_skipped = author == own_index && self.skipped_step == Some(B::STEP);
+            match if is_skipped { Slot::Absent } else { self.exchange.load_slot(author)? } {
                 Slot::Message(message) => messages.0[usize::from(author)] = Some(message),
                 Slot::Absent => drop(faults.insert(author, Misbehavior::Absent)),
                 Slot::Empty => missing_members.push(author),
@@ -216,7 +273,6 @@ impl<'a> Attempt<'a> {
         if !faults.is_empty() {
             return Err(plan.report_faults(faults, self.agreed_exclusions).into());
         }
-        save_json(&saved_path, &messages)?;
         Ok(messages)
     }
 
@@ -224,13 +280,12 @@ impl<'a> Attempt<'a> {
         &self,
         create_body: impl FnOnce() -> Result<B, CeremonyError>,
     ) -> Result<Signed<B>, CeremonyError> {
-        let path = self.directory.get_sent_path::<B>(&self.exchange.plan.hash);
-        if let Some(message) = allow_missing(load_json(&path, MAX_SAVED_FILE_BYTES))? {
+        let Participant { plan, index, .. } = self.participant;
+        if let Some(message) = self.directory.load_sent_message(&plan.hash)? {
             return Ok(message);
         }
-        let Participant { plan, index, .. } = self.participant;
         let message = Signed::new(create_body()?, plan, index, &self.keys.identity);
-        save_json(&path, &message)?;
+        save_json(&self.directory.get_sent_path::<B>(&plan.hash), &message)?;
         Ok(message)
     }
 }

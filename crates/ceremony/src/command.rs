@@ -13,7 +13,7 @@ use crate::attempt::{Attempt, Interruption};
 use crate::card::Profile;
 use crate::directory::PrivateDirectory;
 use crate::exchange::{Exchange, Slot};
-use crate::files::{MAX_FOREIGN_FILE_BYTES, allow_missing, load_json};
+use crate::files::{MAX_FOREIGN_FILE_BYTES, load_json};
 use crate::message::{Acceptance, Answer, Body, Commitment, Confirmation, Dealing, Verdict};
 use crate::plan::{CheckedPlan, CommitteeKeys, Plan};
 use crate::{CeremonyError, Report, load_operator_key, policy};
@@ -278,18 +278,40 @@ fn advance_member(
             Err(Interruption::Failed(error)) => return Err(error),
         }
     }
-    // Another member may still lack the confirmation.
-    let sent_path = directory.get_sent_path::<Confirmation>(&exchange.plan.hash);
-    let confirmation = allow_missing(load_json(&sent_path, MAX_FOREIGN_FILE_BYTES))?;
-    let confirmation =
-        confirmation.ok_or_else(|| CeremonyError::AlreadyExists(genesis_file.clone()))?;
-    exchange
-        .publish_message::<Confirmation>(directory.load_validator_keys()?.index, &confirmation)?;
+    republish_messages(directory, exchange)?;
     let report = verify_genesis(&genesis_file, exchange, without)?;
     if matches!(report, Report::Confirmed { .. }) {
         directory.remove_pending_secrets()?;
     }
     Ok(report)
+}
+
+/// Publishes an installed member's messages again, because another member may still lack them.
+fn republish_messages(
+    directory: &PrivateDirectory,
+    exchange: &Exchange,
+) -> Result<(), CeremonyError> {
+    let plan = &exchange.plan;
+    let confirmation = directory.load_sent_message::<Confirmation>(&plan.hash)?;
+    // The signature identifies the member, because `validator.key` is erased once it is installed.
+    let index = confirmation
+        .and_then(|message| plan.bounds.iter_members().find(|x| message.is_signed_by(plan, *x)))
+        .ok_or_else(|| CeremonyError::AlreadyExists(directory.get_genesis_path()))?;
+    republish_message::<Commitment>(directory, exchange, index)?;
+    republish_message::<Dealing>(directory, exchange, index)?;
+    republish_message::<Verdict>(directory, exchange, index)?;
+    republish_message::<Answer>(directory, exchange, index)?;
+    republish_message::<Acceptance>(directory, exchange, index)?;
+    republish_message::<Confirmation>(directory, exchange, index)
+}
+
+fn republish_message<B: Body>(
+    directory: &PrivateDirectory,
+    exchange: &Exchange,
+    author: ValidatorIndex,
+) -> Result<(), CeremonyError> {
+    let message = directory.load_sent_message::<B>(&exchange.plan.hash)?;
+    message.map_or(Ok(()), |message| exchange.publish_message(author, &message))
 }
 
 /// The network id omits addresses and timing, so this compares those with the plan.

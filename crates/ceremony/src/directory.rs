@@ -20,14 +20,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::CeremonyError;
 use crate::card::{MemberCard, OperatorCard, Profile};
-use crate::files::{allow_missing, save_json};
-use crate::message::Body;
+use crate::files::{allow_missing, load_json, save_json};
+use crate::message::{Body, Signed};
 
 const GENESIS_NAME: &str = "genesis.json";
 const VALIDATOR_KEY_NAME: &str = "validator.key";
 const DATA_NAME: &str = "data";
 /// Holds every secret that is needed only until the installation, which deletes it.
 const PENDING_NAME: &str = "pending";
+/// The member's own saved files are as large as the plan makes them.
+pub const MAX_SAVED_FILE_BYTES: u64 = u64::MAX;
 
 /// A validator's keys before it has an index and a share.
 #[derive(Serialize, Deserialize)]
@@ -79,8 +81,11 @@ impl PrivateDirectory {
         self.path.join("sent").join(plan_hash.to_string()).join(format!("{}.json", B::STEP))
     }
 
-    pub fn load_validator_keys(&self) -> Result<ValidatorKeys, ConfigError> {
-        load_secret(&self.path.join(VALIDATOR_KEY_NAME))
+    pub fn load_sent_message<B: Body>(
+        &self,
+        plan_hash: &Digest,
+    ) -> Result<Option<Signed<B>>, ConfigError> {
+        allow_missing(load_json(&self.get_sent_path::<B>(plan_hash), MAX_SAVED_FILE_BYTES))
     }
 
     pub fn get_member_keys_path(&self) -> PathBuf {

@@ -105,6 +105,21 @@ fn ceremony_resumes_after_loss_of_all_exchanged_messages() {
 }
 
 #[test]
+fn finished_member_restores_all_of_its_messages_without_its_key_file() {
+    let fixture = Fixture::new();
+    let network_id = fixture.complete_ceremony();
+    fs::remove_file(fixture.get_path("3/validator.key")).unwrap();
+    let paths = ["commitment", "dealing", "verdict", "confirmation"]
+        .map(|step| fixture.get_path(format!("exchange/{step}/3.json")));
+    let read_messages = || paths.each_ref().map(|path| fs::read(path).ok());
+    let expected = read_messages();
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    let report = fixture.run_member(3).unwrap();
+    assert!(matches!(report, Report::Confirmed { network_id: id, .. } if id == network_id));
+    assert_eq!(read_messages(), expected);
+}
+
+#[test]
 fn finished_member_never_gets_a_second_first_log() {
     let mut fixture = Fixture::new();
     fixture.complete_ceremony();

@@ -5,8 +5,8 @@ use std::fs;
 
 use super::faults::replace_message;
 use super::{Fixture, assert_error};
-use crate::Report;
 use crate::message::{Commitment, Dealing, Verdict};
+use crate::{CeremonyError, Report};
 
 /// Runs `members` twice in turn, so that each of them publishes its next message.
 fn run_members(fixture: &Fixture, members: impl Iterator<Item = u16> + Clone, options: &str) {
@@ -61,22 +61,53 @@ fn member_that_was_absent_after_its_commitment_joins_later() {
     assert_eq!(fixture.complete_without(&[5, 0, 1, 2], "5").id, network.id);
 }
 
-/// The member's copy of the exchange keeps its own dealing in place of the absence marker.
+/// Lets member 5 publish its skipped message of `step` in place of the absence marker, as its own
+/// copy of the exchange does, and returns the result of its run.
+fn run_late_member(fixture: &Fixture, step: &str, options: &str) -> Result<Report, CeremonyError> {
+    fs::remove_file(fixture.get_path(format!("exchange/{step}/5.json"))).unwrap();
+    fixture.run_with_plan(&format!("run --directory ROOT/5 {options}"))
+}
+
 #[test]
-#[should_panic(expected = "the late member cannot finish")]
-fn known_issue_member_that_has_read_its_own_skipped_dealing_cannot_finish() {
+fn member_that_has_read_its_own_skipped_dealing_finishes_without_signing_again() {
     let fixture = Fixture::new();
     fixture.run_member(5).unwrap();
     run_members(&fixture, 0..5, "");
-    let (path, copy_path) =
-        (fixture.get_path("exchange/dealing/5.json"), fixture.get_path("marker.json"));
     fixture.run_with_plan("skip --step dealing --without 5").unwrap();
-    fixture.complete_without(&[0, 1, 2, 3, 4], "5");
-    fs::rename(&path, &copy_path).unwrap();
-    run_members(&fixture, 5..6, "--without 5");
-    fs::rename(&copy_path, &path).unwrap();
-    let result = fixture.run_with_plan("run --directory ROOT/5 --without 5");
-    assert!(result.is_ok(), "the late member cannot finish: {result:?}");
+    let network = fixture.complete_without(&[0, 1, 2, 3, 4], "5");
+    assert_error(run_late_member(&fixture, "dealing", ""), "5 members are excluded");
+    let read_verdict = || fs::read(fixture.get_path("exchange/verdict/5.json")).unwrap();
+    let verdict = read_verdict();
+
+    // It installs nothing until all other members have confirmed.
+    fs::remove_file(fixture.get_path("exchange/confirmation/4.json")).unwrap();
+    assert_eq!(
+        fixture.run_with_plan("run --directory ROOT/5 --without 5").unwrap(),
+        Report::Waiting { step: "confirmation", missing_members: vec![ValidatorIndex(4)] }
+    );
+    assert!(!fixture.get_path("5/validator.key").exists());
+    assert_eq!(fixture.complete_without(&[5, 4, 0, 1], "5").id, network.id);
+    assert_eq!(read_verdict(), verdict);
+}
+
+#[test]
+fn member_that_has_read_its_own_skipped_answer_finishes() {
+    let fixture = Fixture::new();
+    for index in (0..6).chain([0]) {
+        fixture.run_member(index).unwrap();
+    }
+    // An invalid share makes member 1 accuse member 0.
+    replace_message(&fixture, ValidatorIndex(0), |dealing: &mut Dealing, _, _| {
+        dealing.shares[1] = None
+    });
+    for index in (1..6).chain(0..5) {
+        fixture.run_member(index).unwrap();
+    }
+    let skipped = fixture.run_with_plan("skip --step answer --without 5").unwrap();
+    assert_eq!(skipped, Report::Skipped { marked_members: vec![ValidatorIndex(5)] });
+    let network = fixture.complete_without(&[0, 1, 2, 3, 4], "5");
+    assert_error(run_late_member(&fixture, "answer", ""), "5 members are excluded");
+    assert_eq!(fixture.complete_without(&[5, 0, 1, 2], "5").id, network.id);
 }
 
 #[test]
