@@ -19,4 +19,4 @@ A plain repeat is never disseminated, so its marker gets no entry. The ledger's 
 **Tests.** `gateway/tests/service/markers.rs` and `of_overlapping_submissions_exactly_one_reports_a_new_payment`.
 
 **Cost.** One entry for each bundle of a command or a connector: 0.4% for full bundles, and 100% for lone payments. Blocks list the markers, and rate limits count them. The library's other methods send none.
-An overlapping repeat waits for a look-up. Two operators who submit one approved proposal at once still both see it as new, because it is one signed bundle.
+An overlapping repeat waits for a look-up. Approved funding has [its own marker](overlapping-approvals.md).

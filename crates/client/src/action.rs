@@ -4,7 +4,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use pelham_types::{
-    ProposedAction, TransferId, ValidatorIndex,
+    Instruction, ProposedAction, TransferId, ValidatorIndex,
     client_protocol::{ClientRequest, ServerMessage},
     wire,
 };
@@ -24,6 +24,7 @@ pub(crate) async fn submit_action(
     endpoint: &Endpoint,
     reader: &Arc<Reader>,
     action: &ProposedAction,
+    marker: Option<Instruction>,
 ) -> TransferResult {
     let id = action.to_instruction().id;
     let wait_for_entry = async {
@@ -35,7 +36,7 @@ pub(crate) async fn submit_action(
                 entry = &mut lookup => return entry,
                 Some(result) = attempts.next() => if let Some(entry) = result { return entry },
                 _ = hedge_timer.tick() => attempts.extend(
-                    gateways.next().map(|gateway| send_bundle(endpoint, gateway, action, id)),
+                    gateways.next().map(|gateway| send_bundle(endpoint, gateway, action, marker, id)),
                 ),
             }
         }
@@ -65,13 +66,15 @@ async fn send_bundle(
     endpoint: &Endpoint,
     gateway: ValidatorIndex,
     action: &ProposedAction,
+    marker: Option<Instruction>,
     id: TransferId,
 ) -> Option<CertifiedEntry> {
     let exchange = async {
         let (mut reader, mut writer) = endpoint.connect(gateway).await.ok()?;
         // The key may have been replaced since an earlier attempt.
         let key = &endpoint.get_credentials().key;
-        let (bundle, payloads) = action.sign_bundle(&endpoint.network, endpoint.member, key);
+        let (bundle, payloads) =
+            action.sign_marked_bundle(&endpoint.network, endpoint.member, key, marker);
         let request = ClientRequest::Submit { bundle, payloads: payloads.into() };
         writer.write_message(&wire::encode_message(&(0u64, request))).await.ok()?;
         loop {
@@ -82,10 +85,13 @@ async fn send_bundle(
             }
         }
     };
-    let mut entries = timeout(ATTEMPT_TIMEOUT, exchange).await.ok()??;
+    let entries = timeout(ATTEMPT_TIMEOUT, exchange).await.ok()??;
     endpoint.verify_header(&entries.proof).await.ok()?;
-    let range = ProvedRange::new(&entries.proof, entries.ranges.pop()?).ok()?;
-    range
-        .select_entries(|entry| (entry.debtor, entry.instruction.id) == (endpoint.member, id))
-        .next()
+    // The marker's entry can be in a later range, if another bundle has made the action's.
+    entries.ranges.into_iter().take(2).find_map(|range| {
+        let range = ProvedRange::new(&entries.proof, range).ok()?;
+        range
+            .select_entries(|entry| (entry.debtor, entry.instruction.id) == (endpoint.member, id))
+            .next()
+    })
 }

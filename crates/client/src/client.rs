@@ -146,7 +146,19 @@ impl Client {
     /// Submits funding or a change with its approvals, and waits for its result. An action with
     /// too few approvals gets no entry, so its result is [`TransferResult::Unknown`].
     pub async fn submit_action(&self, action: &ProposedAction) -> TransferResult {
-        action::submit_action(&self.endpoint, &self.reader, action).await
+        action::submit_action(&self.endpoint, &self.reader, action, None).await
+    }
+
+    /// Like [`Self::submit_action`], but funding gets a marker, which is added to `markers` for
+    /// [`Self::is_own_entry`]. A change gets none.
+    pub async fn submit_marked_action(
+        &self,
+        action: &ProposedAction,
+        markers: &MarkerSet,
+    ) -> TransferResult {
+        let marker = action.generate_marker();
+        marker.inspect(|marker| markers.add_marker_id(marker.id, &action.to_instruction()));
+        action::submit_action(&self.endpoint, &self.reader, action, marker).await
     }
 
     /// Returns the member whose transfers this client signs.

@@ -163,7 +163,8 @@ impl Ledger {
         let (mut unauthorized_bundle_count, mut incomplete_bundles) = (0, BTreeSet::new());
         for (bundle_index, bundle) in bundles.enumerate() {
             let (debtor, is_expired) = (bundle.debtor, time_ms > bundle.expires_at_ms);
-            if self.configuration.check_authority(&self.network_id, bundle).is_err() {
+            if self.configuration.check_authority(&self.network_id, bundle, block_version).is_err()
+            {
                 unauthorized_bundle_count += 1;
                 if !self.configuration.has_revoked_signing_key(bundle) {
                     incomplete_bundles.insert(bundle_index);

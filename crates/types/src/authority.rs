@@ -13,10 +13,17 @@ use pelham_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Bundle, BundleError, Configuration, Instruction, OPERATOR, Operation};
+use crate::{
+    BlockVersion, Bundle, BundleError, Configuration, CurrencyCode, Instruction, OPERATOR,
+    Operation, TransferId,
+};
 
 /// The most current operator keys.
 pub const MAX_OPERATOR_KEYS: usize = 15;
+
+/// The first bytes of the id of a [funding marker](Instruction::generate_funding_marker). They have
+/// UUID version 8, so no derived or generated id has them.
+const FUNDING_MARKER_PREFIX: [u8; 8] = [0x4b, 0x9e, 0x27, 0xd3, 0x61, 0xfa, 0x8c, 0x05];
 
 /// The part of a [`Bundle`] that release 0.1.0 lacks.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -68,6 +75,40 @@ impl Approval {
     }
 }
 
+impl Instruction {
+    /// Returns a new *funding marker*: an alias that precedes approved funding in its bundle, so
+    /// that the submitter can tell its own entry from that of an overlapping submission.
+    ///
+    /// Approvals do not cover it. Its id is in a reserved range, so one operator cannot use it to
+    /// take the id of a pending proposal.
+    pub fn generate_funding_marker(currency: CurrencyCode) -> Self {
+        let mut id_bytes = TransferId::new_v4().into_bytes();
+        id_bytes[..FUNDING_MARKER_PREFIX.len()].copy_from_slice(&FUNDING_MARKER_PREFIX);
+        Self::new(TransferId::from_bytes(id_bytes), OPERATOR, currency, 0, &[])
+    }
+
+    /// Returns whether this is a funding marker in `currency`.
+    fn is_funding_marker(&self, currency: CurrencyCode) -> bool {
+        self.id.as_bytes().starts_with(&FUNDING_MARKER_PREFIX)
+            && *self == Self::new(self.id, OPERATOR, currency, 0, &[])
+    }
+}
+
+impl Bundle {
+    /// Returns the instructions that approvals must cover in a block of `block_version`.
+    fn get_approved_instructions(&self, block_version: BlockVersion) -> &[Instruction] {
+        match &self.instructions[..] {
+            [marker, funding]
+                if block_version >= BlockVersion::V3
+                    && marker.is_funding_marker(funding.currency) =>
+            {
+                &self.instructions[1..]
+            }
+            instructions => instructions,
+        }
+    }
+}
+
 impl Authority {
     /// Returns the weight of the approvals' signature checks and of the operation.
     pub(crate) fn get_weight(&self) -> u32 {
@@ -116,6 +157,7 @@ impl Configuration {
         &self,
         network_id: &Digest,
         bundle: &Bundle,
+        block_version: BlockVersion,
     ) -> Result<(), AuthorityError> {
         let key = self.get_current_signing_key(bundle).ok_or(AuthorityError::UnknownKey)?;
         if bundle.debtor != OPERATOR {
@@ -132,7 +174,7 @@ impl Configuration {
         let message = Approval::hash_content(
             network_id,
             bundle.expires_at_ms,
-            &bundle.instructions,
+            bundle.get_approved_instructions(block_version),
             bundle.get_operation().is_some(),
         );
         let is_approved = approvals.len() == required_count

@@ -107,12 +107,31 @@ impl ProposedAction {
         debtor: AccountId,
         key: &SigningKey,
     ) -> (Bundle, Vec<u8>) {
+        self.sign_marked_bundle(network, debtor, key, None)
+    }
+
+    /// Returns a new [marker](Instruction::generate_funding_marker), if the action is funding.
+    pub fn generate_marker(&self) -> Option<Instruction> {
+        match self.action {
+            Action::Fund { currency, .. } => Some(Instruction::generate_funding_marker(currency)),
+            Action::Change(_) => None,
+        }
+    }
+
+    /// Like [`Self::sign_bundle`], with a `marker` from [`Self::generate_marker`] before the action.
+    pub fn sign_marked_bundle(
+        &self,
+        network: &Network,
+        debtor: AccountId,
+        key: &SigningKey,
+        marker: Option<Instruction>,
+    ) -> (Bundle, Vec<u8>) {
         let operation = match &self.action {
             Action::Fund { .. } => None,
             Action::Change(operation) => Some(operation.clone()),
         };
         let payloads = self.build_payload();
-        let instructions = vec![self.to_instruction()];
+        let instructions = marker.into_iter().chain([self.to_instruction()]).collect();
         let mut bundle =
             Bundle::sign(network, debtor, key, self.expires_at_ms, instructions, &payloads);
         let approvals = self.approvals.clone();

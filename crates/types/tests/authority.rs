@@ -4,9 +4,10 @@
 
 use pelham_crypto::signature::{PublicKey, SigningKey};
 use pelham_types::{
-    AccountId, AccountStatus, Action, Bundle, BundleError, CurrencyCode, Digest, FaultBounds,
-    MemberIdentity, Network, OPERATOR, Operation, OperationContext, OperatorPolicy, ProposedAction,
-    Timing, development::DevelopmentNetwork, wire,
+    AccountId, AccountStatus, Action, BlockVersion, Bundle, BundleError, CurrencyCode, Digest,
+    FaultBounds, Instruction, MemberIdentity, Network, OPERATOR, Operation, OperationContext,
+    OperatorPolicy, ProposedAction, Timing, derive_transfer_id, development::DevelopmentNetwork,
+    wire,
 };
 
 fn create_key(seed: u8) -> SigningKey {
@@ -48,7 +49,10 @@ fn only_distinct_current_operators_who_signed_the_same_content_count() {
     let has_authority = |proposed: &ProposedAction, signer| {
         let (bundle, _) = proposed.sign_bundle(&network, OPERATOR, &create_key(signer));
         assert_eq!(wire::decode_message::<Bundle>(&wire::encode_message(&bundle)).unwrap(), bundle);
-        network.genesis_configuration.check_authority(&network.id, &bundle).is_ok()
+        network
+            .genesis_configuration
+            .check_authority(&network.id, &bundle, BlockVersion::CURRENT)
+            .is_ok()
     };
     for (signer, approvers, expected) in [
         (0, &[1, 2][..], true),
@@ -83,7 +87,10 @@ fn only_distinct_current_operators_who_signed_the_same_content_count() {
         vec![approved.to_instruction()],
         &[],
     );
-    network.genesis_configuration.check_authority(&network.id, &released).unwrap_err();
+    network
+        .genesis_configuration
+        .check_authority(&network.id, &released, BlockVersion::CURRENT)
+        .unwrap_err();
 }
 
 #[test]
@@ -105,9 +112,15 @@ fn an_operation_must_fit_its_debtor_and_its_instruction() {
     let mut proposed = propose_action(Action::Change(revoke_key(1)));
     [1, 2].map(create_key).iter().for_each(|key| proposed.add_approval(&network.id, key));
     let (mut bundle, _) = proposed.sign_bundle(&network, OPERATOR, &create_key(0));
-    network.genesis_configuration.check_authority(&network.id, &bundle).unwrap();
+    network
+        .genesis_configuration
+        .check_authority(&network.id, &bundle, BlockVersion::CURRENT)
+        .unwrap();
     bundle.authority.as_mut().unwrap().operation = None;
-    network.genesis_configuration.check_authority(&network.id, &bundle).unwrap_err();
+    network
+        .genesis_configuration
+        .check_authority(&network.id, &bundle, BlockVersion::CURRENT)
+        .unwrap_err();
 }
 
 #[test]
@@ -148,13 +161,27 @@ fn each_invalid_operation_names_its_reason() {
     }
 }
 
-/// See `journal/overlapping-approvals.md`.
 #[test]
-#[should_panic(expected = "no entry tells the two submissions apart")]
-fn known_issue_two_submissions_of_one_proposal_have_the_same_entries() {
+fn only_a_funding_marker_needs_no_approval() {
     let network = create_network();
-    let proposed = propose_funding(&network.id, &[0, 1, 2]);
-    let [first, second] =
-        [1, 2].map(|seed| proposed.sign_bundle(&network, OPERATOR, &create_key(seed)).0);
-    assert_ne!(first.instructions, second.instructions, "no entry tells the two submissions apart");
+    let proposed = propose_funding(&network.id, &[1, 2]);
+    let has_authority = |proposed: &ProposedAction, marker, block_version| {
+        let (bundle, _) =
+            proposed.sign_marked_bundle(&network, OPERATOR, &create_key(0), Some(marker));
+        network.genesis_configuration.check_authority(&network.id, &bundle, block_version).is_ok()
+    };
+    let marker = proposed.generate_marker().unwrap();
+    assert_ne!(Some(marker), proposed.generate_marker());
+    assert!(has_authority(&proposed, marker, BlockVersion::V3));
+    assert!(!has_authority(&proposed, marker, BlockVersion::V2));
+    assert!(!has_authority(&propose_funding(&network.id, &[1]), marker, BlockVersion::V3));
+    for altered in [
+        Instruction { id: derive_transfer_id("pending proposal"), ..marker },
+        Instruction { creditor: AccountId(1), ..marker },
+        Instruction { amount: 5, ..marker },
+        Instruction { currency: Instruction::GUARD_CURRENCY, ..marker },
+        Instruction { payload_length: 1, ..marker },
+    ] {
+        assert!(!has_authority(&proposed, altered, BlockVersion::V3), "{altered:?}");
+    }
 }

@@ -7,7 +7,7 @@ mod file;
 use std::{fmt, path::PathBuf};
 
 use anyhow::{anyhow, ensure};
-use pelham_client::{CertifiedEntry, Lookup, ReadOptions, TransferResult};
+use pelham_client::{CertifiedEntry, Lookup, MarkerSet, ReadOptions, TransferResult};
 use pelham_payments::settlement::accept_closed_id;
 use pelham_types::{
     Action, Height, Instruction, OPERATOR, Operation, OperationContext, Outcome, ProposedAction,
@@ -237,20 +237,17 @@ pub async fn submit_action(
     receipt_file: Option<&std::path::Path>,
 ) -> anyhow::Result<Exit> {
     receipt_file.map(files::check_writable).transpose()?;
-    let is_repeat = check_action(session, proposed).await?;
+    let has_outcome = check_action(session, proposed).await?;
     let description = describe_action(&proposed.action, session.get_configuration())?;
     let id = proposed.to_instruction().id;
     let spinner = start_spinner(format!("waiting for the outcome of {id}"));
-    let result = tokio::select! {
-        result = session.client.submit_action(proposed) => result,
-        () = wait_for_termination() => TransferResult::Unknown,
+    let (result, is_already_settled) = tokio::select! {
+        result = submit_and_classify(session, proposed, has_outcome) => result,
+        () = wait_for_termination() => (TransferResult::Unknown, false),
     };
     drop(spinner);
     let Action::Change(operation) = &proposed.action else {
-        let result = accept_closed_id(accept_encrypted_reference(proposed, result));
-        let is_settled = matches!(&result, TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Settled);
-        return Reporter { session, id, receipt_file }
-            .report_result(&result, is_repeat && is_settled);
+        return Reporter { session, id, receipt_file }.report_result(&result, is_already_settled);
     };
     let mut report =
         ChangeReport { outcome: "unknown", id, height: None, member: None, description };
@@ -277,6 +274,31 @@ pub async fn submit_action(
     let printed = session.output.print_value(&report);
     printed.and(saved.transpose()).map_err(|error| Exit::Unknown.wrap_error(error))?;
     Ok(exit)
+}
+
+/// Returns the result of `proposed`, and whether it is funding that another submission has settled.
+/// `has_outcome` tells whether its id had an outcome before this submission.
+async fn submit_and_classify(
+    session: &Session,
+    proposed: &ProposedAction,
+    has_outcome: bool,
+) -> (TransferResult, bool) {
+    let markers = MarkerSet::default();
+    let result = session.client.submit_marked_action(proposed, &markers).await;
+    let Action::Fund { .. } = proposed.action else { return (result, false) };
+    let result = accept_closed_id(accept_encrypted_reference(proposed, result));
+    match &result {
+        TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Settled => {
+            if has_outcome {
+                return (result, true);
+            }
+            match session.client.is_own_entry(entry, &markers).await {
+                Ok(is_own) => (result, !is_own),
+                Err(_) => (TransferResult::Unknown, false),
+            }
+        }
+        _ => (result, false),
+    }
 }
 
 /// Turns a conflict with the same funding, sent with its encrypted reference, into that outcome.

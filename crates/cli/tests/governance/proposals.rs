@@ -204,3 +204,32 @@ fn repeated_move_is_no_conflict_after_its_validator_has_left() {
     test.apply_change("committee change --remove 5 --byzantine-count 0");
     test.run_as(OPERATOR, change).expect_error(2, &format!("applied at height {height}"));
 }
+
+#[test]
+fn of_overlapping_approvals_exactly_one_reports_a_new_funding() {
+    let test = TestCluster::start();
+    test.require_two_operators();
+    for index in 0..4 {
+        let options = format!("--id deposit-{index} --proposal deposit-{index}.json");
+        test.run_as(OPERATOR, &format!("fund --member 1 --amount 5 --currency EUR {options}"))
+            .expect_exit(0);
+        let approval = format!("approve deposit-{index}.json");
+        test.run_json("second", &format!("{approval} --offline"), 0);
+        // Even runs with the same key are told apart.
+        let commands = [0, 1, 2].map(|copy| {
+            let name = format!("deposit-{index}-{copy}.json");
+            fs::copy(test.get_path(&format!("deposit-{index}.json")), test.get_path(&name))
+                .unwrap();
+            format!("approve {name}")
+        });
+        let reports = std::thread::scope(|scope| {
+            let runs = (commands.each_ref())
+                .map(|command| scope.spawn(|| test.run_json("second", command, 0)));
+            runs.map(|run| run.join().unwrap())
+        });
+        assert!(reports.iter().all(|report| report["outcome"] == "settled"), "{reports:?}");
+        let new_count = reports.iter().filter(|report| report["already_settled"] != true).count();
+        assert_eq!(new_count, 1, "{reports:?}");
+        assert_eq!(test.run_json("second", &approval, 0)["already_settled"], true);
+    }
+}

@@ -33,7 +33,11 @@ enum MarkerState {
 
 impl Marker {
     pub fn generate() -> Arc<Self> {
-        Arc::new(Self { id: TransferId::now_v7(), state: MarkerState::Absent(0).into() })
+        Self::new(TransferId::now_v7())
+    }
+
+    fn new(id: TransferId) -> Arc<Self> {
+        Arc::new(Self { id, state: MarkerState::Absent(0).into() })
     }
 
     /// `currency` is any other than that of guards.
@@ -59,6 +63,11 @@ impl Marker {
 }
 
 impl MarkerSet {
+    /// Adds the marker `id`, of a bundle in which it precedes `instruction`.
+    pub(crate) fn add_marker_id(&self, id: TransferId, instruction: &Instruction) {
+        self.add_marker(&Marker::new(id), instruction.payload_hash);
+    }
+
     pub(super) fn add_marker(&self, marker: &Arc<Marker>, payload_hash: Digest) {
         self.0.lock().push((Arc::clone(marker), payload_hash));
     }

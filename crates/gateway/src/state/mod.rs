@@ -24,8 +24,9 @@ use parking_lot::{Mutex, MutexGuard};
 use pelham_execution::Store;
 use pelham_flow::{DebtorShares, DefaultLimit, compute_bundle_cost};
 use pelham_types::{
-    AccountId, AccountStatus, AuthorityError, BATCH_WINDOW_ROUNDS, BatchId, Bundle, BundleError,
-    Configuration, Digest, EncodedBundle, HashedBatch, Network, Round, TransferId, ValidatorIndex,
+    AccountId, AccountStatus, AuthorityError, BATCH_WINDOW_ROUNDS, BatchId, BlockVersion, Bundle,
+    BundleError, Configuration, Digest, EncodedBundle, HashedBatch, Network, Round, TransferId,
+    ValidatorIndex,
     client_protocol::{Refusal, ServerMessage},
 };
 use tokio::sync::Semaphore;
@@ -218,7 +219,9 @@ impl<R: Recipient> GatewayState<R> {
             let checked_height = self.store.get_certified_height();
             // Peers rely on this check being no older than `checked_height`.
             let configuration = self.store.get_configuration();
-            configuration.check_authority(&self.network_id, &bundle).map_err(refuse_authority)?;
+            configuration
+                .check_authority(&self.network_id, &bundle, BlockVersion::CURRENT)
+                .map_err(refuse_authority)?;
             let found = self.find_entries(bundle.debtor, &ids)?;
             let (quota_id, weight) = (recipient.get_quota_id(), bundle.get_weight());
             if !found.is_empty() {
