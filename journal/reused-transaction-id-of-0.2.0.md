@@ -14,8 +14,10 @@ The same mistake was in the scan for large files: it omitted rejected transfers,
 ## A command with other values
 
 A model tester also paid 99.00 under the `TxId` of a 0.2.0 message of 100.00 (`released_transaction_id_is_no_conflict`), because an alias shows a `TxId` only to a transfer with the same values.
-A member with aliases now waits for the migration before any transfer whose id may be a `TxId`. Without `pelham migrate`, its first such payment takes that long and needs the archive.
-`a_command_pays_no_other_amount_under_the_transaction_id_of_a_message_of_0_2` failed before.
+
+**The attempt failed.** I made a member with aliases wait for the migration before any transfer whose id may be a `TxId`. A model tester showed the cost (`transfer_waits_for_archive_after_0_2`): no new id paid in an archive outage,
+and after 60,000 messages the first payment took about 3 minutes. That is worse than the bug, so I undid it. Only the payloads hold those `TxId`s, so nothing cheaper finds them, and `pelham migrate` closes the case.
+`known_issue_before_the_migration_a_command_pays_another_amount_under_a_transaction_id_of_0_2` shows it.
 
 ## Two payments that are now one
 

@@ -10,3 +10,5 @@ An unbounded chain would cost a bank with a constant `MsgId` one read for each e
 **Test.** `a_copy_of_the_other_type_pays_nothing_although_a_third_payment_has_its_content` and `a_copy_of_the_other_type_repeats_no_payment_of_0_3_that_shares_its_content` failed before the fix.
 
 **Cost.** One more look-up and record in that case. The migration of contents writes it for earlier payments, and reads one more record for each.
+
+**Wrong guess.** At first a refused copy recorded the second id too, and then stopped a distinct payment. A model tester showed that (`refused_copy_blocks_distinct_payment`), and `a_refused_copy_stops_no_other_payment_with_its_content` failed before.

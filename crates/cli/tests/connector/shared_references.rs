@@ -201,3 +201,18 @@ fn known_issue_a_resolution_closes_nothing_beside_a_possible_corrected_copy() {
     let message = build_reuse(2).replace("M-2", "M-1").replace("BKAB", "NONE");
     assert_eq!(resolve_message(&connector, &message), "RJCT AB03", "the resolution closed nothing");
 }
+
+#[test]
+fn a_refused_copy_stops_no_other_payment_with_its_content() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR --message-type pacs.008").expect_exit(0);
+    cluster.run_as(0, "register TxId --message-type pacs.009").expect_exit(0);
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [
+            (build_message(1, "TxId UETR"), "ACSC"),
+            (convert_to_pacs009(&build_message(1, "TxId")), "RJCT AM05 ORIGINAL-ACSC"),
+            (build_message(1, "UETR").replace("00000001", "00000002"), "ACSC"),
+        ],
+    );
+}

@@ -12,7 +12,7 @@ use pelham_iso20022::{IdElement, Payment, References, derive_custom_id};
 use pelham_types::{Outcome, TransferId};
 
 use super::{
-    Migration, finish_upgrade,
+    finish_upgrade,
     record::{Values, get_values},
     upgrade::count_transfers,
 };
@@ -186,10 +186,6 @@ pub(crate) async fn replace_aliased_ids(
         if has_marker[usize::from(transfer.id.get_version() == Some(uuid::Version::Sha1))] {
             replacements.push(replace_aliased_id(ledger, transfer));
         }
-    }
-    // An alias shows a `TxId` only to a transfer with the same values.
-    if !replacements.is_empty() {
-        Migration::References.finish_migration(ledger).await?;
     }
     try_join_all(replacements).await.map(drop)
 }

@@ -13,7 +13,7 @@ use std::{
 use futures_util::future::try_join_all;
 use pelham_client::CertifiedEntry;
 use pelham_iso20022::{camt053::Booking, derive_custom_id};
-use pelham_types::{BATCH_WINDOW_ROUNDS, Outcome};
+use pelham_types::{BATCH_WINDOW_ROUNDS, Outcome, TransferId};
 
 use super::{
     Identity, Record, fetch_record, finish_upgrade,
@@ -66,8 +66,7 @@ impl Migration {
         }
         finish_upgrade(ledger).await?;
         // A batch of an earlier release may be in flight. The marker gives all attempts the same end.
-        let start_id = derive_custom_id("pelham/migration/start", &());
-        let start = ledger.write_once(ledger.build_marker(start_id)).await?;
+        let start = ledger.write_once(ledger.build_marker(derive_start_id())).await?;
         let end = ScanEnd::OldReleases(start.get_cursor().height + BATCH_WINDOW_ROUNDS);
         scan_entries(ledger, Some(name), end, |entries| self.record_part(ledger, entries)).await?;
         ledger.write_once(ledger.build_marker(marker_id)).await.map(drop)
@@ -121,6 +120,11 @@ impl Settler {
             }
         }
     }
+}
+
+/// Returns the id of the marker that precedes the records of every migration.
+pub(super) fn derive_start_id() -> TransferId {
+    derive_custom_id("pelham/migration/start", &())
 }
 
 async fn record_spellings(

@@ -17,7 +17,8 @@ use tokio::sync::OnceCell;
 use super::{
     Migration, finish_upgrade,
     history::{History, has_released_messages, scan_or_assume_messages},
-    upgrade::has_first_release_messages,
+    migration::derive_start_id,
+    upgrade::{derive_messages_id, has_first_release_messages},
 };
 use crate::ledger::{Ledger, Unavailable};
 
@@ -52,7 +53,7 @@ pub(crate) struct Registration {
 /// What a process knows of the write-once entries.
 #[derive(Default)]
 pub(crate) struct Registry {
-    /// At most three for each member, and the own summaries.
+    /// At most three for each member, and those of [`Self::is_before_upgrade`].
     known_markers: Mutex<HashMap<(AccountId, TransferId), Marker>>,
     /// In the order of [`CREDIT_TRANSFER_TYPES`].
     own_registrations: [OnceCell<Registration>; 2],
@@ -199,10 +200,10 @@ impl Registry {
         if ledger.get_client().get_network().genesis.excludes_old_releases {
             return Ok(false);
         }
-        // No earlier release wrote a summary, and this one pays no message without one.
-        for summary in list_summaries(ledger).await? {
-            let marker =
-                self.find_marker(ledger, ledger.get_member(), derive_summary_id(summary)).await?;
+        // No earlier release wrote these markers, and one precedes each message or migration of this one.
+        let summary_ids = list_summaries(ledger).await?.into_iter().map(derive_summary_id);
+        for id in Vec::from_iter(summary_ids.chain([derive_start_id(), derive_messages_id()])) {
+            let marker = self.find_marker(ledger, ledger.get_member(), id).await?;
             if marker.is_some_and(|(_, location)| location < entry.get_cursor()) {
                 return Ok(false);
             }

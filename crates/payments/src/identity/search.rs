@@ -398,8 +398,13 @@ impl Identity {
             && !unused_ids.is_empty()
             && describe_payment(ledger, entry).await?.has_uetr;
         let other_uetr = has_two_uetrs.then(|| self.uetr.unwrap_or(self.record.id));
-        let writes =
-            unused_ids.iter().copied().filter(|id| Some(*id) != other_uetr).map(|id| async move {
+        // The second content id is for a payment that differs from the holder of the first.
+        let excluded_ids = [other_uetr, self.content_id.map(derive_second_content_id)];
+        let writes = unused_ids
+            .iter()
+            .copied()
+            .filter(|id| !excluded_ids.contains(&Some(*id)))
+            .map(|id| async move {
                 match is_closed {
                     true => ledger.close_id(id).await,
                     false => {

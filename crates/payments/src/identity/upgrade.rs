@@ -8,7 +8,7 @@
 
 use std::{ops::ControlFlow, pin::pin, sync::atomic::Ordering, time::Duration};
 
-use futures_util::future::{Either, select, try_join, try_join_all};
+use futures_util::future::{Either, select, try_join_all};
 use pelham_client::CertifiedEntry;
 use pelham_iso20022::derive_custom_id;
 use pelham_types::{BATCH_WINDOW_ROUNDS, Height, OPERATOR, TransferId};
@@ -91,8 +91,8 @@ async fn record_messages(
             let identity = Identity::new(Record::from_booking(booking), &references);
             identity.with_content_guard(ledger, 0, 0).await?.record_all_ids(ledger).await
         });
-        let marker = ledger.write_once(ledger.build_marker(derive_messages_id()));
-        try_join(try_join_all(Vec::from_iter(writes)), marker).await?;
+        ledger.write_once(ledger.build_marker(derive_messages_id())).await?;
+        try_join_all(Vec::from_iter(writes)).await?;
     }
     Ok(ControlFlow::Continue(()))
 }
@@ -112,7 +112,8 @@ async fn find_first_release_end(ledger: &Ledger<'_>) -> Result<Height, Unavailab
     Ok(high + BATCH_WINDOW_ROUNDS)
 }
 
-fn derive_messages_id() -> TransferId {
+/// Returns the id of the marker that precedes the records of the messages of release 0.1.0.
+pub(super) fn derive_messages_id() -> TransferId {
     derive_custom_id("pelham/upgrade/messages", &())
 }
 

@@ -166,6 +166,8 @@ mod tests {
             "due (20270215)",
             "valuta:20270215",
             "pay on 15.02.",
+            "15.02. rent",
+            "valuta 15/02",
             "due 02/15, rent",
         ] {
             assert!(
@@ -184,6 +186,8 @@ mod tests {
             "order of 15.12.",
             "section 1.5.2.",
             "fee 15.02",
+            "Fee of EUR 10.05.",
+            "See clause 4.2.",
         ] {
             assert!(!is_condition_value(value, january), "{value}");
         }
