@@ -13,7 +13,7 @@ Requiring more than the longest step of 10 s was rejected, because a longer dela
 
 **Test.** `delayed_proposals_confirm_no_step_back_from_a_corroborated_time`, which failed before. Two unit tests of the confirmation of a step back now start from an uncorroborated time, with the same assertions.
 
-**Cost.** A validator whose corroborated time really is ahead follows the correction after 15 minutes or at its restart, and no longer once f + k + 1 peers have.
+**Cost.** A validator whose corroborated time really is ahead follows the correction after 15 minutes or at its restart, and no longer once f + k + 1 peers have. For a drift that was [a regression](corrected-drift.md).
 
 ## A stalled round corroborated a slow boot
 

@@ -5,8 +5,9 @@
 //! small, if the proposals of f + k + 1 validators confirm it, or if it has lasted for a long time.
 //! A step forward also needs that fewer than f + k + 1 proposals contradict it, because any number
 //! of validators may have booted during the step, and those cannot check it. That rule applies only
-//! to a *corroborated* time, with which q proposals have agreed since the machine's boot. Nothing
-//! confirms a step back from such a time, because delayed proposals look like stepped ones.
+//! to a *corroborated* time, with which q proposals have agreed since the machine's boot. Proposals
+//! confirm a step back from such a time only as far as it has drifted ahead in small steps, because
+//! delayed proposals look like stepped ones.
 
 use pelham_types::{FaultBounds, MAX_CLOCK_SKEW_MS, MemberSet, Round, ValidatorIndex};
 
@@ -24,6 +25,8 @@ pub(crate) struct GuardedClock {
     is_corroborated: bool,
     /// `None` before the first reading.
     offset_ms: Option<i128>,
+    /// How far small steps have moved a corroborated time ahead since its last confirmed step forward.
+    drift_ms: i128,
     /// The timestamp of each validator's latest proposal, and the offset when it first arrived.
     proposals: Vec<Option<(u64, i128)>>,
     /// The round of each validator's first received proposal, which may be as old as a stall.
@@ -47,6 +50,7 @@ impl GuardedClock {
             validators,
             is_corroborated: false,
             offset_ms: None,
+            drift_ms: 0,
             proposals: vec![None; bounds.validator_count],
             first_rounds: vec![None; bounds.validator_count],
             advanced_validators: MemberSet::default(),
@@ -78,7 +82,7 @@ impl GuardedClock {
     /// Continues from `previous`, the clock of the last epoch.
     pub fn continue_clock(&mut self, previous: Self) {
         (self.offset_ms, self.pending_step) = (previous.offset_ms, previous.pending_step);
-        self.is_corroborated = previous.is_corroborated;
+        (self.is_corroborated, self.drift_ms) = (previous.is_corroborated, previous.drift_ms);
     }
 
     /// Records that `sender` has proposed in `round`.
@@ -102,13 +106,17 @@ impl GuardedClock {
         let mut offset_ms = self.offset_ms.unwrap_or(wall_offset_ms);
         self.is_corroborated = self.is_corroborated || self.has_agreeing_quorum(offset_ms);
         if (wall_offset_ms - offset_ms).abs() > MAX_UNCONFIRMED_STEP_MS {
-            offset_ms = self.apply_confirmations(offset_ms, wall_offset_ms);
+            let step_ms = self.apply_confirmations(offset_ms, wall_offset_ms) - offset_ms;
+            self.drift_ms = if step_ms > 0 { 0 } else { 0.max(self.drift_ms + step_ms) };
+            offset_ms += step_ms;
         }
         let is_near = (wall_offset_ms - offset_ms).abs() <= MAX_UNCONFIRMED_STEP_MS;
         if is_near || now_us >= self.track_step(now_us, wall_offset_ms - offset_ms, wall_offset_ms)
         {
             // No proposal has agreed with a time that only the timeout has set.
             self.is_corroborated &= is_near;
+            let drift_ms = self.drift_ms + wall_offset_ms - offset_ms;
+            self.drift_ms = if self.is_corroborated { drift_ms.max(0) } else { 0 };
             (offset_ms, self.pending_step) = (wall_offset_ms, None);
             self.accepted_reading = self.is_corroborated.then_some((now_us, wall_clock_ms));
         }
@@ -126,7 +134,8 @@ impl GuardedClock {
     /// Moves `offset_ms` toward `wall_offset_ms` as far as an honest validator's clock confirms.
     /// Timestamps are rounded down and arrive late, so each is a lower bound of its sender's time,
     /// usually by under half of [`MAX_UNCONFIRMED_STEP_MS`]. After a pause they are far older, so
-    /// they confirm a step back only from an uncorroborated time, and if they are near the wall clock.
+    /// they confirm a step back only if they are near the wall clock, and from a corroborated time
+    /// only by `drift_ms`.
     fn apply_confirmations(&self, offset_ms: i128, wall_offset_ms: i128) -> i128 {
         let mut offsets_ms: Vec<_> = self.proposals.iter().flatten().map(|(_, ms)| *ms).collect();
         if self.is_corroborated && wall_offset_ms > offset_ms {
@@ -142,11 +151,15 @@ impl GuardedClock {
         if wall_offset_ms > offset_ms {
             let confirmed_ms = if self.is_corroborated { high_ms.min(low_ms) } else { high_ms };
             offset_ms.max(confirmed_ms.min(wall_offset_ms))
-        } else if !self.is_corroborated
-            && low_ms + MAX_UNCONFIRMED_STEP_MS < offset_ms
+        } else if low_ms + MAX_UNCONFIRMED_STEP_MS < offset_ms
             && low_ms <= wall_offset_ms + i128::from(MAX_CLOCK_SKEW_MS)
         {
-            wall_offset_ms.max(low_ms + MAX_UNCONFIRMED_STEP_MS / 2)
+            let confirmed_ms = wall_offset_ms.max(low_ms + MAX_UNCONFIRMED_STEP_MS / 2);
+            if self.is_corroborated {
+                confirmed_ms.max(offset_ms - self.drift_ms)
+            } else {
+                confirmed_ms
+            }
         } else {
             offset_ms
         }
@@ -301,6 +314,24 @@ mod tests {
                 .for_each(|sender| clock.record_proposal(1000 * delay_ms, sender, START_MS + 1));
             let right_ms = START_MS + delay_ms;
             assert_eq!(clock.read_unix_ms(1000 * delay_ms, right_ms - step_ms), right_ms);
+        }
+    }
+
+    /// The wall clock drifts 15 s ahead, and then steps back by that or by a minute more.
+    #[test]
+    fn confirmed_step_back_undoes_a_drift_and_no_more() {
+        for excess_ms in [0, 60_000] {
+            let mut drifted = start_clock();
+            for drifted_ms in (1..=10).map(|count| START_MS + 1500 * count) {
+                assert_eq!(drifted.read_unix_ms(0, drifted_ms), drifted_ms);
+            }
+            let (mut clock, stepped_ms) = (create_clock(6), START_MS - excess_ms);
+            clock.continue_clock(drifted);
+            assert_eq!(clock.read_unix_ms(0, stepped_ms), START_MS + 15_000);
+            (1..4).for_each(|index| clock.record_proposal(0, ValidatorIndex(index), stepped_ms));
+            for _ in 0..2 {
+                assert_eq!(clock.read_unix_ms(0, stepped_ms), START_MS);
+            }
         }
     }
 
