@@ -104,3 +104,34 @@ fn move_keeps_the_plan_except_in_the_history_of_earlier_releases() {
     expected.height += 1;
     assert_eq!(move_validator(3, BlockVersion::V3).as_deref(), Some(&expected));
 }
+
+#[test]
+fn two_moves_to_one_address_cannot_both_be_applied() {
+    let move_validator =
+        |configuration: &Configuration, index, [mesh, service]: [&str; 2], version| {
+            let validator_set = &configuration.committee.epoch.validator_set;
+            let operation = Operation::SetValidatorAddresses {
+                validator_key: validator_set
+                    .get_validator(ValidatorIndex(index))
+                    .unwrap()
+                    .validator_key,
+                addresses: ValidatorAddresses {
+                    mesh_address: mesh.into(),
+                    service_address: service.into(),
+                },
+            };
+            apply_operation(configuration, &operation, version)
+        };
+    let moved =
+        move_validator(&create_configuration(), 2, ["a:1", "a:2"], BlockVersion::V3).unwrap();
+    for (index, addresses, version, expected) in [
+        (3, ["a:1", "b:2"], BlockVersion::V3, false),
+        (3, ["b:1", "a:2"], BlockVersion::V3, false),
+        (3, ["b:1", "b:2"], BlockVersion::V3, true),
+        (2, ["a:1", "b:2"], BlockVersion::V3, true),
+        (3, ["a:1", "a:2"], BlockVersion::V2, true),
+    ] {
+        let result = move_validator(&moved, index, addresses, version);
+        assert_eq!(result.is_ok(), expected, "{index} {addresses:?} {version:?}");
+    }
+}

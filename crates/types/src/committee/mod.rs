@@ -121,6 +121,8 @@ pub enum CommitteeError {
     TooFewKeptValidators { kept_count: usize, quorum: u16 },
     #[error("f cannot exceed {0}, its value in the genesis")]
     ByzantineCountAboveGenesis(usize),
+    #[error("the address is already that of the validator for index {0}")]
+    OccupiedAddress(ValidatorIndex),
     #[error("no committee change is planned")]
     NoPlan,
     #[error("the activation lacks q valid confirmations of the current plan, or a valid seed")]
@@ -220,6 +222,23 @@ impl CommitteeState {
         };
         let plan = self.plan.as_ref().map(|plan| move_planned(plan).unwrap_or(plan.clone()));
         Ok(Self { epoch: Arc::new(epoch), plan, ..*self })
+    }
+
+    /// Fails if an earlier operation has given one of `addresses` to another validator than `key`'s.
+    /// The configuration lacks the addresses of the genesis, so only the sender can check those.
+    pub fn check_unused_addresses(
+        &self,
+        key: PublicKey,
+        addresses: &ValidatorAddresses,
+    ) -> Result<(), CommitteeError> {
+        let is_shared = |other: &ValidatorAddresses| {
+            other.mesh_address == addresses.mesh_address
+                || other.service_address == addresses.service_address
+        };
+        let holder = (self.epoch.validator_set.iter_validators()).find(|(_, it)| {
+            it.validator_key != key && it.addresses.as_ref().is_some_and(is_shared)
+        });
+        holder.map_or(Ok(()), |(index, _)| Err(CommitteeError::OccupiedAddress(index)))
     }
 
     /// Returns the state in which `change` replaces any earlier plan, from `height` on.

@@ -162,7 +162,11 @@ impl Configuration {
             Operation::SetValidatorAddresses { validator_key, addresses } => {
                 next.committee =
                     self.committee.set_addresses(*validator_key, addresses, context.height)?;
-                next.committee.plan.take_if(|_| context.block_version < BlockVersion::V3);
+                if context.block_version >= BlockVersion::V3 {
+                    next.committee.check_unused_addresses(*validator_key, addresses)?;
+                } else {
+                    next.committee.plan = None;
+                }
             }
             &Operation::SetTiming(timing) => {
                 check_timing(timing)?;
