@@ -8,6 +8,7 @@ use pelham_types::{AccountId, CurrencyCode, OPERATOR, Outcome, TransferId, deriv
 use crate::{
     copies::{EUR, build_record, send_transfer},
     exceptions::{CAMT056, assert_statuses, replace_element},
+    files::read_file,
     identity::convert_to_pacs009,
     list_texts,
     messages::{build_message, combine_messages, post_message, summarize_report},
@@ -277,4 +278,20 @@ fn a_row_repeats_neither_of_two_released_payments_that_differ_only_in_uetr_and_a
     for amount in [7, 8] {
         submit_row(&cluster, &format!("tx-1,1,{amount}"), "").expect_error(2, "would pay again");
     }
+}
+
+#[test]
+fn a_copy_of_a_message_of_0_2_pays_nothing_after_a_record_has_taken_its_end_to_end_id() {
+    let mut golden = GoldenCluster::from_release(RELEASE_0_2);
+    golden.test.start_validators(0..6);
+    golden.test.run_as(0, "register EndToEndId").expect_exit(0);
+    let original = read_file(&golden.test, "cluster/inputs/pacs008-aliases.xml");
+    let copy = replace_element(&replace_element(&original, "UETR", ""), "TxId", "");
+    let unrelated = build_message(77, "TxId").replace("BKA", "GLD").replace("125.50", "7");
+    let unrelated = unrelated.replace("TX-77", &list_texts(&original, "EndToEndId")[0]);
+    let connector = TestConnector::start(&golden.test, 0, "");
+    assert_statuses(&connector, [(unrelated, "ACSC")]);
+    let [first, second] = [original, copy]
+        .map(|message| list_texts(&post_message(&connector, &message), "ClrSysRef"));
+    assert_eq!((first.len(), first), (2, second));
 }

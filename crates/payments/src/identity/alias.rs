@@ -103,6 +103,10 @@ impl Claim {
             Some(own) if own.get_entry().is_closed_id() => {
                 ledger.find_entry(id, 0).await?.as_ref().is_some_and(is_paid).then_some(id)
             }
+            // A record or another payment under the own id does not replace the earlier copy.
+            Some(own) if get_values(&own.get_entry().instruction) != self.values => {
+                ledger.find_entry(id, 0).await?.map(|_| id)
+            }
             // Release 0.1.0 may have paid both, and then each keeps its own outcome.
             Some(_) => None,
         })
