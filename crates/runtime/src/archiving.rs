@@ -34,7 +34,6 @@ const FAST_DISK_BYTES_PER_SECOND: u64 = 200 << 20;
 /// backlog, for which the import after a lost disk waits. See `journal/start-time.md`.
 const MAX_UPLOAD_COUNT: u32 = 4;
 const IMPORT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
-const UNRECOVERABLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MIN_STEP_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_LOW_SPACE_STEP_INTERVAL: Duration = Duration::from_millis(10);
@@ -338,11 +337,12 @@ pub(crate) fn import_archived_chunks(
 ) {
     let mut last_height = store.get_snapshot_height();
     while run_import(ChunkImporter::new(file_system.clone(), store.clone(), last_height), store) {
-        let imported_height = last_height;
-        while last_height <= imported_height {
-            thread::sleep(UNRECOVERABLE_POLL_INTERVAL);
-            last_height = sync.get_last_unrecoverable_height();
+        thread::sleep(IMPORT_RETRY_INTERVAL);
+        while sync.get_last_failed_height() == 0 {
+            thread::sleep(IMPORT_RETRY_INTERVAL);
         }
+        // For an equal height the import resumes at its cursor, and finds an archive that was mounted late.
+        last_height = last_height.max(sync.get_last_failed_height());
     }
 }
 

@@ -55,6 +55,8 @@ pub struct RepairReports {
     pub lost_batch_count: Option<u64>,
     /// The heights whose repair needs chunks that no disk holds. They are retried, but not awaited.
     pub unrecoverable_heights: BTreeSet<Height>,
+    /// The highest height whose repair has failed while this validator counted as a lost disk, or 0.
+    pub last_failed_height: Height,
     repaired_peers: MemberSet,
     answering_peers: MemberSet,
 }
@@ -100,9 +102,9 @@ impl SyncService {
         }
     }
 
-    /// Returns the last height with a payload that too few validators can provide, or 0.
-    pub fn get_last_unrecoverable_height(&self) -> Height {
-        self.repair_reports.lock().unrecoverable_heights.last().copied().unwrap_or(0)
+    /// Returns the highest height of a lost disk whose chunks the peers have failed to provide, or 0.
+    pub fn get_last_failed_height(&self) -> Height {
+        self.repair_reports.lock().last_failed_height
     }
 
     /// Polls the peers in turn, for as long as the validator runs.

@@ -275,6 +275,10 @@ impl SyncService {
         let failed_bundles = run_blocking(move || store_chunks(&store, &batches, &results)).await?;
         self.reconsider_unrecoverable_heights(&repaired_heights);
         if is_urgent {
+            if let Some(highest) = failed_bundles.first() {
+                let height = &mut self.repair_reports.lock().last_failed_height;
+                *height = highest.address.height.max(*height);
+            }
             self.record_unrecoverable_heights(&failed_bundles).await;
         }
         let end_at = *next_group_at.lock();

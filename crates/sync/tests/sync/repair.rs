@@ -77,6 +77,8 @@ async fn unrecoverable_batches_stop_counting_as_lost_once_every_possible_holder_
     // More requests than one repair step and its check send.
     wait_until(|| cluster.sum_counters(|node| &node.chunk_request_count) > 60).await;
     assert_eq!(cluster.nodes[5].sync.get_durability().lost_batch_count, 4);
+    // The import from the archive must not wait for a peer that does not answer.
+    wait_until(|| cluster.nodes[5].sync.get_last_failed_height() == 2).await;
 
     cluster.set_behavior([1], Behavior::Honest);
     cluster.nodes[..5].iter().for_each(start_repair);
