@@ -1,8 +1,9 @@
 //! Every transaction gets a final status after its debtor's key has changed or is lost.
 
-use std::fs;
+use std::{fs, time::Duration};
 
-use pelham_types::OPERATOR;
+use pelham_payments::Settler;
+use pelham_types::{AccountId, OPERATOR};
 
 use crate::{
     PACS008, UETR,
@@ -11,7 +12,7 @@ use crate::{
     list_texts,
     messages::{assert_payment_count, build_message, combine_messages, post_message},
     process::TestConnector,
-    support::TestCluster,
+    support::{TIMEOUT, TestCluster},
 };
 
 /// Deletes `member`'s keys, has the operator install a new one, and starts a connector with it.
@@ -100,4 +101,21 @@ fn a_return_with_both_references_finds_the_payment_whose_id_is_its_transaction_i
             (name_original(PACS028, &query.replace("ORDER-1", "ORDER-2")), "PDNG"),
         ],
     );
+}
+
+#[test]
+#[should_panic(expected = "the read outlasted the revocation")]
+fn known_issue_a_read_before_a_message_waits_for_its_timeout_after_a_revocation() {
+    let (cluster, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
+    let _context = runtime.enter();
+    let settler = Settler::new(cluster.cluster.create_client(AccountId(0)).unwrap(), 10 * TIMEOUT);
+    assert_eq!(runtime.block_on(settler.fetch_element("pacs.008")), Some(None));
+    cluster.run_as(OPERATOR.0, "member revoke-key --member 0").expect_exit(0);
+    // A validator may answer until it has executed the revocation.
+    let read = async {
+        while settler.fetch_element("pacs.008").await.is_some() {}
+        assert_eq!(settler.fetch_element("pacs.008").await, None);
+    };
+    let result = runtime.block_on(tokio::time::timeout(Duration::from_secs(15), read));
+    assert!(result.is_ok(), "the read outlasted the revocation");
 }
