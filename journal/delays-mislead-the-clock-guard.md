@@ -35,5 +35,5 @@ Requiring more than the longest step of 10 s was rejected, because a longer dela
 
 **Test.** `time_without_a_reachable_quorum_does_not_make_a_round_overdue`, which failed before.
 
-**What remains.** With over k clocks ahead, a split round that stays undecided for 10 s although q validators are heard still admits their time. Byzantine validators that keep their links up during an outage can cause that, and so may a pause of most validators, which was not run.
+**What remains.** With over k clocks ahead, a split round that stays undecided for 10 s although q validators are heard still admits their time. Byzantine validators that keep their links up during an outage can cause that. [A pause](pause-hides-outage.md) no longer can.
 The waiver cannot go, because [some rounds end only through it](clock-steps.md#what-remains). `known_issue_long_split_round_admits_the_time_of_more_than_k_fast_clocks` is expected to fail.

@@ -444,10 +444,26 @@ fn create_round_with_future_block() -> (Scenario, std::sync::Arc<pelham_types::P
     (scenario, future)
 }
 
+/// Takes a step every 100 ms and after `duration_us`, as a running validator does, and returns the votes.
+fn run_steps(scenario: &mut Scenario, duration_us: u64) -> Vec<std::sync::Arc<Proposal>> {
+    const INTERVAL_US: u64 = 100_000;
+    let intervals_us = (0..duration_us.div_ceil(INTERVAL_US))
+        .map(|index| INTERVAL_US.min(duration_us - index * INTERVAL_US));
+    intervals_us.flat_map(|interval_us| scenario.take_step(interval_us).votes).collect()
+}
+
+#[test]
+fn pause_does_not_make_a_round_overdue() {
+    let (mut scenario, future) = create_round_with_future_block();
+    assert!(!scenario.take_step(TIMEOUTS.stall_us + 2 * MAX_STEP_US).votes.contains(&future));
+    assert!(!run_steps(&mut scenario, MAX_STEP_US - 1).contains(&future));
+    assert!(scenario.take_step(1).votes.contains(&future));
+}
+
 #[test]
 fn overdue_round_waives_the_clock_check_of_a_well_supported_block() {
     let (mut scenario, future) = create_round_with_future_block();
-    assert!(!scenario.take_step(TIMEOUTS.stall_us + MAX_STEP_US - 1).votes.contains(&future));
+    assert!(!run_steps(&mut scenario, TIMEOUTS.stall_us + MAX_STEP_US - 1).contains(&future));
     assert!(scenario.take_step(1).votes.contains(&future));
 }
 
@@ -456,7 +472,7 @@ fn overdue_round_waives_the_clock_check_of_a_well_supported_block() {
 #[should_panic(expected = "a future time was adopted")]
 fn known_issue_long_split_round_admits_the_time_of_more_than_k_fast_clocks() {
     let (mut scenario, future) = create_round_with_future_block();
-    let votes = scenario.take_step(TIMEOUTS.stall_us + MAX_STEP_US).votes;
+    let votes = run_steps(&mut scenario, TIMEOUTS.stall_us + MAX_STEP_US);
     assert!(!votes.contains(&future), "a future time was adopted");
 }
 
@@ -464,9 +480,9 @@ fn known_issue_long_split_round_admits_the_time_of_more_than_k_fast_clocks() {
 fn time_without_a_reachable_quorum_does_not_make_a_round_overdue() {
     let (mut scenario, future) = create_round_with_future_block();
     let cut_off = scenario.peers.split_off(2);
-    assert!(!scenario.take_step(TIMEOUTS.stall_us + 2 * MAX_STEP_US).votes.contains(&future));
+    assert!(!run_steps(&mut scenario, TIMEOUTS.stall_us + 2 * MAX_STEP_US).contains(&future));
     scenario.peers.extend(cut_off);
-    assert!(!scenario.take_step(MAX_STEP_US - 1).votes.contains(&future));
+    assert!(!run_steps(&mut scenario, MAX_STEP_US - 1).contains(&future));
     assert!(scenario.take_step(1).votes.contains(&future));
 }
 
