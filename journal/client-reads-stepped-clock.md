@@ -8,7 +8,7 @@
 
 **Fix.** The gateway answers with the guarded time.
 
-**Not changed.** The client still reads it once. A median that is ahead now needs f Byzantine validators beside one that booted with a fast clock, and only lengthens a default deadline.
+**Not changed.** The client still reads it once. A reading that is ahead needs [over f + k wrong clocks](client-clock-ignores-k.md), and only lengthens a default deadline.
 Dropping the reading once newer headers arrive was rejected: a gateway could send old headers one by one, and a slow local clock would then expire transfers.
 
 **Test.** `restart_of_all_validators_during_a_clock_step_moves_neither_ledger_time_nor_deadlines`, whose check of the client's time fails without the fix.

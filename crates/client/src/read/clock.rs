@@ -8,8 +8,8 @@ use super::{Reader, fetch::InvalidResponse};
 use crate::ReadError;
 
 impl Reader {
-    /// Returns the first validator's Unix time if `is_plausible` accepts it, and otherwise the median
-    /// of 2f + 1 validators, which lies between two honest clocks.
+    /// Returns the first validator's Unix time if `is_plausible` accepts it, and otherwise the
+    /// (f + 1)th lowest of 2f + k + 1 validators. Neither f slow clocks nor f + k fast ones move that.
     pub async fn read_validator_time(
         &self,
         is_plausible: impl Fn(u64) -> bool,
@@ -18,7 +18,8 @@ impl Reader {
             ServerMessage::Clock { time_ms } => ready(Ok(time_ms)),
             _ => ready(Err(InvalidResponse::Mismatch)),
         };
-        let claim_count = 2 * self.endpoint.network.bounds.get_weak_quorum() - 1;
+        let bounds = self.endpoint.network.bounds;
+        let claim_count = bounds.get_unimpaired_quorum() + bounds.byzantine_count;
         let mut fetch = self.start_fetch(ClientRequest::Clock, None);
         let mut times_ms = vec![fetch.next_answer(claim_count, verify).await?];
         if is_plausible(times_ms[0]) {
@@ -28,6 +29,6 @@ impl Reader {
             times_ms.push(fetch.next_answer(claim_count, verify).await?);
         }
         times_ms.sort_unstable();
-        Ok(times_ms[claim_count / 2])
+        Ok(times_ms[bounds.byzantine_count])
     }
 }

@@ -1,6 +1,9 @@
 //! The time from which a transfer's lifetime counts while the ledger is halted.
 
-use std::time::UNIX_EPOCH;
+use std::{
+    sync::atomic::{AtomicUsize, Ordering},
+    time::UNIX_EPOCH,
+};
 
 use pelham_client::Transfer;
 use pelham_execution::testing::EUR;
@@ -14,13 +17,17 @@ use crate::{
 const HOUR_MS: u64 = 3_600_000;
 
 /// Returns the lifetime of a transfer by the local clock, if the newest header agrees with that
-/// clock, and most validators or only the bank's own are an hour ahead of it.
-async fn measure_lifetime_ms(is_majority_ahead: bool) -> u64 {
+/// clock, and most validators or only the bank's own are an hour ahead of it, in at most
+/// `max_ahead_count` answers.
+async fn measure_lifetime_ms(is_majority_ahead: bool, max_ahead_count: usize) -> u64 {
     let fixture = Fixture::start().await;
     advance_ledger_time(&fixture, 0);
     *fixture.mutates_majority.lock() = is_majority_ahead;
-    fixture.set_mutation(|message| {
-        if let ServerMessage::Clock { time_ms } = message {
+    let answer_count = AtomicUsize::new(0);
+    fixture.set_mutation(move |message| {
+        if let ServerMessage::Clock { time_ms } = message
+            && answer_count.fetch_add(1, Ordering::Relaxed) < max_ahead_count
+        {
             *time_ms += HOUR_MS;
         }
     });
@@ -33,10 +40,15 @@ async fn measure_lifetime_ms(is_majority_ahead: bool) -> u64 {
 
 #[tokio::test]
 async fn a_transfer_outlives_the_jump_of_a_halted_ledger_to_the_validators_clocks() {
-    assert!(measure_lifetime_ms(true).await > HOUR_MS);
+    assert!(measure_lifetime_ms(true, usize::MAX).await > HOUR_MS);
 }
 
 #[tokio::test]
 async fn one_validators_clock_does_not_extend_a_lifetime() {
-    assert!(measure_lifetime_ms(false).await < HOUR_MS);
+    assert!(measure_lifetime_ms(false, usize::MAX).await < HOUR_MS);
+}
+
+#[tokio::test]
+async fn f_plus_k_clocks_do_not_extend_a_lifetime() {
+    assert!(measure_lifetime_ms(true, 2).await < HOUR_MS);
 }
