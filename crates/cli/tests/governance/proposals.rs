@@ -1,8 +1,13 @@
 //! Proposals whose content or context has changed since they were written.
 
-use std::fs;
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::Stdio,
+};
 
 use pelham_client::TransferResult;
+use pelham_cluster::ChildProcess;
 use pelham_types::{Outcome, ProposedAction};
 use serde_json::Value;
 
@@ -232,4 +237,21 @@ fn of_overlapping_approvals_exactly_one_reports_a_new_funding() {
         assert_eq!(new_count, 1, "{reports:?}");
         assert_eq!(test.run_json("second", &approval, 0)["already_settled"], true);
     }
+}
+
+#[test]
+fn operators_watch_omits_the_markers_of_funding() {
+    let test = TestCluster::start();
+    let height = test.run_as(1, "balance --json").expect_json(0)["height"].as_u64().unwrap();
+    let funding = "fund --member 1 --amount 5 --currency EUR";
+    test.run_as(OPERATOR, &format!("{funding} --id approved --proposal file.json")).expect_exit(0);
+    let expected = ["approve file.json", &format!("{funding} --id direct")]
+        .map(|command| test.run_json("cluster/operator", command, 0)["id"].take());
+    let arguments = format!("watch --from {} --json", height + 1);
+    let mut command = test.build_client_command(OPERATOR, &arguments);
+    command.stdout(Stdio::piped());
+    let mut watch = ChildProcess::spawn(command).unwrap();
+    let lines = BufReader::new(watch.get_child().stdout.take().unwrap()).lines();
+    let ids = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap()["id"].take());
+    assert_eq!(Vec::from_iter(ids.take(2)), expected);
 }

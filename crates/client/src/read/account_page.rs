@@ -5,7 +5,7 @@
 
 use futures_util::future::try_join_all;
 use pelham_types::{
-    AccountId, Entry, Height,
+    AccountId, Entry, Height, Outcome,
     client_protocol::{
         AccountPage, BlockEntries, ClientRequest, Cursor, MAX_PAGE_BLOCKS, ServerMessage,
     },
@@ -55,9 +55,14 @@ impl AccountPageQuery {
     }
 
     fn is_selected(&self, member: AccountId, entry: &Entry) -> bool {
+        // The operator is also the creditor of its own markers.
+        let is_own_marker = entry.debtor == member
+            && entry.instruction.is_alias()
+            && entry.outcome == Outcome::UnknownCreditor;
+        let is_incoming = entry.instruction.creditor == member && !is_own_marker;
         let is_outgoing =
             entry.debtor == member && (self.include_records || !entry.instruction.is_alias());
-        entry.instruction.creditor == member || (self.include_outgoing && is_outgoing)
+        is_incoming || (self.include_outgoing && is_outgoing)
     }
 
     async fn verify_headers(
