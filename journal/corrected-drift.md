@@ -10,4 +10,8 @@
 
 **Test.** `confirmed_step_back_undoes_a_drift_and_no_more`, which failed before.
 
-**Cost.** Delayed proposals and a wrong step back can together undo small steps forward that were right. A restart forgets the sum.
+**Review.** A second model tester showed with `recovered_drift_reopens_step_back` that the sum also counted steps that made a clock right, so a slow mesh could again confirm a wrong step back.
+A sum above 2 s is now limited to the lead over the (f + k + 1)th highest proposal. `small_steps_that_peers_have_also_taken_are_no_drift` failed before.
+
+**What remains.** A restart forgets the sum (`restart_forgets_drift`), and a drift that the monotonic clock shares never enters it. Such a correction waits 15 minutes, where 0.3.0 followed it once peers confirmed it.
+Using the lead over the proposals alone was rejected: on a slow mesh that lead is the delay, and a payment could again settle after its deadline. `known_issue_correction_of_an_unobserved_drift_waits_for_the_timeout` shows it.

@@ -14,3 +14,5 @@ Discarding a [saved step](ceremony-exclusion.md) was rejected, because those kee
 **Tests.** `member_that_has_read_its_own_skipped_dealing_finishes_without_signing_again` and `member_that_has_read_its_own_skipped_answer_finishes` failed before. The first has the steps of the script, which was lost.
 
 **Cost.** A replay saves nothing, so an excluded member that waits computes its share again in each poll.
+
+**Review.** A second model tester showed with `two_late_members_cannot_finish` that a replay keeps another excluded member's late file. A fresh copy of the coordinator's `exchange` then lets both finish, as the manual says.

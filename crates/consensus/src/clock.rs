@@ -25,7 +25,7 @@ pub(crate) struct GuardedClock {
     is_corroborated: bool,
     /// `None` before the first reading.
     offset_ms: Option<i128>,
-    /// How far small steps have moved a corroborated time ahead since its last confirmed step forward.
+    /// How far small steps have moved a corroborated time ahead, unless peers have confirmed them.
     drift_ms: i128,
     /// The timestamp of each validator's latest proposal, and the offset when it first arrived.
     proposals: Vec<Option<(u64, i128)>>,
@@ -105,6 +105,9 @@ impl GuardedClock {
         let wall_offset_ms = compute_offset_ms(now_us, wall_clock_ms);
         let mut offset_ms = self.offset_ms.unwrap_or(wall_offset_ms);
         self.is_corroborated = self.is_corroborated || self.has_agreeing_quorum(offset_ms);
+        if self.drift_ms > MAX_UNCONFIRMED_STEP_MS {
+            self.limit_drift(offset_ms);
+        }
         if (wall_offset_ms - offset_ms).abs() > MAX_UNCONFIRMED_STEP_MS {
             let step_ms = self.apply_confirmations(offset_ms, wall_offset_ms) - offset_ms;
             self.drift_ms = if step_ms > 0 { 0 } else { 0.max(self.drift_ms + step_ms) };
@@ -129,6 +132,17 @@ impl GuardedClock {
         let senders = self.advanced_validators.iter();
         senders.filter_map(|x| self.proposals[usize::from(x)]).filter(is_near).count()
             >= self.bounds.quorum
+    }
+
+    /// Limits `drift_ms` to the lead of `offset_ms` over the (f + k + 1)th highest proposal, which is
+    /// a lower bound of the right time however late it has arrived.
+    fn limit_drift(&mut self, offset_ms: i128) {
+        let mut leads_ms: Vec<_> =
+            self.proposals.iter().flatten().map(|(_, ms)| offset_ms - ms).collect();
+        leads_ms.sort_unstable();
+        if let Some(&lead_ms) = leads_ms.get(self.bounds.get_fault_count()) {
+            self.drift_ms = lead_ms.clamp(0, self.drift_ms);
+        }
     }
 
     /// Moves `offset_ms` toward `wall_offset_ms` as far as an honest validator's clock confirms.
@@ -333,6 +347,29 @@ mod tests {
                 assert_eq!(clock.read_unix_ms(0, stepped_ms), START_MS);
             }
         }
+    }
+
+    #[test]
+    fn small_steps_that_peers_have_also_taken_are_no_drift() {
+        let (mut clock, right_ms) = (start_clock(), START_MS + 15_000);
+        for wall_clock_ms in (1..=10).map(|count| START_MS + 1500 * count) {
+            clock.read_unix_ms(0, wall_clock_ms);
+        }
+        for time_ms in [right_ms, right_ms - 8000] {
+            (0..6).for_each(|index| clock.record_proposal(0, ValidatorIndex(index), time_ms));
+            assert_eq!(clock.read_unix_ms(0, time_ms), right_ms);
+        }
+    }
+
+    /// The time was 15 s ahead at a restart. A drift of the monotonic clock is just as invisible.
+    #[test]
+    #[should_panic(expected = "the correction was ignored")]
+    fn known_issue_correction_of_an_unobserved_drift_waits_for_the_timeout() {
+        let mut clock = create_clock(6);
+        clock.inherit_time(0, START_MS + 15_000);
+        (1..6).for_each(|index| clock.record_proposal(0, ValidatorIndex(index), START_MS));
+        clock.read_unix_ms(0, START_MS + 15_000);
+        assert_eq!(clock.read_unix_ms(0, START_MS), START_MS, "the correction was ignored");
     }
 
     #[test]
