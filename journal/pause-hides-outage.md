@@ -8,6 +8,6 @@
 
 **Fix.** A running validator takes a step in every flush interval. A step that is over 2 s later also starts the 10 s again. That only withholds a vote.
 
-**Tests.** `pause_does_not_make_a_round_overdue` failed before. Three tests had passed their 10 s in one step, which is now a pause. They take a step every 100 ms instead, with the same limits, and check the votes of every step.
+**Tests.** `pause_does_not_make_a_round_overdue` failed before. Three tests had passed their 10 s in one step, which is now a pause. They take a step every 100 ms instead, with the same limits, and check the votes of every step. A second model reviewer found them as strict.
 
-**Cost.** A validator that is paused for over 2 s in every 10 s never waives the clock check.
+**Cost.** A validator that is paused for over 2 s in every 10 s never waives the clock check, so a round that needs its waiver lasts until the pauses end. `known_issue_repeated_pauses_keep_a_round_from_becoming_overdue` shows it.

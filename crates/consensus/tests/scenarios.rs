@@ -461,6 +461,17 @@ fn pause_does_not_make_a_round_overdue() {
 }
 
 #[test]
+#[should_panic(expected = "the round never became overdue")]
+fn known_issue_repeated_pauses_keep_a_round_from_becoming_overdue() {
+    let (mut scenario, future) = create_round_with_future_block();
+    let has_voted = (0..10).any(|_| {
+        scenario.take_step(3_000_000).votes.contains(&future)
+            || run_steps(&mut scenario, 7_000_000).contains(&future)
+    });
+    assert!(has_voted, "the round never became overdue");
+}
+
+#[test]
 fn overdue_round_waives_the_clock_check_of_a_well_supported_block() {
     let (mut scenario, future) = create_round_with_future_block();
     assert!(!run_steps(&mut scenario, TIMEOUTS.stall_us + MAX_STEP_US - 1).contains(&future));
