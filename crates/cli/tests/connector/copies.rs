@@ -385,7 +385,7 @@ fn known_issue_a_status_request_misses_a_return_of_0_3_that_reused_a_return_id()
 
 #[test]
 fn a_status_request_needs_the_uetr_if_returns_of_messages_share_a_return_id() {
-    for element in ["UETR", "TxId"] {
+    for (element, first_status) in [("UETR", "PDNG"), ("TxId", "ACSC")] {
         let cluster = TestCluster::start();
         cluster.run_as(0, &format!("register {element}")).expect_exit(0);
         let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
@@ -393,7 +393,7 @@ fn a_status_request_needs_the_uetr_if_returns_of_messages_share_a_return_id() {
             let items = format!("pacs.004=NOTPROVIDED TxId=RETURN-1 {items}InstdAgt=BKAAZZ00");
             name_original(PACS028, &items)
         };
-        for (index, expected) in [(1, "ACSC"), (2, "PDNG")] {
+        for (index, expected) in [(1, first_status), (2, "PDNG")] {
             assert_statuses(&debtor, [(build_message(index, "TxId UETR"), "ACSC")]);
             let items = format!("TxId=TX-{index} UETR={index:08}{}", &UETR[8..]);
             assert_statuses(
@@ -441,4 +441,16 @@ fn a_return_of_0_3_keeps_its_status_until_another_has_both_of_its_names() {
         let message = build_named_return(index, message_id, id);
         assert_statuses(&creditor, [(message, "ACSC"), (query.clone(), expected)]);
     }
+}
+
+#[test]
+fn known_issue_a_status_request_without_the_uetr_misses_a_return_by_uetr() {
+    let cluster = TestCluster::start();
+    assert_statuses(&TestConnector::start(&cluster, 0, ""), [(PACS008.into(), "ACSC")]);
+    cluster.run_as(0, "transfer --id INV-1 --to 1 --amount 120 --currency EUR").expect_exit(0);
+    let query = name_original(PACS028, "pacs.004=NOTPROVIDED TxId=RETURN-1 InstdAgt=BKAAZZ00");
+    assert_statuses(
+        &TestConnector::start(&cluster, 1, ""),
+        [(name_original(PACS004, "TxId=INV-1"), "ACSC"), (PACS004.into(), "ACSC"), (query, "ACSC")],
+    );
 }

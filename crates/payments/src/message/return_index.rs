@@ -9,7 +9,9 @@ use std::collections::BTreeSet;
 
 use futures_util::future::{try_join, try_join_all};
 use pelham_client::Transfer;
-use pelham_iso20022::{BankReferences, OriginalPayment, References, Transaction, derive_custom_id};
+use pelham_iso20022::{
+    BankReferences, IdElement, OriginalPayment, References, Transaction, derive_custom_id,
+};
 use pelham_types::{AccountId, Entry, OPERATOR, TransferId};
 
 use crate::ledger::{Ledger, Unavailable, encode_value};
@@ -43,13 +45,16 @@ impl IndexedPayments {
     }
 }
 
-/// Commits the index entries of `transaction`.
+/// Commits the index entries of `transaction`, unless it names the returned entry by its `UETR`.
 pub(super) async fn index_return(
     ledger: &Ledger<'_>,
     transaction: &Transaction,
     Entry { debtor, instruction, .. }: Entry,
 ) -> Result<(), Unavailable> {
     let references = &transaction.references;
+    if references.derive_id(IdElement::Uetr) == Some(instruction.id) {
+        return Ok(());
+    }
     let transfer = Transfer::new(OPERATOR, instruction.currency, 0)
         .with_payload(encode_value(FORMAT_VERSION, &instruction.id));
     let write_entry = |id| {
