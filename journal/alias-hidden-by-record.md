@@ -9,3 +9,5 @@
 **Test.** `a_copy_of_a_message_of_0_2_pays_nothing_after_a_record_has_taken_its_end_to_end_id` failed before the fix. **Cost.** One look-up in that case.
 
 The same cause let a transaction pay that 0.2.0 had refused through an alias, once a migration had recorded its `TxId`. The tester's script `refusal_of_0_2_pays_after_upgrade` passes with this fix.
+
+So does `copy_of_0_2_payment_gets_duplicate_rejection`, in which a copy that had got ACSC got AM05.

@@ -12,3 +12,4 @@ An unbounded chain would cost a bank with a constant `MsgId` one read for each e
 **Cost.** One more look-up and record in that case. The migration of contents writes it for earlier payments, and reads one more record for each.
 
 **Wrong guess.** At first a refused copy recorded the second id too, and then stopped a distinct payment. A model tester showed that (`refused_copy_blocks_distinct_payment`), and `a_refused_copy_stops_no_other_payment_with_its_content` failed before.
+A transaction whose id was resolved must still close it: that fix first omitted this, which a model tester saw in the code. `a_transaction_with_a_resolved_id_stops_its_copy_although_a_third_payment_has_its_content` failed before.

@@ -216,3 +216,19 @@ fn a_refused_copy_stops_no_other_payment_with_its_content() {
         ],
     );
 }
+
+#[test]
+fn a_transaction_with_a_resolved_id_stops_its_copy_although_a_third_payment_has_its_content() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR --message-type pacs.008").expect_exit(0);
+    cluster.run_as(0, "register TxId --message-type pacs.009").expect_exit(0);
+    cluster.run_as(0, "resolve TX-2 --transfer-id").expect_exit(1);
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [
+            (build_message(1, "TxId UETR"), "ACSC"),
+            (convert_to_pacs009(&build_message(1, "TxId").replace("TX-1", "TX-2")), "RJCT AB03"),
+            (build_message(1, "UETR").replace("00000001", "00000002"), "RJCT AB03"),
+        ],
+    );
+}

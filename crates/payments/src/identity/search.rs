@@ -399,7 +399,8 @@ impl Identity {
             && describe_payment(ledger, entry).await?.has_uetr;
         let other_uetr = has_two_uetrs.then(|| self.uetr.unwrap_or(self.record.id));
         // The second content id is for a payment that differs from the holder of the first.
-        let excluded_ids = [other_uetr, self.content_id.map(derive_second_content_id)];
+        let second_id = self.content_id.filter(|_| !is_closed).map(derive_second_content_id);
+        let excluded_ids = [other_uetr, second_id];
         let writes = unused_ids
             .iter()
             .copied()

@@ -22,6 +22,8 @@ const MONTH_NAMES: [&str; 12] = [
 /// Words between the parts of a date, as in `30th of June`.
 const FILLER_WORDS: [&str; 11] =
     ["st", "nd", "rd", "th", "of", "er", "de", "del", "年", "月", "日"];
+/// Words after which `10.05.` is a number at the end of a sentence.
+const NUMBER_PREFIXES: [&str; 8] = ["eur", "usd", "gbp", "chf", "at", "clause", "section", "§"];
 /// Words after which two numbers are a day and a month.
 const DATE_PREFIXES: [&str; 10] =
     ["on", "due", "by", "date", "am", "zum", "bis", "valuta", "le", "el"];
@@ -85,15 +87,15 @@ pub(super) fn find_dates(text: &str, current_year: i16) -> Vec<DateMatch> {
     matches
 }
 
-/// Returns an upcoming day and month in digits: `15.02.` or `02/15` after a word that announces a
-/// date, or the former at the start. Elsewhere, they are usually an amount, a month or a fraction.
+/// Returns an upcoming day and month in digits: `15.02.` unless it follows a word that announces a
+/// number, or `02/15` after one that announces a date. Elsewhere, that is usually a month or a fraction.
 pub(super) fn find_upcoming_date(text: &str, today: Date) -> Option<Date> {
     let (text, year) = (text.to_lowercase(), today.year().to_string());
     let is_boundary = |character: char| character.is_whitespace() || "()[]:;,=".contains(character);
     let words = Vec::from_iter(text.split(is_boundary).filter(|word| !word.is_empty()));
     let list_readings = |(previous, word): (&str, &str)| {
         let dotted = word.strip_suffix('.').and_then(|word| word.split_once('.'));
-        let dotted = dotted.filter(|_| previous.is_empty() || DATE_PREFIXES.contains(&previous));
+        let dotted = dotted.filter(|_| !NUMBER_PREFIXES.contains(&previous));
         let slashed = word.trim_end_matches('.').split_once('/');
         let slashed = slashed.filter(|_| DATE_PREFIXES.contains(&previous));
         [dotted, slashed, slashed.map(|(month, day)| (day, month))]

@@ -166,6 +166,8 @@ mod tests {
             "due (20270215)",
             "valuta:20270215",
             "pay on 15.02.",
+            "pay 18.02.",
+            "fällig 18.02.",
             "15.02. rent",
             "valuta 15/02",
             "due 02/15, rent",
