@@ -14,8 +14,12 @@ One machine of 32 AMD EPYC cores, alternating runs, no warm-up:
 | | cf1a06f | 605, 706, 754 | 27,838, 27,602, 27,169 | 0, 0, 0 |
 | `rotate --silence-by pause` | 99a9f91 | 1,812, 743, 729 | 27,175, 27,724, 27,865 | 1,314, 0, 0 |
 | | da68ffa | 644, 804, 799 | 27,784, 27,000, 26,548 | 0, 0, 0 |
+| `random` | 99a9f91 | 2,511, 755, 886 | 24,610, 27,332, 25,943 | 12,644, 0, 0 |
+| | 8e3be2b | 946, 1,070, **2,662** | 27,575, 26,042, 21,926 | 0, 0, **42,056** |
+| `rotate --silence-by pause` | 99a9f91 | 749, 796, 977 | 27,522, 27,288, 26,030 | 0, 0, 0 |
+| | 8e3be2b | 730, 921, 1,107 | 26,680, 27,262, 26,513 | 0, 0, 0 |
 
-Each late run of 99a9f91 was its machine's first, so the table shows no gain. The median processor time rose by 1.4%, which is within the range of 99a9f91's runs. `respelled-csv-ids.md` has the cost of CSV guards.
+Each late run of 99a9f91 was its machine's first, so the table shows no gain. The median processor time rose by 1.0% to 3.4%, which is within the range of 99a9f91's runs. `respelled-csv-ids.md` has the cost of CSV guards.
 The benchmark uses the client library, so these runs omit the marker in each bundle of a command or a connector.
 
 That marker broke two checks, which counted every entry as a transfer: the metrics test, and the black-box check's streams, authenticity and outcomes. The black-box check now omits

@@ -15,3 +15,5 @@ A model tester's scripts showed three errors in the first fix. It skipped the ho
 **Open.** A return that names its original by the `UETR` that is its id has no index entries, and so marks no name (`status_ignores_return_by_uetr`). Indexing those too was undone: under a limit of 100 transfers/s, 2,000 of them stayed PDNG (`returns_by_uetr_exceed_rate_limit`). `known_issue_a_status_request_without_the_uetr_misses_a_return_by_uetr` shows the bug. The first `UETR` case of the test above again expects PDNG, as releases give.
 
 **Cost.** One more record for each return that has index entries. With a shared name, such as the `MsgId` of several returns, it also reads one payload and waits for one more commit.
+
+A second model reviewer checked that changed expectation: PDNG is the answer from before the undone change, and the test still asserts every status.

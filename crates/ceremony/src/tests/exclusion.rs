@@ -165,3 +165,25 @@ fn more_than_f_plus_k_exclusions_are_refused() {
     let verify = "verify --genesis ROOT/0/genesis.json --without 0,1,2,3,4,5";
     assert_error(fixture.run_with_plan(verify), "at most f + k = 2");
 }
+
+#[test]
+#[should_panic(expected = "start again")]
+fn known_issue_two_late_members_with_one_exchange_are_told_to_start_again() {
+    let fixture = Fixture::new();
+    for index in [4, 5] {
+        fixture.run_member(index).unwrap();
+    }
+    for index in 0..4 {
+        fixture.run_member(index).unwrap();
+    }
+    run_members(&fixture, 0..4, "");
+    fixture.run_with_plan("skip --step dealing --without 4,5").unwrap();
+    fixture.complete_without(&[0, 1, 2, 3], "4,5");
+    for index in [4, 5] {
+        fs::remove_file(fixture.get_path(format!("exchange/dealing/{index}.json"))).unwrap();
+    }
+    run_members(&fixture, 4..6, "");
+    if let Err(error) = fixture.run_with_plan("run --directory ROOT/5 --without 4,5") {
+        panic!("{error}");
+    }
+}

@@ -196,6 +196,19 @@ fn a_consumer_that_reads_slowly_without_a_pause_gets_a_large_page() {
     assert!(response.len() > 12 * 87_000, "the response ends after {} bytes", response.len());
 }
 
+/// The consumer's kernel reopens its window only after about 100 KB have been read.
+#[test]
+fn known_issue_the_event_stream_of_a_slow_consumer_is_closed() {
+    let cluster = TestCluster::start();
+    let connector = start_with_large_page(&cluster, 12);
+    let socket = send_head(&connector, "GET /v1/stream?payloads=true&direction=outgoing", "");
+    assert_eq!((read_status(&socket), read_gauge(&connector, "open_streams")), (200, 1));
+    wait_until("the stream is closed", || {
+        let has_failed = (&socket).read_exact(&mut [0; 50]).is_err();
+        (has_failed || read_gauge(&connector, "open_streams") == 0).then_some(())
+    });
+}
+
 /// On a slow link, a ping arrives only after all that the send buffer holds.
 #[test]
 fn http2_connection_outlasts_a_ping_that_is_answered_late() {
@@ -211,7 +224,8 @@ fn http2_connection_outlasts_a_ping_that_is_answered_late() {
 }
 
 #[test]
-fn stream_of_a_consumer_that_has_vanished_is_closed() {
+#[ignore = "needs root"]
+fn stream_is_closed_once_its_packets_are_dropped_by_root() {
     let cluster = TestCluster::start();
     let connector = TestConnector::start(&cluster, 0, "");
     let socket = send_head(&connector, "GET /v1/stream?wait_ms=1000", "");

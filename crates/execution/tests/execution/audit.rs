@@ -133,6 +133,18 @@ fn a_missing_manifest_fails() {
 }
 
 #[test]
+#[should_panic(expected = "the audit passes")]
+fn known_issue_a_short_history_passes_without_its_manifest_and_the_copy_of_the_checkpoint() {
+    let chain = build_chain(20);
+    let (disk, mut validator) = execute_chain(&chain, true);
+    validator.write_checkpoint().unwrap();
+    for name in ["store.ids.manifest", "store.checkpoint"] {
+        disk.remove_file(name).unwrap();
+    }
+    assert!(run_audit(disk, &chain).is_err(), "the audit passes");
+}
+
+#[test]
 fn a_missing_manifest_of_a_long_history_fails_without_the_copy_of_the_checkpoint() {
     let (mut chain, disk) = (build_chain(0), MemoryFileSystem::new(1));
     while chain.get_height() <= 4096 {
