@@ -20,6 +20,16 @@ One machine of 32 AMD EPYC cores, alternating runs, no warm-up:
 | | 8e3be2b | 730, 921, 1,107 | 26,680, 27,262, 26,513 | 0, 0, 0 |
 
 Each late run of 99a9f91 was its machine's first, so the table shows no gain. The median processor time rose by 1.0% to 3.4%, which is within the range of 99a9f91's runs. `respelled-csv-ids.md` has the cost of CSV guards.
+
+One run of 8e3be2b was late, and its cause is unknown. So `random` ran eight more times for each commit, after one warm-up, in which 99a9f91 had 29,107 late transfers and d3da2a6 none. No timed run had a late transfer.
+
+| commit | p99 ms | least of the worst 5 s, per s |
+| --- | --- | --- |
+| 99a9f91 | 795, 928, 975, 1,130, 897, 784, 768, 791 | 25,255 |
+| d3da2a6 | 820, 929, 898, 719, 788, 748, 810, 825 | 26,820 |
+
+There the median processor time rose by 2.4%, to above the range of 99a9f91.
+
 The benchmark uses the client library, so these runs omit the marker in each bundle of a command or a connector.
 
 That marker broke two checks, which counted every entry as a transfer: the metrics test, and the black-box check's streams, authenticity and outcomes. The black-box check now omits
