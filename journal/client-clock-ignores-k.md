@@ -10,4 +10,4 @@
 
 **Test.** `f_plus_k_clocks_do_not_extend_a_lifetime`, which failed before.
 
-**Cost.** If the local clock or the newest header disagrees with the first answer, a client needs k more answers before it signs. No more than q are needed, without which nothing settles anyway.
+**Cost.** If the local clock or the newest header disagrees with the first answer, a client needs k more answers before it signs. No more than q are needed, without which nothing settles anyway. In a reduced committee that was [wrong](client-clock-in-reduced-committee.md).

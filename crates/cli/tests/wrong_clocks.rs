@@ -79,3 +79,20 @@ fn validator_that_starts_with_a_slow_clock_is_not_voting_until_that_is_corrected
     test.start_validators([5]);
     wait_for_state(&test, "voting");
 }
+
+#[test]
+#[ignore = "needs faketime on PATH"]
+fn client_with_a_slow_clock_pays_through_a_quorum_of_a_reduced_committee() {
+    let mut test = TestCluster::start();
+    test.run_as(pelham_types::OPERATOR.0, "committee change --remove 5 --byzantine-count 0")
+        .expect_exit(0);
+    for index in 0..5 {
+        wait_until(&format!("validator {index} is ready in epoch 1"), || {
+            let status: Value = serde_json::from_str(&test.fetch_page(index, "/status")?.1).ok()?;
+            (status["epoch"] == 1 && test.fetch_page(index, "/readyz")?.0 == 200).then_some(())
+        });
+    }
+    test.kill_validators([3, 4]);
+    test.environment = build_clock_environment("-60");
+    test.run_as(0, "transfer --to 1 --amount 1 --currency EUR").expect_exit(0);
+}
