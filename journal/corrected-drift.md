@@ -15,3 +15,5 @@ A sum above 2 s is now limited to the lead over the (f + k + 1)th highest propos
 
 **What remains.** A restart forgets the sum (`restart_forgets_drift`), and a drift that the monotonic clock shares never enters it. Such a correction waits 15 minutes, where 0.3.0 followed it once peers confirmed it.
 Using the lead over the proposals alone was rejected: on a slow mesh that lead is the delay, and a payment could again settle after its deadline. `known_issue_correction_of_an_unobserved_drift_waits_for_the_timeout` shows it.
+
+The limit also excludes [a drift that more than f + k clocks share](shared-drift.md).

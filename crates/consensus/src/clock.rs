@@ -361,6 +361,48 @@ mod tests {
         }
     }
 
+    /// Moves the wall clock 8 s ahead in steps of 1 s, and returns the time after it steps back to
+    /// `START_MS`. The offsets of `ahead_count` validators' proposals move with the wall clock. The
+    /// others stay, because their clocks do, or because their delay grows as their clocks move.
+    fn read_after_step_back(ahead_count: u16) -> u64 {
+        let (mut clock, step_count) = (start_clock(), 8);
+        for count in 1..=step_count {
+            for index in 0..6 {
+                let lead_ms = if index < ahead_count { 1000 * count } else { 0 };
+                clock.record_proposal(0, ValidatorIndex(index), START_MS + lead_ms);
+            }
+            clock.read_unix_ms(0, START_MS + 1000 * count);
+        }
+        clock.read_unix_ms(0, START_MS)
+    }
+
+    /// All clocks recover from 8 s behind, while the delay between two sites of three grows to 8 s.
+    #[test]
+    fn delayed_proposals_of_half_the_validators_confirm_no_step_back_after_a_recovery() {
+        let error_ms = i128::from(read_after_step_back(3).abs_diff(START_MS + 8000));
+        assert!(error_ms <= MAX_UNCONFIRMED_STEP_MS, "the time moved by {error_ms} ms");
+    }
+
+    /// Three clocks drift ahead and are corrected. The guard's input is that of the previous test.
+    #[test]
+    #[should_panic(expected = "the correction was ignored")]
+    fn known_issue_correction_of_a_drift_of_more_than_f_plus_k_clocks_waits_for_the_timeout() {
+        assert_eq!(read_after_step_back(3), START_MS, "the correction was ignored");
+    }
+
+    #[test]
+    fn correction_of_a_drift_of_f_plus_k_clocks_is_followed() {
+        assert_eq!(read_after_step_back(2), START_MS);
+    }
+
+    /// All clocks recover from 8 s behind, while the delay from four validators grows to 8 s. The
+    /// guard's input is that of the previous test.
+    #[test]
+    #[should_panic(expected = "the wrong step was followed")]
+    fn known_issue_recovery_on_a_slow_mesh_counts_as_a_drift() {
+        assert_eq!(read_after_step_back(2), START_MS + 8000, "the wrong step was followed");
+    }
+
     /// The time was 15 s ahead at a restart. A drift of the monotonic clock is just as invisible.
     #[test]
     #[should_panic(expected = "the correction was ignored")]
