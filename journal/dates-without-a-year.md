@@ -13,4 +13,4 @@ Two bare numbers, such as `15.03`, are still no date: they are more often an amo
 
 **Digits.** A model tester then paid files with `zum 15.02.` and `Execute on 02/15` (`short_numeric_dates_are_paid`), and a title ignored a date early in the next year. All three now stop a file, and are in the tests of notes and titles, which failed before.
 `02/15` counts only after a word such as `on` or `due`, because `rent 02/27` is a month and `3/12` an instalment. I first took `15.02.` for a date anywhere, and a model tester showed that this stopped the note `Fee of EUR 10.05.`
-Requiring such a word there too paid `fällig 18.02.`, which is worse. So `15.02.` is a date unless it follows a common currency or a word such as `clause`.
+Requiring such a word there too paid `fällig 18.02.`, which is worse. A list of words that announce a number failed too: see `dotted-dates-in-notes.md`.

@@ -1,6 +1,6 @@
 //! Finds the dates in free text, in the notations of people, spreadsheets and exports.
 
-use std::{iter, ops::Range};
+use std::ops::Range;
 
 use jiff::civil::Date;
 
@@ -22,8 +22,6 @@ const MONTH_NAMES: [&str; 12] = [
 /// Words between the parts of a date, as in `30th of June`.
 const FILLER_WORDS: [&str; 11] =
     ["st", "nd", "rd", "th", "of", "er", "de", "del", "年", "月", "日"];
-/// Words after which `10.05.` is a number at the end of a sentence.
-const NUMBER_PREFIXES: [&str; 8] = ["eur", "usd", "gbp", "chf", "at", "clause", "section", "§"];
 /// Words after which two numbers are a day and a month.
 const DATE_PREFIXES: [&str; 10] =
     ["on", "due", "by", "date", "am", "zum", "bis", "valuta", "le", "el"];
@@ -87,28 +85,29 @@ pub(super) fn find_dates(text: &str, current_year: i16) -> Vec<DateMatch> {
     matches
 }
 
-/// Returns an upcoming day and month in digits: `15.02.` unless it follows a word that announces a
-/// number, or `02/15` after one that announces a date. Elsewhere, that is usually a month or a fraction.
+/// Returns an upcoming day and month in digits: `15.02.` in any context, or `02/15` after one of
+/// [`DATE_PREFIXES`]. Elsewhere, the latter is usually a month or a fraction.
 pub(super) fn find_upcoming_date(text: &str, today: Date) -> Option<Date> {
-    let (text, year) = (text.to_lowercase(), today.year().to_string());
+    let (text, year) = (text.to_lowercase(), today.year());
+    let numbers = text.split(|character: char| !character.is_ascii_digit() && character != '.');
+    let dotted = numbers
+        .filter(|number| number.ends_with('.'))
+        .filter_map(|number| number.trim_matches('.').split_once('.'));
     let is_boundary = |character: char| character.is_whitespace() || "()[]:;,=".contains(character);
     let words = Vec::from_iter(text.split(is_boundary).filter(|word| !word.is_empty()));
-    let list_readings = |(previous, word): (&str, &str)| {
-        let dotted = word.strip_suffix('.').and_then(|word| word.split_once('.'));
-        let dotted = dotted.filter(|_| !NUMBER_PREFIXES.contains(&previous));
-        let slashed = word.trim_end_matches('.').split_once('/');
-        let slashed = slashed.filter(|_| DATE_PREFIXES.contains(&previous));
-        [dotted, slashed, slashed.map(|(month, day)| (day, month))]
-            .map(|parts| parts.and_then(|(day, month)| build_date([&year, month, day])))
-    };
-    let pairs = iter::once("").chain(words.iter().copied()).zip(words.iter().copied());
-    pairs.flat_map(list_readings).flatten().find(|date| is_upcoming(*date, today))
+    let slashed = (words.windows(2).filter(|pair| DATE_PREFIXES.contains(&pair[0])))
+        .filter_map(|pair| pair[1].trim_end_matches('.').split_once('/'))
+        .flat_map(|(first, second)| [(first, second), (second, first)]);
+    (dotted.chain(slashed).filter_map(|(day, month)| build_yearless_date(year, month, day)))
+        .find(|date| is_upcoming(*date, today))
 }
 
 /// Returns whether `date`, whose year was not stated, is nearer in the future than in the past.
 pub(super) fn is_upcoming(date: Date, today: Date) -> bool {
     let day_count = (date.day_of_year() - today.day_of_year()).rem_euclid(365);
-    date.year() == today.year() && (1..=365 / 2).contains(&day_count)
+    let is_next_leap_day =
+        (date.month(), date.day()) == (2, 29) && (1..=365 / 2).contains(&(date - today).get_days());
+    is_next_leap_day || (date.year() == today.year() && (1..=365 / 2).contains(&day_count))
 }
 
 /// Returns each run of digits, and each run of letters that is no filler word.
@@ -125,7 +124,6 @@ fn split_tokens(text: &str) -> Vec<Range<usize>> {
 fn parse_date(parts: &[&str], gaps: &[&str], current_year: i16) -> Option<(Date, DateNotation)> {
     let is_name = |part: &str| parse_month_name(part).is_some();
     let is_word = |part: &str| part.chars().count() >= 3 && !part.starts_with(char::is_numeric);
-    let current_year = current_year.to_string();
     let (readings, notation) = match *parts {
         [digits] if digits.len() == 8 && digits.is_ascii() => {
             let (first, second, year) = (&digits[..2], &digits[2..4], &digits[4..]);
@@ -139,10 +137,9 @@ fn parse_date(parts: &[&str], gaps: &[&str], current_year: i16) -> Option<(Date,
             (vec![[year, month, "1"]], DateNotation::MonthAndYear)
         }
         [month, number] | [number, month] if is_name(month) => {
-            let is_day = build_date([&current_year, month, number]).is_some();
-            let reading =
-                if is_day { [&current_year, month, number] } else { [number, month, "1"] };
-            (vec![reading], DateNotation::MonthAndNumber)
+            let date = build_yearless_date(current_year, month, number)
+                .or_else(|| build_date([number, month, "1"]))?;
+            return Some((date, DateNotation::MonthAndNumber));
         }
         [month, day, year] if is_name(month) => (vec![[year, month, day]], DateNotation::Local),
         [year, month, day] if year.len() == 4 && is_name(month) => {
@@ -167,6 +164,11 @@ fn parse_date(parts: &[&str], gaps: &[&str], current_year: i16) -> Option<(Date,
 fn are_date_separators(gaps: &[&str]) -> bool {
     let gaps = Vec::from_iter(gaps.iter().map(|gap| gap.trim()));
     matches!(gaps[..], ["-", "-"] | [".", "."] | ["/", "/"] | ["", ""] | ["年", "月"])
+}
+
+/// Returns the date in `current_year`, or a 29 February in the next year.
+fn build_yearless_date(current_year: i16, month: &str, day: &str) -> Option<Date> {
+    (current_year..=current_year + 1).find_map(|year| build_date([&year.to_string(), month, day]))
 }
 
 fn build_date([year, month, day]: [&str; 3]) -> Option<Date> {

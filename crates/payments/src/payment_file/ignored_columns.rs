@@ -61,11 +61,14 @@ impl ColumnCheck {
             let value = String::from_utf8_lossy(&field.value);
             let value = value.trim();
             if self.refusals.len() < MAX_LISTED_PROBLEMS
-                && (is_unnamed(index, name) || is_condition_value(value, self.today))
+                && !self.refusals.contains_key(&index)
+                && let Some(cause) = match is_unnamed(index, name) {
+                    true => Some("has no name".into()),
+                    false => describe_condition(value, self.today),
+                }
             {
-                self.refusals
-                    .entry(index)
-                    .or_insert_with(|| format!("{name:?} (\"{value:.40}\" on line {line})"));
+                let refusal = format!("{name:?} (\"{value:.40}\" on line {line}) {cause}");
+                self.refusals.insert(index, refusal);
             }
         }
     }
@@ -98,15 +101,28 @@ pub(super) fn has_state_word(text: &str) -> bool {
             .any(|pair| has_word(NEGATIONS, pair[0]) && has_word(NEGATED_WORDS, pair[1]))
 }
 
-/// A value is a condition if it has a state, starts with a date, or has a future day and month.
-fn is_condition_value(value: &str, today: Date) -> bool {
-    if has_state_word(value) {
-        return true;
+/// Returns why `value` may be a condition: it has a state, starts with a date, or has a future date.
+fn describe_condition(value: &str, today: Date) -> Option<String> {
+    let has_digit = value.contains(|character: char| character.is_ascii_digit());
+    if has_state_word(value) || (!has_digit && has_word(STATE_VALUES, &join_letters(value))) {
+        return Some("has what may be a state or a flag".into());
     }
-    if !value.contains(|character: char| character.is_ascii_digit()) {
-        return has_word(STATE_VALUES, &join_letters(value));
+    if !has_digit {
+        return None;
     }
-    let is_condition = |DateMatch { date, notation, is_whole_text, is_phrase }| match notation {
+    if let Some(DateMatch { date, notation, .. }) = find_condition_date(value, today) {
+        return Some(match notation {
+            DateNotation::UnknownMonth => "has what may be a date".into(),
+            _ => format!("has what may be the date {}", date.strftime("%-d %B")),
+        });
+    }
+    let date = find_upcoming_date(value, today)?.strftime("%-d %B");
+    Some(format!("has digits that may be a number or the upcoming date {date}"))
+}
+
+fn find_condition_date(value: &str, today: Date) -> Option<DateMatch> {
+    let is_condition = |&DateMatch { date, notation, is_whole_text, is_phrase }: &_| match notation
+    {
         DateNotation::YearFirst | DateNotation::Local => {
             (is_whole_text || date > today) && date.year() <= today.year() + MAX_FUTURE_YEARS
                 || (is_whole_text && value.contains(&date.year().to_string()))
@@ -120,8 +136,8 @@ fn is_condition_value(value: &str, today: Date) -> bool {
         DateNotation::MonthAndYear => false,
     };
     // Eight digits count as a word of their own, but not inside a number such as `INV-20270207`.
-    let is_future_word = |word: &str| {
-        find_dates(word, today.year()).iter().any(|found| {
+    let find_future_date = |word: &str| {
+        find_dates(word, today.year()).into_iter().find(|found| {
             (found.notation, found.is_whole_text) == (DateNotation::CompactYearFirst, true)
                 && found.date > today
                 && found.date.year() <= today.year() + MAX_FUTURE_YEARS
@@ -129,16 +145,11 @@ fn is_condition_value(value: &str, today: Date) -> bool {
     };
     let is_word_boundary =
         |character: char| character.is_whitespace() || "()[]:;,=".contains(character);
-    if value.split(is_word_boundary).any(is_future_word)
-        || find_upcoming_date(value, today).is_some()
-    {
-        return true;
-    }
     let first_word = value.split([' ', 'T']).next().unwrap_or(value);
-    [value, first_word]
-        .into_iter()
-        .flat_map(|text| find_dates(text, today.year()))
-        .any(is_condition)
+    let mut matches =
+        [value, first_word].into_iter().flat_map(|text| find_dates(text, today.year()));
+    let compact_match = value.split(is_word_boundary).find_map(find_future_date);
+    compact_match.or_else(|| matches.find(is_condition))
 }
 
 fn join_letters(text: &str) -> String {
@@ -154,6 +165,34 @@ mod tests {
     use jiff::civil::date;
 
     use super::*;
+
+    fn is_condition_value(value: &str, today: Date) -> bool {
+        describe_condition(value, today).is_some()
+    }
+
+    #[test]
+    fn a_dotted_day_and_month_are_ambiguous_in_any_context() {
+        for (value, expected_date) in [
+            ("pay at 18.02.", "18 February"),
+            ("pay 500 EUR 18.02.", "18 February"),
+            ("pay \"18.02.\"!", "18 February"),
+            ("pay 18.02.-20.02.", "18 February"),
+            ("Val.18.02.", "18 February"),
+            ("Fee of € 18.02.", "18 February"),
+            ("Fee of EUR 10.05.", "10 May"),
+            ("See clause 4.2.", "4 February"),
+        ] {
+            let expected =
+                format!("has digits that may be a number or the upcoming date {expected_date}");
+            assert_eq!(describe_condition(value, date(2027, 1, 8)), Some(expected), "{value}");
+        }
+    }
+
+    #[test]
+    fn a_leap_day_without_a_year_is_upcoming_in_the_preceding_year() {
+        let is_date = |value| is_condition_value(value, date(2027, 12, 20));
+        assert!(is_date("pay 29.02.") && is_date("pay 29 February"), "the leap day was no date");
+    }
 
     #[test]
     fn a_date_without_a_year_is_a_condition_if_it_is_upcoming() {
@@ -188,8 +227,6 @@ mod tests {
             "order of 15.12.",
             "section 1.5.2.",
             "fee 15.02",
-            "Fee of EUR 10.05.",
-            "See clause 4.2.",
         ] {
             assert!(!is_condition_value(value, january), "{value}");
         }

@@ -390,6 +390,19 @@ fn an_unread_column_that_may_hold_a_condition_stops_the_file() {
 }
 
 #[test]
+fn the_error_for_an_ambiguous_note_names_the_date() {
+    let date = get_today() + jiff::Span::new().days(30);
+    for prefix in ["pay at", "Fee of €", "a note that is longer than its quotation in the error,"]
+    {
+        let note = format!("{prefix} {}", date.strftime("%d.%m."));
+        let message = get_error(format!("remark,{HEADER}\"{note}\",A-1,1,5,EUR\n"));
+        let expected = format!("a number or the upcoming date {};", date.strftime("%-d %B"));
+        assert!(message.contains(&expected) && message.contains("--ignore-column"), "{message}");
+        assert_eq!(list_payments(format!("note,{HEADER}\"{note}\",A-1,1,5,EUR\n")).len(), 1);
+    }
+}
+
+#[test]
 fn a_total_or_a_comment_is_no_payment() {
     let rows = "INV-1,BKABZZ00,100,EUR\nINV-2,BKACZZ00,250.50,EUR\n";
     for (text, expected) in [
