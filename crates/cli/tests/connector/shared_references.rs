@@ -2,10 +2,12 @@
 
 use std::thread;
 
-use pelham_types::OPERATOR;
+use pelham_client::Transfer;
+use pelham_types::{OPERATOR, derive_transfer_id};
 
 use crate::{
     PACS008, UETR,
+    copies::{EUR, build_record, send_transfer},
     exceptions::{PACS004, assert_statuses, build_return},
     identity::{convert_to_pacs009, name_original},
     list_texts,
@@ -231,4 +233,94 @@ fn a_transaction_with_a_resolved_id_stops_its_copy_although_a_third_payment_has_
             (build_message(1, "UETR").replace("00000001", "00000002"), "RJCT AB03"),
         ],
     );
+}
+
+/// Starts a cluster whose member 0 has registered `UETR` for pacs.008 and `TxId` for pacs.009, and has
+/// resolved the id TX-2.
+fn start_cluster_with_resolved_id() -> TestCluster {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR --message-type pacs.008").expect_exit(0);
+    cluster.run_as(0, "register TxId --message-type pacs.009").expect_exit(0);
+    cluster.run_as(0, "resolve TX-2 --transfer-id").expect_exit(1);
+    cluster
+}
+
+/// Like [`build_message`], with the `MsgId` and the `EndToEndId` of index 1.
+fn build_same_content(index: u32, names: &str) -> String {
+    let message = build_message(index, names).replace(&format!("ORDER-{index}"), "ORDER-1");
+    message.replace(&format!("M-{index}"), "M-1")
+}
+
+#[test]
+fn a_transaction_with_a_resolved_id_stops_no_payment_with_another_transaction_id() {
+    let cluster = start_cluster_with_resolved_id();
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [
+            (build_same_content(1, "TxId UETR"), "ACSC"),
+            (convert_to_pacs009(&build_same_content(2, "TxId")), "RJCT AB03"),
+            (convert_to_pacs009(&build_same_content(3, "TxId")), "ACSC"),
+            (convert_to_pacs009(&build_same_content(3, "TxId")), "ACSC"),
+            (convert_to_pacs009(&build_same_content(2, "TxId")), "RJCT AB03"),
+            (build_same_content(2, "UETR"), "RJCT AB03"),
+            (build_same_content(3, "TxId UETR"), "RJCT AM05 ORIGINAL-ACSC"),
+        ],
+    );
+    assert_payment_count(&cluster, 2);
+}
+
+#[test]
+fn a_transaction_with_a_resolved_guard_id_stops_no_payment_with_other_references() {
+    let cluster = start_cluster_with_resolved_id();
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [
+            (build_same_content(2, "TxId UETR"), "RJCT AB03"),
+            (build_same_content(3, "TxId UETR"), "ACSC"),
+            (build_same_content(2, "UETR"), "RJCT AB03"),
+            (convert_to_pacs009(&build_same_content(2, "TxId")), "RJCT AB03"),
+            (build_same_content(3, "UETR"), "ACSC"),
+            (build_same_content(4, "UETR"), "ACSC"),
+        ],
+    );
+    assert_payment_count(&cluster, 2);
+}
+
+#[test]
+#[should_panic(expected = "a payment with its own references was refused")]
+fn known_issue_a_resolved_transaction_with_a_reused_transaction_id_stops_all_with_its_content() {
+    let cluster = start_cluster_with_resolved_id();
+    cluster.run_as(0, &format!("resolve 00000001{} --transfer-id", &UETR[8..])).expect_exit(1);
+    let connector = TestConnector::start(&cluster, 0, "");
+    assert_statuses(&connector, [(build_reuse(5), "ACSC"), (build_reuse(1), "RJCT AB03")]);
+    let report = post_message(&connector, &build_same_content(3, "TxId UETR"));
+    assert_eq!(summarize_report(&report), "ACSC", "a payment with its own references was refused");
+}
+
+#[test]
+#[should_panic(expected = "the copy got another transaction's outcome")]
+fn known_issue_a_copy_that_shares_only_its_content_gets_the_outcome_of_the_first_with_it() {
+    let cluster = start_cluster_with_resolved_id();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let build_original = |index| convert_to_pacs009(&build_same_content(index, "TxId"));
+    assert_statuses(&connector, [(build_original(2), "RJCT AB03"), (build_original(3), "ACSC")]);
+    let status = summarize_report(&post_message(&connector, &build_same_content(3, "UETR")));
+    assert_payment_count(&cluster, 1);
+    assert_eq!(status, "RJCT AM05 ORIGINAL-ACSC", "the copy got another transaction's outcome");
+}
+
+#[test]
+#[should_panic(expected = "the refused transaction used up its UETR")]
+fn known_issue_a_refused_transaction_may_use_up_its_other_references() {
+    let cluster = start_cluster_with_resolved_id();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let original = convert_to_pacs009(&build_message(1, "TxId UETR"));
+    let refused = original.replace("00000001", "00000003");
+    let uetr = list_texts(&refused, "UETR")[0].parse().unwrap();
+    assert_statuses(&connector, [(original, "ACSC"), (refused, "RJCT AM05 ORIGINAL-ACSC")]);
+    // The guard of `refused` commits only in a rare race, so the test writes its record.
+    let (record, _) = build_record(derive_transfer_id("TX-1"), true, 12_550);
+    send_transfer(&cluster, Transfer::new(OPERATOR, EUR, 0).with_id(uetr).with_payload(record));
+    let report = post_message(&connector, &build_message(3, "TxId UETR"));
+    assert_eq!(summarize_report(&report), "ACSC", "the refused transaction used up its UETR");
 }
