@@ -160,12 +160,17 @@ impl Endpoint {
     /// Adds the keys of `key_loader` to those that decrypt. Returns false if the loader fails.
     pub fn reload_keys(&self) -> bool {
         let Some(loader) = self.key_loader.get() else { return true };
-        loader.load_keys().map(|keys| self.get_credentials().cipher.add_keys(&keys)).is_some()
+        // The borrow excludes `replace_credentials`, which would miss the added keys.
+        loader.load_keys().map(|keys| self.credentials.borrow().cipher.add_keys(&keys)).is_some()
     }
 
-    /// Connects and signs with the current one of `keys` from now on.
+    /// Connects and signs with the current one of `keys` from now on. All loaded keys still decrypt.
     pub fn replace_credentials(&self, keys: ClientKeys) {
-        self.credentials.send_replace(Credentials::new(&self.network, self.member, keys));
+        let successor = Credentials::new(&self.network, self.member, keys);
+        self.credentials.send_modify(|credentials| {
+            successor.cipher.add_keys(&credentials.cipher.get_keys());
+            *credentials = successor;
+        });
         self.clear_refusals();
         self.set_key_status(KeyStatus::Usable);
     }
@@ -378,4 +383,35 @@ impl Endpoint {
 
 pub(crate) fn get_unix_time_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_crypto::signature::SigningKey;
+    use pelham_types::{FaultBounds, development::DevelopmentNetwork};
+
+    use super::*;
+
+    /// The key follower copies the keys before its probes, during which a read may load a newer key.
+    #[test]
+    fn replacing_the_credentials_keeps_a_key_that_a_read_has_loaded() {
+        let bounds = FaultBounds::from_validator_count(6).unwrap();
+        let genesis = DevelopmentNetwork::generate(bounds, &mut rand::rng()).genesis;
+        let network = Arc::new(Network::new(genesis).unwrap());
+        let [first, second, third] = [1, 2, 3].map(|byte| SigningKey::from_bytes(&[byte; 32]));
+        let expected_keys = [&second, &first, &third].map(SigningKey::get_public_key);
+        let key_loader = Some(KeyLoader::new(move || Some(third.clone().into())));
+        let options = ClientOptions { key_loader, ..ClientOptions::default() };
+        let endpoint = Endpoint::new(network, AccountId(0), first.into(), options).unwrap();
+
+        let mut copied_keys = endpoint.get_credentials().cipher.get_keys();
+        copied_keys.rotate(second);
+        assert!(endpoint.reload_keys());
+        endpoint.replace_credentials(copied_keys);
+
+        let credentials = endpoint.get_credentials();
+        let keys = credentials.cipher.get_keys();
+        assert_eq!(credentials.key.get_public_key(), expected_keys[0]);
+        assert_eq!(Vec::from_iter(keys.iter().map(SigningKey::get_public_key)), expected_keys);
+    }
 }
