@@ -4,6 +4,6 @@
 
 **Cause.** Only the stated message type was checked, not the type of the entry.
 
-**Fix.** An original whose payload is a pacs.004 gives AG09, however it is named. Under a lost key its type is unknown, and it is still returnable.
+**Fix.** An original whose payload is a pacs.004 gives AG09, however it is named. Under a lost key it stayed returnable until [a later fix](return-by-location-after-key-loss.md).
 
 **Test.** `a_return_cannot_be_returned` failed before the fix.

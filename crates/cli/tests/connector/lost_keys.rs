@@ -7,7 +7,7 @@ use pelham_types::{AccountId, OPERATOR};
 
 use crate::{
     PACS008, UETR,
-    exceptions::{CAMT056, PACS004, PACS028, assert_statuses, build_return},
+    exceptions::{CAMT056, PACS004, PACS028, assert_statuses, build_return, replace_element},
     identity::name_original,
     list_texts,
     messages::{assert_payment_count, build_message, combine_messages, post_message},
@@ -99,6 +99,66 @@ fn a_return_with_both_references_finds_the_payment_whose_id_is_its_transaction_i
             (name_original(PACS004, &format_items(1)), "ACSC"),
             (name_original(PACS028, &query), "ACSC"),
             (name_original(PACS028, &query.replace("ORDER-1", "ORDER-2")), "PDNG"),
+        ],
+    );
+}
+
+#[test]
+fn a_reused_transaction_id_selects_no_unreadable_payment() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    cluster.run_as(0, "transfer --id TX-1 --to 1 --amount 9000000 --currency EUR").expect_exit(1);
+    for id in ["TX-2", "TX-3"] {
+        let arguments = format!("transfer --id {id} --to 1 --amount 500 --currency EUR");
+        cluster.run_as(0, &arguments).expect_exit(0);
+    }
+    let payments = [1, 2].map(|index| (build_message(index, "TxId UETR"), "ACSC"));
+    assert_statuses(&TestConnector::start(&cluster, 0, ""), payments);
+    let [debtor, creditor] = [0, 1].map(|member| replace_lost_key(&cluster, member));
+    let query = name_original(PACS028, "pacs.008=M-1 EndToEndId=ORDER-1 TxId=TX-1");
+    assert_statuses(&debtor, [(query, "PDNG")]);
+    let items = "pacs.008=M-2 EndToEndId=ORDER-2 TxId=TX-2";
+    let transfer_return = name_original(PACS004, "TxId=TX-3 Amount=500");
+    assert_statuses(
+        &creditor,
+        [
+            (name_original(PACS004, items), "PDNG"),
+            (name_original(PACS004, &format!("{items} UETR=00000002{}", &UETR[8..])), "ACSC"),
+            (transfer_return.clone(), "ACSC"),
+        ],
+    );
+    // A settled return keeps its outcome after its `OrgnlTxId` has become ambiguous.
+    assert_statuses(&debtor, [(build_message(3, "TxId UETR"), "ACSC")]);
+    assert_statuses(&creditor, [(transfer_return, "ACSC")]);
+}
+
+#[test]
+fn a_return_by_location_needs_a_reference_of_its_unreadable_original() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    cluster.run_as(1, "transfer --id INV-1 --to 0 --amount 500 --currency EUR").expect_exit(0);
+    let reverse_return = replace_element(&name_original(PACS004, "TxId=INV-1"), "InstgAgt", "")
+        .replace("BKAAZZ00", "BKABZZ00");
+    let payments = [1, 2, 3].map(|index| build_message(index, "TxId UETR"));
+    let settle_message = |x: String| list_texts(&post_message(&debtor, &x), "ClrSysRef").remove(0);
+    let (locations, return_location) =
+        (payments.map(settle_message), settle_message(reverse_return));
+    drop(creditor);
+    let build_located_return = |location: &str, items: &str| {
+        name_original(PACS004, format!("{items} ClrSysRef={location}").trim())
+            .replace("ClrSysRef", "OrgnlClrSysRef")
+    };
+    let second_uetr = format!("UETR=00000002{}", &UETR[8..]);
+    assert_statuses(
+        &replace_lost_key(&cluster, 1),
+        [
+            (build_located_return(&return_location, "TxId=INV-1"), "PDNG"),
+            (build_located_return(&return_location, ""), "PDNG"),
+            (build_located_return(&locations[0], &second_uetr), "PDNG"),
+            (build_located_return(&locations[0], "TxId=TX-2"), "PDNG"),
+            (build_located_return(&locations[0], "TxId=TX-1"), "ACSC"),
+            (build_located_return(&locations[1], &second_uetr), "ACSC"),
+            (build_located_return(&locations[2], ""), "ACSC"),
         ],
     );
 }

@@ -22,17 +22,31 @@ const TRANSACTION_COUNT: u32 = 500;
 
 /// Settles `message`. Returns its locations, and the cost of the reads for each transaction.
 fn settle_message(cluster: &TestCluster, member: u16, message: String) -> (Vec<String>, u64) {
+    submit_message(cluster, member, message, false)
+}
+
+/// Like [`settle_message`]. If `is_resolution`, it resolves `message` and expects only rejections.
+fn submit_message(
+    cluster: &TestCluster,
+    member: u16,
+    message: String,
+    is_resolution: bool,
+) -> (Vec<String>, u64) {
     let config = ClientConfig::load(&cluster.cluster.get_client_config_file(AccountId(member)));
     let credentials = config.unwrap().load_credentials().unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let options = ClientOptions { read_timeout: TIMEOUT, ..ClientOptions::default() };
         let client = Client::connect(credentials.network, credentials.key, options).await.unwrap();
         let configuration = client.fetch_recent_configuration(Duration::ZERO).await.unwrap();
-        let message = PreparedMessage::new(&configuration, AccountId(member), &message.into());
+        let mut message = PreparedMessage::new(&configuration, AccountId(member), &message.into());
+        if is_resolution {
+            message.expire_transactions();
+        }
         let submission = Settler::new(client, TIMEOUT).begin_submission();
         let report = render_report(&submission.settle_message(&message).await);
         let report = String::from_utf8(report).unwrap();
-        assert_eq!(list_texts(&report, "GrpSts"), ["ACSC"], "{report:.2000}");
+        let expected = if is_resolution { "RJCT" } else { "ACSC" };
+        assert_eq!(list_texts(&report, "GrpSts"), [expected], "{report:.2000}");
         (
             list_texts(&report, "ClrSysRef"),
             submission.get_read_cost() / u64::from(TRANSACTION_COUNT),
@@ -73,4 +87,17 @@ fn returns_that_name_only_locations_read_each_block_once() {
     });
     let (_, cost) = settle_message(&cluster, 1, combine_messages(returns));
     assert!(cost < 128, "{cost}");
+}
+
+#[test]
+#[should_panic(expected = "the repeated resolution has the read cost")]
+fn known_issue_a_repeated_resolution_of_early_returns_repeats_every_search() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register TxId").expect_exit(0);
+    let message = combine_messages((0..TRANSACTION_COUNT).map(|index| {
+        name_original(PACS004, &format!("TxId=TX-{index}"))
+            .replace("RETURN-1", &format!("R-{index}"))
+    }));
+    let [first, second] = [(); 2].map(|()| submit_message(&cluster, 1, message.clone(), true).1);
+    assert!(2 * second <= first, "the repeated resolution has the read cost {second} of {first}");
 }

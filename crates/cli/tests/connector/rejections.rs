@@ -200,6 +200,26 @@ fn a_resolved_return_does_not_stop_a_return_to_another_bank_with_the_same_refere
 }
 
 #[test]
+fn a_resolved_return_of_a_later_transfer_never_pays_although_it_lacks_the_registered_element() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    let creditor = TestConnector::start(&cluster, 1, "");
+    // The second may mean a message's payment, whose corrected return may have settled.
+    for (id, items, expected) in
+        [("INV-1", "", "RJCT AB03"), ("INV-2", "EndToEndId=INV-2 ", "RJCT CH21")]
+    {
+        let message = name_original(PACS004, &format!("{items}TxId={id}"));
+        assert_statuses(&creditor, [(message.clone(), "RJCT CH21")]);
+        let resolution = resolve_message(&creditor, &message);
+        let arguments = format!("transfer --id {id} --to 1 --amount 125.50 --currency EUR");
+        cluster.run_as(0, &arguments).expect_exit(0);
+        let other = message.replace("RETURN-1", "RETURN-2");
+        assert_statuses(&creditor, [(message, "RJCT AB03"), (other, "ACSC")]);
+        assert_eq!(resolution, expected);
+    }
+}
+
+#[test]
 #[ignore = "needs faketime on PATH"]
 fn a_wrong_clock_neither_pays_before_a_start_nor_rejects_what_can_settle() {
     let cluster = TestCluster::start();

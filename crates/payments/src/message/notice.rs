@@ -112,7 +112,12 @@ impl PreparedNotice {
         }
         let debtor = if self.notice.is_request { ledger.get_member() } else { receiver };
         let searches = payments.iter().map(|original| async move {
-            let search = OriginalSearch { original, debtor, counterparty: Some(receiver) };
+            let search = OriginalSearch {
+                original,
+                debtor,
+                counterparty: Some(receiver),
+                excludes_returns: false,
+            };
             Ok(match search.find_payment_with_retry(ledger).await? {
                 Ok((_, booking)) if booking.entry.is_closed_id() => Some(Rejection::new(
                     Reason::UnknownOriginal,

@@ -6,8 +6,9 @@
 use pelham_client::CertifiedEntry;
 use pelham_iso20022::{
     IdElement, OriginalPayment, Reason, Rejection, camt053::Booking, format_ledger_reference,
+    parse_return_reference,
 };
-use pelham_types::{AccountId, client_protocol::Cursor};
+use pelham_types::{AccountId, TransferId, client_protocol::Cursor};
 
 use crate::{
     booking::build_booking,
@@ -27,6 +28,8 @@ pub(super) struct OriginalSearch<'a> {
     pub debtor: AccountId,
     /// The member other than the signer, if the message names it.
     pub counterparty: Option<AccountId>,
+    /// Whether an unreadable entry counts only if it cannot be a return.
+    pub excludes_returns: bool,
 }
 
 impl OriginalSearch<'_> {
@@ -51,7 +54,7 @@ impl OriginalSearch<'_> {
             let entry = ledger.find_debtor_entry(self.debtor, id, 0).await?;
             match entry.filter(|entry| is_own_payment(ledger, entry)) {
                 Some(entry) if entry.get_cursor() == location => {
-                    return self.compare_entry(ledger, entry, true).await;
+                    return self.compare_located_entry(ledger, entry, false).await;
                 }
                 entry => has_other_payment |= entry.is_some(),
             }
@@ -63,28 +66,24 @@ impl OriginalSearch<'_> {
         {
             return Ok(Ok(found));
         }
-        self.find_at_location(ledger, location).await
+        self.find_at_location(ledger, location, has_other_payment).await
     }
 
     async fn find_by_references(&self, ledger: &Ledger<'_>) -> Result<Match, Unavailable> {
-        let (mut mismatch, mut closed_entry, mut uetr_record) = (None, None, None);
+        let (mut mismatch, mut closed_entry) = (None, None);
         for (index, (element, id)) in
             Vec::from_iter(self.original.references.iter_ids().enumerate())
         {
             let Some(entry) = ledger.find_debtor_entry(self.debtor, id, 0).await? else { continue };
-            if element == IdElement::Uetr && entry.get_entry().is_record() {
-                uetr_record = Some(entry);
-            } else if is_own_payment(ledger, &entry) {
-                let is_unique = match (element, &uetr_record) {
-                    (IdElement::EndToEndId, _) => false,
-                    // Only an unreadable payment needs this check, which may read a block.
-                    (_, Some(record)) => {
-                        ledger.fetch_payload(&entry).await?.is_none()
-                            && ledger.is_guard_of(record, &entry).await?
+            if is_own_payment(ledger, &entry) {
+                let booking = match ledger.fetch_booking(&entry).await? {
+                    Some(booking) => self.compare_references(booking),
+                    None if self.is_only_match(ledger, element, &entry).await? => {
+                        Ok(self.describe_unreadable(&entry)?)
                     }
-                    _ => index == 0,
+                    None => return Err(Unavailable),
                 };
-                match self.compare_entry(ledger, entry, is_unique).await? {
+                match self.compare_entry(ledger, entry, booking) {
                     Ok(found) if self.is_selected_by(ledger, element, &found.1).await? => {
                         return Ok(Ok(found));
                     }
@@ -124,9 +123,10 @@ impl OriginalSearch<'_> {
         &self,
         ledger: &Ledger<'_>,
         location: Cursor,
+        has_other_payment: bool,
     ) -> Result<Match, Unavailable> {
         match ledger.find_entry_at(location).await?.filter(|entry| is_own_payment(ledger, entry)) {
-            Some(entry) => self.compare_entry(ledger, entry, true).await,
+            Some(entry) => self.compare_located_entry(ledger, entry, has_other_payment).await,
             None => {
                 let location = format_ledger_reference(location);
                 let detail = format!("the signing member has no payment at {location}");
@@ -135,23 +135,111 @@ impl OriginalSearch<'_> {
         }
     }
 
-    /// If the payload's key is lost, an entry counts only if a reference that `is_unique` found it.
-    async fn compare_entry(
+    /// If the payload's key is lost, the stated `UETR`, or else the `TxId`, must be that of `entry`.
+    /// `has_other_payment` is whether the stated references select only another payment.
+    async fn compare_located_entry(
         &self,
         ledger: &Ledger<'_>,
         entry: CertifiedEntry,
-        is_unique: bool,
+        has_other_payment: bool,
     ) -> Result<Match, Unavailable> {
-        let (result, booking) = match ledger.fetch_booking(&entry).await? {
-            Some(booking) => (self.original.check_references(&booking), booking),
-            None if is_unique => (Ok(()), build_booking(&entry, None)),
-            None => return Err(Unavailable),
+        let booking = match (ledger.fetch_booking(&entry).await?, self.get_primary_id()) {
+            (Some(booking), _) => self.compare_references(booking),
+            (None, Some(id)) if self.is_id_or_guard(ledger, id, &entry).await? => {
+                Ok(self.describe_unreadable(&entry)?)
+            }
+            (None, None) if !has_other_payment => Ok(self.describe_unreadable(&entry)?),
+            (None, _) => return Err(Unavailable),
         };
-        let other = self.counterparty.filter(|member| !booking.entry.has_party(*member));
-        Ok(result
-            .and(other.map_or(Ok(()), |member| Err(reject_counterparty(member, &booking))))
-            .and(self.original.check_values(&ledger.get_configuration(), &booking))
-            .map(|()| (entry, booking)))
+        Ok(self.compare_entry(ledger, entry, booking))
+    }
+
+    /// Returns whether the references can mean only the unreadable `entry`, whose id follows from
+    /// `element`. No other stated reference can distinguish it from a payment that reuses its `TxId`.
+    async fn is_only_match(
+        &self,
+        ledger: &Ledger<'_>,
+        element: IdElement,
+        entry: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        match (element, self.original.references.derive_id(IdElement::Uetr)) {
+            (IdElement::EndToEndId, _) => Ok(false),
+            (_, Some(uetr)) => self.is_id_or_guard(ledger, uetr, entry).await,
+            (_, None) => {
+                let reuse_id = derive_reuse_id(entry.get_entry().instruction.id);
+                Ok(ledger.find_debtor_entry(self.debtor, reuse_id, 0).await?.is_none())
+            }
+        }
+    }
+
+    /// Returns whether `id` is the transfer id of `entry`, or the id of one of its guards.
+    async fn is_id_or_guard(
+        &self,
+        ledger: &Ledger<'_>,
+        id: TransferId,
+        entry: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        if id == entry.get_entry().instruction.id {
+            return Ok(true);
+        }
+        match ledger.find_debtor_entry(entry.get_entry().debtor, id, 0).await? {
+            Some(record) => ledger.is_guard_of(&record, entry).await,
+            None => Ok(false),
+        }
+    }
+
+    /// Returns the id of the stated `UETR`, or else of the stated `TxId`.
+    pub fn get_primary_id(&self) -> Option<TransferId> {
+        let (element, id) = self.original.references.iter_ids().next()?;
+        (element != IdElement::EndToEndId).then_some(id)
+    }
+
+    /// Returns the booking of the selected `entry`, whose payload's key is lost.
+    fn describe_unreadable(&self, entry: &CertifiedEntry) -> Result<Booking, Unavailable> {
+        if self.excludes_returns && self.may_be_return(entry) {
+            return Err(Unavailable);
+        }
+        Ok(build_booking(entry, None))
+    }
+
+    /// Decides for a selected, unreadable `entry`. A return has no guard, and its id is the version 5
+    /// UUID of a return's reference.
+    fn may_be_return(&self, entry: &CertifiedEntry) -> bool {
+        let (references, instruction) = (&self.original.references, entry.get_entry().instruction);
+        let has_guard = self.get_primary_id().is_some_and(|id| id != instruction.id);
+        let texts = [
+            (IdElement::TransactionId, &references.transaction_id),
+            (IdElement::EndToEndId, &references.end_to_end_id),
+        ];
+        let has_payment_reference = texts.into_iter().any(|(element, text)| {
+            references.derive_id(element) == Some(instruction.id)
+                && text.as_ref().is_some_and(|text| {
+                    TransferId::try_parse(text).is_err()
+                        && parse_return_reference(text, instruction.creditor).is_none()
+                })
+        });
+        instruction.id.get_version() == Some(uuid::Version::Sha1)
+            && !has_guard
+            && !has_payment_reference
+    }
+
+    fn compare_references(&self, booking: Booking) -> Result<Booking, Rejection> {
+        self.original.check_references(&booking).map(|()| booking)
+    }
+
+    /// Compares the counterparty and the values, unless `booking` is already rejected.
+    fn compare_entry(
+        &self,
+        ledger: &Ledger<'_>,
+        entry: CertifiedEntry,
+        booking: Result<Booking, Rejection>,
+    ) -> Match {
+        let booking = booking?;
+        if let Some(member) = self.counterparty.filter(|member| !booking.entry.has_party(*member)) {
+            return Err(reject_counterparty(member, &booking));
+        }
+        self.original.check_values(&ledger.get_configuration(), &booking)?;
+        Ok((entry, booking))
     }
 
     /// Returns whether no payment but `booking`, whose id follows from `element`, can be meant.

@@ -56,10 +56,17 @@ impl PreparedTransaction {
         }
         let final_height = self.find_final_height(ledger).await?;
         let debtor = payment.creditor;
-        let search = OriginalSearch { original, debtor, counterparty: Some(debtor) };
-        let mut found = search.find_payment_with_retry(ledger).await?;
-        let is_unknown = |x: &Rejection| x.reason == Reason::UnknownOriginal;
-        if self.is_resolution && self.order.is_ok() && found.as_ref().is_err_and(is_unknown) {
+        let search =
+            OriginalSearch { original, debtor, counterparty: Some(debtor), excludes_returns: true };
+        let Ok(mut found) = search.find_payment_with_retry(ledger).await else {
+            // The return may have settled before its unreadable original became ambiguous.
+            let earlier = self.find_copy_to_any_bank(ledger).await?;
+            return earlier.map(|entry| self.report_repeat(entry)).ok_or(Unavailable);
+        };
+        if self.is_resolution
+            && self.order.is_ok()
+            && found.as_ref().is_err_and(|x| may_match_later(&search, x))
+        {
             close_early_return(ledger, &self.transaction, &payment, &search).await?;
             found = search.find_payment(ledger).await?;
         }
@@ -84,9 +91,10 @@ impl PreparedTransaction {
             return Ok(self.report_repeat(entry));
         }
         final_height.ok_or(Unavailable)?;
-        // With a candidate, or without the registered element, the original may exist, and a copy
-        // that names it correctly may have settled.
-        let is_expired = is_closed && candidates.is_empty() && is_unknown(&rejection);
+        // With a candidate, the original may exist, and a copy that names it correctly may have settled.
+        let is_expired = is_closed
+            && candidates.is_empty()
+            && is_absence_conclusive(ledger, &search, &rejection).await?;
         Ok(if is_expired { self.report_closure() } else { self.reject_return(rejection) })
     }
 
@@ -247,6 +255,31 @@ impl PreparedTransaction {
             Rejection::new(Reason::ConflictingId, detail)
         })
     }
+}
+
+/// Returns whether a later payment may end the `rejection` of `search`. A transfer that is no message
+/// needs no registered element.
+fn may_match_later(search: &OriginalSearch<'_>, rejection: &Rejection) -> bool {
+    rejection.reason == Reason::UnknownOriginal
+        || (rejection.reason == Reason::MissingElement && search.get_primary_id().is_some())
+}
+
+/// Returns whether the original does not exist, given that `search` has no candidate. Without the
+/// registered element, a `MsgId` or an `EndToEndId` may name a payment that no look-up finds, and so
+/// may any reference of an earlier release's message.
+async fn is_absence_conclusive(
+    ledger: &Ledger<'_>,
+    search: &OriginalSearch<'_>,
+    rejection: &Rejection,
+) -> Result<bool, Unavailable> {
+    Ok(match rejection.reason {
+        Reason::MissingElement => {
+            search.original.message_id.is_none()
+                && search.original.references.end_to_end_id.is_none()
+                && !ledger.get_registry().has_unregistered_messages(ledger, search.debtor).await?
+        }
+        reason => reason == Reason::UnknownOriginal,
+    })
 }
 
 fn check_returnable(found: Match, payment: &Payment) -> Result<Booking, Rejection> {

@@ -75,7 +75,12 @@ impl PreparedQuery {
     async fn find_subject(&self, ledger: &Ledger<'_>) -> Result<Match, Unavailable> {
         let (original, debtor) = (&self.query.subject, self.debtor);
         if !self.query.is_about_return() {
-            let search = OriginalSearch { original, debtor, counterparty: self.counterparty };
+            let search = OriginalSearch {
+                original,
+                debtor,
+                counterparty: self.counterparty,
+                excludes_returns: false,
+            };
             return search.find_payment(ledger).await;
         }
         let mut found = self.list_returns(ledger, self.list_stated_payments(ledger).await?).await?;
