@@ -18,7 +18,7 @@ use pelham_types::{
     client_protocol::{Cursor, PayloadResult},
 };
 use tokio::{
-    sync::{Mutex, OnceCell, Semaphore},
+    sync::{Mutex, OnceCell, Semaphore, SemaphorePermit},
     time::{Instant, sleep},
 };
 
@@ -30,6 +30,9 @@ const MAX_PENDING_LOOKUPS: u32 = 2048;
 const READ_WEIGHT: u32 = 16;
 /// The read of a whole block counts as this many.
 const BLOCK_WEIGHT: u32 = 128;
+/// Reads are admitted in FIFO order, so without this limit no resolution of a large message would
+/// finish before nearly all of its reads.
+const MAX_CONCURRENT_RESOLUTIONS: usize = 512;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The longest wait for the ledger's time to reach a start that the local clock has passed.
 const START_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,6 +51,7 @@ pub(crate) struct Ledger<'a> {
     client: &'a Client,
     /// Closed after a failed read, so that the queued ones do not each wait for their timeout.
     read_permits: Semaphore,
+    resolution_permits: Semaphore,
     content_queue: ContentQueue,
     block_ids: parking_lot::Mutex<HashMap<Height, Arc<OnceCell<BlockIds>>>>,
     created_at: Instant,
@@ -60,7 +64,16 @@ impl<'a> Ledger<'a> {
         let read_permits = Semaphore::new(MAX_PENDING_LOOKUPS as usize);
         let (client, created_at) = (submission.get_client(), Instant::now());
         let (content_queue, block_ids, time_header) = Default::default();
-        Self { submission, client, read_permits, content_queue, block_ids, created_at, time_header }
+        Self {
+            submission,
+            client,
+            read_permits,
+            resolution_permits: Semaphore::new(MAX_CONCURRENT_RESOLUTIONS),
+            content_queue,
+            block_ids,
+            created_at,
+            time_header,
+        }
     }
 
     pub fn get_member(&self) -> AccountId {
@@ -87,6 +100,11 @@ impl<'a> Ledger<'a> {
     /// Returns whether `entry` is known to have been made by another submission.
     pub fn is_repeat(&self, entry: &CertifiedEntry) -> bool {
         self.submission.is_repeat(entry)
+    }
+
+    /// Waits until fewer than [`MAX_CONCURRENT_RESOLUTIONS`] returns are being resolved.
+    pub async fn acquire_resolution_permit(&self) -> Result<SemaphorePermit<'_>, Unavailable> {
+        self.resolution_permits.acquire().await.map_err(|_| Unavailable)
     }
 
     pub async fn settle_transfer(&self, transfer: Transfer) -> TransferResult {

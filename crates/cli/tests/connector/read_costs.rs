@@ -90,8 +90,7 @@ fn returns_that_name_only_locations_read_each_block_once() {
 }
 
 #[test]
-#[should_panic(expected = "the repeated resolution has the read cost")]
-fn known_issue_a_repeated_resolution_of_early_returns_repeats_every_search() {
+fn a_repeated_resolution_of_early_returns_needs_no_search() {
     let cluster = TestCluster::start();
     cluster.run_as(0, "register TxId").expect_exit(0);
     let message = combine_messages((0..TRANSACTION_COUNT).map(|index| {
@@ -99,5 +98,6 @@ fn known_issue_a_repeated_resolution_of_early_returns_repeats_every_search() {
             .replace("RETURN-1", &format!("R-{index}"))
     }));
     let [first, second] = [(); 2].map(|()| submit_message(&cluster, 1, message.clone(), true).1);
-    assert!(2 * second <= first, "the repeated resolution has the read cost {second} of {first}");
+    // One look-up of another member's id costs 16.
+    assert!(second < 16, "the repeated resolution has the read cost {second} of {first}");
 }

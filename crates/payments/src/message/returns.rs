@@ -10,7 +10,7 @@ use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_iso20022::{
     Payment, Reason, Rejection,
     camt053::Booking,
-    format_ledger_reference, format_return_reference,
+    derive_custom_id, format_ledger_reference, format_return_reference,
     pacs002::{Status, TransactionStatus},
 };
 use pelham_types::{AccountId, Entry, Height, Outcome, TransferId, derive_transfer_id};
@@ -56,6 +56,16 @@ impl PreparedTransaction {
         }
         let final_height = self.find_final_height(ledger).await?;
         let debtor = payment.creditor;
+        let resolution_id = self.derive_resolution_id(debtor);
+        let _permit = match resolution_id {
+            Some(id) if ledger.find_entry(id, 0).await?.is_some() => {
+                // An earlier release reads no closures, and may have sent the return since.
+                let copy = self.find_copy_to_any_bank(ledger).await?;
+                return Ok(copy.map_or_else(|| self.report_closure(), |x| self.report_repeat(x)));
+            }
+            Some(_) => Some(ledger.acquire_resolution_permit().await?),
+            None => None,
+        };
         let search =
             OriginalSearch { original, debtor, counterparty: Some(debtor), excludes_returns: true };
         let Ok(mut found) = search.find_payment_with_retry(ledger).await else {
@@ -95,7 +105,19 @@ impl PreparedTransaction {
         let is_expired = is_closed
             && candidates.is_empty()
             && is_absence_conclusive(ledger, &search, &rejection).await?;
+        if let Some(id) = resolution_id.filter(|_| is_expired) {
+            // The marker only saves a repeat its searches, so the status does not depend on it.
+            let _ = ledger.write_once(ledger.build_marker(id)).await;
+        }
         Ok(if is_expired { self.report_closure() } else { self.reject_return(rejection) })
+    }
+
+    /// For the resolution of a valid return to `debtor`, returns the id that has a marker if the same
+    /// bytes were resolved as expired before their original. The id is a stored format.
+    fn derive_resolution_id(&self, debtor: AccountId) -> Option<TransferId> {
+        let (_, payload_hash) = self.payload_hashes.first()?;
+        (self.is_resolution && self.order.is_ok())
+            .then(|| derive_custom_id("pelham/return/resolution", &(debtor, payload_hash)))
     }
 
     /// Returns the entry of this return against any payment that it names, by any bank in its chain.
