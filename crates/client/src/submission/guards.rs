@@ -7,9 +7,9 @@ use pelham_types::{Instruction, OPERATOR};
 
 use crate::Transfer;
 
-/// The guards that are not known to have an entry, each with the instruction that it guards.
+/// The guards that are not known to have an entry, each with the index of its transfer.
 /// Sorted by the guard's id.
-pub(super) struct SentGuards(Vec<(Instruction, Instruction)>);
+pub(super) struct SentGuards(Vec<(Instruction, usize)>);
 
 /// An instruction, and the digests of its envelope.
 type Sealed = (Instruction, Option<PayloadDigests>);
@@ -48,7 +48,7 @@ impl SentGuards {
             if instruction.is_guard() {
                 guards.push(instruction);
             } else {
-                pairs.extend(guards.drain(..).map(|guard| (guard, instruction)));
+                pairs.extend(guards.drain(..).map(|guard| (guard, transfers.len())));
                 transfers.push(item);
             }
         }
@@ -56,9 +56,9 @@ impl SentGuards {
         (Self(pairs), transfers)
     }
 
-    /// Removes the guards with the id of `certified`. Returns the instructions that another holder
-    /// of that id blocks. One whose own guard is certified may be sent without that guard.
-    pub fn handle_entry(&mut self, certified: &Instruction) -> Vec<Instruction> {
+    /// Removes the guards with the id of `certified`. Returns the indices of the transfers that
+    /// another holder of that id blocks. One whose own guard is certified may be sent without it.
+    pub fn handle_entry(&mut self, certified: &Instruction) -> Vec<usize> {
         let start = self.0.partition_point(|(guard, _)| guard.id < certified.id);
         let end = self.0.partition_point(|(guard, _)| guard.id <= certified.id);
         self.0

@@ -32,7 +32,7 @@ pub(super) struct PendingBundle {
     pub created_at: Instant,
     recipients: Recipients,
     expires_at_ms: u64,
-    /// Sorted by transfer id, which need not be unique.
+    /// Those in `submit_message`, sorted by transfer id, which need not be unique, then by `index`.
     transfers: Vec<SentTransfer>,
     guards: SentGuards,
     /// The first instruction, if any transfer is marked.
@@ -45,6 +45,8 @@ pub(super) struct PendingBundle {
 pub(super) struct SentTransfer {
     /// Retained for encryption to a new key.
     pub transfer: Transfer,
+    /// Among the transfers of the first signed bundle. Equal instructions may differ in their guards.
+    index: usize,
     instruction: Instruction,
     /// `None` if the transfer has no envelope.
     digests: Option<PayloadDigests>,
@@ -97,9 +99,10 @@ impl PendingBundle {
             .ok_or(reserved_bytes)?;
         let (guards, sealed) =
             SentGuards::extract_from(content.instructions.iter().copied().zip(digests));
-        let mut transfers: Vec<_> = (transfers.into_iter().zip(callers).zip(sealed))
-            .map(|((transfer, caller), (instruction, digests))| SentTransfer {
+        let mut transfers: Vec<_> = (transfers.into_iter().zip(callers).zip(sealed).enumerate())
+            .map(|(index, ((transfer, caller), (instruction, digests)))| SentTransfer {
                 transfer,
+                index,
                 instruction,
                 digests,
                 caller,
@@ -173,15 +176,20 @@ impl PendingBundle {
         else {
             unreachable!("sign_requests encodes submit_message")
         };
+        let mut waiting_by_index =
+            Vec::from_iter(self.transfers.iter().map(|x| (x.index, x.caller.is_waiting())));
+        waiting_by_index.sort_unstable();
+        let waiting_by_group = (self.marker.iter().map(|_| false))
+            .chain(waiting_by_index.into_iter().map(|(_, is_waiting)| is_waiting));
         self.transfers.retain(|transfer| transfer.caller.is_waiting());
         let mut content = BundleContent::default();
-        let is_retained = bundle.iter_groups().flat_map(|group| {
-            let is_waiting = self.transfers.iter().any(|x| Some(&x.instruction) == group.last());
-            let guards = &self.guards;
-            group
-                .iter()
-                .map(move |item| is_waiting && (!item.is_guard() || guards.is_pending(item)))
-        });
+        let is_retained =
+            bundle.iter_groups().zip(waiting_by_group).flat_map(|(group, is_waiting)| {
+                let guards = &self.guards;
+                group
+                    .iter()
+                    .map(move |item| is_waiting && (!item.is_guard() || guards.is_pending(item)))
+            });
         for (index, (range, is_retained)) in
             bundle.iter_payload_ranges().zip(is_retained).enumerate()
         {
@@ -216,9 +224,9 @@ impl PendingBundle {
         {
             return marker.record_entry(entry);
         }
-        for blocked in self.guards.handle_entry(&entry.get_entry().instruction) {
+        for blocked_index in self.guards.handle_entry(&entry.get_entry().instruction) {
             let is_blocked =
-                |x: &&mut SentTransfer| x.instruction == blocked && x.caller.is_waiting();
+                |x: &&mut SentTransfer| x.index == blocked_index && x.caller.is_waiting();
             for transfer in self.transfers.iter_mut().filter(is_blocked) {
                 self.unanswered_count -= 1;
                 transfer.caller.send_result(TransferResult::Conflict(entry.clone()));
@@ -257,15 +265,16 @@ fn add_marker(
     transfers: &[SentTransfer],
     content: &mut BundleContent,
 ) -> Option<Arc<Marker>> {
-    let mut first_by_id = HashMap::new();
-    // A later copy in the same bundle never executes, so the marker must not speak for it.
+    let mut versions_by_id = HashMap::<_, Vec<_>>::new();
+    // A later copy in the same bundle never executes, so the marker must not speak for it. Any
+    // other version of the id may execute, because a guard can make the ledger skip earlier ones.
     let mut may_execute = |index: usize| {
-        let sent = &transfers[index];
-        let first_index = *first_by_id.entry(sent.instruction.id).or_insert(index);
-        let first = &transfers[first_index];
-        first_index == index
-            || (first.instruction, &first.transfer.guards)
-                != (sent.instruction, &sent.transfer.guards)
+        let SentTransfer { instruction, transfer, .. } = &transfers[index];
+        let version = (instruction, &transfer.guards);
+        let earlier_versions = versions_by_id.entry(instruction.id).or_default();
+        let is_copy = earlier_versions.contains(&version);
+        earlier_versions.push(version);
+        !is_copy
     };
     transfers.iter().find_map(|sent| sent.caller.get_markers())?;
     let marker = Marker::generate();

@@ -108,6 +108,58 @@ async fn of_two_submissions_in_one_bundle_only_the_first_owns_the_entry() {
     assert_eq!(verdicts, [true, true, false, false]);
 }
 
+fn add_guard(transfer: Transfer, id: TransferId) -> Transfer {
+    Transfer { guards: vec![Guard { id, payload: "record".into() }], ..transfer }
+}
+
+/// Like [`submit_transfers`], after `skipped`, whose guard has the id of the bundle's first transfer.
+async fn submit_after_skipped_transfer(skipped: Transfer, transfers: &[Transfer]) -> Vec<bool> {
+    let fixture = Fixture::start().await;
+    advance_ledger_time(&fixture, 0);
+    fixture.start_certifying();
+    let (client, holder) = (fixture.create_client(AccountId(2)), generate_transfers(1).remove(0));
+    drop(client.submit(holder.clone()).await.unwrap());
+    let skipped = client.submit(add_guard(skipped, holder.id)).await.unwrap();
+    let verdicts = submit_transfers(&client, transfers).await;
+    assert!(!matches!(skipped.await, TransferResult::Unknown));
+    verdicts
+}
+
+#[tokio::test]
+async fn only_the_first_copy_owns_the_entry_after_a_skipped_transfer_with_its_id() {
+    let copies = vec![generate_transfers(1).remove(0); 2];
+    let skipped = copies[0].clone().with_payload("another invoice");
+    assert_eq!(submit_after_skipped_transfer(skipped, &copies).await, [true, false]);
+}
+
+#[tokio::test]
+async fn a_guard_does_not_block_an_equal_instruction_without_that_guard() {
+    let transfers = generate_transfers(1);
+    assert_eq!(submit_after_skipped_transfer(transfers[0].clone(), &transfers).await, [true]);
+}
+
+/// The gateway proves the first guard's conflict at once, so the client signs the rest again.
+#[tokio::test]
+async fn a_blocked_transfer_is_not_signed_again_with_an_equal_instruction() {
+    let fixture = Fixture::start().await;
+    advance_ledger_time(&fixture, 0);
+    fixture.start_certifying();
+    let (client, holders) = (fixture.create_client(AccountId(2)), generate_transfers(2));
+    assert_eq!(submit_transfers(&client, &holders[..1]).await, [true]);
+    drop(client.submit(holders[1].clone()).await.unwrap());
+    let (transfer, mut submitted) = (generate_transfers(1).remove(0), Vec::new());
+    for holder in &holders {
+        submitted.push(client.submit(add_guard(transfer.clone(), holder.id)).await.unwrap());
+    }
+    for (pending, holder) in submitted.into_iter().zip(holders) {
+        let result = pending.await;
+        let TransferResult::Conflict(entry) = result else { panic!("{result:?}") };
+        assert_eq!(entry.get_entry().instruction.id, holder.id);
+    }
+    let lookup = client.lookup_transfer(AccountId(2), transfer.id, Default::default()).await;
+    assert!(matches!(lookup, Ok(Lookup::Absent { .. })), "{lookup:?}");
+}
+
 #[tokio::test]
 async fn full_and_partly_repeated_bundles_attribute_each_entry() {
     let fixture = Fixture::start_with_blocks().await;
