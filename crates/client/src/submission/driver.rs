@@ -311,11 +311,11 @@ impl Driver {
                 Action::Disconnect(gateway) => drop(self.links.remove(&gateway)),
                 Action::Submit { bundle, gateway, reason } => {
                     self.log_event(bundle, gateway, reason);
-                    self.links[&gateway].send_message(self.bundles[&bundle].submit_message.clone());
+                    self.links[&gateway].send_submit(&self.bundles[&bundle].submit_message);
                 }
                 Action::Await { bundle, gateway } => {
                     self.log_event(bundle, gateway, format_args!("Await"));
-                    self.links[&gateway].send_message(self.bundles[&bundle].await_message.clone());
+                    self.links[&gateway].send_await(&self.bundles[&bundle].await_message);
                 }
             }
         }

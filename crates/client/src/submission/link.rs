@@ -1,6 +1,10 @@
 //! One connection to a gateway. Its task verifies the certificates that arrive.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
@@ -20,7 +24,8 @@ use crate::{
     routing::{BundleId, GatewayEvent},
 };
 
-/// The time within which a gateway must accept one message's bytes.
+/// The time within which a gateway must accept one message's bytes. It restarts while the message's
+/// bundle is unfinished, because the client's own uplink may be slow.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most messages of one gateway that are verified at a time.
 const MAX_UNVERIFIED_MESSAGES: usize = 256;
@@ -29,9 +34,15 @@ const MAX_UNVERIFIED_MESSAGES: usize = 256;
 pub(super) struct Link {
     /// Distinguishes this connection's events from those of earlier ones to the same gateway.
     pub serial: u64,
-    /// Bounded by `max_pending_bytes` and by `WRITE_TIMEOUT`.
-    messages: mpsc::UnboundedSender<Bytes>,
+    /// One message blocks it for at most `receipt_timeout` plus `WRITE_TIMEOUT`.
+    messages: mpsc::UnboundedSender<QueuedMessage>,
     task: AbortHandle,
+}
+
+struct QueuedMessage {
+    /// Owned by the bundle, until that is finished or replaced.
+    bytes: Weak<Bytes>,
+    is_submit: bool,
 }
 
 pub(super) struct LinkEvent {
@@ -69,7 +80,9 @@ impl Link {
             let send_event =
                 |content| events.send(LinkEvent { gateway, serial, content }).map(drop);
             let exchange_messages = async {
-                let (reader, writer) = endpoint.connect(gateway).await?;
+                let (reader, mut writer) = endpoint.connect(gateway).await?;
+                let request = ClientRequest::SubscribeWithHeaders { configuration_height };
+                writer.write_message(&wire::encode_message(&(0u64, request))).await?;
                 let mut messages = pin!(read_messages(&endpoint, reader));
                 let forward_messages = async {
                     while let Some(message) = messages.next().await {
@@ -77,23 +90,26 @@ impl Link {
                     }
                     Ok(())
                 };
+                // The router expects one acknowledgement for each `Submit`.
+                let report_skipped_submit = || send_event(Ok((0, ServerMessage::Received)));
                 tokio::select! {
                     result = forward_messages => result,
-                    result = write_messages(writer, receiver) => result,
+                    result = write_messages(writer, receiver, report_skipped_submit) => result,
                 }
             };
             let event = classify_end(gateway, exchange_messages.await);
             send_event(Err(event)).await;
         });
-        let link = Self { serial, messages, task: task.abort_handle() };
-        let request = ClientRequest::SubscribeWithHeaders { configuration_height };
-        link.send_message(wire::encode_message(&(0u64, request)).into());
-        link
+        Self { serial, messages, task: task.abort_handle() }
     }
 
-    pub fn send_message(&self, message: Bytes) {
+    pub fn send_submit(&self, message: &Arc<Bytes>) {
         // If the task has ended, its last event is on the way to the driver.
-        self.messages.send(message).ok();
+        self.messages.send(QueuedMessage { bytes: Arc::downgrade(message), is_submit: true }).ok();
+    }
+
+    pub fn send_await(&self, message: &Arc<Bytes>) {
+        self.messages.send(QueuedMessage { bytes: Arc::downgrade(message), is_submit: false }).ok();
     }
 }
 
@@ -138,16 +154,83 @@ fn read_messages(
     messages.map(verify_message).buffered(MAX_UNVERIFIED_MESSAGES)
 }
 
-async fn write_messages(
+async fn write_messages<F: Future<Output = ()>>(
     mut writer: MessageWriter,
-    mut messages: mpsc::UnboundedReceiver<Bytes>,
+    mut messages: mpsc::UnboundedReceiver<QueuedMessage>,
+    report_skipped_submit: impl Fn() -> F,
 ) -> Result<(), LinkError> {
-    while let Some(message) = messages.recv().await {
-        let write = async {
-            writer.queue_message(&message).await?;
+    while let Some(QueuedMessage { bytes, is_submit }) = messages.recv().await {
+        let mut write = pin!(async {
+            match bytes.upgrade().map(Arc::unwrap_or_clone) {
+                Some(bytes) => writer.queue_message(&bytes).await?,
+                None if is_submit => report_skipped_submit().await,
+                None => {}
+            }
             if messages.is_empty() { writer.flush().await } else { Ok(()) }
-        };
-        timeout(WRITE_TIMEOUT, write).await.map_err(|_| LinkError::WriteTimeout)??;
+        });
+        loop {
+            match timeout(WRITE_TIMEOUT, &mut write).await {
+                Ok(result) => break result?,
+                Err(_) if bytes.strong_count() == 0 => return Err(LinkError::WriteTimeout),
+                Err(_) => {}
+            }
+        }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, future::ready};
+
+    use pelham_crypto::signature::SigningKey;
+    use pelham_tls::{
+        Identity,
+        stream::{Listener, connect},
+    };
+
+    use super::*;
+
+    async fn open_connection() -> (MessageReader, MessageWriter) {
+        let identity = Identity::new(&[1; 32], [0; 32]);
+        let key = SigningKey::from_bytes(&[1; 32]).get_public_key().0;
+        let mut listener = Listener::bind("127.0.0.1:0", &identity, vec![key]).await.unwrap();
+        let address = listener.get_local_address().to_string();
+        let ((_, server), client) =
+            tokio::join!(listener.accept(), connect(&address, &identity, &key));
+        (server.split(1024).0, client.unwrap().split(1024).1)
+    }
+
+    fn queue_messages(items: &[(&Arc<Bytes>, bool)]) -> mpsc::UnboundedReceiver<QueuedMessage> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        for &(bytes, is_submit) in items {
+            sender.send(QueuedMessage { bytes: Arc::downgrade(bytes), is_submit }).unwrap();
+        }
+        receiver
+    }
+
+    #[tokio::test]
+    async fn messages_of_a_finished_bundle_are_skipped() {
+        let (mut reader, writer) = open_connection().await;
+        let [finished, pending] = ["finished", "pending"].map(|x| Arc::new(Bytes::from(x)));
+        let messages = queue_messages(&[(&finished, true), (&pending, true), (&finished, false)]);
+        drop(finished);
+        let skipped_count = Cell::new(0);
+        let count_skipped = || async { skipped_count.set(skipped_count.get() + 1) };
+        write_messages(writer, messages, count_skipped).await.unwrap();
+        assert_eq!(reader.read_message().await.unwrap().unwrap(), *pending);
+        assert_eq!(skipped_count.get(), 1);
+    }
+
+    #[tokio::test]
+    async fn a_blocked_write_times_out_only_after_its_bundle_is_finished() {
+        let (_reader, writer) = open_connection().await;
+        let message = Arc::new(Bytes::from(vec![0; 64 << 20]));
+        let messages = queue_messages(&[(&message, true)]);
+        let mut write = pin!(write_messages(writer, messages, || ready(())));
+        let result = timeout(WRITE_TIMEOUT * 3 / 2, &mut write).await;
+        assert!(result.is_err(), "the write of an unfinished bundle ended with {result:?}");
+        drop(message);
+        assert!(matches!(write.await, Err(LinkError::WriteTimeout)));
+    }
 }

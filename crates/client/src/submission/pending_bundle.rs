@@ -24,8 +24,9 @@ pub(super) struct PendingBundle {
     pub id: BundleId,
     pub weight: u32,
     pub reserved_bytes: usize,
-    pub submit_message: Bytes,
-    pub await_message: Bytes,
+    /// Links hold weak references to both messages, and skip those that are dropped.
+    pub submit_message: Arc<Bytes>,
+    pub await_message: Arc<Bytes>,
     /// Whether a gateway has reported that some ids got no entry.
     pub is_partly_executed: bool,
     pub credentials: Arc<Credentials>,
@@ -298,7 +299,7 @@ fn sign_requests(
     expires_at_ms: u64,
     recipients: Recipients,
     BundleContent { instructions, envelope_lengths, payloads }: BundleContent,
-) -> (u32, Bytes, Bytes) {
+) -> (u32, Arc<Bytes>, Arc<Bytes>) {
     let bundle = Bundle::sign_encrypted(
         network,
         *member,
@@ -310,7 +311,7 @@ fn sign_requests(
     );
     let (weight, standby_request) =
         (bundle.get_weight(), ClientRequest::build_await(&network.id, &bundle));
-    let encode_request = |request| wire::encode_message(&(id, request)).into();
+    let encode_request = |request| Arc::new(wire::encode_message(&(id, request)).into());
     (
         weight,
         encode_request(ClientRequest::Submit { bundle, payloads: payloads.into() }),

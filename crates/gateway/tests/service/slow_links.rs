@@ -1,9 +1,10 @@
-//! Large reads over a slow link, and beside replicas that trickle.
+//! Large reads and uploads over a slow link, and beside replicas that trickle.
 
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use pelham_client::{CertifiedEntry, Client, ClientOptions, ReadOptions};
+use pelham_client::{CertifiedEntry, Client, ClientOptions, ReadOptions, Transfer, TransferResult};
+use pelham_execution::testing::EUR;
 use pelham_types::{AccountId, Network, client_protocol::PayloadResult};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy},
@@ -16,16 +17,21 @@ use crate::fixture::{Fixture, TIMEOUT};
 const MEMBER: AccountId = AccountId(2);
 const PAYLOAD_BYTES: usize = 2048;
 
-/// The downlink of some connections, which they share equally.
+/// The downlink or uplink of some connections, which they share equally.
 struct Link {
     bytes_per_second: f64,
+    is_uplink: bool,
     /// The time from which the link is free, and the bytes that it has carried.
     state: Mutex<(Instant, usize)>,
 }
 
 impl Link {
     fn new(bytes_per_second: f64) -> Arc<Self> {
-        Arc::new(Self { bytes_per_second, state: Mutex::new((Instant::now(), 0)) })
+        Arc::new(Self {
+            bytes_per_second,
+            is_uplink: false,
+            state: Mutex::new((Instant::now(), 0)),
+        })
     }
 
     fn get_byte_count(&self) -> usize {
@@ -34,6 +40,9 @@ impl Link {
 
     async fn forward_connection(self: Arc<Self>, mut client: TcpStream, address: String) {
         let mut server = TcpStream::connect(address).await.unwrap();
+        if self.is_uplink {
+            std::mem::swap(&mut client, &mut server);
+        }
         let ((mut requests, mut client), (mut responses, mut server)) =
             (client.split(), server.split());
         let forward_responses = async {
@@ -182,4 +191,25 @@ async fn large_payloads_cross_a_link_of_128_kilobits_with_few_copies() {
 #[tokio::test]
 async fn a_small_read_crosses_a_link_that_its_copies_fill() {
     read_over_slow_link(&Link::new(7000.0), 1, 32_000).await;
+}
+
+/// The upload takes 8 s alone. Standbys ask for the bundle meanwhile, and their copies share the link.
+#[tokio::test]
+#[should_panic(expected = "copies of an unfinished upload")]
+async fn known_issue_a_bundle_is_copied_while_it_crosses_a_slow_uplink() {
+    const TRANSFER_COUNT: usize = 100;
+    let fixture = Fixture::start_with_blocks().await;
+    let state = Mutex::new((Instant::now(), 0));
+    let link = Arc::new(Link { bytes_per_second: 28_000.0, is_uplink: true, state });
+    let (client, mut submitted) = (create_remote_client(&fixture, [&link; 6]).await, Vec::new());
+    for _ in 0..TRANSFER_COUNT {
+        let transfer = Transfer::new(AccountId(3), EUR, 1).with_payload(vec![0; PAYLOAD_BYTES]);
+        submitted.push(client.submit(transfer).await.unwrap());
+    }
+    for pending in submitted {
+        let result = pending.await;
+        let factor = link.get_byte_count() as f64 / (TRANSFER_COUNT * PAYLOAD_BYTES) as f64;
+        assert!(factor < 1.6, "copies of an unfinished upload multiplied its bytes by {factor}");
+        assert!(matches!(result, TransferResult::Certified(_)), "{result:?}");
+    }
 }

@@ -1,0 +1,22 @@
+# A payment file on a slow uplink ended `unknown`
+
+**Found** by a model tester, with the reproduction script `slow_uplink_file_times_out`: rows of 2 KB that take 24 s at the uplink's rate missed the timeout of 60 s. Release 0.3.0 has it too.
+
+**Causes.** A write that took 5 s closed its connection, which discarded the partial upload. Queued copies were uploaded even after their bundle had finished. And standbys ask for a bundle that is still uploading.
+
+**Fix**, of the first two. A connection's queue holds weak references, and skips the messages of finished bundles. The write timeout restarts while the bundle is unfinished.
+The router is unchanged: it replaces a silenced gateway by its missing heartbeats and acknowledgements, and by the standbys' requests.
+
+| validators, uplink | settled before | after | uploaded / payload bytes after |
+| --- | --- | --- | --- |
+| 6, 2 Mbit/s | 2,496 of 3,000 | all, in 32 s (two runs) | 7.9 / 6 MB |
+| 6, 1 Mbit/s | 252 of 1,500 | all, in 47 s | 5.9 / 3 MB |
+| 24, 10 Mbit/s | 12,732 of 15,000 | all, in 47 s | 57 / 30 MB |
+| 6, 128 kbit/s | none | none | 1.1 / 0.4 MB |
+
+**Open.** Copies of an unfinished bundle still share the link: `known_issue_a_bundle_is_copied_while_it_crosses_a_slow_uplink`. Withholding copies until the primary's acknowledgement was rejected without a try:
+a Byzantine primary that reads slowly looks like a slow uplink, and could then delay every bundle.
+
+**Tests.** `messages_of_a_finished_bundle_are_skipped` and `a_blocked_write_times_out_only_after_its_bundle_is_finished`.
+
+**Cost.** A gateway that sends heartbeats but does not read keeps its connection until the blocked bundle is finished. Its queue no longer holds any bundle's bytes.
