@@ -15,8 +15,9 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use crate::SyncService;
 
-/// The least time between two polls, and between two polls of one peer.
-const POLL_INTERVAL_TICKS: u32 = 4;
+/// The least time between two polls, and between two polls of one peer. Neither depends on the tick,
+/// so 119 peers are polled within 12 s.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The state of the chunks on this validator and on its peers.
@@ -111,11 +112,8 @@ impl SyncService {
     pub(crate) async fn poll_repair_status(&self) -> std::convert::Infallible {
         let mut peers = self.live_holders.ranking.lock().get_preference_order().to_vec();
         peers.retain(|&peer| peer != self.own_index);
-        // A long tick implies scarce CPU time.
-        let tick = Duration::from_millis(self.network.genesis.timing.tick_ms);
-        let mut ticker = interval(
-            (POLL_INTERVAL_TICKS * tick).max(MIN_SWEEP_INTERVAL / peers.len().max(1) as u32),
-        );
+        let mut ticker =
+            interval(MIN_POLL_INTERVAL.max(MIN_SWEEP_INTERVAL / peers.len().max(1) as u32));
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // Bounded by the request timeout.
         let mut responses = FuturesUnordered::new();

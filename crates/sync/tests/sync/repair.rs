@@ -138,3 +138,20 @@ async fn known_issue_lost_payload_has_no_final_answer() {
     let result = cluster.nodes[5].read_block_payloads(&chain, 1).await;
     assert!(result.is_ok(), "a lost payload has no final answer");
 }
+
+#[tokio::test]
+async fn long_tick_does_not_delay_the_polls_of_the_margin() {
+    let mut chain = build_chain(6, 2);
+    chain.keys.genesis.timing.tick_ms = 1000;
+    let cluster = Cluster::start(&chain, &[]).await;
+    cluster.nodes.iter().for_each(start_repair);
+    // Each change needs a poll of every peer. At one poll in 4 ticks, these exceed the timeout.
+    let observe_changes = async {
+        for (behavior, margin) in [(Behavior::Honest, 2), (Behavior::Deleted, 1)].repeat(2) {
+            cluster.set_behavior([3], behavior);
+            wait_until(|| cluster.nodes[1].sync.get_durability().disk_loss_margin == margin).await;
+        }
+    };
+    let timeout = std::time::Duration::from_secs(4 * 12);
+    tokio::time::timeout(timeout, observe_changes).await.expect("disk_loss_margin is stale");
+}
