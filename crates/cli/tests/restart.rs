@@ -331,3 +331,50 @@ fn network_restart_counts_a_log_as_intact_only_with_its_mirror_or_an_attestation
     (0..5).for_each(|index| _ = run_restart_step(&test, index, options).expect_exit(3));
     assert_eq!(run_restart_step(&test, 5, options).expect_json(3)["plan"]["intact_log_count"], 6);
 }
+
+#[test]
+fn network_restart_is_refused_until_a_disk_holds_the_heights_below_a_snapshot() {
+    let mut test = TestCluster::start();
+    let before = settle_transfer(&test, "before");
+    let is_history_long =
+        |index| settle_transfer(&test, &format!("filler-{index}"))["height"].as_u64() > Some(100);
+    assert!((0..).any(is_history_long));
+    test.kill_validators([5]);
+    // The archive's path is below a regular file, so the backfill pauses at `max_hot_bytes`.
+    let config_file = test.cluster.get_validator_config_file(ValidatorIndex(5));
+    let config = fs::read_to_string(&config_file).unwrap();
+    let url = format!("file://{}/archive", config_file.display());
+    fs::write(&config_file, format!("{config}\narchive_url = {url:?}\nmax_hot_bytes = 1\n"))
+        .unwrap();
+    // A backfill may finish before the archiver's first step has paused it.
+    wait_until("validator 5 has an unfinished backfill", || {
+        wipe_disks(&test, 5..6);
+        test.spawn_validator(5, &[]);
+        wait_until("validator 5 has loaded a snapshot", || {
+            let page = test.fetch_page(5, "/readyz");
+            page.filter(|(code, body)| *code == 200 || body.contains("backfilling"))
+        });
+        test.kill_validators([5]);
+        let audit = test.run_command("audit --config cluster/members/5/validator.toml");
+        (audit.exit_code == Some(3)).then_some(())
+    });
+    fs::write(&config_file, config).unwrap();
+    // With exactly q running, validator 4 logs every block up to these transfers.
+    test.kill_validators([0]);
+    ["first", "second"].iter().for_each(|id| _ = settle_transfer(&test, id));
+    test.kill_validators(1..5);
+    wipe_disks(&test, 0..4);
+
+    let options = "--directory first --incident first --receipts-complete --absent 4";
+    (0..4).for_each(|index| _ = run_restart_step(&test, index, options).expect_exit(3));
+    for index in [5, 0, 1, 2, 3] {
+        run_restart_step(&test, index, options).expect_error(1, "validator 5 has not backfilled");
+    }
+
+    let options = "--directory second --incident second --receipts-complete";
+    (0..6).chain(0..2).for_each(|index| _ = run_restart_step(&test, index, options).expect_exit(3));
+    (2..6).chain(0..2).for_each(|index| _ = run_restart_step(&test, index, options).expect_exit(0));
+    spawn_validators(&mut test, 0..6, &[]);
+    settle_transfer(&test, "after");
+    (0..6).for_each(|index| assert_lookup(&test, "before", index, &before));
+}

@@ -84,6 +84,7 @@ fn classify_error(error: RuntimeError) -> anyhow::Error {
     match error {
         RuntimeError::NetworkRestart(
             NetworkRestartError::BoundaryAboveBase { .. }
+            | NetworkRestartError::MissingHistory { .. }
             | NetworkRestartError::ReceiptAboveBase { .. }
             | NetworkRestartError::UnprovenBase { .. }
             | NetworkRestartError::ExecutedAboveBase { .. },

@@ -41,6 +41,12 @@ pub enum NetworkRestartError {
     )]
     BoundaryAboveBase { boundary: Height },
     #[error(
+        "validator {validator} has not backfilled height {height}, and no other reported disk holds \
+         it; find a disk or a backup that does, and start again with a new --incident and an empty \
+         directory"
+    )]
+    MissingHistory { height: Height, validator: ValidatorIndex },
+    #[error(
         "a member presents a receipt of height {receipt}, or has a committee proof of it, but the \
          reported disks recover only height {base}; find a disk or a backup that holds the missing \
          blocks"

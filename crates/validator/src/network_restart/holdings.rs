@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use pelham_types::{BatchId, BatchName, Block, BlockId, Digest, FullBlock, ValidatorIndex};
+use pelham_types::{BatchId, BatchName, Block, BlockId, Digest, FullBlock, Height, ValidatorIndex};
 
 use super::report::Report;
 
@@ -25,7 +25,12 @@ pub(super) struct Holdings {
 }
 
 impl Holdings {
-    pub fn new(reports: &BTreeMap<ValidatorIndex, Report>, genesis: BlockId) -> Self {
+    /// A checkpoint counts only if its validator lacks no height above `held_height`.
+    pub fn new(
+        reports: &BTreeMap<ValidatorIndex, Report>,
+        genesis: BlockId,
+        held_height: Height,
+    ) -> Self {
         let tails = || reports.values().map(|report| &report.tail);
         let batches: BTreeSet<_> = tails().flat_map(|tail| &tail.batches).collect();
         let mut digests = BatchDigests::new();
@@ -37,7 +42,7 @@ impl Holdings {
             partial.chain(full).map(|entry| (entry.0.compute_id(), entry)).collect();
         let mut holdings = Self {
             parents: blocks.iter().map(|(id, (block, _))| (*id, block.get_parent_id())).collect(),
-            recoverable: reports.values().map(|report| report.executed).chain([genesis]).collect(),
+            recoverable: iter_checkpoints(reports, held_height).chain([genesis]).collect(),
             full_blocks: BTreeMap::new(),
         };
         for (id, (block, full)) in blocks {
@@ -76,6 +81,37 @@ impl Holdings {
         }
         None
     }
+}
+
+/// Returns the checkpoints of the validators that lack no height above `held_height`.
+fn iter_checkpoints(
+    reports: &BTreeMap<ValidatorIndex, Report>,
+    held_height: Height,
+) -> impl Iterator<Item = BlockId> {
+    let is_complete = move |report: &&Report| {
+        report.missing_heights.clone().next_back().is_none_or(|height| height <= held_height)
+    };
+    reports.values().filter(is_complete).map(|report| report.executed)
+}
+
+/// Returns the first height that no reported disk holds, and a validator whose snapshot covers it.
+pub(super) fn find_missing_height(
+    reports: &BTreeMap<ValidatorIndex, Report>,
+    genesis: BlockId,
+    notarized: &BTreeSet<BlockId>,
+) -> Option<(Height, ValidatorIndex)> {
+    let first_missing_heights = reports.values().map(|report| report.missing_heights.start);
+    let mut held_height = first_missing_heights.max()?.saturating_sub(1);
+    loop {
+        let base = Holdings::new(reports, genesis, held_height).find_base(notarized.clone());
+        match iter_checkpoints(reports, held_height).chain(base).map(|block| block.round).max() {
+            Some(height) if height > held_height => held_height = height,
+            _ => break,
+        }
+    }
+    let height = held_height.checked_add(1)?;
+    let (index, _) = reports.iter().find(|(_, report)| report.missing_heights.contains(&height))?;
+    Some((height, *index))
 }
 
 /// Returns `block` with the combination of `digests` that it commits to.

@@ -245,6 +245,7 @@ impl Participant<'_> {
             closed_round: self.replay.restart.first_signing_round.saturating_sub(1),
             statements: self.replay.statements.list_all(),
             executed: self.executed,
+            missing_heights: self.replay.store.get_missing_heights(),
             tail: self.replay.tail.take().unwrap_or_default(),
             receipt: receipts.iter().max_by_key(|receipt| receipt.header.height).copied(),
         };

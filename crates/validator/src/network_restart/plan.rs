@@ -8,10 +8,14 @@ use std::{
 
 use pelham_crypto::ring::Tag;
 use pelham_types::{
-    BlockId, CertifiedHeader, FullBlock, MemberSet, Network, Round, ValidatorIndex,
+    BlockId, CertifiedHeader, FullBlock, Height, MemberSet, Network, Round, ValidatorIndex,
 };
 
-use super::{NetworkRestartError, NetworkRestartOptions, holdings::Holdings, report::Report};
+use super::{
+    NetworkRestartError, NetworkRestartOptions,
+    holdings::{Holdings, find_missing_height},
+    report::Report,
+};
 use crate::{ValidatorSetup, restart::BOUND_MARGIN_ROUNDS};
 
 /// Bounds the empty blocks that a report can add to a plan.
@@ -49,7 +53,14 @@ impl RestartPlan {
         let genesis = BlockId { round: 0, digest: network.id };
         let notarized = &collect_notarized(setup, reports)? | &certified;
         let highest = notarized.last().map_or(0, |block| block.round);
-        let holdings = Holdings::new(reports, genesis);
+        // A quorum that has passed the height continues without it. No other validator can execute it.
+        if let Some((height, validator)) = find_missing_height(reports, genesis, &notarized)
+            && reports.values().filter(|report| report.executed.round >= height).count()
+                < network.bounds.quorum
+        {
+            return Err(NetworkRestartError::MissingHistory { height, validator });
+        }
+        let holdings = Holdings::new(reports, genesis, Height::MAX);
         let base = holdings.find_base(notarized).unwrap_or(genesis);
         let boundary = network.get_first_notarization().block.round;
         if boundary > base.round {

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
 };
 
@@ -11,8 +12,8 @@ use pelham_crypto::{
     signature::{Signature, VerifyingKey},
 };
 use pelham_types::{
-    BatchId, Block, BlockId, CertifiedHeader, FullBlock, Network, Notarization, Round, Statement,
-    ValidatorIndex,
+    BatchId, Block, BlockId, CertifiedHeader, FullBlock, Height, Network, Notarization, Round,
+    Statement, ValidatorIndex,
 };
 
 use super::{decode_file, encode_file, strip_version};
@@ -62,8 +63,11 @@ pub(super) struct Report {
     pub closed_round: Round,
     /// The peers' latest statements, which expose a report from a restored log.
     pub statements: Vec<(ValidatorIndex, Statement)>,
-    /// The checkpoint. The validator holds this block, its ancestors and their batches.
+    /// The checkpoint. The validator holds this block, its ancestors and their batches, except for
+    /// `missing_heights`.
     pub executed: BlockId,
+    /// The heights up to the validator's snapshot that it has not backfilled.
+    pub missing_heights: Range<Height>,
     pub tail: LogTail,
     /// The highest receipt that the member presents.
     pub receipt: Option<CertifiedHeader>,
