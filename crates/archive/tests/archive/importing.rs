@@ -162,3 +162,40 @@ fn archived_chunks_are_restored_for_heights_that_were_executed_without_a_snapsho
     import_chunks(&process).unwrap();
     assert!(list_chunkless_heights(&process)[0] > LAST_HEIGHT / 2);
 }
+
+#[test]
+fn segments_that_a_late_mount_hides_count_as_lost_and_moves_continue() {
+    let (disk, backend) = replace_disk();
+    let volume = std::mem::take(&mut *backend.objects.lock());
+    let mut process = Process::open(&disk, backend.clone()).unwrap();
+    process.execute_to(LAST_HEIGHT + 200).unwrap();
+    process.move_segments().unwrap();
+    *backend.objects.lock() = volume;
+    process.scan_archive(&backend).unwrap();
+    assert!(process.validator.store.has_unrestored_data());
+    process.execute_to(LAST_HEIGHT + 400).unwrap();
+    process.move_segments().unwrap();
+}
+
+#[test]
+fn partial_copy_that_lists_an_own_generation_is_an_outage_and_no_loss() {
+    let (disk, backend) = replace_disk();
+    let mut process = Process::open(&disk, backend.clone()).unwrap();
+    process.execute_to(LAST_HEIGHT + 200).unwrap();
+    process.move_segments().unwrap();
+    backend.objects.lock().retain(|key, _| key.contains("/generations/"));
+    assert_unavailable(process.archiver.check_archive().map_err(StoreError::from));
+    assert_unavailable(process.scan_archive(&backend));
+    assert!(!process.validator.store.has_unrestored_data());
+}
+
+/// See `journal/first-move-to-empty-mount-point.md`.
+#[test]
+#[should_panic(expected = "segments have moved to the mount point")]
+fn known_issue_first_move_of_a_replaced_disk_accepts_an_empty_mount_point() {
+    let mut process = Process::open(&replace_disk().0, Arc::new(MemoryBackend::default())).unwrap();
+    process.execute_to(LAST_HEIGHT + 200).unwrap();
+    _ = process.move_segments();
+    let archived_bytes = process.file_system.get_archived_bytes();
+    assert_eq!(archived_bytes, 0, "segments have moved to the mount point");
+}
