@@ -224,3 +224,43 @@ async fn copy_with_delay(mut reader: OwnedReadHalf, mut writer: OwnedWriteHalf) 
         writer.write_all(&buffer[..length]).await.ok()?;
     }
 }
+
+/// The response takes over 10 s. Chunk repair uses the same connection timeout.
+#[tokio::test]
+#[should_panic(expected = "a response that was still arriving was discarded")]
+async fn known_issue_a_response_on_a_slow_link_times_out_despite_progress() {
+    let mut chain = build_chain(6, 0);
+    let bundle = chain.generate_bundle(AccountId(0), 100, 2048);
+    chain.add_block(vec![vec![bundle]]);
+    let cluster = Cluster::start(&chain, &[]).await;
+    let batch = chain.get_block(1).block.batches[0];
+    let request = PeerRequest::Chunks(vec![BundleAddress { height: 1, batch, bundle_index: 0 }]);
+    let expected = cluster.nodes[5].store.handle_peer_request(&request);
+    assert!(wire::to_bytes(&expected).len() > 50_000);
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut genesis = cluster.network.genesis.clone();
+    let proxy_address = proxy.local_addr().unwrap().to_string();
+    let address = std::mem::replace(&mut genesis.members[5].service_address, proxy_address);
+    tokio::spawn(async move {
+        while let Ok((inbound, _)) = proxy.accept().await {
+            let (client_reader, client_writer) = inbound.into_split();
+            let (reader, writer) = TcpStream::connect(&address).await.unwrap().into_split();
+            tokio::spawn(copy_with_rate_limit(client_reader, writer));
+            tokio::spawn(copy_with_rate_limit(reader, client_writer));
+        }
+    });
+    let (network, store) = (Arc::new(Network::new(genesis).unwrap()), &cluster.nodes[0].store);
+    let sync = SyncService::new(create_setup(&chain, &network, ValidatorIndex(0), store));
+    let response = sync.send_request(ValidatorIndex(5), request).await;
+    assert!(response == expected, "a response that was still arriving was discarded");
+}
+
+/// Copies at most 5,000 bytes per second.
+async fn copy_with_rate_limit(mut reader: OwnedReadHalf, mut writer: OwnedWriteHalf) -> Option<()> {
+    let mut buffer = [0; 500];
+    loop {
+        let length = reader.read(&mut buffer).await.ok().filter(|&length| length > 0)?;
+        writer.write_all(&buffer[..length]).await.ok()?;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}

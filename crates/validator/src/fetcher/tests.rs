@@ -1,0 +1,111 @@
+use pelham_types::Timing;
+use rand::SeedableRng;
+
+use super::*;
+
+const BATCH_COUNT: u64 = 100;
+const BATCH_BYTES: u64 = 260_000;
+
+fn create_fetcher() -> Fetcher {
+    let timing = TimingPolicy::new(Timing::from_round_trip(30));
+    let bounds = FaultBounds::from_validator_count(6).unwrap();
+    let mut fetcher = Fetcher::new(timing, bounds, rand_chacha::ChaCha8Rng::seed_from_u64(0));
+    for round in 1..=BATCH_COUNT {
+        let name = BatchName { round, author: ValidatorIndex(0) };
+        let id = BatchId { name, digest: Digest::ZERO };
+        fetcher.add_missing_batch(0, id, Some(round), MemberSet::default());
+    }
+    fetcher
+}
+
+fn create_context(now_us: u64) -> FetchContext<'static> {
+    FetchContext {
+        now_us,
+        links: ValidatorIndex::iter_first(5).collect(),
+        current_round: BATCH_COUNT,
+        delivered_round: BATCH_COUNT,
+        is_catching_up: true,
+        is_batch_received: &|_| false,
+    }
+}
+
+/// The oldest `connections_per_peer` responses of each peer share 10 Mbit/s equally. One request
+/// for each peer times out after 30 s, and the others after 2.4 s.
+fn check_catch_up(connections_per_peer: usize) {
+    const STEP_US: u64 = 10_000;
+    const STEP_BYTES: u64 = 12_500;
+    struct Download {
+        id: RequestId,
+        peer: ValidatorIndex,
+        batch_id: BatchId,
+        received_bytes: u64,
+        is_long: bool,
+        deadline_us: u64,
+    }
+    let (mut fetcher, mut downloads) = (create_fetcher(), Vec::<Download>::new());
+    for now_us in (0..2 * BATCH_COUNT * BATCH_BYTES / STEP_BYTES).map(|step| step * STEP_US) {
+        for (id, peer, request) in fetcher.poll_requests(&create_context(now_us)) {
+            let PeerRequest::Batches { ids, .. } = request else { unreachable!() };
+            let is_long = !downloads.iter().any(|x| x.peer == peer && x.is_long);
+            let deadline_us = now_us + if is_long { 30_000_000 } else { 2_400_000 };
+            let batch_id = ids[0];
+            downloads.push(Download {
+                id,
+                peer,
+                batch_id,
+                received_bytes: 0,
+                is_long,
+                deadline_us,
+            });
+        }
+        let mut response_counts = [0; 5];
+        let active = Vec::from_iter(downloads.iter_mut().filter(|x| {
+            response_counts[usize::from(x.peer)] += 1;
+            response_counts[usize::from(x.peer)] <= connections_per_peer
+        }));
+        let share_bytes = STEP_BYTES / active.len().max(1) as u64;
+        active.into_iter().for_each(|x| x.received_bytes += share_bytes);
+        for download in downloads.extract_if(.., |x| x.received_bytes >= BATCH_BYTES) {
+            let is_useful = fetcher.remove_batch(&download.batch_id);
+            fetcher.finish_request(now_us, download.id, is_useful);
+        }
+        for download in downloads.extract_if(.., |x| x.deadline_us <= now_us) {
+            fetcher.finish_request(now_us, download.id, false);
+        }
+    }
+    assert_eq!(fetcher.batches.len(), 0, "batches are still missing");
+}
+
+#[test]
+fn catch_up_over_a_slow_link_downloads_less_than_twice_its_data() {
+    check_catch_up(1);
+}
+
+/// No response completes within 30 s, so the fetcher cannot distinguish the link from an outage.
+#[test]
+#[should_panic(expected = "batches are still missing")]
+fn known_issue_catch_up_misses_congestion_if_no_response_completes() {
+    check_catch_up(usize::MAX);
+}
+
+#[test]
+fn silence_of_all_peers_changes_neither_the_request_limit_nor_the_timeout() {
+    let mut fetcher = create_fetcher();
+    let timeout_us = fetcher.window.get_timeout_us();
+    for now_us in (1..10).map(|index| index * timeout_us) {
+        assert_eq!(fetcher.poll_requests(&create_context(now_us)).len(), MAX_REQUESTS_IN_FLIGHT);
+    }
+}
+
+#[test]
+fn congestion_requires_over_f_plus_k_late_peers_and_ends_with_timely_responses() {
+    let mut window = create_fetcher().window;
+    let get_limits = |x: &CatchUpWindow| (x.get_request_limit(), x.get_timeout_us());
+    let initial_limits = get_limits(&window);
+    (0..100).for_each(|index| window.record_delivery(ValidatorIndex(index % 2), 10_000_000));
+    assert_eq!(get_limits(&window), initial_limits);
+    window.record_delivery(ValidatorIndex(2), 10_000_000);
+    assert_eq!(get_limits(&window), (1, 4 * initial_limits.1));
+    (1..MAX_REQUESTS_IN_FLIGHT).for_each(|_| window.record_delivery(ValidatorIndex(3), 1000));
+    assert_eq!(get_limits(&window), initial_limits);
+}
