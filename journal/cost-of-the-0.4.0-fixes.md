@@ -18,6 +18,8 @@ One machine of 32 AMD EPYC cores, alternating runs, no warm-up:
 | | 8e3be2b | 946, 1,070, **2,662** | 27,575, 26,042, 21,926 | 0, 0, **42,056** |
 | `rotate --silence-by pause` | 99a9f91 | 749, 796, 977 | 27,522, 27,288, 26,030 | 0, 0, 0 |
 | | 8e3be2b | 730, 921, 1,107 | 26,680, 27,262, 26,513 | 0, 0, 0 |
+| the same, after one warm-up | 99a9f91 | 854, 684, 771 | 27,992, 27,659, 27,631 | 0, 0, 0 |
+| | 9375333 | 732, 818, 660 | 27,220, 27,619, 27,836 | 0, 0, 0 |
 
 Each late run of 99a9f91 was its machine's first, so the table shows no gain. The median processor time rose by 1.0% to 3.4%, which is within the range of 99a9f91's runs. `respelled-csv-ids.md` has the cost of CSV guards.
 
