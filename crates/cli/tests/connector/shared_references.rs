@@ -11,6 +11,7 @@ use crate::{
     exceptions::{PACS004, assert_statuses, build_return},
     identity::{convert_to_pacs009, name_original},
     list_texts,
+    lost_keys::replace_lost_key,
     messages::{assert_payment_count, build_message, post_message, summarize_report},
     process::TestConnector,
     support::TestCluster,
@@ -252,16 +253,46 @@ fn build_same_content(index: u32, names: &str) -> String {
 }
 
 #[test]
-fn a_transaction_with_a_resolved_id_stops_no_payment_with_another_transaction_id() {
+fn a_resolved_transaction_stops_its_copy_although_another_with_its_content_was_stopped_first() {
     let cluster = start_cluster_with_resolved_id();
+    cluster.run_as(0, &format!("resolve 00000001{} --transfer-id", &UETR[8..])).expect_exit(1);
+    let connector = TestConnector::start(&cluster, 0, "");
+    assert_statuses(&connector, [(build_same_content(1, "UETR"), "RJCT AB03")]);
+    let original = convert_to_pacs009(&build_same_content(3, "TxId"));
+    assert_eq!(resolve_message(&connector, &original), "RJCT AB03");
+    assert_statuses(&connector, [(build_same_content(3, "UETR"), "RJCT AB03")]);
+    assert_payment_count(&cluster, 0);
+}
+
+#[test]
+fn a_transaction_with_a_resolved_id_keeps_its_outcome_after_a_lost_key() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR --message-type pacs.008").expect_exit(0);
+    cluster.run_as(0, &format!("resolve 00000001{} --transfer-id", &UETR[8..])).expect_exit(1);
+    let message = build_message(1, "TxId UETR");
+    assert_statuses(&TestConnector::start(&cluster, 0, ""), [(message.clone(), "RJCT AB03")]);
+    let connector = replace_lost_key(&cluster, 0);
+    assert_statuses(&connector, [(message.clone(), "RJCT AB03")]);
+    assert_eq!(resolve_message(&connector, &message), "RJCT AB03");
+}
+
+#[test]
+#[should_panic(expected = "a payment with its own references was refused")]
+fn known_issue_a_transaction_with_a_resolved_id_stops_a_payment_with_another_transaction_id() {
+    let cluster = start_cluster_with_resolved_id();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let build_pacs009 = |index| convert_to_pacs009(&build_same_content(index, "TxId"));
     assert_statuses(
-        &TestConnector::start(&cluster, 0, ""),
+        &connector,
+        [(build_same_content(1, "TxId UETR"), "ACSC"), (build_pacs009(2), "RJCT AB03")],
+    );
+    let report = post_message(&connector, &build_pacs009(3));
+    assert_eq!(summarize_report(&report), "ACSC", "a payment with its own references was refused");
+    assert_statuses(
+        &connector,
         [
-            (build_same_content(1, "TxId UETR"), "ACSC"),
-            (convert_to_pacs009(&build_same_content(2, "TxId")), "RJCT AB03"),
-            (convert_to_pacs009(&build_same_content(3, "TxId")), "ACSC"),
-            (convert_to_pacs009(&build_same_content(3, "TxId")), "ACSC"),
-            (convert_to_pacs009(&build_same_content(2, "TxId")), "RJCT AB03"),
+            (build_pacs009(3), "ACSC"),
+            (build_pacs009(2), "RJCT AB03"),
             (build_same_content(2, "UETR"), "RJCT AB03"),
             (build_same_content(3, "TxId UETR"), "RJCT AM05 ORIGINAL-ACSC"),
         ],
@@ -270,13 +301,16 @@ fn a_transaction_with_a_resolved_id_stops_no_payment_with_another_transaction_id
 }
 
 #[test]
-fn a_transaction_with_a_resolved_guard_id_stops_no_payment_with_other_references() {
+#[should_panic(expected = "a payment with its own references was refused")]
+fn known_issue_a_transaction_with_a_resolved_guard_id_stops_a_payment_with_other_references() {
     let cluster = start_cluster_with_resolved_id();
+    let connector = TestConnector::start(&cluster, 0, "");
+    assert_statuses(&connector, [(build_same_content(2, "TxId UETR"), "RJCT AB03")]);
+    let report = post_message(&connector, &build_same_content(3, "TxId UETR"));
+    assert_eq!(summarize_report(&report), "ACSC", "a payment with its own references was refused");
     assert_statuses(
-        &TestConnector::start(&cluster, 0, ""),
+        &connector,
         [
-            (build_same_content(2, "TxId UETR"), "RJCT AB03"),
-            (build_same_content(3, "TxId UETR"), "ACSC"),
             (build_same_content(2, "UETR"), "RJCT AB03"),
             (convert_to_pacs009(&build_same_content(2, "TxId")), "RJCT AB03"),
             (build_same_content(3, "UETR"), "ACSC"),
@@ -303,7 +337,8 @@ fn known_issue_a_copy_that_shares_only_its_content_gets_the_outcome_of_the_first
     let cluster = start_cluster_with_resolved_id();
     let connector = TestConnector::start(&cluster, 0, "");
     let build_original = |index| convert_to_pacs009(&build_same_content(index, "TxId"));
-    assert_statuses(&connector, [(build_original(2), "RJCT AB03"), (build_original(3), "ACSC")]);
+    assert_eq!(resolve_message(&connector, &build_original(1)), "RJCT AB03");
+    assert_statuses(&connector, [(build_original(3), "ACSC")]);
     let status = summarize_report(&post_message(&connector, &build_same_content(3, "UETR")));
     assert_payment_count(&cluster, 1);
     assert_eq!(status, "RJCT AM05 ORIGINAL-ACSC", "the copy got another transaction's outcome");

@@ -374,15 +374,14 @@ impl Identity {
         Ok(None)
     }
 
-    /// Makes the unused ids of `search` lead to `entry`, so that a copy with only those references does
-    /// not pay. Returns false if another instruction took one of them first.
+    /// Makes `unused_ids` lead to `entry`, so that a copy with only those references does not pay.
+    /// Returns false if another instruction took one of them first.
     pub async fn record_references(
         &self,
         ledger: &Ledger<'_>,
-        search: &SearchResult,
+        unused_ids: &[TransferId],
         entry: &CertifiedEntry,
     ) -> Result<bool, Unavailable> {
-        let unused_ids = &search.unused_ids;
         let (instruction, is_closed) =
             (entry.get_entry().instruction, entry.get_entry().is_closed_id());
         // A record may become readable, or lead to a payment, later. The refusal must outlast that.
@@ -400,18 +399,14 @@ impl Identity {
             && describe_payment(ledger, entry).await?.has_uetr;
         let other_uetr = has_two_uetrs.then(|| self.uetr.unwrap_or(self.record.id));
         // The second content id is for a payment that differs from the holder of the first.
-        let second_id = self.content_id.map(derive_second_content_id);
-        let excluded_ids = [other_uetr, second_id.filter(|_| !is_closed)];
-        // Distinct payments share a content id, and only a record lets them pass. With a reused `TxId`,
-        // a closed content id may be all that stops a copy without the `UETR`.
-        let needs_record =
-            |id| search.reused_id.is_none() && [self.content_id, second_id].contains(&Some(id));
+        let second_id = self.content_id.filter(|_| !is_closed).map(derive_second_content_id);
+        let excluded_ids = [other_uetr, second_id];
         let writes = unused_ids
             .iter()
             .copied()
             .filter(|id| !excluded_ids.contains(&Some(*id)))
             .map(|id| async move {
-                match is_closed && !needs_record(id) {
+                match is_closed {
                     true => ledger.close_id(id).await,
                     false => {
                         ledger.write_once(self.record.with_id(instruction.id).to_transfer(id)).await

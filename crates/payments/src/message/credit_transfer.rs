@@ -144,7 +144,7 @@ impl PreparedTransaction {
             }
             if let Some((entry, is_copy)) = self.select_entry(ledger, &search.entries, true).await?
             {
-                if !identity.record_references(ledger, &search, &entry).await? {
+                if !identity.record_references(ledger, &search.unused_ids, &entry).await? {
                     continue;
                 }
                 let id = entry.get_entry().instruction.id;
