@@ -25,6 +25,10 @@ const FILLER_WORDS: [&str; 11] =
 /// Words after which two numbers are a day and a month.
 const DATE_PREFIXES: [&str; 10] =
     ["on", "due", "by", "date", "am", "zum", "bis", "valuta", "le", "el"];
+/// Words before which a number of two digits is an hour.
+const TIME_SUFFIXES: [&str; 4] = ["h", "hrs", "uhr", "heures"];
+/// A number that differs more from the current year may also be an amount or an hour.
+const MAX_YEAR_DISTANCE: i16 = 10;
 
 /// A part of a text that can be read as a date.
 pub(super) struct DateMatch {
@@ -85,7 +89,7 @@ pub(super) fn find_dates(text: &str, current_year: i16) -> Vec<DateMatch> {
     matches
 }
 
-/// Returns an upcoming day and month in digits: `15.02.` in any context, or `02/15` after one of
+/// Returns an upcoming day and month: `15 February`, `15.02.` in any context, or `02/15` after one of
 /// [`DATE_PREFIXES`]. Elsewhere, the latter is usually a month or a fraction.
 pub(super) fn find_upcoming_date(text: &str, today: Date) -> Option<Date> {
     let (text, year) = (text.to_lowercase(), today.year());
@@ -98,16 +102,68 @@ pub(super) fn find_upcoming_date(text: &str, today: Date) -> Option<Date> {
     let slashed = (words.windows(2).filter(|pair| DATE_PREFIXES.contains(&pair[0])))
         .filter_map(|pair| pair[1].trim_end_matches('.').split_once('/'))
         .flat_map(|(first, second)| [(first, second), (second, first)]);
-    (dotted.chain(slashed).filter_map(|(day, month)| build_yearless_date(year, month, day)))
+    (dotted.chain(slashed).chain(find_yearless_phrases(&text, year)))
+        .filter_map(|(day, month)| build_yearless_date(year, month, day))
         .find(|date| is_upcoming(*date, today))
+}
+
+/// Returns each day and month name in the lower-case `text` that no plausible year accompanies.
+/// [`find_dates`] reads any adjacent number as the year, even an hour or the end of a range.
+fn find_yearless_phrases(text: &str, current_year: i16) -> Vec<(&str, &str)> {
+    let words = text
+        .split_inclusive(|character: char| character.is_whitespace() || ",;".contains(character));
+    let (words, has_comma): (Vec<_>, Vec<_>) = words
+        .map(|word| {
+            (
+                word.trim_matches(|character: char| !character.is_alphanumeric()),
+                word.ends_with([',', ';']),
+            )
+        })
+        .filter(|(word, _)| !word.is_empty() && !FILLER_WORDS.contains(word))
+        .unzip();
+    let is_year = |word: &str| {
+        let year = word.split(['-', '–', '/']).next().unwrap_or(word);
+        build_date([year, "1", "1"])
+            .is_some_and(|date| (date.year() - current_year).abs() <= MAX_YEAR_DISTANCE)
+    };
+    let mut phrases = Vec::new();
+    for (index, month) in words.iter().enumerate().filter(|(_, word)| is_unambiguous_month(word)) {
+        let get_word = |offset| words.get(index.wrapping_add_signed(offset)).copied().unwrap_or("");
+        let has_year_at = |offset| {
+            let word = get_word(offset);
+            is_year(word) && (word.len() == 4 || !TIME_SUFFIXES.contains(&get_word(offset + 1)))
+        };
+        let mut days = parse_days(get_word(-1));
+        let is_day_first = !days.is_empty() && !has_comma[index - 1];
+        let is_year_first = get_word(-1).len() == 4 && is_year(get_word(-1));
+        if has_year_at(1) {
+            days.clear();
+        }
+        if !is_day_first && !is_year_first && !has_year_at(2) {
+            days.extend(parse_days(get_word(1)));
+        } else if has_year_at(2) && !parse_days(get_word(1)).is_empty() {
+            days.clear();
+        }
+        phrases.extend(days.into_iter().map(|day| (day, *month)));
+    }
+    phrases
+}
+
+/// Returns the numbers of a day such as `15th`, or of a range such as `15-20`, and otherwise none.
+fn parse_days(word: &str) -> Vec<&str> {
+    let days = Vec::from_iter(split_tokens(word).into_iter().map(|range| &word[range]));
+    let is_valid = (days.len() == 1 || (days.len() == 2 && word.contains(['-', '–', '/'])))
+        && days.iter().all(|day| day.len() <= 2 && matches!(day.parse(), Ok(1..=31_u8)));
+    if is_valid { days } else { Vec::new() }
 }
 
 /// Returns whether `date`, whose year was not stated, is nearer in the future than in the past.
 pub(super) fn is_upcoming(date: Date, today: Date) -> bool {
-    let day_count = (date.day_of_year() - today.day_of_year()).rem_euclid(365);
-    let is_next_leap_day =
-        (date.month(), date.day()) == (2, 29) && (1..=365 / 2).contains(&(date - today).get_days());
-    is_next_leap_day || (date.year() == today.year() && (1..=365 / 2).contains(&day_count))
+    let is_yearless = date.year() == today.year() || (date.month(), date.day()) == (2, 29);
+    is_yearless
+        && (today.year()..=today.year() + 1)
+            .filter_map(|year| Date::new(year, date.month(), date.day()).ok())
+            .any(|date| (1..=365 / 2).contains(&(date - today).get_days()))
 }
 
 /// Returns each run of digits, and each run of letters that is no filler word.

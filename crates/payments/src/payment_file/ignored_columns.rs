@@ -165,6 +165,7 @@ mod tests {
     use jiff::civil::date;
 
     use super::*;
+    use crate::payment_file::titles::check_title;
 
     fn is_condition_value(value: &str, today: Date) -> bool {
         describe_condition(value, today).is_some()
@@ -186,6 +187,53 @@ mod tests {
                 format!("has digits that may be a number or the upcoming date {expected_date}");
             assert_eq!(describe_condition(value, date(2027, 1, 8)), Some(expected), "{value}");
         }
+    }
+
+    #[test]
+    fn an_adjacent_number_hides_an_upcoming_date_only_if_it_is_a_plausible_year() {
+        let today = date(2027, 1, 9);
+        for (value, expected) in [
+            ("pay on 15 March 10:00", true),
+            ("pay on 15 March 18:00", true),
+            ("am 15. März 18 Uhr", true),
+            ("pay on March 15, 12 noon", true),
+            ("pay March 15-20", true),
+            ("pay 15-20 March", true),
+            ("pay 15/16 March", true),
+            ("pay on 15 March 2000 EUR", true),
+            ("pay on 15 March 50 EUR", true),
+            ("order 12, March 15", true),
+            ("order of 15 March 2026 10:00", false),
+            ("order of 15 March 26", false),
+            ("order of 15-20 March 2026", false),
+            ("order 12, March 15, 2026", false),
+            ("order of 2026 March 15", false),
+            ("order of 5 January 27", false),
+            ("order of 5 January 10:00", false),
+            ("order MAR-15-20", false),
+        ] {
+            assert_eq!(is_condition_value(value, today), expected, "{value}");
+            assert_eq!(check_title(value, today).is_err(), expected, "{value}");
+        }
+    }
+
+    #[test]
+    fn tomorrow_is_upcoming_and_today_is_not_on_every_day() {
+        for today in date(2027, 1, 1).series(jiff::Span::new().days(1)).take(4 * 366) {
+            for format in ["pay %d.%m.", "pay %-d %B", "pay %-d %B 10:00"] {
+                let is_date =
+                    |date: Date| is_condition_value(&date.strftime(format).to_string(), today);
+                assert!(
+                    is_date(today.tomorrow().unwrap()) && !is_date(today),
+                    "{format} on {today}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn the_first_of_january_is_upcoming_at_the_end_of_a_leap_year() {
+        assert!(is_condition_value("pay 01.01.", date(2028, 12, 31)));
     }
 
     #[test]
