@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from uuid import UUID
 
 from verify_receipt import (
     compute_header_digest,
@@ -104,6 +105,19 @@ def check_lookups(record: Record) -> Iterator[str]:
         is_too_early = lookup.entry is None and expected and expected.height > absent_height
         if lookup.entry != expected and not is_too_early:
             yield f"{lookup} differs from the ledger's {expected}"
+
+
+def check_uetr_refusals(record: Record) -> Iterator[str]:
+    """Resolving refuses only a version 4 id of an incoming transfer, and of no outgoing one."""
+    entries = record.index_entries()
+    incoming_keys = {(item.instruction.creditor, item.instruction.id) for item in entries.values()}
+    for refusal in record.uetr_refusals:
+        key = refusal.absent_key
+        if key is None or key not in incoming_keys or UUID(key[1]).hex[12] != "4":
+            yield f"{refusal} names no UETR of an incoming transfer"
+        elif entries[key].outcome != "expired":
+            answers = [item for item in record.connector_answers if item.pid == refusal.pid]
+            yield from find_stale_reads(record, [*answers, refusal], delay_s=0)
 
 
 def check_balances(record: Record) -> Iterator[str]:
@@ -346,6 +360,7 @@ SAFETY_CHECKS: list[Check] = [
     check_order,
     check_agreement,
     check_lookups,
+    check_uetr_refusals,
     check_balances,
     check_monotonic_reads,
     check_ledger_time,

@@ -3,7 +3,7 @@
 import copy
 from collections.abc import Iterator
 from dataclasses import replace
-from uuid import NAMESPACE_URL, uuid5
+from uuid import NAMESPACE_URL, uuid4, uuid5
 
 import cluster_checks as checks
 from cluster_checks import Check
@@ -135,10 +135,23 @@ def mutate_times(record: Record) -> Iterator[tuple[Check, str, Record]]:
             yield check, name, replace(record, connector_answers=[receipt, stale_read], outages=[])
 
 
+def mutate_refusals(record: Record) -> Iterator[tuple[Check, str, Record]]:
+    entry = replace(record.list_transfer_entries()[-1], outcome="settled")
+    outgoing = replace(entry.instruction, id=str(uuid4()), debtor=0, creditor=1)
+    receipt = ConnectorAnswer(1, 0.0, 1.0, is_read=False, height=entry.height)
+    refusal = ConnectorAnswer(1, 2.0, 3.0, is_read=True, absent_key=outgoing.key)
+    refused = replace(record, connector_answers=[receipt], uetr_refusals=[refusal])
+    yield checks.check_uetr_refusals, "no incoming transfer", refused
+    instructions = [outgoing, replace(outgoing, debtor=1, creditor=0)]
+    entries = [replace(entry, instruction=item) for item in instructions]
+    yield checks.check_uetr_refusals, "own transfer", replace_last_entry(refused, *entries)
+
+
 def list_mutations(record: Record) -> list[tuple[Check, str, Record]]:
     return [
         *mutate_ledger(record),
         *mutate_answers(record),
         *mutate_reads(record),
         *mutate_times(record),
+        *mutate_refusals(record),
     ]

@@ -166,6 +166,8 @@ class Record:
     lookups: list[Lookup] = field(default_factory=list)
     balance_reads: list[BalanceRead] = field(default_factory=list)
     connector_answers: list[ConnectorAnswer] = field(default_factory=list)
+    # Resolutions that were refused because the id is the UETR of an incoming payment.
+    uetr_refusals: list[ConnectorAnswer] = field(default_factory=list)
     block_reads: list[BlockRead] = field(default_factory=list)
     payload_reads: list[PayloadRead] = field(default_factory=list)
     streams: list[Stream] = field(default_factory=list)

@@ -23,7 +23,15 @@ from processes import (
     build_clock_environment,
     wait_until,
 )
-from record import CURRENCY_EXPONENTS, JsonObject, Record, Submission, format_amount, parse_entry
+from record import (
+    CURRENCY_EXPONENTS,
+    ConnectorAnswer,
+    JsonObject,
+    Record,
+    Submission,
+    format_amount,
+    parse_entry,
+)
 
 REQUEST_INTERVAL_S = 0.04
 COMMAND_INTERVAL_REQUESTS = 10
@@ -111,14 +119,6 @@ class Workload:
         original = self.random.choice([transfer, self.random.choice(self.history[transfer.debtor])])
         return Transfer(original.debtor, original.id, original.debtor, "EUR", 0, b"")
 
-    def may_be_incoming_uetr(self, transfer: Transfer) -> bool:
-        """Returns whether its id is a version 4 UUID, and also that of a transfer to its debtor."""
-        return uuid.UUID(transfer.id).hex[12] == "4" and any(
-            (other.id, other.creditor) == (transfer.id, transfer.debtor)
-            for history in self.history.values()
-            for other in history
-        )
-
     def create_funding(self) -> Transfer:
         """Returns a funding or defunding. The last member's JPY balance nears the maximum."""
         transfer = self.create_transfer(OPERATOR)
@@ -146,8 +146,9 @@ class Submitter:
                     placeholder = workload.choose_placeholder(batch[0])
                     tasks = [partial(self.send_transfers, batch)]
                     if workload.random.random() < RESOLVE_PROBABILITY:
-                        resolve_task = partial(self.resolve_id, workload, placeholder)
-                        tasks.insert(workload.random.randrange(2), resolve_task)
+                        tasks.insert(
+                            workload.random.randrange(2), partial(self.resolve_id, placeholder)
+                        )
                     futures += [
                         pool.submit(wait_until, task, "a request has certified answers")
                         for task in tasks
@@ -196,12 +197,16 @@ class Submitter:
                 raise ValueError(f"a submission got status {status} with {body!r}")
         return results
 
-    def resolve_id(self, workload: Workload, placeholder: Transfer) -> bool:
+    def resolve_id(self, placeholder: Transfer) -> bool:
         """Makes one attempt to get the id's final outcome, and returns whether it was answered."""
         connector, started_s = self.connectors[placeholder.debtor], time.monotonic()
-        path = f"/v1/transfers/{placeholder.id}/resolve"
+        path, pid = f"/v1/transfers/{placeholder.id}/resolve", connector.process.pid
         status, body = connector.send_request(path, {})
-        if status == 409 and b"is a UETR of" in body and workload.may_be_incoming_uetr(placeholder):
+        if status == 409 and b"is a UETR of" in body:
+            key = placeholder.to_instruction().key
+            self.record.uetr_refusals.append(
+                ConnectorAnswer(pid, started_s, time.monotonic(), is_read=True, absent_key=key)
+            )
             status, body = connector.send_request(f"{path}?transfer_id=true", {})
         if status in (None, 429, 504):
             self.record_answer(placeholder, True, started_s, "unknown", None)
