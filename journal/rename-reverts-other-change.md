@@ -9,4 +9,4 @@
 **Fix.** The command submits the new operation `ChangeNames`, which holds only the given fields. `RenameMember` executes as before, for the history and for proposal files of earlier releases.
 A precondition on the old names would also have worked, but it refuses two independent changes for no reason, and a retry would still differ.
 
-**Test.** `pending_rename_keeps_a_name_that_changed_after_it_was_written`. **Cost.** A rename that an earlier release applied gets `conflict` if it is repeated with its `--id`.
+**Test.** `pending_rename_keeps_a_name_that_changed_after_it_was_written`. **Cost.** A rename that an earlier release applied got `conflict` if it was repeated with its `--id`, until [a later fix](repeated-rename-conflicts-after-upgrade.md).

@@ -1,7 +1,13 @@
 //! A network of release 0.1.0 goes through each kind of change.
 
-use crate::support::{golden::GoldenCluster, wait_until};
-use pelham_types::ValidatorIndex;
+use crate::{
+    OPERATOR,
+    support::{
+        golden::{GoldenCluster, start_upgraded_cluster},
+        wait_until,
+    },
+};
+use pelham_types::{AccountId, Action, Operation, ProposedAction, ValidatorIndex};
 
 #[test]
 fn released_network_goes_through_each_change_and_keeps_its_history() {
@@ -60,4 +66,44 @@ fn released_network_goes_through_each_change_and_keeps_its_history() {
     let balance = format!("balance --validator 4 --min-height {}", heights[1]);
     assert_eq!(test.run_json("cluster/members/2", &balance, 0)["balances"]["CHF"], "8.00");
     assert_eq!(golden.test.stop_and_audit(0)["totals"]["CHF"], "80.00");
+}
+
+#[test]
+fn repeated_change_of_an_earlier_release_is_no_conflict() {
+    let test = start_upgraded_cluster();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client =
+        runtime.block_on(async { test.cluster.create_client(AccountId(OPERATOR)) }).unwrap();
+    let submit_released_rename = |reference: &str, name: &str, bic: Option<&str>| {
+        let account = &test.cluster.get_network().genesis_configuration.members[2];
+        let identity = account.merge_names(&Some(name.into()), &bic.map(Into::into), &None);
+        runtime.block_on(client.submit_action(&ProposedAction {
+            reference: reference.into(),
+            expires_at_ms: client.get_time_ms() + 600_000,
+            action: Action::Change(Operation::RenameMember { member: AccountId(2), identity }),
+            approvals: Vec::new(),
+        }))
+    };
+    _ = submit_released_rename("name", "Alpine", None);
+    _ = submit_released_rename("bic", "Alpine", Some("ALPICHZZ"));
+    let name_change = "member rename --member 2 --name Alpine --id name";
+    let bic_change = "member rename --member 2 --bic ALPICHZZ --id bic";
+    let heights = [name_change, bic_change].map(|it| test.apply_change(it)["height"].clone());
+    test.apply_change("member rename --member 2 --name Later --bic LATECHZZ --clearing-id 7000");
+    assert_eq!(test.apply_change(name_change)["height"], heights[0]);
+    assert_eq!(test.apply_change(&format!("{bic_change} --name Alpine"))["height"], heights[1]);
+    wait_until("the session has the later name", || {
+        test.run_as(OPERATOR, bic_change).stderr.contains("unknown whether").then_some(())
+    });
+    let other = "member rename --member 2 --name Other --id name";
+    assert_eq!(test.run_json("cluster/operator", other, 1)["outcome"], "conflict");
+
+    // As in release 0.2.0, the plan has a random id.
+    test.run_as(OPERATOR, "committee change --proposal plan.json").expect_exit(0);
+    test.apply_change("approve plan.json");
+    test.apply_change("committee activate --id epoch");
+    test.run_as(OPERATOR, "committee change --id epoch").expect_error(2, "unknown whether");
+    for other in ["committee change --id name", "committee change --id epoch --remove 5"] {
+        assert_eq!(test.run_json("cluster/operator", other, 1)["outcome"], "conflict");
+    }
 }
