@@ -171,6 +171,12 @@ impl Store {
         let block =
             ExecutedBlock::rebuild(summary.header, &batches, record.iter_outcomes().collect());
         let block = Arc::new(block.ok_or_else(|| create_damage_error(RECORDS_NAME, height))?);
+        // The cached block replaces the entry table in later reads, which then miss its damage.
+        if let Some(last_position) = summary.header.entry_count.checked_sub(1) {
+            _ = self.detect_damage(|| {
+                Ok(self.history.read_entry_groups(&summary, 0..=last_position)?)
+            });
+        }
         self.rebuilt_blocks.lock().insert(height, block.clone(), block.count_bytes());
         Ok(block)
     }

@@ -86,6 +86,8 @@ pub enum AuditError {
          loss, start the validator, stop it normally and repeat the audit"
     )]
     UnreadableTail { height: Height, cause: StoreError },
+    #[error("{cause}; height {height} is unreadable")]
+    UnreadableHeight { height: Height, cause: StorageError },
     #[error("the validator keeps rewriting the data directory; stop it, and repeat the audit")]
     Unstable,
     #[error("cannot start the audit's threads: {0}")]
@@ -240,7 +242,8 @@ impl Audit {
             let window =
                 self.threads.install(|| read_window(&self.source, heights.iter().copied()));
             for (height, verified) in window {
-                self.state.record_holdings(&self.source, height, verified?.holdings);
+                let verified = verified.map_err(|error| self.describe_error(height, error))?;
+                self.state.record_holdings(&self.source, height, verified.holdings);
             }
         }
         self.check_heights(self.get_checkpoint_height(), |state| {
@@ -288,6 +291,12 @@ impl Audit {
 
     fn describe_error(&self, height: Height, error: AuditError) -> AuditError {
         match error {
+            AuditError::Store(StoreError::Storage(cause))
+                if cause.get_unreadable_file().is_some()
+                    && height <= self.get_checkpoint_height() =>
+            {
+                AuditError::UnreadableHeight { height, cause }
+            }
             AuditError::Store(StoreError::Storage(
                 StorageError::Archive(_) | StorageError::Io { .. },
             )) => error,

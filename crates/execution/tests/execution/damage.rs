@@ -576,3 +576,33 @@ fn truncated_or_missing_certificates_of_an_ended_backfill_are_found_at_the_start
     names.for_each(|name| disk.remove_file(&name).unwrap());
     assert!(has_damage());
 }
+
+#[test]
+fn read_of_the_block_that_the_audit_names_finds_the_damage() {
+    let chain = build_chain(60);
+    let disk = create_replaced_disk(&chain);
+    let intact = disk.take_snapshot();
+    for suffix in ["records", "certificates", "backfill.records", "backfill.certificates"] {
+        let name = format!("store.history.{suffix}");
+        // Slot 0 belongs to no height.
+        for step in 2..13 {
+            disk.restore_snapshot(&intact);
+            let length = disk.open_file(&name, Access::Buffered).unwrap().get_length().unwrap();
+            assert!(disk.corrupt_byte(&name, length * step / 17));
+            let result = audit_directory(disk.clone(), chain.network.clone(), OWN_INDEX);
+            let message = result.expect_err(&name).to_string();
+            let (_, text) = message.rsplit_once("height ").expect(&message);
+            let height: Height = text.split(' ').next().unwrap().parse().expect(&message);
+            let validator = open_validator(&disk, &chain).unwrap();
+            // These are the reads of `pelham block`.
+            _ = validator.store.get_header_proof(height);
+            _ = validator.store.get_block(height);
+            // The start itself may have cleared a damaged certificate slot.
+            if validator.store.has_unrestored_data() {
+                validator.restore_history(&chain).unwrap();
+                validator.repair_chunks(&chain).unwrap();
+            }
+            assert_complete(&disk, &chain, &message);
+        }
+    }
+}
