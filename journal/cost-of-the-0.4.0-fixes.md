@@ -32,6 +32,15 @@ One run of 8e3be2b was late, and its cause is unknown. So `random` ran eight mor
 
 There the median processor time rose by 2.4%, to above the range of 99a9f91.
 
+After the limit on a catch-up's requests, `random` ran on a contended host. The warm-up of b343e64 had 43,059 late transfers, and waited 130 s for processors. That of 99a9f91 had none, and waited 10 s.
+
+| commit | p99 ms | worst 5 s, per s | late | wait for processors, s |
+| --- | --- | --- | --- | --- |
+| 99a9f91 | 1,500, 1,069, 1,212 | 25,535, 25,881, 26,420 | 53, 0, 46 | 89, 63, 71 |
+| b343e64 | 1,413, 1,008, 815 | 25,090, 24,744, 27,382 | 0, 0, 0 | 78, 17, 0 |
+
+There the median processor time rose by 5.9%.
+
 The benchmark uses the client library, so these runs omit the marker in each bundle of a command or a connector.
 
 That marker broke two checks, which counted every entry as a transfer: the metrics test, and the black-box check's streams, authenticity and outcomes. The black-box check now omits
