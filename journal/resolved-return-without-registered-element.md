@@ -4,7 +4,7 @@
 
 **Cause.** A resolver wrote [closures](resolve-before-due.md) only after AG09, but a transfer that is no message needs no registered element.
 
-**Fix.** It also writes them after CH21, if a `UETR` or `TxId` is stated. The answer is AB03 if neither has an entry, no `MsgId` or `EndToEndId` is stated, and the debtor has no unregistered messages. Otherwise it stays CH21, because a corrected copy may have settled, and AB03 would invite a second return.
+**Fix.** It also writes them after CH21, if a `UETR` or `TxId` is stated. The answer stays CH21, because a corrected copy may have settled, and AB03 would invite a second return. At first it was AB03 where no original could exist yet, which [was wrong](resolved-return-after-key-loss.md).
 
 Closing after every CH21 would be wrong: a closure under an `EndToEndId` alone stops the corrected copy with the `UETR`.
 

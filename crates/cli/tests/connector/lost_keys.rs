@@ -2,17 +2,21 @@
 
 use std::{fs, time::Duration};
 
+use pelham_client::{Transfer, TransferResult};
+use pelham_iso20022::format_ledger_reference;
 use pelham_payments::Settler;
 use pelham_types::{AccountId, OPERATOR};
 
 use crate::{
     PACS008, UETR,
+    copies::{EUR, send_transfer},
     exceptions::{CAMT056, PACS004, PACS028, assert_statuses, build_return, replace_element},
     identity::name_original,
     list_texts,
     messages::{assert_payment_count, build_message, combine_messages, post_message},
     process::TestConnector,
-    support::{TIMEOUT, TestCluster},
+    rejections::resolve_message,
+    support::{TIMEOUT, TestCluster, golden::start_upgraded_cluster},
 };
 
 /// Deletes `member`'s keys, has the operator install a new one, and starts a connector with it.
@@ -23,6 +27,27 @@ pub fn replace_lost_key(cluster: &TestCluster, member: u16) -> TestConnector {
         .run_as(OPERATOR.0, &format!("member replace-key --member {member} --key {key}"))
         .expect_exit(0);
     TestConnector::start(cluster, member, "")
+}
+
+fn build_located_return(location: &str, items: &str) -> String {
+    name_original(PACS004, format!("{items} ClrSysRef={location}").trim())
+        .replace("ClrSysRef", "OrgnlClrSysRef")
+}
+
+/// Returns the item of [`name_original`] for the `UETR` that [`build_message`] gives `index`.
+fn format_uetr_item(index: u32) -> String {
+    format!("UETR={index:08}{}", &UETR[8..])
+}
+
+/// Pays message `index` under its `UETR` and without guards, as release 0.2.0 did. Returns its location.
+fn pay_without_guards(cluster: &TestCluster, index: u32) -> String {
+    let message = build_message(index, "TxId UETR");
+    let id = list_texts(&message, "UETR")[0].parse().unwrap();
+    let transfer = Transfer::new(AccountId(1), EUR, 12_550).with_id(id).with_payload(message);
+    let TransferResult::Certified(entry) = send_transfer(cluster, transfer) else {
+        panic!("message {index} was not certified")
+    };
+    format_ledger_reference(entry.get_cursor())
 }
 
 #[test]
@@ -144,10 +169,6 @@ fn a_return_by_location_needs_a_reference_of_its_unreadable_original() {
     let (locations, return_location) =
         (payments.map(settle_message), settle_message(reverse_return));
     drop(creditor);
-    let build_located_return = |location: &str, items: &str| {
-        name_original(PACS004, format!("{items} ClrSysRef={location}").trim())
-            .replace("ClrSysRef", "OrgnlClrSysRef")
-    };
     let second_uetr = format!("UETR=00000002{}", &UETR[8..]);
     assert_statuses(
         &replace_lost_key(&cluster, 1),
@@ -161,6 +182,121 @@ fn a_return_by_location_needs_a_reference_of_its_unreadable_original() {
             (build_located_return(&locations[2], ""), "ACSC"),
         ],
     );
+}
+
+#[test]
+fn a_return_never_pays_after_its_resolution_gave_ab03_and_a_key_is_lost() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    let build_named_return =
+        |id: &str, items: &str| name_original(PACS004, items).replace("RETURN-1", id);
+    let before_registration = resolve_message(&creditor, &build_named_return("R-1", "TxId=TX-1"));
+    assert_statuses(&debtor, [(build_message(1, "TxId UETR"), "ACSC")]);
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    let after_registration = resolve_message(&creditor, &build_named_return("R-2", "TxId=TX-2"));
+    let by_location = resolve_message(&creditor, &build_located_return("1-999", "TxId=TX-3"));
+    assert_eq!(by_location, "RJCT AB03");
+    assert_statuses(&debtor, [2, 3].map(|index| (build_message(index, "TxId UETR"), "ACSC")));
+    // R-1 remains usable for a readable payment that has no references.
+    let arguments = format!("transfer --id {UETR} --to 1 --amount 500 --currency EUR");
+    cluster.run_as(0, &arguments).expect_exit(0);
+    assert_statuses(&creditor, [(build_named_return("R-1", &format!("UETR={UETR}")), "ACSC")]);
+    drop(creditor);
+    assert_statuses(
+        &replace_lost_key(&cluster, 1),
+        [
+            (build_named_return("R-1", &format_uetr_item(1)), "RJCT AB03"),
+            (name_original(PACS004, &format_uetr_item(3)), "RJCT AB03"),
+            (build_named_return("R-2", &format_uetr_item(2)), "RJCT AB03"),
+            (build_named_return("R-3", &format_uetr_item(1)), "ACSC"),
+        ],
+    );
+    assert_eq!([before_registration, after_registration], ["RJCT AB03", "RJCT CH21"]);
+}
+
+#[test]
+fn a_transaction_id_that_0_2_may_have_reused_selects_no_unreadable_payment() {
+    let cluster = start_upgraded_cluster();
+    for id in ["TX-1", "TX-2"] {
+        let arguments = format!("transfer --id {id} --to 1 --amount 500 --currency EUR");
+        cluster.run_as(0, &arguments).expect_exit(0);
+    }
+    pay_without_guards(&cluster, 1);
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    let settled_return = name_original(PACS004, "TxId=TX-2");
+    assert_statuses(&TestConnector::start(&cluster, 1, ""), [(settled_return.clone(), "ACSC")]);
+    let items = "pacs.008=M-1 EndToEndId=ORDER-1 TxId=TX-1";
+    assert_statuses(
+        &replace_lost_key(&cluster, 1),
+        [
+            (name_original(PACS004, items), "PDNG"),
+            (name_original(PACS004, &format!("{items} {}", format_uetr_item(1))), "ACSC"),
+            (settled_return, "RJCT AM05"),
+        ],
+    );
+}
+
+#[test]
+fn a_settled_return_by_location_is_final_after_a_lost_key() {
+    let cluster = start_upgraded_cluster();
+    let released_location = pay_without_guards(&cluster, 1);
+    cluster.run_as(0, "register TxId").expect_exit(0);
+    let report = post_message(&TestConnector::start(&cluster, 0, ""), &build_message(2, "TxId"));
+    let returns = [
+        build_located_return(&list_texts(&report, "ClrSysRef")[0], ""),
+        build_located_return(&released_location, "TxId=TX-1"),
+    ];
+    assert_statuses(&TestConnector::start(&cluster, 1, ""), returns.clone().map(|x| (x, "ACSC")));
+    let creditor = replace_lost_key(&cluster, 1);
+    for message in returns {
+        assert_statuses(&creditor, [(message.clone(), "RJCT AM05")]);
+        assert_eq!(resolve_message(&creditor, &message), "RJCT AM05");
+    }
+}
+
+#[test]
+fn a_notice_stays_delivered_after_its_unreadable_original_becomes_ambiguous() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    cluster.run_as(0, "transfer --id TX-1 --to 1 --amount 500 --currency EUR").expect_exit(0);
+    let notice = name_original(CAMT056, "TxId=TX-1");
+    assert_statuses(
+        &replace_lost_key(&cluster, 0),
+        [(notice.clone(), "ACTC"), (build_message(1, "TxId UETR"), "ACSC"), (notice, "ACTC")],
+    );
+}
+
+/// Pays under `transaction_id`, and returns the `TxSts` of a return after the creditor's key is lost.
+fn return_unreadable_payment(transaction_id: &str) -> String {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register TxId").expect_exit(0);
+    let payment = build_message(1, "TxId").replace("TX-1", transaction_id);
+    assert_statuses(&TestConnector::start(&cluster, 0, ""), [(payment, "ACSC")]);
+    let message = name_original(PACS004, &format!("TxId={transaction_id}"));
+    list_texts(&post_message(&replace_lost_key(&cluster, 1), &message), "TxSts").remove(0)
+}
+
+#[test]
+fn an_unreadable_payment_with_a_transaction_id_of_32_digits_is_returned() {
+    assert_eq!(return_unreadable_payment("20270109071551000000000000000042"), "ACSC");
+}
+
+#[test]
+#[should_panic(expected = "the TxId selected no payment")]
+fn known_issue_an_unreadable_payment_whose_transaction_id_is_a_version_5_uuid_is_not_returned() {
+    let status = return_unreadable_payment("20270109071551008000000000000042");
+    assert_eq!(status, "ACSC", "the TxId selected no payment");
+}
+
+#[test]
+#[should_panic(expected = "the location and the TxId selected no payment")]
+fn known_issue_a_location_with_a_transaction_id_selects_no_unreadable_payment_of_0_2() {
+    let cluster = start_upgraded_cluster();
+    let message = build_located_return(&pay_without_guards(&cluster, 1), "TxId=TX-1");
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    cluster.run_as(0, "migrate").expect_exit(0);
+    let statuses = list_texts(&post_message(&replace_lost_key(&cluster, 1), &message), "TxSts");
+    assert_eq!(statuses, ["ACSC"], "the location and the TxId selected no payment");
 }
 
 #[test]

@@ -21,7 +21,7 @@ use crate::{
     support::{OPENING_BALANCE, TestCluster, wait_until},
 };
 
-fn resolve_message(connector: &TestConnector, message: &str) -> String {
+pub fn resolve_message(connector: &TestConnector, message: &str) -> String {
     summarize_report(&connector.post_body("/v1/iso20022/resolve", message).text)
 }
 
@@ -204,10 +204,7 @@ fn a_resolved_return_of_a_later_transfer_never_pays_although_it_lacks_the_regist
     let cluster = TestCluster::start();
     cluster.run_as(0, "register UETR").expect_exit(0);
     let creditor = TestConnector::start(&cluster, 1, "");
-    // The second may mean a message's payment, whose corrected return may have settled.
-    for (id, items, expected) in
-        [("INV-1", "", "RJCT AB03"), ("INV-2", "EndToEndId=INV-2 ", "RJCT CH21")]
-    {
+    for (id, items) in [("INV-1", ""), ("INV-2", "EndToEndId=INV-2 ")] {
         let message = name_original(PACS004, &format!("{items}TxId={id}"));
         assert_statuses(&creditor, [(message.clone(), "RJCT CH21")]);
         let resolution = resolve_message(&creditor, &message);
@@ -215,7 +212,8 @@ fn a_resolved_return_of_a_later_transfer_never_pays_although_it_lacks_the_regist
         cluster.run_as(0, &arguments).expect_exit(0);
         let other = message.replace("RETURN-1", "RETURN-2");
         assert_statuses(&creditor, [(message, "RJCT AB03"), (other, "ACSC")]);
-        assert_eq!(resolution, expected);
+        // The `TxId` may be that of a message's payment, whose return by `UETR` has settled.
+        assert_eq!(resolution, "RJCT CH21");
     }
 }
 

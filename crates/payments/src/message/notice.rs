@@ -49,10 +49,14 @@ impl PreparedNotice {
     }
 
     async fn submit_notice(&self, ledger: &Ledger<'_>) -> Result<Status, Unavailable> {
-        let result = match self.find_mismatch(ledger).await? {
-            None => ledger.settle_transfer(self.transfer.clone()).await,
+        let result = match self.find_mismatch(ledger).await {
+            Ok(None) => ledger.settle_transfer(self.transfer.clone()).await,
+            // The notice may have been delivered before its unreadable original became ambiguous.
+            Err(Unavailable) => TransferResult::Conflict(
+                ledger.find_entry(self.transfer.id, 0).await?.ok_or(Unavailable)?,
+            ),
             // An earlier release delivered notices about unknown payments.
-            Some(rejection) => match ledger.find_entry(self.transfer.id, 0).await? {
+            Ok(Some(rejection)) => match ledger.find_entry(self.transfer.id, 0).await? {
                 Some(entry)
                     if self.notice.payments.is_ok() || self.is_copy_of(ledger, &entry).await? =>
                 {

@@ -5,10 +5,10 @@
 
 use pelham_client::CertifiedEntry;
 use pelham_iso20022::{
-    IdElement, OriginalPayment, Reason, Rejection, camt053::Booking, format_ledger_reference,
-    parse_return_reference,
+    CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Reason, Rejection, camt053::Booking,
+    format_ledger_reference, format_return_reference, parse_return_reference,
 };
-use pelham_types::{AccountId, TransferId, client_protocol::Cursor};
+use pelham_types::{AccountId, TransferId, client_protocol::Cursor, derive_transfer_id};
 
 use crate::{
     booking::build_booking,
@@ -79,7 +79,7 @@ impl OriginalSearch<'_> {
                 let booking = match ledger.fetch_booking(&entry).await? {
                     Some(booking) => self.compare_references(booking),
                     None if self.is_only_match(ledger, element, &entry).await? => {
-                        Ok(self.describe_unreadable(&entry)?)
+                        Ok(self.describe_unreadable(ledger, &entry).await?)
                     }
                     None => return Err(Unavailable),
                 };
@@ -146,9 +146,14 @@ impl OriginalSearch<'_> {
         let booking = match (ledger.fetch_booking(&entry).await?, self.get_primary_id()) {
             (Some(booking), _) => self.compare_references(booking),
             (None, Some(id)) if self.is_id_or_guard(ledger, id, &entry).await? => {
-                Ok(self.describe_unreadable(&entry)?)
+                Ok(self.describe_unreadable(ledger, &entry).await?)
             }
-            (None, None) if !has_other_payment => Ok(self.describe_unreadable(&entry)?),
+            (None, None) if !has_other_payment => {
+                Ok(self.describe_unreadable(ledger, &entry).await?)
+            }
+            (None, _) if self.is_return_refused(ledger, &entry).await? => {
+                Ok(build_booking(&entry, None))
+            }
             (None, _) => return Err(Unavailable),
         };
         Ok(self.compare_entry(ledger, entry, booking))
@@ -167,8 +172,34 @@ impl OriginalSearch<'_> {
             (_, Some(uetr)) => self.is_id_or_guard(ledger, uetr, entry).await,
             (_, None) => {
                 let reuse_id = derive_reuse_id(entry.get_entry().instruction.id);
-                Ok(ledger.find_debtor_entry(self.debtor, reuse_id, 0).await?.is_none())
+                Ok(ledger.find_debtor_entry(self.debtor, reuse_id, 0).await?.is_none()
+                    && (self.has_all_reuse_markers(ledger).await?
+                        || self.is_return_refused(ledger, entry).await?))
             }
+        }
+    }
+
+    /// Release 0.2.0 wrote no reuse markers, and a migration writes none for an unreadable message.
+    async fn has_all_reuse_markers(&self, ledger: &Ledger<'_>) -> Result<bool, Unavailable> {
+        Ok(ledger.get_client().get_network().genesis.excludes_old_releases
+            || !ledger.get_registry().has_unregistered_messages(ledger, self.debtor).await?)
+    }
+
+    /// Returns whether this is the search of a return, and the first return of `entry` is unreadable.
+    /// Every return of `entry` then gets AM05, so selecting it without proof pays nothing.
+    async fn is_return_refused(
+        &self,
+        ledger: &Ledger<'_>,
+        entry: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        if !self.excludes_returns {
+            return Ok(false);
+        }
+        let reference =
+            format_return_reference(entry.get_entry().debtor, entry.get_entry().instruction.id, 1);
+        match ledger.find_entry(derive_transfer_id(&reference), 0).await? {
+            Some(first_return) => Ok(ledger.fetch_booking(&first_return).await?.is_none()),
+            None => Ok(false),
         }
     }
 
@@ -195,8 +226,15 @@ impl OriginalSearch<'_> {
     }
 
     /// Returns the booking of the selected `entry`, whose payload's key is lost.
-    fn describe_unreadable(&self, entry: &CertifiedEntry) -> Result<Booking, Unavailable> {
-        if self.excludes_returns && self.may_be_return(entry) {
+    async fn describe_unreadable(
+        &self,
+        ledger: &Ledger<'_>,
+        entry: &CertifiedEntry,
+    ) -> Result<Booking, Unavailable> {
+        if self.excludes_returns
+            && self.may_be_return(entry)
+            && !self.is_return_refused(ledger, entry).await?
+        {
             return Err(Unavailable);
         }
         Ok(build_booking(entry, None))
@@ -219,6 +257,7 @@ impl OriginalSearch<'_> {
                 })
         });
         instruction.id.get_version() == Some(uuid::Version::Sha1)
+            && instruction.id.get_variant() == uuid::Variant::RFC4122
             && !has_guard
             && !has_payment_reference
     }
@@ -305,6 +344,20 @@ impl OriginalSearch<'_> {
         elements.sort();
         elements.dedup();
         Ok(elements)
+    }
+
+    /// Returns whether one stated element is registered for each type that the payment may have.
+    pub async fn states_registered_element(
+        &self,
+        ledger: &Ledger<'_>,
+    ) -> Result<bool, Unavailable> {
+        let (registry, type_name) = (ledger.get_registry(), self.original.get_type_name());
+        let elements = registry.list_elements(ledger, self.debtor, type_name.as_deref()).await?;
+        let type_count = if type_name.is_some() { 1 } else { CREDIT_TRANSFER_TYPES.len() };
+        Ok(elements.len() == type_count
+            && elements.iter().all(|element| {
+                *element == elements[0] && self.original.references.derive_id(*element).is_some()
+            }))
     }
 
     fn reject_absent(&self) -> Rejection {

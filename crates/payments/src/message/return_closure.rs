@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
-use pelham_client::Cursor;
+use pelham_client::{CertifiedEntry, Cursor};
 use pelham_iso20022::{
     IdElement, Payment, Transaction, camt053::Booking, derive_custom_id, derive_fallback_id,
 };
@@ -66,6 +66,9 @@ pub(super) async fn close_early_return(
         originals.push((Some(search.debtor), if has_record { derive_fallback_id(id) } else { id }));
     }
     originals.retain(|(_, id)| !used_ids.contains(id));
+    if !originals.is_empty() && !search.states_registered_element(ledger).await? {
+        originals.push(build_unreadable_name(search.debtor));
+    }
     write_closures(ledger, transaction, payment, &originals).await
 }
 
@@ -90,7 +93,7 @@ pub(super) async fn is_return_closed(
     ledger: &Ledger<'_>,
     transaction: &Transaction,
     payment: &Payment,
-    original: Option<&Booking>,
+    original: Option<&(CertifiedEntry, Booking)>,
 ) -> Result<bool, Unavailable> {
     let (message_id, mut names) =
         (transaction.get_message_id(), list_id_names(transaction, payment));
@@ -101,10 +104,16 @@ pub(super) async fn is_return_closed(
     let end_to_end_id = transaction.references.derive_id(IdElement::EndToEndId);
     originals.extend(end_to_end_id.map(|id| (Some(debtor), id)));
     // The resolver may have stated any of the original's references.
-    if let Some(Booking { entry, location, references, .. }) = original {
+    if let Some((certified, Booking { entry, location, references, .. })) = original {
         let (id, location_id) = (entry.instruction.id, derive_location_id(*location));
         originals.extend([(None, id), (Some(debtor), id), (None, location_id)]);
         originals.extend(references.to_references().iter_ids().map(|x| build_name(debtor, x)));
+        if references.message_id.is_none()
+            && references.reference.is_none()
+            && ledger.fetch_booking(certified).await?.is_none()
+        {
+            originals.push(build_unreadable_name(debtor));
+        }
     }
     let ids = derive_closure_ids(&originals, &names).into_iter();
     Ok(try_join_all(ids.map(|id| ledger.find_entry(id, 0))).await?.iter().any(Option::is_some))
@@ -131,6 +140,11 @@ fn list_stated_originals(transaction: &Transaction, debtor: AccountId) -> Vec<Or
 
 fn build_name(debtor: AccountId, (element, id): (IdElement, TransferId)) -> OriginalName {
     ((element != IdElement::Uetr).then_some(debtor), id)
+}
+
+/// Names every payment by `debtor` whose key is lost, because it may have any reference.
+fn build_unreadable_name(debtor: AccountId) -> OriginalName {
+    (Some(debtor), derive_custom_id("pelham/return/unreadable", &()))
 }
 
 fn derive_location_id(location: Cursor) -> TransferId {

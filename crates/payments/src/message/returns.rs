@@ -85,7 +85,7 @@ impl PreparedTransaction {
             && is_return_closed(ledger, &self.transaction, &payment, original.as_ref().ok())
                 .await?;
         let rejection = match original {
-            Ok(original) => {
+            Ok((_, original)) => {
                 let transfer = self.to_transfer().map(|transfer| Transfer {
                     expires_at_ms: if is_closed { Some(0) } else { transfer.expires_at_ms },
                     ..transfer
@@ -101,10 +101,10 @@ impl PreparedTransaction {
             return Ok(self.report_repeat(entry));
         }
         final_height.ok_or(Unavailable)?;
-        // With a candidate, the original may exist, and a copy that names it correctly may have settled.
-        let is_expired = is_closed
-            && candidates.is_empty()
-            && is_absence_conclusive(ledger, &search, &rejection).await?;
+        // With a candidate, or without the registered element, the original may exist, and a copy
+        // that names it correctly may have settled.
+        let is_expired =
+            is_closed && candidates.is_empty() && rejection.reason == Reason::UnknownOriginal;
         if let Some(id) = resolution_id.filter(|_| is_expired) {
             // The marker only saves a repeat its searches, so the status does not depend on it.
             let _ = ledger.write_once(ledger.build_marker(id)).await;
@@ -286,26 +286,8 @@ fn may_match_later(search: &OriginalSearch<'_>, rejection: &Rejection) -> bool {
         || (rejection.reason == Reason::MissingElement && search.get_primary_id().is_some())
 }
 
-/// Returns whether the original does not exist, given that `search` has no candidate. Without the
-/// registered element, a `MsgId` or an `EndToEndId` may name a payment that no look-up finds, and so
-/// may any reference of an earlier release's message.
-async fn is_absence_conclusive(
-    ledger: &Ledger<'_>,
-    search: &OriginalSearch<'_>,
-    rejection: &Rejection,
-) -> Result<bool, Unavailable> {
-    Ok(match rejection.reason {
-        Reason::MissingElement => {
-            search.original.message_id.is_none()
-                && search.original.references.end_to_end_id.is_none()
-                && !ledger.get_registry().has_unregistered_messages(ledger, search.debtor).await?
-        }
-        reason => reason == Reason::UnknownOriginal,
-    })
-}
-
-fn check_returnable(found: Match, payment: &Payment) -> Result<Booking, Rejection> {
-    let (_, booking) = found?;
+fn check_returnable(found: Match, payment: &Payment) -> Match {
+    let (entry, booking) = found?;
     let Entry { debtor, instruction, outcome } = booking.entry;
     let (reason, detail) = if debtor != payment.creditor {
         (Reason::Forbidden, "is the signing member's own; only its creditor can return it".into())
@@ -319,7 +301,7 @@ fn check_returnable(found: Match, payment: &Payment) -> Result<Booking, Rejectio
             format!("is in {}, not in {}", instruction.currency, payment.currency.code),
         )
     } else {
-        return Ok(booking);
+        return Ok((entry, booking));
     };
     Err(Rejection::new(reason, format!("the original payment {detail}")))
 }
