@@ -1,19 +1,24 @@
-# A catch-up on a slow link downloaded many times its data
+# A catch-up on a slow link downloads many times its data
 
-**Found by** a model tester (`slow_link_catch_up_collapses`). A validator that lacked 26 MB downloaded 125 MB in 100 s at 10 Mbit/s, and reached height 59 of 280.
+**Open.** One fix was tried and reverted.
 
-**Cause.** The fetcher kept 64 requests in flight and repeated each after a fixed timeout, while the earlier download continued. The transport discarded most partial responses after 2.4 s.
+**Found by** a model tester (`slow_link_catch_up_collapses`). A validator that lacked 26 MB downloaded 125 MB in 100 s at 10 Mbit/s, and reached height 59 of 280. Release 0.3.0 has it too.
 
-**Fix.** `CatchUpWindow` lowers the request limit and extends the timeout, once a missing batch arrives late and over f + k peers are late. Timeouts alone are no evidence: a validator that was cut off must resume at full speed.
-The script now ends after 33 and 36 MB, in 27 and 30 s.
+**Cause.** The fetcher keeps 64 requests in flight and repeats each after a fixed timeout, while the earlier download continues. The transport discards most partial responses after 2.4 s.
 
-**Test.** `catch_up_over_a_slow_link_downloads_less_than_twice_its_data`, a model of a link of 10 Mbit/s with one connection for each peer.
+**The attempt.** `CatchUpWindow` lowered the request limit to one and extended the timeout, once a missing batch arrived late and over f + k peers were late. Each timely response raised the limit by one.
+The script then ended after 33 and 36 MB, in 27 and 30 s. It did not help backfill, chunk repair, or a catch-up at 2 Mbit/s.
 
-**Cost.** While the link counts as congested, failover from a silent peer takes up to four times as long.
+**Why it was reverted.** Another model tester (`high_latency_catch_up_is_serial`) gave a validator ample bandwidth and a TCP round trip of 0.8 s, above the timeout of 0.68 s. Every response was late, so the limit stayed at one:
+1.4 blocks/s, and height 170 of 556 after 90 s, where the earlier code was ready after 25 s. With exactly q validators running, settlement halted.
 
-**Still open.**
+The tester suggested comparing each latency with the minimum observed. That was not tried: the first samples are taken under the load of 64 requests, peers differ in distance and responses in size, and there was no time to review a second heuristic.
 
-- The first version of the test had a connection for each request, and failed with the fix, at 20 Mbit/s too. Its responses share the link exactly equally, so none completes in time. The real transport opens only four spare connections a second, so it takes a slower link or larger responses. It is now `known_issue_catch_up_misses_congestion_if_no_response_completes`.
-- Backfill and chunk repair do not use the fetcher, and are unchanged. `known_issue_a_response_on_a_slow_link_times_out_despite_progress` shows the transport's timeout.
+**Tests.**
 
-Both need the transport to report partial responses (`MessageReader::set_progress_gauge`), which was not tried. Extending its timeout on progress alone would let a trickling peer hold a connection, and keep every duplicate download alive.
+- `catch_up_with_high_latency_keeps_its_requests_concurrent` failed with `CatchUpWindow`. Any later fix must pass it, and `silence_of_all_peers_changes_neither_the_request_limit_nor_the_timeout`.
+- `known_issue_catch_up_over_a_slow_link_downloads_over_twice_its_data` models 10 Mbit/s with one connection for each peer, and `known_issue_catch_up_misses_congestion_if_no_response_completes` with one for each request.
+  Both only approximate the transport, which has one pipelined connection for each peer and opens four spare connections a second.
+- `known_issue_a_response_on_a_slow_link_times_out_despite_progress` shows the transport's timeout, which backfill and chunk repair share.
+
+**Next.** The transport could report partial responses (`MessageReader::set_progress_gauge`), which distinguishes low bandwidth from high latency. Extending its timeout on progress alone would let a trickling peer hold a connection, and keep every duplicate download alive.

@@ -5,7 +5,6 @@
 //! validator that is far behind first fetches a certificate a little above its own height, so that
 //! it can work forwards. Where there is none, it walks backwards from the next finalized block.
 
-mod catch_up_window;
 #[cfg(test)]
 mod tests;
 
@@ -19,7 +18,6 @@ use pelham_types::{
 };
 use rand::{Rng, seq::SliceRandom};
 
-use self::catch_up_window::CatchUpWindow;
 use crate::RequestId;
 
 /// The distance above the delivered height at which a certificate is requested.
@@ -27,8 +25,6 @@ const ANCHOR_DISTANCE: u64 = 96;
 /// After this many failures any peer is asked, because the known holders may all be Byzantine.
 const MAX_HOLDER_FAILURES: usize = 2;
 const MAX_REQUESTS_IN_FLIGHT: usize = 64;
-/// The number of timed-out batch requests that are kept to measure a late response.
-const MAX_EXPIRED_REQUESTS: usize = 64 * MAX_REQUESTS_IN_FLIGHT;
 /// Catch-up responses are large and not urgent, so their timeout is this many times longer.
 const CATCH_UP_TIMEOUT_FACTOR: u64 = 4;
 /// While the lowest known finalized block is distant, each cycle of this many requests starts with
@@ -97,12 +93,6 @@ struct Request {
     deadline_us: u64,
 }
 
-impl Request {
-    fn is_for_batches(&self) -> bool {
-        matches!(self.subject, Subject::Batches(_))
-    }
-}
-
 /// What [`Fetcher::poll_requests`] reads.
 pub(crate) struct FetchContext<'a> {
     pub now_us: u64,
@@ -122,9 +112,6 @@ pub(crate) struct Fetcher {
     /// Each missing batch, with the height of a finalized block that includes it.
     batches: BTreeMap<BatchId, (Option<Height>, MissingItem)>,
     requests: BTreeMap<RequestId, Request>,
-    /// The peer and the send time of the batch requests that have timed out in this catch-up.
-    expired_requests: BTreeMap<RequestId, (ValidatorIndex, u64)>,
-    window: CatchUpWindow,
     request_count: u64,
     /// The number of consecutive block requests that were made for a distant block.
     distant_request_count: u64,
@@ -141,8 +128,6 @@ impl Fetcher {
             blocks,
             batches,
             requests,
-            expired_requests: BTreeMap::new(),
-            window: CatchUpWindow::new(CATCH_UP_TIMEOUT_FACTOR * timing.fetch_timeout_us, bounds),
             request_count: 0,
             distant_request_count: 0,
         }
@@ -208,13 +193,8 @@ impl Fetcher {
     }
 
     /// Ends a request, unless it has timed out. Whatever is still missing is requested again.
-    /// `is_useful` says whether the response brought progress.
+    /// `is_useful` says whether the response to a request for blocks brought progress.
     pub fn finish_request(&mut self, now_us: u64, id: RequestId, is_useful: bool) {
-        if let Some((peer, sent_at_us)) = self.expired_requests.remove(&id)
-            && is_useful
-        {
-            self.window.record_delivery(peer, now_us.saturating_sub(sent_at_us));
-        }
         let Some(Request { peer, subject, sent_at_us, deadline_us }) = self.requests.remove(&id)
         else {
             return;
@@ -231,11 +211,6 @@ impl Fetcher {
                 None => {}
             },
             Subject::Batches(ids) => {
-                let latency_us = now_us.saturating_sub(sent_at_us);
-                match is_useful {
-                    true => self.window.record_delivery(peer, latency_us),
-                    false => self.window.record_failure(peer, latency_us),
-                }
                 is_success = true;
                 for id in ids {
                     if let Some((_, item)) = self.batches.get_mut(&id) {
@@ -265,10 +240,10 @@ impl Fetcher {
         &mut self,
         context: &FetchContext,
     ) -> Vec<(RequestId, ValidatorIndex, PeerRequest)> {
-        self.expire_requests(context.now_us);
-        if !context.is_catching_up {
-            self.expired_requests.clear();
-            self.window.clear_congestion();
+        let expired =
+            self.requests.iter().filter(|(_, request)| request.deadline_us <= context.now_us);
+        for id in expired.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.finish_request(context.now_us, id, false);
         }
         // An older batch has expired, or is added again with the finalized block that includes it.
         self.batches.retain(|id, (height, _)| {
@@ -276,11 +251,8 @@ impl Fetcher {
         });
         let mut started = self.start_block_requests(context);
         started.extend(self.start_batch_requests(context));
-        let timeout_us = match context.is_catching_up {
-            true => self.window.get_timeout_us(),
-            false => self.timing.fetch_timeout_us,
-        };
-        let deadline_us = context.now_us + timeout_us;
+        let factor = if context.is_catching_up { CATCH_UP_TIMEOUT_FACTOR } else { 1 };
+        let deadline_us = context.now_us + factor * self.timing.fetch_timeout_us;
         let register = |(peer, subject, request)| {
             self.request_count += 1;
             self.requests.insert(
@@ -290,20 +262,6 @@ impl Fetcher {
             (self.request_count, peer, request)
         };
         started.into_iter().map(register).collect()
-    }
-
-    fn expire_requests(&mut self, now_us: u64) {
-        let expired = self.requests.iter().filter(|(_, request)| request.deadline_us <= now_us);
-        for id in expired.map(|(id, _)| *id).collect::<Vec<_>>() {
-            let request = &self.requests[&id];
-            let entry =
-                request.is_for_batches().then_some((id, (request.peer, request.sent_at_us)));
-            self.finish_request(now_us, id, false);
-            self.expired_requests.extend(entry);
-            if self.expired_requests.len() > MAX_EXPIRED_REQUESTS {
-                self.expired_requests.pop_first();
-            }
-        }
     }
 
     fn start_block_requests(
@@ -342,7 +300,6 @@ impl Fetcher {
         context: &FetchContext,
     ) -> Vec<(ValidatorIndex, Subject, PeerRequest)> {
         let mut groups: Vec<(ValidatorIndex, Option<Height>, Vec<BatchId>)> = Vec::new();
-        let in_flight_count = self.requests.values().filter(|x| x.is_for_batches()).count();
         for (id, (height, item)) in &mut self.batches {
             if !item.is_due(context.now_us) || (context.is_batch_received)(id.name) {
                 continue;
@@ -355,7 +312,6 @@ impl Fetcher {
             if let Some((_, _, ids)) = existing {
                 ids.push(*id);
             } else if self.requests.len() + groups.len() < MAX_REQUESTS_IN_FLIGHT
-                && in_flight_count + groups.len() < self.window.get_request_limit()
                 && let Some(peer) = item.start_request(&mut self.ranking, context)
             {
                 groups.push((peer, *height, vec![*id]));

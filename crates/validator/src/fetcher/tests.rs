@@ -76,8 +76,10 @@ fn check_catch_up(connections_per_peer: usize) {
     assert_eq!(fetcher.batches.len(), 0, "batches are still missing");
 }
 
+/// A request is repeated after a fixed timeout, while its first response is still downloading.
 #[test]
-fn catch_up_over_a_slow_link_downloads_less_than_twice_its_data() {
+#[should_panic(expected = "batches are still missing")]
+fn known_issue_catch_up_over_a_slow_link_downloads_over_twice_its_data() {
     check_catch_up(1);
 }
 
@@ -91,21 +93,28 @@ fn known_issue_catch_up_misses_congestion_if_no_response_completes() {
 #[test]
 fn silence_of_all_peers_changes_neither_the_request_limit_nor_the_timeout() {
     let mut fetcher = create_fetcher();
-    let timeout_us = fetcher.window.get_timeout_us();
+    let timeout_us = CATCH_UP_TIMEOUT_FACTOR * fetcher.timing.fetch_timeout_us;
     for now_us in (1..10).map(|index| index * timeout_us) {
         assert_eq!(fetcher.poll_requests(&create_context(now_us)).len(), MAX_REQUESTS_IN_FLIGHT);
     }
 }
 
+/// Every response arrives after its request has timed out, whatever the number of requests.
 #[test]
-fn congestion_requires_over_f_plus_k_late_peers_and_ends_with_timely_responses() {
-    let mut window = create_fetcher().window;
-    let get_limits = |x: &CatchUpWindow| (x.get_request_limit(), x.get_timeout_us());
-    let initial_limits = get_limits(&window);
-    (0..100).for_each(|index| window.record_delivery(ValidatorIndex(index % 2), 10_000_000));
-    assert_eq!(get_limits(&window), initial_limits);
-    window.record_delivery(ValidatorIndex(2), 10_000_000);
-    assert_eq!(get_limits(&window), (1, 4 * initial_limits.1));
-    (1..MAX_REQUESTS_IN_FLIGHT).for_each(|_| window.record_delivery(ValidatorIndex(3), 1000));
-    assert_eq!(get_limits(&window), initial_limits);
+fn catch_up_with_high_latency_keeps_its_requests_concurrent() {
+    const ROUND_TRIP_US: u64 = 800_000;
+    let (mut fetcher, mut responses) = (create_fetcher(), Vec::new());
+    assert!(ROUND_TRIP_US > CATCH_UP_TIMEOUT_FACTOR * fetcher.timing.fetch_timeout_us);
+    for now_us in (0..5 * ROUND_TRIP_US).step_by(10_000) {
+        for (id, _, request) in fetcher.poll_requests(&create_context(now_us)) {
+            let PeerRequest::Batches { ids, .. } = request else { unreachable!() };
+            responses.push((now_us + ROUND_TRIP_US, id, ids[0]));
+        }
+        let arrived = responses.extract_if(.., |(arrival_us, ..)| *arrival_us <= now_us);
+        for (_, id, batch_id) in arrived {
+            let is_useful = fetcher.remove_batch(&batch_id);
+            fetcher.finish_request(now_us, id, is_useful);
+        }
+    }
+    assert_eq!(fetcher.batches.len(), 0, "batches are still missing after 5 round trips");
 }
