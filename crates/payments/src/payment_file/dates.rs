@@ -169,12 +169,16 @@ pub(super) fn is_upcoming(date: Date, today: Date) -> bool {
 /// Returns each run of digits, and each run of letters that is no filler word.
 fn split_tokens(text: &str) -> Vec<Range<usize>> {
     let classify = |character: char| (character.is_ascii_digit(), character.is_alphabetic());
-    let characters = Vec::from_iter(text.char_indices());
-    let runs = characters.chunk_by(|left, right| classify(left.1) == classify(right.1));
-    runs.filter(|run| classify(run[0].1) != (false, false))
-        .map(|run| run[0].0..run[0].0 + run.iter().map(|item| item.1.len_utf8()).sum::<usize>())
-        .filter(|range| !FILLER_WORDS.contains(&&text[range.clone()]))
-        .collect()
+    let (mut tokens, mut start) = (Vec::new(), 0);
+    while let Some(class) = text[start..].chars().next().map(classify) {
+        let length = text[start..].find(|character| classify(character) != class);
+        let end = length.map_or(text.len(), |length| start + length);
+        if class != (false, false) && !FILLER_WORDS.contains(&&text[start..end]) {
+            tokens.push(start..end);
+        }
+        start = end;
+    }
+    tokens
 }
 
 fn parse_date(parts: &[&str], gaps: &[&str], current_year: i16) -> Option<(Date, DateNotation)> {

@@ -10,11 +10,12 @@ use super::{
 /// Returns the problem of the title row `text`, and the fix. A date up to `today` is no condition.
 pub(super) fn check_title(text: &str, today: Date) -> Result<(), String> {
     let text = text.to_lowercase();
-    let words = Vec::from_iter(text.split_inclusive(|character: char| !character.is_alphabetic()));
-    let is_label =
-        |word: &&str| word.trim_end_matches(|last: char| !last.is_alphabetic()) == "date";
-    let has_unread_date = (words.iter().rposition(is_label))
-        .is_some_and(|index| find_dates(&words[index..].concat(), today.year()).is_empty());
+    let is_whole_word = |&(index, word): &(usize, &str)| {
+        !text[..index].ends_with(char::is_alphabetic)
+            && !text[index + word.len()..].starts_with(char::is_alphabetic)
+    };
+    let has_unread_date = (text.rmatch_indices("date").find(is_whole_word))
+        .is_some_and(|(index, _)| find_dates(&text[index..], today.year()).is_empty());
     let is_future = |item: &DateMatch| {
         item.date > today
             || (item.notation == DateNotation::MonthAndNumber && is_upcoming(item.date, today))
