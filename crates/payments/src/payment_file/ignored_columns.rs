@@ -218,6 +218,11 @@ mod tests {
     }
 
     #[test]
+    fn known_issue_an_amount_that_may_be_a_year_hides_an_upcoming_date() {
+        assert!(!is_condition_value("pay on 15 March 20 EUR", date(2027, 1, 9)));
+    }
+
+    #[test]
     fn tomorrow_is_upcoming_and_today_is_not_on_every_day() {
         for today in date(2027, 1, 1).series(jiff::Span::new().days(1)).take(4 * 366) {
             for format in ["pay %d.%m.", "pay %-d %B", "pay %-d %B 10:00"] {
