@@ -1,19 +1,17 @@
-# A replaced disk refused its archive after a late mount
+# A replaced disk refuses its archive after a late mount
 
 **Found by** a model tester, with the reproduction script `first_move_goes_to_empty_mount_point`. A replaced disk started while its `file://` archive was unmounted, and moved segments into the mount point.
 The mount then hid them. The validator refused the real archive from then on, and its audit exited 3. Release 0.3.0 has it too.
 
 **Cause.** With an empty catalog any writable directory is accepted. Afterwards only this disk's objects identified the archive.
 
-**Fix.** An archive that lists generations of this validator, but none of the catalog, is that of its earlier disks. The scanner or the archiver creates the probe there.
-The hidden segments then count as lost and are restored from the peers, and moves continue. Nothing is deleted.
+**Failed attempt (c1df5700, undone).** An archive that listed generations of this validator, but none of the catalog, counted as that of its earlier disks. The scanner or the archiver created the probe there,
+so that the hidden segments counted as lost and were restored from the peers. A model tester's script `stale_archive_copy_is_adopted` showed that a stale copy of the archive meets the same condition.
+With such a copy below the mount point, an unmount of 20 s declared 27 intact segments lost and wrote 15 objects there, while `/status` showed a full margin and no error.
+That is worse than a visible refusal. The objects cannot distinguish the two cases: each location has only earlier disks' generations.
 
-**Still open.** The first move still goes to the mount point. Requiring an earlier disk's objects or a marker would stop two documented set-ups: an archive that is added after a disk replacement, and a new validator.
-Both also have a snapshot, an empty catalog and an empty directory. If the mounted archive lists no generation of this validator, the operator must still create the object that `archive_error` names.
-The script ends in that case, and so still fails, because nothing has moved to its volume before the unmount. Its variant `late_mount_of_used_archive` waits for that, and passes only with the fix.
+**Still open.** The first move goes to the mount point, and after the mount the operator must create the object that `archive_error` names. Requiring an earlier disk's objects or a marker would stop two documented set-ups:
+an archive that is added after a disk replacement, and a new validator. Both also have a snapshot, an empty catalog and an empty directory. See also `unlisted-generation-after-late-mount.md`.
 
-**Test.** `segments_that_a_late_mount_hides_count_as_lost_and_moves_continue` fails without the fix. `partial_copy_that_lists_an_own_generation_is_an_outage_and_no_loss` checks its limit,
-and `known_issue_first_move_of_a_replaced_disk_accepts_an_empty_mount_point` shows the rest.
-
-**Cost.** A failed scan step makes one or more further requests. Until the files below the mount point are deleted, it passes for an archive during an unmount, for later disks too.
-The mounted archive does not list the generation that started in the mount point, so a later disk takes those chunks from its peers.
+**Test.** `stale_copy_of_an_earlier_disks_archive_is_an_outage_and_no_loss` fails with the attempt. `known_issue_first_move_of_a_replaced_disk_accepts_an_empty_mount_point` and
+`known_issue_archive_is_refused_after_a_late_mount` show the bug.

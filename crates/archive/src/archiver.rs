@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use pelham_execution::{
     CHUNK_LOG_NAMES, ID_CHAIN_NAME, INDEX_NAME, SealedCounts, Store, StoreError,
 };
@@ -15,7 +16,7 @@ use crate::{
     backend::{create_damage_error, read_new_object},
     concurrency::map_concurrently,
     generations::LogGeneration,
-    object::{PART_BYTES, PROBE_CONTENT, SegmentObjects, count_parts},
+    object::{PART_BYTES, SegmentObjects, count_parts},
 };
 
 const RESERVE_NAME: &str = "archive.reserve";
@@ -98,9 +99,8 @@ impl Archiver {
         Self { max_upload_count, ..self }
     }
 
-    /// Fails unless the archive answers, and is the one that holds this directory's segments or
-    /// those of an earlier disk. So after the first move, nothing moves to an empty mount point or to
-    /// a mistyped bucket.
+    /// Fails unless the archive answers, and is the one that holds this directory's segments. So
+    /// nothing moves to an empty mount point or to a mistyped bucket.
     pub fn check_archive(&self) -> Result<()> {
         let reader = &self.file_system.reader;
         let (backend, probe_key) = (reader.get_backend()?, reader.get_probe_key());
@@ -108,13 +108,9 @@ impl Archiver {
             if backend.has_object(&probe_key)? {
                 return Ok(());
             }
-            if let Err(failure) = reader.check_archive()
-                && !self.file_system.adopt_earlier_archive()?
-            {
-                return Err(failure.into());
-            }
+            reader.check_archive()?;
         }
-        backend.create_object(&probe_key, PROBE_CONTENT)?;
+        backend.create_object(&probe_key, Bytes::from_static(b"Pelham archive\n"))?;
         Ok(read_new_object(backend, &probe_key)?.map(drop)?)
     }
 

@@ -60,11 +60,6 @@ impl Catalog {
         self.entries.iter().find(|entry| entry.series == *series)
     }
 
-    pub fn has_generation(&self, generation: u64) -> bool {
-        let mut generations = self.entries.iter().flat_map(|entry| &entry.generations);
-        generations.any(|(_, listed)| *listed == generation)
-    }
-
     /// Returns the entry and the index of the archived segment `file_name`.
     pub fn find_segment(&self, file_name: &str) -> Option<(&CatalogEntry, u32)> {
         find_segment(&self.entries, file_name)

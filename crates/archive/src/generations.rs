@@ -10,7 +10,6 @@ use pelham_types::wire;
 use crate::{
     ArchivedFileSystem,
     backend::{ArchiveResult, read_new_object},
-    object::PROBE_CONTENT,
 };
 
 const FORMAT_VERSION: u32 = 1;
@@ -41,36 +40,6 @@ impl ArchivedFileSystem {
             Ok((FORMAT_VERSION, generation)) => Some(generation),
             _ => None,
         })
-    }
-
-    /// Creates the probe in an archive that lists generations of this validator's earlier disks, and
-    /// none of the catalog. That is no empty mount point, so the segments that it lacks are lost: they
-    /// moved before it was mounted. Returns whether the probe was created.
-    pub(crate) fn adopt_earlier_archive(&self) -> ArchiveResult<bool> {
-        let (backend, probe_key) = (self.reader.get_backend()?, self.reader.get_probe_key());
-        if backend.has_object(&probe_key)? {
-            return Ok(false);
-        }
-        let (catalog, mut count) = (self.get_catalog(), 0);
-        while self.has_generation(count)? {
-            if self
-                .read_generation(count)?
-                .is_some_and(|log| catalog.has_generation(log.generation))
-            {
-                return Ok(false);
-            }
-            count += 1;
-        }
-        // An unmount ends the list too.
-        if count == 0 || !self.has_generation(count - 1)? {
-            return Ok(false);
-        }
-        backend.create_object(&probe_key, PROBE_CONTENT)?;
-        tracing::warn!(
-            "the archive has only the segments of this validator's earlier disks; if it was mounted \
-             late, delete the files below its mount point once no segment or payload is lost"
-        );
-        Ok(true)
     }
 
     pub(crate) fn append_generation(&self, generation: &LogGeneration) -> ArchiveResult<()> {

@@ -22,7 +22,6 @@ use crate::backend::{ArchiveResult, create_damage_error};
 
 /// The object that shows that the archive accepts writes, before it holds any segment.
 pub const PROBE_NAME: &str = "probe";
-pub const PROBE_CONTENT: Bytes = Bytes::from_static(b"Pelham archive\n");
 const MAGIC: &[u8; 8] = b"PLHMARCH";
 const FORMAT_VERSION: u32 = 1;
 const HEADER_BYTES: u64 = 512;

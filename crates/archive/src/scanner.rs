@@ -80,14 +80,9 @@ impl Scanner {
     /// Checks the suspects and the next objects, and records the results in the store. Fails if
     /// the archive does not answer, which marks no segment as lost.
     pub fn run_step(&mut self) -> Result<(), StoreError> {
-        let is_unreachable =
-            |result: &_| matches!(result, Err(StoreError::Storage(StorageError::Archive(_))));
-        let mut result = self.check_objects();
-        self.store.archive.set_unreachable(is_unreachable(&result));
-        if is_unreachable(&result) && self.file_system.adopt_earlier_archive().unwrap_or(false) {
-            result = self.check_objects();
-            self.store.archive.set_unreachable(is_unreachable(&result));
-        }
+        let result = self.check_objects();
+        let is_unreachable = matches!(result, Err(StoreError::Storage(StorageError::Archive(_))));
+        self.store.archive.set_unreachable(is_unreachable);
         result
     }
 

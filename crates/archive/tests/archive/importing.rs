@@ -163,18 +163,63 @@ fn archived_chunks_are_restored_for_heights_that_were_executed_without_a_snapsho
     assert!(list_chunkless_heights(&process)[0] > LAST_HEIGHT / 2);
 }
 
-#[test]
-fn segments_that_a_late_mount_hides_count_as_lost_and_moves_continue() {
+/// Returns a replaced disk's process, and the archive whose mount has hidden its moved segments.
+fn mount_archive_late() -> (Process, Arc<MemoryBackend>) {
     let (disk, backend) = replace_disk();
     let volume = std::mem::take(&mut *backend.objects.lock());
     let mut process = Process::open(&disk, backend.clone()).unwrap();
     process.execute_to(LAST_HEIGHT + 200).unwrap();
     process.move_segments().unwrap();
     *backend.objects.lock() = volume;
+    (process, backend)
+}
+
+/// See `journal/first-move-to-empty-mount-point.md`.
+#[test]
+#[should_panic(expected = "the mounted archive is refused")]
+fn known_issue_archive_is_refused_after_a_late_mount() {
+    let (mut process, backend) = mount_archive_late();
+    process.scan_archive(&backend).expect("the mounted archive is refused");
+    assert!(process.validator.store.has_unrestored_data());
+    process.execute_to(LAST_HEIGHT + 400).unwrap();
+    process.move_segments().unwrap();
+}
+
+/// See `journal/unlisted-generation-after-late-mount.md`.
+#[test]
+#[should_panic(expected = "the archive lists no generation of the new segments")]
+fn known_issue_generation_is_unlisted_after_a_manual_probe() {
+    let (mut process, backend) = mount_archive_late();
+    let count_generations =
+        || backend.objects.lock().keys().filter(|key| key.contains("/generations/")).count();
+    let earlier_count = count_generations();
+    let error = process.archiver.check_archive().unwrap_err().to_string();
+    let probe_key = error.split([' ', ',', ';']).find(|word| word.ends_with(".probe")).unwrap();
+    backend.objects.lock().insert(probe_key.into(), Default::default());
     process.scan_archive(&backend).unwrap();
     assert!(process.validator.store.has_unrestored_data());
     process.execute_to(LAST_HEIGHT + 400).unwrap();
     process.move_segments().unwrap();
+    assert!(
+        count_generations() > earlier_count,
+        "the archive lists no generation of the new segments"
+    );
+}
+
+#[test]
+fn stale_copy_of_an_earlier_disks_archive_is_an_outage_and_no_loss() {
+    let (disk, backend) = replace_disk();
+    let stale_copy = backend.objects.lock().clone();
+    let mut process = Process::open(&disk, backend.clone()).unwrap();
+    process.execute_to(LAST_HEIGHT + 200).unwrap();
+    process.move_segments().unwrap();
+    let volume = std::mem::replace(&mut *backend.objects.lock(), stale_copy.clone());
+    assert_unavailable(process.scan_archive(&backend));
+    assert_unavailable(process.archiver.check_archive().map_err(StoreError::from));
+    assert!(backend.objects.lock().keys().eq(stale_copy.keys()));
+    assert!(!process.validator.store.has_unrestored_data());
+    *backend.objects.lock() = volume;
+    process.scan_archive(&backend).unwrap();
 }
 
 #[test]
