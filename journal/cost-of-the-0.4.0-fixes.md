@@ -32,7 +32,7 @@ One run of 8e3be2b was late, and its cause is unknown. So `random` ran eight mor
 
 There the median processor time rose by 2.4%, to above the range of 99a9f91.
 
-After the limit on a catch-up's requests, `random` ran on a contended host. The warm-up of b343e64 had 43,059 late transfers, and waited 130 s for processors. That of 99a9f91 had none, and waited 10 s.
+With the limit on a catch-up's requests, which was later undone, `random` ran on a contended host. The warm-up of b343e64 had 43,059 late transfers, and waited 130 s for processors. That of 99a9f91 had none, and waited 10 s.
 
 | commit | p99 ms | worst 5 s, per s | late | wait for processors, s |
 | --- | --- | --- | --- | --- |
