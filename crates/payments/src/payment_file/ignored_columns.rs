@@ -218,8 +218,24 @@ mod tests {
     }
 
     #[test]
-    fn known_issue_an_amount_that_may_be_a_year_hides_an_upcoming_date() {
-        assert!(!is_condition_value("pay on 15 March 20 EUR", date(2027, 1, 9)));
+    fn known_issue_an_adjacent_number_can_hide_an_upcoming_date() {
+        for value in [
+            "pay on 15 March 20 EUR",
+            "instalment 2: March 20",
+            "instalment 2 of 12 (March 25)",
+            "pay on 15-Mar 10:00",
+            "pay on 15.March 10:00",
+            "pay 15 March–20 March",
+        ] {
+            assert!(!is_condition_value(value, date(2027, 1, 9)), "{value}");
+        }
+    }
+
+    #[test]
+    fn known_issue_a_past_date_with_a_year_can_count_as_upcoming() {
+        for value in ["loan agreement of 15 March 2016", "Invoice 15 March 2026.pdf"] {
+            assert!(is_condition_value(value, date(2027, 1, 9)), "{value}");
+        }
     }
 
     #[test]
