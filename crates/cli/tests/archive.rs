@@ -314,3 +314,30 @@ fn invalid_archive_url_is_a_configuration_error() {
     let result = test.run_command("validator run --config cluster/members/0/validator.toml");
     result.expect_error(2, "invalid archive_url");
 }
+
+/// See `journal/restart-with-lost-segments.md`.
+#[test]
+#[should_panic(expected = "the plan is approved despite the lost segments")]
+fn known_issue_network_restart_ignores_lost_segments() {
+    let (mut cluster, _) = ArchivedCluster::start(2 << 20);
+    cluster.settle_transfers(3000);
+    cluster.wait_for_moved_segments("log.00000002.segment");
+    cluster.test.kill_validators(0..5);
+    cluster.delete_objects(5);
+    wait_until("the loss is reported", || {
+        (cluster.fetch_status(5)["lost_segment_count"] != 0).then_some(())
+    });
+    cluster.test.kill_validators([5]);
+    let run_restart_step = |index: u16| {
+        cluster.test.run_command(&format!(
+            "validator restart-network --config cluster/members/{index}/validator.toml \
+             --directory exchange --incident loss --receipts-complete"
+        ))
+    };
+    for index in 0..5 {
+        fs::remove_dir_all(cluster.test.cluster.get_data_directory(ValidatorIndex(index))).unwrap();
+        run_restart_step(index).expect_exit(3);
+    }
+    let exit_code = run_restart_step(5).exit_code;
+    assert_ne!(exit_code, Some(3), "the plan is approved despite the lost segments");
+}

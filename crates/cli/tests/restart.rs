@@ -378,3 +378,85 @@ fn network_restart_is_refused_until_a_disk_holds_the_heights_below_a_snapshot() 
     settle_transfer(&test, "after");
     (0..6).for_each(|index| assert_lookup(&test, "before", index, &before));
 }
+
+/// Loses four disks during the backfills of the other two, and follows `docs/operations.md`.
+fn restart_from_snapshot() -> TestCluster {
+    let mut test = TestCluster::start();
+    let mut ids = (0..).map(|index| format!("filler-{index}"));
+    assert!(ids.any(|id| settle_transfer(&test, &id)["height"].as_u64() > Some(100)));
+    test.kill_validators(4..6);
+    // The archive's path is below a regular file, so the backfill pauses at `max_hot_bytes`.
+    let configs = [4, 5].map(|index| {
+        let path = test.cluster.get_validator_config_file(ValidatorIndex(index));
+        let config = fs::read_to_string(&path).unwrap();
+        let url = format!("file://{}/archive", path.display());
+        fs::write(&path, format!("{config}\narchive_url = {url:?}\nmax_hot_bytes = 1\n")).unwrap();
+        (path, config)
+    });
+    // A backfill may finish before the archiver's first step has paused it.
+    wait_until("validators 4 and 5 have unfinished backfills", || {
+        wipe_disks(&test, 4..6);
+        for index in 4..6 {
+            test.spawn_validator(index, &[]);
+            wait_until("the validator has loaded a snapshot", || {
+                let page = test.fetch_page(index, "/readyz");
+                page.filter(|(code, body)| *code == 200 || body.contains("backfilling"))
+            });
+        }
+        // With exactly q running, validator 4 logs every block up to validator 5's snapshot.
+        test.kill_validators(0..2);
+        ids.by_ref().take(2).for_each(|id| _ = settle_transfer(&test, &id));
+        test.start_validators(0..2);
+        test.kill_validators(4..6);
+        let is_unfinished = |index| {
+            let audit = format!("audit --config cluster/members/{index}/validator.toml");
+            test.run_command(&audit).exit_code == Some(3)
+        };
+        (4..6).all(is_unfinished).then_some(())
+    });
+    configs.iter().for_each(|(path, config)| fs::write(path, config).unwrap());
+    test.kill_validators(0..4);
+    wipe_disks(&test, 0..4);
+
+    let options = "--directory first --incident first --accept-lost-history";
+    (0..5).for_each(|index| _ = run_restart_step(&test, index, options).expect_exit(3));
+    run_restart_step(&test, 5, options).expect_error(1, "--receipts-complete");
+    let options = &format!("{options} --receipts-complete");
+    (0..3).for_each(|index| _ = run_restart_step(&test, index, options).expect_exit(3));
+    (3..6).chain(0..3).for_each(|index| _ = run_restart_step(&test, index, options).expect_exit(0));
+    spawn_validators(&mut test, 0..6, &[]);
+    for index in 0..4 {
+        let log_file = test.cluster.get_log_file(ValidatorIndex(index));
+        // Validators 4 and 5 may have no snapshot to offer yet, or answer after the grace period.
+        wait_until("the validator has loaded a snapshot", || {
+            test.kill_validators([index]);
+            wipe_disks(&test, index..index + 1);
+            fs::remove_file(&log_file).unwrap();
+            test.spawn_validator(index, &[]);
+            let has_snapshot = wait_until("the snapshot download has ended", || {
+                if fs::read_to_string(&log_file).ok()?.contains("no peer offers a snapshot") {
+                    return Some(false);
+                }
+                let status: Value =
+                    serde_json::from_str(&test.fetch_page(index, "/status")?.1).ok()?;
+                (status["phase"] == "ready").then_some(true)
+            });
+            has_snapshot.then_some(())
+        });
+    }
+    test
+}
+
+#[test]
+fn network_restart_continues_from_a_snapshot_if_lost_history_is_accepted() {
+    restart_from_snapshot().run_as(0, "balance").expect_exit(0);
+}
+
+/// See `journal/restart-without-history-had-no-override.md`.
+#[test]
+#[should_panic(expected = "the new transfer has not settled")]
+fn known_issue_new_transfer_does_not_settle_after_lost_history() {
+    let transfer = "transfer --to 1 --amount 1 --currency EUR --id after --timeout 5";
+    let exit_code = restart_from_snapshot().run_as(0, transfer).exit_code;
+    assert_eq!(exit_code, Some(0), "the new transfer has not settled");
+}

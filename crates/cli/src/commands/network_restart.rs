@@ -31,6 +31,10 @@ pub struct Arguments {
     /// member has presented its latest receipt.
     #[arg(long)]
     receipts_complete: bool,
+    /// Proceed although no reported disk holds some heights below a snapshot. Those heights stay
+    /// unavailable, and each validator that has not passed them must then load a snapshot.
+    #[arg(long)]
+    accept_lost_history: bool,
     /// State that this data directory was never restored, so that its log counts as intact after a
     /// reboot or an earlier restart attempt. It applies to the first run of an incident.
     #[arg(long)]
@@ -60,6 +64,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         incident: arguments.incident,
         absent: arguments.absent.into_iter().map(|index| ValidatorIndex(index.into())).collect(),
         are_receipts_complete: arguments.receipts_complete,
+        is_history_loss_accepted: arguments.accept_lost_history,
         is_attested: arguments.attest_current,
         ..NetworkRestartOptions::default()
     };

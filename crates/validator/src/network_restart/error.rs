@@ -43,7 +43,8 @@ pub enum NetworkRestartError {
     #[error(
         "validator {validator} has not backfilled height {height}, and no other reported disk holds \
          it; find a disk or a backup that does, and start again with a new --incident and an empty \
-         directory"
+         directory; if none exists, pass --accept-lost-history and have the other validators load a \
+         snapshot, as docs/operations.md describes"
     )]
     MissingHistory { height: Height, validator: ValidatorIndex },
     #[error(

@@ -57,6 +57,8 @@ pub struct NetworkRestartOptions {
     /// Whether every member has presented its highest receipt, so that the restart may proceed
     /// although the surviving disks do not prove that they hold every certified block.
     pub are_receipts_complete: bool,
+    /// Whether the restart may proceed although no reported disk holds some heights below a snapshot.
+    pub is_history_loss_accepted: bool,
     /// Whether the operator states that this data directory was never restored. Without that or a
     /// current mirror, the log may be a backup, and so does not count as intact.
     pub is_attested: bool,

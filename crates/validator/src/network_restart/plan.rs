@@ -54,7 +54,8 @@ impl RestartPlan {
         let notarized = &collect_notarized(setup, reports)? | &certified;
         let highest = notarized.last().map_or(0, |block| block.round);
         // A quorum that has passed the height continues without it. No other validator can execute it.
-        if let Some((height, validator)) = find_missing_height(reports, genesis, &notarized)
+        if !options.is_history_loss_accepted
+            && let Some((height, validator)) = find_missing_height(reports, genesis, &notarized)
             && reports.values().filter(|report| report.executed.round >= height).count()
                 < network.bounds.quorum
         {

@@ -1,0 +1,15 @@
+# A network restart could not continue from a snapshot
+
+**Found by** a model tester, with the script `restart_refuses_recoverable_snapshot`. The two surviving disks had a snapshot and an unfinished backfill, and every `restart-network` run exited 1.
+That gave up every balance. Before 6075fe81 the restart applied, and settlement resumed once the empty validators had loaded the snapshot.
+
+**Cause.** The refusal in `restart-with-unfinished-backfill.md` assumed that only validators that have passed the missing height can continue.
+
+**Fix.** The refusal stays the default. `--accept-lost-history` skips that one check, and `docs/operations.md` has the procedure. The option does not change the plan.
+
+**Test.** `network_restart_continues_from_a_snapshot_if_lost_history_is_accepted` follows the procedure with two surviving disks of six, up to a certified balance. With the option, the script settles a new transfer.
+
+**Still open.** In the test's cluster all six validators certify, but a new transfer stays `unknown`, and no validator seals a batch. The cause, and the relevant difference from the script, are unknown.
+`known_issue_new_transfer_does_not_settle_after_lost_history` shows it. With one surviving disk of six, no peer offered a snapshot, probably because a validator serves one only after a new certificate.
+
+**Cost.** The procedure is manual and serial, and has run only with six validators. The backfill never finishes, so the validators stay unready.
