@@ -109,13 +109,17 @@ def check_lookups(record: Record) -> Iterator[str]:
 
 def check_uetr_refusals(record: Record) -> Iterator[str]:
     """Resolving refuses only a version 4 id of an incoming transfer, and of no outgoing one."""
-    entries = record.index_entries()
-    incoming_keys = {(item.instruction.creditor, item.instruction.id) for item in entries.values()}
+    entries, start_times_s = record.index_entries(), find_first_start_times(record)
     for refusal in record.uetr_refusals:
         key = refusal.absent_key
+        incoming_keys = {
+            (item.instruction.creditor, item.instruction.id)
+            for item in entries.values()
+            if start_times_s.get(item.instruction.key, 0) <= refusal.finished_s
+        }
         if key is None or key not in incoming_keys or UUID(key[1]).hex[12] != "4":
             yield f"{refusal} names no UETR of an incoming transfer"
-        elif entries[key].outcome != "expired":
+        elif entries[key].instruction not in collect_placeholders(record):
             answers = [item for item in record.connector_answers if item.pid == refusal.pid]
             yield from find_stale_reads(record, [*answers, refusal], delay_s=0)
 
