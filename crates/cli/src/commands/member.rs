@@ -5,7 +5,9 @@ use std::{num::NonZeroU32, path::PathBuf};
 use anyhow::{Context, ensure};
 use pelham_ceremony::{AccountCard, Report};
 use pelham_crypto::signature::PublicKey;
-use pelham_types::{AccountId, AccountStatus, Instruction, MemberIdentity, OPERATOR, Operation};
+use pelham_types::{
+    AccountId, AccountStatus, Instruction, MemberIdentity, OPERATOR, Operation, Outcome,
+};
 
 use crate::{exit::Exit, output::Output, proposal::OperatorArguments, session::Session};
 
@@ -142,6 +144,15 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
 }
 
 impl NameArguments {
+    /// Returns whether `bic` or `clearing_id` is neither a current nor a former one of `member`.
+    fn has_new_identifier(&self, session: &Session, member: AccountId) -> bool {
+        session.get_configuration().members.get(usize::from(member)).is_some_and(|account| {
+            self.bic.as_ref().is_some_and(|bic| account.iter_bics().all(|it| it != bic))
+                || (self.clearing_id.as_ref())
+                    .is_some_and(|id| account.iter_clearing_ids().all(|it| it != id))
+        })
+    }
+
     /// Returns the `RenameMember` with these names whose digest `instruction` has. Releases before
     /// 0.4.0 filled each omitted name with the account's value of that time.
     fn find_released_rename(
@@ -202,8 +213,11 @@ impl Target {
             }
             // The ledger keeps former identifiers, but no former display names.
             let height = entry.get_header().height;
+            let is_refuted = entry.get_outcome() == Outcome::Applied
+                && names.has_new_identifier(&session, member);
             ensure!(
                 names.name.is_some()
+                    || is_refuted
                     || session.network.genesis.excludes_old_releases
                     || session.get_configuration().height <= height,
                 "--id has the outcome {} at height {height}, but the configuration has changed since, so it is \

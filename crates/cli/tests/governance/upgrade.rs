@@ -107,3 +107,43 @@ fn repeated_change_of_an_earlier_release_is_no_conflict() {
         assert_eq!(test.run_json("cluster/operator", other, 1)["outcome"], "conflict");
     }
 }
+
+#[test]
+fn reused_id_is_a_conflict_for_a_rename_to_an_identifier_that_the_member_never_had() {
+    let test = start_upgraded_cluster();
+    test.apply_change("member suspend --member 5 --id suspension");
+    test.apply_change("member resume --member 5");
+    let rename = "member rename --member 2 --id suspension";
+    for identifier in ["--bic ALPICHZZ", "--clearing-id 7000"] {
+        let result = test.run_json("cluster/operator", &format!("{rename} {identifier}"), 1);
+        assert_eq!(result["outcome"], "conflict");
+    }
+}
+
+/// The ledger keeps no former display names, so the entry could be a rename of an earlier release.
+#[test]
+#[should_panic(expected = "unknown whether that action was this rename")]
+fn known_issue_reused_id_is_unknown_for_a_rename_to_an_identifier_of_the_member() {
+    let test = start_upgraded_cluster();
+    test.apply_change("member suspend --member 5 --id suspension");
+    let rename = "member rename --member 2 --bic ALPICHZZ";
+    test.apply_change(rename);
+    let message = wait_until("the session has the later configuration", || {
+        let result = test.run_as(OPERATOR, &format!("{rename} --id suspension"));
+        result.stderr.contains("unknown whether").then_some(result.stderr)
+    });
+    panic!("{message}");
+}
+
+/// The ledger keeps no earlier committees, so the entry could be a change of release 0.2.0.
+#[test]
+#[should_panic(expected = "unknown whether that action was this change")]
+fn known_issue_reused_id_of_an_earlier_epoch_is_unknown_for_a_committee_change() {
+    let test = start_upgraded_cluster();
+    for epoch in 1..=2 {
+        test.apply_change(&format!("committee change --id epoch-{epoch}"));
+        test.wait_for_epoch(0..6, epoch);
+    }
+    let result = test.run_as(OPERATOR, "committee change --remove 5 --id epoch-1");
+    assert!(!result.stderr.contains("unknown whether"), "{}", result.stderr);
+}
