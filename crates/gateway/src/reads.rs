@@ -201,6 +201,9 @@ impl Gateway {
                 let block = self.state.require_certified(self.store.get_block(height))?;
                 ranges.push(block.prove_range(start..end));
                 free_entry_count -= end - start;
+            } else if proof.header.entry_count == 0 && from.height == last_height {
+                // The store reports a damaged record, on which the response does not depend.
+                _ = self.store.get_block(height);
             }
             chain_header_count += proof.later_headers.len();
             blocks.push(BlockEntries { proof, ranges });

@@ -594,7 +594,7 @@ fn read_of_the_block_that_the_audit_names_finds_the_damage() {
             let (_, text) = message.rsplit_once("height ").expect(&message);
             let height: Height = text.split(' ').next().unwrap().parse().expect(&message);
             let validator = open_validator(&disk, &chain).unwrap();
-            // These are the reads of `pelham block`.
+            // This covers only the store. `local_damage.rs` of the CLI runs `pelham block`.
             _ = validator.store.get_header_proof(height);
             _ = validator.store.get_block(height);
             // The start itself may have cleared a damaged certificate slot.
