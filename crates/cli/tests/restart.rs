@@ -380,8 +380,7 @@ fn network_restart_is_refused_until_a_disk_holds_the_heights_below_a_snapshot() 
 }
 
 /// Loses four disks during the backfills of the other two, and follows `docs/operations.md`.
-fn restart_from_snapshot() -> TestCluster {
-    let mut test = TestCluster::start();
+fn restart_from_snapshot(mut test: TestCluster) -> TestCluster {
     let mut ids = (0..).map(|index| format!("filler-{index}"));
     assert!(ids.any(|id| settle_transfer(&test, &id)["height"].as_u64() > Some(100)));
     test.kill_validators(4..6);
@@ -449,7 +448,14 @@ fn restart_from_snapshot() -> TestCluster {
 
 #[test]
 fn network_restart_continues_from_a_snapshot_if_lost_history_is_accepted() {
-    restart_from_snapshot().run_as(0, "balance").expect_exit(0);
+    let test = TestCluster::start();
+    // After 1,024 transfers in one process, the member's payments no longer read block 1.
+    let rows = String::from_iter((0..1024).map(|index| format!("row-{index},1,1,EUR\n")));
+    fs::write(test.get_path("rows.csv"), format!("id,creditor,amount,currency\n{rows}")).unwrap();
+    test.run_as(0, "submit rows.csv").expect_exit(0);
+    let test = restart_from_snapshot(test);
+    test.run_as(0, "balance").expect_exit(0);
+    settle_transfer(&test, "after");
 }
 
 /// See `journal/restart-without-history-had-no-override.md`.
@@ -457,6 +463,6 @@ fn network_restart_continues_from_a_snapshot_if_lost_history_is_accepted() {
 #[should_panic(expected = "the new transfer has not settled")]
 fn known_issue_new_transfer_does_not_settle_after_lost_history() {
     let transfer = "transfer --to 1 --amount 1 --currency EUR --id after --timeout 5";
-    let exit_code = restart_from_snapshot().run_as(0, transfer).exit_code;
+    let exit_code = restart_from_snapshot(TestCluster::start()).run_as(0, transfer).exit_code;
     assert_eq!(exit_code, Some(0), "the new transfer has not settled");
 }
