@@ -15,3 +15,5 @@ The other six scripts:
 - `backups_before_committee_change` fails by design, see `committee-proof-in-key-file.md`.
 - `catch_up_fills_disk` fails, and so does its control, because the CSV guards double its IDs to 54 MiB on a disk of 48 MiB. It passes with half of the rows.
 - `rotation_streams_missing_key` pays before its `watch` has started, see `watch-start-height.md`. A second model tester confirmed that, and that the replacement still fails on 0.3.0.
+
+On 37eac9f, 122 passed again. `rotation_streams_missing_key` was among them, and `archive_added_to_full_disk` was not, because its set-up failed to fill the disk.
