@@ -7,7 +7,7 @@ mod support;
 use std::{collections::BTreeMap, fs, path::Path, process::Command};
 
 use pelham_cluster::{ChildProcess, Signal};
-use pelham_golden::{RELEASE_0_1, RELEASE_0_2};
+use pelham_golden::{RELEASE_0_1, RELEASE_0_2, RELEASE_0_4};
 use pelham_types::ValidatorIndex;
 use support::{
     TIMEOUT, TestCluster, copy_directory,
@@ -114,6 +114,29 @@ fn released_programs_refuse_directories_upgraded_from_0_2_and_0_3() {
         test.start_validators(0..6);
         golden.assert_transfers(("supervised", 1, 2, 20, 0));
         golden.assert_payload("first", 0, 1, 3);
+    }
+}
+
+/// Every format of 0.4.0 is current, so its validators can be upgraded one at a time, and rolled back.
+#[test]
+#[ignore = "needs the program of release 0.4.0 in RELEASED_PROGRAM_0_4"]
+fn release_0_4_shares_directories_and_a_quorum_with_this_release() {
+    let mut golden = GoldenCluster::from_release(RELEASE_0_4);
+    let test = &mut golden.test;
+    test.start_validators(0..6);
+    stop_validators(test);
+    // The quorum of 4 needs both programs.
+    for index in [0, 3] {
+        let child = start_released_program(test, "RELEASED_PROGRAM_0_4", index);
+        test.validators[usize::from(index)] = Some(child);
+    }
+    test.start_validators([1, 2]);
+    test.run_as(0, "transfer --to 1 --amount 1 --currency EUR --id mixed").expect_exit(0);
+    golden.assert_transfers(("supervised", 1, 2, 20, 0));
+    golden.test.kill_validators(0..4);
+    for index in 0..4 {
+        let arguments = format!("audit --config cluster/members/{index}/validator.toml");
+        golden.test.run_command(&arguments).expect_exit(0);
     }
 }
 

@@ -40,6 +40,13 @@ pub const RELEASE_0_3: Release = Release {
     network_id: "7c1e333ae973f3fa2b6ea0fe393ef12a3283a768ef02d1e012fa91b08a0419b5",
 };
 
+/// Commit 3037a24.
+pub const RELEASE_0_4: Release = Release {
+    version: "0.4.0",
+    archive_name: "network.tar.xz",
+    network_id: "3ac3f954d4b5756dd77d20ecfbe45fffb6a49bf5dbe628087979929e67dc6d19",
+};
+
 impl Release {
     /// Returns the path of the golden file `name`, which must not be modified.
     pub fn get_path(self, name: &str) -> PathBuf {

@@ -2,13 +2,18 @@
 
 use std::fs;
 
-use pelham_golden::RELEASE_0_3;
+use pelham_golden::{RELEASE_0_3, Release};
 
 use crate::{assert_offline_checks, finish_ceremony, support::golden::GoldenCluster};
 
 #[test]
 fn released_network_resumes_with_its_records_and_its_archive() {
-    let mut golden = GoldenCluster::from_release(RELEASE_0_3);
+    assert_network_resumes(RELEASE_0_3);
+}
+
+/// Starts the network of `release`, which is 0.3.0 or later, and asserts that no repeat pays.
+pub fn assert_network_resumes(release: Release) {
+    let mut golden = GoldenCluster::from_release(release);
     golden.test.start_validators(0..6);
     let test = &golden.test;
     golden.assert_transfers(("supervised", 1, 2, 20, 0));
