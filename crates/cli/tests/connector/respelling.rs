@@ -216,12 +216,53 @@ fn known_issue_an_unlisted_spelling_under_a_lost_key_pays_again() {
 }
 
 #[test]
-#[should_panic(expected = "the copy paid again")]
-fn known_issue_a_date_serial_pays_again_beside_another_id_of_five_digits() {
+fn a_date_serial_is_refused_beside_another_id_of_five_digits() {
     const UNIX_EPOCH_SERIAL: u64 = 25_569;
     let cluster = TestCluster::start();
     let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     submit_row(&cluster, &format!("{},1,5", &format_time(time_ms)[..10]), "").expect_exit(0);
     let rows = format!("12345,1,1,EUR\n{},1,5", UNIX_EPOCH_SERIAL + time_ms / 86_400_000);
     assert_ne!(submit_row(&cluster, &rows, "").exit_code, Some(0), "the copy paid again");
+}
+
+#[test]
+fn a_date_serial_is_refused_after_each_listed_notation_of_its_date() {
+    let cluster = TestCluster::start();
+    let notations = [
+        ("2027-01-02", "46389"),
+        ("2027/1/3", "46390"),
+        ("2019-05", "43586"),
+        ("2027-01-04 10:20", "46391.4305555556"),
+        ("1-05", "46392"),
+        ("06.01.2027", "46393"),
+        ("1/7/27", "46394"),
+        ("08-JAN", "46395"),
+        ("9 January 2027", "46396"),
+        ("Feb-27", "46419"),
+        ("März 2027", "46447"),
+        ("04/2027", "46478"),
+    ];
+    for (original, serial) in notations {
+        submit_row(&cluster, &format!("{original},1,5"), "--intact-ids").expect_exit(0);
+        let rows = format!("12345,1,1,EUR\n{serial},1,5");
+        submit_row(&cluster, &rows, "").expect_error(2, "line 3: the same payment settled");
+    }
+    pay_with_library(&cluster, "2027-01-10");
+    submit_row(&cluster, "12345,1,1,EUR\n46397,1,5", "").expect_error(2, "\"2027-01-10\"");
+    submit_row(&cluster, "12345,1,1,EUR\n46389,1,7,EUR\n46398,1,5", "").expect_exit(0);
+    submit_row(&cluster, "46390,1,5", "--intact-ids").expect_exit(0);
+    let repeat = submit_row(&cluster, "12345,1,1,EUR\n46390,1,5", "--json").expect_json(0);
+    assert_eq!(repeat["already_settled_count"], 2);
+}
+
+#[test]
+fn a_date_serial_shares_the_guard_of_its_date() {
+    let cluster = TestCluster::start();
+    write_files(&cluster, &[("b.csv", &format!("{HEADER}2019/5/2,1,5,EUR\n"))]);
+    submit_row(&cluster, "43587,1,5", "b.csv").expect_error(2, "with another spelling");
+    submit_row(&cluster, "43587,1,5", "").expect_exit(0);
+    cluster.run_as(0, "submit b.csv").expect_error(2, "would pay again");
+    // Neither the library nor release 0.4.0 sends the guard of the date.
+    pay_with_library(&cluster, "43588");
+    submit_row(&cluster, "2019-05-03,1,5", "").expect_error(2, "\"43588\"");
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use jiff::civil::Date;
 
 /// Each month in English, German, French, Spanish, Italian, Dutch and Portuguese, in lower case.
-const MONTH_NAMES: [&str; 12] = [
+pub(super) const MONTH_NAMES: [&str; 12] = [
     "january januar jänner janvier enero gennaio januari janeiro",
     "february februar février fevrier febrero febbraio februari fevereiro",
     "march märz maerz mrz mars marzo maart mrt março",

@@ -9,6 +9,7 @@ use jiff::civil::{Date, date};
 use super::{
     Problems,
     canonical_id::is_grouped,
+    date_serial::compute_serial,
     dates::{DateNotation, find_dates, has_english_month},
     row::CheckedRow,
     structure::COMMENT_MARKS,
@@ -17,8 +18,6 @@ use crate::spool::Spool;
 
 /// The significant digits that spreadsheets keep of a number.
 const KEPT_DIGIT_COUNT: usize = 15;
-/// The day from which spreadsheets count their date serials.
-const SERIAL_EPOCH: Date = date(1899, 12, 30);
 /// What data frames write for a missing value. Spreadsheets' error values start with `#` or `Err:`.
 const MISSING_VALUES: [&str; 5] = ["<NA>", "NA", "NaT", "(null)", "nil"];
 
@@ -43,13 +42,13 @@ pub(super) fn find_damaged_ids(
 }
 
 /// Reports each id that is the serial of a date in the last, this or the next year, which is what a
-/// spreadsheet makes of `1-2`. Another id of five digits shows that the file has ordinary numbers.
+/// spreadsheet makes of `1-2`. Another id of five digits suggests that the file has ordinary numbers,
+/// and then only the ledger decides, by the guard and the look-ups of each serial's date.
 fn find_date_serials(
     rows: &Spool<CheckedRow>,
     today: Date,
     problems: &mut Problems,
 ) -> io::Result<()> {
-    let compute_serial = |day: Date| (day - SERIAL_EPOCH).get_days();
     let serials = compute_serial(date(today.year() - 1, 1, 1))
         ..=compute_serial(date(today.year() + 1, 12, 31));
     let mut suspects = BTreeMap::new();

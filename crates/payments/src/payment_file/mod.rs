@@ -5,6 +5,7 @@
 //! the row count.
 
 mod canonical_id;
+mod date_serial;
 mod dates;
 mod decimal_marks;
 mod id_damage;

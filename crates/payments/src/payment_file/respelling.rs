@@ -11,6 +11,7 @@ use std::{
 };
 
 use futures_util::{StreamExt, future::try_join_all, stream};
+use jiff::civil::{Date, Time};
 use pelham_client::{CertifiedEntry, Transfer};
 use pelham_iso20022::derive_fallback_id;
 use pelham_types::{TransferId, derive_transfer_id, normalize_reference};
@@ -19,6 +20,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use super::{
     FileError, PaymentFile, Problems,
     canonical_id::{list_canonical_forms, list_number_values, split_date},
+    date_serial::{compute_serial, list_local_notations, parse_serial},
     id_damage::is_digits,
     row::CheckedRow,
     settled_transfers::SettledTransfers,
@@ -132,13 +134,23 @@ fn list_spellings(reference: &str) -> Vec<String> {
         Vec::from_iter(forms.iter().filter(|form| list_number_values(form).contains(form)));
     let mut spellings =
         Vec::from_iter(values.iter().flat_map(|value| list_number_spellings(value)));
-    // A spreadsheet completes `1-2` with the current year.
-    if let Some((_, month, day)) = split_date(reference) {
+    if let Some((year, month, day)) = split_date(reference) {
+        let date = format!("{year}-{month:02}-{day:02}").parse::<Date>().ok();
+        let serial = date.map(|date| compute_serial(date).to_string());
+        spellings.extend(serial.filter(|serial| parse_serial(serial).is_some()));
+        // A spreadsheet completes `1-2` with the current year.
         for (left, right) in [(month, day), (day, month)] {
             for mark in ['-', '/', '.'] {
                 spellings
                     .extend([format!("{left}{mark}{right}"), format!("{left:02}{mark}{right:02}")]);
             }
+        }
+    }
+    if let Some(time) = parse_serial(reference) {
+        spellings.extend(list_canonical_forms(&time.to_string()));
+        if time.time() == Time::midnight() {
+            spellings
+                .extend(list_local_notations(time.date()).into_iter().flat_map(list_letter_cases));
         }
     }
     spellings.push(reference.to_uppercase());

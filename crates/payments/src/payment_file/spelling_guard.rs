@@ -9,7 +9,7 @@ use pelham_client::{CertifiedEntry, Guard, PendingTransfer, Transfer, TransferRe
 use pelham_iso20022::{derive_custom_id, format_time};
 use pelham_types::{Outcome, TransferId};
 
-use super::{canonical_id::list_canonical_forms, row::CheckedRow};
+use super::{canonical_id::list_canonical_forms, date_serial::parse_serial, row::CheckedRow};
 use crate::{
     Submission,
     identity::{Values, follow_records, get_values},
@@ -29,9 +29,13 @@ pub(super) enum GuardState {
     Taken(CertifiedEntry),
 }
 
-/// Returns the first id of each of `row`'s chains.
+/// Returns the first id of each of `row`'s chains. A date serial also has the chain of its date.
 pub(super) fn list_guard_ids(row: &CheckedRow) -> Vec<TransferId> {
-    derive_guard_ids(&row.reference, row.get_values())
+    let mut ids = derive_guard_ids(&row.reference, row.get_values());
+    if let Some(time) = parse_serial(&row.reference) {
+        ids.extend(derive_guard_ids(&time.to_string(), row.get_values()));
+    }
+    ids
 }
 
 /// Like [`list_guard_ids`] for any payment whose id is `reference`.
