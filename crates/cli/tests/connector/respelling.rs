@@ -26,7 +26,9 @@ pub fn submit_row(cluster: &TestCluster, row: &str, options: &str) -> CommandRes
 #[test]
 fn an_unlisted_spelling_of_a_paid_row_is_refused() {
     let cluster = TestCluster::start();
-    for (original, copy) in [("iNv-1", "INV-1"), ("2027/1/5", "2027-01-05"), ("1:30", "01:30:00")] {
+    for (original, copy) in
+        [("iNvoice-1", "INVOICE-1"), ("2027/1/5 0:00", "2027-01-05"), ("1:30", "01:30:00")]
+    {
         submit_row(&cluster, &format!("{original},1,5"), "").expect_exit(0);
         let expected = format!("settled with the id {}", derive_transfer_id(original));
         submit_row(&cluster, &format!("{copy},1,5"), "").expect_error(2, &expected);
@@ -100,11 +102,11 @@ fn a_guard_blocks_neither_a_repeat_after_a_rotation_nor_the_successor_of_a_rejec
         1
     );
 
-    submit_row(&cluster, "aB-2,1,1500000", "").expect_exit(1);
+    submit_row(&cluster, "aBcdefg-2,1,1500000", "").expect_exit(1);
     cluster.run_as(2, "transfer --to 0 --amount 1000000 --currency EUR").expect_exit(0);
-    submit_row(&cluster, "Ab-2,1,1500000", "").expect_exit(0);
-    submit_row(&cluster, "ab-2,1,1500000", "").expect_error(2, "would pay again");
-    submit_row(&cluster, "aB-2,1,1500000", "").expect_exit(1);
+    submit_row(&cluster, "AbCdefg-2,1,1500000", "").expect_exit(0);
+    submit_row(&cluster, "abcdefg-2,1,1500000", "").expect_error(2, "would pay again");
+    submit_row(&cluster, "aBcdefg-2,1,1500000", "").expect_exit(1);
 }
 
 #[test]
@@ -112,21 +114,22 @@ fn an_unlisted_spelling_that_another_interface_paid_is_refused() {
     let cluster = TestCluster::start();
     let connector = TestConnector::start(&cluster, 0, "");
     cluster.run_as(0, "register EndToEndId").expect_exit(0);
-    cluster.run_as(0, "transfer --to 1 --amount 5 --currency EUR --id iNv-1").expect_exit(0);
-    let body = json!({"id": "2027/1/5", "creditor": 1, "amount": "5", "currency": "EUR"});
+    cluster.run_as(0, "transfer --to 1 --amount 5 --currency EUR --id iNvoice-1").expect_exit(0);
+    let body = json!({"id": "2027/1/5 0:00", "creditor": 1, "amount": "5", "currency": "EUR"});
     connector.post_body("/v1/transfers", body).expect_json(200);
     let build = |index, names| build_message(index, names).replace("125.50", "5");
     // The last one has more guards than one transfer can carry.
     let messages = [
-        build(1, "TxId UETR").replace("TX-1", "tX-1"),
-        build(2, "").replace("ORDER-2", "oRDER-2"),
-        build(3, "TxId UETR").replace("TX-3", "tX-3").replace("ORDER-3", "oRDER-3"),
+        build(1, "TxId UETR").replace("TX-1", "tRansfer-1"),
+        build(2, "").replace("ORDER-2", "oRDERING-2"),
+        build(3, "TxId UETR").replace("TX-3", "tRansfer-3").replace("ORDER-3", "oRDERING-3"),
     ];
     (0..2).for_each(|_| assert_statuses(&connector, messages.clone().map(|x| (x, "ACSC"))));
-    for copy in ["INV-1", "2027-01-05", "TX-1", "ORDER-2", "TX-3", "ORDER-3"] {
+    for copy in ["INVOICE-1", "2027-01-05", "TRANSFER-1", "ORDERING-2", "TRANSFER-3", "ORDERING-3"]
+    {
         submit_row(&cluster, &format!("{copy},1,5"), "").expect_error(2, "would pay again");
     }
-    submit_row(&cluster, "INV-1,1,6", "").expect_exit(0);
+    submit_row(&cluster, "INVOICE-1,1,6", "").expect_exit(0);
     assert_payment_count(&cluster, 6);
 }
 
@@ -137,12 +140,12 @@ fn a_spelling_guard_stops_no_payment_of_another_interface() {
         let arguments = format!("transfer --to 1 --amount 600000 --currency EUR --id {id} --json");
         cluster.run_as(0, &arguments).expect_json(exit_code)["already_settled"] == true
     };
-    assert!(!pay("aBc", 0) && !pay("xYz", 1));
+    assert!(!pay("aBc", 0) && !pay("xYzabcd", 1));
     cluster.run_as(2, "transfer --to 0 --amount 1000000 --currency EUR").expect_exit(0);
-    assert!(!pay("abC", 0) && !pay("xyZ", 0));
+    assert!(!pay("abC", 0) && !pay("xyZabcd", 0));
     cluster.run_as(0, "key rotate").expect_exit(0);
     assert!(pay("aBc", 0) && pay("abC", 0));
-    submit_row(&cluster, "XYZ,1,600000", "").expect_error(2, "would pay again");
+    submit_row(&cluster, "XYZABCD,1,600000", "").expect_error(2, "would pay again");
 
     let build =
         |index: u32, text| build_message(index, "TxId UETR").replace(&format!("TX-{index}"), text);
@@ -178,41 +181,58 @@ fn pay_with_library(cluster: &TestCluster, reference: &str) {
 #[test]
 fn an_unlisted_spelling_that_an_earlier_release_paid_is_refused() {
     let cluster = start_upgraded_cluster();
-    pay_with_library(&cluster, "iNv-1");
-    let message = PACS008.replace("<UETR>", "<TxId>tX-1</TxId><UETR>");
+    pay_with_library(&cluster, "iNvoice-1");
+    let message = PACS008.replace("<UETR>", "<TxId>tRansfer-1</TxId><UETR>");
     let transfer = Transfer::new(AccountId(1), EUR, 12_550).with_id(UETR.parse().unwrap());
     send_transfer(&cluster, transfer.with_payload(message));
-    submit_row(&cluster, "INV-1,1,5", "").expect_error(2, "would pay again");
-    submit_row(&cluster, "TX-1,1,125.50", "").expect_error(2, "would pay again");
-    submit_row(&cluster, "iNv-1,1,5", "").expect_exit(0);
-    submit_row(&cluster, "INV-2,1,5", "").expect_exit(0);
+    submit_row(&cluster, "INVOICE-1,1,5", "").expect_error(2, "would pay again");
+    submit_row(&cluster, "TRANSFER-1,1,125.50", "").expect_error(2, "would pay again");
+    submit_row(&cluster, "iNvoice-1,1,5", "").expect_exit(0);
+    submit_row(&cluster, "INVOICE-2,1,5", "").expect_exit(0);
     assert_payment_count(&cluster, 3);
+}
+
+#[test]
+fn a_mixed_letter_case_or_a_date_that_was_paid_without_its_text_is_refused() {
+    let cluster = TestCluster::start();
+    for (original, copy) in [
+        ("iNv-1", "INV-1"),
+        ("INV-5f3a", "INV-5F3A"),
+        ("Invoice-ACME-march", "INVOICE-ACME-MARCH"),
+        ("2027/1/5", "2027-01-05"),
+        ("2027.02", "2027-02-01"),
+        ("2019/5/02", "43587"),
+    ] {
+        let transfer = Transfer::new(AccountId(1), EUR, 500).with_id(derive_transfer_id(original));
+        send_transfer(&cluster, transfer);
+        submit_row(&cluster, &format!("{copy},1,5"), "").expect_error(2, &format!("{original:?}"));
+    }
 }
 
 #[test]
 #[should_panic(expected = "the copy paid again")]
 fn known_issue_an_unlisted_spelling_that_the_library_paid_pays_again() {
     let cluster = TestCluster::start();
-    pay_with_library(&cluster, "iNv-1");
-    assert_ne!(submit_row(&cluster, "INV-1,1,5", "").exit_code, Some(0), "the copy paid again");
+    pay_with_library(&cluster, "iNvoice-1");
+    assert_ne!(submit_row(&cluster, "INVOICE-1,1,5", "").exit_code, Some(0), "the copy paid again");
 }
 
 #[test]
 #[should_panic(expected = "the copy paid again")]
 fn known_issue_an_unlisted_spelling_that_0_1_paid_without_its_text_pays_again() {
     let cluster = start_upgraded_cluster();
-    let transfer = Transfer::new(AccountId(1), EUR, 500).with_id(derive_transfer_id("iNv-1"));
+    let transfer = Transfer::new(AccountId(1), EUR, 500).with_id(derive_transfer_id("iNvoice-1"));
     send_transfer(&cluster, transfer);
-    assert_ne!(submit_row(&cluster, "INV-1,1,5", "").exit_code, Some(0), "the copy paid again");
+    assert_ne!(submit_row(&cluster, "INVOICE-1,1,5", "").exit_code, Some(0), "the copy paid again");
 }
 
 #[test]
 #[should_panic(expected = "the copy paid again")]
 fn known_issue_an_unlisted_spelling_under_a_lost_key_pays_again() {
     let cluster = start_upgraded_cluster();
-    pay_with_library(&cluster, "iNv-1");
+    pay_with_library(&cluster, "iNvoice-1");
     drop(replace_lost_key(&cluster, 0));
-    assert_ne!(submit_row(&cluster, "INV-1,1,5", "").exit_code, Some(0), "the copy paid again");
+    assert_ne!(submit_row(&cluster, "INVOICE-1,1,5", "").exit_code, Some(0), "the copy paid again");
 }
 
 #[test]

@@ -6,6 +6,7 @@
 //! most of the remaining look-ups once it ends.
 
 use std::{
+    collections::BTreeSet,
     io, iter,
     sync::{Arc, OnceLock},
 };
@@ -40,6 +41,9 @@ const MAX_PADDED_LENGTH: usize = 35;
 const MAX_TRAILING_ZERO_COUNT: usize = 8;
 /// The most leading zeros, and trailing zeros, of a spelling that has both or a sign.
 const MAX_COMBINED_ZERO_COUNT: usize = 4;
+/// The most letters, and words, of an id whose letter cases are looked up in every combination.
+const MAX_COMBINED_LETTER_COUNT: usize = 6;
+const MAX_COMBINED_WORD_COUNT: usize = 4;
 /// The rows whose spellings one thread derives at a time.
 const CHUNK_ROW_COUNT: usize = 256;
 /// The chunks that are checked at a time. The client combines their look-ups.
@@ -136,6 +140,7 @@ fn list_spellings(reference: &str) -> Vec<String> {
         Vec::from_iter(values.iter().flat_map(|value| list_number_spellings(value)));
     if let Some((year, month, day)) = split_date(reference) {
         let date = format!("{year}-{month:02}-{day:02}").parse::<Date>().ok();
+        spellings.extend(date.into_iter().flat_map(list_year_first_notations));
         let serial = date.map(|date| compute_serial(date).to_string());
         spellings.extend(serial.filter(|serial| parse_serial(serial).is_some()));
         // A spreadsheet completes `1-2` with the current year.
@@ -149,11 +154,13 @@ fn list_spellings(reference: &str) -> Vec<String> {
     if let Some(time) = parse_serial(reference) {
         spellings.extend(list_canonical_forms(&time.to_string()));
         if time.time() == Time::midnight() {
+            spellings.extend(list_year_first_notations(time.date()));
             spellings
                 .extend(list_local_notations(time.date()).into_iter().flat_map(list_letter_cases));
         }
     }
     spellings.push(reference.to_uppercase());
+    spellings.extend(list_mixed_cases(reference));
     spellings.extend(list_letter_cases(reference.to_lowercase()));
     spellings.extend(forms.into_iter().flat_map(list_letter_cases));
     spellings.sort_unstable();
@@ -161,6 +168,34 @@ fn list_spellings(reference: &str) -> Vec<String> {
     // Release 0.1.0 kept the white space around an id on the command line.
     spellings.extend([format!(" {reference}"), format!("{reference} "), format!("{reference}\r")]);
     spellings
+}
+
+/// Returns each combination of the cases of the letters of `reference`, or of its words if it has
+/// over [`MAX_COMBINED_LETTER_COUNT`] letters. Returns none beyond [`MAX_COMBINED_WORD_COUNT`] words.
+fn list_mixed_cases(reference: &str) -> Vec<String> {
+    let characters = Vec::from_iter(reference.chars());
+    let is_long = reference.matches(char::is_alphabetic).count() > MAX_COMBINED_LETTER_COUNT;
+    let parts = characters.chunk_by(|left, right| {
+        left.is_alphabetic() == right.is_alphabetic() && (is_long || !left.is_alphabetic())
+    });
+    if is_long
+        && parts.clone().filter(|part| part[0].is_alphabetic()).count() > MAX_COMBINED_WORD_COUNT
+    {
+        return Vec::new();
+    }
+    parts.fold(vec![String::new()], |prefixes, part| {
+        let cases = BTreeSet::from(list_letter_cases(String::from_iter(part).to_lowercase()));
+        let append_case = |case| prefixes.iter().map(move |prefix| format!("{prefix}{case}"));
+        cases.iter().flat_map(append_case).collect()
+    })
+}
+
+fn list_year_first_notations(date: Date) -> Vec<String> {
+    let month_formats = ["%Y-%m", "%Y-%-m"].into_iter().filter(|_| date.day() == 1);
+    (["%Y-%m-%d", "%Y-%m-%-d", "%Y-%-m-%d", "%Y-%-m-%-d"].into_iter().chain(month_formats))
+        .map(|format| date.strftime(format).to_string())
+        .flat_map(|text| ["-", "/", "."].map(|mark| text.replace('-', mark)))
+        .collect()
 }
 
 /// Returns notations of the canonical number `value`.
