@@ -10,4 +10,4 @@ The audit looks three times, a second apart, because a running validator writes 
 **Tests.** `a_missing_manifest_fails` and `a_missing_manifest_of_a_long_history_fails_without_the_copy_of_the_checkpoint` fail without the fix.
 
 **Cost.** The audit also fails while a validator rebuilds its index, and after a crash within the first checkpoint until the next start.
-A history of up to 4,096 heights without either file still passes, as far as it goes, because it looks like a validator that stopped before its first checkpoint. A `known_issue_*` test in `audit.rs` shows that.
+A history of up to 4,096 heights without either file passed until [a later fix](audit-without-checkpoint-files.md).

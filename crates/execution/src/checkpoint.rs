@@ -14,6 +14,7 @@ use crate::{
 /// The name of the ID index, whose checkpoint is the store's.
 pub const INDEX_NAME: &str = "store.ids";
 /// A copy of the newest checkpoint, with which the ID index can be computed from the ID chain.
+/// Before the first checkpoint it holds the initial state.
 pub const COPY_NAME: &str = "store.checkpoint";
 const COPY_FORMAT_VERSION: u32 = 1;
 /// The version of the checkpoint and of the history files. Release 0.1.0 wrote version 1, and
@@ -132,9 +133,17 @@ pub fn read_copy(file_system: &dyn FileSystem) -> pelham_storage::Result<Option<
     }
 }
 
+/// Returns whether the encoded `state` has height 0. Such a copy marks a store without a checkpoint.
+pub fn is_initial_state(state: &[u8]) -> bool {
+    borsh::from_slice::<(u32, SavedState, Option<Totals>)>(state).is_ok_and(
+        |(version, state, _)| version == FORMAT_VERSION && state.get_executed_height() == 0,
+    )
+}
+
 /// Returns whether another file shows that the store has had a checkpoint.
 pub fn requires_manifest(file_system: &dyn FileSystem) -> pelham_storage::Result<bool> {
-    Ok(read_copy(file_system)?.is_some() || BackfillProgress::read_file(file_system)?.is_some())
+    Ok(read_copy(file_system)?.is_some_and(|state| !is_initial_state(&state))
+        || BackfillProgress::read_file(file_system)?.is_some())
 }
 
 /// Returns the error for a store that [requires](requires_manifest) a manifest, and has none.

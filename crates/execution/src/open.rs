@@ -166,7 +166,9 @@ impl StoreFiles {
                 return Err(create_missing_manifest_error().into());
             }
             discard_ledger(file_system)?;
-            return Ok(SavedState::new(&self.network, self.own_index));
+            let state = SavedState::new(&self.network, self.own_index);
+            write_copy(file_system, &state.encode())?;
+            return Ok(state);
         };
         let state = SavedState::decode(&self.network, self.own_index, &bytes)?;
         // The upgrade reads every height, and no pass can run before it.

@@ -13,7 +13,7 @@ use pelham_storage::{
 
 use crate::{
     ID_CHAIN_NAME, INDEX_NAME, LossState,
-    checkpoint::{COPY_NAME, SavedState, read_copy, write_copy},
+    checkpoint::{COPY_NAME, SavedState, is_initial_state, read_copy, write_copy},
     damage::REPORT_NAME,
     error::Result,
     history::{
@@ -37,7 +37,8 @@ impl StoreFiles {
             return Ok(false);
         }
         let saved = || IdIndex::read_user_state(file_system, INDEX_NAME).ok().flatten();
-        let Some(bytes) = read_copy(file_system)?.or_else(saved) else { return Ok(false) };
+        let copy = read_copy(file_system)?.filter(|state| !is_initial_state(state));
+        let Some(bytes) = copy.or_else(saved) else { return Ok(false) };
         let state = match SavedState::decode(&self.network, self.own_index, &bytes) {
             Err(crate::StoreError::Storage(StorageError::Damaged { .. })) => return Ok(false),
             result => result?,

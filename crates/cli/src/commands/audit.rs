@@ -116,6 +116,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         Err(
             error @ (AuditError::Incomplete(_)
             | AuditError::CertificateGap(_)
+            | AuditError::NoCheckpoint
             | AuditError::Unstable),
         ) => {
             return Err(Exit::Unknown.wrap_error(error));

@@ -71,6 +71,12 @@ pub enum AuditError {
     #[error("the data directory holds no executed block")]
     NoLedger,
     #[error(
+        "the data directory has neither store.ids.manifest nor a readable store.checkpoint: they are \
+         lost, or a release up to 0.4.0 stopped before its first checkpoint; run the validator \
+         until it is ready, and repeat the audit"
+    )]
+    NoCheckpoint,
+    #[error(
         "heights {} to {} are not yet backfilled; run the validator until it is ready, and repeat the audit",
         .0.start, .0.end - 1
     )]

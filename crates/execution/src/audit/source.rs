@@ -17,7 +17,9 @@ use pelham_types::{BatchId, Height, Network, ValidatorIndex};
 use super::AuditError;
 use crate::{
     DamageReport, LOG_NAME, LossState, StoreError,
-    checkpoint::{INDEX_NAME, SavedState, create_missing_manifest_error, requires_manifest},
+    checkpoint::{
+        INDEX_NAME, SavedState, create_missing_manifest_error, read_copy, requires_manifest,
+    },
     decode_batch_record_id,
     history::{BACKFILL_LOG_NAME, History},
     repair::RepairedChunks,
@@ -75,7 +77,10 @@ impl Source {
                 thread::sleep(MANIFEST_RETRY_DELAY);
                 return Err(create_missing_manifest_error().into());
             }
-            None => create_initial_state(&history, &network, own_index)?,
+            None => {
+                let state = create_initial_state(&history, &network, own_index)?;
+                read_copy(&*file_system)?.map(|_| state).ok_or(AuditError::NoCheckpoint)?
+            }
         };
         let mut logged_batches = BTreeSet::new();
         let add_batch = |_, record: &[u8]| {

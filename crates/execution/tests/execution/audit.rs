@@ -133,15 +133,18 @@ fn a_missing_manifest_fails() {
 }
 
 #[test]
-#[should_panic(expected = "the audit passes")]
-fn known_issue_a_short_history_passes_without_its_manifest_and_the_copy_of_the_checkpoint() {
+fn a_short_history_does_not_pass_without_its_manifest_and_the_copy_of_the_checkpoint() {
     let chain = build_chain(20);
     let (disk, mut validator) = execute_chain(&chain, true);
     validator.write_checkpoint().unwrap();
     for name in ["store.ids.manifest", "store.checkpoint"] {
         disk.remove_file(name).unwrap();
     }
-    assert!(run_audit(disk, &chain).is_err(), "the audit passes");
+    assert_failure(disk.clone(), &chain, "neither store.ids.manifest nor");
+    let mut validator = open_without_checkpoints(&disk, &chain);
+    validator.catch_up(&chain, true).unwrap();
+    assert_eq!(validator.store.get_checkpoint_height(), 0);
+    assert_eq!(run_audit(disk, &chain).unwrap().executed_height, 20);
 }
 
 #[test]
