@@ -4,7 +4,7 @@
 
 mod support;
 
-use std::fs;
+use std::{fs, os::unix::fs::FileExt, path::Path};
 
 use pelham_cluster::Signal;
 use pelham_types::ValidatorIndex;
@@ -72,8 +72,25 @@ fn damaged_old_log_record_fails_readiness_until_the_peers_have_replaced_it() {
     assert_eq!(audit.expect_json(0)["valid"], true);
 }
 
-#[test]
-fn read_of_an_empty_block_restores_its_damaged_record() {
+fn overwrite_bytes(path: &Path, bytes: &[u8], offset: u64) {
+    fs::File::options().write(true).open(path).unwrap().write_all_at(bytes, offset).unwrap();
+}
+
+fn damage_early_record(test: &TestCluster) {
+    let path = test.cluster.get_data_directory(ValidatorIndex(0)).join("store.history.records");
+    overwrite_bytes(&path, &[fs::read(&path).unwrap()[700] ^ 1], 700);
+}
+
+/// Returns the log of validator `index`.
+fn wait_for_history_scan(test: &TestCluster, index: u16) -> String {
+    wait_until("the history is scanned", || {
+        let log = fs::read_to_string(test.cluster.get_log_file(ValidatorIndex(index)));
+        log.ok().filter(|log| log.contains("scanned the local history"))
+    })
+}
+
+/// Returns a cluster whose first blocks are empty, and whose validator 0 has stopped above height 140.
+fn start_with_stopped_validator() -> TestCluster {
     let mut test = TestCluster::start();
     let fetch_height = || fetch_status(&test, 0)?["certified_height"].as_u64();
     wait_until("8 empty blocks are certified", || fetch_height().filter(|height| *height >= 8));
@@ -85,11 +102,17 @@ fn read_of_an_empty_block_restores_its_damaged_record() {
     let mut child = test.take_validator(0);
     child.send_signal(Signal::TERM);
     assert!(child.wait_for_exit(TIMEOUT).unwrap().success());
-    let path = test.cluster.get_data_directory(ValidatorIndex(0)).join("store.history.records");
-    let mut bytes = fs::read(&path).unwrap();
-    bytes[700] ^= 1;
-    fs::write(&path, bytes).unwrap();
+    test
+}
+
+#[test]
+fn read_of_an_empty_block_restores_its_damaged_record() {
+    let mut test = start_with_stopped_validator();
+    fs::remove_file(test.cluster.get_log_file(ValidatorIndex(0))).unwrap();
     test.start_validators([0]);
+    // After the scan, only the read can find the damage.
+    wait_for_history_scan(&test, 0);
+    damage_early_record(&test);
 
     let run_audit = || {
         let audit = test.run_command("audit --json --config cluster/members/0/validator.toml");
@@ -105,14 +128,43 @@ fn read_of_an_empty_block_restores_its_damaged_record() {
 
 /// A record of release 0.3.0 lacks `has_certificate_slot`, so only the checkpoint's count shows the loss.
 #[test]
-#[should_panic(expected = "certificates that the checkpoint counts are missing")]
-fn known_issue_audit_does_not_locate_an_erased_certificate_of_release_0_3() {
-    let golden = GoldenCluster::from_release(pelham_golden::RELEASE_0_3);
-    let path = golden.test.get_path("cluster/members/0/data/store.history.certificates");
-    let mut bytes = fs::read(&path).unwrap();
-    bytes[56 * 2..56 * 5].fill(0);
-    fs::write(&path, bytes).unwrap();
-    let audit = golden.test.run_command("audit --json --config cluster/members/0/validator.toml");
-    let reason = audit.expect_json(1)["reason"].to_string();
-    assert!(reason.contains("slot of height 2 is erased"), "{reason}");
+fn erased_certificates_of_release_0_3_are_restored_after_a_start() {
+    let mut golden = GoldenCluster::from_release(pelham_golden::RELEASE_0_3);
+    let test = &mut golden.test;
+    let path = test.get_path("cluster/members/0/data/store.history.certificates");
+    let audit = "audit --json --config cluster/members/0/validator.toml";
+    test.start_validators(1..6);
+    // In the second iteration, the certificates of later heights must not compensate for the loss.
+    for height in [2, 7] {
+        overwrite_bytes(&path, &[0; 56], 56 * height);
+        let reason = test.run_command(audit).expect_json(1)["reason"].to_string();
+        assert!(reason.contains("certificates that the checkpoint counts are missing"), "{reason}");
+        test.start_validators([0]);
+        wait_until("the audit passes", || {
+            (test.run_command(audit).exit_code == Some(0)).then_some(())
+        });
+        assert!(reason.contains(&format!("at height {height} or later")), "{reason}");
+        for index in 0..3 {
+            let transfer =
+                format!("transfer --to 1 --amount 1 --currency EUR --id {height}-{index}");
+            test.run_as(0, &transfer).expect_exit(0);
+        }
+        let mut child = test.take_validator(0);
+        child.send_signal(Signal::TERM);
+        assert!(child.wait_for_exit(TIMEOUT).unwrap().success());
+    }
+    for index in 1..6 {
+        let log = wait_for_history_scan(test, index);
+        assert!(!log.contains("the history is checked and restored"), "{log}");
+    }
+}
+
+#[test]
+fn damaged_record_is_restored_without_a_read() {
+    let mut test = start_with_stopped_validator();
+    damage_early_record(&test);
+    let audit = "audit --config cluster/members/0/validator.toml";
+    test.run_command(audit).expect_exit(1);
+    test.start_validators([0]);
+    wait_until("the audit passes", || (test.run_command(audit).exit_code == Some(0)).then_some(()));
 }

@@ -38,6 +38,7 @@ mod first_block;
 #[cfg(feature = "testing")]
 pub mod generated_store;
 mod history;
+mod history_verifier;
 mod id_chain_recall;
 mod id_lookups;
 mod id_verifier;
@@ -76,6 +77,7 @@ pub use error::StoreError;
 pub use executed_block::{ExecutedBlock, ExecutedBundle, PayloadCommitment};
 pub use executor::{ExecutionResult, ExecutionTask, Executor, StoreJob};
 pub use history::{ID_CHAIN_NAME, LossState};
+pub use history_verifier::HistoryVerifier;
 pub use id_lookups::IdLookupJob;
 pub use id_verifier::IdVerifier;
 pub use log_verifier::LogVerifier;

@@ -21,7 +21,10 @@ use crate::{
     BackfillBlock, BatchWriter, BlockSink, RepairedBatch, ResponseBudget, Store, StoreError,
     batch_record::read_batches,
     error::Result,
-    history::{BatchReference, BlockRecord, BlockSummary, LossState, RestoredHeight, Totals},
+    history::{
+        BatchReference, BlockRecord, BlockSummary, CERTIFICATE_COUNT_NAME, LossState,
+        RestoredHeight, Totals, create_damage_error,
+    },
     repair::{LOCATIONS_NAME, are_chunks_valid},
     replay::Replayer,
     sealing::SealingPoint,
@@ -173,6 +176,14 @@ impl HistoryRestorer {
             }
             let certificate = history.read_intact_certificate(height)?;
             history.check_certificate_slot(height, &record)?;
+            if certificate.is_none()
+                && !record.has_certificate_slot
+                && height > history.get_base_height()
+                && self.store.damage.are_counted_certificates_reported()
+                && history.restored.locate_height(height)?.is_none()
+            {
+                return Err(create_damage_error(CERTIFICATE_COUNT_NAME, height).into());
+            }
             Ok(BackfillBlock {
                 header: summary.header,
                 certificate,

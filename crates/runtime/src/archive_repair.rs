@@ -5,7 +5,9 @@ use std::{sync::Arc, thread, time::Duration};
 
 use parking_lot::Mutex;
 use pelham_archive::{ArchivedFileSystem, SCAN_STEPS_PER_SECOND, Scanner};
-use pelham_execution::{BlockSink, HistoryRestorer, IdVerifier, LogVerifier, Store};
+use pelham_execution::{
+    BlockSink, HistoryRestorer, HistoryVerifier, IdVerifier, LogVerifier, Store,
+};
 use pelham_snapshot::{Backfill, DownloadSetup};
 
 use crate::{
@@ -17,7 +19,7 @@ use crate::{
 };
 
 const SCAN_STEP_INTERVAL: Duration = Duration::from_millis(1000 / SCAN_STEPS_PER_SECOND);
-/// The least time between the starts of two scans of the local logs or IDs. The first starts with the validator.
+/// The least time between the starts of two scans of the local logs, history or IDs. The first starts with the validator.
 const LOG_SCAN_INTERVAL_STEPS: u64 = 7 * 86_400 * SCAN_STEPS_PER_SECOND;
 const RESTORATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -31,6 +33,7 @@ pub(crate) fn start_archive_scan(
     let mut scanner = Scanner::new(file_system, store.clone());
     let (mut log_verifier, mut step_count) = (LogVerifier::new(store.clone()), 0u64);
     let mut id_verifier = IdVerifier::new(store.clone());
+    let mut history_verifier = HistoryVerifier::new(store.clone());
     let run_scan = move || {
         loop {
             step_count += 1;
@@ -46,6 +49,12 @@ pub(crate) fn start_archive_scan(
             }
             if let Err(error) = id_verifier.run_step() {
                 tracing::debug!("cannot verify the IDs: {error}");
+            }
+            if is_scan_due && history_verifier.is_finished() {
+                history_verifier = HistoryVerifier::new(store.clone());
+            }
+            if let Err(error) = history_verifier.run_step() {
+                tracing::debug!("cannot verify the history: {error}");
             }
             let error = scanner.run_step().err();
             report.lock().scan_error = error.map(|error| error.to_string());

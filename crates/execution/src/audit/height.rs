@@ -67,6 +67,14 @@ impl VerifiedHeight {
         require(is_signed, height, "a bundle's signature is invalid")?;
         history.check_certificate_slot(height, &verified.record)?;
         let stored = history.read_intact_certificate(height)?;
+        // The copies of heights that never had a certificate would compensate for it in the count.
+        if stored.is_none()
+            && !(is_copy || verified.record.has_certificate_slot)
+            && height > history.get_base_height()
+            && source.damage.are_counted_certificates_reported()
+        {
+            return Err(AuditError::MissingCertificates { first_height: height });
+        }
         verified.holdings.has_certificate = stored.is_some();
         for certificate in stored.into_iter().chain(fetched) {
             let certified = CertifiedHeader { header: summary.header, certificate };

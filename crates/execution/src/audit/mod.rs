@@ -92,6 +92,11 @@ pub enum AuditError {
          loss, start the validator, stop it normally and repeat the audit"
     )]
     UnreadableTail { height: Height, cause: StoreError },
+    #[error(
+        "certificates that the checkpoint counts are missing, at height {first_height} or later; \
+         restart the validator, which restores them from its peers"
+    )]
+    MissingCertificates { first_height: Height },
     #[error("{cause}; height {height} is unreadable")]
     UnreadableHeight { height: Height, cause: StorageError },
     #[error("the validator keeps rewriting the data directory; stop it, and repeat the audit")]

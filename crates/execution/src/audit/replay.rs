@@ -79,9 +79,20 @@ impl Audit {
         let has_certificate = report.certified_height >= checkpoint.certified_height;
         require(has_certificate, height, "the checkpoint's certified height has no certificate")?;
         let evidence = self.state.evidence.unwrap_or_default();
-        let has_all_certificates = report.certificate_count + evidence.uncertified_copy_count
-            >= checkpoint.min_certificate_count + evidence.uncounted_certificate_count;
-        require(has_all_certificates, height, "certificates that the checkpoint counts are missing")
+        if report.certificate_count + evidence.uncertified_copy_count
+            >= checkpoint.min_certificate_count + evidence.uncounted_certificate_count
+        {
+            return Ok(());
+        }
+        let history = &self.source.history;
+        let mut first_height = history.get_base_height() + 1;
+        while first_height < height
+            && (history.restored.locate_height(first_height)?.is_some()
+                || history.read_certificate(first_height)?.is_some())
+        {
+            first_height += 1;
+        }
+        Err(AuditError::MissingCertificates { first_height })
     }
 
     fn check_record(

@@ -47,7 +47,7 @@ pub struct Source {
     pub logged_batches: BTreeSet<BatchId>,
     pub repaired_chunks: RepairedChunks,
     backfill_log: Option<LogReader>,
-    damage: DamageReport,
+    pub damage: DamageReport,
 }
 
 impl Source {

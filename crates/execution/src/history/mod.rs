@@ -47,6 +47,8 @@ use crate::LOG_NAME;
 pub const HISTORY_PREFIX: &str = "store.history.";
 pub const RECORDS_NAME: &str = "store.history.records";
 pub const CERTIFICATES_NAME: &str = "store.history.certificates";
+/// The damage report's entry for missing certificates that the checkpoint counts. It names no file.
+pub const CERTIFICATE_COUNT_NAME: &str = "store.history.certificates (count)";
 /// The name of the ID chain's file.
 pub const ID_CHAIN_NAME: &str = "store.history.ids";
 pub const SUMMARIES_NAME: &str = "store.history.summaries";

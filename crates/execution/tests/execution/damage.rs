@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pelham_execution::{
-    BlockSink, HistoryRestorer, IdVerifier, LogVerifier, RepairedBatch, StoreConfig, StoreError,
-    discard_store,
+    BlockSink, HistoryRestorer, HistoryVerifier, IdVerifier, LogVerifier, RepairedBatch,
+    StoreConfig, StoreError, discard_store,
     testing::{
         TestChain, TestValidator, audit_directory, copy_store_by_snapshot, install_snapshot,
     },
@@ -603,6 +603,50 @@ fn read_of_the_block_that_the_audit_names_finds_the_damage() {
                 validator.repair_chunks(&chain).unwrap();
             }
             assert_complete(&disk, &chain, &message);
+        }
+    }
+}
+
+/// Runs a whole scan of the history with the passes that it causes, and returns the number of
+/// downloaded heights.
+fn verify_history(validator: &TestValidator, chain: &TestChain) -> usize {
+    let (mut verifier, mut downloaded_count) = (HistoryVerifier::new(validator.store.clone()), 0);
+    while !verifier.is_finished() {
+        _ = verifier.run_step();
+        downloaded_count += validator.restore_history(chain).unwrap();
+    }
+    downloaded_count
+}
+
+#[test]
+fn scan_finds_damage_in_each_history_file() {
+    let chain = build_chain(100);
+    let disk = create_replaced_disk(&chain);
+    let intact = disk.take_snapshot();
+    for prefix in ["store.history", "store.history.backfill"] {
+        for (suffix, offset, byte) in [
+            ("summaries", 216 * 3, 7),
+            ("records", 0, 7),
+            ("records", 3000, 7),
+            ("certificates", 56 * 3, 7),
+            ("certificates", 56 * 3, 0),
+        ] {
+            disk.restore_snapshot(&intact);
+            let (name, validator) =
+                (format!("{prefix}.{suffix}"), open_validator(&disk, &chain).unwrap());
+            let assert_no_report = || {
+                let written_bytes = disk.get_written_bytes();
+                verify_history(&validator, &chain);
+                assert_eq!(disk.get_written_bytes(), written_bytes, "{name}");
+            };
+            assert_no_report();
+            let file = disk.open_file(&name, Access::Buffered).unwrap();
+            file.write_all_at(&[byte; 56], offset).unwrap();
+            assert!(verify_logs(&validator).is_empty() && !verify_ids(&validator), "{name}");
+            assert!((1..=2).contains(&verify_history(&validator, &chain)), "{name}");
+            validator.repair_chunks(&chain).unwrap();
+            assert_no_report();
+            assert_complete(&disk, &chain, &name);
         }
     }
 }
