@@ -86,14 +86,32 @@ impl Scanner {
         result
     }
 
+    /// Probes every segment without a rate limit, oldest first, until `is_timed_out`, and records the
+    /// results in the store. Fails like [`Self::run_step`].
+    pub fn probe_segments(&mut self, is_timed_out: impl Fn() -> bool) -> Result<(), StoreError> {
+        let entries = self.list_entries();
+        let segment_count = entries.iter().map(|entry| entry.segment_count).max().unwrap_or(0);
+        for index in (0..segment_count).take_while(|_| !is_timed_out()) {
+            for CatalogEntry { series, .. } in &entries {
+                self.check_suspect(&entries, &series.get_file_name(index), Depth::Probe)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the number of lost segments that this scanner has found.
     pub fn get_loss_count(&self) -> u64 {
         self.loss_count
     }
 
-    fn check_objects(&mut self) -> Result<(), StoreError> {
+    fn list_entries(&self) -> Vec<CatalogEntry> {
         let mut entries = self.file_system.get_catalog().entries.clone();
         entries.retain(|entry| entry.series.name != ID_CHAIN_NAME);
+        entries
+    }
+
+    fn check_objects(&mut self) -> Result<(), StoreError> {
+        let entries = self.list_entries();
         if entries.is_empty() {
             return Ok(());
         }

@@ -75,14 +75,17 @@ impl ArchivedCluster {
         }
     }
 
-    /// Removes the objects of validator `index`. A rename cannot conflict with a concurrent write.
-    fn delete_objects(&self, index: u16) {
-        let network_id = self.fetch_status(index)["network_id"].as_str().unwrap().to_owned();
+    /// Removes the objects of validator `index`, and returns their directories. A rename cannot
+    /// conflict with a concurrent write.
+    fn delete_objects(&self, index: u16) -> Vec<std::path::PathBuf> {
+        let network_id = self.test.cluster.get_network().id;
         let directory = self.server.get_object_directory().join(format!("{network_id}/{index}"));
         let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-        for path in paths.filter(|path| path.is_dir()).collect::<Vec<_>>() {
-            fs::rename(&path, format!("{}-deleted", path.display())).unwrap();
+        let paths = Vec::from_iter(paths.filter(|path| path.is_dir()));
+        for path in &paths {
+            fs::rename(path, format!("{}-deleted", path.display())).unwrap();
         }
+        paths
     }
 
     fn fetch_status(&self, index: u16) -> Value {
@@ -211,7 +214,7 @@ fn expired_objects_lower_the_margin_and_are_restored_from_the_peers() {
 
     // The two validators with intact archives are stopped, so that the repair waits.
     cluster.test.kill_validators(4..6);
-    (0..4).for_each(|index| cluster.delete_objects(index));
+    (0..4).for_each(|index| _ = cluster.delete_objects(index));
     for index in 0..4 {
         let status = wait_until("the loss is reported", || {
             Some(cluster.fetch_status(index)).filter(|status| status["lost_segment_count"] != 0)
@@ -315,10 +318,29 @@ fn invalid_archive_url_is_a_configuration_error() {
     result.expect_error(2, "invalid archive_url");
 }
 
-/// See `journal/restart-with-lost-segments.md`.
+/// Returns the result of validator 5, which reports last, and so derives the plan.
+fn report_for_restart(test: &TestCluster, incident: &str) -> support::CommandResult {
+    let run_restart_step = |index: u16| {
+        test.run_command(&format!(
+            "validator restart-network --config cluster/members/{index}/validator.toml \
+             --directory {incident} --incident {incident} --receipts-complete --json"
+        ))
+    };
+    (0..5).for_each(|index| _ = run_restart_step(index).expect_exit(3));
+    run_restart_step(5)
+}
+
+#[track_caller]
+fn assert_restart_is_approved(test: &TestCluster, incident: &str) {
+    assert_eq!(report_for_restart(test, incident).expect_json(3)["step"], "awaiting_approvals");
+}
+
+fn wipe_disk(test: &TestCluster, index: u16) {
+    fs::remove_dir_all(test.cluster.get_data_directory(ValidatorIndex(index))).unwrap();
+}
+
 #[test]
-#[should_panic(expected = "the plan is approved despite the lost segments")]
-fn known_issue_network_restart_ignores_lost_segments() {
+fn network_restart_is_refused_if_only_lost_segments_hold_a_height() {
     let (mut cluster, _) = ArchivedCluster::start(2 << 20);
     cluster.settle_transfers(3000);
     cluster.wait_for_moved_segments("log.00000002.segment");
@@ -328,16 +350,34 @@ fn known_issue_network_restart_ignores_lost_segments() {
         (cluster.fetch_status(5)["lost_segment_count"] != 0).then_some(())
     });
     cluster.test.kill_validators([5]);
-    let run_restart_step = |index: u16| {
-        cluster.test.run_command(&format!(
-            "validator restart-network --config cluster/members/{index}/validator.toml \
-             --directory exchange --incident loss --receipts-complete"
-        ))
-    };
-    for index in 0..5 {
-        fs::remove_dir_all(cluster.test.cluster.get_data_directory(ValidatorIndex(index))).unwrap();
-        run_restart_step(index).expect_exit(3);
+    (0..5).for_each(|index| wipe_disk(&cluster.test, index));
+    report_for_restart(&cluster.test, "loss")
+        .expect_error(1, "validator 5 has lost archive segments");
+    *cluster.server.fault.lock() = Some(ServerFault::Disconnect);
+    report_for_restart(&cluster.test, "outage").expect_error(1, "validator 5 has lost");
+    let result = cluster.test.run_command(
+        "validator restart-network --config cluster/members/5/validator.toml --directory outage \
+         --incident outage --receipts-complete --accept-lost-history --json",
+    );
+    assert_eq!(result.expect_json(3)["step"], "awaiting_approvals");
+}
+
+#[test]
+fn network_restart_probes_the_archive_and_counts_no_outage_as_a_loss() {
+    let (mut cluster, _) = ArchivedCluster::start(2 << 20);
+    cluster.settle_transfers(3000);
+    cluster.wait_for_moved_segments("log.00000002.segment");
+    cluster.test.kill_validators(0..6);
+    let test = &cluster.test;
+    (0..4).for_each(|index| wipe_disk(test, index));
+    let deleted_directories = cluster.delete_objects(5);
+    assert_restart_is_approved(test, "second-disk");
+    wipe_disk(test, 4);
+    report_for_restart(test, "loss").expect_error(1, "validator 5 has lost archive segments");
+    for path in deleted_directories {
+        fs::rename(format!("{}-deleted", path.display()), path).unwrap();
     }
-    let exit_code = run_restart_step(5).exit_code;
-    assert_ne!(exit_code, Some(3), "the plan is approved despite the lost segments");
+    assert_restart_is_approved(test, "restored");
+    *cluster.server.fault.lock() = Some(ServerFault::Disconnect);
+    assert_restart_is_approved(test, "outage");
 }

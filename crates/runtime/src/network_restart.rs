@@ -7,9 +7,12 @@ use std::{
     io::{self, Read},
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
+use pelham_archive::Scanner;
 use pelham_config::{ConfigError, PUBLIC_MODE, ValidatorConfig, write_atomically};
+use pelham_execution::Store;
 use pelham_resharing::Membership;
 use pelham_types::{CertifiedHeader, CommitteeProof, Network, Receipt, ValidatorIndex, wire};
 use pelham_validator::{
@@ -24,6 +27,8 @@ use crate::{
 
 /// A longer file is cut off, and so is invalid. A report grows by about 1 KB a round of a stall.
 const MAX_FILE_BYTES: u64 = 256 << 20;
+/// Limits the probing of the archive, and then the mapping of its losses to heights.
+const LOSS_CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 const REPORT: &str = "report";
 const APPROVAL: &str = "approval";
 const PROOF_PREFIX: &str = "epoch-";
@@ -45,7 +50,8 @@ pub fn run_network_restart(
     let options =
         &NetworkRestartOptions { is_key_file_current: !keys.is_share_recovered, ..options.clone() };
     let file_system = member.attach_archive()?;
-    let setup = Setup::new(member, keys)?.build_validator_setup(file_system, StartMode::Normal);
+    let setup =
+        Setup::new(member, keys)?.build_validator_setup(file_system.clone(), StartMode::Normal);
     let network = &setup.network;
     if let Some(index) = options.absent.iter().find(|index| !network.bounds.has_member(*index)) {
         return Err(RuntimeError::UnknownAbsentValidator(index));
@@ -67,7 +73,16 @@ pub fn run_network_restart(
         }
         Ok(())
     };
-    Ok(advance_network_restart(&setup, options, &mut files, save_files)?)
+    let find_lost_heights = |store: &Arc<Store>| {
+        let deadline = Instant::now() + LOSS_CHECK_TIMEOUT;
+        let mut scanner = Scanner::new(file_system, store.clone());
+        if let Err(error) = scanner.probe_segments(|| Instant::now() > deadline) {
+            tracing::warn!("cannot probe the archive for lost segments: {error}");
+        }
+        let deadline = Instant::now() + LOSS_CHECK_TIMEOUT;
+        store.find_lost_heights(|| Instant::now() > deadline)
+    };
+    Ok(advance_network_restart(&setup, options, &mut files, save_files, find_lost_heights)?)
 }
 
 /// Adopts the highest valid committee proof in `directory`, and adds that of the validator's epoch.

@@ -31,7 +31,7 @@ pub struct Arguments {
     /// member has presented its latest receipt.
     #[arg(long)]
     receipts_complete: bool,
-    /// Proceed although no reported disk holds some heights below a snapshot. Those heights stay
+    /// Proceed although no reported disk holds some heights below a checkpoint. Those heights stay
     /// unavailable, and each validator that has not passed them must then load a snapshot.
     #[arg(long)]
     accept_lost_history: bool,
@@ -90,6 +90,8 @@ fn classify_error(error: RuntimeError) -> anyhow::Error {
         RuntimeError::NetworkRestart(
             NetworkRestartError::BoundaryAboveBase { .. }
             | NetworkRestartError::MissingHistory { .. }
+            | NetworkRestartError::LostHistory { .. }
+            | NetworkRestartError::UncheckedHistory { .. }
             | NetworkRestartError::ReceiptAboveBase { .. }
             | NetworkRestartError::UnprovenBase { .. }
             | NetworkRestartError::ExecutedAboveBase { .. },

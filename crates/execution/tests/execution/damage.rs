@@ -650,3 +650,22 @@ fn scan_finds_damage_in_each_history_file() {
         }
     }
 }
+
+#[test]
+fn lost_heights_are_those_that_known_damage_makes_unreadable() {
+    let chain = build_chain(100);
+    let disk = create_replaced_disk(&chain);
+    let validator = open_validator(&disk, &chain).unwrap();
+    let store = &validator.store;
+    assert_eq!(store.find_lost_heights(|| true), Default::default());
+    assert!(disk.corrupt_byte("store.history.backfill.summaries", 216 * 7));
+    assert!(disk.corrupt_byte("log.00000000.segment", 4096 + 100));
+    assert!(!verify_logs(&validator).is_empty());
+    let lost_heights = store.find_lost_heights(|| false);
+    let expected = Vec::from_iter((1..=100).filter(|height| store.get_block(*height).is_err()));
+    assert!(expected.len() > 1 && lost_heights.unchecked_heights.is_empty());
+    assert_eq!(Vec::from_iter(lost_heights.ranges.into_iter().flatten()), expected);
+    assert_eq!(store.find_lost_heights(|| true).unchecked_heights, 1..101);
+    validator.restore_history(&chain).unwrap();
+    assert_eq!(store.find_lost_heights(|| false), Default::default());
+}

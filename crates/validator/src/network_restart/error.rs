@@ -16,6 +16,11 @@ pub enum NetworkRestartError {
     TooFewParticipants { count: usize, quorum: usize },
     #[error("the report of validator {0} is invalid; copy it again, or pass --absent {0}")]
     InvalidReport(ValidatorIndex),
+    #[error(
+        "the report of validator {0} has the earlier format version {1}; all operators must use one \
+         release, and after an upgrade start again with a new --incident and an empty directory"
+    )]
+    EarlierReportVersion(ValidatorIndex, u32),
     #[error("the report of validator {0} is for the incident {1:?}; each needs its own directory")]
     OtherIncident(ValidatorIndex, String),
     #[error(
@@ -47,6 +52,21 @@ pub enum NetworkRestartError {
          snapshot, as docs/operations.md describes"
     )]
     MissingHistory { height: Height, validator: ValidatorIndex },
+    #[error(
+        "validator {validator} has lost archive segments or local files of heights from {height} to \
+         {last_height}, and no other reported disk holds height {height}; restore them, or find a disk \
+         or a backup that does, and start again with a new --incident and an empty directory; if \
+         none exists, pass --accept-lost-history and have the other validators load a snapshot, as \
+         docs/operations.md describes"
+    )]
+    LostHistory { height: Height, last_height: Height, validator: ValidatorIndex },
+    #[error(
+        "validator {validator} has lost data, and an archive outage or a timeout left unknown whether \
+         that affects heights {height} to {last_height}; no other reported disk holds height {height}; \
+         make its archive available, or find a disk or a backup that does, and start again with a \
+         new --incident and an empty directory, or pass --accept-lost-history"
+    )]
+    UncheckedHistory { height: Height, last_height: Height, validator: ValidatorIndex },
     #[error(
         "a member presents a receipt of height {receipt}, or has a committee proof of it, but the \
          reported disks recover only height {base}; find a disk or a backup that holds the missing \

@@ -6,9 +6,10 @@ use std::{
     sync::Arc,
 };
 
+use pelham_execution::LostHeights;
 use pelham_types::{BatchId, BatchName, Block, BlockId, Digest, FullBlock, Height, ValidatorIndex};
 
-use super::report::Report;
+use super::{NetworkRestartError, report::Report};
 
 /// Bounds the search for the batch digests of a block that has no selector.
 const MAX_DIGEST_COMBINATIONS: usize = 4096;
@@ -25,7 +26,7 @@ pub(super) struct Holdings {
 }
 
 impl Holdings {
-    /// A checkpoint counts only if its validator lacks no height above `held_height`.
+    /// A checkpoint counts only up to `held_height`.
     pub fn new(
         reports: &BTreeMap<ValidatorIndex, Report>,
         genesis: BlockId,
@@ -40,9 +41,13 @@ impl Holdings {
         let full = tails().flat_map(|tail| &tail.blocks).map(|full| (&full.block, Some(full)));
         let blocks: BTreeMap<_, _> =
             partial.chain(full).map(|entry| (entry.0.compute_id(), entry)).collect();
+        let checkpoints = reports.values().map(|report| report.executed);
         let mut holdings = Self {
             parents: blocks.iter().map(|(id, (block, _))| (*id, block.get_parent_id())).collect(),
-            recoverable: iter_checkpoints(reports, held_height).chain([genesis]).collect(),
+            recoverable: checkpoints
+                .filter(|block| block.round <= held_height)
+                .chain([genesis])
+                .collect(),
             full_blocks: BTreeMap::new(),
         };
         for (id, (block, full)) in blocks {
@@ -83,35 +88,52 @@ impl Holdings {
     }
 }
 
-/// Returns the checkpoints of the validators that lack no height above `held_height`.
-fn iter_checkpoints(
-    reports: &BTreeMap<ValidatorIndex, Report>,
-    held_height: Height,
-) -> impl Iterator<Item = BlockId> {
-    let is_complete = move |report: &&Report| {
-        report.missing_heights.clone().next_back().is_none_or(|height| height <= held_height)
-    };
-    reports.values().filter(is_complete).map(|report| report.executed)
-}
-
-/// Returns the first height that no reported disk holds, and a validator whose snapshot covers it.
-pub(super) fn find_missing_height(
+/// Fails if no reported disk holds a height below a checkpoint. Heights that `quorum` validators
+/// have executed are exempt, because those continue without them.
+pub(super) fn check_history(
     reports: &BTreeMap<ValidatorIndex, Report>,
     genesis: BlockId,
     notarized: &BTreeSet<BlockId>,
-) -> Option<(Height, ValidatorIndex)> {
-    let first_missing_heights = reports.values().map(|report| report.missing_heights.start);
-    let mut held_height = first_missing_heights.max()?.saturating_sub(1);
+    quorum: usize,
+) -> Result<(), NetworkRestartError> {
+    let mut executed_heights = Vec::from_iter(reports.values().map(|report| report.executed.round));
+    executed_heights.sort_unstable();
+    let mut held_height = executed_heights.into_iter().nth_back(quorum - 1).unwrap_or(0);
     loop {
-        let base = Holdings::new(reports, genesis, held_height).find_base(notarized.clone());
-        match iter_checkpoints(reports, held_height).chain(base).map(|block| block.round).max() {
-            Some(height) if height > held_height => held_height = height,
-            _ => break,
+        let find_last_held_height = |report: &Report| {
+            let gaps = report.iter_gaps().filter(|gap| gap.end - 1 > held_height);
+            gaps.map(|gap| gap.start.saturating_sub(1)).fold(report.executed.round, Height::min)
+        };
+        let find_tail_height = || {
+            let base = Holdings::new(reports, genesis, held_height).find_base(notarized.clone());
+            base.map(|block| block.round).filter(|height| *height > held_height)
+        };
+        let height = reports.values().map(find_last_held_height).max();
+        match height.filter(|height| *height > held_height).or_else(find_tail_height) {
+            Some(height) => held_height = height,
+            None => break,
         }
     }
-    let height = held_height.checked_add(1)?;
-    let (index, _) = reports.iter().find(|(_, report)| report.missing_heights.contains(&height))?;
-    Some((height, *index))
+    let height = held_height.saturating_add(1);
+    // An unchecked height may be intact, so that error takes precedence.
+    for (&validator, Report { lost_heights, .. }) in reports {
+        if lost_heights.unchecked_heights.contains(&height) {
+            let last_height = lost_heights.unchecked_heights.end - 1;
+            return Err(NetworkRestartError::UncheckedHistory { height, last_height, validator });
+        }
+    }
+    for (&validator, Report { missing_heights, lost_heights: LostHeights { ranges, .. }, .. }) in
+        reports
+    {
+        if missing_heights.contains(&height) {
+            return Err(NetworkRestartError::MissingHistory { height, validator });
+        }
+        if ranges.iter().any(|range| range.contains(&height)) {
+            let last_height = ranges.iter().map(|range| range.end).fold(height, Height::max) - 1;
+            return Err(NetworkRestartError::LostHistory { height, last_height, validator });
+        }
+    }
+    Ok(())
 }
 
 /// Returns `block` with the combination of `digests` that it commits to.

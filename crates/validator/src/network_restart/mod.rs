@@ -24,12 +24,13 @@ mod holdings;
 mod plan;
 mod report;
 
-use std::{collections::BTreeMap, error::Error};
+use std::{collections::BTreeMap, error::Error, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use error::NetworkRestartError;
 use pelham_consensus::ShareSet;
 use pelham_crypto::{Digest, threshold::SignatureShare};
+use pelham_execution::{LostHeights, Store};
 use pelham_types::{BlockId, CertifiedHeader, MemberSet, Notarization, ValidatorIndex, wire};
 pub use plan::RestartPlan;
 pub(crate) use report::LogTail;
@@ -44,8 +45,8 @@ use crate::{
     startup::{OpenDirectory, open_directory},
 };
 
-/// The version of reports and approvals.
-const FORMAT_VERSION: u32 = 2;
+/// The version of reports and approvals. Release 0.4.0 wrote version 2, without `lost_heights`.
+const FORMAT_VERSION: u32 = 3;
 
 /// The operator's choices, and what the key file shows.
 #[derive(Clone, Debug, Default)]
@@ -57,7 +58,7 @@ pub struct NetworkRestartOptions {
     /// Whether every member has presented its highest receipt, so that the restart may proceed
     /// although the surviving disks do not prove that they hold every certified block.
     pub are_receipts_complete: bool,
-    /// Whether the restart may proceed although no reported disk holds some heights below a snapshot.
+    /// Whether the restart may proceed although no reported disk holds some heights below a checkpoint.
     pub is_history_loss_accepted: bool,
     /// Whether the operator states that this data directory was never restored. Without that or a
     /// current mirror, the log may be a backup, and so does not count as intact.
@@ -115,11 +116,13 @@ fn decode_file<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
 /// validator's report and approval to `files`. It may be repeated.
 ///
 /// `save_files` must make each addition durable. An applied plan cannot be approved again.
+/// `find_lost_heights` provides that part of the report.
 pub fn advance_network_restart(
     setup: &ValidatorSetup,
     options: &NetworkRestartOptions,
     files: &mut RestartFiles,
     save_files: impl Fn(&RestartFiles) -> Result<(), Box<dyn Error + Send + Sync>>,
+    find_lost_heights: impl FnOnce(&Arc<Store>) -> LostHeights,
 ) -> Result<RestartStep, NetworkRestartError> {
     options.check_participants(setup)?;
     let OpenDirectory { replay, vote_log: log, executor, .. } = open_directory(setup, true)?;
@@ -133,7 +136,8 @@ pub fn advance_network_restart(
     };
     let mut participant = Participant { setup, options, scope, replay, log, executed };
     if !participant.has_report(setup.own_index, files)? {
-        let report = participant.report_log(&files.receipts)?;
+        let lost_heights = find_lost_heights(&participant.replay.store);
+        let report = participant.report_log(&files.receipts, lost_heights)?;
         files.reports.insert(setup.own_index, report);
         save_files(files).map_err(NetworkRestartError::FilesNotSaved)?;
     } else if participant.has_applied(files) {
@@ -195,6 +199,11 @@ impl Participant<'_> {
         files: &RestartFiles,
     ) -> Result<bool, NetworkRestartError> {
         let Some(bytes) = files.reports.get(&index) else { return Ok(false) };
+        if let Some(version @ 1..FORMAT_VERSION) =
+            bytes.first_chunk().copied().map(u32::from_le_bytes)
+        {
+            return Err(NetworkRestartError::EarlierReportVersion(index, version));
+        }
         let Scope { incident, epoch_number } =
             Scope::from_file(bytes).ok_or(NetworkRestartError::InvalidReport(index))?;
         if incident != self.scope.incident {
@@ -216,7 +225,11 @@ impl Participant<'_> {
     }
 
     /// Stops this validator from signing, and returns its signed report.
-    fn report_log(&mut self, receipts: &[CertifiedHeader]) -> Result<Vec<u8>, ValidatorError> {
+    fn report_log(
+        &mut self,
+        receipts: &[CertifiedHeader],
+        lost_heights: LostHeights,
+    ) -> Result<Vec<u8>, ValidatorError> {
         let mirror_check = self.log.check_mirror();
         let is_log_intact = match self.replay.restart.recovery_cause {
             None => true,
@@ -248,6 +261,7 @@ impl Participant<'_> {
             statements: self.replay.statements.list_all(),
             executed: self.executed,
             missing_heights: self.replay.store.get_missing_heights(),
+            lost_heights,
             tail: self.replay.tail.take().unwrap_or_default(),
             receipt: receipts.iter().max_by_key(|receipt| receipt.header.height).copied(),
         };

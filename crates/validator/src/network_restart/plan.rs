@@ -13,7 +13,7 @@ use pelham_types::{
 
 use super::{
     NetworkRestartError, NetworkRestartOptions,
-    holdings::{Holdings, find_missing_height},
+    holdings::{Holdings, check_history},
     report::Report,
 };
 use crate::{ValidatorSetup, restart::BOUND_MARGIN_ROUNDS};
@@ -53,13 +53,8 @@ impl RestartPlan {
         let genesis = BlockId { round: 0, digest: network.id };
         let notarized = &collect_notarized(setup, reports)? | &certified;
         let highest = notarized.last().map_or(0, |block| block.round);
-        // A quorum that has passed the height continues without it. No other validator can execute it.
-        if !options.is_history_loss_accepted
-            && let Some((height, validator)) = find_missing_height(reports, genesis, &notarized)
-            && reports.values().filter(|report| report.executed.round >= height).count()
-                < network.bounds.quorum
-        {
-            return Err(NetworkRestartError::MissingHistory { height, validator });
+        if !options.is_history_loss_accepted {
+            check_history(reports, genesis, &notarized, network.bounds.quorum)?;
         }
         let holdings = Holdings::new(reports, genesis, Height::MAX);
         let base = holdings.find_base(notarized).unwrap_or(genesis);

@@ -11,6 +11,7 @@ use pelham_crypto::{
     Digest, hash_value,
     signature::{Signature, VerifyingKey},
 };
+use pelham_execution::LostHeights;
 use pelham_types::{
     BatchId, Block, BlockId, CertifiedHeader, FullBlock, Height, Network, Notarization, Round,
     Statement, ValidatorIndex,
@@ -64,16 +65,26 @@ pub(super) struct Report {
     /// The peers' latest statements, which expose a report from a restored log.
     pub statements: Vec<(ValidatorIndex, Statement)>,
     /// The checkpoint. The validator holds this block, its ancestors and their batches, except for
-    /// `missing_heights`.
+    /// `missing_heights` and `lost_heights`.
     pub executed: BlockId,
     /// The heights up to the validator's snapshot that it has not backfilled.
     pub missing_heights: Range<Height>,
+    pub lost_heights: LostHeights,
     pub tail: LogTail,
     /// The highest receipt that the member presents.
     pub receipt: Option<CertifiedHeader>,
 }
 
 impl Report {
+    /// Iterates over the non-empty ranges of heights that the validator may be unable to serve.
+    pub fn iter_gaps(&self) -> impl Iterator<Item = &Range<Height>> {
+        let LostHeights { ranges, unchecked_heights } = &self.lost_heights;
+        ranges
+            .iter()
+            .chain([unchecked_heights, &self.missing_heights])
+            .filter(|gap| !gap.is_empty())
+    }
+
     fn compute_message(&self, network: &Network) -> Digest {
         hash_value("pelham/restart-report", &(network.id, self))
     }
@@ -96,6 +107,7 @@ impl Report {
             cryptography.verify_certificate(&header.compute_digest(&network.id), &certificate)
         };
         let is_valid = key.verify(&report.compute_message(network), &signature)
+            && report.lost_heights.ranges.len() <= LostHeights::MAX_RANGE_COUNT
             && report.receipt.is_none_or(is_valid_receipt)
             && report.tail.blocks.iter().all(|block| block.is_consistent());
         is_valid.then_some(report)

@@ -100,11 +100,25 @@ impl Simulation {
             options.is_attested = self.get_machine(index).is_log_current;
             // Each run is first interrupted before it saves a file.
             let interrupt = |_: &RestartFiles| Err("interrupted".into());
-            _ = advance_network_restart(&setup, &options, &mut files.clone(), interrupt);
-            let mut step = advance_network_restart(&setup, &options, &mut files, |_| Ok(()));
+            _ = advance_network_restart(&setup, &options, &mut files.clone(), interrupt, |store| {
+                store.find_lost_heights(|| false)
+            });
+            let mut step = advance_network_restart(
+                &setup,
+                &options,
+                &mut files,
+                |_| Ok(()),
+                |store| store.find_lost_heights(|| false),
+            );
             if let Err(NetworkRestartError::UnprovenBase { .. }) = step {
                 options.are_receipts_complete = true;
-                step = advance_network_restart(&setup, &options, &mut files, |_| Ok(()));
+                step = advance_network_restart(
+                    &setup,
+                    &options,
+                    &mut files,
+                    |_| Ok(()),
+                    |store| store.find_lost_heights(|| false),
+                );
             }
             let step = step.map_err(|error| Violation::RestartRefused(error.to_string()))?;
             if let RestartStep::Applied(applied_plan) = step {
