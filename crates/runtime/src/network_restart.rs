@@ -141,7 +141,9 @@ fn read_member_files(
 /// so that no receipt is ignored because of its name.
 fn read_receipts(network: &Network, directory: &Path) -> Result<Vec<CertifiedHeader>, ConfigError> {
     let paths = list_paths(directory, |name| {
-        !(name.starts_with('.') || name.ends_with(".bin") || name.ends_with(".tmp"))
+        let is_exchanged = name.ends_with(".bin")
+            && [REPORT, APPROVAL, PROOF_PREFIX].iter().any(|prefix| name.starts_with(prefix));
+        !(name.starts_with('.') || is_exchanged || name.ends_with(".tmp"))
     })?;
     let read_receipt = |path: PathBuf| {
         let certified = verify_receipt(network, &read_file(&path)?);

@@ -28,7 +28,7 @@ pub struct Arguments {
     #[arg(long, value_name = "INDEX", value_delimiter = ',')]
     absent: Vec<u8>,
     /// Proceed although the disks do not prove that they hold every certified block, because every
-    /// member has presented its latest receipt.
+    /// member and the settlement operator have presented their latest receipts.
     #[arg(long)]
     receipts_complete: bool,
     /// Proceed although no reported disk holds some heights below a checkpoint. Those heights stay

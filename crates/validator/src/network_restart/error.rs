@@ -76,7 +76,8 @@ pub enum NetworkRestartError {
     #[error(
         "the reported disks recover height {base}, but do not prove that no later block was \
          certified: {intact_count} logs are intact, {required_count} are required, and the highest \
-         notarization is {highest}; add every member's latest receipt to the directory, and then \
+         notarization is {highest}; add the latest receipts of every member and of the settlement \
+         operator, for its fundings and configuration changes, to the directory, and then \
          pass --receipts-complete, or start again with a new --incident and --attest-current on \
          each data directory that was never restored"
     )]

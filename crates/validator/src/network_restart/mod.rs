@@ -55,8 +55,8 @@ pub struct NetworkRestartOptions {
     pub incident: String,
     /// The validators that take no part. Their reports are ignored.
     pub absent: MemberSet,
-    /// Whether every member has presented its highest receipt, so that the restart may proceed
-    /// although the surviving disks do not prove that they hold every certified block.
+    /// Whether every member and the settlement operator have presented their highest receipts, so that
+    /// the restart may proceed although the surviving disks do not prove that they hold every certified block.
     pub are_receipts_complete: bool,
     /// Whether the restart may proceed although no reported disk holds some heights below a checkpoint.
     pub is_history_loss_accepted: bool,
