@@ -11,6 +11,6 @@ That gave up every balance. Before 6075fe81 the restart applied, and settlement 
 
 **Still open.** A member's payment stays `unknown` if block 1 is lost, and it has no upgrade marker. No validator sealed a batch, so the validators were suspected first.
 But the command sends nothing: `needs_upgrade` reads block 1 to rule out payments of 0.1.0. With the marker, which 1,024 transfers in one process write, the same cluster settles.
-`known_issue_new_transfer_does_not_settle_after_lost_history` shows it. With one surviving disk of six, no peer offered a snapshot, probably because a validator serves one only after a new certificate.
+`known_issue_new_transfer_does_not_settle_after_lost_history` shows it. With one surviving disk of six, [no peer offered a snapshot](survivor-offers-no-snapshot.md).
 
 **Cost.** The procedure is manual and serial, and has run only with six validators. The backfill never finishes, so the validators stay unready.

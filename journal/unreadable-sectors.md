@@ -25,3 +25,4 @@ A second model tester put ext4 on a device with one failing sector, and found tw
 `only_an_unreadable_page_is_cleared` and `pass_overwrites_a_whole_unreadable_page_and_restores_all_its_data` show that clearing loses nothing. The scripts pass.
 
 **Not covered.** An incomplete last page is never cleared, because a direct write would lengthen the file beside its writer. A write to it stops the validator.
+`known_issue_unreadable_sector_at_the_end_of_a_growing_file_stops_the_validator` shows that, on a simulated disk that now can refuse partial writes to such a page.

@@ -278,6 +278,31 @@ fn network_restart_is_refused_until_a_disk_holds_the_presented_receipt() {
 }
 
 #[test]
+fn network_restart_asks_for_the_receipt_of_the_settlement_operator() {
+    let mut test = TestCluster::start();
+    let before = settle_transfer(&test, "before");
+    assert_lookup(&test, "before", 5, &before);
+    let mut child = test.take_validator(5);
+    child.send_signal(Signal::TERM);
+    assert!(child.wait_for_exit(TIMEOUT).unwrap().success());
+    let funding = "fund --member 0 --amount 1 --currency EUR --id late --receipt funding.json";
+    test.run_as(pelham_types::OPERATOR.0, funding).expect_exit(0);
+    test.kill_validators(0..5);
+    wipe_disks(&test, 0..5);
+
+    let options = "--directory first --incident first";
+    (0..5).for_each(|index| _ = run_restart_step(&test, index, options).expect_exit(3));
+    let refusal = run_restart_step(&test, 5, options);
+    for name in ["first/funding.json", "first/funding.bin"] {
+        fs::copy(test.get_path("funding.json"), test.get_path(name)).unwrap();
+        let result = run_restart_step(&test, 5, &format!("{options} --receipts-complete"));
+        result.expect_error(1, "presents a receipt of height");
+        fs::remove_file(test.get_path(name)).unwrap();
+    }
+    refusal.expect_error(1, "settlement operator");
+}
+
+#[test]
 fn network_restart_continues_above_an_abandoned_plan() {
     let mut test = TestCluster::start();
     test.kill_validators(4..6);
@@ -424,6 +449,11 @@ fn restart_from_snapshot(mut test: TestCluster) -> TestCluster {
     (0..3).for_each(|index| _ = run_restart_step(&test, index, options).expect_exit(3));
     (3..6).chain(0..3).for_each(|index| _ = run_restart_step(&test, index, options).expect_exit(0));
     spawn_validators(&mut test, 0..6, &[]);
+    load_snapshots(test)
+}
+
+/// Replaces the disks of the stalled validators 0 to 3, one at a time.
+fn load_snapshots(mut test: TestCluster) -> TestCluster {
     for index in 0..4 {
         let log_file = test.cluster.get_log_file(ValidatorIndex(index));
         // Validators 4 and 5 may have no snapshot to offer yet, or answer after the grace period.
@@ -456,6 +486,42 @@ fn network_restart_continues_from_a_snapshot_if_lost_history_is_accepted() {
     let test = restart_from_snapshot(test);
     test.run_as(0, "balance").expect_exit(0);
     settle_transfer(&test, "after");
+}
+
+#[test]
+fn network_restart_continues_from_the_snapshot_of_one_surviving_disk() {
+    let mut test = TestCluster::start();
+    // After 1,024 transfers in one process, the member's payments no longer read block 1.
+    let rows = String::from_iter((0..1024).map(|index| format!("row-{index},1,1,EUR\n")));
+    fs::write(test.get_path("rows.csv"), format!("id,creditor,amount,currency\n{rows}")).unwrap();
+    test.run_as(0, "submit rows.csv").expect_exit(0);
+    let mut ids = (0..).map(|index| format!("filler-{index}"));
+    assert!(ids.any(|id| settle_transfer(&test, &id)["height"].as_u64() > Some(140)));
+    // A validator may stop between the execution of a height and its certificate.
+    wait_until("the checkpoint of validator 5 is certified", || {
+        let mut child = test.take_validator(5);
+        child.send_signal(Signal::TERM);
+        assert!(child.wait_for_exit(TIMEOUT).unwrap().success());
+        let audit = test.run_command("audit --json --config cluster/members/5/validator.toml");
+        let report = &audit.expect_json(0)["verified"];
+        let is_certified = report["certified_height"] == report["executed_height"];
+        if !is_certified {
+            test.start_validators([5]);
+        }
+        is_certified.then_some(())
+    });
+    test.kill_validators(0..5);
+    wipe_disks(&test, 0..5);
+    let path = test.cluster.get_data_directory(ValidatorIndex(5)).join("store.history.summaries");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[216 * 3] ^= 1;
+    fs::write(&path, bytes).unwrap();
+
+    let options = "--directory first --incident first --accept-lost-history --receipts-complete";
+    (0..6).chain(0..2).for_each(|index| _ = run_restart_step(&test, index, options).expect_exit(3));
+    (2..6).chain(0..2).for_each(|index| _ = run_restart_step(&test, index, options).expect_exit(0));
+    spawn_validators(&mut test, 0..6, &[]);
+    settle_transfer(&load_snapshots(test), "after");
 }
 
 /// See `journal/restart-without-history-had-no-override.md`.

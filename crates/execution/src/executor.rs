@@ -95,6 +95,7 @@ impl Executor {
         index: IdIndex,
         config: StoreConfig,
     ) -> Result<Self> {
+        store.offer_checkpoint_snapshot(&state);
         Ok(Self {
             history_writer: HistoryWriter::open(
                 &store.history,

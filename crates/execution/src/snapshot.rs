@@ -88,6 +88,19 @@ impl SnapshotSource {
 }
 
 impl Store {
+    /// Makes the checkpoint `state` the snapshot once it has a certificate. A later height may get
+    /// none until the peers have loaded a snapshot.
+    pub(crate) fn offer_checkpoint_snapshot(&self, state: &SavedState) {
+        let Some(header) = state.ledger.get_last_header().filter(|_| state.has_accumulator) else {
+            return;
+        };
+        let mut source = self.snapshot_source.lock();
+        source.add_ledger(state.ledger.clone());
+        if let Ok(Some(certificate)) = self.history.read_certificate(header.height) {
+            source.add_certificate(CertifiedHeader { header, certificate });
+        }
+    }
+
     pub(crate) fn serve_snapshot_head(&self) -> PeerResponse {
         let head = self.snapshot_source.lock().head.clone();
         PeerResponse::SnapshotHead(head.map(|head| wire::to_bytes(&head).into()))

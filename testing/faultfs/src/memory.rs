@@ -82,6 +82,15 @@ impl MemoryFileSystem {
         file.map(|file| *file.unreadable_offset.lock() = Some(offset)).is_some()
     }
 
+    /// Like [`Self::fail_reads_at`]. A write to a part of that page fails too, as it does when the
+    /// kernel must read the rest.
+    pub fn fail_reads_and_partial_writes_at(&self, name: &str, offset: u64) -> bool {
+        if let Some(file) = self.disk.files.lock().get(name) {
+            *file.are_partial_writes_failing.lock() = true;
+        }
+        self.fail_reads_at(name, offset)
+    }
+
     /// Returns the total length of all files.
     pub fn get_used_bytes(&self) -> u64 {
         self.cache.faults.lock().used_bytes

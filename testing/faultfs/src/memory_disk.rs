@@ -22,6 +22,8 @@ pub(crate) struct MemoryFile {
     pub bytes: Mutex<Vec<u8>>,
     /// The offset whose reads fail with `EIO`, until it is overwritten or truncated.
     pub unreadable_offset: Mutex<Option<u64>>,
+    /// Whether a write to a part of the page of `unreadable_offset` fails too.
+    pub are_partial_writes_failing: Mutex<bool>,
 }
 
 impl MemoryDisk {
@@ -86,6 +88,16 @@ impl File for MemoryFile {
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if let Some(unreadable_offset) = *self.unreadable_offset.lock()
+            && *self.are_partial_writes_failing.lock()
+        {
+            let page_bytes = pelham_storage::PAGE_BYTES as u64;
+            let page_offset = unreadable_offset / page_bytes * page_bytes;
+            let end_offset = (offset + bytes.len() as u64).min(page_offset + page_bytes);
+            if (1..page_bytes).contains(&end_offset.saturating_sub(offset.max(page_offset))) {
+                return Err(io::Error::from_raw_os_error(EIO));
+            }
+        }
         self.unreadable_offset
             .lock()
             .take_if(|x| (offset..offset + bytes.len() as u64).contains(x));

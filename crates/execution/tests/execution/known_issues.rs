@@ -2,9 +2,12 @@
 
 use pelham_execution::testing::audit_directory;
 use pelham_storage::{Access, FileSystem};
-use pelham_types::ValidatorIndex;
+use pelham_types::{
+    ValidatorIndex,
+    peer_protocol::{PeerRequest, PeerResponse},
+};
 
-use crate::upgrade::copy_directory;
+use crate::{build_chain, execute_chain, open_validator, upgrade::copy_directory};
 
 #[test]
 #[should_panic(expected = "the audit passes")]
@@ -19,5 +22,38 @@ fn known_issue_audit_passes_an_erased_certificate_of_release_0_1() {
     if let Ok(report) = run_audit() {
         assert!(report.certificate_count < intact_count, "heights 1 to 3 had no certificate");
         panic!("the audit passes");
+    }
+}
+
+/// See `journal/survivor-offers-no-snapshot.md`.
+#[test]
+#[should_panic(expected = "no snapshot is offered")]
+fn known_issue_checkpoint_without_its_own_certificate_is_no_snapshot() {
+    let chain = build_chain(21);
+    let (disk, mut validator) = execute_chain(&chain.copy_prefix(20, 1), true);
+    let task = validator.log_block(chain.get_block(21), true).unwrap();
+    validator.run_task(task).unwrap();
+    validator.write_checkpoint().unwrap();
+    let store = open_validator(&disk, &chain).unwrap().store;
+    let response = store.handle_peer_request(&PeerRequest::SnapshotHead);
+    assert_ne!(response, PeerResponse::SnapshotHead(None), "no snapshot is offered");
+}
+
+/// See `journal/unreadable-sectors.md`.
+#[test]
+#[should_panic(expected = "the validator stops: I/O on store.history.ids failed")]
+fn known_issue_unreadable_sector_at_the_end_of_a_growing_file_stops_the_validator() {
+    const NAME: &str = "store.history.ids";
+    let chain = build_chain(40);
+    let (disk, _) = execute_chain(&chain.copy_prefix(20, 1), true);
+    let length = disk.open_file(NAME, Access::Buffered).unwrap().get_length().unwrap();
+    assert!(disk.fail_reads_and_partial_writes_at(NAME, length - 1));
+    let run_validator = || {
+        let mut validator = open_validator(&disk, &chain)?;
+        validator.catch_up(&chain, true)?;
+        validator.write_checkpoint()
+    };
+    if let Err(error) = run_validator().or_else(|_| run_validator()) {
+        panic!("the validator stops: {error}");
     }
 }

@@ -103,3 +103,13 @@ fn a_record_with_chunks_replaces_one_without_even_after_the_task_was_created() {
     validator.run_task(task).unwrap();
     assert_eq!(validator.store.get_chunk_repair().get_unrepaired_batch_count().unwrap(), 0);
 }
+
+#[test]
+fn restarted_validator_offers_its_certified_checkpoint_as_a_snapshot() {
+    let chain = crate::build_chain(20);
+    let (disk, validator) = crate::execute_chain(&chain, true);
+    let expected = validator.store.handle_peer_request(&PeerRequest::SnapshotHead);
+    assert!(matches!(expected, PeerResponse::SnapshotHead(Some(_))));
+    let store = crate::open_validator(&disk, &chain).unwrap().store;
+    assert_eq!(store.handle_peer_request(&PeerRequest::SnapshotHead), expected);
+}
