@@ -115,7 +115,8 @@ def check_uetr_refusals(record: Record) -> Iterator[str]:
         incoming_keys = {
             (item.instruction.creditor, item.instruction.id)
             for item in entries.values()
-            if start_times_s.get(item.instruction.key, 0) <= refusal.finished_s
+            if item.instruction.debtor != item.instruction.creditor
+            and start_times_s.get(item.instruction.key, 0) <= refusal.finished_s
         }
         if key is None or key not in incoming_keys or UUID(key[1]).hex[12] != "4":
             yield f"{refusal} names no UETR of an incoming transfer"

@@ -142,6 +142,10 @@ def mutate_refusals(record: Record) -> Iterator[tuple[Check, str, Record]]:
     refusal = ConnectorAnswer(1, 2.0, 3.0, is_read=True, absent_key=outgoing.key)
     refused = replace(record, connector_answers=[receipt], uetr_refusals=[refusal])
     yield checks.check_uetr_refusals, "no incoming transfer", refused
+    placeholder = replace(entry, instruction=replace(outgoing, creditor=0, amount=0))
+    resolution = Submission(placeholder.instruction, True, 2.0, 4.0, "expired", placeholder)
+    resolved = replace(replace_last_entry(refused, placeholder), submissions=[resolution])
+    yield checks.check_uetr_refusals, "only the retry's placeholder", resolved
     instructions = [outgoing, replace(outgoing, debtor=1, creditor=0)]
     entries = [replace(entry, instruction=item) for item in instructions]
     yield checks.check_uetr_refusals, "own transfer", replace_last_entry(refused, *entries)
