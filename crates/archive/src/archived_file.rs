@@ -79,7 +79,7 @@ impl BlockReader {
     pub fn check_failure(&self, failure: &ArchiveFailure) -> ArchiveResult<()> {
         self.check_archive()?;
         let backend = self.get_backend()?;
-        let is_readable = |key| backend.read_ranges(&(key, 0..1), &[]).is_ok();
+        let is_readable = |key| backend.probe_range(&(key, 0..1)).is_ok();
         let is_specific = matches!(failure, ArchiveFailure::Damaged { .. })
             || self.list_control_keys().into_iter().any(is_readable);
         is_specific.then_some(()).ok_or_else(|| failure.clone())

@@ -21,6 +21,10 @@ pub trait ArchiveBackend: Debug + Send + Sync {
     /// Returns the whole object `key`, for verification.
     fn read_object(&self, key: &str) -> ArchiveResult<Bytes>;
 
+    /// Returns the existing bytes of `range`. It sends a request whatever earlier reads have found,
+    /// so its failure is evidence about this object.
+    fn probe_range(&self, range: &ObjectRange) -> ArchiveResult<Bytes>;
+
     /// Returns the existing bytes of `needed`, and then of each of `optional`, which are empty after
     /// a failure. The requests overlap. It may refuse at once during an outage.
     fn read_ranges(

@@ -11,7 +11,7 @@ use std::sync::{
 
 use bytes::Bytes;
 use object_store::{
-    Error, ObjectStore, PutMode, Result, RetryConfig,
+    ClientOptions, Error, ObjectStore, PutMode, Result, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum},
     path::Path,
 };
@@ -34,7 +34,9 @@ impl Bucket {
         environment: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Self, Box<dyn std::error::Error>> {
         let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
-        let mut builder = AmazonS3Builder::new().with_retry(retry);
+        // `RemoteBackend` gives each request its own timeout.
+        let options = ClientOptions::new().with_timeout_disabled();
+        let mut builder = AmazonS3Builder::new().with_retry(retry).with_client_options(options);
         for (name, value) in environment.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
             if name.starts_with("AWS_ENDPOINT") && value.starts_with("http://") {
                 builder = builder.with_allow_http(true);

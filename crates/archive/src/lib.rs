@@ -30,6 +30,7 @@ mod environment;
 mod file_system;
 mod generations;
 mod object;
+mod object_timeout;
 mod read_ahead;
 mod read_limiter;
 mod remote;

@@ -1,8 +1,9 @@
 //! The backend of a `file://` or `s3://` URL.
 
 use std::{
+    ops::Range,
     sync::{Arc, mpsc},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -21,6 +22,7 @@ use crate::{
     bucket::Bucket,
     directory,
     environment::read_environment,
+    object_timeout::ObjectTimeout,
     read_limiter::ReadLimiter,
 };
 
@@ -28,7 +30,6 @@ use crate::{
 const BASE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A timeout grows by one second for this many bytes.
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
-const OBJECT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// An `archive_url`, or its settings, that cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -45,6 +46,8 @@ pub struct RemoteBackend {
     /// `None` only while it is dropped.
     runtime: Option<Runtime>,
     read_limiter: ReadLimiter,
+    upload_timeout: ObjectTimeout,
+    download_timeout: ObjectTimeout,
 }
 
 impl RemoteBackend {
@@ -96,8 +99,9 @@ impl RemoteBackend {
             .enable_all()
             .build()?;
         let prefix = Path::from_url_path(url.path())?;
-        let (runtime, read_limiter) = (Some(runtime), ReadLimiter::default());
-        Ok(Self { store, prefix, bucket, runtime, read_limiter })
+        let (read_limiter, upload_timeout, download_timeout) = Default::default();
+        let runtime = Some(runtime);
+        Ok(Self { store, prefix, bucket, runtime, read_limiter, upload_timeout, download_timeout })
     }
 
     fn build_path(&self, key: &str) -> Path {
@@ -130,6 +134,18 @@ impl RemoteBackend {
     }
 }
 
+async fn read_range(
+    store: Arc<dyn ObjectStore>,
+    path: Path,
+    range: Range<u64>,
+) -> Result<Bytes, Error> {
+    match store.get_range(&path, range.clone()).await {
+        // A truncated object is damage, not an outage.
+        Err(_) if store.head(&path).await?.size <= range.start => Ok(Bytes::new()),
+        result => result,
+    }
+}
+
 impl Drop for RemoteBackend {
     fn drop(&mut self) {
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
@@ -142,12 +158,17 @@ impl ArchiveBackend for RemoteBackend {
         if bucket.is_some() && self.has_object(key)? {
             return Ok(());
         }
-        self.run_request(key, OBJECT_TIMEOUT, |store, path| async move {
+        let (timeout, started_at) = (self.upload_timeout.get_timeout(), Instant::now());
+        let length_bytes = content.len();
+        let result = self.run_request(key, timeout, |store, path| async move {
             match bucket {
                 Some(bucket) => bucket.create_object(path, content).await,
                 None => directory::create_file(store, path, content).await,
             }
-        })
+        });
+        let length_bytes = result.is_ok().then_some(length_bytes);
+        self.upload_timeout.record_request(timeout, started_at.elapsed(), length_bytes);
+        result
     }
 
     fn has_object(&self, key: &str) -> ArchiveResult<bool> {
@@ -162,9 +183,17 @@ impl ArchiveBackend for RemoteBackend {
     }
 
     fn read_object(&self, key: &str) -> ArchiveResult<Bytes> {
-        self.run_request(key, OBJECT_TIMEOUT, |store, path| async move {
+        let (timeout, started_at) = (self.download_timeout.get_timeout(), Instant::now());
+        let result = self.run_request(key, timeout, |store, path| async move {
             store.get(&path).await?.bytes().await
-        })
+        });
+        let length_bytes = result.as_ref().ok().map(Bytes::len);
+        self.download_timeout.record_request(timeout, started_at.elapsed(), length_bytes);
+        result
+    }
+
+    fn probe_range(&self, (key, range): &ObjectRange) -> ArchiveResult<Bytes> {
+        self.run_request(key, BASE_TIMEOUT, |store, path| read_range(store, path, range.clone()))
     }
 
     fn read_ranges(
@@ -183,13 +212,7 @@ impl ArchiveBackend for RemoteBackend {
         };
         let (optional, range) = (join_all(optional.iter().map(read_optional)), needed.1.clone());
         let read_ranges = |store: Arc<dyn ObjectStore>, path| async move {
-            let read_needed = async {
-                match store.get_range(&path, range.clone()).await {
-                    // A truncated object is damage, not an outage.
-                    Err(_) if store.head(&path).await?.size <= range.start => Ok(Bytes::new()),
-                    result => result,
-                }
-            };
+            let read_needed = read_range(store, path, range);
             let (first, others) = tokio::try_join!(read_needed, async { Ok(optional.await) })?;
             Ok([first].into_iter().chain(others).collect())
         };

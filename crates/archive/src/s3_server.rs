@@ -29,8 +29,10 @@ pub enum ServerFault {
     Hang,
     /// Refuses every write.
     FullBucket,
-    /// Delays every write.
-    SlowWrite,
+    /// Delays every write by this time.
+    SlowWrite(Duration),
+    /// Refuses to download an object whose key has this suffix, as for an offline storage class.
+    OfflineObject(&'static str),
     /// Confirms every write, and keeps only half of the object.
     PartialWrite,
     /// Refuses a write without a checksum, like a bucket with Object Lock.
@@ -131,8 +133,11 @@ impl Handler {
                 return refuse_request(501, "NotImplemented");
             }
             Some(ServerFault::Latency(delay)) => tokio::time::sleep(delay).await,
-            Some(ServerFault::SlowWrite) if is_write => {
-                tokio::time::sleep(Duration::from_secs(4)).await
+            Some(ServerFault::SlowWrite(delay)) if is_write => tokio::time::sleep(delay).await,
+            Some(ServerFault::OfflineObject(suffix))
+                if request.method() == Method::GET && request.uri().path().ends_with(suffix) =>
+            {
+                return refuse_request(403, "InvalidObjectState");
             }
             _ => {}
         }

@@ -270,8 +270,8 @@ impl Scanner {
             return objects.verify_part(part, &backend.read_object(&objects.get_key(part))?);
         }
         let read_length = |index| -> ArchiveResult<u64> {
-            let bytes = backend.read_ranges(&objects.locate_blocks(&(index..index + 1)), &[])?;
-            Ok(objects.decode_blocks(index..index + 1, &bytes[0])?[0].file_length)
+            let bytes = backend.probe_range(&objects.locate_blocks(&(index..index + 1)))?;
+            Ok(objects.decode_blocks(index..index + 1, &bytes)?[0].file_length)
         };
         let file_length = read_length(part * PART_BYTES / BLOCK_BYTES)?;
         list_blocks(part, file_length).skip(1).last().map_or(Ok(file_length), read_length)

@@ -85,6 +85,10 @@ impl ArchiveBackend for MemoryBackend {
         self.find_object(key).ok_or_else(|| create_damage_error(key, "it does not exist"))
     }
 
+    fn probe_range(&self, range: &ObjectRange) -> ArchiveResult<Bytes> {
+        Ok(self.read_ranges(range, &[])?.remove(0))
+    }
+
     fn read_ranges(
         &self,
         needed: &ObjectRange,

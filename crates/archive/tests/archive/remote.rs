@@ -9,7 +9,7 @@ use std::{
 };
 
 use pelham_archive::{
-    ArchiveBackend, ArchiveOwner, ArchivedFileSystem, Archiver, RemoteBackend,
+    ArchiveBackend, ArchiveOwner, ArchivedFileSystem, Archiver, RemoteBackend, Scanner,
     s3_server::{S3Server, SECRET_KEY, ServerFault},
 };
 use pelham_execution::{
@@ -111,10 +111,41 @@ fn failed_writes_to_a_bucket_remove_nothing() {
         }
         assert!(process.has_local_file("log.00000001.segment"), "{fault:?}");
     }
-    *server.fault.lock() = Some(ServerFault::SlowWrite);
+    *server.fault.lock() = Some(ServerFault::SlowWrite(Duration::from_secs(4)));
     assert!(process.archiver.move_segment(&process.validator.store).unwrap());
     assert!(!process.has_local_file("log.00000001.segment"));
     process.check_heights(1..=150).unwrap();
+}
+
+#[test]
+fn upload_that_takes_longer_than_the_first_timeout_finishes() {
+    let server = S3Server::start();
+    let backend = server.connect_client(SECRET_KEY);
+    *server.fault.lock() = Some(ServerFault::SlowWrite(Duration::from_secs(31)));
+    assert!((0..3).any(|_| backend.create_object("key", "data".into()).is_ok()));
+    assert_eq!(backend.read_object("key").unwrap(), "data");
+}
+
+#[test]
+fn scan_finds_an_offline_object_and_a_later_deleted_one() {
+    let (server, disk) = (S3Server::start(), MemoryFileSystem::new(1));
+    let mut process = Process::open(&disk, server.connect_client(SECRET_KEY)).unwrap();
+    process.execute_to(200).unwrap();
+    process.move_segments().unwrap();
+    let objects = list_objects(&server.get_object_directory());
+    let path = objects.iter().find(|path| path.ends_with("log.00000003.segment.part0000"));
+    fs::remove_file(path.unwrap()).unwrap();
+    let store = &process.validator.store;
+    let mut scanner = Scanner::new(process.file_system.clone(), store.clone());
+
+    // A refusal of every download is an outage.
+    *server.fault.lock() = Some(ServerFault::OfflineObject(""));
+    (0..3).for_each(|_| assert_unavailable(scanner.run_step()));
+    assert_eq!(store.archive.count_lost_segments(), 0);
+
+    *server.fault.lock() = Some(ServerFault::OfflineObject("/log.00000001.segment.part0000"));
+    (0..2 * objects.len()).for_each(|_| drop(scanner.run_step()));
+    assert_eq!(store.archive.count_lost_segments(), 2);
 }
 
 #[test]
