@@ -9,7 +9,7 @@ That gave up every balance. Before 6075fe81 the restart applied, and settlement 
 
 **Test.** `network_restart_continues_from_a_snapshot_if_lost_history_is_accepted` follows the procedure with two surviving disks of six, up to a new transfer. With the option, the script settles a new transfer.
 
-**Still open.** A member's payment stays `unknown` if block 1 is lost, and it has no upgrade marker. No validator sealed a batch, so the validators were suspected first.
+**Still open** on [networks of earlier releases](payments-needed-block-1.md). A member's payment stays `unknown` if block 1 is lost, and it has no upgrade marker. No validator sealed a batch, so the validators were suspected first.
 But the command sends nothing: `needs_upgrade` reads block 1 to rule out payments of 0.1.0. With the marker, which 1,024 transfers in one process write, the same cluster settles.
 `known_issue_new_transfer_does_not_settle_after_lost_history` shows it. With one surviving disk of six, [no peer offered a snapshot](survivor-offers-no-snapshot.md).
 

@@ -10,7 +10,9 @@ use pelham_cluster::Signal;
 use pelham_runtime::get_mirror_path;
 use pelham_types::ValidatorIndex;
 use serde_json::Value;
-use support::{CommandResult, TIMEOUT, TestCluster, copy_directory, wait_until};
+use support::{
+    CommandResult, TIMEOUT, TestCluster, copy_directory, golden::start_upgraded_cluster, wait_until,
+};
 
 /// Settles a transfer of 1.00, and saves its receipt as `ID.json`.
 fn settle_transfer(test: &TestCluster, id: &str) -> Value {
@@ -478,14 +480,33 @@ fn load_snapshots(mut test: TestCluster) -> TestCluster {
 
 #[test]
 fn network_restart_continues_from_a_snapshot_if_lost_history_is_accepted() {
-    let test = TestCluster::start();
-    // After 1,024 transfers in one process, the member's payments no longer read block 1.
+    let test = start_upgraded_cluster();
+    test.run_as(2, "migrate").expect_exit(0);
+    test.run_as(3, "register UETR").expect_exit(0);
+    // After either command, or 1,024 transfers in one process, a member's payments no longer read block 1.
     let rows = String::from_iter((0..1024).map(|index| format!("row-{index},1,1,EUR\n")));
     fs::write(test.get_path("rows.csv"), format!("id,creditor,amount,currency\n{rows}")).unwrap();
     test.run_as(0, "submit rows.csv").expect_exit(0);
     let test = restart_from_snapshot(test);
     test.run_as(0, "balance").expect_exit(0);
     settle_transfer(&test, "after");
+    for member in [2, 3] {
+        test.run_as(member, "transfer --to 1 --amount 1 --currency EUR --timeout 80")
+            .expect_exit(0);
+    }
+}
+
+#[test]
+fn payments_of_a_network_without_old_releases_settle_after_lost_history() {
+    let test = restart_from_snapshot(TestCluster::start());
+    settle_transfer(&test, "after");
+    let message = include_str!("../../../examples/messages/pacs008.xml");
+    for (name, content) in
+        [("rows.csv", "id,creditor,amount,currency\nrow-1,1,1,EUR\n"), ("message.xml", message)]
+    {
+        fs::write(test.get_path(name), content).unwrap();
+        test.run_as(0, &format!("submit {name} --timeout 80")).expect_exit(0);
+    }
 }
 
 #[test]
@@ -529,6 +550,6 @@ fn network_restart_continues_from_the_snapshot_of_one_surviving_disk() {
 #[should_panic(expected = "the new transfer has not settled")]
 fn known_issue_new_transfer_does_not_settle_after_lost_history() {
     let transfer = "transfer --to 1 --amount 1 --currency EUR --id after --timeout 5";
-    let exit_code = restart_from_snapshot(TestCluster::start()).run_as(0, transfer).exit_code;
+    let exit_code = restart_from_snapshot(start_upgraded_cluster()).run_as(0, transfer).exit_code;
     assert_eq!(exit_code, Some(0), "the new transfer has not settled");
 }

@@ -268,7 +268,7 @@ impl Registry {
 }
 
 /// Returns the member's summaries. It reads no entry.
-async fn list_summaries(ledger: &Ledger<'_>) -> Result<Vec<Summary>, Unavailable> {
+pub(super) async fn list_summaries(ledger: &Ledger<'_>) -> Result<Vec<Summary>, Unavailable> {
     let mut reads = Vec::new();
     for type_name in CREDIT_TRANSFER_TYPES {
         for (element, _) in ELEMENT_CODES {

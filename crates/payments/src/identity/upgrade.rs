@@ -6,9 +6,9 @@
 //! Other networks need none, but it also bounds the scan in `history`, so a busy member writes one.
 //! The ids of the markers are stored formats. See `journal/first-release-references.md`.
 
-use std::{ops::ControlFlow, pin::pin, sync::atomic::Ordering, time::Duration};
+use std::{ops::ControlFlow, sync::atomic::Ordering, time::Duration};
 
-use futures_util::future::{Either, select, try_join_all};
+use futures_util::future::{try_join_all, try_join3};
 use pelham_client::CertifiedEntry;
 use pelham_iso20022::derive_custom_id;
 use pelham_types::{BATCH_WINDOW_ROUNDS, Height, OPERATOR, TransferId};
@@ -17,6 +17,8 @@ use tokio::time::sleep;
 use super::{
     Identity, Record,
     history::list_messages,
+    migration::derive_start_id,
+    registry::list_summaries,
     scan::{ScanEnd, scan_entries},
 };
 use crate::ledger::{Ledger, Unavailable};
@@ -71,13 +73,21 @@ async fn upgrade_member(ledger: &Ledger<'_>) -> Result<(), Unavailable> {
     Ok(())
 }
 
-/// Returns whether release 0.1.0 made block 1, and the member has no marker. Either read can decide.
+/// Returns whether release 0.1.0 made block 1, and no process has finished the member's upgrade.
+/// Block 1 may be lost, so it is read only if neither the genesis nor the presence of an id decides.
 async fn needs_upgrade(ledger: &Ledger<'_>) -> Result<bool, Unavailable> {
-    let lacks_marker = pin!(async { Ok(!ledger.wait_for_presence(derive_upgrade_id()).await?) });
-    match select(lacks_marker, pin!(ledger.is_first_release_block(1))).await {
-        Either::Left((first, second)) => Ok(first? && second.await?),
-        Either::Right((first, second)) => Ok(first? && second.await?),
+    if ledger.get_client().get_network().genesis.excludes_old_releases {
+        return Ok(false);
     }
+    // A migration's start marker and a summary are written only after `finish_upgrade`.
+    let [upgrade, migration] =
+        [derive_upgrade_id(), derive_start_id()].map(|id| ledger.wait_for_presence(id));
+    let (has_marker, has_migration, summaries) =
+        try_join3(upgrade, migration, list_summaries(ledger)).await?;
+    Ok(!has_marker
+        && !has_migration
+        && summaries.is_empty()
+        && ledger.is_first_release_block(1).await?)
 }
 
 async fn record_messages(
