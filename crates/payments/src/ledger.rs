@@ -54,6 +54,8 @@ pub(crate) struct Ledger<'a> {
     resolution_permits: Semaphore,
     content_queue: ContentQueue,
     block_ids: parking_lot::Mutex<HashMap<Height, Arc<OnceCell<BlockIds>>>>,
+    /// Each is set once the marker with that id has an entry.
+    markers: parking_lot::Mutex<HashMap<TransferId, Arc<OnceCell<()>>>>,
     created_at: Instant,
     /// The newest header that was read for its time. It is locked during such a read.
     time_header: Mutex<Option<Header>>,
@@ -63,7 +65,7 @@ impl<'a> Ledger<'a> {
     pub fn new(submission: &'a Submission) -> Self {
         let read_permits = Semaphore::new(MAX_PENDING_LOOKUPS as usize);
         let (client, created_at) = (submission.get_client(), Instant::now());
-        let (content_queue, block_ids, time_header) = Default::default();
+        let (content_queue, block_ids, markers, time_header) = Default::default();
         Self {
             submission,
             client,
@@ -71,6 +73,7 @@ impl<'a> Ledger<'a> {
             resolution_permits: Semaphore::new(MAX_CONCURRENT_RESOLUTIONS),
             content_queue,
             block_ids,
+            markers,
             created_at,
             time_header,
         }
@@ -149,6 +152,19 @@ impl<'a> Ledger<'a> {
     /// Returns an instruction that moves no money, and whose presence under `id` is all it states.
     pub fn build_marker(&self, id: TransferId) -> Transfer {
         Transfer::new(OPERATOR, self.get_configuration().currencies[0].code, 0).with_id(id)
+    }
+
+    /// Commits a marker under `id` unless that has an entry. Concurrent callers share one write, and
+    /// an existing entry is not read, so this needs no archive.
+    pub async fn ensure_marker(&self, id: TransferId) -> Result<(), Unavailable> {
+        let cell = Arc::clone(self.markers.lock().entry(id).or_default());
+        let write = || async {
+            if !self.wait_for_presence(id).await? {
+                self.write_once(self.build_marker(id)).await?;
+            }
+            Ok(())
+        };
+        Box::pin(cell.get_or_try_init(write)).await.copied()
     }
 
     /// Submits a marker that only saves later processes work, and does not wait for its entry.

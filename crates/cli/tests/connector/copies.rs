@@ -12,7 +12,7 @@ use crate::{
     list_texts,
     messages::{assert_payment_count, build_message, combine_messages, post_message},
     process::TestConnector,
-    support::TestCluster,
+    support::{TestCluster, golden::start_upgraded_cluster},
 };
 
 pub const EUR: CurrencyCode = CurrencyCode(*b"EUR");
@@ -365,22 +365,50 @@ fn a_status_request_is_pending_if_returns_of_several_payments_have_its_names() {
     }
 }
 
+/// Sends `message` as the first return of member 0's `payment_id`, without any index entry or marker.
+fn send_unindexed_return(cluster: &TestCluster, payment_id: TransferId, message: &str) {
+    write_files(cluster, &[("payload", message)]);
+    let values = "--to 0 --amount 120 --currency EUR --payload payload";
+    cluster.run_as(1, &format!("transfer --id pacs.004/0/{payment_id}/1 {values}")).expect_exit(0);
+}
+
+/// Returns a pacs.028 about a return to member 0. `items` starts with the value of `OrgnlMsgId`.
+fn build_return_query(items: &str) -> String {
+    name_original(PACS028, &format!("pacs.004={items} InstdAgt=BKAAZZ00"))
+}
+
 #[test]
-fn known_issue_a_status_request_misses_a_return_of_0_3_that_reused_a_return_id() {
-    let cluster = TestCluster::start();
+fn a_status_request_misses_no_return_of_0_3_that_reused_a_return_id() {
+    let cluster = start_upgraded_cluster();
     let creditor = TestConnector::start(&cluster, 1, "");
-    let [(first, _), (second, id)] = ["INV-1", "INV-2"].map(|reference| {
+    let [first, second, third] = ["INV-1", "INV-2", "INV-3"].map(|reference| {
         let arguments = format!("transfer --id {reference} --to 1 --amount 120 --currency EUR");
         cluster.run_as(0, &arguments).expect_exit(0);
-        (name_original(PACS004, &format!("TxId={reference}")), derive_transfer_id(reference))
+        name_original(PACS004, &format!("TxId={reference}"))
     });
-    assert_statuses(&creditor, [(first, "ACSC")]);
-    // That release wrote nothing else for a return whose names were in use.
-    write_files(&cluster, &[("payload", &second)]);
-    let values = "--to 0 --amount 120 --currency EUR --payload payload";
-    cluster.run_as(1, &format!("transfer --id pacs.004/0/{id}/1 {values}")).expect_exit(0);
-    let query = name_original(PACS028, "pacs.004=NOTPROVIDED TxId=RETURN-1 InstdAgt=BKAAZZ00");
-    assert_statuses(&creditor, [(query.clone(), "ACSC"), (second, "ACSC"), (query, "PDNG")]);
+    // Release 0.3.0 wrote nothing else for a return whose names were in use, and 0.2.0 for none.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = cluster.cluster.create_client(AccountId(1)).unwrap();
+        for (reference, message) in [("INV-2", second), ("INV-3", third.replace("RETURN-1", "R-3"))]
+        {
+            let reference = format!("pacs.004/0/{}/1", derive_transfer_id(reference));
+            let transfer = Transfer::new(AccountId(0), EUR, 12_000).with_reference(&reference);
+            let result = client.transfer(transfer.with_payload(message)).await;
+            assert!(matches!(result, Ok(TransferResult::Certified(_))));
+        }
+    });
+    let query = build_return_query("NOTPROVIDED TxId=RETURN-1");
+    let by_payment = build_return_query("NOTPROVIDED InstrId=RETURN-1 TxId=INV-2");
+    assert_statuses(&creditor, [(first, "ACSC"), (query.clone(), "PDNG"), (by_payment, "ACSC")]);
+    cluster.run_as(1, "migrate").expect_exit(0);
+    assert_statuses(
+        &creditor,
+        [
+            (query, "PDNG"),
+            (build_return_query("EXAMPLE-0004 TxId=RETURN-1"), "PDNG"),
+            (build_return_query("NOTPROVIDED TxId=R-3"), "ACSC"),
+        ],
+    );
 }
 
 #[test]
@@ -409,7 +437,7 @@ fn a_status_request_needs_the_uetr_if_returns_of_messages_share_a_return_id() {
 }
 
 #[test]
-fn a_return_of_0_3_keeps_its_status_until_another_has_both_of_its_names() {
+fn a_return_without_a_pair_entry_keeps_its_status_until_another_has_both_of_its_names() {
     let cluster = TestCluster::start();
     let build_named_return = |index: u32, message_id, id| {
         let arguments = format!("transfer --id INV-{index} --to 1 --amount 120 --currency EUR");
@@ -444,13 +472,81 @@ fn a_return_of_0_3_keeps_its_status_until_another_has_both_of_its_names() {
 }
 
 #[test]
-fn known_issue_a_status_request_without_the_uetr_misses_a_return_by_uetr() {
+fn a_status_request_without_the_uetr_misses_no_return_by_uetr() {
+    for is_message in [true, false] {
+        let cluster = TestCluster::start();
+        let creditor = TestConnector::start(&cluster, 1, "");
+        cluster.run_as(0, "transfer --id INV-1 --to 1 --amount 120 --currency EUR").expect_exit(0);
+        assert_statuses(&creditor, [(name_original(PACS004, "TxId=INV-1"), "ACSC")]);
+        if is_message {
+            assert_statuses(&TestConnector::start(&cluster, 0, ""), [(PACS008.into(), "ACSC")]);
+            send_unindexed_return(&cluster, UETR.parse().unwrap(), PACS004);
+        } else {
+            send_transfer(
+                &cluster,
+                Transfer::new(AccountId(1), EUR, 12_000).with_id(UETR.parse().unwrap()),
+            );
+            assert_statuses(&creditor, [(name_original(PACS004, &format!("UETR={UETR}")), "ACSC")]);
+        }
+        assert_statuses(
+            &creditor,
+            [
+                (build_return_query("NOTPROVIDED TxId=RETURN-1"), "PDNG"),
+                (build_return_query("EXAMPLE-0004 TxId=RETURN-1"), "PDNG"),
+                (build_return_query("NOTPROVIDED InstrId=RETURN-1 TxId=INV-1"), "ACSC"),
+                (build_return_query(&format!("NOTPROVIDED TxId=RETURN-1 UETR={UETR}")), "ACSC"),
+            ],
+        );
+    }
+}
+
+#[test]
+fn a_status_request_is_pending_if_two_returned_payments_have_its_transaction_id() {
     let cluster = TestCluster::start();
-    assert_statuses(&TestConnector::start(&cluster, 0, ""), [(PACS008.into(), "ACSC")]);
-    cluster.run_as(0, "transfer --id INV-1 --to 1 --amount 120 --currency EUR").expect_exit(0);
-    let query = name_original(PACS028, "pacs.004=NOTPROVIDED TxId=RETURN-1 InstdAgt=BKAAZZ00");
+    cluster.run_as(0, "transfer --id TX-1 --to 1 --amount 120 --currency EUR").expect_exit(0);
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    assert_statuses(&debtor, [(build_message(1, "TxId UETR"), "ACSC")]);
     assert_statuses(
-        &TestConnector::start(&cluster, 1, ""),
-        [(name_original(PACS004, "TxId=INV-1"), "ACSC"), (PACS004.into(), "ACSC"), (query, "ACSC")],
+        &creditor,
+        [
+            (name_original(PACS004, "TxId=TX-1 Amount=120"), "ACSC"),
+            (name_original(PACS004, &format!("TxId=TX-1 UETR=00000001{}", &UETR[8..])), "ACSC"),
+            (build_return_query("EXAMPLE-0004 TxId=TX-1"), "PDNG"),
+        ],
+    );
+}
+
+#[test]
+fn a_status_request_is_pending_if_only_one_return_states_a_shared_end_to_end_id() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    let build_payment = |index| build_message(index, "TxId").replace("ORDER-2", "ORDER-1");
+    assert_statuses(&debtor, [1, 2].map(|index| (build_payment(index), "ACSC")));
+    assert_statuses(
+        &creditor,
+        [
+            (name_original(PACS004, "EndToEndId=ORDER-1 TxId=TX-1"), "ACSC"),
+            (name_original(PACS004, "TxId=TX-2"), "ACSC"),
+            (build_return_query("EXAMPLE-0004 EndToEndId=ORDER-1"), "PDNG"),
+        ],
+    );
+}
+
+/// See `journal/incomplete-return-index.md`.
+#[test]
+#[should_panic(expected = "the request got the status of one of two returns")]
+fn known_issue_a_status_request_misses_a_return_by_uetr_of_0_4_if_uetr_is_not_registered() {
+    let (cluster, payment_id) = (TestCluster::start(), UETR.parse().unwrap());
+    let creditor = TestConnector::start(&cluster, 1, "");
+    for id in [payment_id, derive_transfer_id("INV-1")] {
+        send_transfer(&cluster, Transfer::new(AccountId(1), EUR, 12_000).with_id(id));
+    }
+    send_unindexed_return(&cluster, payment_id, &name_original(PACS004, &format!("UETR={UETR}")));
+    assert_statuses(&creditor, [(name_original(PACS004, "TxId=INV-1"), "ACSC")]);
+    let report = post_message(&creditor, &build_return_query("NOTPROVIDED TxId=RETURN-1"));
+    assert_eq!(
+        list_texts(&report, "TxSts"),
+        ["PDNG"],
+        "the request got the status of one of two returns"
     );
 }

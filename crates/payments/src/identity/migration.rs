@@ -25,6 +25,7 @@ use super::{
 use crate::{
     Settler,
     ledger::{Ledger, Unavailable},
+    message::index_released_return,
     payment_file::UnlistedSpellings,
 };
 
@@ -37,10 +38,25 @@ pub(crate) enum Migration {
     References,
     /// The content ids, for which 0.3.0 also counted the transactions with other values.
     Contents,
+    /// The index entries of the returns of 0.2.0, and the markers of the names that 0.3.0 shared.
+    Returns,
 }
 
 impl Migration {
-    pub(super) const COUNT: usize = 3;
+    pub(super) const COUNT: usize = 4;
+
+    fn get_name(self) -> &'static str {
+        ["spellings", "references", "contents", "returns"][self as usize]
+    }
+
+    fn derive_marker_id(self) -> TransferId {
+        derive_custom_id("pelham/migration", &self.get_name())
+    }
+
+    /// Returns whether the records exist, without writing them.
+    pub async fn has_records(self, ledger: &Ledger<'_>) -> Result<bool, Unavailable> {
+        Ok(self.is_finished(ledger) || ledger.wait_for_presence(self.derive_marker_id()).await?)
+    }
 
     /// Returns whether this process knows that the records exist.
     pub fn is_finished(self, ledger: &Ledger<'_>) -> bool {
@@ -59,9 +75,8 @@ impl Migration {
     }
 
     async fn scan_history(self, ledger: &Ledger<'_>) -> Result<(), Unavailable> {
-        let name = ["spellings", "references", "contents"][self as usize];
-        let marker_id = derive_custom_id("pelham/migration", &name);
-        if ledger.wait_for_presence(marker_id).await? {
+        let (name, marker_id) = (self.get_name(), self.derive_marker_id());
+        if self.has_records(ledger).await? {
             return Ok(());
         }
         finish_upgrade(ledger).await?;
@@ -82,6 +97,7 @@ impl Migration {
             Self::Spellings => record_spellings(ledger, &entries).await?,
             Self::References => record_references(ledger, read_messages().await?).await?,
             Self::Contents => record_contents(ledger, read_messages().await?).await?,
+            Self::Returns => record_returns(ledger, &entries).await?,
         }
         Ok(ControlFlow::Continue(()))
     }
@@ -100,7 +116,7 @@ impl Settler {
             if matches!(elements[..], [first, second] if first != second) {
                 Migration::Contents.finish_migration(ledger).await?;
             }
-            Ok(())
+            Migration::Returns.finish_migration(ledger).await
         })
         .await
     }
@@ -149,6 +165,19 @@ async fn record_spellings(
         };
         spellings.write_records(ledger, id).await
     });
+    try_join_all(Vec::from_iter(writes)).await.map(drop)
+}
+
+async fn record_returns(
+    ledger: &Ledger<'_>,
+    entries: &[CertifiedEntry],
+) -> Result<(), Unavailable> {
+    let may_be_return = |entry: &&CertifiedEntry| {
+        let instruction = entry.get_entry().instruction;
+        instruction.id.get_version() == Some(uuid::Version::Sha1)
+            && instruction.payload_length >= MIN_MESSAGE_BYTES
+    };
+    let writes = entries.iter().filter(may_be_return).map(|x| index_released_return(ledger, x));
     try_join_all(Vec::from_iter(writes)).await.map(drop)
 }
 

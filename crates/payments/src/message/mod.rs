@@ -28,12 +28,15 @@ use pelham_iso20022::{
 };
 use pelham_types::{AccountId, Configuration, TransferId};
 
-pub(crate) use self::returns::{MAX_RETURN_COUNT, iter_return_references};
 use self::{
     notice::PreparedNotice,
     prepare::{prepare_transactions, reject_repeat},
     status_query::PreparedQuery,
     transaction::PreparedTransaction,
+};
+pub(crate) use self::{
+    return_index::index_released_return,
+    returns::{MAX_RETURN_COUNT, iter_return_references},
 };
 use crate::{
     OutcomeCounts, PaymentTotals, Submission,

@@ -2,19 +2,26 @@
 //!
 //! A return's transfer id follows from the payment's. A status request about the return has its
 //! `RtrId` in `OrgnlTxId`, so it cannot name a payment that `TxId` identifies. An index entry holds the
-//! first payment of its name, and the return of any other payment marks that name as *shared*. The ids
-//! and the payload of the entries are stored formats.
+//! first payment of its name, and the return of any other payment marks that name as *shared*. A return
+//! that states the `UETR` that is its payment's id has no entries, and marks the debtor as *unindexed*.
+//! The ids and the payload of the entries are stored formats.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::{try_join, try_join_all};
-use pelham_client::Transfer;
+use pelham_client::{CertifiedEntry, Transfer};
 use pelham_iso20022::{
-    BankReferences, IdElement, OriginalPayment, References, Transaction, derive_custom_id,
+    BankReferences, IdElement, OriginalPayment, References, Transaction, camt053::Booking,
+    derive_custom_id,
 };
 use pelham_types::{AccountId, Entry, OPERATOR, TransferId};
 
-use crate::ledger::{Ledger, Unavailable, encode_value};
+use super::original::is_own_payment;
+use crate::{
+    booking::build_booking,
+    identity::Migration,
+    ledger::{Ledger, Unavailable, encode_value},
+};
 
 /// The first byte of an index entry's payload.
 const FORMAT_VERSION: u8 = 3;
@@ -24,36 +31,103 @@ const FORMAT_VERSION: u8 = 3;
 pub(super) struct IndexedPayments {
     /// The first payment of each name.
     pub ids: Vec<TransferId>,
-    /// The payments of the names that are not shared.
-    unshared_ids: Vec<TransferId>,
+    /// The payment of each name that is not shared, by the id of its index entry.
+    unshared_ids: BTreeMap<TransferId, TransferId>,
     pub has_shared_name: bool,
     has_shared_pair: bool,
 }
 
 impl IndexedPayments {
-    /// Returns whether no return of a payment outside `ids` can match `subject`, as `found` does.
-    pub fn is_complete(&self, subject: &OriginalPayment, found: &BankReferences) -> bool {
-        let References { transaction_id, instruction_id, uetr, .. } = &subject.references;
-        let states_pair = subject.message_id.is_some()
-            && found.return_id.is_some()
-            && [transaction_id, instruction_id].contains(&&found.return_id);
+    /// Returns whether no indexed return of another payment by `debtor` can match `subject`, as `found` does.
+    pub fn is_complete(
+        &self,
+        debtor: AccountId,
+        subject: &OriginalPayment,
+        found: &BankReferences,
+    ) -> bool {
+        let References { transaction_id, instruction_id, .. } = &subject.references;
+        // Any other value is a reference of the payment, which another return may omit.
+        let states_return_id = [transaction_id, instruction_id].contains(&&found.return_id);
+        let names = References {
+            transaction_id: found.return_id.clone().filter(|_| states_return_id),
+            instruction_id: None,
+            ..subject.references.clone()
+        };
+        let (name_ids, pair_ids) = derive_index_ids(debtor, &names, subject.message_id.as_deref());
         let payment_id = found.original_id.as_ref().and_then(|text| text.parse().ok());
-        uetr.is_some()
-            || payment_id.is_some_and(|id| self.unshared_ids.contains(&id))
+        name_ids.iter().filter_map(|id| self.unshared_ids.get(id)).any(|id| Some(*id) == payment_id)
             // Release 0.3.0 wrote no entry for a pair.
-            || (states_pair && !self.has_shared_pair)
+            || (!pair_ids.is_empty() && !self.has_shared_pair)
     }
 }
 
-/// Commits the index entries of `transaction`, unless it names the returned entry by its `UETR`.
+/// Returns the `AddtlInf` of a status request if the index may lack a return to `debtor`.
+pub(super) async fn find_index_gap(
+    ledger: &Ledger<'_>,
+    debtor: AccountId,
+) -> Result<Option<&'static str>, Unavailable> {
+    // Release 0.4.0 marked no debtor as unindexed, so the registration of `UETR` counts as that marker.
+    if ledger.get_registry().list_elements(ledger, debtor, None).await?.contains(&IdElement::Uetr)
+        || ledger.wait_for_presence(derive_unindexed_id(debtor)).await?
+    {
+        return Ok(Some(
+            "the return of a payment with a UETR may match too; state the payment's OrgnlUETR or \
+             OrgnlTxId, or the ClrSysRef",
+        ));
+    }
+    Ok((!Migration::Returns.has_records(ledger).await?).then_some(
+        "a return of a release before 0.4.0 may match too; run `pelham migrate`, or state the \
+         payment's OrgnlUETR or OrgnlTxId, or the ClrSysRef",
+    ))
+}
+
+/// Commits the index entries or the marker of `transaction`, which returns `payment`.
 pub(super) async fn index_return(
     ledger: &Ledger<'_>,
     transaction: &Transaction,
-    Entry { debtor, instruction, .. }: Entry,
+    payment: &Booking,
 ) -> Result<(), Unavailable> {
-    let references = &transaction.references;
+    write_entries(ledger, transaction.references.clone(), transaction.get_message_id(), payment)
+        .await
+}
+
+/// Like [`index_return`] for the member's `entry` of an earlier release, if that is a return.
+pub(crate) async fn index_released_return(
+    ledger: &Ledger<'_>,
+    entry: &CertifiedEntry,
+) -> Result<(), Unavailable> {
+    let debtor = entry.get_entry().instruction.creditor;
+    let Some(Booking { references, .. }) = ledger.fetch_booking(entry).await? else {
+        return ledger.ensure_marker(derive_unindexed_id(debtor)).await;
+    };
+    if let Some(id) = references.original_id.as_ref().and_then(|text| text.parse().ok())
+        && let Some(payment) = ledger.find_debtor_entry(debtor, id, 0).await?
+        && is_own_payment(ledger, &payment)
+    {
+        let booking = ledger.fetch_booking(&payment).await?;
+        let booking = booking.unwrap_or_else(|| build_booking(&payment, None));
+        let names = References {
+            transaction_id: references.return_id.clone(),
+            ..references.to_references()
+        };
+        write_entries(ledger, names, references.message_id.as_deref(), &booking).await?;
+    }
+    Ok(())
+}
+
+async fn write_entries(
+    ledger: &Ledger<'_>,
+    mut references: References,
+    message_id: Option<&str>,
+    payment: &Booking,
+) -> Result<(), Unavailable> {
+    let Entry { debtor, instruction, .. } = payment.entry;
     if references.derive_id(IdElement::Uetr) == Some(instruction.id) {
-        return Ok(());
+        return ledger.ensure_marker(derive_unindexed_id(debtor)).await;
+    }
+    // A status request may state the payment's `EndToEndId` although the return omits it.
+    if references.end_to_end_id.is_none() {
+        references.end_to_end_id.clone_from(&payment.references.end_to_end_id);
     }
     let transfer = Transfer::new(OPERATOR, instruction.currency, 0)
         .with_payload(encode_value(FORMAT_VERSION, &instruction.id));
@@ -68,7 +142,7 @@ pub(super) async fn index_return(
             Ok(())
         }
     };
-    let (mut ids, pair_ids) = derive_index_ids(debtor, references, transaction.get_message_id());
+    let (mut ids, pair_ids) = derive_index_ids(debtor, &references, message_id);
     ids.extend(pair_ids);
     try_join_all(ids.into_iter().map(write_entry)).await.map(drop)
 }
@@ -91,7 +165,7 @@ pub(super) async fn find_returned_ids(
         let Some(entry) = entry else { continue };
         let id = ledger.fetch_value::<TransferId>(&entry, FORMAT_VERSION).await?;
         payments.ids.extend(id);
-        payments.unshared_ids.extend(id.filter(|_| marker.is_none()));
+        payments.unshared_ids.extend(id.filter(|_| marker.is_none()).map(|id| (*index_id, id)));
     }
     Ok(payments)
 }
@@ -115,4 +189,8 @@ fn derive_index_ids(
 
 fn derive_shared_id(index_id: TransferId) -> TransferId {
     derive_custom_id("pelham/return/index/shared", &index_id)
+}
+
+fn derive_unindexed_id(debtor: AccountId) -> TransferId {
+    derive_custom_id("pelham/return/unindexed", &debtor)
 }

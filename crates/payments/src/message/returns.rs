@@ -91,7 +91,7 @@ impl PreparedTransaction {
                     ..transfer
                 });
                 return self
-                    .take_return_number(ledger, payment, transfer, original.entry, final_height)
+                    .take_return_number(ledger, payment, transfer, &original, final_height)
                     .await;
             }
             Err(rejection) => rejection,
@@ -166,9 +166,10 @@ impl PreparedTransaction {
         ledger: &Ledger<'_>,
         payment: Payment,
         transfer: Option<Transfer>,
-        original: Entry,
+        returned: &Booking,
         final_height: Option<Height>,
     ) -> Result<TransactionStatus, Unavailable> {
+        let original = returned.entry;
         let reject = |rejection| Ok(self.reject_return(rejection));
         let (mut ambiguity, mut has_unreadable_return) = (None, false);
         let mut remaining_amount = original.instruction.amount;
@@ -178,7 +179,7 @@ impl PreparedTransaction {
             let holder = match transfer.clone().filter(|_| is_allowed) {
                 Some(transfer) => {
                     let settlement = ledger.settle_transfer(transfer.with_reference(&reference));
-                    match join(settlement, index_return(ledger, &self.transaction, original))
+                    match join(settlement, index_return(ledger, &self.transaction, returned))
                         .await
                         .0
                     {

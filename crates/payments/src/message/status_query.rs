@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_iso20022::{
-    Reason, Rejection, StatusQuery,
+    IdElement, Reason, Rejection, StatusQuery,
     camt053::Booking,
     pacs002::{Inquiry, Status, TransactionStatus},
 };
@@ -12,11 +12,12 @@ use pelham_types::{AccountId, Configuration, TransferId, derive_transfer_id};
 
 use super::{
     original::{Match, OriginalSearch, is_own_payment},
-    return_index::find_returned_ids,
+    return_index::{find_index_gap, find_returned_ids},
     returns::iter_return_references,
 };
 use crate::{
     booking::build_booking,
+    identity::derive_reuse_id,
     ledger::{Ledger, Unavailable},
     settlement::get_status,
 };
@@ -83,15 +84,27 @@ impl PreparedQuery {
             };
             return search.find_payment(ledger).await;
         }
-        let mut found = self.list_returns(ledger, self.list_stated_payments(ledger).await?).await?;
+        let stated_ids = self.list_stated_payments(ledger).await?;
+        let mut found = self.list_returns(ledger, stated_ids.clone()).await?;
+        if let [(_, only)] = &found[..]
+            && self.identifies_payment(ledger, only).await?
+        {
+            return Ok(Ok(found.remove(0)));
+        }
         let mut has_shared_name = false;
-        if found.is_empty() {
+        if found.len() <= 1 {
             let payments = find_returned_ids(ledger, debtor, original).await?;
             has_shared_name = payments.has_shared_name;
-            found = self.list_returns(ledger, payments.ids.clone()).await?;
-            if matches!(&found[..], [(_, only)] if !payments.is_complete(original, &only.references))
+            let other_ids = payments.ids.iter().copied().filter(|id| !stated_ids.contains(id));
+            found.extend(self.list_returns(ledger, other_ids.collect()).await?);
+            if let [(_, only)] = &found[..]
+                && !self.identifies_payment(ledger, only).await?
             {
-                found.clear();
+                if !payments.is_complete(debtor, original, &only.references) {
+                    found.clear();
+                } else if let Some(detail) = find_index_gap(ledger, debtor).await? {
+                    return Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)));
+                }
             }
         }
         let detail = match found.len() {
@@ -105,6 +118,31 @@ impl PreparedQuery {
             _ => "several certified returns match; state the RtrId or the ClrSysRef",
         };
         Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)))
+    }
+
+    /// Returns whether the request can mean no payment but that of the matching return `found`.
+    async fn identifies_payment(
+        &self,
+        ledger: &Ledger<'_>,
+        found: &Booking,
+    ) -> Result<bool, Unavailable> {
+        let (subject, debtor) = (&self.query.subject, self.debtor);
+        if subject.location.is_some() || subject.references.uetr.is_some() {
+            return Ok(true);
+        }
+        let payment_id = found.references.original_id.as_ref().and_then(|text| text.parse().ok());
+        let stated = subject.references.iter_ids().find(|(_, id)| Some(*id) == payment_id);
+        Ok(match stated {
+            Some((IdElement::TransactionId, id)) => {
+                subject.references.transaction_id != found.references.return_id
+                    && ledger.find_debtor_entry(debtor, derive_reuse_id(id), 0).await?.is_none()
+            }
+            Some((element, _)) => {
+                let elements = ledger.get_registry().list_elements(ledger, debtor, None).await?;
+                !elements.is_empty() && elements.iter().all(|other| *other == element)
+            }
+            None => false,
+        })
     }
 
     /// Returns the ids that the returned payment may have, by what the request states.
