@@ -9,3 +9,5 @@
 **Test.** `a_repeated_resolution_of_early_returns_needs_no_search` shows the repeat's cost, which before the fix was more than half of the first attempt's. Only the script covers the concurrency limit. With a development build, at a load of over 100 on 32 cores, its three attempts gave 4,700, 7,369 and 10,000 final statuses, and 347, 0 and 0 before the fix.
 
 **Cost.** One more entry for each such return, and at least one commit latency for each 512 resolved returns. A resolution that ends in another rejection has no marker, because that answer is not final, so its repeat searches again.
+
+**Open.** `known_issue_a_repeated_resolution_of_returns_that_end_in_ch21_makes_no_progress` shows that cost without a busy machine. No fix was attempted. A stored AG09 or CH21 would be stale once the original arrives.

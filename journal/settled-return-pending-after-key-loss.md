@@ -9,3 +9,6 @@
 **Test.** `a_settled_return_by_location_is_final_after_a_lost_key` failed before the fix.
 
 **Cost.** One look-up and one payload read, only after a key loss. A return by a `TxId` with a reuse marker still gets PDNG: the first return of the wrong payment could suggest a wrong outcome.
+
+**Open.** `known_issue_a_settled_return_by_a_reused_transaction_id_is_pending_after_a_lost_key` shows that PDNG. ACSC is impossible: the return's `RtrId` and both payments' references are only in payloads under the lost key,
+so a history in which the message is an unsent return of the second payment looks the same. No final refusal was attempted.

@@ -315,3 +315,19 @@ fn known_issue_a_read_before_a_message_waits_for_its_timeout_after_a_revocation(
     let result = runtime.block_on(tokio::time::timeout(Duration::from_secs(15), read));
     assert!(result.is_ok(), "the read outlasted the revocation");
 }
+
+/// See `journal/settled-return-pending-after-key-loss.md`.
+#[test]
+#[should_panic(expected = "the settled return is pending")]
+fn known_issue_a_settled_return_by_a_reused_transaction_id_is_pending_after_a_lost_key() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "transfer --id TX-1 --to 1 --amount 500 --currency EUR").expect_exit(0);
+    let message = name_original(PACS004, "TxId=TX-1");
+    assert_statuses(&TestConnector::start(&cluster, 1, ""), [(message.clone(), "ACSC")]);
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [(build_message(1, "TxId UETR"), "ACSC")],
+    );
+    let statuses = list_texts(&post_message(&replace_lost_key(&cluster, 1), &message), "TxSts");
+    assert_ne!(statuses, ["PDNG"], "the settled return is pending");
+}

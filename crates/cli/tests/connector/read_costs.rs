@@ -101,3 +101,21 @@ fn a_repeated_resolution_of_early_returns_needs_no_search() {
     // One look-up of another member's id costs 16.
     assert!(second < 16, "the repeated resolution has the read cost {second} of {first}");
 }
+
+/// An attempt that times out therefore saves the next one no work. See
+/// `journal/large-resolution-stays-pending.md`.
+#[test]
+#[should_panic(expected = "the repeated resolution searched again")]
+fn known_issue_a_repeated_resolution_of_returns_that_end_in_ch21_makes_no_progress() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    let message = combine_messages((0..TRANSACTION_COUNT).map(|index| {
+        name_original(PACS004, &format!("TxId=TX-{index}"))
+            .replace("RETURN-1", &format!("R-{index}"))
+    }));
+    let [first, second] = [(); 2].map(|()| submit_message(&cluster, 1, message.clone(), true).1);
+    assert!(
+        2 * second < first,
+        "the repeated resolution searched again: read cost {second} of {first}"
+    );
+}
