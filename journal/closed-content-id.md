@@ -16,5 +16,4 @@ A payment after AB03 is worse than a refusal, so content ids are closed again. A
 **Open.** The distinct payment gets AB03, and needs new references including `MsgId`. See `known_issue_a_transaction_with_a_resolved_id_stops_a_payment_with_another_transaction_id`,
 `known_issue_a_transaction_with_a_resolved_guard_id_stops_a_payment_with_other_references` and `known_issue_a_resolved_transaction_with_a_reused_transaction_id_stops_all_with_its_content`.
 
-A copy with only a `UETR` has nothing that selects one of several originals with only a `TxId`. It never pays, but gets the answer for the first, even if that is AB03 and a later one has settled.
-A better answer needs an entry for each payment with that content, which `second-content-id.md` rejects for its cost. See `known_issue_a_copy_that_shares_only_its_content_gets_the_outcome_of_the_first_with_it`.
+A copy with only a `UETR` has nothing that selects one of several originals with only a `TxId`, so it [gets no outcome](ambiguous-content-copy.md).

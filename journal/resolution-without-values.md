@@ -13,6 +13,4 @@
 
 **Limit.** Such a copy that is already in flight during the resolution is not stopped. The creditor or currency must then be added between the resolver's check and its commit.
 
-**What remains.** A model tester's random test found that a resolution keeps CNOR or AM03 if another payment has the `TxId`, and either the `MsgId` or no `UETR`. The transaction can then pay once the bank or currency is added.
-That payment may be its corrected copy, and without values nothing tells the two apart. AB03 would make the bank pay a settled payment again. Closing the id silently fails too, because the next resolution would report that closure.
-`known_issue_a_resolution_closes_nothing_beside_a_possible_corrected_copy` shows it.
+A resolution beside a possible corrected copy [was fixed later](resolution-beside-corrected-copy.md).

@@ -106,7 +106,7 @@ fn resolving_an_invalid_transaction_never_contradicts_a_corrected_copy() {
         cluster.run_as(0, &format!("transfer --id {id} --to 1 --amount 125.50 --currency EUR"))
     };
     pay("TX-2").expect_exit(0);
-    assert_eq!(resolve_message(&debtor, &misaddress(2)), "RJCT CNOR");
+    assert_eq!(resolve_message(&debtor, &misaddress(2)), "RJCT AM05");
     assert_eq!(resolve_message(&debtor, &misaddress(3)), "RJCT AB03");
     pay("TX-3").expect_exit(1);
     assert_statuses(&debtor, [(build_message(4, "TxId UETR").replace("TX-4", "TX-3"), "ACSC")]);

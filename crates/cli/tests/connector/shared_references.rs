@@ -12,7 +12,9 @@ use crate::{
     identity::{convert_to_pacs009, name_original},
     list_texts,
     lost_keys::replace_lost_key,
-    messages::{assert_payment_count, build_message, post_message, summarize_report},
+    messages::{
+        assert_payment_count, build_message, combine_messages, post_message, summarize_report,
+    },
     process::TestConnector,
     support::TestCluster,
 };
@@ -129,7 +131,7 @@ fn a_transaction_with_an_unknown_currency_and_a_reused_transaction_id_can_be_res
     // Each may be a copy of the payment with its `MsgId`.
     for message_id in ["M-1", "M-2"] {
         let copy = build_invalid(4).replace("M-4", message_id);
-        assert_eq!(resolve_message(&connector, &copy), "RJCT AM03");
+        assert_eq!(resolve_message(&connector, &copy), "RJCT AM05");
     }
     assert_statuses(&connector, [(build_reuse(3), "RJCT AB03"), (build_reuse(5), "ACSC")]);
 }
@@ -196,13 +198,31 @@ fn a_transfer_under_the_transaction_id_of_an_unsent_transaction_is_a_conflict() 
 }
 
 #[test]
-#[should_panic(expected = "the resolution closed nothing")]
-fn known_issue_a_resolution_closes_nothing_beside_a_possible_corrected_copy() {
-    let cluster = TestCluster::start();
-    let connector = TestConnector::start(&cluster, 0, "");
-    assert_statuses(&connector, [(build_reuse(1), "ACSC")]);
-    let message = build_reuse(2).replace("M-2", "M-1").replace("BKAB", "NONE");
-    assert_eq!(resolve_message(&connector, &message), "RJCT AB03", "the resolution closed nothing");
+fn a_resolution_stops_a_transaction_beside_a_possible_corrected_copy() {
+    for element in ["UETR", "EndToEndId"] {
+        let cluster = TestCluster::start();
+        cluster.run_as(0, &format!("register {element}")).expect_exit(0);
+        let connector = TestConnector::start(&cluster, 0, "");
+        assert_statuses(&connector, [(build_reuse(1), "ACSC")]);
+        let messages = [(2, "BKAB", "NEWB"), (3, "EUR", "CHF")].map(|(index, known, unknown)| {
+            build_reuse(index).replace(&format!("M-{index}"), "M-1").replace(known, unknown)
+        });
+        let resolve_messages =
+            |x: &TestConnector| messages.each_ref().map(|message| resolve_message(x, message));
+        let statuses = [resolve_messages(&connector), resolve_messages(&connector)];
+        // The corrected copy has the transfer id, so its outcome is known.
+        let corrected_status = resolve_message(&connector, &build_reuse(1).replace("EUR", "CHF"));
+        for change in ["currency add CHF", "member rename --member 2 --bic NEWBZZ00"] {
+            cluster.run_as(OPERATOR.0, change).expect_exit(0);
+        }
+        let connector = TestConnector::start(&cluster, 0, "");
+        assert_statuses(&connector, messages.clone().map(|message| (message, "RJCT AM05")));
+        assert_statuses(&connector, [(build_reuse(1), "ACSC"), (build_reuse(4), "ACSC")]);
+        assert_eq!(statuses, [["RJCT AM05"; 2]; 2]);
+        assert_eq!(corrected_status, "RJCT AM05 ORIGINAL-ACSC");
+        assert_eq!(resolve_messages(&replace_lost_key(&cluster, 0)), ["RJCT AM05"; 2]);
+        assert_payment_count(&cluster, 2);
+    }
 }
 
 #[test]
@@ -331,17 +351,57 @@ fn known_issue_a_resolved_transaction_with_a_reused_transaction_id_stops_all_wit
     assert_eq!(summarize_report(&report), "ACSC", "a payment with its own references was refused");
 }
 
+#[track_caller]
+fn assert_ambiguous_copy(connector: &TestConnector, message: &str) {
+    for path in ["/v1/iso20022", "/v1/iso20022", "/v1/iso20022/resolve"] {
+        let report = connector.post_body(path, message).text;
+        assert_eq!(summarize_report(&report), "RJCT AM05", "{report}");
+        assert!(list_texts(&report, "AddtlInf").concat().contains("may have settled"), "{report}");
+    }
+}
+
 #[test]
-#[should_panic(expected = "the copy got another transaction's outcome")]
-fn known_issue_a_copy_that_shares_only_its_content_gets_the_outcome_of_the_first_with_it() {
+fn a_copy_that_shares_only_its_content_with_several_transactions_gets_no_outcome() {
     let cluster = start_cluster_with_resolved_id();
     let connector = TestConnector::start(&cluster, 0, "");
-    let build_original = |index| convert_to_pacs009(&build_same_content(index, "TxId"));
-    assert_eq!(resolve_message(&connector, &build_original(1)), "RJCT AB03");
-    assert_statuses(&connector, [(build_original(3), "ACSC")]);
-    let status = summarize_report(&post_message(&connector, &build_same_content(3, "UETR")));
+    for (first_index, statuses) in [(10, ["RJCT AB03", "ACSC"]), (20, ["ACSC", "RJCT AB03"])] {
+        let build = |index, names| {
+            build_same_content(index, names).replace("125.50", &first_index.to_string())
+        };
+        let originals = [0, 1]
+            .map(|x| (convert_to_pacs009(&build(first_index + x, "TxId")), statuses[x as usize]));
+        for (message, expected) in originals.clone() {
+            if expected != "ACSC" {
+                assert_eq!(resolve_message(&connector, &message), expected);
+            }
+            assert_statuses(&connector, [(message, expected)]);
+        }
+        assert_ambiguous_copy(&connector, &build(first_index, "UETR"));
+        assert_statuses(&connector, originals);
+    }
+    assert_payment_count(&cluster, 2);
+}
+
+#[test]
+fn a_split_copy_of_one_of_two_equal_transactions_gets_no_outcome() {
+    let cluster = start_cluster_with_resolved_id();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let originals = combine_messages([3, 4].map(|index| build_same_content(index, "UETR")));
+    assert_statuses(&connector, [(build_same_content(3, "UETR"), "ACSC")]);
+    assert_eq!(resolve_message(&connector, &originals), "ACSC RJCT AB03");
+    assert_ambiguous_copy(&connector, &convert_to_pacs009(&build_same_content(4, "TxId")));
     assert_payment_count(&cluster, 1);
-    assert_eq!(status, "RJCT AM05 ORIGINAL-ACSC", "the copy got another transaction's outcome");
+}
+
+#[test]
+fn a_copy_keeps_its_original_after_a_later_transaction_with_its_content() {
+    let cluster = start_cluster_with_resolved_id();
+    let build_original = |index| (convert_to_pacs009(&build_same_content(index, "TxId")), "ACSC");
+    let copy = (build_same_content(1, "UETR"), "RJCT AM05 ORIGINAL-ACSC");
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [build_original(1), copy.clone(), build_original(3), copy],
+    );
 }
 
 #[test]

@@ -93,6 +93,23 @@ impl Record {
         (self.has_uetr && other.has_uetr) || (self.has_transaction_id && other.has_transaction_id)
     }
 
+    /// Returns the id, a stored format, of the marker which states that a transaction with these
+    /// elements was sent although another one holds `content_id`.
+    pub(super) fn derive_sharing_id(&self, content_id: TransferId) -> TransferId {
+        let key = (content_id, self.has_uetr, self.has_transaction_id);
+        derive_custom_id("pelham/record/shared-content", &key)
+    }
+
+    /// Returns [`Self::derive_sharing_id`] of each transaction that has no element in common with this.
+    pub(super) fn list_sharing_ids(&self, content_id: TransferId) -> Vec<TransferId> {
+        [(false, false), (false, true), (true, false), (true, true)]
+            .into_iter()
+            .map(|(has_uetr, has_transaction_id)| Self { has_uetr, has_transaction_id, ..*self })
+            .filter(|other| !self.has_common_element(other))
+            .map(|other| other.derive_sharing_id(content_id))
+            .collect()
+    }
+
     /// Returns the id that follows from `MsgId`, `EndToEndId` and the values. `repeat_index` is the
     /// number of earlier transactions in the message with this `EndToEndId` and these values.
     pub(super) fn derive_content_id(&self, repeat_index: u32) -> TransferId {

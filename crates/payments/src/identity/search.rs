@@ -1,7 +1,7 @@
 //! Reads who holds a transaction's references. A new payment with unused references never needs it.
 
 use futures_util::future::{try_join, try_join_all, try_join3};
-use pelham_client::{CertifiedEntry, Transfer};
+use pelham_client::{CertifiedEntry, Cursor, Transfer};
 use pelham_iso20022::{
     IdElement, References, camt053::Booking, derive_custom_id, derive_fallback_id,
 };
@@ -16,6 +16,8 @@ use crate::{
 /// Each further attempt needs a migration, the fallback id, or a concurrent submission that took one of a
 /// transaction's ten ids.
 pub(crate) const MAX_ATTEMPT_COUNT: usize = 13;
+/// The most content ids with a higher index that [`Identity::is_ambiguous_copy`] reads.
+const MAX_SIBLING_COUNT: u32 = 4;
 
 /// A transaction's transfer id, and the ids of its other references.
 pub(crate) struct Identity {
@@ -43,6 +45,10 @@ pub(crate) struct SearchResult {
     reused_id: Option<TransferId>,
     /// With `reused_id`: the unused ones of [`Record::list_copy_ids`].
     unused_copy_ids: Vec<TransferId>,
+    /// The content ids that belong to other payments.
+    shared_content_ids: Vec<TransferId>,
+    /// The content id and the location of the entry that it leads to.
+    content_match: Option<(TransferId, Cursor)>,
 }
 
 impl Identity {
@@ -167,10 +173,12 @@ impl Identity {
             unique_ids.map(|id| async move { Ok((id, ledger.find_entry(id, min_height).await?)) });
         let by_transaction =
             self.find_transaction_holder(ledger, min_height, &mut result.reused_id);
-        let by_content = self.find_content_holder(ledger, min_height);
+        let by_content =
+            self.find_content_holder(ledger, min_height, &mut result.shared_content_ids);
         let (holders, by_transaction, by_content) =
             try_join3(try_join_all(reads), by_transaction, by_content).await?;
         let copies = self.find_copy_holders(ledger, &mut result).await?;
+        let content_id = by_content.as_ref().map(|(id, _)| *id);
         for (id, holder) in
             holders.into_iter().chain(by_transaction).chain(by_content).chain(copies)
         {
@@ -191,7 +199,12 @@ impl Identity {
                 continue;
             }
             match follow_records(ledger, holder.clone()).await? {
-                Ok(entry) => result.entries.push(entry),
+                Ok(entry) => {
+                    if Some(id) == content_id {
+                        result.content_match = Some((id, entry.get_cursor()));
+                    }
+                    result.entries.push(entry);
+                }
                 Err(id) if self.has_reference(id) => {
                     result.reserved_id = result.reserved_id.or(Some(id));
                 }
@@ -354,6 +367,7 @@ impl Identity {
         &self,
         ledger: &Ledger<'_>,
         min_height: Height,
+        shared_ids: &mut Vec<TransferId>,
     ) -> Result<Option<(TransferId, Option<CertifiedEntry>)>, Unavailable> {
         let Some(first_id) = self.content_id else { return Ok(None) };
         for id in [first_id, derive_second_content_id(first_id)] {
@@ -362,16 +376,84 @@ impl Identity {
                 Some(entry) => fetch_record(ledger, entry).await?,
                 None => None,
             };
-            match other.filter(|other| self.record.has_common_element(other)) {
-                None => return Ok(Some((id, holder))),
-                Some(other)
-                    if other.has_both_elements()
-                        && !self.record.has_both_elements()
-                        && !self.has_reference(other.id) => {}
-                Some(_) => break,
+            let Some(other) = other.filter(|other| self.record.has_common_element(other)) else {
+                return Ok(Some((id, holder)));
+            };
+            if self.has_reference(other.id) {
+                break;
+            }
+            shared_ids.push(id);
+            if !other.has_both_elements() || self.record.has_both_elements() {
+                break;
             }
         }
         Ok(None)
+    }
+
+    /// Returns whether `search` has found `entry` only by the content, which another original of this
+    /// transaction may have too, with another outcome.
+    ///
+    /// `repeat_count` is the number of transactions with this content in this transaction's message.
+    pub async fn is_ambiguous_copy(
+        &self,
+        ledger: &Ledger<'_>,
+        search: &SearchResult,
+        entry: &CertifiedEntry,
+        repeat_count: u32,
+    ) -> Result<bool, Unavailable> {
+        let id = entry.get_entry().instruction.id;
+        let Some((content_id, _)) = search.content_match.filter(|x| x.1 == entry.get_cursor())
+        else {
+            return Ok(false);
+        };
+        // An entry under the content id itself stops every transaction that reads it.
+        if self.has_reference(id) || id == content_id {
+            return Ok(false);
+        }
+        // Releases before 0.5.0 wrote no markers, and a new attempt often follows a rejection.
+        if entry.get_outcome() != Outcome::Settled && entry.get_entry().instruction.amount != 0 {
+            return Ok(true);
+        }
+        // A transaction that is later than this one's first answer is not its original.
+        let own_location = ledger.find_entry(self.record.id, 0).await?.map(|x| x.get_cursor());
+        let is_earlier = |x: &CertifiedEntry| own_location.is_none_or(|own| x.get_cursor() < own);
+        for marker_id in self.record.list_sharing_ids(content_id) {
+            if ledger.find_entry(marker_id, 0).await?.as_ref().is_some_and(is_earlier) {
+                return Ok(true);
+            }
+        }
+        // The original's message may have had more transactions with this content.
+        for index in repeat_count..repeat_count + MAX_SIBLING_COUNT {
+            let holder = ledger.find_entry(self.record.derive_content_id(index), 0).await?;
+            let Some(holder) = holder.filter(is_earlier) else { return Ok(false) };
+            let other = fetch_record(ledger, &holder).await?;
+            if other.is_none_or(|other| other.id != id && !self.record.has_common_element(&other)) {
+                break;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Uses up `unused_ids` with records that lead to no outcome. Returns false if a payment took one
+    /// of them first.
+    pub async fn record_refusal(
+        &self,
+        ledger: &Ledger<'_>,
+        unused_ids: &[TransferId],
+    ) -> Result<bool, Unavailable> {
+        let writes = unused_ids.iter().map(|id| ledger.write_once(self.record.to_transfer(*id)));
+        let holders = try_join_all(Vec::from_iter(writes)).await?;
+        Ok(holders.iter().all(|entry| entry.get_entry().instruction.amount == 0))
+    }
+
+    /// Publishes that this transaction has the content of the other payments that `search` has found.
+    pub async fn mark_shared_contents(
+        &self,
+        ledger: &Ledger<'_>,
+        search: &SearchResult,
+    ) -> Result<(), Unavailable> {
+        let ids = search.shared_content_ids.iter().map(|id| self.record.derive_sharing_id(*id));
+        try_join_all(Vec::from_iter(ids.map(|id| ledger.ensure_marker(id)))).await.map(drop)
     }
 
     /// Makes `unused_ids` lead to `entry`, so that a copy with only those references does not pay.
@@ -386,8 +468,7 @@ impl Identity {
             (entry.get_entry().instruction, entry.get_entry().is_closed_id());
         // A record may become readable, or lead to a payment, later. The refusal must outlast that.
         if entry.get_entry().is_record() && unused_ids.contains(&self.record.id) {
-            let holder = ledger.write_once(self.record.to_transfer(self.record.id)).await?;
-            return Ok(holder.get_entry().instruction.amount == 0);
+            return self.record_refusal(ledger, &[self.record.id]).await;
         }
         if !is_closed && !self.record.has_values(&instruction) {
             return Ok(true);

@@ -1,6 +1,6 @@
 //! Settles one transaction of a pacs.008 or pacs.009, or finds the outcome of its earlier submission.
 
-use futures_util::future::{try_join, try_join3};
+use futures_util::future::try_join3;
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_iso20022::{
     IdElement, Payment, Reason, Rejection,
@@ -144,6 +144,14 @@ impl PreparedTransaction {
             }
             if let Some((entry, is_copy)) = self.select_entry(ledger, &search.entries, true).await?
             {
+                if identity.is_ambiguous_copy(ledger, &search, &entry, self.repeat_count).await? {
+                    if !identity.record_refusal(ledger, &search.unused_ids).await? {
+                        continue;
+                    }
+                    let detail = "its original may have settled: earlier transactions match only by \
+                                  MsgId, EndToEndId and values; ask with the original's UETR or TxId";
+                    return Ok(self.reject_possible_copy(searched_id, detail));
+                }
                 if !identity.record_references(ledger, &search.unused_ids, &entry).await? {
                     continue;
                 }
@@ -161,7 +169,8 @@ impl PreparedTransaction {
             let transfer = identity.guard_transfer(transfer.clone(), Some(&search));
             let (id, spellings) = (transfer.id, self.list_spellings(&transfer));
             let reuse = identity.record_reuse(ledger, &search);
-            if !try_join(reuse, spellings.write_records(ledger, id)).await?.0 {
+            let markers = identity.mark_shared_contents(ledger, &search);
+            if !try_join3(reuse, spellings.write_records(ledger, id), markers).await?.0 {
                 continue;
             }
             match ledger.settle_transfer(transfer).await {
@@ -175,7 +184,8 @@ impl PreparedTransaction {
 
     /// Resolves a transaction that `refusal` stops only until the configuration changes. It cannot be
     /// sent, so this records its references, and uses up the id under which it would settle. If
-    /// an instruction that may be a corrected copy has one of those references, `refusal` stays.
+    /// an instruction that may be a corrected copy has one of those references, a record uses up
+    /// the id, because a closed id would state that nothing was paid.
     pub async fn close_unsent(
         &self,
         ledger: &Ledger<'_>,
@@ -193,16 +203,23 @@ impl PreparedTransaction {
         let Some(id) = id.filter(|_| !is_answered) else { return Ok(earlier) };
         let identity = self.find_unsent_identity(ledger, id).await?;
         let id = identity.record.id;
-        if !identity.record_unsent_ids(ledger).await? {
-            return Ok(earlier);
+        let may_have_copy = !identity.record_unsent_ids(ledger).await?;
+        if may_have_copy {
+            identity.record_refusal(ledger, &[id]).await?;
         }
         let holder = ledger.close_id(id).await?;
         let entry = follow_records(ledger, holder).await?.map_err(|_| Unavailable)?;
-        if !entry.get_entry().is_closed_id() {
+        if !(entry.get_entry().is_closed_id() || (may_have_copy && entry.get_entry().is_record())) {
             return self.report_submitted(ledger, id, TransferResult::Conflict(entry)).await;
         }
         identity.record_closure(ledger, self.transaction.derive_closure_id()).await?;
-        Ok(self.report_repeat(entry))
+        let detail = "a corrected copy may have settled: another instruction has this TxId or UETR; \
+                      this transaction never settles";
+        Ok(match (may_have_copy, earlier.original) {
+            (false, _) => self.report_repeat(entry),
+            (true, Some(_)) => earlier,
+            (true, None) => self.reject_possible_copy(id, detail),
+        })
     }
 
     /// Returns the outcome of an earlier submission of a transaction that is not sent, or else `refusal`.
@@ -331,6 +348,12 @@ impl PreparedTransaction {
         !matches!(reason, Some(UnknownCurrency | TooManyDecimals | ZeroAmount | AmountTooLarge))
             && self.transaction.has_decimal_amount()
             && !self.payload_hashes.is_empty()
+    }
+
+    /// Returns AM05 without an outcome, for a transaction that never settles under `id`.
+    fn reject_possible_copy(&self, id: TransferId, detail: &str) -> TransactionStatus {
+        let status = Status::Rejected(Rejection::new(Reason::ConflictingId, detail));
+        TransactionStatus { transfer_id: Some(id), ..self.build_status(status) }
     }
 
     fn reject_unregistered(&self) -> TransactionStatus {

@@ -66,9 +66,17 @@ pub(super) fn prepare_transactions(
             unsplit_payload,
             reference_index: count_key(&mut reference_counts, end_to_end_id),
             repeat_index: values.map_or(0, |x| count_key(&mut repeat_counts, (end_to_end_id, x))),
+            repeat_count: 1,
         }
     });
-    Ok(transactions.collect())
+    let mut transactions = Vec::from_iter(transactions);
+    for (prepared, transaction) in transactions.iter_mut().zip(&message.transactions) {
+        if let Some(Payment { creditor, currency, amount, .. }) = prepared.payment {
+            let key = (&transaction.references.end_to_end_id, (creditor, currency.code, amount));
+            prepared.repeat_count = repeat_counts.get(&key).copied().unwrap_or(1);
+        }
+    }
+    Ok(transactions)
 }
 
 /// Counts `key`, and returns the number of its earlier occurrences.

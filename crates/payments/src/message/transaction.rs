@@ -34,6 +34,8 @@ pub(super) struct PreparedTransaction {
     pub reference_index: u32,
     /// The number of those that are no advices and have this creditor, currency and amount.
     pub repeat_index: u32,
+    /// Like `repeat_index`, but also counts this transaction and the later ones.
+    pub repeat_count: u32,
 }
 
 /// How an entry relates to a transaction.
