@@ -4,6 +4,10 @@
 
 **Cause.** The reads before a message are repeated until the deadline, and only the submitter notices a revocation.
 
-**The attempt failed.** I ended those reads at `KeyRefused`, but a look-up with a revoked key mostly times out instead, and the script still failed. Each wait would have to watch the key's status, which I did not try.
+**Two attempts failed.** I ended those reads at `KeyRefused`, but a look-up with a revoked key mostly times out instead. I then ended every wait
+at the certified revocation, but a client that has only read never gets that configuration: the validators refuse it first.
 
-**Open.** `known_issue_a_read_before_a_message_waits_for_its_timeout_after_a_revocation` shows it.
+**Fix.** Every command that submits now cancels its submissions once f + k + 1 validators refuse each of its keys, as `watch` and the connector do.
+
+**Test.** `submit_ends_before_its_timeout_after_a_revocation` runs the command. It replaces the expected failure, which called the command's internal `Settler`.
+The finder's script was not kept. **Cost.** None.

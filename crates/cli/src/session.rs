@@ -24,6 +24,9 @@ use crate::{
 /// The longest wait of a connector for the configuration, if the genesis lists its account.
 const CONNECTOR_START_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The wait for receipts that are in flight when the validators refuse the member's key.
+const REFUSAL_DELAY: Duration = Duration::from_secs(1);
+
 /// The options of every client command.
 #[derive(clap::Args)]
 pub struct ClientArguments {
@@ -281,6 +284,7 @@ impl Session {
             settler = settler.with_aborted_submissions();
         }
         cancel_on_termination(&settler)?;
+        tokio::spawn(cancel_on_refusal(self.client.clone(), settler.clone()));
         Ok(settler)
     }
 
@@ -322,4 +326,11 @@ pub fn explain_unknown_outcomes(client: &Client) {
     if let Some(cause) = client.explain_unknown_outcome() {
         print_note(format_args!("note: {cause}"));
     }
+}
+
+async fn cancel_on_refusal(client: Client, settler: Settler) {
+    client.wait_until_refused().await;
+    tokio::time::sleep(REFUSAL_DELAY).await;
+    print_note(format_args!("note: nothing more is sent: {}", ReadError::KeyRefused));
+    settler.cancel_submissions();
 }

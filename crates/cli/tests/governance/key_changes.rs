@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Write},
     process::Stdio,
     thread,
     time::{Duration, Instant},
@@ -132,4 +132,19 @@ fn a_replaced_key_is_found_after_every_validator_has_rotated_its_keys() {
     }
     assert_eq!(test.pay_one_euro(0, 1), "settled");
     test.run_as(2, "balance --timeout 30").expect_error(2, KEY_REFUSED);
+}
+
+#[test]
+fn submit_ends_before_its_timeout_after_a_revocation() {
+    let test = TestCluster::start();
+    let path = test.get_path("message.xml");
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let command = test.build_client_command(0, "submit message.xml --timeout 3600");
+    let mut submit = ChildProcess::spawn(command).unwrap();
+    // The command opens its input once it has connected.
+    let mut input = fs::File::create(&path).unwrap();
+    test.apply_change("member revoke-key --member 0");
+    input.write_all(include_bytes!("../../../../examples/messages/pacs008.xml")).unwrap();
+    drop(input);
+    assert_eq!(submit.wait_for_exit(TIMEOUT).and_then(|status| status.code()), Some(3));
 }
