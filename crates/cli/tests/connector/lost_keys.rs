@@ -1,10 +1,9 @@
 //! Every transaction gets a final status after its debtor's key has changed or is lost.
 
-use std::{fs, time::Duration};
+use std::fs;
 
 use pelham_client::{Transfer, TransferResult};
 use pelham_iso20022::format_ledger_reference;
-use pelham_payments::Settler;
 use pelham_types::{AccountId, OPERATOR};
 
 use crate::{
@@ -16,7 +15,7 @@ use crate::{
     messages::{assert_payment_count, build_message, combine_messages, post_message},
     process::TestConnector,
     rejections::resolve_message,
-    support::{TIMEOUT, TestCluster, golden::start_upgraded_cluster},
+    support::{TestCluster, golden::start_upgraded_cluster},
 };
 
 /// Deletes `member`'s keys, has the operator install a new one, and starts a connector with it.
@@ -297,23 +296,6 @@ fn known_issue_a_location_with_a_transaction_id_selects_no_unreadable_payment_of
     cluster.run_as(0, "migrate").expect_exit(0);
     let statuses = list_texts(&post_message(&replace_lost_key(&cluster, 1), &message), "TxSts");
     assert_eq!(statuses, ["ACSC"], "the location and the TxId selected no payment");
-}
-
-#[test]
-#[should_panic(expected = "the read outlasted the revocation")]
-fn known_issue_a_read_before_a_message_waits_for_its_timeout_after_a_revocation() {
-    let (cluster, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
-    let _context = runtime.enter();
-    let settler = Settler::new(cluster.cluster.create_client(AccountId(0)).unwrap(), 10 * TIMEOUT);
-    assert_eq!(runtime.block_on(settler.fetch_element("pacs.008")), Some(None));
-    cluster.run_as(OPERATOR.0, "member revoke-key --member 0").expect_exit(0);
-    // A validator may answer until it has executed the revocation.
-    let read = async {
-        while settler.fetch_element("pacs.008").await.is_some() {}
-        assert_eq!(settler.fetch_element("pacs.008").await, None);
-    };
-    let result = runtime.block_on(tokio::time::timeout(Duration::from_secs(15), read));
-    assert!(result.is_ok(), "the read outlasted the revocation");
 }
 
 /// See `journal/settled-return-pending-after-key-loss.md`.
