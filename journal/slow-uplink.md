@@ -17,6 +17,9 @@ The router is unchanged: it replaces a silenced gateway by its missing heartbeat
 **Open.** Copies of an unfinished bundle still share the link: `known_issue_a_bundle_is_copied_while_it_crosses_a_slow_uplink`. Withholding copies until the primary's acknowledgement was rejected without a try:
 a Byzantine primary that reads slowly looks like a slow uplink, and could then delay every bundle.
 
+The validators' [saturation detector](slow-link-catch-up.md) does not transfer, and was not tried. It needs f + k + 1 concurrent transfers, and a bundle that takes 25 s alone misses the timeout of 60 s with three.
+A fix must start the copies as now, and later abort all but the most advanced. That needs each socket's acknowledged bytes, which the client does not read, and a reset, which also discards the connection's other bundles.
+
 **Tests.** `messages_of_a_finished_bundle_are_skipped` and `a_blocked_write_times_out_only_after_its_bundle_is_finished`.
 
 **Cost.** A gateway that sends heartbeats but does not read keeps its connection until the blocked bundle is finished. Its queue no longer holds any bundle's bytes.

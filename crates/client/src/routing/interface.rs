@@ -24,6 +24,8 @@ pub enum GatewayEvent {
     Heartbeat { certified_height: Height, is_ready: bool },
     /// The gateway has acknowledged its oldest unacknowledged `Submit`.
     Received,
+    /// The connection's `Submit` with this index, from 0, was not sent because its bundle was finished.
+    Skipped { submit_index: u64 },
     /// The standby gateway asks for the bundle.
     BundleRequest(BundleId),
     /// The primary reports that the bundle is overdue, and that congestion does not explain it.

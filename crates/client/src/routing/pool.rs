@@ -4,7 +4,7 @@
 //! standbys in turn. False reports can change which of them are primaries, but cannot remove an
 //! honest gateway from the pool.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use pelham_flow::{
     TokenBucket,
@@ -58,8 +58,10 @@ struct Gateway {
     highest_height: (Height, u64),
     /// A moving average over the bundles that it was sent.
     failure_rate: f64,
-    /// The time of each `Submit` that it has not acknowledged, oldest first.
-    upload_times_ms: VecDeque<u64>,
+    /// The time of each `Submit` that it has not acknowledged, by its index on the connection.
+    upload_times_ms: BTreeMap<u64, u64>,
+    /// The number of `Submit` requests on the current connection.
+    submit_count: u64,
     copy_credit: TokenBucket,
     /// The refusals since the last delivery, counting one for each pause.
     refusal_count: u32,
@@ -88,7 +90,8 @@ impl GatewayPool {
             connection: Connection::Closed { retry_at_ms: 0 },
             highest_height: (0, 0),
             failure_rate: INITIAL_FAILURE_RATE,
-            upload_times_ms: VecDeque::new(),
+            upload_times_ms: BTreeMap::new(),
+            submit_count: 0,
             copy_credit: TokenBucket::new(AWAIT_CREDIT),
             refusal_count: 0,
             paused_until_ms: 0,
@@ -137,9 +140,13 @@ impl GatewayPool {
     }
 
     pub fn handle_ack(&mut self, now_ms: u64, index: ValidatorIndex) {
-        if let Some(sent_at_ms) = self.get_gateway_mut(index).upload_times_ms.pop_front() {
+        if let Some((_, sent_at_ms)) = self.get_gateway_mut(index).upload_times_ms.pop_first() {
             approach_median(&mut self.median_ack_delay_ms, now_ms - sent_at_ms);
         }
+    }
+
+    pub fn cancel_upload(&mut self, index: ValidatorIndex, submit_index: u64) {
+        self.get_gateway_mut(index).upload_times_ms.remove(&submit_index);
     }
 
     /// Pauses the gateway for `retry_after_ms`, doubled for each earlier pause since a delivery.
@@ -155,6 +162,7 @@ impl GatewayPool {
     pub fn close_connection(&mut self, now_ms: u64, index: ValidatorIndex) {
         self.responsive.retain(|&other| other != index);
         self.get_gateway_mut(index).upload_times_ms.clear();
+        self.get_gateway_mut(index).submit_count = 0;
         self.get_gateway_mut(index).connection =
             Connection::Closed { retry_at_ms: now_ms + RECONNECT_MS };
     }
@@ -188,7 +196,7 @@ impl GatewayPool {
 
     /// Returns whether the acknowledgement of a `Submit` from `sent_at_ms` or earlier is overdue.
     pub fn is_ack_overdue(&self, index: ValidatorIndex, sent_at_ms: u64) -> bool {
-        let since_ms = self.get_gateway(index).upload_times_ms.front();
+        let since_ms = self.get_gateway(index).upload_times_ms.values().next();
         since_ms.is_some_and(|&x| x <= sent_at_ms && x + self.get_ack_timeout_ms() < self.now_ms)
     }
 
@@ -216,7 +224,8 @@ impl GatewayPool {
         self.request_count += 1;
         let gateway = &mut self.gateways[usize::from(index)];
         gateway.submit_sequence = self.request_count;
-        gateway.upload_times_ms.push_back(self.now_ms);
+        gateway.upload_times_ms.insert(gateway.submit_count, self.now_ms);
+        gateway.submit_count += 1;
     }
 
     pub fn record_await(&mut self, index: ValidatorIndex) {

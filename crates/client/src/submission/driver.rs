@@ -135,6 +135,9 @@ impl Driver {
         }
         match content {
             Ok((id, message)) => self.handle_message(gateway, id, message),
+            Err(event @ GatewayEvent::Skipped { .. }) => {
+                self.router.handle_event(self.get_time_ms(), gateway, event)
+            }
             Err(event) => self.close_link(gateway, event),
         }
     }

@@ -48,7 +48,7 @@ struct QueuedMessage {
 pub(super) struct LinkEvent {
     pub gateway: ValidatorIndex,
     pub serial: u64,
-    /// A message whose header, if it has one, is verified; or how the connection ended.
+    /// A message whose header, if it has one, is verified; a skipped `Submit`; or how the connection ended.
     pub content: Result<(BundleId, ServerMessage), GatewayEvent>,
 }
 
@@ -90,8 +90,8 @@ impl Link {
                     }
                     Ok(())
                 };
-                // The router expects one acknowledgement for each `Submit`.
-                let report_skipped_submit = || send_event(Ok((0, ServerMessage::Received)));
+                let report_skipped_submit =
+                    |submit_index| send_event(Err(GatewayEvent::Skipped { submit_index }));
                 tokio::select! {
                     result = forward_messages => result,
                     result = write_messages(writer, receiver, report_skipped_submit) => result,
@@ -157,13 +157,16 @@ fn read_messages(
 async fn write_messages<F: Future<Output = ()>>(
     mut writer: MessageWriter,
     mut messages: mpsc::UnboundedReceiver<QueuedMessage>,
-    report_skipped_submit: impl Fn() -> F,
+    report_skipped_submit: impl Fn(u64) -> F,
 ) -> Result<(), LinkError> {
+    let mut submit_count = 0;
     while let Some(QueuedMessage { bytes, is_submit }) = messages.recv().await {
+        let submit_index = submit_count;
+        submit_count += u64::from(is_submit);
         let mut write = pin!(async {
             match bytes.upgrade().map(Arc::unwrap_or_clone) {
                 Some(bytes) => writer.queue_message(&bytes).await?,
-                None if is_submit => report_skipped_submit().await,
+                None if is_submit => report_skipped_submit(submit_index).await,
                 None => {}
             }
             if messages.is_empty() { writer.flush().await } else { Ok(()) }
@@ -216,10 +219,22 @@ mod tests {
         let messages = queue_messages(&[(&finished, true), (&pending, true), (&finished, false)]);
         drop(finished);
         let skipped_count = Cell::new(0);
-        let count_skipped = || async { skipped_count.set(skipped_count.get() + 1) };
+        let count_skipped = |_| async { skipped_count.set(skipped_count.get() + 1) };
         write_messages(writer, messages, count_skipped).await.unwrap();
         assert_eq!(reader.read_message().await.unwrap().unwrap(), *pending);
         assert_eq!(skipped_count.get(), 1);
+    }
+
+    #[tokio::test]
+    async fn a_skipped_submit_is_reported_with_its_index_among_the_submits() {
+        let (_reader, writer) = open_connection().await;
+        let [finished, pending] = ["finished", "pending"].map(|x| Arc::new(Bytes::from(x)));
+        let messages = queue_messages(&[(&pending, true), (&pending, false), (&finished, true)]);
+        drop(finished);
+        let skipped_index = &Cell::new(None);
+        let record_index = |index| async move { skipped_index.set(Some(index)) };
+        write_messages(writer, messages, record_index).await.unwrap();
+        assert_eq!(skipped_index.get(), Some(1));
     }
 
     #[tokio::test]
@@ -227,7 +242,7 @@ mod tests {
         let (_reader, writer) = open_connection().await;
         let message = Arc::new(Bytes::from(vec![0; 64 << 20]));
         let messages = queue_messages(&[(&message, true)]);
-        let mut write = pin!(write_messages(writer, messages, || ready(())));
+        let mut write = pin!(write_messages(writer, messages, |_| ready(())));
         let result = timeout(WRITE_TIMEOUT * 3 / 2, &mut write).await;
         assert!(result.is_err(), "the write of an unfinished bundle ended with {result:?}");
         drop(message);
