@@ -67,6 +67,11 @@ pub const SILENCE_CREDIT: crate::Rate =
 /// client that all gateways refuse would upload its whole backlog in each round trip.
 pub const RETRY_RATE: crate::Rate = crate::Rate { per_second: 10, burst: 32 };
 
+/// The interval at which the transport reports that a response is arriving over a saturated link.
+pub const EXTENSION_INTERVAL_US: u64 = 50_000;
+/// The time after such a report for which the request is not repeated.
+pub const TIMEOUT_EXTENSION_US: u64 = 5 * EXTENSION_INTERVAL_US;
+
 /// The time constant with which a client's copy debt decays while it has no unfinished bundle.
 pub const IDLE_DEBT_MEMORY_MS: f64 = 2000.0;
 

@@ -10,7 +10,7 @@ use crate::{
     PeerRanking, Verdict,
     config::{
         HEDGE_DELAY_GROWTH, MAX_HEDGE_FACTOR, MIN_SUCCESS_RATE, OVERDUE_REQUESTS_PER_HEDGE,
-        SPARE_DEVIATIONS,
+        SPARE_DEVIATIONS, TIMEOUT_EXTENSION_US,
     },
 };
 
@@ -89,6 +89,17 @@ impl HedgedFetch {
         requests
     }
 
+    /// Postpones the requests that would be overdue at `now_us`, if their peer `is_extended`.
+    pub fn extend_timeouts(&mut self, now_us: u64, is_extended: impl Fn(ValidatorIndex) -> bool) {
+        for (peer, state) in &mut self.peers {
+            let is_overdue = *state == PeerState::Overdue
+                || matches!(*state, PeerState::Awaited { due_at_us } if due_at_us <= now_us);
+            if is_overdue && is_extended(*peer) {
+                *state = PeerState::Awaited { due_at_us: now_us + TIMEOUT_EXTENSION_US };
+            }
+        }
+    }
+
     /// Ends the request to `peer`, which is asked again only after all others: never after an
     /// invalid response, and no sooner than the hedge delay after a failure.
     pub fn handle_response(
@@ -105,6 +116,11 @@ impl HedgedFetch {
             Verdict::Invalid => return,
         };
         self.peers.push((peer, PeerState::Idle { next_allowed_at_us }));
+    }
+
+    /// Iterates over the peers whose request has not ended.
+    pub fn iter_pending_peers(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.peers.iter().filter(|x| !matches!(x.1, PeerState::Idle { .. })).map(|x| x.0)
     }
 
     /// Returns when to poll again without a response, after a poll at `now_us`.

@@ -48,15 +48,20 @@ impl DownloadDriver {
             for OutgoingRequest { id, peer, request } in download.poll_requests(read_clock_us()) {
                 let (client, sender) = (client.clone(), sender.clone());
                 self.runtime.spawn(async move {
-                    let response = client.send_request(peer, &request).await;
-                    sender.send((read_clock_us(), id, response)).ok();
+                    let send_event = |response| _ = sender.send((read_clock_us(), id, response));
+                    let response =
+                        client.send_extensible_request(peer, &request, || send_event(None));
+                    send_event(Some(response.await));
                 });
             }
             let timeout_us = if download.write_data()? { 0 } else { POLL_INTERVAL_US };
             publish_status(download.get_status());
             let first = responses.recv_timeout(Duration::from_micros(timeout_us));
             for (arrived_at_us, id, response) in first.into_iter().chain(responses.try_iter()) {
-                download.handle_response(arrived_at_us, id, response);
+                match response {
+                    Some(response) => download.handle_response(arrived_at_us, id, response),
+                    None => download.extend_timeout(read_clock_us(), id),
+                }
             }
         }
         Ok(())

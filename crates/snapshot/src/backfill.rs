@@ -74,6 +74,10 @@ impl<Sink: BlockSink> Download for Backfill<Sink> {
         self.requests.record_verdict(now_us, &request, verdict);
     }
 
+    fn extend_timeout(&mut self, now_us: u64, id: u64) {
+        self.requests.extend_timeout(now_us, id);
+    }
+
     fn poll_requests(&mut self, now_us: u64) -> Vec<OutgoingRequest> {
         self.requests.expire_requests(now_us);
         self.add_spans();

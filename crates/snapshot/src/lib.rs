@@ -72,6 +72,9 @@ pub trait Download: Send {
     /// Verifies a response that arrived at `now_us`. A request may also get none.
     fn handle_response(&mut self, now_us: u64, id: u64, response: PeerResponse);
 
+    /// Records that the response to request `id` is arriving over a saturated link.
+    fn extend_timeout(&mut self, now_us: u64, id: u64);
+
     /// Returns the requests that are due.
     fn poll_requests(&mut self, now_us: u64) -> Vec<OutgoingRequest>;
 

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use pelham_flow::config::TIMEOUT_EXTENSION_US;
 use pelham_types::{MAX_STEP_US, MemberSet, ValidatorIndex, peer_protocol::PeerRequest};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -22,7 +23,7 @@ const MAX_LATENCY_US: u64 = 2_000_000;
 const MAX_RETRY_DELAY_US: u64 = 1_000_000;
 /// The same for a peer that has sent false data, which may also be due to a damaged file.
 const FAULTY_RETRY_DELAY_US: u64 = 10_000_000;
-/// A later response is ignored.
+/// A response is ignored this long after its request, or after the last extension of its timeout.
 const RESPONSE_TIMEOUT_US: u64 = 3 * MAX_STEP_US;
 
 /// What a response contained.
@@ -46,7 +47,8 @@ pub struct Request<Subject> {
     pub subject: Subject,
     pub peer: ValidatorIndex,
     sent_at_us: u64,
-    /// `None` once the request is overdue.
+    expires_at_us: u64,
+    /// `None` while the request is overdue.
     due_at_us: Option<u64>,
 }
 
@@ -106,7 +108,9 @@ impl<Subject: PartialEq> Requests<Subject> {
         self.request_count += 1;
         let due_at_us = Some(now_us + (2 * peer.latency_us).max(self.target_latency_us));
         let (id, peer) = (self.request_count, peer.index);
-        self.requests.insert(id, Request { subject, peer, sent_at_us: now_us, due_at_us });
+        let expires_at_us = now_us + RESPONSE_TIMEOUT_US;
+        self.requests
+            .insert(id, Request { subject, peer, sent_at_us: now_us, expires_at_us, due_at_us });
         self.outgoing.push(OutgoingRequest { id, peer, request });
     }
 
@@ -125,9 +129,17 @@ impl<Subject: PartialEq> Requests<Subject> {
             self.record_failure(now_us, peer);
             self.resize_window(false);
         }
-        self.requests.retain(|_, request| {
-            request.due_at_us.is_some() || now_us < request.sent_at_us + RESPONSE_TIMEOUT_US
-        });
+        self.requests
+            .retain(|_, request| request.due_at_us.is_some() || now_us < request.expires_at_us);
+    }
+
+    /// Postpones the time at which a request is overdue. One that is overdue is in flight again.
+    pub fn extend_timeout(&mut self, now_us: u64, id: u64) {
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        let (peer, was_overdue) = (request.peer, request.due_at_us.is_none());
+        request.due_at_us = request.due_at_us.max(Some(now_us + TIMEOUT_EXTENSION_US));
+        request.expires_at_us = now_us + RESPONSE_TIMEOUT_US;
+        self.get_peer(peer).in_flight_count += u64::from(was_overdue);
     }
 
     /// Removes the request that a response answers.

@@ -95,6 +95,10 @@ impl Download for SnapshotDownload {
         }
     }
 
+    fn extend_timeout(&mut self, now_us: u64, id: u64) {
+        self.requests.extend_timeout(now_us, id);
+    }
+
     fn poll_requests(&mut self, now_us: u64) -> Vec<OutgoingRequest> {
         self.requests.expire_requests(now_us);
         if let Stage::Selecting(selection) = &mut self.stage

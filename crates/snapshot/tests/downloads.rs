@@ -287,3 +287,27 @@ fn the_store_stays_empty_if_no_header_has_version_2() {
         Fixture::from_chain(chain).restore_disk(&MemoryFileSystem::new(1)).unwrap();
     assert_eq!((validator.store.get_executed_height(), faulty), (0, MemberSet::default()));
 }
+
+/// Each response takes 40 s. Its timeout is first extended after 1 s, when it is overdue.
+#[test]
+fn backfill_accepts_late_responses_and_repeats_no_request_with_an_extended_timeout() {
+    let (fixture, disk) = (Fixture::new(16), MemoryFileSystem::new(1));
+    fixture.load_snapshot(&disk).unwrap();
+    let store = open_validator(&disk, &fixture.chain).unwrap().store;
+    let mut backfill = Backfill::start(fixture.setup.clone(), &store).unwrap().unwrap();
+    let (mut pending, mut request_count) = (Vec::<(u64, OutgoingRequest)>::new(), 0);
+    for now_us in (0..170_000_000).step_by(POLL_INTERVAL_US as usize) {
+        for (_, sent) in pending.extract_if(.., |x| x.0 + 40_000_000 <= now_us) {
+            let response = fixture.source.store.handle_peer_request(&sent.request);
+            backfill.handle_response(now_us, sent.id, response);
+            request_count += 1;
+        }
+        for (_, sent) in pending.iter().filter(|x| x.0 + 1_000_000 <= now_us) {
+            backfill.extend_timeout(now_us, sent.id);
+        }
+        pending.extend(backfill.poll_requests(now_us).into_iter().map(|sent| (now_us, sent)));
+        while backfill.write_data().unwrap() {}
+    }
+    assert!(backfill.get_status().is_finished);
+    assert!(request_count <= 15, "the backfill sent {request_count} requests");
+}

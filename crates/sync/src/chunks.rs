@@ -83,8 +83,10 @@ impl Holders {
     ) -> bool {
         let bounds = self.get_network().genesis_bounds;
         let peers = bounds.iter_members().filter(|&peer| peer != own_index);
-        let send_request =
-            |peer| self.send_request(peer, PeerRequest::Chunks(vec![bundle.address]));
+        let send_request = |peer| {
+            let response = self.send_request(peer, PeerRequest::Chunks(vec![bundle.address]));
+            self.get_downlink().abort_if_trickling(peer, response)
+        };
         let is_denial = |response: &&PeerResponse| matches!(response, PeerResponse::Chunks(chunks) if matches!(chunks[..], [None]));
         let responses = join_all(peers.map(send_request)).await;
         let code = self.get_network().get_erasure_code(bundle.data_chunk_count);

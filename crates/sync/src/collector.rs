@@ -13,14 +13,14 @@ use pelham_types::{
 
 use crate::{
     clock::{get_time_us, wait_until},
-    dialer::get_request_timeout,
+    dialer::{LONG_REQUEST_TIMEOUT, get_request_timeout},
     holders::{Holders, Priority},
 };
 
 /// A holder is asked at most this often without providing a new piece. It may have been cut off,
 /// rate-limiting or behind.
 const MAX_FAILURES_PER_HOLDER: u8 = 5;
-/// Pieces are collected for at most this many request timeouts.
+/// Pieces are collected for this many request timeouts, and longer only while chunks are arriving.
 const COLLECTION_TIMEOUT_FACTOR: u64 = 3;
 /// A holder that denies having a piece is not asked for it again within this time.
 const DENIAL_LIFETIME_US: u64 = 1_000_000;
@@ -106,7 +106,7 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
     /// Returns true once every open bundle has enough pieces, or false if too few holders answer.
     pub async fn collect_pieces(&mut self) -> bool {
         let timeout_us = get_request_timeout(self.holders.get_network()).as_micros() as u64;
-        let deadline_us = self.started_at_us + COLLECTION_TIMEOUT_FACTOR * timeout_us;
+        let mut deadline_us = self.started_at_us + COLLECTION_TIMEOUT_FACTOR * timeout_us;
         self.discard_dishonest_pieces();
         while self.count_most_missing() > 0 {
             let now_us = get_time_us();
@@ -114,12 +114,19 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
                 self.denials_since_us = now_us;
                 self.piece_sets.iter_mut().for_each(|set| set.denied = MemberSet::default());
             }
+            if Query::IS_VERIFIED {
+                self.fetch.extend_timeouts(now_us, |x| self.holders.get_downlink().is_extended(x));
+            }
             self.send_requests(now_us);
+            if self.is_extended() {
+                deadline_us = deadline_us.max(now_us + timeout_us);
+            }
             let poll_at_us = self.fetch.get_deadline_us(now_us);
             // A holder that was behind gets a second request.
             let has_repeated = self.denials_since_us > self.started_at_us;
             let is_exhausted = self.responses.is_empty() && poll_at_us.is_none() && has_repeated;
-            if is_exhausted || now_us >= deadline_us {
+            if is_exhausted || (now_us >= deadline_us && !self.is_progressing(now_us - deadline_us))
+            {
                 return false;
             }
             let expiry_us = self.denials_since_us + DENIAL_LIFETIME_US;
@@ -133,6 +140,22 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
             }
         }
         true
+    }
+
+    /// Returns whether requested chunks are arriving over a saturated link.
+    fn is_extended(&self) -> bool {
+        let downlink = self.holders.get_downlink();
+        Query::IS_VERIFIED && self.fetch.iter_pending_peers().any(|x| downlink.is_extended(x))
+    }
+
+    /// Returns whether the holders whose responses are arriving can complete a bundle, `overdue_us`
+    /// after the deadline. They may be too few to prove that the link is saturated.
+    fn is_progressing(&self, overdue_us: u64) -> bool {
+        let (downlink, holders) = (self.holders.get_downlink(), self.fetch.iter_pending_peers());
+        let holder_count = holders.filter(|&holder| downlink.is_receiving(holder)).count();
+        Query::IS_VERIFIED
+            && overdue_us < LONG_REQUEST_TIMEOUT.as_micros() as u64
+            && self.piece_sets.iter().any(|x| (1..=holder_count).contains(&self.count_missing(x)))
     }
 
     /// Adds the pieces that have arrived, even to bundles that have enough.

@@ -8,23 +8,29 @@ use pelham_execution::MAX_RESPONSE_BYTES;
 use pelham_flow::{TokenBucket, config::SPARE_CONNECTION_RATE};
 use pelham_tls::{
     Identity,
-    stream::{MessageReader, MessageWriter, connect_from},
+    stream::{MessageWriter, connect_from},
 };
-use pelham_types::{Epoch, Network, ValidatorIndex};
+use pelham_types::{Epoch, MAX_STEP_US, Network, ValidatorIndex};
 use tokio::time::sleep;
 
-use crate::clock::get_time_us;
+use crate::{
+    clock::get_time_us,
+    downlink::{Downlink, MeteredReader},
+};
 
 /// A response holds items up to the store's limit, and one more of at most 600 KB.
 pub const MAX_MESSAGE_BYTES: usize = 2 * MAX_RESPONSE_BYTES;
 const MAX_CONNECT_ATTEMPTS: usize = 4;
+/// The timeout of one response at a time, on links that are much slower than the genesis timing.
+pub const LONG_REQUEST_TIMEOUT: Duration = Duration::from_micros(3 * MAX_STEP_US);
 
-pub type Stream = (MessageReader, MessageWriter);
+pub type Stream = (MeteredReader, MessageWriter);
 
 pub struct Dialer {
     pub network: Arc<Network>,
     /// The newest committee, which may differ from that of `network`.
     pub epoch: Mutex<Arc<Epoch>>,
+    pub downlink: Arc<Downlink>,
     identity: Identity,
     source_ip: Option<IpAddr>,
     spare_bucket: Mutex<TokenBucket>,
@@ -42,7 +48,8 @@ pub fn get_request_timeout(network: &Network) -> Duration {
 impl Dialer {
     pub fn new(network: Arc<Network>, identity: Identity, source_ip: Option<IpAddr>) -> Self {
         let spare_bucket = Mutex::new(TokenBucket::new(SPARE_CONNECTION_RATE));
-        Self { epoch: network.epoch.clone().into(), network, identity, source_ip, spare_bucket }
+        let (epoch, downlink) = (network.epoch.clone().into(), Downlink::new(&network).into());
+        Self { epoch, downlink, network, identity, source_ip, spare_bucket }
     }
 
     /// Returns whether the caller may open a *spare* connection, to overtake a stalled one.
@@ -69,7 +76,8 @@ impl Dialer {
             tokio::select! {
                 result = attempts.next() => {
                     let connection = result?.inspect_err(|error| tracing::debug!("{error}")).ok()?;
-                    return Some(connection.split(MAX_MESSAGE_BYTES));
+                    let (reader, writer) = connection.split(MAX_MESSAGE_BYTES);
+                    return Some((MeteredReader::new(self.downlink.clone(), peer, reader), writer));
                 }
                 () = sleep(delay), if has_attempts_left => delay *= 2,
             }

@@ -11,6 +11,7 @@
 //! | --- | --- |
 //! | `pool` | spare connections for blocks, batches and certificates, and those of a snapshot download |
 //! | `holders` | standing connections to each peer, and the peers' ranks |
+//! | `downlink` | extending timeouts while this validator's own link is saturated |
 //! | `collector` | asks holders until each of some bundles has enough pieces |
 //! | `payloads`, `chunks` | decoding from slices, and from whole chunks with proofs |
 //! | `repair`, `durability` | chunk repair, and the number of disks that may still be lost |
@@ -27,6 +28,7 @@ mod chunks;
 mod clock;
 mod collector;
 mod dialer;
+mod downlink;
 mod durability;
 mod holders;
 mod payloads;
@@ -116,11 +118,24 @@ impl SyncService {
     /// Dials the validators of `epoch` from now on, and closes the connections to their predecessors.
     pub fn set_epoch(&self, epoch: Arc<Epoch>) {
         let previous = std::mem::replace(&mut *self.pool.dialer.epoch.lock(), epoch.clone());
+        self.pool.dialer.downlink.set_bounds(epoch.validator_set.get_bounds());
         for peer in epoch.validator_set.list_changed_indexes(&previous.validator_set).iter() {
             self.pool.close_connections(peer);
             self.live_holders.close_connection(peer);
             self.background_holders.close_connection(peer);
         }
+    }
+
+    /// Like [`Self::send_request`], but calls `extend_timeout` periodically while the responses of
+    /// `peer` arrive over a saturated link. The caller should not repeat the request meanwhile.
+    pub async fn send_extensible_request(
+        &self,
+        peer: ValidatorIndex,
+        request: PeerRequest,
+        extend_timeout: impl Fn(),
+    ) -> PeerResponse {
+        let response = self.send_request(peer, request);
+        self.pool.dialer.downlink.report_extensions(peer, response, extend_timeout).await
     }
 
     /// Sends `request` to `peer`, and returns its unverified response, or `Unavailable` after a

@@ -4,25 +4,33 @@
 //! So a pooled connection has no unacknowledged data, and a request that starts after a cut-off
 //! never waits for TCP's retransmission backoff or behind another response.
 
-use std::{collections::VecDeque, net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    net::IpAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use pelham_tls::Identity;
 use pelham_types::{
-    MAX_STEP_US, MemberSet, Network, ValidatorIndex,
+    MemberSet, Network, ValidatorIndex,
     peer_protocol::{PeerRequest, PeerResponse},
     wire,
 };
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{sync::oneshot, time::sleep};
 
-use crate::dialer::{Dialer, MAX_MESSAGE_BYTES, Stream, get_request_timeout};
+use crate::{
+    clock::{get_time_us, wait_until},
+    dialer::{Dialer, LONG_REQUEST_TIMEOUT, MAX_MESSAGE_BYTES, Stream, get_request_timeout},
+};
 
 const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 4;
 /// A further request cancels the oldest, so that stalled requests never block a new one.
 const MAX_REQUESTS_PER_PEER: usize = 32;
-/// One request per peer has this timeout and is never cancelled. It completes over links that are
-/// much slower than the genesis timing, and leaves a connection in the pool.
-const LONG_REQUEST_TIMEOUT: Duration = Duration::from_micros(3 * MAX_STEP_US);
 /// A snapshot's head holds the configuration and all balances, each of which a client gets in one
 /// message. So a validator can restore whenever clients can read.
 const MAX_HEAD_BYTES: usize = 2 * pelham_types::client_protocol::MAX_MESSAGE_BYTES;
@@ -32,7 +40,7 @@ struct Peer {
     idle_streams: Vec<Stream>,
     /// Oldest first. Dropping a sender cancels its request.
     requests: VecDeque<oneshot::Sender<()>>,
-    /// The request with [`LONG_REQUEST_TIMEOUT`].
+    /// The request with [`LONG_REQUEST_TIMEOUT`]. It is never cancelled, and leaves a connection in the pool.
     long_request: Option<oneshot::Sender<()>>,
 }
 
@@ -58,34 +66,67 @@ impl ConnectionPool {
         !self.peers[usize::from(peer)].lock().idle_streams.is_empty()
     }
 
+    /// Like [`SyncService::send_extensible_request`](crate::SyncService::send_extensible_request).
+    pub async fn send_extensible_request(
+        &self,
+        peer: ValidatorIndex,
+        request: &PeerRequest,
+        extend_timeout: impl Fn(),
+    ) -> PeerResponse {
+        let response = self.send_request(peer, request);
+        self.dialer.downlink.report_extensions(peer, response, extend_timeout).await
+    }
+
     /// Returns the unverified response of `peer`, or `Unavailable` after a failure or a timeout.
     pub async fn send_request(&self, peer: ValidatorIndex, request: &PeerRequest) -> PeerResponse {
         let state = &self.peers[usize::from(peer)];
         let normal_timeout = get_request_timeout(&self.dialer.network);
         let (cancellation, request_timeout) = state.lock().register_request(normal_timeout);
-        let exchange = timeout(request_timeout, self.exchange_request(peer, state, request));
+        let connection_id = AtomicU64::new(0);
         let response = tokio::select! {
-            response = exchange => response.ok().flatten(),
+            biased;
+            response = self.exchange_request(peer, state, request, &connection_id) => response,
+            () = self.wait_for_timeout(request_timeout, &connection_id) => None,
             _ = cancellation => None,
         };
         response.unwrap_or(PeerResponse::Unavailable)
     }
 
+    /// Waits for `request_timeout`, and until the connection has had no extension for a normal timeout.
+    async fn wait_for_timeout(&self, request_timeout: Duration, connection_id: &AtomicU64) {
+        sleep(request_timeout).await;
+        let timeout_us = get_request_timeout(&self.dialer.network).as_micros() as u64;
+        loop {
+            let progress =
+                self.dialer.downlink.get_connection_progress(connection_id.load(Relaxed));
+            let deadline_us = progress.extended_until_us + timeout_us;
+            if progress.extended_until_us == 0 || deadline_us <= get_time_us() {
+                return;
+            }
+            wait_until(Some(deadline_us)).await;
+        }
+    }
+
+    /// Keeps `connection_id` at the id of the connection that carries `request`.
     async fn exchange_request(
         &self,
         peer: ValidatorIndex,
         state: &Mutex<Peer>,
         request: &PeerRequest,
+        connection_id: &AtomicU64,
     ) -> Option<PeerResponse> {
         let idle_stream = state.lock().idle_streams.pop();
         if let Some(stream) = idle_stream {
+            connection_id.store(stream.0.id, Relaxed);
             match exchange_on_stream(stream, state, request).await {
                 Some(response) => return Some(response),
                 // The peer has probably restarted, which has closed the other streams too.
                 None => state.lock().idle_streams.clear(),
             }
         }
-        exchange_on_stream(self.dialer.connect_peer(peer).await?, state, request).await
+        let stream = self.dialer.connect_peer(peer).await?;
+        connection_id.store(stream.0.id, Relaxed);
+        exchange_on_stream(stream, state, request).await
     }
 }
 
@@ -115,7 +156,7 @@ async fn exchange_on_stream(
     let is_head = matches!(request, PeerRequest::SnapshotHead);
     reader.set_max_message_bytes(if is_head { MAX_HEAD_BYTES } else { MAX_MESSAGE_BYTES });
     writer.write_message(&wire::encode_peer_message(0, request)).await.ok()?;
-    let (_, response) = wire::decode_peer_message(&reader.read_message().await.ok()??).ok()?;
+    let (_, response) = wire::decode_peer_message(&reader.read_message().await?).ok()?;
     let idle_streams = &mut state.lock().idle_streams;
     if idle_streams.len() < MAX_IDLE_CONNECTIONS_PER_PEER {
         idle_streams.push((reader, writer));

@@ -3,7 +3,7 @@
 //! Each class of requests has its own budget, so that a peer's repair and its reads of old heights
 //! never delay its recent payloads, and neither delays a fetch on which its execution waits.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
@@ -27,6 +27,8 @@ use crate::{
 const MAX_REQUEST_BYTES: usize = 40 << 10;
 /// Bounds the memory of each class's responses that a peer does not read.
 const MAX_RESPONSES_PER_PEER: usize = 3;
+/// A write fails after this time without progress, so a slow link does not limit a response's length.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Leaves a margin for a requester that is behind.
 const RECENT_HEIGHT_COUNT: Height = 2 * LIVE_HEIGHT_COUNT;
@@ -85,17 +87,17 @@ impl SyncService {
     }
 
     async fn serve_requests(&self, peer: ValidatorIndex, connection: Connection) {
+        connection.set_write_timeout(WRITE_TIMEOUT.max(get_request_timeout(&self.network)));
         let (mut reader, mut writer) = connection.split(MAX_REQUEST_BYTES);
-        let request_timeout = get_request_timeout(&self.network);
         loop {
             // Requests that arrived together are answered in one write.
             let buffered = reader.read_message().now_or_never();
             let is_pipelined = buffered.is_some();
             let result = match buffered {
                 Some(result) => result,
-                None => match timeout(request_timeout, writer.flush()).await {
-                    Ok(Ok(())) => reader.read_message().await,
-                    _ => return,
+                None => match writer.flush().await {
+                    Ok(()) => reader.read_message().await,
+                    Err(_) => return,
                 },
             };
             let Ok(Some(message)) = result else { return };
@@ -117,10 +119,13 @@ impl SyncService {
             .inspect_err(|error| self.server.report_error(peer, error))
             .ok()?;
         let (class, disk_read_count) = self.classify_request(&request);
-        // After this timeout the requester has given up, so the work would be wasted.
         let request_timeout = get_request_timeout(&self.network);
         let slot = class.response_permits.get(usize::from(peer))?.acquire();
-        let _response_permit = timeout(request_timeout, slot).await.ok()?.ok()?;
+        let Ok(Ok(_response_permit)) = timeout(request_timeout, slot).await else {
+            // Closing the connection would discard the earlier responses that are still in transit.
+            let refusal = wire::encode_peer_message(id, &PeerResponse::Unavailable);
+            return writer.write_message(&refusal).await.ok();
+        };
         let response = match class.throttle.admit_request(peer.0).await {
             Some(mut permit) => {
                 if is_pipelined {
@@ -133,7 +138,7 @@ impl SyncService {
             None => Some(wire::encode_peer_message(id, &PeerResponse::Unavailable)),
         };
         match response {
-            Some(bytes) => timeout(request_timeout, writer.queue_message(&bytes)).await.ok()?.ok(),
+            Some(bytes) => writer.queue_message(&bytes).await.ok(),
             None => Some(()),
         }
     }

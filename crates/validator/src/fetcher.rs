@@ -10,7 +10,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use pelham_flow::{PeerRanking, Verdict};
+use pelham_flow::{PeerRanking, Verdict, config::TIMEOUT_EXTENSION_US};
 use pelham_types::{
     BATCH_WINDOW_ROUNDS, BatchId, BatchName, BlockId, Digest, FaultBounds, Height, MemberSet,
     Round, TimingPolicy, ValidatorIndex,
@@ -190,6 +190,13 @@ impl Fetcher {
     /// Returns whether a batch would be requested now.
     pub fn is_batch_due(&self, now_us: u64) -> bool {
         self.batches.values().any(|(_, item)| item.is_due(now_us))
+    }
+
+    /// Postpones the timeout of a request, because a repeated one would compete with its response.
+    pub fn extend_timeout(&mut self, now_us: u64, id: RequestId) {
+        if let Some(request) = self.requests.get_mut(&id) {
+            request.deadline_us = request.deadline_us.max(now_us + TIMEOUT_EXTENSION_US);
+        }
     }
 
     /// Ends a request, unless it has timed out. Whatever is still missing is requested again.

@@ -86,6 +86,8 @@ pub enum Input {
     WorkerJobFinished,
     /// A peer answered a bulk request.
     Response(RequestId, PeerResponse),
+    /// The responses of the request's peer are arriving over a saturated link.
+    TimeoutExtension(RequestId),
 }
 
 /// One frame for each recipient: the `shared` messages, then the recipient's `direct` messages.

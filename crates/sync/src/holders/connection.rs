@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
-use pelham_flow::{PeerRanking, TokenBucket, Verdict};
+use pelham_flow::{ConnectionId, PeerRanking, TokenBucket, Verdict};
 use pelham_tls::stream::MessageWriter;
 use pelham_types::{
     ValidatorIndex,
@@ -18,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::{Holders, MAX_REQUESTS_PER_PEER};
 use crate::{
     clock::{get_time_us, wait_until},
-    dialer::{Dialer, get_connect_time, get_request_timeout},
+    dialer::{Dialer, LONG_REQUEST_TIMEOUT, get_connect_time, get_request_timeout},
 };
 
 const MAX_LINK_MARGIN_US: u64 = 10_000_000;
@@ -29,6 +29,14 @@ pub struct QueuedRequest {
     pub request: PeerRequest,
     pub responder: oneshot::Sender<PeerResponse>,
     pub queued_at_us: u64,
+}
+
+impl QueuedRequest {
+    fn awaits_large_response(&self) -> bool {
+        use PeerRequest::{Batches, Blocks, Chunks};
+        matches!(self.request, Batches { .. } | Blocks { .. } | Chunks(_))
+            && !self.responder.is_closed()
+    }
 }
 
 pub struct Connection {
@@ -94,13 +102,15 @@ impl Connection {
         self.link_margin_us = (2 * (self.connected_at_us - started_at_us)).min(MAX_LINK_MARGIN_US);
         self.unwritten_id = self.first_id;
         let mut write_at_us = Some(self.plan_write(None));
+        let (mut answered_at_us, mut extended_deadline_us) = (self.connected_at_us, 0);
         loop {
-            let deadline_us = self.get_deadline_us();
+            let deadline_us = self.get_deadline_us().map(|x| x.max(extended_deadline_us));
             tokio::select! {
                 biased;
                 message = reader.read_message() => {
-                    let (id, response) = wire::decode_peer_message(&message.ok()??).ok()?;
+                    let (id, response) = wire::decode_peer_message(&message?).ok()?;
                     self.handle_response(id, response)?;
+                    answered_at_us = get_time_us();
                 }
                 request = queue.recv(), if self.requests.len() < MAX_REQUESTS_PER_PEER => {
                     self.add_request(request?);
@@ -114,9 +124,26 @@ impl Connection {
                         () = wait_until(deadline_us) => return None,
                     }
                 }
-                () = wait_until(deadline_us) => return None,
+                () = wait_until(deadline_us) => {
+                    extended_deadline_us = self.extend_deadline(reader.id, answered_at_us)?;
+                }
             }
         }
+    }
+
+    /// Returns a later deadline if responses arrive over a saturated link, or if they progress
+    /// while a caller awaits a large one. `answered_at_us` is the time of the last complete one.
+    fn extend_deadline(&self, id: ConnectionId, answered_at_us: u64) -> Option<u64> {
+        let progress = self.dialer.downlink.get_connection_progress(id);
+        let timeout_us = get_request_timeout(&self.dialer.network).as_micros() as u64;
+        let mut deadline_us = progress.extended_until_us + timeout_us;
+        if self.requests.iter().any(QueuedRequest::awaits_large_response) {
+            let started_at_us = answered_at_us.max(self.requests.front()?.queued_at_us);
+            let limit_us = started_at_us + LONG_REQUEST_TIMEOUT.as_micros() as u64;
+            let progressed_at_us = progress.partial_at_us.unwrap_or(answered_at_us);
+            deadline_us = deadline_us.max(limit_us.min(progressed_at_us + timeout_us));
+        }
+        (deadline_us > get_time_us()).then_some(deadline_us)
     }
 
     /// Returns the time of the next write, which was `planned_us` before the newest request.

@@ -24,6 +24,7 @@ use self::connection::{Connection, QueuedRequest};
 use crate::{
     clock::{get_time_us, wait_until},
     dialer::Dialer,
+    downlink::Downlink,
 };
 
 /// The most requests that are queued for one peer, and the most that await its response.
@@ -88,6 +89,10 @@ impl Holders {
 
     pub fn get_network(&self) -> &Arc<Network> {
         &self.dialer.network
+    }
+
+    pub fn get_downlink(&self) -> &Downlink {
+        &self.dialer.downlink
     }
 
     /// Waits for the next *request batch*: reads that start together, and so share their writes. It

@@ -6,6 +6,7 @@ mod certificates;
 mod payloads;
 mod repair;
 mod requests;
+mod slow_links;
 
 use std::{
     sync::{

@@ -10,7 +10,7 @@ fn start_repair(node: &Node) {
     tokio::spawn(async move { panic!("{}", sync.run_repair(|| Some(100)).await) });
 }
 
-fn count_unrepaired(node: &Node) -> u64 {
+pub fn count_unrepaired(node: &Node) -> u64 {
     node.store.get_chunk_repair().get_unrepaired_batch_count().unwrap()
 }
 

@@ -227,8 +227,7 @@ async fn copy_with_delay(mut reader: OwnedReadHalf, mut writer: OwnedWriteHalf) 
 
 /// The response takes over 10 s. Chunk repair uses the same connection timeout.
 #[tokio::test]
-#[should_panic(expected = "a response that was still arriving was discarded")]
-async fn known_issue_a_response_on_a_slow_link_times_out_despite_progress() {
+async fn a_response_that_progresses_outlasts_the_request_timeout() {
     let mut chain = build_chain(6, 0);
     let bundle = chain.generate_bundle(AccountId(0), 100, 2048);
     chain.add_block(vec![vec![bundle]]);
@@ -262,5 +261,28 @@ async fn copy_with_rate_limit(mut reader: OwnedReadHalf, mut writer: OwnedWriteH
         let length = reader.read(&mut buffer).await.ok().filter(|&length| length > 0)?;
         writer.write_all(&buffer[..length]).await.ok()?;
         tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// The responses exceed the sockets' buffers, so the server's write waits for the reader.
+#[tokio::test]
+async fn a_write_outlasts_the_request_timeout() {
+    const REQUEST_COUNT: u64 = 16;
+    let mut chain = build_chain(6, 0);
+    let bundle = chain.generate_bundle(AccountId(0), 256, 0);
+    chain.add_block(vec![vec![bundle]]);
+    let cluster = Cluster::start(&chain, &[]).await;
+    let ids = vec![chain.get_block(1).block.batches[0]; 256];
+    let request = PeerRequest::Batches { height: Some(1), ids };
+    let (member, identity) =
+        (&cluster.network.genesis.members[1], create_identity(&chain, ValidatorIndex(0)));
+    let connection = connect(&member.service_address, &identity, &member.validator_key.0);
+    let (mut reader, mut writer) = connection.await.unwrap().split(usize::MAX);
+    for id in 0..REQUEST_COUNT {
+        writer.write_message(&wire::encode_peer_message(id, &request)).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(350)).await;
+    }
+    for id in 0..REQUEST_COUNT {
+        assert!(matches!(reader.read_message().await, Ok(Some(_))), "response {id} was discarded");
     }
 }

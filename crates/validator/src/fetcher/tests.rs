@@ -1,3 +1,4 @@
+use pelham_flow::SaturationDetector;
 use pelham_types::Timing;
 use rand::SeedableRng;
 
@@ -30,7 +31,7 @@ fn create_context(now_us: u64) -> FetchContext<'static> {
 }
 
 /// The oldest `connections_per_peer` responses of each peer share 10 Mbit/s equally. One request
-/// for each peer times out after 30 s, and the others after 2.4 s.
+/// for each peer times out after 30 s, and the others after 2.4 s, unless the detector extends that.
 fn check_catch_up(connections_per_peer: usize) {
     const STEP_US: u64 = 10_000;
     const STEP_BYTES: u64 = 12_500;
@@ -43,6 +44,9 @@ fn check_catch_up(connections_per_peer: usize) {
         deadline_us: u64,
     }
     let (mut fetcher, mut downloads) = (create_fetcher(), Vec::<Download>::new());
+    let mut detector = SaturationDetector::new(3, 2_400_000);
+    let get_connection_id =
+        |x: &Download| if connections_per_peer == 1 { x.peer.0.into() } else { x.id };
     for now_us in (0..2 * BATCH_COUNT * BATCH_BYTES / STEP_BYTES).map(|step| step * STEP_US) {
         for (id, peer, request) in fetcher.poll_requests(&create_context(now_us)) {
             let PeerRequest::Batches { ids, .. } = request else { unreachable!() };
@@ -64,7 +68,21 @@ fn check_catch_up(connections_per_peer: usize) {
             response_counts[usize::from(x.peer)] <= connections_per_peer
         }));
         let share_bytes = STEP_BYTES / active.len().max(1) as u64;
-        active.into_iter().for_each(|x| x.received_bytes += share_bytes);
+        for download in active {
+            download.received_bytes += share_bytes;
+            let (key, is_partial) = (
+                (get_connection_id(download), download.peer),
+                download.received_bytes < BATCH_BYTES,
+            );
+            detector.record_bytes(now_us, key, share_bytes as usize, is_partial);
+        }
+        for download in &mut downloads {
+            let progress = detector.get_connection_progress(get_connection_id(download));
+            download.deadline_us = download.deadline_us.max(progress.extended_until_us + 2_400_000);
+            if detector.get_peer_progress(download.peer).is_extended(now_us) {
+                fetcher.extend_timeout(now_us, download.id);
+            }
+        }
         for download in downloads.extract_if(.., |x| x.received_bytes >= BATCH_BYTES) {
             let is_useful = fetcher.remove_batch(&download.batch_id);
             fetcher.finish_request(now_us, download.id, is_useful);
@@ -76,17 +94,14 @@ fn check_catch_up(connections_per_peer: usize) {
     assert_eq!(fetcher.batches.len(), 0, "batches are still missing");
 }
 
-/// A request is repeated after a fixed timeout, while its first response is still downloading.
 #[test]
-#[should_panic(expected = "batches are still missing")]
-fn known_issue_catch_up_over_a_slow_link_downloads_over_twice_its_data() {
+fn catch_up_over_a_slow_link_downloads_under_twice_its_data() {
     check_catch_up(1);
 }
 
-/// No response completes within 30 s, so the fetcher cannot distinguish the link from an outage.
+/// Repeated requests would keep every response from completing within 30 s.
 #[test]
-#[should_panic(expected = "batches are still missing")]
-fn known_issue_catch_up_misses_congestion_if_no_response_completes() {
+fn catch_up_detects_congestion_before_any_response_completes() {
     check_catch_up(usize::MAX);
 }
 

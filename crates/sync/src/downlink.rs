@@ -1,0 +1,141 @@
+//! Measures the responses of all connections, and derives the extensions of their timeouts.
+
+use std::{
+    future::poll_fn,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    task::Poll,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use pelham_flow::{ConnectionId, Progress, SaturationDetector, config::EXTENSION_INTERVAL_US};
+use pelham_tls::stream::MessageReader;
+use pelham_types::{FaultBounds, Network, ValidatorIndex, peer_protocol::PeerResponse};
+use tokio::time::timeout;
+
+use crate::{clock::get_time_us, dialer::get_request_timeout};
+
+const POLL_INTERVAL: Duration = Duration::from_micros(EXTENSION_INTERVAL_US);
+
+pub struct Downlink {
+    detector: Mutex<SaturationDetector>,
+    connection_count: AtomicU64,
+    request_timeout: Duration,
+}
+
+impl Downlink {
+    pub fn new(network: &Network) -> Self {
+        let request_timeout = get_request_timeout(network);
+        let peer_count = network.bounds.get_unimpaired_quorum();
+        let detector = SaturationDetector::new(peer_count, request_timeout.as_micros() as u64);
+        Self { detector: detector.into(), connection_count: AtomicU64::new(0), request_timeout }
+    }
+
+    pub fn set_bounds(&self, bounds: FaultBounds) {
+        self.detector.lock().min_slow_peer_count = bounds.get_unimpaired_quorum();
+    }
+
+    pub fn get_connection_progress(&self, id: ConnectionId) -> Progress {
+        self.detector.lock().get_connection_progress(id)
+    }
+
+    /// Returns whether responses of `peer` are arriving over the saturated link.
+    pub fn is_extended(&self, peer: ValidatorIndex) -> bool {
+        self.detector.lock().get_peer_progress(peer).is_extended(get_time_us())
+    }
+
+    /// Returns whether a response of `peer` is incomplete, and has grown within the request timeout.
+    pub fn is_receiving(&self, peer: ValidatorIndex) -> bool {
+        let partial_at_us = self.detector.lock().get_peer_progress(peer).partial_at_us;
+        partial_at_us.is_some_and(|x| get_time_us() < x + self.request_timeout.as_micros() as u64)
+    }
+
+    /// Awaits `response`, and calls `extend_timeout` periodically while `peer` [is extended](Self::is_extended).
+    pub async fn report_extensions(
+        &self,
+        peer: ValidatorIndex,
+        response: impl Future<Output = PeerResponse>,
+        extend_timeout: impl Fn(),
+    ) -> PeerResponse {
+        let mut response = pin!(response);
+        loop {
+            match timeout(POLL_INTERVAL, &mut response).await {
+                Ok(response) => return response,
+                Err(_) if self.is_extended(peer) => extend_timeout(),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Awaits `response`, but returns `Unavailable` if `peer` trickles after the request timeout.
+    /// For callers that ask no other peer meanwhile.
+    pub async fn abort_if_trickling(
+        &self,
+        peer: ValidatorIndex,
+        response: impl Future<Output = PeerResponse>,
+    ) -> PeerResponse {
+        let (mut response, mut delay) = (pin!(response), self.request_timeout);
+        loop {
+            match timeout(delay, &mut response).await {
+                Ok(response) => return response,
+                Err(_) if self.is_receiving(peer) && !self.is_extended(peer) => {
+                    return PeerResponse::Unavailable;
+                }
+                Err(_) => delay = POLL_INTERVAL,
+            }
+        }
+    }
+}
+
+/// A reader that reports its bytes to a [`Downlink`] as they arrive.
+pub struct MeteredReader {
+    /// Never 0.
+    pub id: ConnectionId,
+    peer: ValidatorIndex,
+    reader: MessageReader,
+    downlink: Arc<Downlink>,
+    gauge: Arc<AtomicUsize>,
+    /// The part of `gauge` that has been reported.
+    reported_bytes: usize,
+}
+
+impl MeteredReader {
+    pub fn new(downlink: Arc<Downlink>, peer: ValidatorIndex, mut reader: MessageReader) -> Self {
+        let (id, gauge) = (downlink.connection_count.fetch_add(1, Relaxed) + 1, Arc::default());
+        reader.set_progress_gauge(Arc::clone(&gauge));
+        Self { id, peer, reader, downlink, gauge, reported_bytes: 0 }
+    }
+
+    pub fn set_max_message_bytes(&mut self, max_message_bytes: usize) {
+        self.reader.set_max_message_bytes(max_message_bytes);
+    }
+
+    /// Returns `None` if the connection has failed or closed. Cancel-safe.
+    pub async fn read_message(&mut self) -> Option<Bytes> {
+        let mut read = pin!(self.reader.read_message());
+        poll_fn(|context| {
+            let result = read.as_mut().poll(context).map(|result| result.ok().flatten());
+            let message_bytes = if let Poll::Ready(Some(x)) = &result { x.len() } else { 0 };
+            let partial_bytes = self.gauge.load(Relaxed);
+            let reported_bytes = std::mem::replace(&mut self.reported_bytes, partial_bytes);
+            if result.is_ready() || partial_bytes != reported_bytes {
+                let byte_count = (message_bytes + partial_bytes).saturating_sub(reported_bytes);
+                let (mut detector, key) = (self.downlink.detector.lock(), (self.id, self.peer));
+                detector.record_bytes(get_time_us(), key, byte_count, partial_bytes > 0);
+            }
+            result
+        })
+        .await
+    }
+}
+
+impl Drop for MeteredReader {
+    fn drop(&mut self) {
+        self.downlink.detector.lock().close_connection(self.id);
+    }
+}
