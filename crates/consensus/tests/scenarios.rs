@@ -488,6 +488,16 @@ fn known_issue_long_split_round_admits_the_time_of_more_than_k_fast_clocks() {
 }
 
 #[test]
+#[should_panic(expected = "the timestamp identifies its proposer")]
+fn known_issue_timestamp_identifies_a_proposer_whose_clock_is_ahead() {
+    let mut scenario = Scenario::new();
+    scenario.clock_offset_ms = 4000;
+    scenario.receive_proposals(0..5);
+    let timestamp_ms = scenario.take_step(0).proposals[0].block.timestamp_ms;
+    assert!(timestamp_ms.abs_diff(UNIX_MS) < 1000, "the timestamp identifies its proposer");
+}
+
+#[test]
 fn time_without_a_reachable_quorum_does_not_make_a_round_overdue() {
     let (mut scenario, future) = create_round_with_future_block();
     let cut_off = scenario.peers.split_off(2);
