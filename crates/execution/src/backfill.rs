@@ -36,6 +36,9 @@ pub trait BlockSink: Send {
 
     /// Executes and stores the first of the remaining heights.
     fn append_block(&mut self, block: BackfillBlock) -> Result<()>;
+
+    /// Makes the appended heights readable, because the next one may never arrive.
+    fn publish_blocks(&mut self) -> Result<()>;
 }
 
 /// The single writer of the heights up to the snapshot's. After an error it must be dropped.
@@ -86,6 +89,13 @@ impl BlockSink for BackfillWriter {
             }
             Ok(())
         })
+    }
+
+    fn publish_blocks(&mut self) -> Result<()> {
+        if self.store.get_missing_heights() == self.get_remaining_heights() {
+            return Ok(());
+        }
+        self.store.clone().detect_write_damage(|| self.save_progress())
     }
 }
 

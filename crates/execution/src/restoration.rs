@@ -368,4 +368,8 @@ impl BlockSink for HistoryRestorer {
         }
         Ok(())
     }
+
+    fn publish_blocks(&mut self) -> Result<()> {
+        if self.unsaved.height_count == 0 { Ok(()) } else { self.save_progress() }
+    }
 }

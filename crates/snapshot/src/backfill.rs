@@ -16,6 +16,8 @@ const SPAN_HEIGHT_COUNT: u64 = 16;
 const MAX_SPAN_COUNT: usize = 32;
 /// While the spans hold this much, only the first gets requests.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// After this long without a block, the written ones become readable.
+const STALL_TIMEOUT_US: u64 = 2_000_000;
 
 /// Fetches several spans at once, and writes their blocks in order.
 pub struct Backfill<Sink = BackfillWriter> {
@@ -23,6 +25,8 @@ pub struct Backfill<Sink = BackfillWriter> {
     writer: Sink,
     spans: VecDeque<Span>,
     requests: Requests<PeerRequest>,
+    polled_at_us: u64,
+    written_at_us: u64,
 }
 
 impl Backfill {
@@ -38,7 +42,8 @@ impl Backfill {
 impl<Sink: BlockSink> Backfill<Sink> {
     /// Starts a download of the remaining heights of `writer`.
     pub fn new(setup: DownloadSetup, writer: Sink) -> Self {
-        Self { requests: Requests::new(&setup), setup, writer, spans: VecDeque::new() }
+        let requests = Requests::new(&setup);
+        Self { setup, writer, spans: VecDeque::new(), requests, polled_at_us: 0, written_at_us: 0 }
     }
 
     /// Ends the download.
@@ -79,6 +84,7 @@ impl<Sink: BlockSink> Download for Backfill<Sink> {
     }
 
     fn poll_requests(&mut self, now_us: u64) -> Vec<OutgoingRequest> {
+        self.polled_at_us = now_us;
         self.requests.expire_requests(now_us);
         self.add_spans();
         let buffered_bytes: usize = self.spans.iter().map(|span| span.buffered_bytes).sum();
@@ -93,8 +99,12 @@ impl<Sink: BlockSink> Download for Backfill<Sink> {
 
     fn write_data(&mut self) -> Result<bool, StoreError> {
         let Some(block) = self.spans.front_mut().and_then(Span::pop_block) else {
+            if self.polled_at_us >= self.written_at_us + STALL_TIMEOUT_US {
+                self.writer.publish_blocks()?;
+            }
             return Ok(false);
         };
+        self.written_at_us = self.polled_at_us;
         let height = block.header.height;
         self.spans.pop_front_if(|span| span.heights.end == height + 1);
         self.writer.append_block(block)?;

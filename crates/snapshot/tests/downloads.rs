@@ -311,3 +311,46 @@ fn backfill_accepts_late_responses_and_repeats_no_request_with_an_extended_timeo
     assert!(backfill.get_status().is_finished);
     assert!(request_count <= 15, "the backfill sent {request_count} requests");
 }
+
+/// Asserts that a backfill serves the heights up to `last_height`, after which its peers have none.
+fn check_stalled_backfill(last_height: Height) {
+    let (mut fixture, disk) = (Fixture::new(60), MemoryFileSystem::new(1));
+    fixture.load_snapshot(&disk).unwrap();
+    let config = StoreConfig {
+        checkpoint_block_count: 256,
+        checkpoint_entry_count: 1 << 20,
+        ..get_config()
+    };
+    let validator =
+        TestValidator::open(disk, fixture.chain.network.clone(), OWN_INDEX, config).unwrap();
+    fixture.source = open_validator(&MemoryFileSystem::new(2), &fixture.chain).unwrap();
+    fixture.source.execute_heights(&fixture.chain, 1..=last_height, true).unwrap();
+    fixture.source.run_task(fixture.chain.certify_height(last_height)).unwrap();
+
+    let mut backfill = Backfill::start(fixture.setup.clone(), &validator.store).unwrap().unwrap();
+    for now_us in (0..60_000_000).step_by(POLL_INTERVAL_US as usize) {
+        for OutgoingRequest { id, request, .. } in backfill.poll_requests(now_us) {
+            backfill.handle_response(
+                now_us,
+                id,
+                fixture.source.store.handle_peer_request(&request),
+            );
+        }
+        while backfill.write_data().unwrap() {}
+    }
+    assert_eq!(validator.store.get_missing_heights(), last_height + 1..61, "heights are missing");
+    (1..=last_height)
+        .flat_map(|height| fixture.check_height(&validator.store, height))
+        .for_each(Result::unwrap);
+}
+
+#[test]
+fn stalled_backfill_serves_the_heights_that_it_has_written() {
+    check_stalled_backfill(32);
+}
+
+#[test]
+#[should_panic(expected = "heights are missing")]
+fn known_issue_backfill_misses_the_heights_that_share_a_span_with_a_lost_one() {
+    check_stalled_backfill(21);
+}
