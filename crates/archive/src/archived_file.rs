@@ -50,6 +50,11 @@ impl BlockReader {
         Self { backend, owner, catalog, cache, failed_reads, read_ahead, segment_blocks }
     }
 
+    /// Returns a reader of the same archive that shares neither cached blocks nor failed reads.
+    pub fn create_isolated_reader(&self) -> Self {
+        Self::new(self.backend.clone(), self.owner, self.catalog.clone())
+    }
+
     /// Returns the key of the object that marks the archive of this directory's segments. Once one
     /// has moved, it names a generation, so that an earlier probe of an empty mount point is no mark.
     pub fn get_probe_key(&self) -> String {

@@ -114,6 +114,13 @@ impl Archiver {
         Ok(read_new_object(backend, &probe_key)?.map(drop)?)
     }
 
+    /// Writes the `generations/N` objects of this directory's segments again if they are missing,
+    /// unreadable or outdated. A later disk cannot import those segments without them.
+    pub fn restore_generations(&self) -> Result<()> {
+        self.check_archive()?;
+        self.file_system.append_missing_generations()
+    }
+
     /// Reports to `store` the damaged and missing segments that the moves have found. One that a
     /// pass has covered is reported again, because only its first damaged record is known.
     pub fn report_damage(&mut self, store: &Store) {

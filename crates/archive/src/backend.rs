@@ -18,6 +18,10 @@ pub trait ArchiveBackend: Debug + Send + Sync {
     /// Returns whether the object `key` exists.
     fn has_object(&self, key: &str) -> ArchiveResult<bool>;
 
+    /// Returns the names of the objects and directories in `directory`, in any order. An absent
+    /// directory is empty.
+    fn list_names(&self, directory: &str) -> ArchiveResult<Vec<String>>;
+
     /// Returns the whole object `key`, for verification.
     fn read_object(&self, key: &str) -> ArchiveResult<Bytes>;
 

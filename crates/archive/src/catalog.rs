@@ -20,7 +20,7 @@ pub struct CatalogEntry {
     pub segment_count: u32,
     pub archived_bytes: u64,
     /// The first segment index of each generation, and the generation. Ascending, from index 0.
-    generations: Vec<(u32, u64)>,
+    pub generations: Vec<(u32, u64)>,
 }
 
 impl CatalogEntry {

@@ -3,83 +3,219 @@
 //! Recomputing a chunk takes a whole bundle from the peers, which is 34 times as much at 120
 //! validators. That repair works from the newest height down and this import from the oldest up,
 //! so the peers provide what the archive lacks, and an unavailable archive delays nothing.
+//!
+//! A *pass* lists the archive, and reads each segment that is not yet completely imported. Nothing
+//! is recorded about an absent object, so a later pass finds one that has arrived since.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_execution::{Store, StoreError};
 use pelham_storage::{File, LogReader, Series, StorageError, state_file};
 use pelham_types::Height;
+use rangemap::RangeSet;
 
 use crate::{
-    ArchivedFileSystem, archived_file::ArchivedFile, concurrency::map_concurrently,
-    generations::LogGeneration, object::SegmentObjects,
+    ArchivedFileSystem,
+    archived_file::{ArchivedFile, BlockReader},
+    concurrency::map_concurrently,
+    generations::LogGeneration,
+    object::{GROUP_SEGMENT_COUNT, SegmentObjects},
 };
 
 const CURSOR_NAME: &str = "archive.import";
-const FORMAT_VERSION: u32 = 1;
+/// A file of another version is ignored. Version 1 held a cursor that had passed absent segments.
+const FORMAT_VERSION: u32 = 2;
 /// Overlaps the archive's latency, the decoding and the local writes.
-const CONCURRENT_SEGMENT_COUNT: u32 = 4;
+const CONCURRENT_SEGMENT_COUNT: usize = 4;
+/// The interval between two reads of an incompletely imported segment doubles up to this limit.
+const MAX_RETRY_INTERVAL_PASSES: u64 = 512;
 
-/// The next segment to import for the heights up to `last_height`.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-struct Cursor {
+/// The segments that are completely imported for the heights up to `last_height`.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SavedProgress {
     last_height: Height,
-    generation_number: u32,
-    segment_offset: u32,
+    imported_indexes: Vec<(LogGeneration, Vec<Range<u32>>)>,
+}
+
+#[derive(Default)]
+struct GenerationProgress {
+    imported_indexes: RangeSet<u32>,
+    /// By index, the first pass that has imported a segment incompletely.
+    first_failed_passes: BTreeMap<u32, u64>,
+}
+
+impl GenerationProgress {
+    fn is_segment_due(&self, index: u32, pass_number: u64) -> bool {
+        let age = self.first_failed_passes.get(&index).map_or(0, |first| pass_number - first);
+        !self.imported_indexes.contains(&index)
+            && (age.is_power_of_two() || age.is_multiple_of(MAX_RETRY_INTERVAL_PASSES))
+    }
+}
+
+/// One step of a pass, within one generation.
+#[derive(Clone)]
+enum ImportStep {
+    ListGroups,
+    ListSegments { group: u32 },
+    ImportSegments { indexes: Range<u32> },
 }
 
 /// Imports a few segments at a time, and continues there after a restart or an error.
 pub struct ChunkImporter {
     file_system: Arc<ArchivedFileSystem>,
     store: Arc<Store>,
-    cursor: Cursor,
+    /// Not the reader of `file_system`, because segments of different generations share file names.
+    reader: Arc<BlockReader>,
+    last_height: Height,
+    progress: BTreeMap<LogGeneration, GenerationProgress>,
+    pass_number: u64,
+    /// The stack of the current pass's remaining steps. `None` between passes.
+    steps: Option<Vec<(LogGeneration, ImportStep)>>,
 }
 
 impl ChunkImporter {
-    /// Reads the saved cursor. The import covers the executed heights up to `last_height`, and must
+    /// Reads the saved progress. The import covers the executed heights up to `last_height`, and must
     /// wait until `store` has no missing heights.
     pub fn new(
         file_system: Arc<ArchivedFileSystem>,
         store: Arc<Store>,
         last_height: Height,
     ) -> Self {
-        let saved = state_file::read_value::<Cursor>(&*file_system, CURSOR_NAME, FORMAT_VERSION);
-        let cursor = (saved.ok().flatten().filter(|saved| saved.last_height == last_height))
-            .unwrap_or(Cursor { last_height, ..Cursor::default() });
-        Self { file_system, store, cursor }
+        let saved =
+            state_file::read_value::<SavedProgress>(&*file_system, CURSOR_NAME, FORMAT_VERSION);
+        let saved = saved.ok().flatten().filter(|saved| saved.last_height == last_height);
+        let mut progress = BTreeMap::<_, GenerationProgress>::new();
+        for (log, indexes) in saved.into_iter().flat_map(|saved| saved.imported_indexes) {
+            progress.entry(log).or_default().imported_indexes.extend(indexes);
+        }
+        let reader = Arc::new(file_system.reader.create_isolated_reader());
+        Self { file_system, store, reader, last_height, progress, pass_number: 0, steps: None }
     }
 
-    /// Returns false if no segment remains, or no chunk of those heights is missing.
+    /// Returns false at the end of a pass, or if no chunk of those heights is missing. The next call
+    /// then starts another pass.
     pub fn import_next_segments(&mut self) -> Result<bool, StoreError> {
-        let Cursor { last_height, generation_number, .. } = self.cursor;
-        if self
-            .store
-            .get_chunk_repair()
-            .count_unrepaired_batches(last_height + 1, &Default::default())?
-            == 0
-            || !self.file_system.has_generation(generation_number).map_err(StorageError::from)?
-        {
-            return Ok(false);
-        }
-        let log =
-            self.file_system.read_generation(generation_number).map_err(StorageError::from)?;
-        if let count @ 1.. = log.map_or(Ok(0), |log| self.import_segments(&log))? {
-            self.cursor.segment_offset += count;
+        let repair = self.store.get_chunk_repair();
+        if repair.count_unrepaired_batches(self.last_height + 1, &Default::default())? == 0 {
+            self.progress.values_mut().for_each(|progress| progress.first_failed_passes.clear());
         } else {
-            (self.cursor.generation_number, self.cursor.segment_offset) =
-                (generation_number + 1, 0);
+            let mut steps = self.steps.take().map_or_else(|| self.start_pass(), Ok)?;
+            if let Some((log, step)) = steps.last().cloned() {
+                let result = self.run_step(&log, step).map(|next_steps| {
+                    steps.pop();
+                    steps.extend(next_steps.into_iter().rev().map(|step| (log.clone(), step)));
+                });
+                self.steps = Some(steps);
+                return result.map(|()| true);
+            }
         }
-        state_file::write_value(&*self.file_system, CURSOR_NAME, FORMAT_VERSION, &self.cursor)?;
-        Ok(true)
+        // This frees the cached blocks.
+        (self.reader, self.steps) = (Arc::new(self.reader.create_isolated_reader()), None);
+        Ok(false)
     }
 
-    /// Imports the next segments of `log`. Returns their number, up to the last that exists.
-    fn import_segments(&self, log: &LogGeneration) -> Result<u32, StoreError> {
-        let first_index = log.first_segment_index.saturating_add(self.cursor.segment_offset);
-        let indexes = first_index..first_index.saturating_add(CONCURRENT_SEGMENT_COUNT);
-        let are_present = map_concurrently(indexes, |index| self.import_segment(log, index))?;
-        Ok(are_present.iter().rposition(|x| *x).map_or(0, |position| position as u32 + 1))
+    /// Returns whether a segment is incompletely imported, so that a later pass reads it again.
+    pub fn has_pending_retries(&self) -> bool {
+        self.progress.values().any(|progress| !progress.first_failed_passes.is_empty())
+    }
+
+    fn start_pass(&mut self) -> Result<Vec<(LogGeneration, ImportStep)>, StorageError> {
+        let (logs, known_count) = (self.file_system.list_generations()?, self.progress.len());
+        logs.iter().for_each(|log| _ = self.progress.entry(log.clone()).or_default());
+        if self.progress.len() > known_count {
+            self.save_progress()?;
+        }
+        self.pass_number += 1;
+        Ok(logs.into_iter().rev().map(|log| (log, ImportStep::ListGroups)).collect())
+    }
+
+    /// Returns the steps that replace `step`, in order.
+    fn run_step(
+        &mut self,
+        log: &LogGeneration,
+        step: ImportStep,
+    ) -> Result<Vec<ImportStep>, StoreError> {
+        match step {
+            ImportStep::ListGroups => Ok(self.list_groups(log)?),
+            ImportStep::ListSegments { group } => Ok(self.list_segments(log, group)?),
+            ImportStep::ImportSegments { indexes } => {
+                self.import_segments(log, indexes).map(|()| Vec::new())
+            }
+        }
+    }
+
+    /// Returns a step for each existing group of `log` that is not completely imported.
+    fn list_groups(&self, log: &LogGeneration) -> Result<Vec<ImportStep>, StorageError> {
+        let series = Series::from_log_name(&log.log_name);
+        let directory = self.file_system.owner.get_generation_directory(&series, log.generation);
+        let names = self.reader.get_backend()?.list_names(&directory)?;
+        let mut groups = BTreeSet::<u32>::from_iter(names.iter().filter_map(|x| x.parse().ok()));
+        groups.retain(|group| {
+            let start = group.saturating_mul(GROUP_SEGMENT_COUNT);
+            let indexes = start..start.saturating_add(GROUP_SEGMENT_COUNT);
+            self.progress[log].imported_indexes.gaps(&indexes).next().is_some()
+        });
+        Ok(groups.into_iter().map(|group| ImportStep::ListSegments { group }).collect())
+    }
+
+    /// Returns the steps that import the due segments of `group` whose first part exists.
+    fn list_segments(
+        &self,
+        log: &LogGeneration,
+        group: u32,
+    ) -> Result<Vec<ImportStep>, StorageError> {
+        let series = Series::from_log_name(&log.log_name);
+        let directory = self.file_system.owner.get_group_directory(&series, log.generation, group);
+        let names = self.reader.get_backend()?.list_names(&directory)?;
+        let parse_index = |name: &String| series.parse_file_name(name.strip_suffix(".part0000")?);
+        let mut indexes = Vec::from_iter(names.iter().filter_map(parse_index));
+        indexes.retain(|index| {
+            index / GROUP_SEGMENT_COUNT == group
+                && self.progress[log].is_segment_due(*index, self.pass_number)
+        });
+        indexes.sort_unstable();
+        let runs = indexes.chunk_by(|left, right| left + 1 == *right);
+        let create_step = |run: &[u32]| ImportStep::ImportSegments {
+            indexes: run[0]..run[0].saturating_add(run.len() as u32),
+        };
+        Ok(runs.flat_map(|run| run.chunks(CONCURRENT_SEGMENT_COUNT)).map(create_step).collect())
+    }
+
+    fn import_segments(
+        &mut self,
+        log: &LogGeneration,
+        indexes: Range<u32>,
+    ) -> Result<(), StoreError> {
+        let results = map_concurrently(indexes.clone(), |index| self.import_segment(log, index));
+        let failed_names = self.reader.take_failed_files();
+        let series = Series::from_log_name(&log.log_name);
+        let progress = self.progress.entry(log.clone()).or_default();
+        for (index, is_readable) in indexes.zip(results?) {
+            // A record that refers to a damaged or absent previous segment has been skipped.
+            let previous_name = series.get_file_name(index.saturating_sub(1));
+            if is_readable && !failed_names.contains(&previous_name) {
+                progress.imported_indexes.insert(index..index + 1);
+                progress.first_failed_passes.remove(&index);
+            } else {
+                progress.first_failed_passes.entry(index).or_insert(self.pass_number);
+            }
+        }
+        Ok(self.save_progress()?)
+    }
+
+    fn save_progress(&self) -> Result<(), StorageError> {
+        let imported_indexes = (self.progress.iter())
+            .map(|(log, progress)| {
+                (log.clone(), progress.imported_indexes.iter().cloned().collect())
+            })
+            .collect();
+        let saved = SavedProgress { last_height: self.last_height, imported_indexes };
+        state_file::write_value(&*self.file_system, CURSOR_NAME, FORMAT_VERSION, &saved)
     }
 
     fn locate_segment(&self, log: &LogGeneration, index: u32) -> SegmentObjects {
@@ -87,16 +223,12 @@ impl ChunkImporter {
         SegmentObjects::new(self.file_system.owner, &series, log.generation, index)
     }
 
-    /// Returns whether the segment exists.
+    /// Returns whether the whole segment was readable. An outage of the archive is an error.
     fn import_segment(&self, log: &LogGeneration, index: u32) -> Result<bool, StoreError> {
         let (key, file_system) =
             (self.locate_segment(log, index).get_key(0), self.file_system.clone());
-        let backend = file_system.reader.get_backend();
-        if !backend.and_then(|backend| backend.has_object(&key)).map_err(StorageError::from)? {
-            return Ok(false);
-        }
         let open_segment = |index| -> Arc<dyn File> {
-            let reader = self.file_system.reader.clone();
+            let reader = self.reader.clone();
             Arc::new(ArchivedFile { reader, objects: self.locate_segment(log, index) })
         };
         let result =
@@ -104,15 +236,23 @@ impl ChunkImporter {
                 .map_err(StoreError::from)
                 .and_then(|(reader, start)| {
                     let repair = self.store.get_chunk_repair();
-                    repair.import_chunks(&log.log_name, &reader, start, self.cursor.last_height)
+                    repair.import_chunks(&log.log_name, &reader, start, self.last_height)
                 });
-        match result {
-            Ok(batch_count) => tracing::info!(key, batch_count, "restored chunks from the archive"),
-            Err(StoreError::Storage(error)) if error.is_damage() => {
-                tracing::warn!(key, "{error}; the peers provide those chunks");
+        let error = match result {
+            Ok(batch_count) => {
+                tracing::info!(key, batch_count, "restored chunks from the archive");
+                return Ok(true);
             }
-            Err(error) => return Err(error),
+            Err(error) => error,
+        };
+        match &error {
+            StoreError::Storage(cause) if cause.is_damage() => {}
+            StoreError::Storage(StorageError::Archive(cause)) => {
+                self.reader.check_failure(cause).map_err(StorageError::from)?;
+            }
+            _ => return Err(error),
         }
-        Ok(true)
+        tracing::warn!(key, "{error}; the peers or a later attempt provide those chunks");
+        Ok(false)
     }
 }

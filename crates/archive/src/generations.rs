@@ -1,10 +1,14 @@
 //! The archive's own list of the generations that hold chunks, which outlives a disk and its catalog.
 //!
-//! The objects `generations/0`, `generations/1` and so on describe one generation each.
+//! The objects `generations/0`, `generations/1` and so on describe one generation each. Any of them
+//! may be absent, and a generation has one for each version of its log's format.
+
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use pelham_storage::ArchiveFailure;
+use pelham_execution::CHUNK_LOG_NAMES;
+use pelham_storage::{ArchiveFailure, Log, StorageError};
 use pelham_types::wire;
 
 use crate::{
@@ -15,7 +19,7 @@ use crate::{
 const FORMAT_VERSION: u32 = 1;
 
 /// Consecutive archived segments of one log.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct LogGeneration {
     pub log_name: String,
     pub generation: u64,
@@ -29,17 +33,54 @@ impl ArchivedFileSystem {
         self.owner.get_key(&format!("generations/{number}"))
     }
 
-    pub(crate) fn has_generation(&self, number: u32) -> ArchiveResult<bool> {
+    fn has_generation(&self, number: u32) -> ArchiveResult<bool> {
         self.reader.get_backend()?.has_object(&self.get_generation_key(number))
     }
 
-    /// Returns `None` if the object is the result of a partial write.
-    pub(crate) fn read_generation(&self, number: u32) -> ArchiveResult<Option<LogGeneration>> {
-        let bytes = self.reader.get_backend()?.read_object(&self.get_generation_key(number))?;
-        Ok(match borsh::from_slice(&bytes) {
-            Ok((FORMAT_VERSION, generation)) => Some(generation),
-            _ => None,
-        })
+    /// Returns `None` if the object is lost, unreadable or the result of a partial write.
+    fn read_generation(&self, number: u32) -> ArchiveResult<Option<LogGeneration>> {
+        match self.reader.get_backend()?.read_object(&self.get_generation_key(number)) {
+            Ok(bytes) => Ok(match borsh::from_slice(&bytes) {
+                Ok((FORMAT_VERSION, generation)) => Some(generation),
+                _ => None,
+            }),
+            Err(failure) => self.reader.check_failure(&failure).map(|()| None),
+        }
+    }
+
+    /// Returns the distinct contents of the readable objects, by ascending number.
+    pub(crate) fn list_generations(&self) -> ArchiveResult<Vec<LogGeneration>> {
+        let names = self.reader.get_backend()?.list_names(&self.owner.get_key("generations"))?;
+        let mut generations = Vec::new();
+        for number in BTreeSet::from_iter(names.iter().filter_map(|name| name.parse().ok())) {
+            let generation = self.read_generation(number)?;
+            generations.extend(generation.filter(|generation| !generations.contains(generation)));
+        }
+        Ok(generations)
+    }
+
+    /// Appends each generation of the catalog that no readable object describes with its log's
+    /// current format.
+    pub(crate) fn append_missing_generations(&self) -> Result<(), StorageError> {
+        let mut entries = self.get_catalog().entries.clone();
+        entries.retain(|entry| CHUNK_LOG_NAMES.contains(&&*entry.series.name));
+        let listed = if entries.is_empty() { Vec::new() } else { self.list_generations()? };
+        for entry in entries {
+            let log_format = Log::export_format(&*self.local, &entry.series.name)?;
+            for (first_segment_index, generation) in entry.generations {
+                let (log_name, log_format) = (entry.series.name.clone(), log_format.clone());
+                let log = LogGeneration { log_name, generation, first_segment_index, log_format };
+                if !listed.contains(&log) {
+                    self.append_generation(&log)?;
+                    tracing::warn!(
+                        "the archive's description of generation {generation:016x} of {} was \
+                         missing, unreadable or outdated, and has been written again",
+                        log.log_name
+                    );
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn append_generation(&self, generation: &LogGeneration) -> ArchiveResult<()> {
@@ -50,7 +91,7 @@ impl ArchivedFileSystem {
         let (backend, key) = (self.reader.get_backend()?, self.get_generation_key(number));
         let content = Bytes::from(wire::to_bytes(&(FORMAT_VERSION, generation)));
         // An earlier attempt's object may have become visible since.
-        if number > 0 && backend.read_object(&self.get_generation_key(number - 1))? == content {
+        if number > 0 && self.read_generation(number - 1)?.as_ref() == Some(generation) {
             return backend.create_object(&self.get_generation_key(number - 1), content);
         }
         backend.create_object(&key, content.clone())?;

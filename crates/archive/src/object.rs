@@ -29,6 +29,8 @@ pub const BLOCK_BYTES: u64 = 32 << 10;
 pub const ENCODED_BLOCK_BYTES: u64 = BLOCK_BYTES + 16;
 pub const PART_BLOCK_COUNT: u64 = 256;
 pub const PART_BYTES: u64 = PART_BLOCK_COUNT * BLOCK_BYTES;
+/// The number of consecutive segments in one *group*, whose objects share a directory.
+pub const GROUP_SEGMENT_COUNT: u32 = 1000;
 
 /// The validator whose segments an archive holds. Each has its own prefix, so several can share one.
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +44,19 @@ pub struct ArchiveOwner {
 impl ArchiveOwner {
     pub(crate) fn get_key(&self, path: &str) -> String {
         format!("{}/{}/{path}", self.network_id, self.index)
+    }
+
+    pub(crate) fn get_generation_directory(&self, series: &Series, generation: u64) -> String {
+        self.get_key(&format!("{}/{generation:016x}", series.name))
+    }
+
+    pub(crate) fn get_group_directory(
+        &self,
+        series: &Series,
+        generation: u64,
+        group: u32,
+    ) -> String {
+        format!("{}/{group:05}", self.get_generation_directory(series, generation))
     }
 }
 
@@ -67,9 +82,9 @@ pub struct SegmentObjects {
 
 impl SegmentObjects {
     pub fn new(owner: ArchiveOwner, series: &Series, generation: u64, index: u32) -> Self {
-        let (file_name, group) = (series.get_file_name(index), index / 1000);
-        let key_prefix =
-            owner.get_key(&format!("{}/{generation:016x}/{group:05}/{file_name}", series.name));
+        let file_name = series.get_file_name(index);
+        let directory = owner.get_group_directory(series, generation, index / GROUP_SEGMENT_COUNT);
+        let key_prefix = format!("{directory}/{file_name}");
         let id = XxHash3_64::oneshot(key_prefix.as_bytes());
         Self { owner, file_name, series: series.clone(), generation, index, key_prefix, id }
     }

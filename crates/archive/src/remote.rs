@@ -22,6 +22,7 @@ use crate::{
     bucket::Bucket,
     directory,
     environment::read_environment,
+    object::PROBE_NAME,
     object_timeout::ObjectTimeout,
     read_limiter::ReadLimiter,
 };
@@ -48,6 +49,7 @@ pub struct RemoteBackend {
     read_limiter: ReadLimiter,
     upload_timeout: ObjectTimeout,
     download_timeout: ObjectTimeout,
+    listing_timeout: ObjectTimeout,
 }
 
 impl RemoteBackend {
@@ -99,9 +101,18 @@ impl RemoteBackend {
             .enable_all()
             .build()?;
         let prefix = Path::from_url_path(url.path())?;
-        let (read_limiter, upload_timeout, download_timeout) = Default::default();
+        let (read_limiter, upload_timeout, download_timeout, listing_timeout) = Default::default();
         let runtime = Some(runtime);
-        Ok(Self { store, prefix, bucket, runtime, read_limiter, upload_timeout, download_timeout })
+        Ok(Self {
+            store,
+            prefix,
+            bucket,
+            runtime,
+            read_limiter,
+            upload_timeout,
+            download_timeout,
+            listing_timeout,
+        })
     }
 
     fn build_path(&self, key: &str) -> Path {
@@ -182,6 +193,17 @@ impl ArchiveBackend for RemoteBackend {
         }
     }
 
+    fn list_names(&self, directory: &str) -> ArchiveResult<Vec<String>> {
+        let (timeout, started_at) = (self.listing_timeout.get_timeout(), Instant::now());
+        let result = self.run_request(directory, timeout, |store, path| async move {
+            store.list_with_delimiter(Some(&path)).await
+        });
+        self.listing_timeout.record_request(timeout, started_at.elapsed(), None);
+        let listing = result?;
+        let paths = listing.objects.iter().map(|x| &x.location).chain(&listing.common_prefixes);
+        Ok(paths.filter_map(Path::filename).map(String::from).collect())
+    }
+
     fn read_object(&self, key: &str) -> ArchiveResult<Bytes> {
         let (timeout, started_at) = (self.download_timeout.get_timeout(), Instant::now());
         let result = self.run_request(key, timeout, |store, path| async move {
@@ -211,12 +233,23 @@ impl ArchiveBackend for RemoteBackend {
             }
         };
         let (optional, range) = (join_all(optional.iter().map(read_optional)), needed.1.clone());
+        // No object has this path, so `NotFound` shows that the archive answers reads.
+        let control_path = self.build_path(&format!("{}.{PROBE_NAME}", needed.0));
+        // The inner error is specific to the object, so it must not make the limiter refuse others.
         let read_ranges = |store: Arc<dyn ObjectStore>, path| async move {
-            let read_needed = read_range(store, path, range);
-            let (first, others) = tokio::try_join!(read_needed, async { Ok(optional.await) })?;
-            Ok([first].into_iter().chain(others).collect())
+            let read_needed = read_range(store.clone(), path, range);
+            match tokio::try_join!(read_needed, async { Ok(optional.await) }) {
+                Ok((first, others)) => Ok(Ok([first].into_iter().chain(others).collect())),
+                Err(error @ Error::NotFound { .. }) => Err(error),
+                Err(error) => match store.get(&control_path).await {
+                    Err(Error::NotFound { .. }) => {
+                        Ok(Err(ArchiveFailure::Unavailable(error.to_string())))
+                    }
+                    _ => Err(error),
+                },
+            }
         };
         let read = || self.run_request(&needed.0, BASE_TIMEOUT + transfer_time, read_ranges);
-        self.read_limiter.run_read(total_bytes, read)
+        self.read_limiter.run_read(total_bytes, read)?
     }
 }

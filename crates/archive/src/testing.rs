@@ -1,6 +1,6 @@
 //! A deterministic archive in memory, with fault injection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -75,6 +75,15 @@ impl ArchiveBackend for MemoryBackend {
     fn has_object(&self, key: &str) -> ArchiveResult<bool> {
         self.fail_during(ArchiveFault::Outage)?;
         Ok(self.find_object(key).is_some())
+    }
+
+    fn list_names(&self, directory: &str) -> ArchiveResult<Vec<String>> {
+        self.fail_during(ArchiveFault::Outage)?;
+        let (hidden_keys, prefix) = (self.hidden_keys.lock().clone(), format!("{directory}/"));
+        let objects = self.objects.lock();
+        let keys = objects.keys().filter(|key| !hidden_keys.contains(key));
+        let names = keys.filter_map(|key| key.strip_prefix(&prefix)?.split('/').next());
+        Ok(BTreeSet::from_iter(names).into_iter().rev().map(String::from).collect())
     }
 
     fn read_object(&self, key: &str) -> ArchiveResult<Bytes> {

@@ -56,6 +56,9 @@ pub(crate) struct StorageReport {
     /// Why the latest step of the archive's scan failed.
     #[serde(skip)]
     pub scan_error: Option<String>,
+    /// Why the latest check of the `generations/N` objects failed.
+    #[serde(skip)]
+    pub generation_error: Option<String>,
     /// The lost segments that the scan has found since start-up.
     #[serde(skip)]
     pub detected_loss_count: u64,
@@ -71,7 +74,8 @@ impl StorageReport {
     /// Returns the report for `/status`, whose `archive_error` covers the scan's findings too.
     pub fn merge_findings(mut self, lost_segment_count: u64) -> Self {
         let loss = (lost_segment_count > 0).then(|| describe_loss(lost_segment_count));
-        let archive_error = self.archive_error.or(self.scan_error.take()).or(loss);
+        let archive_error =
+            self.archive_error.or(self.scan_error.take()).or(loss).or(self.generation_error.take());
         Self { archive_error, lost_segment_count, ..self }
     }
 }
@@ -212,6 +216,7 @@ impl ArchiveLoop {
     pub fn run(mut self, store: &Store) -> ! {
         let (mut delay, mut unchecked_time) = (self.step_interval, CHECK_INTERVAL);
         let (mut wait, mut has_failed) = (BacklogWait::default(), false);
+        let mut generation_check_time = Instant::now();
         loop {
             self.measure_disk();
             let is_check_due = unchecked_time >= CHECK_INTERVAL;
@@ -235,6 +240,10 @@ impl ArchiveLoop {
             store.archive.set_backlog(wait.update_state(Instant::now(), backlog));
             match result {
                 Ok(has_moved) => {
+                    if Instant::now() >= generation_check_time {
+                        self.restore_generations();
+                        generation_check_time = Instant::now() + CHECK_INTERVAL;
+                    }
                     let fill_time = match self.archiver {
                         Some(_) => compute_fill_time(disk_free_bytes),
                         None => MAX_STEP_INTERVAL,
@@ -287,6 +296,13 @@ impl ArchiveLoop {
         Ok(has_moved)
     }
 
+    /// Only reports a failure, because segments must move even if the archive refuses listings.
+    fn restore_generations(&self) {
+        let error = self.archiver.as_ref().and_then(|x| x.restore_generations().err());
+        let message = error.map(|error| format!("cannot check the archive's generations: {error}"));
+        self.report.lock().generation_error = message.inspect(|x| tracing::warn!("{x}"));
+    }
+
     /// Segments move above three quarters of the limit, so more than seven eighths is a backlog.
     fn is_near_limit(&self) -> bool {
         let report = self.report.lock();
@@ -336,18 +352,23 @@ pub(crate) fn import_archived_chunks(
     sync: &SyncService,
 ) {
     let mut last_height = store.get_snapshot_height();
-    while run_import(ChunkImporter::new(file_system.clone(), store.clone(), last_height), store) {
+    let create_importer = |height| ChunkImporter::new(file_system.clone(), store.clone(), height);
+    let mut importer = create_importer(last_height);
+    while run_import(&mut importer, store) {
         thread::sleep(IMPORT_RETRY_INTERVAL);
-        while sync.get_last_failed_height() == 0 {
+        while sync.get_last_failed_height() == 0 && !importer.has_pending_retries() {
             thread::sleep(IMPORT_RETRY_INTERVAL);
         }
-        // For an equal height the import resumes at its cursor, and finds an archive that was mounted late.
-        last_height = last_height.max(sync.get_last_failed_height());
+        // For an equal height the next pass reads only the segments that are not yet imported.
+        let failed_height = sync.get_last_failed_height();
+        if failed_height > last_height {
+            (last_height, importer) = (failed_height, create_importer(failed_height));
+        }
     }
 }
 
-/// Returns true once `importer` has finished, and false once a write has failed.
-fn run_import(mut importer: ChunkImporter, store: &Store) -> bool {
+/// Returns true once `importer` has finished a pass, and false once a write has failed.
+fn run_import(importer: &mut ChunkImporter, store: &Store) -> bool {
     loop {
         wait_for_archiver(store);
         match importer.import_next_segments() {

@@ -17,7 +17,7 @@ use pelham_types::{
     peer_protocol::{BundleAddress, PeerRequest, PeerResponse},
 };
 
-use crate::{CHAIN, OWN_INDEX, Process, assert_unavailable};
+use crate::{CHAIN, OWN_INDEX, Process, SEGMENT_BYTES, assert_unavailable, create_archived_ledger};
 
 const LAST_HEIGHT: Height = 600;
 
@@ -33,8 +33,7 @@ fn replace_disk() -> (Arc<MemoryFileSystem>, Arc<MemoryBackend>) {
 }
 
 fn import_chunks(process: &Process) -> Result<(), StoreError> {
-    let store = process.validator.store.clone();
-    let mut importer = ChunkImporter::new(process.file_system.clone(), store, LAST_HEIGHT);
+    let mut importer = create_importer(process);
     while importer.import_next_segments()? {}
     Ok(())
 }
@@ -187,8 +186,7 @@ fn known_issue_archive_is_refused_after_a_late_mount() {
 
 /// See `journal/unlisted-generation-after-late-mount.md`.
 #[test]
-#[should_panic(expected = "the archive lists no generation of the new segments")]
-fn known_issue_generation_is_unlisted_after_a_manual_probe() {
+fn generation_is_listed_after_a_manual_probe() {
     let (mut process, backend) = mount_archive_late();
     let count_generations =
         || backend.objects.lock().keys().filter(|key| key.contains("/generations/")).count();
@@ -200,6 +198,7 @@ fn known_issue_generation_is_unlisted_after_a_manual_probe() {
     assert!(process.validator.store.has_unrestored_data());
     process.execute_to(LAST_HEIGHT + 400).unwrap();
     process.move_segments().unwrap();
+    process.archiver.restore_generations().unwrap();
     assert!(
         count_generations() > earlier_count,
         "the archive lists no generation of the new segments"
@@ -243,4 +242,154 @@ fn known_issue_first_move_of_a_replaced_disk_accepts_an_empty_mount_point() {
     _ = process.move_segments();
     let archived_bytes = process.file_system.get_archived_bytes();
     assert_eq!(archived_bytes, 0, "segments have moved to the mount point");
+}
+
+fn create_importer(process: &Process) -> ChunkImporter {
+    ChunkImporter::new(process.file_system.clone(), process.validator.store.clone(), LAST_HEIGHT)
+}
+
+fn run_passes(importer: &mut ChunkImporter, pass_count: usize) {
+    (0..pass_count).for_each(|_| while importer.import_next_segments().unwrap() {});
+}
+
+/// Returns the heights that lack a chunk after an import into a copy of `disk`.
+fn import_into_copy(disk: &MemoryFileSystem, backend: &Arc<MemoryBackend>) -> Vec<Height> {
+    let copy = MemoryFileSystem::new(9);
+    copy.restore_snapshot(&disk.take_snapshot());
+    let process = Process::open(&copy, backend.clone()).unwrap();
+    import_chunks(&process).unwrap();
+    list_chunkless_heights(&process)
+}
+
+fn find_segment_key(backend: &MemoryBackend, index: u32) -> String {
+    let name = format!("/log.{index:08}.segment");
+    backend.objects.lock().keys().find(|key| key.contains(&name)).unwrap().clone()
+}
+
+#[test]
+fn segments_after_expired_objects_are_imported() {
+    let (disk, backend) = replace_disk();
+    let mut expected = import_into_copy(&disk, &backend);
+    for key in Vec::from_iter((0..9).map(|index| find_segment_key(&backend, index))) {
+        backend.objects.lock().remove(&key);
+    }
+    let mut chunkless = import_into_copy(&disk, &backend);
+    chunkless.retain(|height| *height > 200);
+    expected.retain(|height| *height > 200);
+    assert_eq!(chunkless, expected);
+}
+
+#[test]
+fn generations_after_an_absent_or_unreadable_one_are_imported() {
+    let (disk, backend) = replace_disk();
+    let expected = import_into_copy(&disk, &backend);
+    let get_key = |number| format!("{}/{OWN_INDEX}/generations/{number}", CHAIN.network.id);
+    let object = backend.objects.lock().remove(&get_key(0)).unwrap();
+    backend.objects.lock().extend([(get_key(1), object.clone()), (get_key(12), object)]);
+    backend.unreadable_keys.lock().push(get_key(1));
+    assert_eq!(import_into_copy(&disk, &backend), expected);
+}
+
+/// The odd segments arrive first, and some of their records refer to the even ones.
+#[test]
+fn segments_that_arrive_late_or_in_parts_are_imported() {
+    for (is_truncated, is_restarted) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let (disk, backend) = replace_disk();
+        let expected = import_into_copy(&disk, &backend);
+        let objects = backend.objects.lock().clone();
+        for index in (0..20).step_by(2) {
+            let key = find_segment_key(&backend, index);
+            let object = backend.objects.lock().remove(&key).unwrap();
+            backend.objects.lock().extend(is_truncated.then(|| (key, object.slice(..1000))));
+        }
+        let process = Process::open(&disk, backend.clone()).unwrap();
+        let mut importer = create_importer(&process);
+        run_passes(&mut importer, 3);
+        assert_ne!(list_chunkless_heights(&process), expected);
+        *backend.objects.lock() = objects;
+        if is_restarted {
+            importer = create_importer(&process);
+        }
+        run_passes(&mut importer, 3);
+        assert_eq!(list_chunkless_heights(&process), expected);
+
+        backend.read_lengths.lock().clear();
+        import_chunks(&process).unwrap();
+        assert!(backend.read_lengths.lock().is_empty(), "an imported segment was read again");
+    }
+}
+
+#[test]
+fn unreadable_segment_blocks_no_other_and_is_retried_with_backoff() {
+    let (disk, backend) = replace_disk();
+    let expected = import_into_copy(&disk, &backend);
+    backend.unreadable_keys.lock().push(find_segment_key(&backend, 1));
+    let process = Process::open(&disk, backend.clone()).unwrap();
+    let mut importer = create_importer(&process);
+    run_passes(&mut importer, 9);
+    let chunkless = list_chunkless_heights(&process);
+    assert!(chunkless[0] < 50 && !chunkless.iter().any(|x| (50..450).contains(x)), "{chunkless:?}");
+    backend.unreadable_keys.lock().clear();
+    run_passes(&mut importer, 7);
+    assert_eq!(list_chunkless_heights(&process), chunkless);
+    run_passes(&mut importer, 1);
+    assert_eq!(list_chunkless_heights(&process), expected);
+}
+
+/// See `journal/lost-generation-object.md`.
+#[test]
+#[should_panic(expected = "the intact segments are not imported")]
+fn known_issue_generation_object_that_is_lost_with_its_disk_prevents_the_import() {
+    let (disk, backend) = replace_disk();
+    backend.objects.lock().retain(|key, _| !key.contains("/generations/"));
+    assert!(import_into_copy(&disk, &backend)[0] > 100, "the intact segments are not imported");
+}
+
+#[test]
+fn lost_generation_object_is_written_again_once() {
+    let (_, backend, old) = create_archived_ledger(LAST_HEIGHT);
+    let disk = replace_disk().0;
+    let expected = import_into_copy(&disk, &backend);
+    let objects = backend.objects.lock().clone();
+    let (key, object) = objects.iter().find(|(key, _)| key.ends_with("/generations/0")).unwrap();
+    let mut inverted = object.to_vec();
+    inverted[object.len() - 10] ^= 1;
+    for content in [None, Some(object.slice(..9)), Some(inverted.into()), Some(object.clone())] {
+        *backend.objects.lock() = objects.clone();
+        backend
+            .unreadable_keys
+            .lock()
+            .extend((content.as_ref() == Some(object)).then(|| key.clone()));
+        backend.objects.lock().remove(key);
+        backend.objects.lock().extend(content.map(|content| (key.clone(), content)));
+        old.archiver.restore_generations().unwrap();
+        let object_count = backend.objects.lock().len();
+        old.archiver.restore_generations().unwrap();
+        assert_eq!(backend.objects.lock().len(), object_count);
+        assert_eq!(import_into_copy(&disk, &backend), expected);
+    }
+    backend.objects.lock().clear();
+    assert_unavailable(old.archiver.restore_generations().map_err(StoreError::from));
+    assert!(backend.objects.lock().is_empty(), "an empty mount point has received an object");
+}
+
+#[test]
+fn segments_of_a_resized_log_are_imported() {
+    for segment_bytes in [SEGMENT_BYTES / 2, SEGMENT_BYTES * 2] {
+        let (_, backend, Process { validator, file_system, archiver }) =
+            create_archived_ledger(200);
+        drop(validator);
+        let config =
+            StoreConfig { segment_bytes: Some(segment_bytes), ..StoreConfig::with_small_limits() };
+        let validator =
+            TestValidator::open(file_system.clone(), CHAIN.network.clone(), OWN_INDEX, config)
+                .unwrap();
+        let mut old = Process { validator, file_system, archiver };
+        old.archiver.restore_generations().unwrap();
+        old.execute_to(LAST_HEIGHT).unwrap();
+        old.move_segments().unwrap();
+        let chunkless = import_into_copy(&replace_disk().0, &backend);
+        assert!(chunkless[0] > 400, "segment_bytes = {segment_bytes}: {chunkless:?}");
+    }
 }

@@ -20,7 +20,7 @@ use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::measure_archive_wait;
 use pelham_types::{AccountId, ValidatorIndex};
 
-use crate::{Process, assert_damaged, assert_unavailable};
+use crate::{CHAIN, OWN_INDEX, Process, SEGMENT_BYTES, assert_damaged, assert_unavailable};
 
 fn list_objects(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
@@ -31,6 +31,13 @@ fn check_backend(backend: Arc<RemoteBackend>, directory: &Path) {
     backend.create_object("once", "first".into()).unwrap();
     backend.create_object("once", "second".into()).unwrap();
     assert_eq!(backend.read_object("once").unwrap(), "first");
+    for key in ["list/object", "list/directory/object", "listing"] {
+        backend.create_object(key, "data".into()).unwrap();
+    }
+    let mut names = backend.list_names("list").unwrap();
+    names.sort();
+    assert_eq!(names, ["directory", "object"]);
+    assert!(backend.list_names("absent").unwrap().is_empty());
 
     let disk = MemoryFileSystem::new(1);
     let mut process = Process::open(&disk, backend.clone()).unwrap();
@@ -244,4 +251,27 @@ fn invalid_url_is_refused() {
     }
     let message = RemoteBackend::open("s3://bucket", []).unwrap_err().to_string();
     assert!(message.contains("AWS_ACCESS_KEY_ID"), "{message}");
+}
+
+#[test]
+fn offline_object_fails_no_read_of_another_and_blocks_no_pass() {
+    let (server, disk) = (S3Server::start(), MemoryFileSystem::new(1));
+    let mut process = Process::open(&disk, server.connect_client(SECRET_KEY)).unwrap();
+    process.execute_to(200).unwrap();
+    process.move_segments().unwrap();
+    *server.fault.lock() = Some(ServerFault::OfflineObject("/log.00000003.segment.part0000"));
+    let Process { validator, file_system, archiver } =
+        Process::open(&disk, server.connect_client(SECRET_KEY)).unwrap();
+    drop(validator);
+    // With the default limits, the pass saves no progress right after the lost heights.
+    let config = StoreConfig { segment_bytes: Some(SEGMENT_BYTES), ..StoreConfig::default() };
+    let validator =
+        TestValidator::open(file_system.clone(), CHAIN.network.clone(), OWN_INDEX, config).unwrap();
+    let process = Process { validator, file_system, archiver };
+    let store = &process.validator.store;
+    Scanner::new(process.file_system.clone(), store.clone()).probe_segments(|| false).unwrap();
+    assert_eq!(store.archive.count_lost_segments(), 1);
+    process.validator.restore_history(&CHAIN).unwrap();
+    process.repair_chunks();
+    process.check_all_data(200);
 }

@@ -154,3 +154,27 @@ fn snapshots_need_no_archive_even_if_an_earlier_release_moved_the_id_chain() {
     process.move_segments().unwrap();
     assert!(fetch_links_during_outage() == expected);
 }
+
+/// The second iteration also covers the logs that the first one's pass has written.
+#[test]
+fn unreadable_objects_of_any_series_block_no_pass() {
+    let (disk, backend, _) = create_archived_ledger(1700);
+    for file_suffix in [".00000001.segment", ".00000000.segment"] {
+        let mut keys = Vec::from_iter(backend.objects.lock().keys().cloned());
+        keys.retain(|key| {
+            let is_first_file = key.contains(".part") && !key.contains(".segment");
+            key.contains(file_suffix) || (is_first_file && file_suffix.contains("00000000"))
+        });
+        for key in keys {
+            println!("key = {key}");
+            backend.unreadable_keys.lock().push(key);
+            let mut process = Process::open(&disk, backend.clone()).unwrap();
+            assert_eq!(process.scan_archive(&backend).unwrap(), 1);
+            process.validator.restore_history(&CHAIN).unwrap();
+            process.repair_chunks();
+            process.move_segments().unwrap();
+            assert!(!process.validator.store.has_unrestored_data());
+        }
+    }
+    Process::open(&disk, backend).unwrap().check_all_data(1700);
+}

@@ -1,0 +1,16 @@
+# A lost `generations/N` object went unnoticed
+
+**Found by** a model tester, with the script `lost_generation_object_is_unnoticed`. No check reported the deleted object, and a later disk imported none of the intact segments.
+
+**Cause.** The object was written once, and the scan covers only segments. It holds the log's salt, without which no frame can be verified. It also holds the segment sizes, so a changed `max_hot_bytes`
+outdated it, and the import lost chunks of the later segments.
+
+**Fix.** After each start and every 30 s, the archive thread compares the listed objects with the catalog and the logs' current formats, and appends what is missing. A failure shows in `archive_error`, and stops no move.
+The import tries every distinct description of a generation, because the objects have no checksum.
+
+**Tests.** `lost_generation_object_is_written_again_once` and `segments_of_a_resized_log_are_imported` fail without the fix. The script passes.
+
+**Cost.** One listing, and one read for each object, every 30 s. The import reads a resized log once for each description. The archive's format is unchanged.
+
+**Still open.** Nothing writes the object again once its data directory is lost too: `known_issue_generation_object_that_is_lost_with_its_disk_prevents_the_import`.
+A fix must parse the frames without their checksums, and verify each chunk against its root instead. That was not attempted.
