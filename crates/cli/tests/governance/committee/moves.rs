@@ -194,3 +194,47 @@ fn move_is_refused_if_its_address_has_since_been_taken_or_planned() {
         test.apply_change("approve renewal.json");
     }
 }
+
+#[test]
+fn restart_for_rotated_keys_keeps_the_recover_flag_until_the_restart_check_has_passed() {
+    let mut test = TestCluster::start();
+    let has_recover_flag = |test: &TestCluster| {
+        let process_id = test.validators[3].as_ref().unwrap().get_pid();
+        fs::read_to_string(format!("/proc/{process_id}/cmdline")).unwrap().contains("--recover")
+    };
+    let config_file = test.cluster.get_validator_config_file(ValidatorIndex(3));
+    let ValidatorConfig { data_directory: directory, key_file, .. } =
+        ValidatorConfig::load(&config_file).unwrap();
+    let backup = test.get_path("backup");
+    test.run_command(ROTATE_KEYS).expect_exit(0);
+    test.run_as(OPERATOR, "committee change --replace card.json --proposal plan.json")
+        .expect_exit(0);
+    test.apply_change("approve plan.json");
+    test.run_as(OPERATOR, "committee activate --proposal activation.json").expect_exit(0);
+    test.kill_validators([3]);
+    copy_directory(&directory, &backup).unwrap();
+    let key_backup = fs::read(&key_file).unwrap();
+    test.spawn_validator(3, &["--recover"]);
+    test.wait_for_epoch([3], 0);
+    test.apply_change("approve activation.json");
+    test.wait_for_epoch(0..6, 1);
+    assert!(!has_recover_flag(&test));
+
+    // Without its old address, the validator restarts before it has logged the recovery.
+    let results = [false, true].map(|is_old_address_gone| {
+        if is_old_address_gone {
+            move_validator(&mut test, 3);
+        }
+        test.kill_validators([3]);
+        fs::remove_dir_all(&directory).unwrap();
+        copy_directory(&backup, &directory).unwrap();
+        fs::write(&key_file, &key_backup).unwrap();
+        if is_old_address_gone {
+            remove_genesis_address(&test, 3);
+        }
+        test.spawn_validator(3, &["--recover"]);
+        test.wait_for_epoch([3], 1);
+        has_recover_flag(&test)
+    });
+    assert_eq!(results, [true, true]);
+}
