@@ -81,8 +81,8 @@ impl Holders {
         bundle: &PayloadCommitment,
         own_index: ValidatorIndex,
     ) -> bool {
-        let bounds = self.get_network().genesis_bounds;
-        let peers = bounds.iter_members().filter(|&peer| peer != own_index);
+        let holders = self.list_current_holders();
+        let peers = holders.iter().filter(|&peer| peer != own_index);
         let send_request = |peer| {
             let response = self.send_request(peer, PeerRequest::Chunks(vec![bundle.address]));
             self.get_downlink().abort_if_trickling(peer, response)

@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use crate::{
     OPERATOR,
-    support::{CommandResult, TestCluster},
+    support::{CommandResult, TestCluster, wait_until},
 };
 
 fn read_json_file(test: &TestCluster, name: &str) -> Value {
@@ -127,4 +127,20 @@ fn network_restart_does_not_count_a_vacant_index() {
     }
     test.start_validators(0..5);
     assert_eq!(test.pay_one_euro(5, 0), "settled");
+}
+
+#[test]
+fn vacant_index_does_not_count_toward_an_unreachable_quorum_that_may_be_settling() {
+    let mut test = TestCluster::start();
+    test.apply_change("committee change --remove 2 --byzantine-count 0");
+    test.wait_for_epoch([0, 1, 3, 4, 5], 1);
+    test.kill_validators(3..6);
+    test.spawn_validator(3, &["--recover"]);
+    wait_until("validator 0 reports that settlement has stopped", || {
+        let status: Value = serde_json::from_str(&test.fetch_page(0, "/status")?.1).ok()?;
+        assert_eq!(status["quorum"], 3);
+        let peers = status["peers"].as_array()?.iter();
+        let unreachable_count = peers.filter(|peer| peer["state"] == "unreachable").count();
+        (unreachable_count == 2 && status["settlement"] == "stopped").then_some(())
+    });
 }

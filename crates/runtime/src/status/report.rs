@@ -161,17 +161,20 @@ impl SharedStatus {
     }
 
     fn infer_settlement(&self, snapshot: &Snapshot) -> Settlement {
-        let count_validators = |state| snapshot.peers.count_validators(state);
-        let (quorum, is_current) =
-            (self.get_network().bounds.quorum, snapshot.status.phase == Phase::Ready);
+        let network = self.get_network();
+        let unreachable_count = (network.epoch.validator_set.iter_validators())
+            .map(|(index, _)| snapshot.peers.states.get(usize::from(index)))
+            .filter(|entry| entry.is_none_or(|(state, _)| *state == PeerState::Unreachable))
+            .count();
+        let (quorum, is_current) = (network.bounds.quorum, snapshot.status.phase == Phase::Ready);
         let is_certifying = snapshot.is_certifying(Instant::now());
         if is_current
             && snapshot.get_certificate_age().is_some_and(|age| age < FRESH_CERTIFICATE_AGE)
         {
             Settlement::Settling
-        } else if !snapshot.is_conclusive() || count_validators(PeerState::Unreachable) >= quorum {
+        } else if !snapshot.is_conclusive() || unreachable_count >= quorum {
             Settlement::Unknown
-        } else if count_validators(PeerState::Voting) < quorum {
+        } else if snapshot.peers.count_validators(PeerState::Voting) < quorum {
             Settlement::Stopped
         } else {
             match (is_current, is_certifying) {

@@ -15,7 +15,7 @@ use pelham_flow::{
     config::{HOLDER_WRITE_RATE, RECONSTRUCTION_RATE, ReadTiming},
 };
 use pelham_types::{
-    Network, ValidatorIndex,
+    MemberSet, Network, ValidatorIndex,
     peer_protocol::{PeerRequest, PeerResponse},
 };
 use tokio::sync::{mpsc, oneshot};
@@ -93,6 +93,13 @@ impl Holders {
 
     pub fn get_downlink(&self) -> &Downlink {
         &self.dialer.downlink
+    }
+
+    /// Returns the indexes of the genesis that are not vacant in the newest epoch.
+    pub fn list_current_holders(&self) -> MemberSet {
+        let epoch = self.dialer.epoch.lock();
+        let indexes = self.get_network().genesis_bounds.iter_members();
+        indexes.filter(|&index| epoch.validator_set.get_validator(index).is_some()).collect()
     }
 
     /// Waits for the next *request batch*: reads that start together, and so share their writes. It

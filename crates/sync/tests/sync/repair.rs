@@ -155,3 +155,20 @@ async fn long_tick_does_not_delay_the_polls_of_the_margin() {
     let timeout = std::time::Duration::from_secs(4 * 12);
     tokio::time::timeout(timeout, observe_changes).await.expect("disk_loss_margin is stale");
 }
+
+#[tokio::test]
+async fn vacant_index_is_not_a_possible_holder_of_an_unrecoverable_batch() {
+    let chain = build_chain(6, 2);
+    let cluster = Cluster::start(&chain, &[2, 3, 4, 5].map(ValidatorIndex)).await;
+    let node = &cluster.nodes[5];
+    let mut epoch = (*chain.network.epoch).clone();
+    epoch.validator_set.validators[1] = None;
+    node.sync.set_epoch(epoch.into());
+    start_repair(node);
+    wait_until(|| node.sync.get_durability().is_repaired).await;
+    assert_eq!(node.sync.get_durability().unrecoverable_height_count, 2);
+
+    // The index is filled again, by a validator that has its chunks.
+    node.sync.set_epoch(chain.network.epoch.clone());
+    wait_until(|| node.sync.get_durability().unrecoverable_height_count == 0).await;
+}
