@@ -10,7 +10,7 @@ use pelham_client::Transfer;
 use pelham_cluster::stop_children;
 use pelham_types::{AccountId, CurrencyCode};
 use serde_json::Value;
-use support::{TestCluster, wait_until};
+use support::{CommandResult, TestCluster, wait_until};
 
 /// Returns the variables that shift the wall clock by `offset`, such as `+1d`.
 fn build_clock_environment(offset: &str) -> Vec<(String, String)> {
@@ -95,4 +95,29 @@ fn client_with_a_slow_clock_pays_through_a_quorum_of_a_reduced_committee() {
     test.kill_validators([3, 4]);
     test.environment = build_clock_environment("-60");
     test.run_as(0, "transfer --to 1 --amount 1 --currency EUR").expect_exit(0);
+}
+
+#[test]
+#[ignore = "needs faketime on PATH"]
+fn operator_with_a_fast_clock_signs_no_proposal_that_is_valid_for_more_than_720_hours() {
+    let test = TestCluster::start();
+    let run_with_offset = |offset: &str, arguments: &str| {
+        let mut command = test.build_client_command(pelham_types::OPERATOR.0, arguments);
+        CommandResult::from(command.envs(build_clock_environment(offset)).output().unwrap())
+    };
+    run_with_offset("+0", "currency add CHF --proposal edited.json").expect_exit(0);
+    for offset in ["-400d", "+400d"] {
+        run_with_offset(offset, "approve edited.json --offline").expect_exit(0);
+    }
+    let path = test.get_path("edited.json");
+    let mut file: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    let expires_at_ms = &mut file["proposal"]["expires_at_ms"];
+    *expires_at_ms = (expires_at_ms.as_u64().unwrap() + 400 * 86_400_000).into();
+    file["proposal"]["approvals"] = Value::Array(Vec::new());
+    std::fs::write(&path, file.to_string()).unwrap();
+    for arguments in ["currency add CHF --proposal new.json", "approve edited.json --offline"] {
+        run_with_offset("+400d", arguments).expect_error(2, "more than 720 hours");
+    }
+    assert!(!test.get_path("new.json").exists());
+    assert_eq!(std::fs::read_to_string(path).unwrap(), file.to_string());
 }

@@ -1,6 +1,6 @@
 //! The file in which an action collects approvals. It may come from anyone.
 
-use std::{fmt, path::Path, time::UNIX_EPOCH};
+use std::{fmt, path::Path};
 
 use anyhow::{Context, ensure};
 use pelham_client::ReadOptions;
@@ -22,7 +22,7 @@ use crate::{
 const FORMAT_VERSION: u32 = 1;
 /// The first byte of `certified_configuration`.
 const CONFIGURATION_VERSION: u8 = 1;
-/// How far the proposer's clock may be ahead of the approver's.
+/// How far the proposer's clock may be ahead of the file's certified ledger time.
 const MAX_CLOCK_SKEW_MS: u64 = 600_000;
 
 /// A proposal whose configuration and approvals are verified.
@@ -111,14 +111,17 @@ impl ProposalFile {
         Ok(())
     }
 
-    /// Fails if the proposal stays valid for more than [`MAX_VALID_HOURS`] from now.
+    /// Fails if the proposal stays valid for more than [`MAX_VALID_HOURS`] after its certified
+    /// ledger time, which is in the past. The local clock may be fast, so it does not count.
     pub fn check_expiry(&self) -> anyhow::Result<()> {
-        let clock_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let now_ms = clock_ms.max(self.certified.proof.header.time_ms);
+        let ledger_time_ms = self.certified.proof.header.time_ms;
         ensure!(
-            self.proposed.expires_at_ms <= now_ms + MAX_VALID_HOURS * 3_600_000 + MAX_CLOCK_SKEW_MS,
-            "the proposal expires at {}, more than {MAX_VALID_HOURS} hours from now; nothing was signed",
-            format_time(self.proposed.expires_at_ms)
+            self.proposed.expires_at_ms
+                <= ledger_time_ms + MAX_VALID_HOURS * 3_600_000 + MAX_CLOCK_SKEW_MS,
+            "the proposal expires at {}, more than {MAX_VALID_HOURS} hours after its ledger time \
+             {}; nothing was signed; check the proposer's clock, or lower --valid-hours",
+            format_time(self.proposed.expires_at_ms),
+            format_time(ledger_time_ms)
         );
         Ok(())
     }

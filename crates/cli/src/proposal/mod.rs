@@ -223,6 +223,7 @@ impl ProposalArguments {
         let certified = session.client.fetch_configuration(ReadOptions::default()).await;
         let mut file =
             ProposalFile::new(&session.network, proposed, certified.map_err(convert_read_error)?);
+        file.check_expiry()?;
         file.add_approval(&session.keys)?;
         file.save(path)?;
         session.output.print_value(&file.build_report()?)?;
