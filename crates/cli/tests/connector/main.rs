@@ -17,6 +17,7 @@ mod messages;
 mod model;
 mod onboarding;
 mod output_files;
+mod overlapping_references;
 mod process;
 mod read_costs;
 mod refusals;

@@ -31,6 +31,6 @@ pub(crate) use self::{
     migration::Migration,
     record::{Record, Values, fetch_record, follow_records, get_values},
     registry::{Registration, Registry},
-    search::{Identity, MAX_ATTEMPT_COUNT, derive_reuse_id, is_reused},
+    search::{Identity, MAX_ATTEMPT_COUNT, derive_reuse_id, has_unreadable_references, is_reused},
     upgrade::finish_upgrade,
 };

@@ -53,7 +53,8 @@ pub(crate) struct Registration {
 /// What a process knows of the write-once entries.
 #[derive(Default)]
 pub(crate) struct Registry {
-    /// At most three for each member, and those of [`Self::is_before_upgrade`].
+    /// At most three for each member, and those of [`Self::is_before_upgrade`] and
+    /// [`Self::is_after_uetr_marker`].
     known_markers: Mutex<HashMap<(AccountId, TransferId), Marker>>,
     /// In the order of [`CREDIT_TRANSFER_TYPES`].
     own_registrations: [OnceCell<Registration>; 2],
@@ -98,6 +99,9 @@ impl Registry {
                 summaries = self.write_summaries(ledger).await?;
             }
             let (_, element, history) = find_own(&summaries).ok_or(Unavailable)?;
+            if summaries.iter().any(|summary| summary.1 == IdElement::EndToEndId) {
+                ledger.ensure_marker(derive_uetr_marker_id()).await?;
+            }
             let is_uniform = summaries.iter().filter(|summary| summary.1 == element).count()
                 == CREDIT_TRANSFER_TYPES.len();
             let needs_content_guard = !is_uniform
@@ -211,6 +215,16 @@ impl Registry {
         Ok(true)
     }
 
+    /// Returns whether the member's `entry` is later than the marker of [`derive_uetr_marker_id`].
+    pub async fn is_after_uetr_marker(
+        &self,
+        ledger: &Ledger<'_>,
+        entry: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        let marker = self.find_marker(ledger, ledger.get_member(), derive_uetr_marker_id()).await?;
+        Ok(marker.is_some_and(|(_, location)| location < entry.get_cursor()))
+    }
+
     /// Commits and returns the summary of each message type that has a registration.
     async fn write_summaries(&self, ledger: &Ledger<'_>) -> Result<Vec<Summary>, Unavailable> {
         let (history, mut summaries) = (self.record_history(ledger).await?, Vec::new());
@@ -308,6 +322,12 @@ fn decode_value<T>(code: CurrencyCode, codes: Codes<T>) -> Result<T, Unavailable
 
 fn derive_registration_id(type_name: &str) -> TransferId {
     derive_custom_id("pelham/registration", &type_name)
+}
+
+/// Returns the id of the marker that precedes each message of 0.5.0 or a later release, if the member
+/// has registered `EndToEndId`.
+fn derive_uetr_marker_id() -> TransferId {
+    derive_custom_id("pelham/registration/distinct-uetr", &())
 }
 
 fn derive_history_id() -> TransferId {

@@ -7,7 +7,7 @@ use pelham_iso20022::{
 };
 use pelham_types::{Height, Outcome, TransferId};
 
-use super::{Record, fetch_record, follow_records};
+use super::{Record, fetch_record, follow_records, history::MIN_MESSAGE_BYTES};
 use crate::{
     booking::build_booking,
     ledger::{Ledger, Unavailable},
@@ -134,11 +134,15 @@ impl Identity {
         {
             return Ok(self);
         }
-        // Without a `TxId` that tells them apart, this may be a copy that has moved its `TxId`.
-        let is_other = fetch_record(ledger, &holder).await?.is_some_and(|other| {
-            !self.record.has_same_end_to_end_id(&other)
-                && (self.stated_ids[1].is_some() || !self.record.has_same_content(&other))
-        });
+        // Unless a `TxId` or the `UETR` tells them apart, this may be a copy that has moved its `TxId`.
+        let is_other = match fetch_record(ledger, &holder).await? {
+            Some(other) if !self.record.has_same_end_to_end_id(&other) => {
+                self.stated_ids[1].is_some()
+                    || !self.record.has_same_content(&other)
+                    || self.is_decided_by_uetr(ledger, &other, &holder).await?
+            }
+            _ => false,
+        };
         let is_other = is_other && !registry.is_before_upgrade(ledger, &holder).await?;
         let fallback_id = derive_fallback_id(id);
         if !is_other && ledger.find_entry(fallback_id, 0).await?.is_none() {
@@ -147,6 +151,19 @@ impl Identity {
         let identity =
             Self::from_ids(self.record.with_id(fallback_id), self.stated_ids, self.end_to_end_id);
         Ok(Self { content_id: self.content_id, ..identity })
+    }
+
+    /// Returns whether this transaction and `other`, of `holder`, both have a `UETR`, whose id stops a
+    /// copy. Release 0.4.0 did not always store its refusal of such a pair, so its entries are excluded.
+    async fn is_decided_by_uetr(
+        &self,
+        ledger: &Ledger<'_>,
+        other: &Record,
+        holder: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        Ok(self.record.has_uetr
+            && other.has_uetr
+            && ledger.get_registry().is_after_uetr_marker(ledger, holder).await?)
     }
 
     /// Returns `transfer` as it is sent if no reference is in use, or else after `search`.
@@ -267,16 +284,17 @@ impl Identity {
             None
         } else if entry.is_record() {
             fetch_record(ledger, holder).await?
-        } else {
-            let booking = fetch_values(ledger, holder).await?;
+        } else if let Some(booking) = fetch_references(ledger, holder).await? {
             let (references, id) = (booking.references.to_references(), entry.instruction.id);
             let other = Record::from_booking(&booking);
-            // Without a `TxId` that tells them apart, this may be a copy that has moved its `EndToEndId`.
+            // Unless a `TxId` or the `UETR` tells them apart, this may be a copy that has moved its
+            // `EndToEndId`.
             let is_other = match references.derive_id(IdElement::TransactionId) {
                 Some(transaction_id) => transaction_id != id,
                 None => {
-                    !self.record.has_same_end_to_end_id(&other)
-                        && !self.record.has_same_content(&other)
+                    (!self.record.has_same_end_to_end_id(&other)
+                        && !self.record.has_same_content(&other))
+                        || self.is_decided_by_uetr(ledger, &other, holder).await?
                 }
             };
             if is_other
@@ -286,6 +304,8 @@ impl Identity {
                 return Ok(false);
             }
             Some(other)
+        } else {
+            None
         };
         Ok(other
             .is_none_or(|other| other.id == self.record.id || self.record.is_same_payment(&other)))
@@ -297,7 +317,7 @@ impl Identity {
     }
 
     /// Returns the entries that a transaction which is not sent may repeat. Without a `UETR`, a
-    /// `TxId` that several payments have selects only those with the same `MsgId`.
+    /// `TxId` that several payments have selects only those that may have the same `MsgId`.
     pub async fn list_originals(
         &self,
         ledger: &Ledger<'_>,
@@ -334,7 +354,8 @@ impl Identity {
     ) -> Result<Vec<CertifiedEntry>, Unavailable> {
         let mut originals = Vec::new();
         for entry in entries {
-            if self.record.has_same_message(&describe_payment(ledger, &entry).await?) {
+            let other = describe_payment(ledger, &entry).await?;
+            if other.is_none_or(|other| self.record.has_same_message(&other)) {
                 originals.push(entry);
             }
         }
@@ -446,6 +467,20 @@ impl Identity {
         Ok(holders.iter().all(|entry| entry.get_entry().instruction.amount == 0))
     }
 
+    /// Marks the `TxId` as reused if it is the id of the unreadable payment `entry`. Otherwise a status
+    /// request about this refused transaction would get the outcome of `entry`.
+    pub async fn mark_possible_reuse(
+        &self,
+        ledger: &Ledger<'_>,
+        entry: &CertifiedEntry,
+    ) -> Result<(), Unavailable> {
+        let id = entry.get_entry().instruction.id;
+        if self.transaction_id == Some(id) && !entry.get_entry().is_record() {
+            ledger.ensure_marker(derive_reuse_id(id)).await?;
+        }
+        Ok(())
+    }
+
     /// Publishes that this transaction has the content of the other payments that `search` has found.
     pub async fn mark_shared_contents(
         &self,
@@ -477,7 +512,7 @@ impl Identity {
         let has_two_uetrs = self.record.has_uetr
             && !is_closed
             && !unused_ids.is_empty()
-            && describe_payment(ledger, entry).await?.has_uetr;
+            && describe_payment(ledger, entry).await?.is_some_and(|other| other.has_uetr);
         let other_uetr = has_two_uetrs.then(|| self.uetr.unwrap_or(self.record.id));
         // The second content id is for a payment that differs from the holder of the first.
         let second_id = self.content_id.filter(|_| !is_closed).map(derive_second_content_id);
@@ -530,7 +565,7 @@ impl Identity {
         let holder = ledger.find_entry(id, 0).await?.ok_or(Unavailable)?;
         let other = match holder.get_entry().is_record() {
             true => fetch_record(ledger, &holder).await?,
-            false => Some(describe_payment(ledger, &holder).await?),
+            false => describe_payment(ledger, &holder).await?,
         };
         let is_unrelated = other.is_some_and(|other| {
             other.has_uetr && other.id != self.record.id && !self.record.has_same_message(&other)
@@ -623,19 +658,23 @@ async fn write_records(
 impl Record {
     /// Returns whether the entry under `id`, which follows from `EndToEndId`, is this payment, or
     /// was closed before the registration or the upgrade, when it may have meant this payment.
+    /// An unreadable payment counts if it precedes the registration, because it may have no guards.
     pub async fn is_held_by(
         &self,
         ledger: &Ledger<'_>,
         id: TransferId,
     ) -> Result<bool, Unavailable> {
         let Some(entry) = ledger.find_entry(id, 0).await? else { return Ok(false) };
+        let registry = ledger.get_registry();
         if entry.get_entry().is_closed_id() {
-            let registry = ledger.get_registry();
             return Ok(!registry.is_after_registration(ledger, &entry).await?
                 || registry.is_before_upgrade(ledger, &entry).await?);
         }
         Ok(self.has_values(&entry.get_entry().instruction)
-            && self.has_same_message(&describe_payment(ledger, &entry).await?))
+            && match describe_payment(ledger, &entry).await? {
+                Some(other) => self.has_same_message(&other),
+                None => !registry.is_after_registration(ledger, &entry).await?,
+            })
     }
 }
 
@@ -654,14 +693,30 @@ pub(super) fn derive_second_content_id(first_id: TransferId) -> TransferId {
     derive_custom_id("pelham/record/second-content", &first_id)
 }
 
+/// Like [`fetch_references`], as a record.
 async fn describe_payment(
     ledger: &Ledger<'_>,
     entry: &CertifiedEntry,
-) -> Result<Record, Unavailable> {
-    Ok(Record::from_booking(&fetch_values(ledger, entry).await?))
+) -> Result<Option<Record>, Unavailable> {
+    Ok(fetch_references(ledger, entry).await?.as_ref().map(Record::from_booking))
 }
 
-/// Without the payload's key, only the values are known.
-async fn fetch_values(ledger: &Ledger<'_>, entry: &CertifiedEntry) -> Result<Booking, Unavailable> {
-    Ok(ledger.fetch_booking(entry).await?.unwrap_or_else(|| build_booking(entry, None)))
+/// Returns `None` if the payload of `entry` may be a message, and its key is lost.
+async fn fetch_references(
+    ledger: &Ledger<'_>,
+    entry: &CertifiedEntry,
+) -> Result<Option<Booking>, Unavailable> {
+    let is_too_short = entry.get_entry().instruction.payload_length < MIN_MESSAGE_BYTES;
+    let booking = ledger.fetch_booking(entry).await?;
+    Ok(booking.or_else(|| is_too_short.then(|| build_booking(entry, None))))
+}
+
+/// Returns whether `entry` is a record or may be a message, and the key of its payload is lost.
+pub(crate) async fn has_unreadable_references(
+    ledger: &Ledger<'_>,
+    entry: &CertifiedEntry,
+) -> Result<bool, Unavailable> {
+    let fields = entry.get_entry();
+    Ok((fields.is_record() || fields.instruction.payload_length >= MIN_MESSAGE_BYTES)
+        && ledger.fetch_payload(entry).await?.is_none())
 }

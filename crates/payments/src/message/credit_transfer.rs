@@ -12,11 +12,14 @@ use super::transaction::{PreparedTransaction, Similarity, describe_original};
 use crate::{
     identity::{
         Claim, History, Identity, MAX_ATTEMPT_COUNT, Migration, Record, Registration,
-        finish_upgrade, follow_records,
+        finish_upgrade, follow_records, has_unreadable_references,
     },
     ledger::{Ledger, Unavailable},
     payment_file::UnlistedSpellings,
 };
+
+const LOST_KEY_DETAIL: &str = "its original may have settled: an earlier transaction has one of its \
+                               references, and the key of that payload is lost";
 
 impl PreparedTransaction {
     /// Pays a valid transaction at most once. With unused references, that is one commit.
@@ -152,6 +155,17 @@ impl PreparedTransaction {
                                   MsgId, EndToEndId and values; ask with the original's UETR or TxId";
                     return Ok(self.reject_possible_copy(searched_id, detail));
                 }
+                if self.is_unverified_original(ledger, &entry).await? {
+                    identity.mark_possible_reuse(ledger, &entry).await?;
+                    // The refusal must remain if the key is restored.
+                    let has_values = identity.record.has_values(&entry.get_entry().instruction);
+                    let mut ids = search.unused_ids;
+                    ids.retain(|id| has_values || *id == searched_id);
+                    if !identity.record_refusal(ledger, &ids).await? {
+                        continue;
+                    }
+                    return Ok(self.reject_possible_copy(searched_id, LOST_KEY_DETAIL));
+                }
                 if !identity.record_references(ledger, &search.unused_ids, &entry).await? {
                     continue;
                 }
@@ -243,6 +257,20 @@ impl PreparedTransaction {
             Some((entry, _))
                 if accepts_copy && reason != Some(Reason::NotSettlementInstruction) =>
             {
+                // A transaction that is late now may have settled in time.
+                let is_time_error =
+                    matches!(reason, Some(Reason::DeadlinePassed | Reason::InvalidDate));
+                if self.is_unverified_original(ledger, &entry).await? {
+                    let status = TransactionStatus {
+                        transfer_id: None,
+                        ..self.reject_possible_copy(own_id, LOST_KEY_DETAIL)
+                    };
+                    return Ok(if is_time_error { status } else { refusal });
+                }
+                if is_time_error && has_unreadable_references(ledger, &entry).await? {
+                    let id = entry.get_entry().instruction.id;
+                    return Ok(self.report_result(id, &TransferResult::Conflict(entry)));
+                }
                 // A closed id would not stop a copy that has only the registered element.
                 let is_usable = self.transaction.references.get_transfer_id().is_ok()
                     && !(self.order.is_ok() && entry.get_entry().is_closed_id());
@@ -339,6 +367,16 @@ impl PreparedTransaction {
             }
         }
         Ok(entries.into_iter().next().map(|entry| (entry, false)))
+    }
+
+    /// Returns whether only a lost key could tell if `entry` belongs to this payment or to another.
+    async fn is_unverified_original(
+        &self,
+        ledger: &Ledger<'_>,
+        entry: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        Ok((entry.get_entry().is_record() || !self.has_unique_id(ledger, entry).await?)
+            && has_unreadable_references(ledger, entry).await?)
     }
 
     /// No release has sent a transaction whose amount, currency or size is invalid, so its

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_crypto::{Digest, hash_bytes};
 use pelham_iso20022::{
-    IdElement, Message, Payment, Reason, Rejection, Transaction,
+    IdElement, Message, Payment, Reason, Rejection, Transaction, derive_fallback_id,
     pacs002::{Original, Status, TransactionStatus},
 };
 use pelham_types::{Height, Instruction, TransferId};
@@ -177,7 +177,7 @@ impl PreparedTransaction {
     }
 
     /// Like [`Self::matches_entry`]. If the payload's key is lost, an entry with these values is a
-    /// copy exactly if its id is the transaction's `UETR` or `TxId`.
+    /// copy exactly if its id is the transaction's `UETR`, or [`Self::has_same_transaction_id`] holds.
     pub async fn compare_entry(
         &self,
         ledger: &Ledger<'_>,
@@ -205,7 +205,8 @@ impl PreparedTransaction {
         let Some(payload) = ledger.fetch_payload(entry).await? else {
             let is_copy = accepts_copy
                 && length > 0
-                && (has_id(IdElement::Uetr) || has_id(IdElement::TransactionId));
+                && (has_id(IdElement::Uetr)
+                    || Box::pin(self.has_same_transaction_id(ledger, entry)).await?);
             return Ok(if is_copy { Similarity::Copy } else { Similarity::Different });
         };
         if is_own_hash(hash_bytes(&payload)) {
@@ -229,6 +230,49 @@ impl PreparedTransaction {
                 && original.get_message_id() == own.get_message_id();
             if is_identical { Similarity::Identical } else { Similarity::Copy }
         }))
+    }
+
+    /// Returns whether the unreadable `entry` has this transaction's unique `TxId`. If one type has
+    /// registered `TxId` and the other `EndToEndId`, its id may follow from either.
+    async fn has_same_transaction_id(
+        &self,
+        ledger: &Ledger<'_>,
+        entry: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        let id = self.transaction.references.derive_id(IdElement::TransactionId);
+        if id != Some(entry.get_entry().instruction.id) {
+            return Ok(false);
+        }
+        let elements =
+            ledger.get_registry().list_elements(ledger, ledger.get_member(), None).await?;
+        let is_ambiguous = elements.contains(&IdElement::TransactionId)
+            && elements.contains(&IdElement::EndToEndId);
+        Ok(!is_ambiguous && self.has_unique_id(ledger, entry).await?)
+    }
+
+    /// Returns whether the id of `entry` follows from a reference that this transaction shares with no
+    /// other payment: its `UETR`, its registered element, or before the registration its first one.
+    pub async fn has_unique_id(
+        &self,
+        ledger: &Ledger<'_>,
+        entry: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        let (references, registry) = (&self.transaction.references, ledger.get_registry());
+        let id = Some(entry.get_entry().instruction.id);
+        if references.derive_id(IdElement::Uetr) == id {
+            return Ok(true);
+        }
+        let type_name = self.transaction.get_type_name();
+        let element = match registry.get_own_element(type_name) {
+            None => {
+                registry.list_elements(ledger, ledger.get_member(), Some(type_name)).await?.pop()
+            }
+            element => element,
+        };
+        let registered_id = element.and_then(|element| references.derive_id(element));
+        Ok([registered_id, registered_id.map(derive_fallback_id)].contains(&id)
+            || (references.derive_unchecked_id() == id
+                && !registry.is_after_registration(ledger, entry).await?))
     }
 
     /// Any transfer can carry a message as its payload, so equal bytes prove no equal values.
