@@ -14,4 +14,4 @@ Also, `is_upcoming` computed modulo 365, so 1 January was 0 days after 31 Decemb
 **Open.** A second model tester found five more notations that pay, such as `instalment 2: March 20`, and that this fix stops a file for `15 March 2016` and `15 March 2026.pdf`.
 The fix stays, because an early payment is worse than a refusal. Each of the last three changes to this heuristic moved its errors, so these were not attempted.
 `known_issue_an_adjacent_number_can_hide_an_upcoming_date` and `known_issue_a_past_date_with_a_year_can_count_as_upcoming` show them. One parser that returns every reading of a text should replace `find_dates` and `find_yearless_phrases`.
-That was [done later](one-date-parser.md).
+That was [tried](one-date-parser.md), and [undone](number-after-a-date-paid-early.md).

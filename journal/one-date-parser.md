@@ -27,3 +27,5 @@ The counts include the notes that start with a date, which stop a file by design
 **Wrong guess.** I expected less code, but `dates.rs` grew from 268 to 374 lines. A shorter draft stopped 600 harmless notes of a corpus, such as `unit 39 Jun-26`, which the old code had passed because of the adjacent number.
 
 **Open.** `flat 2: March 26` and `15 March 24 items` each have a past and an upcoming reading, and pass. See `known_issue_a_number_that_can_be_a_year_hides_an_upcoming_date`.
+
+**Undone.** It [paid other notes early](number-after-a-date-paid-early.md).

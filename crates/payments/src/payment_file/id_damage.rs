@@ -10,7 +10,7 @@ use super::{
     Problems,
     canonical_id::is_grouped,
     date_serial::compute_serial,
-    dates::{DateNotation, has_english_month, parse_dates},
+    dates::{DateNotation, find_dates, has_english_month},
     row::CheckedRow,
     structure::COMMENT_MARKS,
 };
@@ -123,7 +123,7 @@ fn is_date(id: &str, today: Date) -> bool {
     {
         return false;
     }
-    parse_dates(id, today.year()).iter().any(|found| {
+    find_dates(id, today.year()).iter().any(|found| {
         found.is_whole_text
             && matches!(found.notation, DateNotation::Local | DateNotation::MonthAndNumber)
     })

@@ -3,7 +3,7 @@
 use jiff::civil::Date;
 
 use super::{
-    dates::{DateMatch, DateNotation, is_upcoming, parse_dates},
+    dates::{DateMatch, DateNotation, find_dates, find_upcoming_date, is_upcoming},
     ignored_columns::has_state_word,
 };
 
@@ -14,18 +14,15 @@ pub(super) fn check_title(text: &str, today: Date) -> Result<(), String> {
         !text[..index].ends_with(char::is_alphabetic)
             && !text[index + word.len()..].starts_with(char::is_alphabetic)
     };
-    let is_yearless = |item: &DateMatch| item.notation == DateNotation::Yearless;
-    let has_unread_date =
-        (text.rmatch_indices("date").find(is_whole_word)).is_some_and(|(index, _)| {
-            parse_dates(&text[index..], today.year()).iter().all(is_yearless)
-        });
-    let is_future = |item: &DateMatch| match item.notation {
-        DateNotation::Yearless => is_upcoming(item.date, today),
-        DateNotation::MonthAndNumber => item.date > today || is_upcoming(item.date, today),
-        _ => item.date > today,
+    let has_unread_date = (text.rmatch_indices("date").find(is_whole_word))
+        .is_some_and(|(index, _)| find_dates(&text[index..], today.year()).is_empty());
+    let is_future = |item: &DateMatch| {
+        item.date > today
+            || (item.notation == DateNotation::MonthAndNumber && is_upcoming(item.date, today))
     };
-    let future_dates = parse_dates(&text, today.year()).into_iter().filter(is_future);
-    let cause = match future_dates.map(|item| item.date).max() {
+    let future_date =
+        (find_dates(&text, today.year()).into_iter()).filter(is_future).map(|item| item.date).max();
+    let cause = match future_date.or_else(|| find_upcoming_date(&text, today)) {
         Some(date) => format!("what may be the future date {date}"),
         _ if has_unread_date => "a date in an unknown format".into(),
         _ if has_state_word(&text) => "a state such as draft or cancelled".into(),
