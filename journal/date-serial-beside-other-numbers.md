@@ -15,3 +15,5 @@ The check of a file with only recent serials stays. It needs no ledger, and also
 **Cost.** Such a row has one more entry, and about 200 look-ups instead of 90. An invoice number that equals the serial of a date with the same creditor and amount needs `--intact-ids`.
 
 **Limits.** An original such as `3. Mrz`, which only another interface or `--intact-ids` can pay, is not listed. Serials of the 1904 date system, and those of a time without a date, are not converted.
+
+**Later.** A review found [three bugs](date-serial-regressions.md) in this fix.

@@ -23,3 +23,5 @@ So a check either has a bound, or refuses every new row with the values of such 
 
 This does not cover a library call with `with_reference`, whose text is stored. A guard in the client, or a scan of the payloads before each file, would find it. Neither was built: the first changes what one call sends,
 and the second stops new rows during an archive outage.
+
+**Undone.** The additional look-ups [made ordinary files time out](spelling-check-on-a-slow-link.md), and only narrowed the issue.

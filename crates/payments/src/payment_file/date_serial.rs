@@ -1,5 +1,7 @@
 //! The numbers as which spreadsheets store dates, and the ids that they convert to such a number.
 
+use std::ops::Range;
+
 use jiff::{
     SignedDuration,
     civil::{Date, DateTime, date},
@@ -10,18 +12,38 @@ use super::{canonical_id::list_number_values, dates::MONTH_NAMES};
 /// The day from which spreadsheets count their date serials.
 const SERIAL_EPOCH: Date = date(1899, 12, 30);
 const SECONDS_PER_DAY: f64 = 86_400.0;
+/// The serials of the years 2018 to 2037. Any other number is not treated as a date.
+const SERIAL_RANGE: Range<f64> = 43_101.0..50_406.0;
 
 pub(super) fn compute_serial(day: Date) -> i32 {
     (day - SERIAL_EPOCH).get_days()
 }
 
-/// Returns the time, rounded to seconds, of an `id` that is a number with five integer digits. The
-/// id of a [spelling guard](super::spelling_guard) follows from it, so it is part of a stored format.
+/// Returns the time of which `id` is one of the [`list_serials`]. The id of a
+/// [spelling guard](super::spelling_guard) follows from it, so it is part of a stored format.
 pub(super) fn parse_serial(id: &str) -> Option<DateTime> {
-    let mut values = list_number_values(id).into_iter().filter_map(|value| value.parse().ok());
-    let serial: f64 = values.find(|value| (10_000.0..100_000.0).contains(value))?;
-    let duration = SignedDuration::from_secs((serial * SECONDS_PER_DAY).round() as i64);
-    DateTime::from(SERIAL_EPOCH).checked_add(duration).ok()
+    list_number_values(id).into_iter().find_map(|value| {
+        let serial: f64 = value.parse().ok().filter(|serial| SERIAL_RANGE.contains(serial))?;
+        let duration = SignedDuration::from_secs((serial * SECONDS_PER_DAY).round() as i64);
+        let time = DateTime::from(SERIAL_EPOCH).checked_add(duration).ok()?;
+        list_serials(time).contains(&value).then_some(time)
+    })
+}
+
+/// Returns the serial of `time`, if it is in [`SERIAL_RANGE`], as canonical numbers: in full, with the
+/// 10 decimals that spreadsheets keep, and for a whole minute with the 5 of their general format.
+pub(super) fn list_serials(time: DateTime) -> Vec<String> {
+    let serial = time.duration_since(SERIAL_EPOCH.into()).as_secs_f64() / SECONDS_PER_DAY;
+    if !SERIAL_RANGE.contains(&serial) {
+        return Vec::new();
+    }
+    let round_serial = |precision: usize| {
+        format!("{serial:.precision$}").trim_end_matches('0').trim_end_matches('.').to_owned()
+    };
+    let mut serials = vec![serial.to_string(), round_serial(10)];
+    serials.extend((time.second() == 0).then(|| round_serial(5)));
+    serials.dedup();
+    serials
 }
 
 /// Returns the notations of `date` that do not start with its year, and so have no canonical form.
@@ -64,8 +86,14 @@ mod tests {
             ("46389", Some("2027-01-02T00:00:00")),
             ("46.389", Some("2027-01-02T00:00:00")),
             ("46389,4305555556", Some("2027-01-02T10:20:00")),
-            ("9999", None),
-            ("100000", None),
+            ("46389.43056", Some("2027-01-02T10:20:00")),
+            ("46389.43055", None),
+            ("46389.0000347222", Some("2027-01-02T00:00:03")),
+            ("46389.00003", None),
+            ("43100", None),
+            ("43101", Some("2018-01-01T00:00:00")),
+            ("50405", Some("2037-12-31T00:00:00")),
+            ("50406", None),
             ("-46389", None),
         ] {
             assert_eq!(parse_serial(id).map(|time| time.to_string()).as_deref(), expected, "{id}");

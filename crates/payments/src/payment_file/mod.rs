@@ -10,6 +10,7 @@ mod dates;
 mod decimal_marks;
 mod id_damage;
 mod ignored_columns;
+mod lookup_window;
 mod record;
 mod respelling;
 mod row;

@@ -6,13 +6,14 @@
 //! most of the remaining look-ups once it ends.
 
 use std::{
-    collections::BTreeSet,
+    collections::VecDeque,
     io, iter,
     sync::{Arc, OnceLock},
+    time::Instant,
 };
 
 use futures_util::{StreamExt, future::try_join_all, stream};
-use jiff::civil::{Date, Time};
+use jiff::civil::{DateTime, Time};
 use pelham_client::{CertifiedEntry, Transfer};
 use pelham_iso20022::derive_fallback_id;
 use pelham_types::{TransferId, derive_transfer_id, normalize_reference};
@@ -21,8 +22,9 @@ use tokio::task::{JoinSet, spawn_blocking};
 use super::{
     FileError, PaymentFile, Problems,
     canonical_id::{list_canonical_forms, list_number_values, split_date},
-    date_serial::{compute_serial, list_local_notations, parse_serial},
+    date_serial::{list_local_notations, list_serials, parse_serial},
     id_damage::is_digits,
+    lookup_window::LookupWindow,
     row::CheckedRow,
     settled_transfers::SettledTransfers,
     spelling_guard::{
@@ -41,13 +43,22 @@ const MAX_PADDED_LENGTH: usize = 35;
 const MAX_TRAILING_ZERO_COUNT: usize = 8;
 /// The most leading zeros, and trailing zeros, of a spelling that has both or a sign.
 const MAX_COMBINED_ZERO_COUNT: usize = 4;
-/// The most letters, and words, of an id whose letter cases are looked up in every combination.
-const MAX_COMBINED_LETTER_COUNT: usize = 6;
-const MAX_COMBINED_WORD_COUNT: usize = 4;
 /// The rows whose spellings one thread derives at a time.
 const CHUNK_ROW_COUNT: usize = 256;
-/// The chunks that are checked at a time. The client combines their look-ups.
+/// The most chunks that are derived, or checked, at a time. The client combines their look-ups.
 const MAX_PENDING_CHUNKS: usize = 8;
+const MAX_BATCH_ROW_COUNT: usize = CHUNK_ROW_COUNT * MAX_PENDING_CHUNKS;
+
+/// An id under which a row may have been paid.
+struct Spelling {
+    text: String,
+    id: TransferId,
+    /// Whether only [`list_date_conversions`] has it.
+    is_conversion: bool,
+}
+
+/// A row with the other spellings of its id.
+type Candidate = (CheckedRow, Vec<Spelling>);
 
 impl PaymentFile {
     /// Refuses the file if a row has settled, with the same values, under another spelling of its id
@@ -66,7 +77,7 @@ impl PaymentFile {
         let client = settler.begin_submission().get_client().clone();
         // Dropping the set stops the scan. If the scan fails, all spellings are looked up.
         let (settled, mut scan) = (&Arc::new(OnceLock::new()), JoinSet::new());
-        if self.get_row_count() > (CHUNK_ROW_COUNT * MAX_PENDING_CHUNKS) as u64 {
+        if self.get_row_count() > MAX_BATCH_ROW_COUNT as u64 {
             let settled = Arc::clone(settled);
             scan.spawn(async move {
                 SettledTransfers::scan_ledger(&client).await.map(|value| settled.set(value).is_ok())
@@ -74,40 +85,80 @@ impl PaymentFile {
         }
         let rows =
             self.rows.iter_records().map(|row| Ok(CheckedRow { payload: Vec::new(), ..row? }));
-        let checks = stream::iter(rows).chunks(CHUNK_ROW_COUNT).map(async |rows| {
+        let chunks = stream::iter(rows).chunks(CHUNK_ROW_COUNT).map(async |rows| {
             let rows = rows.into_iter().collect::<io::Result<Vec<_>>>()?;
             let settled = Arc::clone(settled);
-            let candidates = spawn_blocking(move || list_candidates(rows, settled.get())).await?;
-            let submission = settler.begin_submission();
-            let ledger = Ledger::new(&submission);
-            let checks = candidates.iter().map(async |(row, spellings)| {
-                Ok(find_problem(&ledger, row, spellings).await?.map(|message| (row.line, message)))
-            });
-            io::Result::<Result<_, Unavailable>>::Ok(try_join_all(checks).await)
+            io::Result::Ok(spawn_blocking(move || list_candidates(rows, settled.get())).await?)
         });
-        let (mut checks, mut problems) = (checks.buffered(MAX_PENDING_CHUNKS), Problems::default());
-        while let Some(result) = checks.next().await {
-            match result {
-                Ok(results) => (results.ok()?.into_iter().flatten())
-                    .for_each(|(line, message)| problems.add_problem(line, message)),
-                Err(error) => return Some(Err(error.into())),
+        let (mut chunks, mut problems) = (chunks.buffered(MAX_PENDING_CHUNKS), Problems::default());
+        let (mut queue, mut window) = (VecDeque::new(), LookupWindow::default());
+        loop {
+            let (mut row_count, mut lookup_count) = (0, 0);
+            while row_count < MAX_BATCH_ROW_COUNT && lookup_count < window.get_size() {
+                let Some((_, spellings)): Option<&Candidate> = queue.get(row_count) else {
+                    match chunks.next().await {
+                        Some(Ok(candidates)) => queue.extend(candidates),
+                        Some(Err(error)) => return Some(Err(error.into())),
+                        None => break,
+                    }
+                    continue;
+                };
+                // The row's own id and its guard are looked up too.
+                lookup_count += spellings.len() + 2;
+                row_count += 1;
+            }
+            if row_count == 0 {
+                break;
+            }
+            let started_at = Instant::now();
+            match check_batch(settler, &queue.make_contiguous()[..row_count]).await {
+                Ok(results) => {
+                    window.record_success(lookup_count, started_at.elapsed());
+                    queue.drain(..row_count);
+                    results.into_iter().for_each(|(line, text)| problems.add_problem(line, text));
+                }
+                Err(Unavailable) if window.is_minimal() => return None,
+                // The link may have become slower, or the earlier rows needed few of their look-ups.
+                Err(Unavailable) => window = LookupWindow::default(),
             }
         }
         Some(if problems.count > 0 { Err(FileError::InvalidRows(problems)) } else { Ok(()) })
     }
 }
 
-/// Returns each of `rows` that `settled` does not rule out, with its other spellings and their ids.
-fn list_candidates(
-    rows: Vec<CheckedRow>,
-    settled: Option<&SettledTransfers>,
-) -> Vec<(CheckedRow, Vec<(String, TransferId)>)> {
+/// Returns the line and the description of each problem in the non-empty `batch`, within one timeout.
+async fn check_batch(
+    settler: &Settler,
+    batch: &[Candidate],
+) -> Result<Vec<(u64, String)>, Unavailable> {
+    let submission = settler.begin_submission();
+    let chunks = batch.chunks(batch.len().div_ceil(MAX_PENDING_CHUNKS)).map(async |chunk| {
+        let ledger = Ledger::new(&submission);
+        let checks = chunk.iter().map(async |(row, spellings)| {
+            let problem = find_problem(&ledger, row, spellings).await?;
+            Ok::<_, Unavailable>(problem.map(|message| (row.line, message)))
+        });
+        try_join_all(checks).await
+    });
+    Ok(try_join_all(chunks).await?.into_iter().flatten().flatten().collect())
+}
+
+/// Returns each of `rows` that `settled` does not rule out.
+fn list_candidates(rows: Vec<CheckedRow>, settled: Option<&SettledTransfers>) -> Vec<Candidate> {
     let add_spellings = |row: CheckedRow| {
-        let spellings = (list_spellings(&row.reference).into_iter())
-            .chain(row.padded_reference.clone())
-            .map(|spelling| (spelling.clone(), derive_transfer_id(&spelling)))
-            .filter(|(_, id)| *id != row.payment.id)
-            .filter(|(_, id)| settled.is_none_or(|settled| settled.may_contain_id(*id)))
+        let texts = list_spellings(&row.reference);
+        let mut conversions = list_date_conversions(&row.reference);
+        conversions.retain(|text| !texts.contains(text));
+        let spellings = (texts.into_iter().chain(row.padded_reference.clone()))
+            .map(|text| (text, false))
+            .chain(conversions.into_iter().map(|text| (text, true)))
+            .map(|(text, is_conversion)| Spelling {
+                id: derive_transfer_id(&text),
+                text,
+                is_conversion,
+            })
+            .filter(|spelling| spelling.id != row.payment.id)
+            .filter(|spelling| settled.is_none_or(|settled| settled.may_contain_id(spelling.id)))
             .collect();
         (row, spellings)
     };
@@ -138,29 +189,8 @@ fn list_spellings(reference: &str) -> Vec<String> {
         Vec::from_iter(forms.iter().filter(|form| list_number_values(form).contains(form)));
     let mut spellings =
         Vec::from_iter(values.iter().flat_map(|value| list_number_spellings(value)));
-    if let Some((year, month, day)) = split_date(reference) {
-        let date = format!("{year}-{month:02}-{day:02}").parse::<Date>().ok();
-        spellings.extend(date.into_iter().flat_map(list_year_first_notations));
-        let serial = date.map(|date| compute_serial(date).to_string());
-        spellings.extend(serial.filter(|serial| parse_serial(serial).is_some()));
-        // A spreadsheet completes `1-2` with the current year.
-        for (left, right) in [(month, day), (day, month)] {
-            for mark in ['-', '/', '.'] {
-                spellings
-                    .extend([format!("{left}{mark}{right}"), format!("{left:02}{mark}{right:02}")]);
-            }
-        }
-    }
-    if let Some(time) = parse_serial(reference) {
-        spellings.extend(list_canonical_forms(&time.to_string()));
-        if time.time() == Time::midnight() {
-            spellings.extend(list_year_first_notations(time.date()));
-            spellings
-                .extend(list_local_notations(time.date()).into_iter().flat_map(list_letter_cases));
-        }
-    }
+    spellings.extend(list_yearless_notations(reference));
     spellings.push(reference.to_uppercase());
-    spellings.extend(list_mixed_cases(reference));
     spellings.extend(list_letter_cases(reference.to_lowercase()));
     spellings.extend(forms.into_iter().flat_map(list_letter_cases));
     spellings.sort_unstable();
@@ -170,32 +200,41 @@ fn list_spellings(reference: &str) -> Vec<String> {
     spellings
 }
 
-/// Returns each combination of the cases of the letters of `reference`, or of its words if it has
-/// over [`MAX_COMBINED_LETTER_COUNT`] letters. Returns none beyond [`MAX_COMBINED_WORD_COUNT`] words.
-fn list_mixed_cases(reference: &str) -> Vec<String> {
-    let characters = Vec::from_iter(reference.chars());
-    let is_long = reference.matches(char::is_alphabetic).count() > MAX_COMBINED_LETTER_COUNT;
-    let parts = characters.chunk_by(|left, right| {
-        left.is_alphabetic() == right.is_alphabetic() && (is_long || !left.is_alphabetic())
-    });
-    if is_long
-        && parts.clone().filter(|part| part[0].is_alphabetic()).count() > MAX_COMBINED_WORD_COUNT
-    {
-        return Vec::new();
+/// Returns the day and the month of `date`, because a spreadsheet completes `1-2` with the current year.
+fn list_yearless_notations(date: &str) -> Vec<String> {
+    let Some((_, month, day)) = split_date(date) else { return Vec::new() };
+    let mut notations = Vec::new();
+    for (left, right) in [(month, day), (day, month)] {
+        for mark in ['-', '/', '.'] {
+            notations
+                .extend([format!("{left}{mark}{right}"), format!("{left:02}{mark}{right:02}")]);
+        }
     }
-    parts.fold(vec![String::new()], |prefixes, part| {
-        let cases = BTreeSet::from(list_letter_cases(String::from_iter(part).to_lowercase()));
-        let append_case = |case| prefixes.iter().map(move |prefix| format!("{prefix}{case}"));
-        cases.iter().flat_map(append_case).collect()
-    })
+    notations
 }
 
-fn list_year_first_notations(date: Date) -> Vec<String> {
-    let month_formats = ["%Y-%m", "%Y-%-m"].into_iter().filter(|_| date.day() == 1);
-    (["%Y-%m-%d", "%Y-%m-%-d", "%Y-%-m-%d", "%Y-%-m-%-d"].into_iter().chain(month_formats))
-        .map(|format| date.strftime(format).to_string())
-        .flat_map(|text| ["-", "/", "."].map(|mark| text.replace('-', mark)))
-        .collect()
+/// Returns the dates of a `reference` that is a serial. For a date, with or without a time of day,
+/// returns its serials, and at midnight its notations without a year.
+fn list_date_conversions(reference: &str) -> Vec<String> {
+    let mut texts = Vec::new();
+    if let Some(time) = parse_serial(reference) {
+        texts.extend(list_canonical_forms(&time.to_string()));
+        if time.time() == Time::midnight() {
+            texts.extend(list_local_notations(time.date()).into_iter().flat_map(list_letter_cases));
+        }
+    }
+    for form in list_canonical_forms(reference) {
+        let (date, time) = form.split_once(' ').unwrap_or((&form, "0:0:0"));
+        if split_date(date).is_some()
+            && let Ok(time) = DateTime::strptime("%Y-%m-%d %H:%M:%S", format!("{date} {time}"))
+        {
+            texts.extend(list_serials(time).into_iter().flat_map(|x| [x.replace('.', ","), x]));
+            texts.extend(list_yearless_notations(&form));
+        }
+    }
+    texts.sort_unstable();
+    texts.dedup();
+    texts
 }
 
 /// Returns notations of the canonical number `value`.
@@ -237,10 +276,10 @@ fn capitalize_words(text: &str) -> String {
 async fn find_problem(
     ledger: &Ledger<'_>,
     row: &CheckedRow,
-    spellings: &[(String, TransferId)],
+    spellings: &[Spelling],
 ) -> Result<Option<String>, Unavailable> {
     let template = row.to_transfer();
-    let ids = iter::once(template.id).chain(spellings.iter().map(|spelling| spelling.1));
+    let ids = iter::once(template.id).chain(spellings.iter().map(|spelling| spelling.id));
     let mut transfers =
         Vec::from_iter(ids.map(|id| Transfer { id, reference: None, ..template.clone() }));
     replace_aliased_ids(ledger, &mut transfers).await?;
@@ -253,13 +292,19 @@ async fn find_problem(
     let describe_entry = |entry: &CertifiedEntry, spelling: Option<&str>| {
         Ok(Some(describe_other_spelling(&row.reference, entry, spelling)))
     };
-    for ((spelling, id), holder) in holders.filter_map(|(item, holder)| Some((item, holder?))) {
+    for (Spelling { text, id, is_conversion }, holder) in
+        holders.filter_map(|(item, holder)| Some((item, holder?)))
+    {
         // An `EndToEndId` has its fallback id if `holder` records another payment's `TxId`.
         let fallback = ledger.find_entry(derive_fallback_id(*id), 0).await?;
         for holder in iter::once(holder).chain(fallback) {
             if let Some(entry) = find_payment(ledger, values, holder).await? {
-                return describe_entry(&entry, Some(spelling));
+                return describe_entry(&entry, Some(text));
             }
+        }
+        // The marker below has no values, and a `TxId` such as `1-1` converts to a serial in every year.
+        if *is_conversion {
+            continue;
         }
         // A `TxId` that several payments have leads to the first of them only. Release 0.2.0 marked none.
         Migration::References.finish_migration(ledger).await?;
