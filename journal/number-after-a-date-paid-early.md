@@ -9,7 +9,7 @@ Two digits are a year only after an apostrophe or at the end of the text, and fo
 
 **Tests.** `a_label_an_hour_or_an_amount_hides_no_upcoming_date`, and `a_past_date_with_an_unambiguous_year_or_a_code_is_no_condition`. The tests of the reverted guesses are removed with them.
 
-**Cost.** `15 March 2016` and `15 March 2026.pdf` stop a file again. Unlike in 0.4.0, so do `flat 2: March 26`, `invoice of 15 March 26 for rent` and `invoice of 15 March 2026 EUR 500`, in the half year before that day.
+**Cost.** `15 March 2016` and `15 March 2026.pdf` stop a file again. Unlike in 0.4.0, so do `flat 2: March 26` and `invoice of 15 March 26 for rent`, in the half year before that day.
 
 **Wrong guess.** The earlier fix weighed wrong refusals against early payments by their counts.
 

@@ -190,10 +190,15 @@ fn is_unambiguous_year(text: &str, word: Range<usize>, current_year: i16) -> boo
     let is_fraction = |character: char| character.is_ascii_digit() || "-–".contains(character);
     let fraction = after.strip_prefix([',', '.']).filter(|rest| rest.starts_with(is_fraction));
     let rest = fraction.map_or(after, |rest| rest.trim_start_matches(is_fraction)).trim_start();
-    let next_word = rest.split(|character: char| !character.is_alphabetic()).next();
-    // The sign in `2026 €500` belongs to the next number.
+    let unit_length = rest.len() - rest.trim_start_matches(char::is_alphabetic).len();
+    let (unit, tail) = rest.split_at(unit_length);
+    // The currency in `2026 €500`, or in a final `2026 EUR 500`, belongs to the next number.
+    let has_final_amount = tail.strip_prefix(' ').is_some_and(|amount| {
+        amount.starts_with(char::is_numeric)
+            && amount.chars().all(|mark| mark.is_ascii_digit() || ".,'’".contains(mark))
+    });
     rest.strip_prefix(CURRENCY_SIGNS).is_none_or(|amount| amount.starts_with(char::is_numeric))
-        && !UNIT_WORDS.split(' ').any(|unit| Some(unit) == next_word)
+        && (has_final_amount || !UNIT_WORDS.split(' ').any(|word| word == unit))
 }
 
 /// Returns the numbers of a day such as `15th`, or of a range such as `15-20`, and otherwise none.
