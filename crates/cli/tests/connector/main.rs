@@ -25,6 +25,7 @@ mod rejections;
 mod released_payments;
 mod repeats;
 mod respelling;
+mod return_selection;
 mod shared_references;
 mod slow_link;
 mod spellings;

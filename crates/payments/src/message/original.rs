@@ -1,7 +1,8 @@
 //! Finds the certified entry of the payment that a message refers to.
 //!
 //! The location selects it, or else the reference from which its transfer id follows. Every other
-//! stated value is only compared, and must agree.
+//! stated value is only compared, and must agree. A payment is selected only if no other payment can
+//! have all stated values. All elements map to the same ids, so a successful look-up does not show that.
 
 use pelham_client::CertifiedEntry;
 use pelham_iso20022::{
@@ -60,13 +61,17 @@ impl OriginalSearch<'_> {
             }
         }
         // The debtor's own `ClrSysRef` may have the form of a location.
-        if has_other_payment
-            && let Ok(found) = self.find_by_references(ledger).await?
-            && found.1.references.clearing_reference == Some(format_ledger_reference(location))
-        {
-            return Ok(Ok(found));
+        let mut may_be_own_reference = false;
+        if has_other_payment && let Ok(found) = self.find_by_references(ledger).await? {
+            if found.1.references.clearing_reference == Some(format_ledger_reference(location)) {
+                return Ok(Ok(found));
+            }
+            may_be_own_reference = ledger.fetch_booking(&found.0).await?.is_none();
         }
-        self.find_at_location(ledger, location, has_other_payment).await
+        match self.find_at_location(ledger, location, has_other_payment).await? {
+            Err(_) if may_be_own_reference => Err(Unavailable),
+            result => Ok(result),
+        }
     }
 
     async fn find_by_references(&self, ledger: &Ledger<'_>) -> Result<Match, Unavailable> {
@@ -151,7 +156,8 @@ impl OriginalSearch<'_> {
             (None, None) if !has_other_payment => {
                 Ok(self.describe_unreadable(ledger, &entry).await?)
             }
-            (None, _) if self.is_return_refused(ledger, &entry).await? => {
+            // A migration or an earlier attempt records a payment's reference outside its guards.
+            (None, _) if !has_other_payment && self.is_return_refused(ledger, &entry).await? => {
                 Ok(build_booking(&entry, None))
             }
             (None, _) => return Err(Unavailable),
@@ -173,14 +179,14 @@ impl OriginalSearch<'_> {
             (_, None) => {
                 let reuse_id = derive_reuse_id(entry.get_entry().instruction.id);
                 Ok(ledger.find_debtor_entry(self.debtor, reuse_id, 0).await?.is_none()
-                    && (self.has_all_reuse_markers(ledger).await?
+                    && (self.has_all_records(ledger).await?
                         || self.is_return_refused(ledger, entry).await?))
             }
         }
     }
 
-    /// Release 0.2.0 wrote no reuse markers, and a migration writes none for an unreadable message.
-    async fn has_all_reuse_markers(&self, ledger: &Ledger<'_>) -> Result<bool, Unavailable> {
+    /// Release 0.2.0 wrote no records or reuse markers, and a migration skips an unreadable message.
+    async fn has_all_records(&self, ledger: &Ledger<'_>) -> Result<bool, Unavailable> {
         Ok(ledger.get_client().get_network().genesis.excludes_old_releases
             || !ledger.get_registry().has_unregistered_messages(ledger, self.debtor).await?)
     }
@@ -289,19 +295,28 @@ impl OriginalSearch<'_> {
         booking: &Booking,
     ) -> Result<bool, Unavailable> {
         let OriginalPayment { references, message_id, .. } = self.original;
-        Ok(match element {
-            _ if references.uetr.is_some() || message_id.is_some() => true,
-            IdElement::EndToEndId if !booking.is_identified_by_message() => false,
-            IdElement::EndToEndId => {
-                references.transaction_id.is_some()
-                    || self.list_elements(ledger).await? == [element]
+        if references.uetr.is_some() {
+            return Ok(true);
+        }
+        if element == IdElement::EndToEndId && booking.is_identified_by_message() {
+            // If the id also follows from a `UETR` or `TxId`, its message may repeat the `EndToEndId`.
+            let is_id_element = (booking.references.to_references().iter_ids())
+                .all(|(other, id)| other == element || id != booking.entry.instruction.id);
+            if (is_id_element && message_id.is_some())
+                || self.list_elements(ledger).await? == [element]
+            {
+                return Ok(true);
             }
-            _ => {
-                let reuse_id = derive_reuse_id(booking.entry.instruction.id);
-                self.original.states_amount()
-                    || ledger.find_debtor_entry(self.debtor, reuse_id, 0).await?.is_none()
-            }
-        })
+        }
+        let Some(id) = references.derive_id(IdElement::TransactionId) else { return Ok(false) };
+        // By `Record::is_same_payment`, a transaction with this `TxId` and these values is a copy.
+        let states_values = self.original.states_amount() && self.counterparty.is_some();
+        let excludes_reuse = match message_id {
+            Some(_) => states_values || references.end_to_end_id.is_some(),
+            None => states_values && booking.references.to_references().uetr.is_none(),
+        };
+        Ok(excludes_reuse
+            || ledger.find_debtor_entry(self.debtor, derive_reuse_id(id), 0).await?.is_none())
     }
 
     /// Returns whether the payment can never settle, given that `closed` has the id of `element`.
@@ -346,18 +361,23 @@ impl OriginalSearch<'_> {
         Ok(elements)
     }
 
-    /// Returns whether one stated element is registered for each type that the payment may have.
-    pub async fn states_registered_element(
+    /// Returns whether a reference is stated whose id has an entry once any payment has that reference.
+    /// A location is no such reference, because it may be the debtor's own `ClrSysRef`.
+    pub async fn states_recorded_reference(
         &self,
         ledger: &Ledger<'_>,
     ) -> Result<bool, Unavailable> {
-        let (registry, type_name) = (ledger.get_registry(), self.original.get_type_name());
-        let elements = registry.list_elements(ledger, self.debtor, type_name.as_deref()).await?;
-        let type_count = if type_name.is_some() { 1 } else { CREDIT_TRANSFER_TYPES.len() };
-        Ok(elements.len() == type_count
-            && elements.iter().all(|element| {
-                *element == elements[0] && self.original.references.derive_id(*element).is_some()
-            }))
+        let first_id = self.original.references.iter_ids().next();
+        Ok(match first_id {
+            Some((IdElement::Uetr, _)) => true,
+            Some((IdElement::TransactionId, _)) => self.has_all_records(ledger).await?,
+            Some((element, _)) => {
+                ledger.get_registry().list_elements(ledger, self.debtor, None).await?
+                    == CREDIT_TRANSFER_TYPES.map(|_| element)
+                    && self.has_all_records(ledger).await?
+            }
+            None => false,
+        })
     }
 
     fn reject_absent(&self) -> Rejection {
@@ -378,8 +398,8 @@ pub(super) fn is_own_payment(ledger: &Ledger<'_>, entry: &CertifiedEntry) -> boo
 
 fn reject_ambiguous(element: IdElement) -> Rejection {
     let fix = match element {
-        IdElement::EndToEndId => "add OrgnlMsgId, or OrgnlTxId for a transfer that is no message",
-        _ => "add OrgnlUETR or the original amount",
+        IdElement::EndToEndId => "add OrgnlUETR, OrgnlTxId or the location",
+        _ => "add OrgnlUETR, the location, or OrgnlMsgId and OrgnlEndToEndId",
     };
     let detail = format!("Orgnl{} alone may name several payments; {fix}", element.get_name());
     Rejection::new(Reason::MissingElement, detail)

@@ -4,6 +4,10 @@
 //! original and a name of the return. A resolver writes closures and then searches for the original.
 //! A submitter finds the original and then reads the closures. Reads are monotonic, so if the
 //! resolver finds no original, every submitter finds the closures.
+//!
+//! AB03 states that no copy of the return has settled or can settle. Without a selected original, that
+//! needs a stated reference that every original with it records, no entry under any stated name, and
+//! closures under that reference and under the name of all unreadable payments.
 
 use std::collections::BTreeSet;
 
@@ -30,18 +34,18 @@ enum ReturnName<'a> {
     IdentifierWithAmount(String, i64),
 }
 
-/// Commits the closures of the return `transaction`, whose original is certified.
+/// Commits the closures of the return `transaction` for the payment at `location`, and for no other.
 pub(super) async fn close_return(
     ledger: &Ledger<'_>,
     transaction: &Transaction,
     payment: &Payment,
+    location: Cursor,
 ) -> Result<(), Unavailable> {
-    let originals = list_stated_originals(transaction, payment.creditor);
-    write_closures(ledger, transaction, payment, &originals).await
+    write_closures(ledger, transaction, payment, &[(None, derive_location_id(location))]).await
 }
 
-/// Like [`close_return`] after `search` has found no original. Omits each name that selects an entry,
-/// because its closure would stop a corrected copy, or the return of another payment.
+/// Commits the closures of the return `transaction` after `search` has found no original. Omits each name
+/// that selects an entry, because its closure would stop a corrected copy, or the return of another payment.
 pub(super) async fn close_early_return(
     ledger: &Ledger<'_>,
     transaction: &Transaction,
@@ -66,7 +70,7 @@ pub(super) async fn close_early_return(
         originals.push((Some(search.debtor), if has_record { derive_fallback_id(id) } else { id }));
     }
     originals.retain(|(_, id)| !used_ids.contains(id));
-    if !originals.is_empty() && !search.states_registered_element(ledger).await? {
+    if !originals.is_empty() {
         originals.push(build_unreadable_name(search.debtor));
     }
     write_closures(ledger, transaction, payment, &originals).await

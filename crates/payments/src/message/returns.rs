@@ -5,10 +5,12 @@
 //! entries of all lower ones, and the ledger gives each id to one instruction. So it knows exactly
 //! what has been returned, whoever submits concurrently. See `journal/returns-and-notices.md`.
 
-use futures_util::future::{join, try_join_all};
+use std::collections::BTreeSet;
+
+use futures_util::future::{join, try_join, try_join_all};
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_iso20022::{
-    Payment, Reason, Rejection,
+    IdElement, Message, OriginalPayment, Payment, Reason, Rejection,
     camt053::Booking,
     derive_custom_id, format_ledger_reference, format_return_reference,
     pacs002::{Status, TransactionStatus},
@@ -56,15 +58,15 @@ impl PreparedTransaction {
         }
         let final_height = self.find_final_height(ledger).await?;
         let debtor = payment.creditor;
-        let resolution_id = self.derive_resolution_id(debtor);
-        let _permit = match resolution_id {
-            Some(id) if ledger.find_entry(id, 0).await?.is_some() => {
-                // An earlier release reads no closures, and may have sent the return since.
-                let copy = self.find_copy_to_any_bank(ledger).await?;
-                return Ok(copy.map_or_else(|| self.report_closure(), |x| self.report_repeat(x)));
-            }
-            Some(_) => Some(ledger.acquire_resolution_permit().await?),
-            None => None,
+        let expiry_id = self.derive_expiry_id(&payment, original);
+        if self.order.is_ok() && ledger.find_entry(expiry_id, 0).await?.is_some() {
+            // An earlier release reads no closures, and may have sent the return since.
+            let copy = self.find_copy_to_any_bank(ledger).await?;
+            return Ok(copy.map_or_else(|| self.report_closure(), |x| self.report_repeat(x)));
+        }
+        let _permit = match self.is_resolution && self.order.is_ok() {
+            true => Some(ledger.acquire_resolution_permit().await?),
+            false => None,
         };
         let search =
             OriginalSearch { original, debtor, counterparty: Some(debtor), excludes_returns: true };
@@ -73,19 +75,33 @@ impl PreparedTransaction {
             let earlier = self.find_copy_to_any_bank(ledger).await?;
             return earlier.map(|entry| self.report_repeat(entry)).ok_or(Unavailable);
         };
-        if self.is_resolution
-            && self.order.is_ok()
+        let mut is_fully_closed = false;
+        // An earlier resolution may have closed fewer names, so a submitter completes its closures.
+        if self.order.is_ok()
             && found.as_ref().is_err_and(|x| may_match_later(&search, x))
+            && (self.is_resolution
+                || is_return_closed(ledger, &self.transaction, &payment, None).await?)
         {
+            is_fully_closed = search.states_recorded_reference(ledger).await?;
             close_early_return(ledger, &self.transaction, &payment, &search).await?;
             found = search.find_payment(ledger).await?;
         }
-        let original = check_returnable(found, &payment);
-        let is_closed = self.order.is_ok()
-            && is_return_closed(ledger, &self.transaction, &payment, original.as_ref().ok())
+        let rejection = match check_returnable(found, &payment) {
+            Ok(found) => {
+                let (is_closed, other_copy) = try_join(
+                    is_return_closed(ledger, &self.transaction, &payment, Some(&found)),
+                    self.find_ambiguous_copy(ledger, &payment, &found.1),
+                )
                 .await?;
-        let rejection = match original {
-            Ok((_, original)) => {
+                let (_, original) = found;
+                if let Some(other_copy) = other_copy {
+                    let (id, original_id) =
+                        (other_copy.get_entry().instruction.id, original.entry.instruction.id);
+                    return Ok(match self.find_copy(ledger, debtor, original_id).await? {
+                        Some(entry) => self.report_repeat(entry),
+                        None => self.report_result(id, &TransferResult::Conflict(other_copy)),
+                    });
+                }
                 let transfer = self.to_transfer().map(|transfer| Transfer {
                     expires_at_ms: if is_closed { Some(0) } else { transfer.expires_at_ms },
                     ..transfer
@@ -103,21 +119,65 @@ impl PreparedTransaction {
         final_height.ok_or(Unavailable)?;
         // With a candidate, or without the registered element, the original may exist, and a copy
         // that names it correctly may have settled.
-        let is_expired =
-            is_closed && candidates.is_empty() && rejection.reason == Reason::UnknownOriginal;
-        if let Some(id) = resolution_id.filter(|_| is_expired) {
-            // The marker only saves a repeat its searches, so the status does not depend on it.
-            let _ = ledger.write_once(ledger.build_marker(id)).await;
+        if !is_fully_closed || !candidates.is_empty() || rejection.reason != Reason::UnknownOriginal
+        {
+            return Ok(self.reject_return(rejection));
         }
-        Ok(if is_expired { self.report_closure() } else { self.reject_return(rejection) })
+        // A later payment or registration can invalidate these conditions, but not the outcome.
+        ledger.write_once(ledger.build_marker(expiry_id)).await?;
+        Ok(self.report_closure())
     }
 
-    /// For the resolution of a valid return to `debtor`, returns the id that has a marker if the same
-    /// bytes were resolved as expired before their original. The id is a stored format.
-    fn derive_resolution_id(&self, debtor: AccountId) -> Option<TransferId> {
-        let (_, payload_hash) = self.payload_hashes.first()?;
-        (self.is_resolution && self.order.is_ok())
-            .then(|| derive_custom_id("pelham/return/resolution", &(debtor, payload_hash)))
+    /// Returns the id that has a marker if this return got AB03 before its `original`. The id is a stored
+    /// format. Release 0.4.0 used another, and its markers do not prove that no copy has settled.
+    fn derive_expiry_id(&self, payment: &Payment, original: &OriginalPayment) -> TransferId {
+        let names =
+            (self.transaction.get_message_id(), &self.transaction.references.transaction_id);
+        let ids = IdElement::ALL.map(|element| original.references.derive_id(element));
+        let key = (payment.creditor, payment.amount, names, ids, original.location);
+        derive_custom_id("pelham/return/expiry", &key)
+    }
+
+    /// Returns the entry of this return against another payment, if all that it states also matches
+    /// `original`. Releases before 0.5.0 selected either payment by a reference that both have.
+    async fn find_ambiguous_copy(
+        &self,
+        ledger: &Ledger<'_>,
+        payment: &Payment,
+        original: &Booking,
+    ) -> Result<Option<CertifiedEntry>, Unavailable> {
+        let matches_original = |stated: &OriginalPayment| {
+            stated.location.is_none()
+                && stated.check_references(original).is_ok()
+                && stated.check_values(&ledger.get_configuration(), original).is_ok()
+        };
+        let search_returns = |id| async move {
+            for reference in iter_return_references(payment.creditor, id) {
+                let Some(entry) = ledger.find_entry(derive_transfer_id(&reference), 0).await?
+                else {
+                    break;
+                };
+                if entry.get_cursor() > original.location
+                    && payment.has_values(&entry.get_entry().instruction)
+                    && let Some(booking) = ledger.fetch_booking(&entry).await?
+                    && self.is_same_return(payment, &booking)
+                    && let Some(payload) = ledger.fetch_payload(&entry).await?
+                    && let Ok(message) = Message::parse(&payload)
+                    && message
+                        .transactions
+                        .iter()
+                        .filter_map(|x| x.get_original())
+                        .any(matches_original)
+                {
+                    return Ok(Some(entry));
+                }
+            }
+            Ok(None)
+        };
+        let mut ids =
+            BTreeSet::from_iter(original.references.to_references().iter_ids().map(|x| x.1));
+        ids.remove(&original.entry.instruction.id);
+        Ok(try_join_all(ids.into_iter().map(search_returns)).await?.into_iter().flatten().next())
     }
 
     /// Returns the entry of this return against any payment that it names, by any bank in its chain.
@@ -204,7 +264,8 @@ impl PreparedTransaction {
                     None => {
                         // The refusal must outlast a recovery of the key.
                         if has_unreadable_return && self.order.is_ok() {
-                            close_return(ledger, &self.transaction, &payment).await?;
+                            close_return(ledger, &self.transaction, &payment, returned.location)
+                                .await?;
                         }
                         return reject(
                             ambiguity.unwrap_or_else(|| reject_excess(&payment, remaining_amount)),

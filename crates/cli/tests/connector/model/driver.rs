@@ -60,17 +60,6 @@ impl<'a> Driver<'a> {
         steps.into_iter().flat_map(run_step).collect()
     }
 
-    /// Returns member 0's statement, after a transfer that follows all others.
-    pub fn fetch_statement_rows(&self) -> Vec<Value> {
-        let last = self
-            .cluster
-            .run_as(0, "transfer --to 3 --amount 1 --currency EUR --json")
-            .expect_json(0);
-        let statement =
-            self.cluster.run_as(0, &format!("statement --json --to-height {}", last["height"]));
-        serde_json::from_value(statement.expect_json(0)["rows"].take()).unwrap()
-    }
-
     fn run_operation(&self, payment: &Payment, operation: Operation, interface: usize) -> Answer {
         let build_copy = |elements, id| Self::format_payment(self.cluster, payment, elements, id);
         let submit = |member, message| self.send_message(member, message, false, interface);
@@ -271,11 +260,18 @@ impl<'a> Driver<'a> {
 
 impl TestConnector {
     /// A 429 means that the request sent nothing, so a caller repeats it.
-    fn post_until_admitted(&self, path: &str, body: impl ToString) -> Response {
+    pub fn post_until_admitted(&self, path: &str, body: impl ToString) -> Response {
         wait_until("the connector admits the request", || {
             Some(self.post_body(path, body.to_string())).filter(|response| response.status != 429)
         })
     }
+}
+
+/// Returns member 0's statement, after a transfer that follows all others.
+pub fn fetch_statement_rows(cluster: &TestCluster) -> Vec<Value> {
+    let last = cluster.run_as(0, "transfer --to 3 --amount 1 --currency EUR --json").expect_json(0);
+    let statement = cluster.run_as(0, &format!("statement --json --to-height {}", last["height"]));
+    serde_json::from_value(statement.expect_json(0)["rows"].take()).unwrap()
 }
 
 fn read_report(report: &str) -> Answer {
@@ -311,7 +307,7 @@ fn create_name() -> String {
     uuid::Uuid::now_v7().simple().to_string()
 }
 
-fn format_document(name: &str, body: &str, message_id: &str, content: &str) -> String {
+pub fn format_document(name: &str, body: &str, message_id: &str, content: &str) -> String {
     format!(
         "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:{name}'><{body}>\
          <GrpHdr><MsgId>{message_id}</MsgId></GrpHdr>{content}</{body}></Document>"
@@ -339,17 +335,17 @@ fn format_return_id(item: Return, name: &str) -> String {
     if item.has_id { format!("<{name}>R-{}</{name}>", item.number) } else { String::new() }
 }
 
-fn format_member(cluster: &TestCluster, role: &str, member: u16) -> String {
+pub fn format_member(cluster: &TestCluster, role: &str, member: u16) -> String {
     format_agent(
         role,
         cluster.cluster.get_network().genesis.members[usize::from(member)].bic.as_ref().unwrap(),
     )
 }
 
-fn format_amount(name: &str, cents: u64) -> String {
+pub fn format_amount(name: &str, cents: u64) -> String {
     format!("<{name} Ccy='EUR'>{}</{name}>", format_cents(cents))
 }
 
-fn format_cents(cents: u64) -> String {
+pub fn format_cents(cents: u64) -> String {
     format!("{}.{:02}", cents / 100, cents % 100)
 }

@@ -7,6 +7,7 @@
 mod checks;
 mod driver;
 mod plan;
+mod selection;
 
 use std::{process::Command, thread};
 
@@ -16,7 +17,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use self::{
     checks::{Answer, Observation, check_observation},
-    driver::Driver,
+    driver::{Driver, fetch_statement_rows},
     plan::{Element, Elements, Operation, Payment, RELEASED_RETURN_NUMBER, Return},
 };
 use crate::support::{TestCluster, golden::GoldenCluster};
@@ -53,7 +54,7 @@ fn run_payments(
         let threads = Vec::from_iter(payments.iter().map(spawn_payment));
         Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
     });
-    let rows = driver.fetch_statement_rows();
+    let rows = fetch_statement_rows(cluster);
     let observe = |(payment, answers)| {
         let observation = Observation::new(payment, answers, &rows);
         assert_eq!(check_observation(&observation), Ok(()), "{element:?}: {observation:#?}");
