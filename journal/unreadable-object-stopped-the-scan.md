@@ -11,3 +11,8 @@ stored failure, and took it for an outage. The tests of the scan used `MemoryBac
 
 **Test.** `scan_finds_an_offline_object_and_a_later_deleted_one`, with the S3 server. **Cost.** The scan no longer tells the limiter of an outage,
 so the first reads of one wait for their own timeout.
+
+**The first fix caused two bugs,** which a model tester found. The limiter had also hidden how weak the control read was. On a path that drops large
+packets, its one byte arrived, so a stalled download was no outage and `disk_loss_margin` stayed full. With 80% of downloads refused, one of several control objects
+was usually readable, so an intact segment was marked lost. Now a timeout is always an outage, and a segment is marked only after 11 failures in a row, between which
+one control object always succeeds. `scan_takes_stalled_and_flaky_downloads_for_an_outage` shows both. One object whose download always hangs therefore still stops the scan, and is reported as an outage.

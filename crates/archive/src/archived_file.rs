@@ -82,16 +82,33 @@ impl BlockReader {
     /// Fails unless `failure` is specific to its object. An archive that refuses every read may
     /// still answer whether an object exists.
     pub fn check_failure(&self, failure: &ArchiveFailure) -> ArchiveResult<()> {
+        self.check_repeated_failure(failure, &mut self.list_control_keys())
+    }
+
+    /// Like [`Self::check_failure`], and keeps only the first readable one of `control_keys`, so that
+    /// later calls notice failures that hit requests at random.
+    pub fn check_repeated_failure(
+        &self,
+        failure: &ArchiveFailure,
+        control_keys: &mut Vec<String>,
+    ) -> ArchiveResult<()> {
         self.check_archive()?;
         let backend = self.get_backend()?;
-        let is_readable = |key| backend.probe_range(&(key, 0..1)).is_ok();
-        let is_specific = matches!(failure, ArchiveFailure::Damaged { .. })
-            || self.list_control_keys().into_iter().any(is_readable);
+        let is_specific = match failure {
+            ArchiveFailure::Damaged { .. } => true,
+            ArchiveFailure::TimedOut(_) => false,
+            ArchiveFailure::Unavailable(_) => {
+                let is_readable = |key: &String| backend.probe_range(&(key.clone(), 0..1)).is_ok();
+                let readable_key = control_keys.drain(..).find(is_readable);
+                control_keys.extend(readable_key);
+                !control_keys.is_empty()
+            }
+        };
         is_specific.then_some(()).ok_or_else(|| failure.clone())
     }
 
     /// Returns the keys of the probe and of each series' newest segment.
-    fn list_control_keys(&self) -> Vec<String> {
+    pub fn list_control_keys(&self) -> Vec<String> {
         let catalog = self.catalog.read().clone();
         let latest_keys = catalog.entries.iter().map(|entry| {
             let index = entry.segment_count - 1;

@@ -40,7 +40,7 @@ impl ReadLimiter {
         let mut state = self.0.lock();
         state.running_count -= 1;
         state.failure = match &result {
-            Err(failure @ ArchiveFailure::Unavailable(_)) => {
+            Err(failure @ (ArchiveFailure::Unavailable(_) | ArchiveFailure::TimedOut(_))) => {
                 Some((Instant::now(), failure.clone()))
             }
             _ => None,

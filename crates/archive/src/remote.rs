@@ -137,7 +137,7 @@ impl RemoteBackend {
             Ok(Ok(value)) => Ok(value),
             Ok(Err(Error::NotFound { .. })) => Err(create_damage_error(key, "it does not exist")),
             Ok(Err(error)) => Err(ArchiveFailure::Unavailable(error.to_string())),
-            Err(_) => Err(ArchiveFailure::Unavailable(format!(
+            Err(_) => Err(ArchiveFailure::TimedOut(format!(
                 "no answer for {key} within {} s",
                 timeout.as_secs()
             ))),

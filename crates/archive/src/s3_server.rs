@@ -2,7 +2,12 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    hash::{BuildHasher, RandomState},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use hyper::{Method, Request, Response, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
@@ -33,6 +38,10 @@ pub enum ServerFault {
     SlowWrite(Duration),
     /// Refuses to download an object whose key has this suffix, as for an offline storage class.
     OfflineObject(&'static str),
+    /// Never answers the download of a segment's object, like a path that drops large packets.
+    StalledDownload,
+    /// Refuses each download with a probability of one half.
+    FlakyDownload,
     /// Confirms every write, and keeps only half of the object.
     PartialWrite,
     /// Refuses a write without a checksum, like a bucket with Object Lock.
@@ -116,11 +125,22 @@ impl Handler {
         let (fault, is_write) = (*self.fault.lock(), request.method() == Method::PUT);
         let path = self.root.join(&request.uri().path()[1..]);
         assert!(is_write || request.method().is_safe(), "{request:?} changes the archive");
+        let is_download = request.method() == Method::GET;
         let headers = request.headers().clone();
         let has_header = |name| headers.contains_key(name);
         match fault {
             Some(ServerFault::Disconnect) => return Err(HttpError::new("injected".into())),
             Some(ServerFault::Hang) => std::future::pending().await,
+            Some(ServerFault::StalledDownload)
+                if is_download && request.uri().path().contains(".part") =>
+            {
+                std::future::pending().await
+            }
+            Some(ServerFault::FlakyDownload)
+                if is_download && RandomState::new().hash_one(0).is_multiple_of(2) =>
+            {
+                return refuse_request(403, "SlowDown");
+            }
             Some(ServerFault::FullBucket) if is_write => {
                 return refuse_request(403, "QuotaExceeded");
             }
@@ -135,7 +155,7 @@ impl Handler {
             Some(ServerFault::Latency(delay)) => tokio::time::sleep(delay).await,
             Some(ServerFault::SlowWrite(delay)) if is_write => tokio::time::sleep(delay).await,
             Some(ServerFault::OfflineObject(suffix))
-                if request.method() == Method::GET && request.uri().path().ends_with(suffix) =>
+                if is_download && request.uri().path().ends_with(suffix) =>
             {
                 return refuse_request(403, "InvalidObjectState");
             }

@@ -29,7 +29,8 @@ const MAX_VERIFIED_BYTES_PER_SECOND: u64 = 16 << 20;
 const OLDEST_PROBE_INTERVAL_STEPS: u64 = 5 * SCAN_STEPS_PER_SECOND;
 const SAVE_INTERVAL_STEPS: u64 = 60 * SCAN_STEPS_PER_SECOND;
 /// An object is unreadable once this many reads in a row fail while those of another one succeed.
-const READ_ATTEMPT_COUNT: usize = 3;
+/// Random failures pass each attempt with a probability of at most 1/4.
+const READ_ATTEMPT_COUNT: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Depth {
@@ -248,17 +249,19 @@ impl Scanner {
         depth: Depth,
     ) -> ArchiveResult<ArchiveResult<u64>> {
         let mut result = self.check_part(objects, part, depth);
+        let reader = &self.file_system.reader;
+        let mut control_keys = reader.list_control_keys();
         for attempt_index in 0..READ_ATTEMPT_COUNT {
             match &result {
                 Ok(_) => break,
                 Err(ArchiveFailure::Damaged { .. }) if attempt_index > 0 => break,
-                Err(failure) => self.file_system.reader.check_failure(failure)?,
+                Err(failure) => reader.check_repeated_failure(failure, &mut control_keys)?,
             }
             result = self.check_part(objects, part, Depth::Verify);
         }
         // The archive may have gone during the last read.
         if let Err(failure) = &result {
-            self.file_system.reader.check_failure(failure)?;
+            reader.check_repeated_failure(failure, &mut control_keys)?;
         }
         Ok(result)
     }

@@ -81,6 +81,9 @@ pub enum ArchiveFailure {
     /// The request failed, and may succeed later.
     #[error("the archive is unavailable: {0}")]
     Unavailable(String),
+    /// The request got no answer in time, which is no evidence about its object.
+    #[error("the archive is unavailable: {0}")]
+    TimedOut(String),
     /// The object is absent or fails its checksum.
     #[error("archive object {key} is damaged: {reason}")]
     Damaged {

@@ -140,7 +140,9 @@ fn execute_to(
 fn assert_unavailable<T: std::fmt::Debug>(result: Result<T, StoreError>) {
     let is_unavailable = matches!(
         result,
-        Err(StoreError::Storage(StorageError::Archive(ArchiveFailure::Unavailable(_))))
+        Err(StoreError::Storage(StorageError::Archive(
+            ArchiveFailure::Unavailable(_) | ArchiveFailure::TimedOut(_)
+        )))
     );
     assert!(is_unavailable, "{result:?}");
 }

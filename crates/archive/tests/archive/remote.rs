@@ -156,6 +156,23 @@ fn scan_finds_an_offline_object_and_a_later_deleted_one() {
 }
 
 #[test]
+fn scan_takes_stalled_and_flaky_downloads_for_an_outage() {
+    for (fault, step_count) in
+        [(ServerFault::FlakyDownload, 2000), (ServerFault::StalledDownload, 1)]
+    {
+        let (server, disk) = (S3Server::start(), MemoryFileSystem::new(1));
+        let mut process = Process::open(&disk, server.connect_client(SECRET_KEY)).unwrap();
+        process.execute_to(200).unwrap();
+        process.move_segments().unwrap();
+        let mut scanner = Scanner::new(process.file_system, process.validator.store.clone());
+        *server.fault.lock() = Some(fault);
+        let outage_count = (0..step_count).filter(|_| scanner.run_step().is_err()).count();
+        assert!(outage_count > 0, "{fault:?}");
+        assert_eq!(scanner.get_loss_count(), 0, "{fault:?}");
+    }
+}
+
+#[test]
 fn writes_adapt_to_object_lock_and_to_unsupported_headers() {
     let server = S3Server::start();
     let backend = server.connect_client(SECRET_KEY);

@@ -111,7 +111,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             return Err(error.into());
         }
         Err(AuditError::Store(StoreError::Storage(StorageError::Archive(
-            error @ ArchiveFailure::Unavailable(_),
+            error @ (ArchiveFailure::Unavailable(_) | ArchiveFailure::TimedOut(_)),
         )))) => return Err(Exit::Unknown.wrap_error(error)),
         Err(
             error @ (AuditError::Incomplete(_)
