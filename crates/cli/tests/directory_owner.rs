@@ -117,7 +117,7 @@ fn released_programs_refuse_directories_upgraded_from_0_2_and_0_3() {
     }
 }
 
-/// Every format of 0.4.0 is current, so its validators can be upgraded one at a time, and rolled back.
+/// Validators of 0.4.0 can be upgraded one at a time, and rolled back.
 #[test]
 #[ignore = "needs the program of release 0.4.0 in RELEASED_PROGRAM_0_4"]
 fn release_0_4_shares_directories_and_a_quorum_with_this_release() {
