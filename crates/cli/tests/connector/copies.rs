@@ -378,6 +378,69 @@ fn build_return_query(items: &str) -> String {
 }
 
 #[test]
+fn resending_an_unindexed_return_repairs_the_index() {
+    let cluster = TestCluster::start();
+    let creditor = TestConnector::start(&cluster, 1, "");
+    let [first, second] = ["INV-1", "INV-2"].map(|reference| {
+        let arguments = format!("transfer --id {reference} --to 1 --amount 120 --currency EUR");
+        cluster.run_as(0, &arguments).expect_exit(0);
+        name_original(PACS004, &format!("TxId={reference}"))
+    });
+    assert_statuses(&creditor, [(first, "ACSC")]);
+    send_unindexed_return(&cluster, derive_transfer_id("INV-2"), &second);
+    let query = build_return_query("NOTPROVIDED TxId=RETURN-1");
+    assert_statuses(&creditor, [(query.clone(), "ACSC"), (second, "ACSC"), (query, "PDNG")]);
+}
+
+#[test]
+fn an_end_to_end_id_that_one_message_type_has_registered_identifies_a_returned_payment() {
+    for element in ["UETR", "TxId"] {
+        let cluster = TestCluster::start();
+        cluster.run_as(0, "register EndToEndId --message-type pacs.008").expect_exit(0);
+        cluster.run_as(0, &format!("register {element} --message-type pacs.009")).expect_exit(0);
+        let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+        let build_query = |index| {
+            build_return_query(&format!("EXAMPLE-0004 EndToEndId=ORDER-{index} TxId=RETURN-1"))
+        };
+        for index in [1, 2] {
+            assert_statuses(&debtor, [(build_message(index, ""), "ACSC")]);
+            let items = format!("pacs.008=M-{index} EndToEndId=ORDER-{index}");
+            let messages = [name_original(PACS004, &items), build_query(index), build_query(1)];
+            assert_statuses(&creditor, messages.map(|message| (message, "ACSC")));
+        }
+        if element == "TxId" {
+            let payment = build_message(3, "TxId").replace("ORDER-3", "ORDER-1");
+            assert_statuses(&debtor, [(convert_to_pacs009(&payment), "ACSC")]);
+            assert_statuses(&creditor, [(name_original(PACS004, "TxId=TX-3"), "ACSC")]);
+            assert_statuses(&creditor, [(build_query(1), "PDNG"), (build_query(2), "ACSC")]);
+        }
+    }
+}
+
+#[test]
+fn an_unregistered_uetr_identifies_a_returned_payment() {
+    for element in ["TxId", "EndToEndId"] {
+        let cluster = TestCluster::start();
+        cluster.run_as(0, &format!("register {element}")).expect_exit(0);
+        let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+        for index in 1..=3 {
+            // A payment that reuses a `TxId` is in a later block than the record of its `UETR`.
+            let id = if (element, index) == ("EndToEndId", 3) { "TX-1" } else { "TX-3" };
+            let payment = build_message(index, "TxId UETR").replace("TX-3", id);
+            assert_statuses(&debtor, [(payment, "ACSC")]);
+            let items = format!("EndToEndId=ORDER-{index} TxId=TX-{index}").replace("TX-3", id);
+            let uetr = format!("{index:08}{}", &UETR[8..]);
+            let query = build_return_query(&format!("NOTPROVIDED TxId=RETURN-1 UETR={uetr}"));
+            assert_statuses(&creditor, [(query.clone(), "PDNG")]);
+            let [expected, report] =
+                [name_original(PACS004, &items), query].map(|x| post_message(&creditor, &x));
+            assert_eq!(list_texts(&report, "TxSts"), ["ACSC"], "{element} {index}");
+            assert_eq!(list_texts(&report, "ClrSysRef"), list_texts(&expected, "ClrSysRef"));
+        }
+    }
+}
+
+#[test]
 fn a_status_request_misses_no_return_of_0_3_that_reused_a_return_id() {
     let cluster = start_upgraded_cluster();
     let creditor = TestConnector::start(&cluster, 1, "");

@@ -4,12 +4,13 @@
 //! `RtrId` in `OrgnlTxId`, so it cannot name a payment that `TxId` identifies. An index entry holds the
 //! first payment of its name, and the return of any other payment marks that name as *shared*. A return
 //! that states the `UETR` that is its payment's id has no entries, and marks the debtor as *unindexed*.
+//! A payment whose `UETR` has its record in another block also has an entry under that `UETR`.
 //! The ids and the payload of the entries are stored formats.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures_util::future::{try_join, try_join_all};
-use pelham_client::{CertifiedEntry, Transfer};
+use futures_util::future::{join, try_join, try_join_all};
+use pelham_client::{CertifiedEntry, Cursor, Guard, Transfer};
 use pelham_iso20022::{
     BankReferences, IdElement, OriginalPayment, References, Transaction, camt053::Booking,
     derive_custom_id,
@@ -34,6 +35,8 @@ pub(super) struct IndexedPayments {
     /// The payment of each name that is not shared, by the id of its index entry.
     unshared_ids: BTreeMap<TransferId, TransferId>,
     pub has_shared_name: bool,
+    /// Whether returns of several payments with the stated `EndToEndId` share a name.
+    pub has_shared_end_to_end_id: bool,
     has_shared_pair: bool,
 }
 
@@ -144,7 +147,44 @@ async fn write_entries(
     };
     let (mut ids, pair_ids) = derive_index_ids(debtor, &references, message_id);
     ids.extend(pair_ids);
-    try_join_all(ids.into_iter().map(write_entry)).await.map(drop)
+    let write_uetr_entry = async {
+        let uetr = payment.references.to_references().derive_id(IdElement::Uetr);
+        if let Some(uetr) = uetr.filter(|uetr| *uetr != instruction.id)
+            && let record = ledger.find_debtor_entry(debtor, uetr, 0).await?
+            && record.is_none_or(|record| record.get_cursor().height != payment.location.height)
+        {
+            ledger.write_once(transfer.clone().with_id(derive_uetr_index_id(debtor, uetr))).await?;
+        }
+        Ok(())
+    };
+    // A failed look-up of the record must not cancel the other entries.
+    let (names, uetr) =
+        join(try_join_all(ids.into_iter().map(write_entry)), write_uetr_entry).await;
+    names.and(uetr)
+}
+
+/// Returns the id of the payment by `debtor` that may have `uetr` although that is not its id. Only the
+/// debtor can read the record under `uetr`, but a payment directly follows its guards.
+pub(super) async fn find_payment_by_uetr(
+    ledger: &Ledger<'_>,
+    debtor: AccountId,
+    uetr: TransferId,
+) -> Result<Option<TransferId>, Unavailable> {
+    if let Some(entry) = ledger.find_entry(derive_uetr_index_id(debtor, uetr), 0).await? {
+        return ledger.fetch_value(&entry, FORMAT_VERSION).await;
+    }
+    let record = ledger.find_debtor_entry(debtor, uetr, 0).await?;
+    let Some(record) = record.filter(|x| x.get_entry().instruction.is_guard()) else {
+        return Ok(None);
+    };
+    let Cursor { height, position } = record.get_cursor();
+    for position in position + 1..=position + Guard::MAX_COUNT as u32 {
+        if let Some(entry) = ledger.find_entry_at(Cursor { height, position }).await? {
+            let id = entry.get_entry().instruction.id;
+            return Ok(ledger.is_guard_of(&record, &entry).await?.then_some(id));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns payments by `debtor` of which the member's return may be `subject`.
@@ -158,9 +198,12 @@ pub(super) async fn find_returned_ids(
     let (name_ids, pair_ids) = derive_index_ids(debtor, references, message_id.as_deref());
     let index_ids = Vec::from_iter(name_ids.union(&pair_ids).copied());
     let results = try_join_all(index_ids.iter().copied().map(read_entries)).await?;
+    let names = References { end_to_end_id: None, ..references.clone() };
+    let end_to_end_ids = &name_ids - &derive_index_ids(debtor, &names, message_id.as_deref()).0;
     let mut payments = IndexedPayments::default();
     for (index_id, (entry, marker)) in index_ids.iter().zip(results) {
         payments.has_shared_name |= marker.is_some();
+        payments.has_shared_end_to_end_id |= marker.is_some() && end_to_end_ids.contains(index_id);
         payments.has_shared_pair |= marker.is_some() && pair_ids.contains(index_id);
         let Some(entry) = entry else { continue };
         let id = ledger.fetch_value::<TransferId>(&entry, FORMAT_VERSION).await?;
@@ -189,6 +232,10 @@ fn derive_index_ids(
 
 fn derive_shared_id(index_id: TransferId) -> TransferId {
     derive_custom_id("pelham/return/index/shared", &index_id)
+}
+
+fn derive_uetr_index_id(debtor: AccountId, uetr: TransferId) -> TransferId {
+    derive_custom_id("pelham/return/index/uetr", &(debtor, uetr))
 }
 
 fn derive_unindexed_id(debtor: AccountId) -> TransferId {

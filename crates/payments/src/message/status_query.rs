@@ -6,13 +6,14 @@ use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_iso20022::{
     IdElement, Reason, Rejection, StatusQuery,
     camt053::Booking,
+    derive_fallback_id,
     pacs002::{Inquiry, Status, TransactionStatus},
 };
 use pelham_types::{AccountId, Configuration, TransferId, derive_transfer_id};
 
 use super::{
     original::{Match, OriginalSearch, is_own_payment},
-    return_index::{find_index_gap, find_returned_ids},
+    return_index::{find_index_gap, find_payment_by_uetr, find_returned_ids},
     returns::iter_return_references,
 };
 use crate::{
@@ -97,10 +98,22 @@ impl PreparedQuery {
             has_shared_name = payments.has_shared_name;
             let other_ids = payments.ids.iter().copied().filter(|id| !stated_ids.contains(id));
             found.extend(self.list_returns(ledger, other_ids.collect()).await?);
+            if found.is_empty()
+                && let Some(uetr) = original.references.derive_id(IdElement::Uetr)
+            {
+                let payment_id = find_payment_by_uetr(ledger, debtor, uetr).await?;
+                found = self.list_returns(ledger, Vec::from_iter(payment_id)).await?;
+            }
             if let [(_, only)] = &found[..]
                 && !self.identifies_payment(ledger, only).await?
             {
-                if !payments.is_complete(debtor, original, &only.references) {
+                let is_complete = payments.is_complete(debtor, original, &only.references);
+                if self.list_elements_if_id(ledger, only).await?.contains(&IdElement::EndToEndId) {
+                    // That registration declares it unique, but only one message type enforces that.
+                    if !is_complete && payments.has_shared_end_to_end_id {
+                        found.clear();
+                    }
+                } else if !is_complete {
                     found.clear();
                 } else if let Some(detail) = find_index_gap(ledger, debtor).await? {
                     return Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)));
@@ -130,19 +143,35 @@ impl PreparedQuery {
         if subject.location.is_some() || subject.references.uetr.is_some() {
             return Ok(true);
         }
-        let payment_id = found.references.original_id.as_ref().and_then(|text| text.parse().ok());
-        let stated = subject.references.iter_ids().find(|(_, id)| Some(*id) == payment_id);
-        Ok(match stated {
-            Some((IdElement::TransactionId, id)) => {
-                subject.references.transaction_id != found.references.return_id
-                    && ledger.find_debtor_entry(debtor, derive_reuse_id(id), 0).await?.is_none()
-            }
-            Some((element, _)) => {
-                let elements = ledger.get_registry().list_elements(ledger, debtor, None).await?;
-                !elements.is_empty() && elements.iter().all(|other| *other == element)
-            }
-            None => false,
-        })
+        if let Some(id) = self.find_payment_id(IdElement::TransactionId, found)
+            && subject.references.transaction_id != found.references.return_id
+            && ledger.find_debtor_entry(debtor, derive_reuse_id(id), 0).await?.is_none()
+        {
+            return Ok(true);
+        }
+        let elements = self.list_elements_if_id(ledger, found).await?;
+        Ok(!elements.is_empty() && elements.iter().all(|x| *x == IdElement::EndToEndId))
+    }
+
+    /// Returns the debtor's registered elements, or none unless the stated `EndToEndId` is the id of the
+    /// payment of the return `found`.
+    async fn list_elements_if_id(
+        &self,
+        ledger: &Ledger<'_>,
+        found: &Booking,
+    ) -> Result<Vec<IdElement>, Unavailable> {
+        match self.find_payment_id(IdElement::EndToEndId, found) {
+            Some(_) => ledger.get_registry().list_elements(ledger, self.debtor, None).await,
+            None => Ok(Vec::new()),
+        }
+    }
+
+    /// Returns the id of the payment of the return `found`, if it follows from the stated `element`.
+    fn find_payment_id(&self, element: IdElement, found: &Booking) -> Option<TransferId> {
+        let payment_id = found.references.original_id.as_ref()?.parse().ok()?;
+        let id = self.query.subject.references.derive_id(element)?;
+        let is_fallback = element == IdElement::EndToEndId && derive_fallback_id(id) == payment_id;
+        (id == payment_id || is_fallback).then_some(payment_id)
     }
 
     /// Returns the ids that the returned payment may have, by what the request states.
