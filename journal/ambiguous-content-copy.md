@@ -6,7 +6,7 @@
 
 **Fix.** A transaction that finds its entry only by the content id gets AM05 without an outcome, and an `AddtlInf` with the cause, if:
 
-- the ledger rejected that entry. This only reads, so it covers the payments of every release;
+- the ledger rejected that entry. This only reads, so it covers the payments of every release, but [not a copy that has an answer](answered-copy-after-upgrade.md);
 - a marker shows a further transaction with that content and no common element. One marker serves any number of them, so no [chain](second-content-id.md) is needed;
 - the original's message had more transactions with that content than the copy's.
 

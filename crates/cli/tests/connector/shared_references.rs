@@ -394,6 +394,111 @@ fn a_split_copy_of_one_of_two_equal_transactions_gets_no_outcome() {
 }
 
 #[test]
+fn a_copy_keeps_the_answer_of_0_4_unless_an_equal_transaction_contradicts_it() {
+    let cluster = start_cluster_with_resolved_id();
+    let connector = TestConnector::start(&cluster, 0, "");
+    // Each case lists whether the transactions of the original message settle.
+    let cases: [(u32, &[bool], _); 6] = [
+        (10, &[true; 7], Some("RJCT AM05 ORIGINAL-ACSC")),
+        (20, &[false], Some("RJCT AM05 ORIGINAL-RJCT-AB03")),
+        (30, &[false; 7], Some("RJCT AM05 ORIGINAL-RJCT-AB03")),
+        (40, &[true, false], None),
+        (50, &[false, true], None),
+        (60, &[false, false, false, false, false, false, true], None),
+    ];
+    for (first_index, settlements, expected) in cases {
+        let build = |index, names| {
+            build_same_content(index, names).replace("125.50", &first_index.to_string())
+        };
+        let mut parts = Vec::new();
+        for (index, is_settled) in (first_index..).zip(settlements) {
+            parts.push(
+                convert_to_pacs009(&build(index, "TxId")).replace("FICdtTrf>", "FIToFIBody>"),
+            );
+            let message = combine_messages(parts.clone()).replace("FIToFIBody>", "FICdtTrf>");
+            let path = if *is_settled { "/v1/iso20022" } else { "/v1/iso20022/resolve" };
+            connector.post_body(path, &message);
+        }
+        // Release 0.4.0 committed this record when it answered the copy.
+        let copy = build(first_index, "UETR");
+        let original_id = derive_transfer_id(&format!("TX-{first_index}"));
+        let (record, _) = build_record(original_id, false, i64::from(first_index) * 100);
+        let id = list_texts(&copy, "UETR")[0].parse().unwrap();
+        send_transfer(&cluster, Transfer::new(OPERATOR, EUR, 0).with_id(id).with_payload(record));
+        match expected {
+            Some(expected) => assert_statuses(&connector, [(copy, expected)]),
+            None => assert_ambiguous_copy(&connector, &copy),
+        }
+    }
+    assert_payment_count(&cluster, 10);
+}
+
+#[test]
+fn a_copy_with_a_closed_id_gets_the_rejection_only_of_a_sole_original() {
+    let cluster = start_cluster_with_resolved_id();
+    let connector = TestConnector::start(&cluster, 0, "");
+    assert_eq!(resolve_message(&connector, &build_same_content(1, "UETR")), "RJCT AB03");
+    let copy = convert_to_pacs009(&build_same_content(2, "TxId"));
+    assert_statuses(
+        &connector,
+        [(copy.clone(), "RJCT AM05 ORIGINAL-RJCT-AB03"), (build_same_content(3, "UETR"), "ACSC")],
+    );
+    assert_ambiguous_copy(&connector, &copy);
+}
+
+/// See `journal/answered-copy-after-upgrade.md`.
+#[test]
+#[should_panic(expected = "the copy kept another transaction's rejection")]
+fn known_issue_a_copy_keeps_a_rejection_of_0_4_although_a_separate_message_has_settled() {
+    let cluster = start_cluster_with_resolved_id();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let build_original = |index| convert_to_pacs009(&build_same_content(index, "TxId"));
+    assert_eq!(resolve_message(&connector, &build_original(1)), "RJCT AB03");
+    // Release 0.4.0 committed only these entries for the second original and the copy.
+    let payment = Transfer::new(pelham_types::AccountId(1), EUR, 12_550).with_reference("TX-3");
+    send_transfer(&cluster, payment.with_payload(build_original(3)));
+    let copy = build_same_content(3, "UETR");
+    let (record, _) = build_record(derive_transfer_id("TX-1"), false, 12_550);
+    let id = list_texts(&copy, "UETR")[0].parse().unwrap();
+    send_transfer(&cluster, Transfer::new(OPERATOR, EUR, 0).with_id(id).with_payload(record));
+    let status = summarize_report(&post_message(&connector, &copy));
+    assert_payment_count(&cluster, 1);
+    assert_eq!(status, "RJCT AM05", "the copy kept another transaction's rejection");
+}
+
+#[test]
+fn a_resolution_states_the_rejection_of_its_id_only_if_no_copy_may_have_settled() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register TxId").expect_exit(0);
+    let connector = TestConnector::start(&cluster, 0, "");
+    let mut indexes = 1..;
+    for (known, unknown, refusal, with_copy) in [
+        ("EUR", "CHF", "RJCT AM03", "RJCT AM05"),
+        ("BKAB", "NONE", "RJCT CNOR ORIGINAL-RJCT-AM04", "RJCT CNOR ORIGINAL-ACSC"),
+    ] {
+        // `names` selects the references of a rejected attempt. With `None`, the id is closed.
+        for (names, has_copy) in [(Some("TxId"), true), (None, true), (Some("TxId UETR"), false)] {
+            let index = indexes.next().unwrap();
+            if let Some(names) = names {
+                let attempt = build_message(index, names).replace("125.50", "900000000000");
+                assert_statuses(&connector, [(attempt, "RJCT AM04")]);
+            } else {
+                cluster.run_as(0, &format!("resolve TX-{index} --transfer-id")).expect_exit(1);
+            }
+            let message = build_message(index, "TxId UETR");
+            if has_copy {
+                assert_statuses(&connector, [(message.replace("TX-", "COPY-"), "ACSC")]);
+            }
+            for _ in 0..2 {
+                let status = resolve_message(&connector, &message.replace(known, unknown));
+                assert_eq!(status, if has_copy { with_copy } else { refusal }, "TX-{index}");
+            }
+        }
+    }
+    assert_payment_count(&cluster, 4);
+}
+
+#[test]
 fn a_copy_keeps_its_original_after_a_later_transaction_with_its_content() {
     let cluster = start_cluster_with_resolved_id();
     let build_original = |index| (convert_to_pacs009(&build_same_content(index, "TxId")), "ACSC");

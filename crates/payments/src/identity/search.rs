@@ -431,12 +431,22 @@ impl Identity {
         if self.has_reference(id) || id == content_id {
             return Ok(false);
         }
+        let own_entry = ledger.find_entry(self.record.id, 0).await?;
+        if let Some(own) = &own_entry
+            && let Ok(original) = follow_records(ledger, own.clone()).await?
+            && original.get_cursor() == entry.get_cursor()
+        {
+            return self.is_answer_contradicted(ledger, own, entry, repeat_count).await;
+        }
         // Releases before 0.5.0 wrote no markers, and a new attempt often follows a rejection.
-        if entry.get_outcome() != Outcome::Settled && entry.get_entry().instruction.amount != 0 {
+        // A closed id cannot record an answer of those releases, so only evidence changes it.
+        let is_rejected =
+            entry.get_outcome() != Outcome::Settled && entry.get_entry().instruction.amount != 0;
+        if is_rejected && own_entry.as_ref().is_none_or(|x| !x.get_entry().is_closed_id()) {
             return Ok(true);
         }
         // A transaction that is later than this one's first answer is not its original.
-        let own_location = ledger.find_entry(self.record.id, 0).await?.map(|x| x.get_cursor());
+        let own_location = own_entry.filter(|_| !is_rejected).map(|x| x.get_cursor());
         let is_earlier = |x: &CertifiedEntry| own_location.is_none_or(|own| x.get_cursor() < own);
         for marker_id in self.record.list_sharing_ids(content_id) {
             if ledger.find_entry(marker_id, 0).await?.as_ref().is_some_and(is_earlier) {
@@ -453,6 +463,61 @@ impl Identity {
             }
         }
         Ok(true)
+    }
+
+    /// Decides for a copy that has been answered with `entry`, as its record `own` shows. Returns
+    /// whether exactly one of `entry` and an equal transaction that precedes `own` has settled.
+    async fn is_answer_contradicted(
+        &self,
+        ledger: &Ledger<'_>,
+        own: &CertifiedEntry,
+        entry: &CertifiedEntry,
+        repeat_count: u32,
+    ) -> Result<bool, Unavailable> {
+        // A copy with both elements has selected `entry` by one of them.
+        if fetch_record(ledger, own).await?.is_some_and(|x| x.has_both_elements())
+            && !self.record.has_both_elements()
+        {
+            return Ok(false);
+        }
+        let is_settled = |x: &CertifiedEntry| x.get_outcome() == Outcome::Settled;
+        // A false rejection invites a second payment, so every equal transaction is read for it.
+        let end_index = if is_settled(entry) { repeat_count + MAX_SIBLING_COUNT } else { u32::MAX };
+        for index in repeat_count..end_index {
+            let holder = ledger.find_entry(self.record.derive_content_id(index), 0).await?;
+            let Some(holder) = holder.filter(|x| x.get_cursor() < own.get_cursor()) else { break };
+            if fetch_record(ledger, &holder)
+                .await?
+                .is_none_or(|x| !self.record.has_common_element(&x))
+                && let Ok(other) = follow_records(ledger, holder).await?
+                && is_settled(&other) != is_settled(entry)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether a payment with another transfer id may have settled with the `UETR` or `TxId`.
+    pub async fn may_have_settled_copy(&self, ledger: &Ledger<'_>) -> Result<bool, Unavailable> {
+        for id in self.list_other_ids() {
+            let Some(holder) = ledger.find_entry(id, 0).await? else { continue };
+            if holder.get_entry().is_record()
+                && fetch_record(ledger, &holder).await?.is_some_and(|x| x.id == self.record.id)
+            {
+                continue;
+            }
+            let is_rejected = follow_records(ledger, holder).await?.is_ok_and(|entry| {
+                entry.get_outcome() != Outcome::Settled && !entry.get_entry().is_record()
+            });
+            if !is_rejected {
+                return Ok(true);
+            }
+        }
+        match self.stated_ids[1] {
+            Some(id) => is_reused(ledger, id).await,
+            None => Ok(false),
+        }
     }
 
     /// Uses up `unused_ids` with records that lead to no outcome. Returns false if a payment took one

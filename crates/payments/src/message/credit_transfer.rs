@@ -223,16 +223,22 @@ impl PreparedTransaction {
         }
         let holder = ledger.close_id(id).await?;
         let entry = follow_records(ledger, holder).await?.map_err(|_| Unavailable)?;
-        if !(entry.get_entry().is_closed_id() || (may_have_copy && entry.get_entry().is_record())) {
+        let is_record = entry.get_entry().is_record();
+        if entry.get_entry().is_closed_id() || (may_have_copy && is_record) {
+            identity.record_closure(ledger, self.transaction.derive_closure_id()).await?;
+        } else if !may_have_copy || entry.get_outcome() == Outcome::Settled {
             return self.report_submitted(ledger, id, TransferResult::Conflict(entry)).await;
         }
-        identity.record_closure(ledger, self.transaction.derive_closure_id()).await?;
         let detail = "a corrected copy may have settled: another instruction has this TxId or UETR; \
                       this transaction never settles";
-        Ok(match (may_have_copy, earlier.original) {
-            (false, _) => self.report_repeat(entry),
-            (true, Some(_)) => earlier,
-            (true, None) => self.reject_possible_copy(id, detail),
+        Ok(if !may_have_copy {
+            self.report_repeat(entry)
+        } else if (is_record && earlier.original.is_none())
+            || identity.may_have_settled_copy(ledger).await?
+        {
+            self.reject_possible_copy(id, detail)
+        } else {
+            earlier
         })
     }
 
