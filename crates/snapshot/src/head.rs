@@ -1,7 +1,7 @@
 //! Chooses the snapshot to download.
 //!
-//! Any certified snapshot is safe, and an old one only lengthens the catch-up. The highest of f + 1
-//! is at least as new as an honest peer's.
+//! Any certified snapshot is safe, but the heights after an old one may be lost, and any number of
+//! honest peers may be stalled below them. So the choice waits for all peers, up to a grace period.
 
 use pelham_execution::SnapshotHead;
 use pelham_types::{MemberSet, ValidatorIndex};
@@ -16,7 +16,6 @@ const GRACE_PERIOD_US: u64 = 1_000_000;
 pub struct HeadSelection {
     pub highest: Option<SnapshotHead>,
     pub answered_peers: MemberSet,
-    head_count: usize,
     grace_end_us: Option<u64>,
 }
 
@@ -33,9 +32,7 @@ impl HeadSelection {
             Some(None) => return Verdict::False,
             head => head.flatten(),
         };
-        if self.answered_peers.insert(peer) {
-            self.head_count += usize::from(head.is_some());
-        }
+        self.answered_peers.insert(peer);
         let heads = self.highest.take().into_iter().chain(head);
         self.highest = heads.max_by_key(|head| head.certified.header.height);
         if self.answered_peers.len() >= setup.network.bounds.get_weak_quorum() {
@@ -45,8 +42,7 @@ impl HeadSelection {
     }
 
     pub fn is_decided(&self, setup: &DownloadSetup, now_us: u64) -> bool {
-        self.head_count >= setup.network.bounds.get_weak_quorum()
-            || self.answered_peers.len() == setup.iter_peers().count()
+        self.answered_peers.len() == setup.iter_peers().count()
             || self.grace_end_us.is_some_and(|end_us| now_us >= end_us)
     }
 }

@@ -354,3 +354,27 @@ fn stalled_backfill_serves_the_heights_that_it_has_written() {
 fn known_issue_backfill_misses_the_heights_that_share_a_span_with_a_lost_one() {
     check_stalled_backfill(21);
 }
+
+#[test]
+fn the_highest_snapshot_is_loaded_although_stalled_peers_answer_first_and_one_is_silent() {
+    let (fixture, disk) = (Fixture::new(30), MemoryFileSystem::new(1));
+    let stalled = Fixture::from_chain(fixture.chain.copy_prefix(20, 1));
+    let mut download =
+        SnapshotDownload::start(fixture.setup.clone(), disk.clone(), get_config()).unwrap();
+    let mut requests = Vec::new();
+    for now_us in (0..60_000_000).step_by(POLL_INTERVAL_US as usize) {
+        requests.extend(download.poll_requests(now_us));
+        requests.retain(|OutgoingRequest { id, peer, request }| {
+            let store = match peer.0 {
+                1..=3 => &stalled.source.store,
+                4 if now_us >= 500_000 => &fixture.source.store,
+                _ => return true,
+            };
+            download.handle_response(now_us, *id, store.handle_peer_request(request));
+            false
+        });
+        while download.write_data().unwrap() {}
+    }
+    assert!(download.get_status().is_finished);
+    assert_eq!(open_validator(&disk, &fixture.chain).unwrap().store.get_executed_height(), 30);
+}
