@@ -12,3 +12,5 @@ A real checkpoint at height 0 was rejected: it would bind a directory of 0.1.0 t
 **Test.** `a_short_history_does_not_pass_without_its_manifest_and_the_copy_of_the_checkpoint` was the expected failure.
 
 **Cost.** One synced file at a first start, in the existing format. A directory that an earlier release left before its first checkpoint needs a start before its audit.
+
+A [marker file](initial-checkpoint-copy-broke-rollback.md) has since replaced the copy of height 0.

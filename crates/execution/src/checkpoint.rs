@@ -1,8 +1,12 @@
 //! The state that is saved atomically with the ID index.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_ledger::Ledger;
-use pelham_storage::{FileSystem, IdIndex, LogPosition, StorageError, state_file};
+use pelham_storage::{
+    Access, FileSystem, IdIndex, IoContext, LogPosition, StorageError, state_file,
+};
 use pelham_types::{BlockId, Height, Network, ValidatorIndex, wire};
 
 use crate::{
@@ -14,9 +18,11 @@ use crate::{
 /// The name of the ID index, whose checkpoint is the store's.
 pub const INDEX_NAME: &str = "store.ids";
 /// A copy of the newest checkpoint, with which the ID index can be computed from the ID chain.
-/// Before the first checkpoint it holds the initial state.
 pub const COPY_NAME: &str = "store.checkpoint";
 const COPY_FORMAT_VERSION: u32 = 1;
+/// Exists until the first checkpoint, so that the audit can tell that from lost checkpoint files.
+pub const INITIAL_MARKER_NAME: &str = "store.no_checkpoint";
+const INITIAL_MARKER_FORMAT_VERSION: u32 = 1;
 /// The version of the checkpoint and of the history files. Release 0.1.0 wrote version 1, and
 /// releases 0.2.0 and 0.3.0 version 2, which lacks the totals and the empty certificate slots.
 const FORMAT_VERSION: u32 = 3;
@@ -133,17 +139,36 @@ pub fn read_copy(file_system: &dyn FileSystem) -> pelham_storage::Result<Option<
     }
 }
 
-/// Returns whether the encoded `state` has height 0. Such a copy marks a store without a checkpoint.
-pub fn is_initial_state(state: &[u8]) -> bool {
-    borsh::from_slice::<(u32, SavedState, Option<Totals>)>(state).is_ok_and(
-        |(version, state, _)| version == FORMAT_VERSION && state.get_executed_height() == 0,
+/// Returns whether [`INITIAL_MARKER_NAME`] exists.
+pub fn has_initial_marker(file_system: &dyn FileSystem) -> pelham_storage::Result<bool> {
+    match file_system.open_file(INITIAL_MARKER_NAME, Access::Buffered) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        result => result.map(|_| true).for_file(INITIAL_MARKER_NAME),
+    }
+}
+
+/// Durably creates [`INITIAL_MARKER_NAME`].
+pub fn write_initial_marker(file_system: &dyn FileSystem) -> pelham_storage::Result<()> {
+    state_file::write_atomically(
+        file_system,
+        INITIAL_MARKER_NAME,
+        INITIAL_MARKER_FORMAT_VERSION,
+        &[],
     )
+}
+
+/// Durably removes [`INITIAL_MARKER_NAME`], if it exists.
+pub fn remove_initial_marker(file_system: &dyn FileSystem) -> pelham_storage::Result<()> {
+    if has_initial_marker(file_system)? {
+        file_system.remove_file(INITIAL_MARKER_NAME).for_file(INITIAL_MARKER_NAME)?;
+        file_system.sync_directory().for_file(INITIAL_MARKER_NAME)?;
+    }
+    Ok(())
 }
 
 /// Returns whether another file shows that the store has had a checkpoint.
 pub fn requires_manifest(file_system: &dyn FileSystem) -> pelham_storage::Result<bool> {
-    Ok(read_copy(file_system)?.is_some_and(|state| !is_initial_state(&state))
-        || BackfillProgress::read_file(file_system)?.is_some())
+    Ok(read_copy(file_system)?.is_some() || BackfillProgress::read_file(file_system)?.is_some())
 }
 
 /// Returns the error for a store that [requires](requires_manifest) a manifest, and has none.
@@ -153,5 +178,6 @@ pub fn create_missing_manifest_error() -> StorageError {
 
 /// Writes [`COPY_NAME`]. The history must be durable up to the encoded `state`.
 pub fn write_copy(file_system: &dyn FileSystem, state: &[u8]) -> pelham_storage::Result<()> {
-    state_file::write_atomically(file_system, COPY_NAME, COPY_FORMAT_VERSION, state)
+    state_file::write_atomically(file_system, COPY_NAME, COPY_FORMAT_VERSION, state)?;
+    remove_initial_marker(file_system)
 }

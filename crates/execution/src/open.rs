@@ -12,8 +12,8 @@ use pelham_types::{Height, Network, ValidatorIndex};
 use crate::{
     DamageReport, Executor, ID_CHAIN_NAME, LOG_NAME, Store, StoreError,
     checkpoint::{
-        INDEX_NAME, SavedState, create_missing_manifest_error, read_copy, requires_manifest,
-        write_copy,
+        INDEX_NAME, SavedState, create_missing_manifest_error, read_copy, remove_initial_marker,
+        requires_manifest, write_copy, write_initial_marker,
     },
     error::Result,
     history::{CERTIFICATES_NAME, HistoryPart, RestoredHistory, Totals, create_damage_error},
@@ -166,9 +166,8 @@ impl StoreFiles {
                 return Err(create_missing_manifest_error().into());
             }
             discard_ledger(file_system)?;
-            let state = SavedState::new(&self.network, self.own_index);
-            write_copy(file_system, &state.encode())?;
-            return Ok(state);
+            write_initial_marker(file_system)?;
+            return Ok(SavedState::new(&self.network, self.own_index));
         };
         let state = SavedState::decode(&self.network, self.own_index, &bytes)?;
         // The upgrade reads every height, and no pass can run before it.
@@ -180,6 +179,8 @@ impl StoreFiles {
         if copy.as_ref() != Some(&bytes) {
             write_copy(file_system, &bytes)?;
         }
+        // Release 0.4.0 leaves the marker when it writes the first checkpoint.
+        remove_initial_marker(file_system)?;
         Ok(state)
     }
 }

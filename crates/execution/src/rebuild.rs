@@ -13,7 +13,7 @@ use pelham_storage::{
 
 use crate::{
     ID_CHAIN_NAME, INDEX_NAME, LossState,
-    checkpoint::{COPY_NAME, SavedState, is_initial_state, read_copy, write_copy},
+    checkpoint::{COPY_NAME, INITIAL_MARKER_NAME, SavedState, read_copy, write_copy},
     damage::REPORT_NAME,
     error::Result,
     history::{
@@ -37,8 +37,7 @@ impl StoreFiles {
             return Ok(false);
         }
         let saved = || IdIndex::read_user_state(file_system, INDEX_NAME).ok().flatten();
-        let copy = read_copy(file_system)?.filter(|state| !is_initial_state(state));
-        let Some(bytes) = copy.or_else(saved) else { return Ok(false) };
+        let Some(bytes) = read_copy(file_system)?.or_else(saved) else { return Ok(false) };
         let state = match SavedState::decode(&self.network, self.own_index, &bytes) {
             Err(crate::StoreError::Storage(StorageError::Damaged { .. })) => return Ok(false),
             result => result?,
@@ -148,7 +147,7 @@ impl StoreFiles {
 /// Makes a store that is not open start from height 0, with its repaired chunks. A crash leaves the
 /// old store or one without a checkpoint.
 pub(crate) fn discard_ledger(file_system: &dyn FileSystem) -> pelham_storage::Result<()> {
-    remove_files(file_system, |name| name == COPY_NAME)?;
+    remove_files(file_system, |name| [COPY_NAME, INITIAL_MARKER_NAME].contains(&name))?;
     IdIndex::remove(file_system, INDEX_NAME)?;
     file_system.sync_directory().for_file(INDEX_NAME)?;
     let backfilled = list_files(file_system, BackfilledHistory::owns_file)?;

@@ -18,7 +18,8 @@ use super::AuditError;
 use crate::{
     DamageReport, LOG_NAME, LossState, StoreError,
     checkpoint::{
-        INDEX_NAME, SavedState, create_missing_manifest_error, read_copy, requires_manifest,
+        INDEX_NAME, SavedState, create_missing_manifest_error, has_initial_marker,
+        requires_manifest,
     },
     decode_batch_record_id,
     history::{BACKFILL_LOG_NAME, History},
@@ -59,6 +60,8 @@ impl Source {
         let file_system: Arc<dyn FileSystem> = Arc::new(ReadOnlyFileSystem::new(file_system));
         let damage = DamageReport::read_file(file_system.clone())?;
         let config = IdIndexConfig { max_filter_bytes: MAX_FILTER_BYTES, ..Default::default() };
+        // A running validator removes the marker at its first checkpoint, so it is read first.
+        let is_initial = has_initial_marker(&*file_system)?;
         let (index, saved) = IdIndex::open_with_config(file_system.clone(), INDEX_NAME, config)?;
         let last_height = History::open(&file_system, None)?.read_last_height()?;
         // Each history file knows only the segments that existed when it was opened.
@@ -79,7 +82,7 @@ impl Source {
             }
             None => {
                 let state = create_initial_state(&history, &network, own_index)?;
-                read_copy(&*file_system)?.map(|_| state).ok_or(AuditError::NoCheckpoint)?
+                is_initial.then_some(state).ok_or(AuditError::NoCheckpoint)?
             }
         };
         let mut logged_batches = BTreeSet::new();

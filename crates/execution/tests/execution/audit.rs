@@ -132,6 +132,15 @@ fn a_missing_manifest_fails() {
     assert_failure(disk, &chain, "its manifest is missing");
 }
 
+/// Release 0.4.0 reports `store.checkpoint` without a manifest as damage.
+#[test]
+fn a_store_without_a_checkpoint_has_no_checkpoint_copy() {
+    let (chain, disk) = (build_chain(5), MemoryFileSystem::new(1));
+    open_without_checkpoints(&disk, &chain).catch_up(&chain, true).unwrap();
+    assert!(!disk.list_files().unwrap().contains(&"store.checkpoint".into()));
+    assert_eq!(run_audit(disk, &chain).unwrap().executed_height, 5);
+}
+
 #[test]
 fn a_short_history_does_not_pass_without_its_manifest_and_the_copy_of_the_checkpoint() {
     let chain = build_chain(20);
