@@ -82,16 +82,20 @@ impl HistoryVerifier {
         self.part_scans.retain(|scan| !scan.heights.is_empty());
         let Some(scan) = self.part_scans.last_mut() else { return Ok(()) };
         let local_names = file_system.list_files().for_file("the data directory")?;
-        let mut verified_bytes = 0;
+        let (first_height, mut verified_bytes) = (*scan.heights.start(), 0);
         for _ in 0..STEP_HEIGHT_COUNT {
             let Some(height) = scan.heights.next_back() else { break };
-            verified_bytes += match scan.verify_height(history, height, &local_names) {
+            let result = match scan.verify_height(history, height, &local_names) {
                 // The executor may have been writing the certificate slot.
                 Err(StoreError::Storage(StorageError::Damaged { .. })) => {
-                    scan.verify_height(history, height, &local_names)?
+                    scan.verify_height(history, height, &local_names)
                 }
-                result => result?,
+                result => result,
             };
+            if result.as_ref().is_err_and(is_transient_error) {
+                scan.heights = first_height..=height;
+            }
+            verified_bytes += result?;
             if verified_bytes >= STEP_BYTES {
                 break;
             }
@@ -144,6 +148,14 @@ impl HistoryVerifier {
         self.certificate_counter = None;
         Ok(())
     }
+}
+
+/// Returns whether `error` is a failed read that shows no damage, so that no pass follows it.
+fn is_transient_error(error: &StoreError) -> bool {
+    let StoreError::Storage(error) = error else { return false };
+    matches!(error, StorageError::Io { .. } | StorageError::Archive(_))
+        && !error.is_damage()
+        && error.get_unreadable_file().is_none()
 }
 
 impl PartScan {

@@ -91,6 +91,13 @@ impl MemoryFileSystem {
         self.fail_reads_at(name, offset)
     }
 
+    /// Makes the next read of the durable byte at `offset` of the file `name` fail with a timeout.
+    /// Returns false if there is no such file.
+    pub fn fail_next_read_at(&self, name: &str, offset: u64) -> bool {
+        let files = self.disk.files.lock();
+        files.get(name).map(|file| *file.timeout_offset.lock() = Some(offset)).is_some()
+    }
+
     /// Returns the total length of all files.
     pub fn get_used_bytes(&self) -> u64 {
         self.cache.faults.lock().used_bytes

@@ -24,6 +24,8 @@ pub(crate) struct MemoryFile {
     pub unreadable_offset: Mutex<Option<u64>>,
     /// Whether a write to a part of the page of `unreadable_offset` fails too.
     pub are_partial_writes_failing: Mutex<bool>,
+    /// The offset whose next read fails with a timeout.
+    pub timeout_offset: Mutex<Option<u64>>,
 }
 
 impl MemoryDisk {
@@ -82,6 +84,9 @@ impl File for MemoryFile {
         let range = offset as usize..offset as usize + buffer.len();
         if self.unreadable_offset.lock().is_some_and(|x| range.contains(&(x as usize))) {
             return Err(io::Error::from_raw_os_error(EIO));
+        }
+        if self.timeout_offset.lock().take_if(|x| range.contains(&(*x as usize))).is_some() {
+            return Err(io::ErrorKind::TimedOut.into());
         }
         buffer.copy_from_slice(self.bytes.lock().get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -652,6 +652,16 @@ fn scan_finds_damage_in_each_history_file() {
 }
 
 #[test]
+fn scan_repeats_a_height_after_a_transient_read_error() {
+    const NAME: &str = "store.history.records";
+    let chain = build_chain(40);
+    let (disk, _) = execute_chain(&chain, true);
+    let validator = open_validator(&disk, &chain).unwrap();
+    assert!(disk.corrupt_byte(NAME, 0) && disk.fail_next_read_at(NAME, 0));
+    assert_eq!(verify_history(&validator, &chain), 1);
+}
+
+#[test]
 fn lost_heights_are_those_that_known_damage_makes_unreadable() {
     let chain = build_chain(100);
     let disk = create_replaced_disk(&chain);
