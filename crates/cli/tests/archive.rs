@@ -380,4 +380,10 @@ fn network_restart_probes_the_archive_and_counts_no_outage_as_a_loss() {
     assert_restart_is_approved(test, "restored");
     *cluster.server.fault.lock() = Some(ServerFault::Disconnect);
     assert_restart_is_approved(test, "outage");
+    let plan = &report_for_restart(test, "unconfirmed").expect_json(3)["plan"];
+    assert_eq!(plan["unconfirmed_history"]["first_height"], 1);
+    assert_eq!(plan["unconfirmed_history"]["validators"], serde_json::json!([5]));
+    *cluster.server.fault.lock() = None;
+    let plan = &report_for_restart(test, "confirmed").expect_json(3)["plan"];
+    assert_eq!(plan.get("unconfirmed_history"), Some(&Value::Null));
 }

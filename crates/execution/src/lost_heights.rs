@@ -15,10 +15,13 @@ use crate::{
 /// The heights up to a checkpoint that known losses affect, apart from an unfinished backfill.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LostHeights {
-    /// Ascending. With [`Self::MAX_RANGE_COUNT`] ranges, the last one includes intact heights.
+    /// Ascending. They may include readable heights: those of the log segment after a lost one, those
+    /// of a lost certificate segment, and any in the last of [`Self::MAX_RANGE_COUNT`] ranges.
     pub ranges: Vec<Range<Height>>,
     /// The heights that a known loss may affect, and that an outage or the timeout left unchecked.
     pub unchecked_heights: Range<Height>,
+    /// Whether an outage or the timeout ended the probing of the archive, so that more may be lost.
+    pub is_archive_unconfirmed: bool,
 }
 
 impl LostHeights {

@@ -12,7 +12,7 @@ use std::{
 
 use pelham_archive::Scanner;
 use pelham_config::{ConfigError, PUBLIC_MODE, ValidatorConfig, write_atomically};
-use pelham_execution::Store;
+use pelham_execution::{LostHeights, Store};
 use pelham_resharing::Membership;
 use pelham_types::{CertifiedHeader, CommitteeProof, Network, Receipt, ValidatorIndex, wire};
 use pelham_validator::{
@@ -76,11 +76,16 @@ pub fn run_network_restart(
     let find_lost_heights = |store: &Arc<Store>| {
         let deadline = Instant::now() + LOSS_CHECK_TIMEOUT;
         let mut scanner = Scanner::new(file_system, store.clone());
-        if let Err(error) = scanner.probe_segments(|| Instant::now() > deadline) {
+        let result = scanner.probe_segments(|| Instant::now() > deadline);
+        let is_archive_unconfirmed = result.is_err() || Instant::now() > deadline;
+        if let Err(error) = result {
             tracing::warn!("cannot probe the archive for lost segments: {error}");
         }
         let deadline = Instant::now() + LOSS_CHECK_TIMEOUT;
-        store.find_lost_heights(|| Instant::now() > deadline)
+        LostHeights {
+            is_archive_unconfirmed,
+            ..store.find_lost_heights(|| Instant::now() > deadline)
+        }
     };
     Ok(advance_network_restart(&setup, options, &mut files, save_files, find_lost_heights)?)
 }

@@ -31,7 +31,7 @@ pub struct Arguments {
     /// member and the settlement operator have presented their latest receipts.
     #[arg(long)]
     receipts_complete: bool,
-    /// Proceed although no reported disk holds some heights below a checkpoint. Those heights stay
+    /// Proceed although the reported disks may lack heights below a checkpoint. Lost heights stay
     /// unavailable, and each validator that has not passed them must then load a snapshot.
     #[arg(long)]
     accept_lost_history: bool,
@@ -57,6 +57,13 @@ struct PlanView {
     first_round: Round,
     intact_log_count: usize,
     digest: String,
+    unconfirmed_history: Option<UnconfirmedHistoryView>,
+}
+
+#[derive(Serialize)]
+struct UnconfirmedHistoryView {
+    first_height: Height,
+    validators: Vec<ValidatorIndex>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
@@ -107,13 +114,26 @@ impl From<RestartPlan> for PlanView {
             first_round: plan.get_tip().round + 1,
             intact_log_count: plan.intact_logs.len(),
             digest: plan.get_tip().digest.to_string(),
+            unconfirmed_history: plan.first_unconfirmed_height.map(|first_height| {
+                let validators = plan.unconfirmed_archives.iter().collect();
+                UnconfirmedHistoryView { first_height, validators }
+            }),
         }
     }
 }
 
 impl fmt::Display for PlanView {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { recovered_height, first_round, intact_log_count, digest } = self;
+        let Self { recovered_height, first_round, intact_log_count, digest, .. } = self;
+        if let Some(UnconfirmedHistoryView { first_height, validators }) = &self.unconfirmed_history
+        {
+            writeln!(
+                formatter,
+                "warning: the history from height {first_height} is unconfirmed, because \
+                 {validators:?} could not probe their whole archive; validators that have not \
+                 passed a height stall while it is unavailable, as docs/operations.md describes"
+            )?;
+        }
         write!(
             formatter,
             "plan {digest}: {intact_log_count} intact logs, height {recovered_height} is \

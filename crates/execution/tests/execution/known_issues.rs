@@ -1,13 +1,17 @@
 //! The README's known issues. Each test panics until its issue is fixed.
 
-use pelham_execution::testing::audit_directory;
+use pelham_execution::{
+    LOG_NAME, StoreConfig,
+    testing::{TestValidator, audit_directory},
+};
+use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::{Access, FileSystem};
 use pelham_types::{
     ValidatorIndex,
     peer_protocol::{PeerRequest, PeerResponse},
 };
 
-use crate::{build_chain, execute_chain, open_validator, upgrade::copy_directory};
+use crate::{OWN_INDEX, build_chain, execute_chain, open_validator, upgrade::copy_directory};
 
 #[test]
 #[should_panic(expected = "the audit passes")]
@@ -55,5 +59,28 @@ fn known_issue_unreadable_sector_at_the_end_of_a_growing_file_stops_the_validato
     };
     if let Err(error) = run_validator().or_else(|_| run_validator()) {
         panic!("the validator stops: {error}");
+    }
+}
+
+/// See `journal/restart-refusal-overstated-the-loss.md`.
+#[test]
+#[should_panic(expected = "counts as lost, and is readable")]
+fn known_issue_network_restart_counts_readable_heights_after_a_lost_segment_as_lost() {
+    let (chain, disk) = (build_chain(100), MemoryFileSystem::new(1));
+    let config = StoreConfig { segment_bytes: Some(64 << 10), ..StoreConfig::with_small_limits() };
+    let mut validator =
+        TestValidator::open(disk.clone(), chain.network.clone(), OWN_INDEX, config).unwrap();
+    validator.catch_up(&chain, true).unwrap();
+    validator.write_checkpoint().unwrap();
+    let store = &validator.store;
+    disk.open_file("log.00000001.segment", Access::Buffered).unwrap().set_length(0).unwrap();
+    store.archive.set_segment_lost(LOG_NAME, 1, true).unwrap();
+    let heights = Vec::from_iter(store.find_lost_heights(|| false).ranges.into_iter().flatten());
+    assert!(heights.iter().any(|height| store.get_block(*height).is_err()));
+    for height in heights {
+        assert!(
+            store.get_block(height).is_err(),
+            "height {height} counts as lost, and is readable"
+        );
     }
 }

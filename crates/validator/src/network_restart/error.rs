@@ -53,11 +53,12 @@ pub enum NetworkRestartError {
     )]
     MissingHistory { height: Height, validator: ValidatorIndex },
     #[error(
-        "validator {validator} has lost archive segments or local files of heights from {height} to \
-         {last_height}, and no other reported disk holds height {height}; restore them, or find a disk \
-         or a backup that does, and start again with a new --incident and an empty directory; if \
-         none exists, pass --accept-lost-history and have the other validators load a snapshot, as \
-         docs/operations.md describes"
+        "validator {validator} has lost archive segments or local files that may affect heights from \
+         {height} to {last_height}, and it is unknown whether the reported disks hold height \
+         {height}; restore the lost data, or find a disk or a backup that holds that height, and \
+         start again with a new --incident and an empty directory; if none exists, pass \
+         --accept-lost-history, which discards nothing, and have each validator that then stalls \
+         load a snapshot, as docs/operations.md describes"
     )]
     LostHistory { height: Height, last_height: Height, validator: ValidatorIndex },
     #[error(

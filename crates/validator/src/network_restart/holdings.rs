@@ -88,14 +88,15 @@ impl Holdings {
     }
 }
 
-/// Fails if no reported disk holds a height below a checkpoint. Heights that `quorum` validators
-/// have executed are exempt, because those continue without them.
-pub(super) fn check_history(
+/// Returns the height up to which the logs' tails and the histories of the reports that satisfy
+/// `is_counted` hold each height that fewer than `quorum` validators have executed.
+fn find_held_height(
     reports: &BTreeMap<ValidatorIndex, Report>,
     genesis: BlockId,
     notarized: &BTreeSet<BlockId>,
     quorum: usize,
-) -> Result<(), NetworkRestartError> {
+    is_counted: impl Fn(&Report) -> bool,
+) -> Height {
     let mut executed_heights = Vec::from_iter(reports.values().map(|report| report.executed.round));
     executed_heights.sort_unstable();
     let mut held_height = executed_heights.into_iter().nth_back(quorum - 1).unwrap_or(0);
@@ -108,13 +109,36 @@ pub(super) fn check_history(
             let base = Holdings::new(reports, genesis, held_height).find_base(notarized.clone());
             base.map(|block| block.round).filter(|height| *height > held_height)
         };
-        let height = reports.values().map(find_last_held_height).max();
+        let height =
+            reports.values().filter(|report| is_counted(report)).map(find_last_held_height).max();
         match height.filter(|height| *height > held_height).or_else(find_tail_height) {
             Some(height) => held_height = height,
-            None => break,
+            None => return held_height,
         }
     }
-    let height = held_height.saturating_add(1);
+}
+
+/// Returns the first height that only validators with an unconfirmed archive hold.
+pub(super) fn find_unconfirmed_height(
+    reports: &BTreeMap<ValidatorIndex, Report>,
+    genesis: BlockId,
+    notarized: &BTreeSet<BlockId>,
+    quorum: usize,
+) -> Option<Height> {
+    let is_confirmed = |report: &Report| !report.lost_heights.is_archive_unconfirmed;
+    let height = find_held_height(reports, genesis, notarized, quorum, is_confirmed);
+    (height < find_held_height(reports, genesis, notarized, quorum, |_| true)).then(|| height + 1)
+}
+
+/// Fails if no reported disk holds a height below a checkpoint. Heights that `quorum` validators
+/// have executed are exempt, because those continue without them.
+pub(super) fn check_history(
+    reports: &BTreeMap<ValidatorIndex, Report>,
+    genesis: BlockId,
+    notarized: &BTreeSet<BlockId>,
+    quorum: usize,
+) -> Result<(), NetworkRestartError> {
+    let height = find_held_height(reports, genesis, notarized, quorum, |_| true).saturating_add(1);
     // An unchecked height may be intact, so that error takes precedence.
     for (&validator, Report { lost_heights, .. }) in reports {
         if lost_heights.unchecked_heights.contains(&height) {

@@ -13,7 +13,7 @@ use pelham_types::{
 
 use super::{
     NetworkRestartError, NetworkRestartOptions,
-    holdings::{Holdings, check_history},
+    holdings::{Holdings, check_history, find_unconfirmed_height},
     report::Report,
 };
 use crate::{ValidatorSetup, restart::BOUND_MARGIN_ROUNDS};
@@ -30,6 +30,10 @@ pub struct RestartPlan {
     pub base: BlockId,
     /// The validators whose logs are confirmed to be current, and not refuted.
     pub intact_logs: MemberSet,
+    /// The validators that could not probe their whole archive.
+    pub unconfirmed_archives: MemberSet,
+    /// The first required height that only those validators hold.
+    pub first_unconfirmed_height: Option<Height>,
     /// The empty blocks that follow `base`. Never empty.
     pub blocks: Vec<Arc<FullBlock>>,
     /// `base` and its ancestors above the checkpoints. A lagging survivor may lack some, so every
@@ -56,6 +60,8 @@ impl RestartPlan {
         if !options.is_history_loss_accepted {
             check_history(reports, genesis, &notarized, network.bounds.quorum)?;
         }
+        let first_unconfirmed_height =
+            find_unconfirmed_height(reports, genesis, &notarized, network.bounds.quorum);
         let holdings = Holdings::new(reports, genesis, Height::MAX);
         let base = holdings.find_base(notarized).unwrap_or(genesis);
         let boundary = network.get_first_notarization().block.round;
@@ -82,7 +88,16 @@ impl RestartPlan {
             });
         }
         let blocks = build_empty_blocks(network, base, find_last_round(reports, highest)?);
-        Ok(Self { base, intact_logs, blocks, recovered_blocks: holdings.list_chain(base) })
+        let unconfirmed = reports.iter().filter(|(_, x)| x.lost_heights.is_archive_unconfirmed);
+        let unconfirmed_archives = unconfirmed.map(|(index, _)| *index).collect();
+        Ok(Self {
+            base,
+            intact_logs,
+            unconfirmed_archives,
+            first_unconfirmed_height,
+            blocks,
+            recovered_blocks: holdings.list_chain(base),
+        })
     }
 
     /// Returns the block that the approvals notarize. Validators sign again in the next round.

@@ -78,7 +78,7 @@ pub(super) struct Report {
 impl Report {
     /// Iterates over the non-empty ranges of heights that the validator may be unable to serve.
     pub fn iter_gaps(&self) -> impl Iterator<Item = &Range<Height>> {
-        let LostHeights { ranges, unchecked_heights } = &self.lost_heights;
+        let LostHeights { ranges, unchecked_heights, .. } = &self.lost_heights;
         ranges
             .iter()
             .chain([unchecked_heights, &self.missing_heights])
