@@ -46,6 +46,18 @@ fn wait_for_reason(test: &TestCluster, index: u16, text: &str) {
     });
 }
 
+/// Waits until `indexes` hold their chunks of every certified batch, which needs only four.
+fn wait_for_chunks(test: &TestCluster, indexes: Range<u16>) {
+    let height = test.run_as(0, "balance --all --json").expect_json(0)["height"].as_u64().unwrap();
+    for index in indexes {
+        wait_until("the validator has the chunks that it has missed", || {
+            let status: Value = serde_json::from_str(&test.fetch_page(index, "/status")?.1).ok()?;
+            let is_current = status["certified_height"].as_u64() >= Some(height);
+            (is_current && status["unrepaired_batch_count"] == 0).then_some(())
+        });
+    }
+}
+
 /// Returns the output of a validator that refuses to start.
 fn expect_refusal(test: &mut TestCluster, index: u16) -> String {
     test.spawn_validator(index, &[]);
@@ -307,6 +319,7 @@ fn network_restart_asks_for_the_receipt_of_the_settlement_operator() {
 #[test]
 fn network_restart_continues_above_an_abandoned_plan() {
     let mut test = TestCluster::start();
+    wait_for_chunks(&test, 4..6);
     test.kill_validators(4..6);
     ["first", "second"].iter().for_each(|id| _ = settle_transfer(&test, id));
     test.kill_validators(0..4);
