@@ -17,3 +17,4 @@ Its ids get records that lead to no outcome. A marker that is later than the cop
 **Cost.** A transaction whose content another has takes one presence read, and the first such one a commit. A copy takes up to six more look-ups in the usual case, and no longer learns the rejection of a sole original.
 
 **Limit.** Releases before 0.5.0 wrote no markers. If they settled the first transaction and rejected a later one, a copy of either gets AM05 with the first one's `ORIGINAL-ACSC` and location.
+`known_issue_copies_of_rejected_payments_of_the_program_0_4_get_another_outcome` shows it.

@@ -19,3 +19,4 @@ No existing format changed.
 
 **Open.** Release 0.4.0 left no trace outside the payload for a return by `UETR` whose debtor has not registered that element, or for an omitted `OrgnlEndToEndId`. Sending that return again repairs the index (`resending_an_unindexed_return_repairs_the_index`, whose assertion this fix had dropped at first).
 `known_issue_a_status_request_misses_a_return_by_uetr_of_0_4_if_uetr_is_not_registered` shows the first. Nothing certified tells whether 0.4.0 has used a network, so a fix needs a migration on every network, or PDNG for every request by `RtrId` alone. Neither was attempted.
+`known_issue_returned_payments_of_the_program_0_4_have_no_index_of_an_omitted_end_to_end_id` shows the omitted `OrgnlEndToEndId`.

@@ -17,3 +17,4 @@ Failing the report instead was rejected: one validator's archive would block a r
 **Cost.** Reports and approvals have version 3, so all operators need one release. The first run can take 2 minutes longer. As in a pass, a height counts as lost if its certificate's segment is, or the log segment before its batches.
 
 **Not covered.** A loss that neither the validator's scans nor 60 s of probing have found.
+`known_issue_network_restart_misses_damage_that_no_scan_or_probe_has_found` shows it, with damage between an object's first and last block, which no probe reads.

@@ -11,3 +11,4 @@
 **Cost.** Up to three more look-ups of the member's own ids, concurrent with those of the closures. Some requests with a reused `TxId` need one more reference.
 
 **Limits.** The earlier release's return is recognized only while its key exists, and counts against the amount of the payment that it selected. A payment that 0.2.0 sent with only an `EndToEndId` is still selected by that and its `MsgId`, because it has no other reference.
+`known_issue_wrongly_returned_payments_of_the_program_0_4_stop_no_copy_after_a_key_loss` shows the second payment after a key loss.

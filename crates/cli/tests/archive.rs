@@ -362,6 +362,38 @@ fn network_restart_is_refused_if_only_lost_segments_hold_a_height() {
     assert_eq!(result.expect_json(3)["step"], "awaiting_approvals");
 }
 
+/// See `journal/restart-with-lost-segments.md`.
+#[test]
+#[should_panic(expected = "the plan relies on heights that no disk has")]
+fn known_issue_network_restart_misses_damage_that_no_scan_or_probe_has_found() {
+    /// Exceeds the header and one block. A probe reads only an object's first and last block.
+    const INTACT_BYTES: usize = 33 << 10;
+    let (mut cluster, _) = ArchivedCluster::start(2 << 20);
+    cluster.settle_transfers(3000);
+    cluster.wait_for_moved_segments("log.00000002.segment");
+    cluster.test.kill_validators(0..6);
+    let test = &cluster.test;
+    (0..5).for_each(|index| wipe_disk(test, index));
+    let mut paths = vec![cluster.server.get_object_directory()];
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+        } else if path.ends_with("log.00000000.segment.part0000") {
+            let mut content = fs::read(&path).unwrap();
+            let end_offset = content.len() - INTACT_BYTES;
+            content[INTACT_BYTES..end_offset].fill(0xff);
+            fs::write(path, content).unwrap();
+        }
+    }
+    let audit = test.run_command("audit --config cluster/members/5/validator.toml").expect_exit(1);
+    assert!(audit.stdout.contains("is damaged"), "{audit:?}");
+    let result = report_for_restart(test, "loss");
+    assert!(
+        !result.stdout.contains("awaiting_approvals"),
+        "the plan relies on heights that no disk has"
+    );
+}
+
 #[test]
 fn network_restart_probes_the_archive_and_counts_no_outage_as_a_loss() {
     let (mut cluster, _) = ArchivedCluster::start(2 << 20);

@@ -121,3 +121,19 @@ fn operator_with_a_fast_clock_signs_no_proposal_that_is_valid_for_more_than_720_
     assert!(!test.get_path("new.json").exists());
     assert_eq!(std::fs::read_to_string(path).unwrap(), file.to_string());
 }
+
+/// See `journal/proposal-expiry-with-a-fast-clock.md`.
+#[test]
+#[ignore = "needs faketime on PATH"]
+#[should_panic(expected = "the validity exceeds --valid-hours")]
+fn known_issue_fast_clock_lengthens_the_validity_of_a_proposal() {
+    let mut test = TestCluster::start();
+    test.environment = build_clock_environment("+10d");
+    test.run_as(pelham_types::OPERATOR.0, "currency add CHF --proposal a.json --valid-hours 24")
+        .expect_exit(0);
+    let file: Value =
+        serde_json::from_slice(&std::fs::read(test.get_path("a.json")).unwrap()).unwrap();
+    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let valid_hours = (file["proposal"]["expires_at_ms"].as_u64().unwrap() - now_ms) / 3_600_000;
+    assert!(valid_hours <= 24, "the validity exceeds --valid-hours: {valid_hours} hours");
+}

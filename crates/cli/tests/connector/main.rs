@@ -22,6 +22,7 @@ mod process;
 mod read_costs;
 mod refusals;
 mod rejections;
+mod released_issues;
 mod released_payments;
 mod repeats;
 mod respelling;
