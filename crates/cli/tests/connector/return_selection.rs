@@ -212,6 +212,125 @@ fn known_issue_a_uetr_selects_no_unreadable_payment_that_took_two_attempts() {
     assert_eq!(status, "ACSC", "the location and the UETR selected no payment");
 }
 
+#[test]
+fn a_transaction_id_selects_no_unreadable_payment_with_that_end_to_end_id() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = start_connectors(&cluster, "EndToEndId");
+    cluster.run_as(0, "transfer --id INV-1 --to 1 --amount 500 --currency EUR").expect_exit(0);
+    settle_message(&debtor, &build_message(1, "TxId UETR"));
+    for index in 2..5 {
+        settle_message(&debtor, &build_message(index, "TxId UETR").replace("TX-", "ORDER-"));
+    }
+    let settled_return = build_return("TxId=ORDER-4");
+    assert_statuses(&creditor, [(settled_return.clone(), "ACSC")]);
+    let [debtor, creditor] = [0, 1].map(|member| replace_lost_key(&cluster, member));
+    for (items, expected) in [
+        ("pacs.008=M-9 EndToEndId=ORDER-9 TxId=ORDER-1", "PDNG"),
+        ("TxId=ORDER-1", "PDNG"),
+        (&format!("EndToEndId=ORDER-9 TxId=ORDER-1 UETR={}", format_uetr(1)), "PDNG"),
+        ("pacs.008=M-2 EndToEndId=ORDER-2 TxId=ORDER-2", "ACSC"),
+        (&format!("TxId=ORDER-3 UETR={}", format_uetr(3)), "ACSC"),
+        ("TxId=INV-1", "ACSC"),
+    ] {
+        assert_statuses(&debtor, [(name_original(PACS028, items), expected)]);
+        assert_statuses(&creditor, [(build_return(items), expected)]);
+    }
+    assert_statuses(&creditor, [(settled_return, "RJCT AM05")]);
+}
+
+#[test]
+fn references_that_the_ledger_contradicts_select_no_unreadable_payment() {
+    let cluster = TestCluster::start();
+    let [debtor, _] = start_connectors(&cluster, "UETR");
+    let short_id = format_uetr(8).parse().unwrap();
+    for (id, payload_length) in [(short_id, 10), (derive_transfer_id("TX-9"), 300)] {
+        let transfer = Transfer::new(AccountId(1), EUR, 12_550).with_id(id);
+        send_transfer(&cluster, transfer.with_payload("x".repeat(payload_length)));
+    }
+    cluster.run_as(0, "transfer --id TX-1 --to 1 --amount 500 --currency EUR").expect_exit(0);
+    settle_message(&debtor, &build_message(1, "TxId UETR"));
+    let [debtor, creditor] = [0, 1].map(|member| replace_lost_key(&cluster, member));
+    for (items, expected) in [
+        ("pacs.008=M-9 TxId=TX-9", "PDNG"),
+        (&format!("pacs.008=M-8 UETR={short_id}"), "PDNG"),
+        (&format!("TxId=TX-9 UETR={}", format_uetr(1)), "PDNG"),
+        (&format!("pacs.008=M-1 TxId=TX-1 UETR={}", format_uetr(1)), "ACSC"),
+        (&format!("UETR={short_id}"), "ACSC"),
+        ("TxId=TX-9", "ACSC"),
+    ] {
+        assert_statuses(&debtor, [(name_original(PACS028, items), expected)]);
+        assert_statuses(&creditor, [(build_return(items), expected)]);
+    }
+}
+
+/// See `journal/contradicted-unreadable-original.md`.
+#[test]
+#[should_panic(expected = "the request got another transaction's status")]
+fn known_issue_the_registered_element_selects_an_unreadable_payment_with_other_references() {
+    let cluster = TestCluster::start();
+    let [debtor, _] = start_connectors(&cluster, "EndToEndId");
+    let message = build_message(1, "TxId UETR");
+    let duplicate = message.replace("TX-1", "ORDER-1").replace("125.50", "50");
+    assert_statuses(&debtor, [(message, "ACSC"), (duplicate, "RJCT AM05 ORIGINAL-ACSC")]);
+    let items = format!("EndToEndId=ORDER-1 TxId=ORDER-1 UETR={}", format_uetr(1));
+    let report = post_message(&replace_lost_key(&cluster, 0), &name_original(PACS028, &items));
+    assert_ne!(summarize_report(&report), "ACSC", "the request got another transaction's status");
+}
+
+/// See `journal/contradicted-unreadable-original.md`.
+#[test]
+#[should_panic(expected = "the request got the status of the pacs.009")]
+fn known_issue_a_registered_transaction_id_selects_an_unreadable_payment_of_the_other_type() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register EndToEndId --message-type pacs.009").expect_exit(0);
+    let [debtor, _] = start_connectors(&cluster, "TxId --message-type pacs.008");
+    settle_message(&debtor, &convert_to_pacs009(&build_message(1, "TxId")));
+    let query = name_original(PACS028, "pacs.008=M-9 EndToEndId=ORDER-9 TxId=ORDER-1");
+    let report = post_message(&replace_lost_key(&cluster, 0), &query);
+    assert_ne!(summarize_report(&report), "ACSC", "the request got the status of the pacs.009");
+}
+
+/// See `journal/resolved-copy-beside-settled-payment.md`.
+#[test]
+#[should_panic(expected = "the answer omits the settled payment")]
+fn known_issue_a_copy_of_a_resolved_transaction_gets_ab03_despite_a_settled_uetr() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register TxId --message-type pacs.009").expect_exit(0);
+    let [debtor, _] = start_connectors(&cluster, "UETR --message-type pacs.008");
+    settle_message(&debtor, &build_message(1, "UETR"));
+    let resolved = convert_to_pacs009(&build_message(2, "TxId"));
+    assert_eq!(resolve_message(&debtor, &resolved), "RJCT AB03");
+    let copy = build_message(2, "TxId UETR").replace(&format_uetr(2), &format_uetr(1));
+    let report = post_message(&debtor, &convert_to_pacs009(&copy));
+    assert_ne!(summarize_report(&report), "RJCT AB03", "the answer omits the settled payment");
+}
+
+/// See `journal/resolved-copy-beside-settled-payment.md`.
+#[test]
+#[should_panic(expected = "the answer omits the settled payment")]
+fn known_issue_a_copy_of_a_resolved_transaction_gets_ab03_despite_a_settled_transaction_id() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register EndToEndId --message-type pacs.009").expect_exit(0);
+    let [debtor, _] = start_connectors(&cluster, "TxId --message-type pacs.008");
+    assert_eq!(resolve_message(&debtor, &convert_to_pacs009(&build_message(1, ""))), "RJCT AB03");
+    cluster.run_as(0, "transfer --id TX-1 --to 1 --amount 125.50 --currency EUR").expect_exit(0);
+    let report = post_message(&debtor, &convert_to_pacs009(&build_message(1, "TxId UETR")));
+    assert_ne!(summarize_report(&report), "RJCT AB03", "the answer omits the settled payment");
+}
+
+/// See `journal/settled-return-by-end-to-end-id.md`.
+#[test]
+#[should_panic(expected = "the settled return is pending")]
+fn known_issue_a_settled_return_by_a_registered_end_to_end_id_is_pending_after_a_key_loss() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = start_connectors(&cluster, "EndToEndId");
+    settle_message(&debtor, &build_message(1, "TxId UETR"));
+    let message = build_return(&format!("EndToEndId=ORDER-1 UETR={}", format_uetr(1)));
+    assert_statuses(&creditor, [(message.clone(), "ACSC")]);
+    let report = post_message(&replace_lost_key(&cluster, 1), &message);
+    assert_ne!(summarize_report(&report), "PDNG", "the settled return is pending");
+}
+
 /// Runs member 1's `command` on `message` with the program of release 0.4.0. Returns the status.
 fn run_released_program(cluster: &TestCluster, command: &str, message: &str) -> String {
     write_files(cluster, &[("a.xml", message)]);

@@ -13,7 +13,7 @@ use pelham_types::{AccountId, TransferId, client_protocol::Cursor, derive_transf
 
 use crate::{
     booking::build_booking,
-    identity::derive_reuse_id,
+    identity::{derive_reuse_id, has_unreadable_references},
     ledger::{Ledger, Unavailable},
 };
 
@@ -173,16 +173,62 @@ impl OriginalSearch<'_> {
         element: IdElement,
         entry: &CertifiedEntry,
     ) -> Result<bool, Unavailable> {
-        match (element, self.original.references.derive_id(IdElement::Uetr)) {
-            (IdElement::EndToEndId, _) => Ok(false),
-            (_, Some(uetr)) => self.is_id_or_guard(ledger, uetr, entry).await,
+        let is_unique = match (element, self.original.references.derive_id(IdElement::Uetr)) {
+            (IdElement::EndToEndId, _) => false,
+            (_, Some(uetr)) => self.is_id_or_guard(ledger, uetr, entry).await?,
             (_, None) => {
-                let reuse_id = derive_reuse_id(entry.get_entry().instruction.id);
-                Ok(ledger.find_debtor_entry(self.debtor, reuse_id, 0).await?.is_none()
+                !self.has_reuse_marker(ledger, entry.get_entry().instruction.id).await?
                     && (self.has_all_records(ledger).await?
-                        || self.is_return_refused(ledger, entry).await?))
+                        || self.is_return_refused(ledger, entry).await?)
             }
+        };
+        Ok(is_unique
+            && (!self.may_name_other_payment(ledger, element, entry).await?
+                || self.is_return_refused(ledger, entry).await?))
+    }
+
+    /// Returns whether the ledger contradicts a stated reference of the unreadable `entry`, or the id
+    /// of `entry` may follow from another element than `element`. The other payment may have no entry.
+    async fn may_name_other_payment(
+        &self,
+        ledger: &Ledger<'_>,
+        element: IdElement,
+        entry: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        let OriginalPayment { references, message_id, .. } = self.original;
+        let [uetr, transaction_id, end_to_end_id] = IdElement::ALL.map(|x| references.derive_id(x));
+        let id = entry.get_entry().instruction.id;
+        let may_be_message = has_unreadable_references(ledger, entry).await?;
+        if message_id.is_some() && !may_be_message {
+            return Ok(true);
         }
+        if element == IdElement::Uetr {
+            // A payment whose `TxId` is the id of another payment is sent after the reuse marker.
+            let Some(other_id) = transaction_id.filter(|x| *x != id) else { return Ok(false) };
+            let holder = ledger.find_debtor_entry(self.debtor, other_id, 0).await?;
+            return Ok(holder.is_some_and(|x| x.get_entry().instruction.amount != 0)
+                && !self.has_reuse_marker(ledger, other_id).await?
+                && self.has_all_records(ledger).await?);
+        }
+        if !may_be_message || self.list_elements(ledger).await?.contains(&element) {
+            return Ok(false);
+        }
+        // `TxId` is not registered for the stated type, and `entry` may have either type.
+        let registered = ledger.get_registry().list_elements(ledger, self.debtor, None).await?;
+        Ok(match (registered.contains(&IdElement::EndToEndId), end_to_end_id) {
+            (true, Some(end_to_end_id)) => end_to_end_id != id,
+            (true, None) => uetr.is_none(),
+            (false, _) => uetr.is_none() && message_id.is_some(),
+        })
+    }
+
+    /// Returns whether several of the debtor's payments have `id` as their transfer id or `TxId`.
+    async fn has_reuse_marker(
+        &self,
+        ledger: &Ledger<'_>,
+        id: TransferId,
+    ) -> Result<bool, Unavailable> {
+        Ok(ledger.find_debtor_entry(self.debtor, derive_reuse_id(id), 0).await?.is_some())
     }
 
     /// Release 0.2.0 wrote no records or reuse markers, and a migration skips an unreadable message.
@@ -315,8 +361,7 @@ impl OriginalSearch<'_> {
             Some(_) => states_values || references.end_to_end_id.is_some(),
             None => states_values && booking.references.to_references().uetr.is_none(),
         };
-        Ok(excludes_reuse
-            || ledger.find_debtor_entry(self.debtor, derive_reuse_id(id), 0).await?.is_none())
+        Ok(excludes_reuse || !self.has_reuse_marker(ledger, id).await?)
     }
 
     /// Returns whether the payment can never settle, given that `closed` has the id of `element`.
