@@ -13,6 +13,7 @@ Release 0.4.0 answered ACSC. With `UETR` registered for the other type, the requ
 **Test.** `an_end_to_end_id_that_one_message_type_has_registered_identifies_a_returned_payment` failed before the fix.
 
 **Limit.** If the debtor repeats that `EndToEndId` in a payment whose id is its `UETR`, the return of that payment has no index entries. A request without `OrgnlUETR` then means the first payment, as in 0.4.0.
+`known_issue_a_status_request_misses_a_return_by_uetr_with_a_registered_end_to_end_id` shows it.
 
 ## A `UETR` that is not registered
 

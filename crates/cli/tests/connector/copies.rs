@@ -613,3 +613,21 @@ fn known_issue_a_status_request_misses_a_return_by_uetr_of_0_4_if_uetr_is_not_re
         "the request got the status of one of two returns"
     );
 }
+
+/// See `journal/identified-return-stays-pending.md`.
+#[test]
+#[should_panic(expected = "the request got the status of one of two returns")]
+fn known_issue_a_status_request_misses_a_return_by_uetr_with_a_registered_end_to_end_id() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register EndToEndId --message-type pacs.008").expect_exit(0);
+    cluster.run_as(0, "register UETR --message-type pacs.009").expect_exit(0);
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    let payments = [build_message(4471, ""), convert_to_pacs009(PACS008)];
+    assert_statuses(&debtor, payments.map(|message| (message, "ACSC")));
+    let returns = ["pacs.008=M-4471", &format!("UETR={UETR}")]
+        .map(|item| (name_original(PACS004, &format!("{item} EndToEndId=ORDER-4471")), "ACSC"));
+    assert_statuses(&creditor, returns);
+    let query = build_return_query("EXAMPLE-0004 EndToEndId=ORDER-4471 TxId=RETURN-1");
+    let statuses = list_texts(&post_message(&creditor, &query), "TxSts");
+    assert_ne!(statuses, ["ACSC"], "the request got the status of one of two returns");
+}

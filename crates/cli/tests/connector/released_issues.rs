@@ -90,3 +90,22 @@ fn known_issue_returned_payments_of_the_program_0_4_have_no_index_of_an_omitted_
         "the request got the status of one of two returns"
     );
 }
+
+/// See `journal/answered-copy-after-upgrade.md`.
+#[test]
+#[ignore = "needs the program of release 0.4.0 in RELEASED_PROGRAM_0_4"]
+#[should_panic(expected = "the copy lost the rejection of its original")]
+fn known_issue_copies_of_payments_of_the_program_0_4_lose_a_rejection_if_their_uetr_was_resolved() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR --message-type pacs.008").expect_exit(0);
+    cluster.run_as(0, "register TxId --message-type pacs.009").expect_exit(0);
+    let invalid = build_message(2, "TxId UETR").replace("00000002", "00000001");
+    let invalid = convert_to_pacs009(&invalid).replace("BKAB", "NONE");
+    for message in [invalid, convert_to_pacs009(&build_message(1, "TxId"))] {
+        assert_eq!(run_program_0_4(&cluster, 0, "resolve --message", &message), "RJCT AB03");
+    }
+    let (copy, expected) = (build_message(1, "UETR"), "RJCT AM05 ORIGINAL-RJCT-AB03");
+    assert_eq!(run_program_0_4(&cluster, 0, "submit", &copy), expected);
+    let report = post_message(&TestConnector::start(&cluster, 0, ""), &copy);
+    assert_eq!(summarize_report(&report), expected, "the copy lost the rejection of its original");
+}
