@@ -334,3 +334,39 @@ fn known_issue_the_serial_of_a_date_before_2018_pays_again() {
     submit_row(&cluster, "2017-12-31,1,5", "").expect_exit(0);
     assert_ne!(submit_row(&cluster, "43100,1,5", "").exit_code, Some(0), "the copy paid again");
 }
+
+#[test]
+fn a_date_is_refused_after_a_command_has_paid_its_formatted_serial() {
+    let cluster = TestCluster::start();
+    for (original, copy) in
+        [("46389.00", "2027-01-02"), ("46390.50", "2027-01-03 12:00"), ("46,391", "2027-01-04")]
+    {
+        cluster
+            .run_as(0, &format!("transfer --to 1 --amount 5 --currency EUR --id {original}"))
+            .expect_exit(0);
+        let expected = format!("settled with the id {}", derive_transfer_id(original));
+        submit_row(&cluster, &format!("{copy},1,5"), "").expect_error(2, &expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the copy paid again")]
+fn known_issue_a_date_pays_again_after_a_command_has_paid_its_padded_serial() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "transfer --to 1 --amount 5 --currency EUR --id 0046392").expect_exit(0);
+    assert_ne!(
+        submit_row(&cluster, "2027-01-05,1,5", "").exit_code,
+        Some(0),
+        "the copy paid again"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a distinct row was refused")]
+fn known_issue_an_unreadable_transaction_id_stops_the_serials_of_its_date() {
+    let cluster = TestCluster::start();
+    pay_with_reused_transaction_id(&cluster);
+    crate::lost_keys::replace_lost_key(&cluster, 0);
+    let result = submit_row(&cluster, "43101,2,7", "");
+    assert_eq!(result.exit_code, Some(0), "a distinct row was refused");
+}

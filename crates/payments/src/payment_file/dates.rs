@@ -162,7 +162,13 @@ fn find_yearless_phrases(text: &str, current_year: i16) -> Vec<(&str, &str)> {
 fn split_words(text: &str) -> Vec<Range<usize>> {
     let is_punctuation = |character: char| !character.is_alphanumeric();
     let (mut words, mut end) = (Vec::new(), 0);
-    for part in text.split_inclusive(|mark: char| mark.is_whitespace() || ",;".contains(mark)) {
+    let mut previous = ' ';
+    // A colon ends a label, but not the hour of a time.
+    let is_separator = |mark: char| {
+        let is_after_letter = std::mem::replace(&mut previous, mark).is_alphabetic();
+        mark.is_whitespace() || ",;".contains(mark) || (mark == ':' && is_after_letter)
+    };
+    for part in text.split_inclusive(is_separator) {
         end += part.len();
         let start = end - part.trim_start_matches(is_punctuation).len();
         let word = part.trim_matches(is_punctuation);

@@ -31,17 +31,18 @@ pub(super) enum GuardState {
 
 /// Returns the first id of each of `row`'s chains. A date serial also has the chain of its date.
 pub(super) fn list_guard_ids(row: &CheckedRow) -> Vec<TransferId> {
-    let mut ids = derive_guard_ids(&row.reference, row.get_values());
-    if let Some(time) = parse_serial(&row.reference) {
-        ids.extend(derive_guard_ids(&time.to_string(), row.get_values()));
-    }
-    ids
+    derive_guard_ids(&row.reference, row.get_values())
 }
 
 /// Like [`list_guard_ids`] for any payment whose id is `reference`.
 pub(super) fn derive_guard_ids(reference: &str, values: Values) -> Vec<TransferId> {
     let derive_id = |form: String| derive_custom_id("pelham/spelling/first", &(form, values));
-    list_canonical_forms(reference).into_iter().map(derive_id).collect()
+    let date_forms = parse_serial(reference).map(|time| list_canonical_forms(&time.to_string()));
+    list_canonical_forms(reference)
+        .into_iter()
+        .chain(date_forms.unwrap_or_default())
+        .map(derive_id)
+        .collect()
 }
 
 pub(super) fn build_guard(guard_id: TransferId, transfer_id: TransferId) -> Guard {
