@@ -12,7 +12,7 @@ An unused `TxId` or `EndToEndId` was no proof either, if 0.2.0 had sent the orig
 
 **Fix.** One rule replaces the cases. Without a selected original, AB03 needs a stated reference that every original with it records, no entry under any stated name, and closures under that reference and for all unreadable payments. Whoever gives the answer first commits those closures, searches again, and stores the outcome in a marker that every later copy reads.
 
-The markers of 0.4.0 are ignored, because they may hold a wrong AB03. Its closures keep their ids and their effect. So a return that it resolved without such a reference now gets AG09, and is still stopped.
+The markers of 0.4.0 are ignored, because they may hold a wrong AB03, with [one exception](released-expiry-after-upgrade.md). Its closures keep their ids and their effect. So a return that it resolved without such a reference now gets AG09, and is still stopped.
 
 **Tests.** Five tests in `crates/cli/tests/connector/return_selection.rs`, and `model/selection.rs`, failed before the fix.
 

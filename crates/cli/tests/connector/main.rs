@@ -26,6 +26,7 @@ mod released_issues;
 mod released_payments;
 mod repeats;
 mod respelling;
+mod return_outcomes;
 mod return_selection;
 mod shared_references;
 mod slow_link;

@@ -21,26 +21,26 @@ use crate::{
 };
 
 /// Returns a pacs.004 of 40 EUR with the `items` of [`name_original`].
-fn build_return(items: &str) -> String {
+pub fn build_return(items: &str) -> String {
     name_original(PACS004, items).replace("ClrSysRef", "OrgnlClrSysRef").replace("120.00", "40")
 }
 
-fn format_uetr(index: u32) -> String {
+pub fn format_uetr(index: u32) -> String {
     format!("{index:08}{}", &UETR[8..])
 }
 
-fn start_connectors(cluster: &TestCluster, element: &str) -> [TestConnector; 2] {
+pub fn start_connectors(cluster: &TestCluster, element: &str) -> [TestConnector; 2] {
     cluster.run_as(0, &format!("register {element}")).expect_exit(0);
     [0, 1].map(|member| TestConnector::start(cluster, member, ""))
 }
 
 /// Returns the location of `message`.
-fn settle_message(connector: &TestConnector, message: &str) -> String {
+pub fn settle_message(connector: &TestConnector, message: &str) -> String {
     list_texts(&post_message(connector, message), "ClrSysRef").remove(0)
 }
 
 /// Returns the message M-1, whose transactions TX-1 and TX-2 both have the `EndToEndId` TX-1.
-fn build_shared_end_to_end_id() -> String {
+pub fn build_shared_end_to_end_id() -> String {
     combine_messages(
         [1, 2].map(|x| build_message(x, "TxId").replace(&format!("ORDER-{x}"), "TX-1")),
     )
@@ -332,7 +332,7 @@ fn known_issue_a_settled_return_by_a_registered_end_to_end_id_is_pending_after_a
 }
 
 /// Runs member 1's `command` on `message` with the program of release 0.4.0. Returns the status.
-fn run_released_program(cluster: &TestCluster, command: &str, message: &str) -> String {
+pub fn run_released_program(cluster: &TestCluster, command: &str, message: &str) -> String {
     write_files(cluster, &[("a.xml", message)]);
     let template = cluster.build_client_command(1, &format!("{command} a.xml"));
     let mut program = Command::new(std::env::var("RELEASED_PROGRAM_0_4").unwrap());

@@ -89,7 +89,7 @@ impl OriginalSearch<'_> {
                     None => return Err(Unavailable),
                 };
                 match self.compare_entry(ledger, entry, booking) {
-                    Ok(found) if self.is_selected_by(ledger, element, &found.1).await? => {
+                    Ok(found) if self.is_selected_by(ledger, element, &found).await? => {
                         return Ok(Ok(found));
                     }
                     Ok(_) => mismatch = mismatch.or(Some(reject_ambiguous(element))),
@@ -338,7 +338,7 @@ impl OriginalSearch<'_> {
         &self,
         ledger: &Ledger<'_>,
         element: IdElement,
-        booking: &Booking,
+        (entry, booking): &(CertifiedEntry, Booking),
     ) -> Result<bool, Unavailable> {
         let OriginalPayment { references, message_id, .. } = self.original;
         if references.uetr.is_some() {
@@ -350,6 +350,17 @@ impl OriginalSearch<'_> {
                 .all(|(other, id)| other == element || id != booking.entry.instruction.id);
             if (is_id_element && message_id.is_some())
                 || self.list_elements(ledger).await? == [element]
+            {
+                return Ok(true);
+            }
+            // `OrgnlMsgId` implies the message type, also if `OrgnlMsgNmId` is no ISO 20022 name.
+            let (registry, message_type) =
+                (ledger.get_registry(), &booking.references.message_type);
+            let type_name = message_type.as_ref().and_then(|name| name.get(.."pacs.008".len()));
+            if message_id.is_some()
+                && type_name.is_some()
+                && registry.list_elements(ledger, self.debtor, type_name).await? == [element]
+                && registry.is_after_registration(ledger, entry).await?
             {
                 return Ok(true);
             }

@@ -20,8 +20,8 @@ use pelham_types::{AccountId, Entry, Height, Outcome, TransferId, derive_transfe
 use super::{
     original::{Match, OriginalSearch},
     return_closure::{close_early_return, close_return, is_return_closed},
-    return_index::index_return,
-    transaction::PreparedTransaction,
+    return_index::{find_payment_by_uetr, index_return},
+    transaction::{PreparedTransaction, Similarity},
 };
 use crate::ledger::{Ledger, Unavailable};
 
@@ -61,7 +61,7 @@ impl PreparedTransaction {
         let expiry_id = self.derive_expiry_id(&payment, original);
         if self.order.is_ok() && ledger.find_entry(expiry_id, 0).await?.is_some() {
             // An earlier release reads no closures, and may have sent the return since.
-            let copy = self.find_copy_to_any_bank(ledger).await?;
+            let copy = self.find_copy_after_expiry(ledger, &payment).await?;
             return Ok(copy.map_or_else(|| self.report_closure(), |x| self.report_repeat(x)));
         }
         let _permit = match self.is_resolution && self.order.is_ok() {
@@ -94,12 +94,19 @@ impl PreparedTransaction {
                 )
                 .await?;
                 let (_, original) = found;
-                if let Some(other_copy) = other_copy {
+                if let Some((other_copy, ambiguity)) = other_copy {
                     let (id, original_id) =
                         (other_copy.get_entry().instruction.id, original.entry.instruction.id);
-                    return Ok(match self.find_copy(ledger, debtor, original_id).await? {
-                        Some(entry) => self.report_repeat(entry),
-                        None => self.report_result(id, &TransferResult::Conflict(other_copy)),
+                    let copy = self.find_copy(ledger, debtor, original_id).await?;
+                    return Ok(match (copy, ambiguity) {
+                        (Some(entry), _) => self.report_repeat(entry),
+                        (None, Some(rejection)) => {
+                            final_height.ok_or(Unavailable)?;
+                            self.reject_return(rejection)
+                        }
+                        (None, None) => {
+                            self.report_result(id, &TransferResult::Conflict(other_copy))
+                        }
                     });
                 }
                 let transfer = self.to_transfer().map(|transfer| Transfer {
@@ -119,8 +126,10 @@ impl PreparedTransaction {
         final_height.ok_or(Unavailable)?;
         // With a candidate, or without the registered element, the original may exist, and a copy
         // that names it correctly may have settled.
-        if !is_fully_closed || !candidates.is_empty() || rejection.reason != Reason::UnknownOriginal
-        {
+        let is_absent = is_fully_closed
+            && ((candidates.is_empty() && rejection.reason == Reason::UnknownOriginal)
+                || self.has_released_expiry(ledger, &search, &candidates).await?);
+        if !is_absent || self.has_corrected_copy(ledger, &payment, original).await? {
             return Ok(self.reject_return(rejection));
         }
         // A later payment or registration can invalidate these conditions, but not the outcome.
@@ -138,14 +147,85 @@ impl PreparedTransaction {
         derive_custom_id("pelham/return/expiry", &key)
     }
 
+    /// Returns whether release 0.4.0 gave these bytes AB03, and their `OrgnlUETR` is still the id of none
+    /// of `candidates`. The marker's id is a stored format.
+    async fn has_released_expiry(
+        &self,
+        ledger: &Ledger<'_>,
+        search: &OriginalSearch<'_>,
+        candidates: &[CertifiedEntry],
+    ) -> Result<bool, Unavailable> {
+        let is_unused = (search.original.references.derive_id(IdElement::Uetr))
+            .is_some_and(|uetr| candidates.iter().all(|x| x.get_entry().instruction.id != uetr));
+        let Some((_, payload_hash)) = self.payload_hashes.first().filter(|_| is_unused) else {
+            return Ok(false);
+        };
+        let id = derive_custom_id("pelham/return/resolution", &(search.debtor, payload_hash));
+        Ok(ledger.find_entry(id, 0).await?.is_some())
+    }
+
+    /// Returns whether this return may have settled against a payment that has no entry of the stated
+    /// receiver under a reference of `original`: another member's, or one whose `UETR` has no record.
+    async fn has_corrected_copy(
+        &self,
+        ledger: &Ledger<'_>,
+        payment: &Payment,
+        original: &OriginalPayment,
+    ) -> Result<bool, Unavailable> {
+        let mut originals = BTreeSet::new();
+        for debtor in ledger.list_other_members().filter(|x| *x != payment.creditor) {
+            originals.extend(original.references.iter_ids().map(|(_, id)| (debtor, id)));
+        }
+        if let Some(uetr) = original.references.derive_id(IdElement::Uetr)
+            && let Some(id) = find_payment_by_uetr(ledger, payment.creditor, uetr).await?
+        {
+            originals.insert((payment.creditor, id));
+        }
+        let search_returns = |(debtor, id)| async move {
+            for entry in list_returns(ledger, debtor, id).await? {
+                if entry.get_outcome() == Outcome::Settled
+                    && (ledger.fetch_booking(&entry).await?)
+                        .is_none_or(|booking| self.is_same_return(payment, &booking))
+                {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        Ok(try_join_all(originals.into_iter().map(search_returns)).await?.contains(&true))
+    }
+
+    /// Like [`Self::find_copy_to_any_bank`], but skips a new attempt after AB03. Without a `RtrId`, that
+    /// differs from this return only in its `MsgId`.
+    async fn find_copy_after_expiry(
+        &self,
+        ledger: &Ledger<'_>,
+        payment: &Payment,
+    ) -> Result<Option<CertifiedEntry>, Unavailable> {
+        let originals = self.list_named_payments(ledger).await?.into_iter();
+        let returns = try_join_all(originals.map(|(debtor, id)| list_returns(ledger, debtor, id)));
+        for entry in returns.await?.concat() {
+            let is_copy = match self.compare_entry(ledger, &entry, true).await? {
+                Similarity::Copy => (ledger.fetch_booking(&entry).await?)
+                    .is_none_or(|booking| self.is_same_return(payment, &booking)),
+                similarity => similarity == Similarity::Identical,
+            };
+            if is_copy {
+                return Ok(Some(entry));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the entry of this return against another payment, if all that it states also matches
     /// `original`. Releases before 0.5.0 selected either payment by a reference that both have.
+    /// If the entry may also be a distinct return, adds the rejection of [`Self::find_ambiguity`].
     async fn find_ambiguous_copy(
         &self,
         ledger: &Ledger<'_>,
         payment: &Payment,
         original: &Booking,
-    ) -> Result<Option<CertifiedEntry>, Unavailable> {
+    ) -> Result<Option<(CertifiedEntry, Option<Rejection>)>, Unavailable> {
         let matches_original = |stated: &OriginalPayment| {
             stated.location.is_none()
                 && stated.check_references(original).is_ok()
@@ -160,7 +240,10 @@ impl PreparedTransaction {
                 if entry.get_cursor() > original.location
                     && payment.has_values(&entry.get_entry().instruction)
                     && let Some(booking) = ledger.fetch_booking(&entry).await?
-                    && self.is_same_return(payment, &booking)
+                    && let is_same = self.is_same_return(payment, &booking)
+                    && let ambiguity = (self.find_ambiguity(payment, &booking))
+                        .filter(|_| !is_same && entry.get_outcome() == Outcome::Settled)
+                    && (is_same || ambiguity.is_some())
                     && let Some(payload) = ledger.fetch_payload(&entry).await?
                     && let Ok(message) = Message::parse(&payload)
                     && message
@@ -169,7 +252,7 @@ impl PreparedTransaction {
                         .filter_map(|x| x.get_original())
                         .any(matches_original)
                 {
-                    return Ok(Some(entry));
+                    return Ok(Some((entry, ambiguity)));
                 }
             }
             Ok(None)
@@ -186,7 +269,17 @@ impl PreparedTransaction {
         &self,
         ledger: &Ledger<'_>,
     ) -> Result<Option<CertifiedEntry>, Unavailable> {
-        let Some(original) = self.transaction.get_original() else { return Ok(None) };
+        let originals = self.list_named_payments(ledger).await?;
+        let searches = originals.into_iter().map(|(debtor, id)| self.find_copy(ledger, debtor, id));
+        Ok(try_join_all(searches).await?.into_iter().flatten().next())
+    }
+
+    /// Returns the debtor and the id of each payment that this return may name.
+    async fn list_named_payments(
+        &self,
+        ledger: &Ledger<'_>,
+    ) -> Result<Vec<(AccountId, TransferId)>, Unavailable> {
+        let Some(original) = self.transaction.get_original() else { return Ok(Vec::new()) };
         let (configuration, mut originals) = (ledger.get_configuration(), Vec::new());
         for debtor in ledger.list_other_members() {
             if self.transaction.may_name_member(&configuration, debtor) {
@@ -198,8 +291,7 @@ impl PreparedTransaction {
         {
             originals.push((entry.get_entry().debtor, entry.get_entry().instruction.id));
         }
-        let searches = originals.into_iter().map(|(debtor, id)| self.find_copy(ledger, debtor, id));
-        Ok(try_join_all(searches).await?.into_iter().flatten().next())
+        Ok(originals)
     }
 
     /// Returns the entry of this return among those of the payment `id` by `debtor`.
@@ -339,6 +431,22 @@ impl PreparedTransaction {
             Rejection::new(Reason::ConflictingId, detail)
         })
     }
+}
+
+/// Returns the member's entries under the return numbers of the payment `id` by `debtor`, in order.
+async fn list_returns(
+    ledger: &Ledger<'_>,
+    debtor: AccountId,
+    id: TransferId,
+) -> Result<Vec<CertifiedEntry>, Unavailable> {
+    let mut entries = Vec::new();
+    for reference in iter_return_references(debtor, id) {
+        let Some(entry) = ledger.find_entry(derive_transfer_id(&reference), 0).await? else {
+            break;
+        };
+        entries.push(entry);
+    }
+    Ok(entries)
 }
 
 /// Returns whether a later payment may end the `rejection` of `search`. A transfer that is no message
