@@ -117,6 +117,9 @@ impl Archiver {
     /// Writes the `generations/N` objects of this directory's segments again if they are missing,
     /// unreadable or outdated. A later disk cannot import those segments without them.
     pub fn restore_generations(&self) -> Result<()> {
+        if self.file_system.get_catalog().entries.is_empty() {
+            return Ok(());
+        }
         self.check_archive()?;
         self.file_system.append_missing_generations()
     }

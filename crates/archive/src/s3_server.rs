@@ -17,7 +17,7 @@ use s3s::{
     auth::SimpleAuth,
     service::{S3Service, S3ServiceBuilder},
 };
-use tokio::{net::TcpListener, runtime::Runtime};
+use tokio::{net::TcpListener, runtime::Runtime, sync::RwLock};
 
 use crate::RemoteBackend;
 
@@ -40,6 +40,8 @@ pub enum ServerFault {
     OfflineObject(&'static str),
     /// Never answers the download of a segment's object, like a path that drops large packets.
     StalledDownload,
+    /// Never answers a listing.
+    StalledListing,
     /// Refuses each download with a probability of one half.
     FlakyDownload,
     /// Confirms every write, and keeps only half of the object.
@@ -57,6 +59,7 @@ pub struct S3Server {
     /// The fault that applies to new requests.
     pub fault: Arc<Mutex<Option<ServerFault>>>,
     endpoint: String,
+    stalled_listings: Arc<RwLock<()>>,
     _runtime: Runtime,
     directory: tempfile::TempDir,
 }
@@ -65,6 +68,8 @@ pub struct S3Server {
 struct Handler {
     service: S3Service,
     root: PathBuf,
+    /// Each stalled listing holds a read lock.
+    stalled_listings: Arc<RwLock<()>>,
     fault: Arc<Mutex<Option<ServerFault>>>,
 }
 
@@ -79,7 +84,9 @@ impl S3Server {
             service: builder.build(),
             root: directory.path().into(),
             fault: Arc::default(),
+            stalled_listings: Arc::default(),
         };
+        let stalled_listings = handler.stalled_listings.clone();
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
         let (endpoint, fault) =
             (format!("http://{}", listener.local_addr().unwrap()), handler.fault.clone());
@@ -91,7 +98,12 @@ impl S3Server {
                 tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
             }
         });
-        Self { fault, endpoint, _runtime: runtime, directory }
+        Self { fault, endpoint, stalled_listings, _runtime: runtime, directory }
+    }
+
+    /// Returns whether a client is waiting because of [`ServerFault::StalledListing`].
+    pub fn has_stalled_listing(&self) -> bool {
+        self.stalled_listings.try_write().is_err()
     }
 
     /// Returns the `archive_url` of the bucket.
@@ -140,6 +152,12 @@ impl Handler {
                 if is_download && RandomState::new().hash_one(0).is_multiple_of(2) =>
             {
                 return refuse_request(403, "SlowDown");
+            }
+            Some(ServerFault::StalledListing)
+                if request.uri().query().is_some_and(|query| query.contains("list-type")) =>
+            {
+                let _guard = self.stalled_listings.read().await;
+                std::future::pending().await
             }
             Some(ServerFault::FullBucket) if is_write => {
                 return refuse_request(403, "QuotaExceeded");

@@ -419,3 +419,25 @@ fn network_restart_probes_the_archive_and_counts_no_outage_as_a_loss() {
     let plan = &report_for_restart(test, "confirmed").expect_json(3)["plan"];
     assert_eq!(plan.get("unconfirmed_history"), Some(&Value::Null));
 }
+
+#[test]
+fn segments_move_while_a_listing_is_stalled() {
+    let (mut cluster, _) = ArchivedCluster::start(1 << 30);
+    *cluster.server.fault.lock() = Some(ServerFault::StalledListing);
+    // Only validator 0 has archived segments, so only it lists.
+    cluster.test.kill_validators([0]);
+    configure_archive(&cluster.test, 0, &cluster.server.get_url(), 1);
+    cluster.test.start_validators([0]);
+    let get_archived_bytes = || cluster.fetch_status(0)["archived_bytes"].as_u64().unwrap();
+    // Heights seal a segment, so the limit is a height and not a time.
+    while !cluster.server.has_stalled_listing() {
+        assert!(cluster.settle_transfers(20)[0].1.get_cursor().height < 20_000);
+    }
+    wait_until("a segment has moved during a listing", || {
+        let (was_stalled, archived_bytes) =
+            (cluster.server.has_stalled_listing(), get_archived_bytes());
+        (0..10).for_each(|_| drop(cluster.settle_transfers(50)));
+        let has_moved = get_archived_bytes() > archived_bytes;
+        (was_stalled && has_moved && cluster.server.has_stalled_listing()).then_some(())
+    });
+}

@@ -216,7 +216,6 @@ impl ArchiveLoop {
     pub fn run(mut self, store: &Store) -> ! {
         let (mut delay, mut unchecked_time) = (self.step_interval, CHECK_INTERVAL);
         let (mut wait, mut has_failed) = (BacklogWait::default(), false);
-        let mut generation_check_time = Instant::now();
         loop {
             self.measure_disk();
             let is_check_due = unchecked_time >= CHECK_INTERVAL;
@@ -240,10 +239,6 @@ impl ArchiveLoop {
             store.archive.set_backlog(wait.update_state(Instant::now(), backlog));
             match result {
                 Ok(has_moved) => {
-                    if Instant::now() >= generation_check_time {
-                        self.restore_generations();
-                        generation_check_time = Instant::now() + CHECK_INTERVAL;
-                    }
                     let fill_time = match self.archiver {
                         Some(_) => compute_fill_time(disk_free_bytes),
                         None => MAX_STEP_INTERVAL,
@@ -296,11 +291,22 @@ impl ArchiveLoop {
         Ok(has_moved)
     }
 
-    /// Only reports a failure, because segments must move even if the archive refuses listings.
-    fn restore_generations(&self) {
-        let error = self.archiver.as_ref().and_then(|x| x.restore_generations().err());
-        let message = error.map(|error| format!("cannot check the archive's generations: {error}"));
-        self.report.lock().generation_error = message.inspect(|x| tracing::warn!("{x}"));
+    /// Returns the loop that restores the `generations/N` objects, or `None` without an archive. It
+    /// needs its own thread, because segments must move even if a listing fails or never ends.
+    pub fn build_generation_monitor(&self) -> Option<impl FnOnce() + use<>> {
+        let (archiver, report) = (Archiver::new(self.file_system.clone(), 0), self.report.clone());
+        let run_monitor = move || {
+            loop {
+                let is_archive_failing = report.lock().archive_error.is_some();
+                let result = (!is_archive_failing).then(|| archiver.restore_generations());
+                let is_checked = matches!(result, Some(Ok(())));
+                report.lock().generation_error = (result.and_then(Result::err))
+                    .map(|error| format!("cannot check the archive's generations: {error}"))
+                    .inspect(|message| tracing::warn!("{message}"));
+                thread::sleep(if is_checked { CHECK_INTERVAL } else { IMPORT_RETRY_INTERVAL });
+            }
+        };
+        self.archiver.is_some().then_some(run_monitor)
     }
 
     /// Segments move above three quarters of the limit, so more than seven eighths is a backlog.
