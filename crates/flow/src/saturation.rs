@@ -4,7 +4,7 @@
 //! One slow response proves nothing, because its sender may trickle. Slow responses from f + k + 1
 //! peers at once include one from an unimpaired peer, and their total rate is the link's *capacity*.
 //! The link then counts as saturated for a limited time, and only while the total rate is near that
-//! capacity. Each byte that arrives on a saturated link extends the timeouts of its connection and peer.
+//! capacity. Each byte that arrives on a saturated link extends the timeouts of its connection.
 //! The time before a response's first byte is not measured, so latency alone has no effect.
 
 use std::collections::BTreeMap;
@@ -35,7 +35,7 @@ const MAX_EXTENSION_US: u64 = 2_000_000;
 /// Distinguishes the connections of one [`SaturationDetector`].
 pub type ConnectionId = u64;
 
-/// The progress of the responses on one connection, or from one peer.
+/// The progress of the responses on one connection.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
     /// The arrival of the last bytes, if they left a response incomplete.
@@ -118,7 +118,7 @@ impl SaturationDetector {
         }
     }
 
-    /// Keeps the connection's extension for its peer, whose next response may not have started.
+    /// Keeps the connection's extension for its requests, which a new connection may repeat.
     pub fn close_connection(&mut self, id: ConnectionId) {
         self.connections.entry(id).and_modify(|x| x.progress.partial_at_us = None);
     }
@@ -126,15 +126,6 @@ impl SaturationDetector {
     /// Returns the default for a connection without recent bytes.
     pub fn get_connection_progress(&self, id: ConnectionId) -> Progress {
         self.connections.get(&id).map(|connection| connection.progress).unwrap_or_default()
-    }
-
-    /// Returns the latest times over all connections of `peer`.
-    pub fn get_peer_progress(&self, peer: ValidatorIndex) -> Progress {
-        let connections = self.connections.values().filter(|connection| connection.peer == peer);
-        connections.fold(Progress::default(), |latest, ConnectionState { progress, .. }| Progress {
-            partial_at_us: latest.partial_at_us.max(progress.partial_at_us),
-            extended_until_us: latest.extended_until_us.max(progress.extended_until_us),
-        })
     }
 
     fn sample_connections(&mut self, now_us: u64) {
@@ -196,7 +187,7 @@ mod tests {
             }
         }
         std::array::from_fn(|index| {
-            let progress = detector.get_peer_progress(ValidatorIndex::from_position(index));
+            let progress = detector.get_connection_progress(index as ConnectionId);
             progress.extended_until_us > end_us + SAMPLE_INTERVAL_US
         })
     }
@@ -216,6 +207,16 @@ mod tests {
         }
     }
 
+    /// Peer 3 has shown that the link carries 100 times the total rate of the f + k + 1 slow peers.
+    #[test]
+    #[should_panic(expected = "timeouts are extended on an unsaturated link")]
+    fn known_issue_f_plus_k_plus_one_slow_peers_count_as_a_saturated_link() {
+        let mut detector = SaturationDetector::new(3, 2_400_000);
+        simulate_responses(&mut detector, 0..1, [0, 0, 0, 1_200_000]);
+        let are_extended = simulate_responses(&mut detector, 1..5, [4000; 3]);
+        assert_eq!(are_extended, [false; 3], "timeouts are extended on an unsaturated link");
+    }
+
     #[test]
     fn a_saturated_link_extends_no_timeout_of_a_silent_or_trickling_peer() {
         let step_bytes = [0, 100, 4000, 4000, 4000];
@@ -227,9 +228,9 @@ mod tests {
     fn the_short_extension_of_a_trickle_is_not_rounded_up() {
         let (mut detector, now_us) = (create_saturated_detector(), 10_000_000 + SAMPLE_INTERVAL_US);
         detector.record_bytes(now_us, (3, ValidatorIndex(3)), 100, true);
-        let progress = detector.get_peer_progress(ValidatorIndex(3));
+        let progress = detector.get_connection_progress(3);
         assert!(progress.extended_until_us > now_us && !progress.is_extended(now_us));
-        assert!(detector.get_peer_progress(ValidatorIndex(0)).is_extended(now_us));
+        assert!(detector.get_connection_progress(0).is_extended(now_us));
     }
 
     #[test]

@@ -34,8 +34,10 @@ impl SyncService {
                 let mut peers = Vec::from_iter(epoch.validator_set.iter_validators().map(|x| x.0));
                 peers.retain(|peer| *peer != self.own_index);
                 let peer = peers[(usize::from(self.own_index) + peer_position) % peers.len()];
-                let response = self.send_request(peer, PeerRequest::Certificate(interval.start));
-                let response = self.pool.dialer.downlink.abort_if_trickling(peer, response).await;
+                let (request, meter) =
+                    (PeerRequest::Certificate(interval.start), Default::default());
+                let response = self.send_metered_request(peer, request, &meter);
+                let response = self.pool.dialer.downlink.abort_if_trickling(&meter, response).await;
                 let (store, heights) = (self.store.clone(), interval.clone());
                 let add_certificate = move || match response {
                     PeerResponse::Certificate(x) => store.add_fetched_certificate(heights, &x),

@@ -83,10 +83,8 @@ impl Holders {
     ) -> bool {
         let holders = self.list_current_holders();
         let peers = holders.iter().filter(|&peer| peer != own_index);
-        let send_request = |peer| {
-            let response = self.send_request(peer, PeerRequest::Chunks(vec![bundle.address]));
-            self.get_downlink().abort_if_trickling(peer, response)
-        };
+        let send_request =
+            |peer| self.send_abortable_request(peer, PeerRequest::Chunks(vec![bundle.address]));
         let is_denial = |response: &&PeerResponse| matches!(response, PeerResponse::Chunks(chunks) if matches!(chunks[..], [None]));
         let responses = join_all(peers.map(send_request)).await;
         let code = self.get_network().get_erasure_code(bundle.data_chunk_count);

@@ -3,6 +3,8 @@
 //! One request to a holder names every bundle that still lacks pieces. A [`HedgedFetch`] chooses
 //! the holders.
 
+use std::{collections::BTreeMap, sync::Arc};
+
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use pelham_flow::{HedgedFetch, Redundancy, Verdict};
@@ -14,6 +16,7 @@ use pelham_types::{
 use crate::{
     clock::{get_time_us, wait_until},
     dialer::{LONG_REQUEST_TIMEOUT, get_request_timeout},
+    downlink::RequestMeter,
     holders::{Holders, Priority},
 };
 
@@ -73,6 +76,8 @@ pub struct Collector<'a, Query> {
     fetch: HedgedFetch,
     failure_counts: [u8; MemberSet::CAPACITY],
     responses: FuturesUnordered<BoxFuture<'static, (ValidatorIndex, Vec<usize>, PeerResponse)>>,
+    /// The meter of the newest request to each holder that has been asked.
+    meters: BTreeMap<ValidatorIndex, Arc<RequestMeter>>,
     started_at_us: u64,
     /// The last time at which denials expired, or else `started_at_us`.
     denials_since_us: u64,
@@ -98,6 +103,7 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
             fetch: HedgedFetch::new(holders.ranking.lock().rank_peers(now_us), redundancy),
             failure_counts: [0; MemberSet::CAPACITY],
             responses: FuturesUnordered::new(),
+            meters: BTreeMap::new(),
             started_at_us: now_us,
             denials_since_us: now_us,
         }
@@ -115,7 +121,8 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
                 self.piece_sets.iter_mut().for_each(|set| set.denied = MemberSet::default());
             }
             if Query::IS_VERIFIED {
-                self.fetch.extend_timeouts(now_us, |x| self.holders.get_downlink().is_extended(x));
+                let downlink = self.holders.get_downlink();
+                self.fetch.extend_timeouts(now_us, |x| downlink.is_extended(&self.meters[&x]));
             }
             self.send_requests(now_us);
             if self.is_extended() {
@@ -145,14 +152,15 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
     /// Returns whether requested chunks are arriving over a saturated link.
     fn is_extended(&self) -> bool {
         let downlink = self.holders.get_downlink();
-        Query::IS_VERIFIED && self.fetch.iter_pending_peers().any(|x| downlink.is_extended(x))
+        Query::IS_VERIFIED
+            && self.fetch.iter_pending_peers().any(|x| downlink.is_extended(&self.meters[&x]))
     }
 
     /// Returns whether the holders whose responses are arriving can complete a bundle, `overdue_us`
     /// after the deadline. They may be too few to prove that the link is saturated.
     fn is_progressing(&self, overdue_us: u64) -> bool {
         let (downlink, holders) = (self.holders.get_downlink(), self.fetch.iter_pending_peers());
-        let holder_count = holders.filter(|&holder| downlink.is_receiving(holder)).count();
+        let holder_count = holders.filter(|x| downlink.is_receiving(&self.meters[x])).count();
         Query::IS_VERIFIED
             && overdue_us < LONG_REQUEST_TIMEOUT.as_micros() as u64
             && self.piece_sets.iter().any(|x| (1..=holder_count).contains(&self.count_missing(x)))
@@ -234,7 +242,9 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
         drop(ranking);
         for holder in holders {
             let indexes = Vec::from_iter(iter_needed(holder));
-            let response = self.holders.send_request(holder, self.query.build_request(&indexes));
+            let (request, meter) = (self.query.build_request(&indexes), Arc::default());
+            let response = self.holders.send_request(holder, request, &meter);
+            self.meters.insert(holder, meter);
             self.responses.push(response.map(move |x| (holder, indexes, x)).boxed());
         }
     }

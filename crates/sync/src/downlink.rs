@@ -4,7 +4,7 @@ use std::{
     future::poll_fn,
     pin::pin,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::Poll,
@@ -18,9 +18,21 @@ use pelham_tls::stream::MessageReader;
 use pelham_types::{FaultBounds, Network, ValidatorIndex, peer_protocol::PeerResponse};
 use tokio::time::timeout;
 
-use crate::{clock::get_time_us, dialer::get_request_timeout};
+use crate::{
+    clock::get_time_us,
+    dialer::{MAX_MESSAGE_BYTES, get_request_timeout},
+};
 
 const POLL_INTERVAL: Duration = Duration::from_micros(EXTENSION_INTERVAL_US);
+
+/// Links one request to the connection that carries it. No other connection extends its timeout.
+#[derive(Default)]
+pub struct RequestMeter {
+    /// 0 until the request is written.
+    connection_id: AtomicU64,
+    /// The bytes on its connections since then, including those of earlier pipelined responses.
+    received_bytes: AtomicUsize,
+}
 
 pub struct Downlink {
     detector: Mutex<SaturationDetector>,
@@ -44,21 +56,27 @@ impl Downlink {
         self.detector.lock().get_connection_progress(id)
     }
 
-    /// Returns whether responses of `peer` are arriving over the saturated link.
-    pub fn is_extended(&self, peer: ValidatorIndex) -> bool {
-        self.detector.lock().get_peer_progress(peer).is_extended(get_time_us())
+    pub fn get_request_progress(&self, meter: &RequestMeter) -> Progress {
+        self.get_connection_progress(meter.connection_id.load(Relaxed))
     }
 
-    /// Returns whether a response of `peer` is incomplete, and has grown within the request timeout.
-    pub fn is_receiving(&self, peer: ValidatorIndex) -> bool {
-        let partial_at_us = self.detector.lock().get_peer_progress(peer).partial_at_us;
+    /// Returns whether the request's connection delivers over the saturated link, and has delivered
+    /// at most [`MAX_MESSAGE_BYTES`] since the request.
+    pub fn is_extended(&self, meter: &RequestMeter) -> bool {
+        meter.received_bytes.load(Relaxed) <= MAX_MESSAGE_BYTES
+            && self.get_request_progress(meter).is_extended(get_time_us())
+    }
+
+    /// Returns whether an incomplete response on the request's connection has grown within the request timeout.
+    pub fn is_receiving(&self, meter: &RequestMeter) -> bool {
+        let partial_at_us = self.get_request_progress(meter).partial_at_us;
         partial_at_us.is_some_and(|x| get_time_us() < x + self.request_timeout.as_micros() as u64)
     }
 
-    /// Awaits `response`, and calls `extend_timeout` periodically while `peer` [is extended](Self::is_extended).
+    /// Awaits `response`, and calls `extend_timeout` periodically while it [is extended](Self::is_extended).
     pub async fn report_extensions(
         &self,
-        peer: ValidatorIndex,
+        meter: &RequestMeter,
         response: impl Future<Output = PeerResponse>,
         extend_timeout: impl Fn(),
     ) -> PeerResponse {
@@ -66,24 +84,24 @@ impl Downlink {
         loop {
             match timeout(POLL_INTERVAL, &mut response).await {
                 Ok(response) => return response,
-                Err(_) if self.is_extended(peer) => extend_timeout(),
+                Err(_) if self.is_extended(meter) => extend_timeout(),
                 Err(_) => {}
             }
         }
     }
 
-    /// Awaits `response`, but returns `Unavailable` if `peer` trickles after the request timeout.
+    /// Awaits `response`, but returns `Unavailable` if its connection trickles after the request timeout.
     /// For callers that ask no other peer meanwhile.
     pub async fn abort_if_trickling(
         &self,
-        peer: ValidatorIndex,
+        meter: &RequestMeter,
         response: impl Future<Output = PeerResponse>,
     ) -> PeerResponse {
         let (mut response, mut delay) = (pin!(response), self.request_timeout);
         loop {
             match timeout(delay, &mut response).await {
                 Ok(response) => return response,
-                Err(_) if self.is_receiving(peer) && !self.is_extended(peer) => {
+                Err(_) if self.is_receiving(meter) && !self.is_extended(meter) => {
                     return PeerResponse::Unavailable;
                 }
                 Err(_) => delay = POLL_INTERVAL,
@@ -102,13 +120,20 @@ pub struct MeteredReader {
     gauge: Arc<AtomicUsize>,
     /// The part of `gauge` that has been reported.
     reported_bytes: usize,
+    request_meters: Vec<Weak<RequestMeter>>,
 }
 
 impl MeteredReader {
     pub fn new(downlink: Arc<Downlink>, peer: ValidatorIndex, mut reader: MessageReader) -> Self {
         let (id, gauge) = (downlink.connection_count.fetch_add(1, Relaxed) + 1, Arc::default());
         reader.set_progress_gauge(Arc::clone(&gauge));
-        Self { id, peer, reader, downlink, gauge, reported_bytes: 0 }
+        Self { id, peer, reader, downlink, gauge, reported_bytes: 0, request_meters: Vec::new() }
+    }
+
+    /// Records that this connection carries the request of `meter`, until that is dropped.
+    pub fn track_request(&mut self, meter: &Arc<RequestMeter>) {
+        meter.connection_id.store(self.id, Relaxed);
+        self.request_meters.push(Arc::downgrade(meter));
     }
 
     pub fn set_max_message_bytes(&mut self, max_message_bytes: usize) {
@@ -125,6 +150,12 @@ impl MeteredReader {
             let reported_bytes = std::mem::replace(&mut self.reported_bytes, partial_bytes);
             if result.is_ready() || partial_bytes != reported_bytes {
                 let byte_count = (message_bytes + partial_bytes).saturating_sub(reported_bytes);
+                self.request_meters.retain(|meter| {
+                    meter
+                        .upgrade()
+                        .map(|x| x.received_bytes.fetch_add(byte_count, Relaxed))
+                        .is_some()
+                });
                 let (mut detector, key) = (self.downlink.detector.lock(), (self.id, self.peer));
                 detector.record_bytes(get_time_us(), key, byte_count, partial_bytes > 0);
             }
@@ -137,5 +168,29 @@ impl MeteredReader {
 impl Drop for MeteredReader {
     fn drop(&mut self) {
         self.downlink.detector.lock().close_connection(self.id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_extension_of_a_request_ends_after_max_message_bytes() {
+        let mut detector = SaturationDetector::new(1, 2_400_000);
+        // The samples lie an hour ahead, so the extension cannot expire during the test.
+        let start_us = get_time_us() + 3_600_000_000;
+        for step in 0..40 {
+            detector.record_bytes(start_us + step * 25_000, (1, ValidatorIndex(1)), 4000, true);
+        }
+        let downlink = Downlink {
+            detector: detector.into(),
+            connection_count: 1.into(),
+            request_timeout: Duration::from_millis(2400),
+        };
+        for (byte_count, expected) in [(MAX_MESSAGE_BYTES, true), (MAX_MESSAGE_BYTES + 1, false)] {
+            let meter = RequestMeter { connection_id: 1.into(), received_bytes: byte_count.into() };
+            assert_eq!(downlink.is_extended(&meter), expected, "received_bytes = {byte_count}");
+        }
     }
 }

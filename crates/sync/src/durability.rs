@@ -121,8 +121,8 @@ impl SyncService {
         loop {
             tokio::select! {
                 _ = ticker.tick() => responses.extend(peers.next().map(|peer| {
-                    let response = self.live_holders.send_request(peer, PeerRequest::RepairStatus);
-                    self.pool.dialer.downlink.abort_if_trickling(peer, response).map(move |x| (peer, x))
+                    let response = self.live_holders.send_abortable_request(peer, PeerRequest::RepairStatus);
+                    response.map(move |x| (peer, x))
                 })),
                 Some((peer, response)) = responses.next() => {
                     self.repair_reports.lock().record_response(peer, &response);

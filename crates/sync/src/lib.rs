@@ -55,6 +55,7 @@ pub use self::{
     throttle::{Permit, Throttle},
 };
 use self::{
+    downlink::RequestMeter,
     durability::RepairReports,
     holders::{Holders, Priority},
     server::Server,
@@ -126,21 +127,31 @@ impl SyncService {
         }
     }
 
-    /// Like [`Self::send_request`], but calls `extend_timeout` periodically while the responses of
-    /// `peer` arrive over a saturated link. The caller should not repeat the request meanwhile.
+    /// Like [`Self::send_request`], but calls `extend_timeout` periodically while the request's
+    /// connection delivers over a saturated link. The caller should not repeat the request meanwhile.
     pub async fn send_extensible_request(
         &self,
         peer: ValidatorIndex,
         request: PeerRequest,
         extend_timeout: impl Fn(),
     ) -> PeerResponse {
-        let response = self.send_request(peer, request);
-        self.pool.dialer.downlink.report_extensions(peer, response, extend_timeout).await
+        let meter = Arc::default();
+        let response = self.send_metered_request(peer, request, &meter);
+        self.pool.dialer.downlink.report_extensions(&meter, response, extend_timeout).await
     }
 
     /// Sends `request` to `peer`, and returns its unverified response, or `Unavailable` after a
     /// failure or a timeout. It waits behind another request only if no spare connection is allowed.
     pub async fn send_request(&self, peer: ValidatorIndex, request: PeerRequest) -> PeerResponse {
+        self.send_metered_request(peer, request, &Arc::default()).await
+    }
+
+    async fn send_metered_request(
+        &self,
+        peer: ValidatorIndex,
+        request: PeerRequest,
+        meter: &Arc<RequestMeter>,
+    ) -> PeerResponse {
         if self.pool.dialer.epoch.lock().validator_set.get_validator(peer).is_none() {
             return PeerResponse::Unavailable;
         }
@@ -149,8 +160,8 @@ impl SyncService {
             || self.pool.has_idle_connection(peer)
             || (!self.live_holders.is_idle(peer) && self.pool.dialer.try_reserve_spare());
         match is_spare_used {
-            true => self.pool.send_request(peer, &request).await,
-            false => self.live_holders.send_request(peer, request).await,
+            true => self.pool.send_metered_request(peer, &request, meter).await,
+            false => self.live_holders.send_request(peer, request, meter).await,
         }
     }
 }

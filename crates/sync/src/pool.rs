@@ -4,15 +4,7 @@
 //! So a pooled connection has no unacknowledged data, and a request that starts after a cut-off
 //! never waits for TCP's retransmission backoff or behind another response.
 
-use std::{
-    collections::VecDeque,
-    net::IpAddr,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::VecDeque, net::IpAddr, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use pelham_tls::Identity;
@@ -26,6 +18,7 @@ use tokio::{sync::oneshot, time::sleep};
 use crate::{
     clock::{get_time_us, wait_until},
     dialer::{Dialer, LONG_REQUEST_TIMEOUT, MAX_MESSAGE_BYTES, Stream, get_request_timeout},
+    downlink::RequestMeter,
 };
 
 const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 4;
@@ -73,32 +66,40 @@ impl ConnectionPool {
         request: &PeerRequest,
         extend_timeout: impl Fn(),
     ) -> PeerResponse {
-        let response = self.send_request(peer, request);
-        self.dialer.downlink.report_extensions(peer, response, extend_timeout).await
+        let meter = Arc::default();
+        let response = self.send_metered_request(peer, request, &meter);
+        self.dialer.downlink.report_extensions(&meter, response, extend_timeout).await
     }
 
     /// Returns the unverified response of `peer`, or `Unavailable` after a failure or a timeout.
     pub async fn send_request(&self, peer: ValidatorIndex, request: &PeerRequest) -> PeerResponse {
+        self.send_metered_request(peer, request, &Arc::default()).await
+    }
+
+    pub(crate) async fn send_metered_request(
+        &self,
+        peer: ValidatorIndex,
+        request: &PeerRequest,
+        meter: &Arc<RequestMeter>,
+    ) -> PeerResponse {
         let state = &self.peers[usize::from(peer)];
         let normal_timeout = get_request_timeout(&self.dialer.network);
         let (cancellation, request_timeout) = state.lock().register_request(normal_timeout);
-        let connection_id = AtomicU64::new(0);
         let response = tokio::select! {
             biased;
-            response = self.exchange_request(peer, state, request, &connection_id) => response,
-            () = self.wait_for_timeout(request_timeout, &connection_id) => None,
+            response = self.exchange_request(peer, state, request, meter) => response,
+            () = self.wait_for_timeout(request_timeout, meter) => None,
             _ = cancellation => None,
         };
         response.unwrap_or(PeerResponse::Unavailable)
     }
 
     /// Waits for `request_timeout`, and until the connection has had no extension for a normal timeout.
-    async fn wait_for_timeout(&self, request_timeout: Duration, connection_id: &AtomicU64) {
+    async fn wait_for_timeout(&self, request_timeout: Duration, meter: &RequestMeter) {
         sleep(request_timeout).await;
         let timeout_us = get_request_timeout(&self.dialer.network).as_micros() as u64;
         loop {
-            let progress =
-                self.dialer.downlink.get_connection_progress(connection_id.load(Relaxed));
+            let progress = self.dialer.downlink.get_request_progress(meter);
             let deadline_us = progress.extended_until_us + timeout_us;
             if progress.extended_until_us == 0 || deadline_us <= get_time_us() {
                 return;
@@ -107,25 +108,25 @@ impl ConnectionPool {
         }
     }
 
-    /// Keeps `connection_id` at the id of the connection that carries `request`.
+    /// Links `meter` to the connection that carries `request`.
     async fn exchange_request(
         &self,
         peer: ValidatorIndex,
         state: &Mutex<Peer>,
         request: &PeerRequest,
-        connection_id: &AtomicU64,
+        meter: &Arc<RequestMeter>,
     ) -> Option<PeerResponse> {
         let idle_stream = state.lock().idle_streams.pop();
-        if let Some(stream) = idle_stream {
-            connection_id.store(stream.0.id, Relaxed);
+        if let Some(mut stream) = idle_stream {
+            stream.0.track_request(meter);
             match exchange_on_stream(stream, state, request).await {
                 Some(response) => return Some(response),
                 // The peer has probably restarted, which has closed the other streams too.
                 None => state.lock().idle_streams.clear(),
             }
         }
-        let stream = self.dialer.connect_peer(peer).await?;
-        connection_id.store(stream.0.id, Relaxed);
+        let mut stream = self.dialer.connect_peer(peer).await?;
+        stream.0.track_request(meter);
         exchange_on_stream(stream, state, request).await
     }
 }

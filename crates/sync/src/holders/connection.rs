@@ -3,7 +3,10 @@
 //! However many reads wait for a silent peer, it costs at most one handshake for each request
 //! timeout. The timeout also discards TCP's retransmission backoff.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Weak},
+};
 
 use parking_lot::Mutex;
 use pelham_flow::{ConnectionId, PeerRanking, TokenBucket, Verdict};
@@ -19,6 +22,7 @@ use super::{Holders, MAX_REQUESTS_PER_PEER};
 use crate::{
     clock::{get_time_us, wait_until},
     dialer::{Dialer, LONG_REQUEST_TIMEOUT, get_connect_time, get_request_timeout},
+    downlink::{MeteredReader, RequestMeter},
 };
 
 const MAX_LINK_MARGIN_US: u64 = 10_000_000;
@@ -28,6 +32,7 @@ const WRITE_DELAY_US: u64 = 2000;
 pub struct QueuedRequest {
     pub request: PeerRequest,
     pub responder: oneshot::Sender<PeerResponse>,
+    pub meter: Weak<RequestMeter>,
     pub queued_at_us: u64,
 }
 
@@ -120,7 +125,7 @@ impl Connection {
                     write_at_us = None;
                     tokio::select! {
                         biased;
-                        result = self.write_requests(&mut writer) => result?,
+                        result = self.write_requests(&mut reader, &mut writer) => result?,
                         () = wait_until(deadline_us) => return None,
                     }
                 }
@@ -175,9 +180,16 @@ impl Connection {
     }
 
     /// Sends all unwritten requests in one write.
-    async fn write_requests(&mut self, writer: &mut MessageWriter) -> Option<()> {
+    async fn write_requests(
+        &mut self,
+        reader: &mut MeteredReader,
+        writer: &mut MessageWriter,
+    ) -> Option<()> {
         while let Some(queued) = self.requests.get((self.unwritten_id - self.first_id) as usize) {
             let message = wire::encode_peer_message(self.unwritten_id, &queued.request);
+            if let Some(meter) = queued.meter.upgrade() {
+                reader.track_request(&meter);
+            }
             self.unwritten_id += 1;
             writer.queue_message(&message).await.ok()?;
         }

@@ -24,7 +24,7 @@ use self::connection::{Connection, QueuedRequest};
 use crate::{
     clock::{get_time_us, wait_until},
     dialer::Dialer,
-    downlink::Downlink,
+    downlink::{Downlink, RequestMeter},
 };
 
 /// The most requests that are queued for one peer, and the most that await its response.
@@ -140,6 +140,7 @@ impl Holders {
         &self,
         holder: ValidatorIndex,
         request: PeerRequest,
+        meter: &Arc<RequestMeter>,
     ) -> impl Future<Output = PeerResponse> + use<> {
         let (responder, response) = oneshot::channel();
         if holder == self.own_index
@@ -155,10 +156,27 @@ impl Holders {
         } else {
             let mut queues = self.queues.lock();
             let queue = queues[usize::from(holder)].get_or_insert_with(|| self.start_task(holder));
+            let meter = Arc::downgrade(meter);
             // A full queue drops `responder`.
-            _ = queue.try_send(QueuedRequest { request, responder, queued_at_us: get_time_us() });
+            _ = queue.try_send(QueuedRequest {
+                request,
+                responder,
+                meter,
+                queued_at_us: get_time_us(),
+            });
         }
         async { response.await.unwrap_or(PeerResponse::Unavailable) }
+    }
+
+    /// Like [`Self::send_request`], with [`Downlink::abort_if_trickling`].
+    pub fn send_abortable_request(
+        &self,
+        holder: ValidatorIndex,
+        request: PeerRequest,
+    ) -> impl Future<Output = PeerResponse> {
+        let meter = Arc::default();
+        let response = self.send_request(holder, request, &meter);
+        async move { self.get_downlink().abort_if_trickling(&meter, response).await }
     }
 
     pub fn close_connection(&self, peer: ValidatorIndex) {

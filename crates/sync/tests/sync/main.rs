@@ -37,6 +37,8 @@ use tokio::task::JoinSet;
 enum Behavior {
     Honest,
     Silent,
+    /// Answers only `PeerRequest::Chunks`.
+    ChunksOnly,
     /// Answers that it has nothing.
     Deleted,
     /// Inverts each chunk and slice.
@@ -188,7 +190,8 @@ fn apply_behavior(
         *bytes = bytes.iter().map(|byte| !byte).collect();
     };
     match (behavior, &mut response) {
-        (Behavior::Silent, _) => return None,
+        (Behavior::ChunksOnly, PeerResponse::Chunks(_)) => {}
+        (Behavior::Silent | Behavior::ChunksOnly, _) => return None,
         (Behavior::Deleted, _) => return Some(PeerResponse::Unavailable),
         (Behavior::Corrupt, PeerResponse::Chunks(chunks)) => {
             chunks.iter_mut().flatten().for_each(|chunk| corrupt_bytes(&mut chunk.data));

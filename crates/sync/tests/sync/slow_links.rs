@@ -125,6 +125,32 @@ async fn saturated_link_extends_the_timeouts_of_pooled_requests() {
     join_all((1..6).chain(1..6).map(check_request)).await;
 }
 
+#[tokio::test]
+async fn other_connections_of_a_peer_do_not_extend_a_request_that_it_withholds() {
+    let (chain, cluster, network) = start_remote_cluster(Link::new(BUNDLE_BYTES)).await;
+    cluster.set_behavior([1], Behavior::ChunksOnly);
+    let batch = chain.get_block(1).block.batches[0];
+    let request = PeerRequest::Chunks(vec![BundleAddress { height: 1, batch, bundle_index: 0 }]);
+    let pool = ConnectionPool::new(network, create_identity(&chain, OWN_INDEX), None);
+    let withheld_request = async {
+        let extend_timeout = || panic!("the timeout of the withheld request was extended");
+        pool.send_extensible_request(ValidatorIndex(1), &PeerRequest::RepairStatus, extend_timeout)
+            .await;
+        std::future::pending().await
+    };
+    let are_extended: [AtomicBool; 6] = Default::default();
+    let send_request = |index: usize| {
+        let (peer, is_extended) = (ValidatorIndex::from_position(index), &are_extended[index]);
+        pool.send_extensible_request(peer, &request, move || is_extended.store(true, SeqCst))
+    };
+    tokio::select! {
+        biased;
+        () = withheld_request => {}
+        _ = join_all((1..6).chain(1..6).map(send_request)) => {}
+    }
+    assert!(are_extended[1].load(SeqCst), "no connection of peer 1 was extended");
+}
+
 /// The trickling peers are f + k, and their responses take 100 s or more.
 #[tokio::test]
 async fn trickling_peers_extend_no_timeout_of_pooled_requests() {

@@ -79,7 +79,7 @@ fn check_catch_up(connections_per_peer: usize) {
         for download in &mut downloads {
             let progress = detector.get_connection_progress(get_connection_id(download));
             download.deadline_us = download.deadline_us.max(progress.extended_until_us + 2_400_000);
-            if detector.get_peer_progress(download.peer).is_extended(now_us) {
+            if progress.is_extended(now_us) {
                 fetcher.extend_timeout(now_us, download.id);
             }
         }
