@@ -118,6 +118,50 @@ fn an_unreadable_payment_under_an_unregistered_end_to_end_id_stops_its_copy() {
     );
 }
 
+/// Asserts that `messages` get AM05 after member 0 has lost its key. Returns a connector with that key.
+fn refuse_and_restore_key(cluster: &TestCluster, messages: &[&String]) -> TestConnector {
+    let key_path = cluster.get_path("cluster/members/0/client.key");
+    let mut keys: ClientKeys = load_secret(&key_path).unwrap();
+    let connector = replace_lost_key(cluster, 0);
+    for message in messages.repeat(2) {
+        assert_statuses(&connector, [(message.clone(), "RJCT AM05")]);
+    }
+    drop(connector);
+    keys.rotate(load_secret::<ClientKeys>(&key_path).unwrap().get_current().clone());
+    save_secret(&key_path, &keys).unwrap();
+    TestConnector::start(cluster, 0, "")
+}
+
+#[test]
+fn a_refused_recurring_payment_gets_no_outcome_after_a_key_is_restored() {
+    let cluster = TestCluster::start();
+    // Release 0.1.0 paid a transaction without a `UETR` or a `TxId` like this.
+    let transfer = Transfer::new(AccountId(1), EUR, 12_550).with_id(derive_transfer_id("ORDER-1"));
+    send_transfer(&cluster, transfer.with_payload(build_message(1, "")));
+    let copy = build_message(1, "UETR");
+    let recurring = build_message(2, "TxId UETR").replace("ORDER-2", "ORDER-1");
+    let connector = refuse_and_restore_key(&cluster, &[&copy, &recurring]);
+    assert_statuses(&connector, [(copy, "ACSC"), (recurring, "RJCT AM05")]);
+    assert_payment_count(&cluster, 1);
+}
+
+#[test]
+fn a_refusal_by_registered_end_to_end_id_is_final_after_a_key_is_restored() {
+    let cluster = start_registered_cluster("EndToEndId", "EndToEndId");
+    let original = build_with_transaction_id(1, "ORDER-2");
+    let original_cases = [
+        (original, "ACSC"),
+        (name_original(PACS028, "pacs.008=M-1 EndToEndId=ORDER-1 TxId=ORDER-2"), "ACSC"),
+        (name_original(PACS028, "pacs.008=M-1 TxId=ORDER-2"), "PDNG"),
+    ];
+    assert_statuses(&TestConnector::start(&cluster, 0, ""), original_cases.clone());
+    let refused = build_message(2, "TxId UETR").replace("125.50", "7");
+    let connector = refuse_and_restore_key(&cluster, &[&refused]);
+    assert_statuses(&connector, [(refused, "RJCT AM05")]);
+    assert_statuses(&connector, original_cases);
+    assert_payment_count(&cluster, 1);
+}
+
 #[test]
 fn an_unreadable_settlement_is_not_reported_as_late() {
     let cluster = start_registered_cluster("EndToEndId", "TxId");

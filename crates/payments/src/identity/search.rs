@@ -134,8 +134,9 @@ impl Identity {
         {
             return Ok(self);
         }
+        let holder_record = fetch_record(ledger, &holder).await?;
         // Unless a `TxId` or the `UETR` tells them apart, this may be a copy that has moved its `TxId`.
-        let is_other = match fetch_record(ledger, &holder).await? {
+        let is_other = match holder_record {
             Some(other) if !self.record.has_same_end_to_end_id(&other) => {
                 self.stated_ids[1].is_some()
                     || !self.record.has_same_content(&other)
@@ -145,8 +146,15 @@ impl Identity {
         };
         let is_other = is_other && !registry.is_before_upgrade(ledger, &holder).await?;
         let fallback_id = derive_fallback_id(id);
-        if !is_other && ledger.find_entry(fallback_id, 0).await?.is_none() {
-            return Ok(self);
+        if !is_other {
+            let Some(entry) = ledger.find_entry(fallback_id, 0).await? else { return Ok(self) };
+            // After a refusal, an unreadable `holder` may still belong to this transaction's original.
+            if holder_record.is_none()
+                && entry.get_entry().is_record()
+                && fetch_record(ledger, &entry).await?.is_some_and(|x| x.id == fallback_id)
+            {
+                return Ok(self);
+            }
         }
         let identity =
             Self::from_ids(self.record.with_id(fallback_id), self.stated_ids, self.end_to_end_id);
@@ -530,6 +538,37 @@ impl Identity {
         let writes = unused_ids.iter().map(|id| ledger.write_once(self.record.to_transfer(*id)));
         let holders = try_join_all(Vec::from_iter(writes)).await?;
         Ok(holders.iter().all(|entry| entry.get_entry().instruction.amount == 0))
+    }
+
+    /// Like [`Self::record_refusal`] for a transaction that the unreadable `entry` stops. The records have
+    /// the transfer id that it would get from the registered `element` if a restored key showed that it
+    /// is no copy.
+    pub async fn record_lost_key_refusal(
+        &self,
+        ledger: &Ledger<'_>,
+        element: IdElement,
+        search: &SearchResult,
+        entry: &CertifiedEntry,
+    ) -> Result<bool, Unavailable> {
+        let (mut own_id, mut ids) = (self.record.id, search.unused_ids.clone());
+        if self.end_to_end_id == Some(own_id) {
+            match element {
+                IdElement::Uetr => own_id = self.uetr.unwrap_or(own_id),
+                IdElement::TransactionId => own_id = self.transaction_id.unwrap_or(own_id),
+                IdElement::EndToEndId => {
+                    if let Some(holder) = ledger.find_entry(own_id, 0).await?
+                        && holder.get_entry().is_record()
+                        && has_unreadable_references(ledger, &holder).await?
+                    {
+                        own_id = derive_fallback_id(own_id);
+                        ids.push(own_id);
+                    }
+                }
+            }
+        }
+        let has_values = self.record.has_values(&entry.get_entry().instruction);
+        ids.retain(|id| has_values || *id == own_id);
+        Self { record: self.record.with_id(own_id), ..*self }.record_refusal(ledger, &ids).await
     }
 
     /// Marks the `TxId` as reused if it is the id of the unreadable payment `entry`. Otherwise a status

@@ -73,7 +73,7 @@ impl PreparedTransaction {
         {
             return Ok(status);
         }
-        Box::pin(self.settle_after_conflict(ledger, identity, transfer)).await
+        Box::pin(self.settle_after_conflict(ledger, identity, element, transfer)).await
     }
 
     /// Returns the member's registration, which this transaction makes if it is the first of its type
@@ -133,6 +133,7 @@ impl PreparedTransaction {
         &self,
         ledger: &Ledger<'_>,
         mut identity: Identity,
+        element: IdElement,
         transfer: Transfer,
     ) -> Result<TransactionStatus, Unavailable> {
         let type_name = self.transaction.get_type_name();
@@ -157,11 +158,7 @@ impl PreparedTransaction {
                 }
                 if self.is_unverified_original(ledger, &entry).await? {
                     identity.mark_possible_reuse(ledger, &entry).await?;
-                    // The refusal must remain if the key is restored.
-                    let has_values = identity.record.has_values(&entry.get_entry().instruction);
-                    let mut ids = search.unused_ids;
-                    ids.retain(|id| has_values || *id == searched_id);
-                    if !identity.record_refusal(ledger, &ids).await? {
+                    if !identity.record_lost_key_refusal(ledger, element, &search, &entry).await? {
                         continue;
                     }
                     return Ok(self.reject_possible_copy(searched_id, LOST_KEY_DETAIL));
