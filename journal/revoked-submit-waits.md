@@ -11,3 +11,6 @@ at the certified revocation, but a client that has only read never gets that con
 
 **Test.** `submit_ends_before_its_timeout_after_a_revocation` runs the command. It replaces the expected failure, which called the command's internal `Settler`.
 The finder's script was not kept. **Cost.** None.
+
+**Still open,** from a model tester's reading. `submit --check` creates its own `Settler`, so it still waits. The new test is also narrower than the old one:
+it does not wait until reads are refused, so it could pass through the submitter's own handling of a revocation.
