@@ -7,7 +7,7 @@ mod support;
 use std::{collections::BTreeMap, fs, path::Path, process::Command};
 
 use pelham_cluster::{ChildProcess, Signal};
-use pelham_golden::{RELEASE_0_1, RELEASE_0_2, RELEASE_0_4};
+use pelham_golden::{RELEASE_0_1, RELEASE_0_2, RELEASE_0_4, RELEASE_0_5, Release};
 use pelham_types::ValidatorIndex;
 use support::{
     TIMEOUT, TestCluster, copy_directory,
@@ -117,17 +117,27 @@ fn released_programs_refuse_directories_upgraded_from_0_2_and_0_3() {
     }
 }
 
-/// Validators of 0.4.0 can be upgraded one at a time, and rolled back.
 #[test]
 #[ignore = "needs the program of release 0.4.0 in RELEASED_PROGRAM_0_4"]
 fn release_0_4_shares_directories_and_a_quorum_with_this_release() {
-    let mut golden = GoldenCluster::from_release(RELEASE_0_4);
+    assert_shared_directories_and_quorum(RELEASE_0_4, "RELEASED_PROGRAM_0_4");
+}
+
+#[test]
+#[ignore = "needs the program of release 0.5.0 in RELEASED_PROGRAM_0_5"]
+fn release_0_5_shares_directories_and_a_quorum_with_this_release() {
+    assert_shared_directories_and_quorum(RELEASE_0_5, "RELEASED_PROGRAM_0_5");
+}
+
+/// Asserts that validators of `release` can be upgraded one at a time, and rolled back.
+fn assert_shared_directories_and_quorum(release: Release, program_variable: &str) {
+    let mut golden = GoldenCluster::from_release(release);
     let test = &mut golden.test;
     test.start_validators(0..6);
     stop_validators(test);
     // The quorum of 4 needs both programs.
     for index in [0, 3] {
-        let child = start_released_program(test, "RELEASED_PROGRAM_0_4", index);
+        let child = start_released_program(test, program_variable, index);
         test.validators[usize::from(index)] = Some(child);
     }
     test.start_validators([1, 2]);

@@ -47,6 +47,13 @@ pub const RELEASE_0_4: Release = Release {
     network_id: "3ac3f954d4b5756dd77d20ecfbe45fffb6a49bf5dbe628087979929e67dc6d19",
 };
 
+/// Commit 52fac89.
+pub const RELEASE_0_5: Release = Release {
+    version: "0.5.0",
+    archive_name: "network.tar.xz",
+    network_id: "d63ebaf6bc8b1e3bf61b0cf26871e7f35ed811468d76ed5dba6ce747c001212a",
+};
+
 impl Release {
     /// Returns the path of the golden file `name`, which must not be modified.
     pub fn get_path(self, name: &str) -> PathBuf {
