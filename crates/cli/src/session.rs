@@ -277,15 +277,22 @@ impl Session {
 
     /// Returns a settler whose submissions end on a termination signal.
     pub fn create_settler(&self) -> anyhow::Result<Settler> {
-        let mut settler = Settler::new(self.client.clone(), self.options.receipt_timeout)
-            .with_start_delay(self.start_delay);
+        let mut settler =
+            self.build_settler(self.options.receipt_timeout).with_start_delay(self.start_delay);
         if let Some(outage) = &self.outage {
             print_note(format_args!("note: nothing is sent without the configuration: {outage}"));
             settler = settler.with_aborted_submissions();
         }
         cancel_on_termination(&settler)?;
-        tokio::spawn(cancel_on_refusal(self.client.clone(), settler.clone()));
         Ok(settler)
+    }
+
+    /// Returns a settler whose submissions end after `timeout`, or once the validators refuse the key.
+    /// It handles no signal, so a command that sends anything needs [`Self::create_settler`].
+    pub fn build_settler(&self, timeout: Duration) -> Settler {
+        let settler = Settler::new(self.client.clone(), timeout);
+        tokio::spawn(cancel_on_refusal(self.client.clone(), settler.clone()));
+        settler
     }
 
     /// Fails with a usage error if the ledger has not reached `height`.

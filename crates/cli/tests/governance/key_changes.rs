@@ -10,7 +10,7 @@ use std::{
 
 use pelham_cluster::{ChildProcess, Signal};
 use pelham_crypto::signature::SigningKey;
-use pelham_types::ClientKeys;
+use pelham_types::{AccountId, ClientKeys, TransferId};
 use serde_json::json;
 
 use crate::{
@@ -134,17 +134,41 @@ fn a_replaced_key_is_found_after_every_validator_has_rotated_its_keys() {
     test.run_as(2, "balance --timeout 30").expect_error(2, KEY_REFUSED);
 }
 
-#[test]
-fn submit_ends_before_its_timeout_after_a_revocation() {
-    let test = TestCluster::start();
+/// Revokes the key of `submit message.xml ARGUMENTS` between its connection and its first look-up.
+fn assert_submit_ends_after_revocation(test: &TestCluster, arguments: &str) {
     let path = test.get_path("message.xml");
     assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
-    let command = test.build_client_command(0, "submit message.xml --timeout 3600");
+    let mut command =
+        test.build_client_command(0, &format!("submit message.xml {arguments} --timeout 3600"));
+    command.stderr(fs::File::create(test.get_path("stderr")).unwrap());
     let mut submit = ChildProcess::spawn(command).unwrap();
     // The command opens its input once it has connected.
     let mut input = fs::File::create(&path).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let client = test.cluster.create_client(AccountId(0)).unwrap();
+    let read_presence = || runtime.block_on(client.has_entry(TransferId::nil()));
+    read_presence().unwrap();
     test.apply_change("member revoke-key --member 0");
+    // A validator answers an established session for 1 s after it has executed the revocation.
+    crate::support::wait_until("the validators refuse a read", || read_presence().err());
     input.write_all(include_bytes!("../../../../examples/messages/pacs008.xml")).unwrap();
     drop(input);
-    assert_eq!(submit.wait_for_exit(TIMEOUT).and_then(|status| status.code()), Some(3));
+    let exit_code = submit.wait_for_exit(Duration::from_secs(15)).and_then(|status| status.code());
+    let stderr = fs::read_to_string(test.get_path("stderr")).unwrap();
+    assert_eq!(exit_code, Some(3), "{stderr}");
+    assert!(stderr.contains(&format!("nothing more is sent: {KEY_REFUSED}")), "{stderr}");
+}
+
+#[test]
+fn submit_ends_before_its_timeout_after_a_revocation() {
+    assert_submit_ends_after_revocation(&TestCluster::start(), "");
+}
+
+/// `--check` reads the registered element only for two or more inputs.
+#[test]
+fn submit_check_ends_before_its_timeout_after_a_revocation() {
+    let test = TestCluster::start();
+    fs::write(test.get_path("rows.csv"), "id,creditor,amount,currency\nROW-1,1,5,EUR\n").unwrap();
+    assert_submit_ends_after_revocation(&test, "rows.csv --check");
 }

@@ -77,7 +77,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         .collect::<anyhow::Result<Vec<_>>>()?;
     input::check_unique_ids(&inputs).context("nothing was sent")?;
     if arguments.check {
-        let settler = Settler::new(session.client.clone(), session.options.read_timeout);
+        let settler = session.build_settler(session.options.read_timeout);
         if !input::check_registered_ids(&settler, &inputs).await? {
             let error =
                 anyhow!("cannot read the member's registered element; run the command again");
