@@ -73,6 +73,8 @@ pub struct Submission {
     /// The member's registered elements, read at the first conflict.
     elements: OnceCell<Vec<IdElement>>,
     pub(crate) read_cost: AtomicU64,
+    /// The time of the last successful read of a [`Ledger`], or of the submission's start.
+    answered_at: parking_lot::Mutex<Instant>,
 }
 
 impl Settler {
@@ -148,6 +150,7 @@ impl Settler {
             foreign_cursors: Default::default(),
             elements: OnceCell::new(),
             read_cost: AtomicU64::new(0),
+            answered_at: Instant::now().into(),
         }
     }
 
@@ -198,6 +201,15 @@ impl Submission {
     /// 16 for any other read, such as a batch of payloads.
     pub fn get_read_cost(&self) -> u64 {
         self.read_cost.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn record_answer(&self) {
+        *self.answered_at.lock() = Instant::now();
+    }
+
+    /// Returns the time since the last successful read, or since the submission's start.
+    pub(crate) fn get_time_since_answer(&self) -> Duration {
+        self.answered_at.lock().elapsed()
     }
 
     /// Starts the timeout again, for a file that takes longer than one timeout but makes progress.

@@ -8,8 +8,9 @@
 use std::{
     collections::VecDeque,
     io, iter,
+    mem::take,
     sync::{Arc, OnceLock},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use futures_util::{StreamExt, future::try_join_all, stream};
@@ -32,7 +33,7 @@ use super::{
     },
 };
 use crate::{
-    Settler,
+    Settler, Submission,
     identity::{Migration, derive_reuse_id, replace_aliased_ids},
     ledger::{Ledger, Unavailable},
 };
@@ -92,6 +93,8 @@ impl PaymentFile {
         });
         let (mut chunks, mut problems) = (chunks.buffered(MAX_PENDING_CHUNKS), Problems::default());
         let (mut queue, mut window) = (VecDeque::new(), LookupWindow::default());
+        // The timeout of a retry runs from the failed batch's last answer.
+        let mut retry_start_delay = Duration::ZERO;
         loop {
             let (mut row_count, mut lookup_count) = (0, 0);
             while row_count < MAX_BATCH_ROW_COUNT && lookup_count < window.get_size() {
@@ -111,7 +114,9 @@ impl PaymentFile {
                 break;
             }
             let started_at = Instant::now();
-            match check_batch(settler, &queue.make_contiguous()[..row_count]).await {
+            let submission =
+                settler.clone().with_start_delay(take(&mut retry_start_delay)).begin_submission();
+            match check_batch(&submission, &queue.make_contiguous()[..row_count]).await {
                 Ok(results) => {
                     window.record_success(lookup_count, started_at.elapsed());
                     queue.drain(..row_count);
@@ -119,21 +124,23 @@ impl PaymentFile {
                 }
                 Err(Unavailable) if window.is_minimal() => return None,
                 // The link may have become slower, or the earlier rows needed few of their look-ups.
-                Err(Unavailable) => window = LookupWindow::default(),
+                Err(Unavailable) => {
+                    window = LookupWindow::default();
+                    retry_start_delay = submission.get_time_since_answer();
+                }
             }
         }
         Some(if problems.count > 0 { Err(FileError::InvalidRows(problems)) } else { Ok(()) })
     }
 }
 
-/// Returns the line and the description of each problem in the non-empty `batch`, within one timeout.
+/// Returns the line and the description of each problem in the non-empty `batch`.
 async fn check_batch(
-    settler: &Settler,
+    submission: &Submission,
     batch: &[Candidate],
 ) -> Result<Vec<(u64, String)>, Unavailable> {
-    let submission = settler.begin_submission();
     let chunks = batch.chunks(batch.len().div_ceil(MAX_PENDING_CHUNKS)).map(async |chunk| {
-        let ledger = Ledger::new(&submission);
+        let ledger = Ledger::new(submission);
         let checks = chunk.iter().map(async |(row, spellings)| {
             let problem = find_problem(&ledger, row, spellings).await?;
             Ok::<_, Unavailable>(problem.map(|message| (row.line, message)))
