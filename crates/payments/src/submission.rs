@@ -14,7 +14,11 @@ use std::{
     time::Duration,
 };
 
-use futures_util::future::{join, join_all};
+use futures_util::{
+    Stream, StreamExt,
+    future::{join, join_all},
+    stream,
+};
 use pelham_client::{
     CertifiedEntry, Client, Cursor, MarkerSet, PendingTransfer, ReadError, Transfer, TransferResult,
 };
@@ -39,6 +43,11 @@ use crate::{
 /// more often, so no submission waits for a read.
 const HEIGHT_MAX_AGE: Duration = Duration::from_millis(100);
 const HEIGHT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The most conflicts of one submission whose originals are read at a time.
+const MAX_CONCURRENT_CONFLICTS: usize = 512;
+
+/// A transfer id, its transfer unless that was not sent, and the ids of its spelling guards.
+pub(crate) type StartedTransfer = (TransferId, Option<PendingTransfer>, Vec<TransferId>);
 
 /// Begins the submissions of one process. Clones share everything.
 #[derive(Clone)]
@@ -61,7 +70,7 @@ pub struct Settler {
 /// every outstanding result is [`TransferResult::Unknown`].
 pub struct Submission {
     settler: Settler,
-    deadline: Instant,
+    deadline: parking_lot::Mutex<Instant>,
     /// Whether the input was checked against no recent configuration, so that nothing is sent or read.
     is_aborted: AtomicBool,
     /// Set before anything is sent.
@@ -143,7 +152,7 @@ impl Settler {
         let start_delay = take(&mut *self.start_delay.lock());
         Submission {
             settler: self.clone(),
-            deadline: Instant::now() + self.timeout.saturating_sub(start_delay),
+            deadline: (Instant::now() + self.timeout.saturating_sub(start_delay)).into(),
             is_aborted: self.is_aborted.into(),
             start_height: OnceCell::new(),
             markers: Default::default(),
@@ -213,8 +222,8 @@ impl Submission {
     }
 
     /// Starts the timeout again, for a file that takes longer than one timeout but makes progress.
-    pub(crate) fn restart_timeout(&mut self) {
-        self.deadline = Instant::now() + self.settler.timeout;
+    pub(crate) fn restart_timeout(&self) {
+        *self.deadline.lock() = Instant::now() + self.settler.timeout;
     }
 
     /// Returns whether the input could not be checked against a recent configuration.
@@ -234,9 +243,10 @@ impl Submission {
         }
         // Yields now and then, so that a long run of ready futures does not delay a cancellation.
         tokio::task::consume_budget().await;
+        let deadline = *self.deadline.lock();
         tokio::select! {
             biased;
-            output = timeout_at(self.deadline, future) => output.ok(),
+            output = timeout_at(deadline, future) => output.ok(),
             () = self.settler.cancellation.cancelled() => None,
         }
     }
@@ -250,6 +260,7 @@ impl Submission {
         let is_member = self.get_client().get_member() != OPERATOR;
         let start_transfers = async {
             let mut pending_transfers = Vec::with_capacity(transfers.len());
+            let mut retries = Vec::with_capacity(transfers.len());
             for transfer in transfers {
                 let values = (transfer.creditor, transfer.currency, transfer.amount);
                 let reference = transfer.get_reference().filter(|_| is_member);
@@ -258,19 +269,22 @@ impl Submission {
                 let unguarded = (!guard_ids.is_empty()).then(|| Box::new(transfer.clone()));
                 let id = transfer.id;
                 let pending = self.start_transfer(add_guards(transfer, guard_ids)).await;
-                pending_transfers.push((id, pending, spellings, unguarded));
+                pending_transfers.push((id, pending, guard_ids.to_vec()));
+                retries.push((spellings, unguarded));
             }
-            pending_transfers
+            (pending_transfers, retries)
         };
-        for (id, pending, spellings, unguarded) in self.watch_sending(start_transfers).await {
-            let result = wait_unless_blocked(self, id, pending, spellings.get_guard_ids()).await;
+        let (pending_transfers, retries) = self.watch_sending(start_transfers).await;
+        let ledger = &Ledger::new(self);
+        let mut first_results = self.stream_results(ledger, pending_transfers);
+        for (spellings, unguarded) in retries {
+            let result = first_results.next().await.expect("each transfer has a result");
             if let (None, Some(transfer)) = (&result, unguarded) {
                 blocked.push((results.len(), spellings, *transfer));
             }
             results.push(result.unwrap_or(TransferResult::Unknown));
         }
         if !blocked.is_empty() {
-            let ledger = &Ledger::new(self);
             let retries = blocked.into_iter().map(|(index, spellings, transfer)| async move {
                 (index, self.settle_unguarded(ledger, &spellings, transfer).await)
             });
@@ -279,6 +293,21 @@ impl Submission {
             }
         }
         results
+    }
+
+    /// Yields the result of each of `transfers` in order, or `None` if one of its guard ids was in use.
+    pub(crate) fn stream_results<'a>(
+        &'a self,
+        ledger: &'a Ledger<'a>,
+        transfers: Vec<StartedTransfer>,
+    ) -> impl Stream<Item = Option<TransferResult>> + Unpin + 'a {
+        let results = stream::iter(transfers).then(move |(id, pending, guard_ids)| async move {
+            wait_unless_blocked(self, id, pending, &guard_ids).await
+        });
+        let resolve_result = move |result: Option<TransferResult>| async move {
+            Some(self.resolve_conflict(ledger, result?).await)
+        };
+        results.map(resolve_result).buffered(MAX_CONCURRENT_CONFLICTS).boxed()
     }
 
     /// Sends `transfer` again after the guard id of one of its `spellings` was in use.
@@ -291,7 +320,7 @@ impl Submission {
         if !ledger.wait_for_presence(transfer.id).await? {
             spellings.write_records(ledger, transfer.id).await?;
         }
-        Ok(self.resolve_conflict(ledger.settle_transfer(transfer).await).await)
+        Ok(self.resolve_conflict(ledger, ledger.settle_transfer(transfer).await).await)
     }
 
     /// Replaces each id that is an alias of an ISO 20022 transaction with the same values. After
@@ -317,7 +346,7 @@ impl Submission {
 
     /// Returns `None` if `transfer`, which must be well formed, was not sent.
     pub(crate) async fn start_transfer(&self, transfer: Transfer) -> Option<PendingTransfer> {
-        if self.settler.cancellation.is_cancelled() || Instant::now() >= self.deadline {
+        if self.settler.cancellation.is_cancelled() || Instant::now() >= *self.deadline.lock() {
             return None;
         }
         self.run_until_deadline(self.read_start_height()).await?;
@@ -342,18 +371,25 @@ impl Submission {
 
     /// Turns a conflict with a record into one with its payment, and a conflict over a reference of
     /// several payments into one with a record.
-    pub(crate) async fn resolve_conflict(&self, result: TransferResult) -> TransferResult {
+    pub(crate) async fn resolve_conflict(
+        &self,
+        ledger: &Ledger<'_>,
+        result: TransferResult,
+    ) -> TransferResult {
         match result {
             TransferResult::Conflict(entry) => {
-                let original = Box::pin(self.find_original(entry)).await;
+                let original = Box::pin(self.find_original(ledger, entry)).await;
                 original.map_or(TransferResult::Unknown, TransferResult::Conflict)
             }
             result => result,
         }
     }
 
-    async fn find_original(&self, holder: CertifiedEntry) -> Option<CertifiedEntry> {
-        let ledger = &Ledger::new(self);
+    async fn find_original(
+        &self,
+        ledger: &Ledger<'_>,
+        holder: CertifiedEntry,
+    ) -> Option<CertifiedEntry> {
         let read_elements = || self.get_registry().list_elements(ledger, ledger.get_member(), None);
         // A file with many conflicts would otherwise wait for one read after another.
         if holder.get_entry().is_record()

@@ -1,8 +1,8 @@
 //! A large message needs few reads for each transaction. With more, it stays pending on a long link.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use pelham_client::{Client, ClientOptions};
+use pelham_client::{Client, ClientOptions, Transfer, TransferResult};
 use pelham_config::ClientConfig;
 use pelham_payments::{
     Settler,
@@ -11,10 +11,13 @@ use pelham_payments::{
 use pelham_types::AccountId;
 
 use crate::{
+    copies::EUR,
     exceptions::PACS004,
+    files::read_file,
     identity::name_original,
     list_texts,
     messages::{build_message, combine_messages},
+    respelling::submit_row,
     support::{TIMEOUT, TestCluster},
 };
 
@@ -118,4 +121,30 @@ fn known_issue_a_repeated_resolution_of_returns_that_end_in_ch21_makes_no_progre
         2 * second < first,
         "the repeated resolution searched again: read cost {second} of {first}"
     );
+}
+
+/// A look-up of an absent id takes at least 10 ms, so sequential ones exceed `TIMEOUT`.
+#[test]
+fn the_conflicts_of_a_batch_and_of_a_file_are_resolved_concurrently() {
+    const TRANSFER_COUNT: usize = 10_000;
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    let submit_rows = |amount: u32| {
+        let rows = (0..TRANSFER_COUNT).map(|index| format!("PAY-{index},1,{amount}"));
+        submit_row(&cluster, &Vec::from_iter(rows).join(",EUR\n"), "--intact-ids")
+    };
+    submit_rows(1).expect_exit(0);
+    let results = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let settler = Settler::new(cluster.cluster.create_client(AccountId(0)).unwrap(), TIMEOUT);
+        let transfers = (0..TRANSFER_COUNT).map(|index| {
+            Transfer::new(AccountId(1), EUR, 200).with_reference(&format!("PAY-{index}"))
+        });
+        settler.begin_submission().settle_transfers(transfers.collect()).await
+    });
+    let conflicts = results.iter().filter(|result| matches!(result, TransferResult::Conflict(_)));
+    assert_eq!(conflicts.count(), TRANSFER_COUNT);
+    let started_at = Instant::now();
+    submit_rows(2).expect_exit(1);
+    assert!(started_at.elapsed() < TIMEOUT, "the file took {:?}", started_at.elapsed());
+    assert_eq!(read_file(&cluster, "a.outcomes.csv").matches(",conflict,").count(), TRANSFER_COUNT);
 }

@@ -121,12 +121,13 @@ pub(super) async fn settle_blocked_row(
         if let Some(result) =
             wait_unless_blocked(submission, transfer.id, pending, &guard_ids).await
         {
-            return Ok(Ok(result));
+            return Ok(Ok(submission.resolve_conflict(ledger, result).await));
         }
     }
 }
 
 /// Returns the result of `pending`, which has the transfer `id`, or `None` if one of its `guard_ids` was in use.
+/// A conflict still needs [`Submission::resolve_conflict`].
 pub(crate) async fn wait_unless_blocked(
     submission: &Submission,
     id: TransferId,
@@ -140,7 +141,7 @@ pub(crate) async fn wait_unless_blocked(
             let is_answered = submission.discard_blocked_attempts(id, &entry).await.is_some();
             (!is_answered).then_some(TransferResult::Unknown)
         }
-        result => Some(submission.resolve_conflict(result).await),
+        result => Some(result),
     }
 }
 

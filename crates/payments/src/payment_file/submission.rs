@@ -5,25 +5,21 @@ use std::{
     io::{self, Write},
 };
 
-use futures_util::future::join_all;
-use pelham_client::{CertifiedEntry, PendingTransfer, TransferResult};
+use futures_util::{StreamExt, future::join_all};
+use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_iso20022::format_time;
-
-use pelham_types::TransferId;
 
 use super::{
     PaymentFile,
     row::CheckedRow,
-    spelling_guard::{
-        add_guards, describe_other_spelling, list_guard_ids, settle_blocked_row,
-        wait_unless_blocked,
-    },
+    spelling_guard::{add_guards, describe_other_spelling, list_guard_ids, settle_blocked_row},
 };
 use crate::{
     OutcomeCounts, Submission,
     ledger::Ledger,
     settlement::{explain_result, get_result_name, get_status},
     spreadsheet::escape_formula,
+    submission::StartedTransfer,
 };
 
 /// The most rows that await their outcomes: one second of the ledger's rated throughput.
@@ -44,8 +40,6 @@ const HEADER: [&str; 11] = [
     "detail",
 ];
 
-/// A row's transfer id, its transfer unless that was not sent, and the ids of its guards.
-type PendingRow = (TransferId, Option<PendingTransfer>, Vec<TransferId>);
 /// A row's result, or the entry of the other spelling for which the ledger refused it.
 type RowResult = Result<TransferResult, CertifiedEntry>;
 
@@ -63,7 +57,7 @@ impl PaymentFile {
     /// the whole timeout again. Those rows are unknown too: an earlier run may have sent them.
     pub async fn settle_rows(
         &self,
-        mut submission: Submission,
+        submission: Submission,
         outcomes: impl Write,
         on_progress: impl FnMut(),
     ) -> io::Result<OutcomeCounts> {
@@ -79,14 +73,16 @@ impl PaymentFile {
                 if chunk.is_empty() {
                     break;
                 }
-                is_sending = start_rows(&mut submission, chunk, &mut window).await;
+                is_sending = start_rows(&submission, chunk, &mut window).await;
             }
             if window.is_empty() {
                 break;
             }
             let (chunk, mut results) = (read_chunk(&mut rows)?, Vec::new());
-            for (id, pending, guard_ids) in window.drain(..chunk.len()) {
-                let result = wait_unless_blocked(&submission, id, pending, &guard_ids).await;
+            let ledger = Ledger::new(&submission);
+            let mut first_results =
+                submission.stream_results(&ledger, window.drain(..chunk.len()).collect());
+            while let Some(result) = first_results.next().await {
                 is_sending &= !matches!(result, Some(TransferResult::Unknown));
                 if is_sending {
                     submission.restart_timeout();
@@ -142,9 +138,9 @@ fn read_chunk(
 
 /// Submits `rows` until one cannot be sent, and adds all to `window`. Returns whether all were sent.
 async fn start_rows(
-    submission: &mut Submission,
+    submission: &Submission,
     rows: Vec<CheckedRow>,
-    window: &mut VecDeque<PendingRow>,
+    window: &mut VecDeque<StartedTransfer>,
 ) -> bool {
     let mut transfers = Vec::from_iter(rows.iter().map(CheckedRow::to_transfer));
     let mut is_sending = submission.resolve_ids(&mut transfers).await.is_some();
