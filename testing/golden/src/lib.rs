@@ -57,7 +57,7 @@ pub const RELEASE_0_5: Release = Release {
 impl Release {
     /// Returns the path of the golden file `name`, which must not be modified.
     pub fn get_path(self, name: &str) -> PathBuf {
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("files").join(self.version).join(name)
+        get_file_path(self.version, name)
     }
 
     /// Extracts the archived network into a new temporary directory.
@@ -76,10 +76,7 @@ impl Release {
     /// # Panics
     /// If `tar` fails or `directory` is not writable.
     pub fn extract_network_into(self, directory: &Path) {
-        let mut command = Command::new("tar");
-        command.args(["--no-same-owner", "-xmf"]).arg(self.get_path(self.archive_name));
-        let status = command.arg("-C").arg(directory).status().expect("cannot run tar");
-        assert!(status.success(), "tar failed with {status}");
+        extract_archive(&self.get_path(self.archive_name), directory);
         for index in 0..6 {
             let path = directory.join(format!("members/{index}/validator.toml"));
             let text = fs::read_to_string(&path).expect("cannot read validator.toml");
@@ -87,4 +84,23 @@ impl Release {
             fs::write(path, text).expect("cannot write validator.toml");
         }
     }
+}
+
+/// Extracts the unfinished network restart of the release `version` into the existing `directory`.
+///
+/// # Panics
+/// If `tar` fails.
+pub fn extract_restart_into(version: &str, directory: &Path) {
+    extract_archive(&get_file_path(version, "restart.tar.xz"), directory);
+}
+
+fn get_file_path(version: &str, name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("files").join(version).join(name)
+}
+
+fn extract_archive(archive_path: &Path, directory: &Path) {
+    let mut command = Command::new("tar");
+    command.args(["--no-same-owner", "-xmf"]).arg(archive_path);
+    let status = command.arg("-C").arg(directory).status().expect("cannot run tar");
+    assert!(status.success(), "tar failed with {status}");
 }

@@ -130,8 +130,9 @@ impl fmt::Display for PlanView {
             writeln!(
                 formatter,
                 "warning: the history from height {first_height} is unconfirmed, because \
-                 {validators:?} could not probe their whole archive; validators that have not \
-                 passed a height stall while it is unavailable, as docs/operations.md describes"
+                 {validators:?} could not probe their whole archive, or reported with release \
+                 0.4.0; validators that have not passed a height stall while it is unavailable, as \
+                 docs/operations.md describes"
             )?;
         }
         write!(

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
 
+mod network_restart;
 mod release_0_1;
 mod release_0_2;
 mod release_0_3;

@@ -1,6 +1,6 @@
 //! A copy of the network that an earlier release wrote.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use pelham_cluster::Cluster;
 use pelham_config::{ValidatorConfig, load_genesis, save_genesis};
@@ -39,11 +39,16 @@ impl GoldenCluster {
     }
 
     pub fn from_release(release: Release) -> Self {
+        Self::from_extractor(|directory| release.extract_network_into(directory))
+    }
+
+    /// Uses the network that `extract_network` writes into an empty directory.
+    pub fn from_extractor(extract_network: impl FnOnce(&Path)) -> Self {
         let mut test = TestCluster::create();
         let (directory, template) = (test.get_path("cluster"), test.get_path("template"));
         fs::rename(&directory, &template).unwrap();
         fs::create_dir(&directory).unwrap();
-        release.extract_network_into(&directory);
+        extract_network(&directory);
 
         let mut genesis = load_genesis(&directory.join("genesis.json")).unwrap();
         let free_addresses = &test.cluster.get_network().genesis.members;

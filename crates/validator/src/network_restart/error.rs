@@ -17,8 +17,9 @@ pub enum NetworkRestartError {
     #[error("the report of validator {0} is invalid; copy it again, or pass --absent {0}")]
     InvalidReport(ValidatorIndex),
     #[error(
-        "the report of validator {0} has the earlier format version {1}; all operators must use one \
-         release, and after an upgrade start again with a new --incident and an empty directory"
+        "the report of validator {0} has the format version {1} of releases 0.2.0 and 0.3.0; unless \
+         every validator has applied that incident's plan, all operators must upgrade, and start \
+         again with a new --incident and an empty directory"
     )]
     EarlierReportVersion(ValidatorIndex, u32),
     #[error("the report of validator {0} is for the incident {1:?}; each needs its own directory")]

@@ -45,8 +45,11 @@ use crate::{
     startup::{OpenDirectory, open_directory},
 };
 
-/// The version of reports and approvals. Release 0.4.0 wrote version 2, without `lost_heights`.
+/// The version of new reports. An approval has the version of its validator's report.
 const FORMAT_VERSION: u32 = 3;
+/// The version of release 0.4.0, whose reports have no `lost_heights`. Version 1 is refused, because
+/// its reports state neither their epoch nor their `missing_heights`.
+const MIN_FORMAT_VERSION: u32 = 2;
 
 /// The operator's choices, and what the key file shows.
 #[derive(Clone, Debug, Default)]
@@ -100,12 +103,17 @@ struct Approval {
     share: SignatureShare,
 }
 
-fn encode_file(content: &impl BorshSerialize) -> Vec<u8> {
-    wire::to_bytes(&(FORMAT_VERSION, content))
+fn encode_file(version: u32, content: &impl BorshSerialize) -> Vec<u8> {
+    wire::to_bytes(&(version, content))
+}
+
+fn decode_version(bytes: &[u8]) -> Option<u32> {
+    bytes.first_chunk().copied().map(u32::from_le_bytes)
 }
 
 fn strip_version(bytes: &[u8]) -> Option<&[u8]> {
-    bytes.strip_prefix(&FORMAT_VERSION.to_le_bytes())
+    let is_supported = (MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&decode_version(bytes)?);
+    is_supported.then(|| &bytes[size_of::<u32>()..])
 }
 
 fn decode_file<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
@@ -151,7 +159,10 @@ pub fn advance_network_restart(
         return Ok(RestartStep::AwaitingReports(missing));
     }
     let plan = RestartPlan::from_reports(setup, &reports, &files.receipts, options)?;
-    files.approvals.insert(setup.own_index, participant.approve_plan(&plan)?);
+    // Each release that can read this validator's report can then read its approval too.
+    let version = decode_version(&files.reports[&setup.own_index]).unwrap_or(FORMAT_VERSION);
+    let approval = participant.approve_plan(&plan)?;
+    files.approvals.insert(setup.own_index, encode_file(version, &approval));
     save_files(files).map_err(NetworkRestartError::FilesNotSaved)?;
     match participant.combine_approvals(plan.get_tip(), files) {
         Ok(notarization) => participant.apply_plan(&plan, notarization, &reports)?,
@@ -199,9 +210,7 @@ impl Participant<'_> {
         files: &RestartFiles,
     ) -> Result<bool, NetworkRestartError> {
         let Some(bytes) = files.reports.get(&index) else { return Ok(false) };
-        if let Some(version @ 1..FORMAT_VERSION) =
-            bytes.first_chunk().copied().map(u32::from_le_bytes)
-        {
+        if let Some(version @ 1..MIN_FORMAT_VERSION) = decode_version(bytes) {
             return Err(NetworkRestartError::EarlierReportVersion(index, version));
         }
         let Scope { incident, epoch_number } =
@@ -289,7 +298,7 @@ impl Participant<'_> {
     }
 
     /// Closes the plan's rounds to this validator, and returns its approval.
-    fn approve_plan(&mut self, plan: &RestartPlan) -> Result<Vec<u8>, NetworkRestartError> {
+    fn approve_plan(&mut self, plan: &RestartPlan) -> Result<Approval, NetworkRestartError> {
         if self.executed.round > plan.base.round {
             let (executed, base) = (self.executed.round, plan.base.round);
             return Err(NetworkRestartError::ExecutedAboveBase { executed, base });
@@ -302,7 +311,7 @@ impl Participant<'_> {
         state.first_signing_round = tip.round + 1;
         self.sync_summary()?;
         let share = self.setup.cryptography.sign_share(&self.get_vote_message(tip));
-        Ok(encode_file(&Approval { scope: self.scope.clone(), tip, share }))
+        Ok(Approval { scope: self.scope.clone(), tip, share })
     }
 
     fn get_vote_message(&self, tip: BlockId) -> Digest {

@@ -30,7 +30,7 @@ pub struct RestartPlan {
     pub base: BlockId,
     /// The validators whose logs are confirmed to be current, and not refuted.
     pub intact_logs: MemberSet,
-    /// The validators that could not probe their whole archive.
+    /// The validators that have not probed their whole archive.
     pub unconfirmed_archives: MemberSet,
     /// The first required height that only those validators hold.
     pub first_unconfirmed_height: Option<Height>,

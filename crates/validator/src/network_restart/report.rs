@@ -17,7 +17,9 @@ use pelham_types::{
     Statement, ValidatorIndex,
 };
 
-use super::{decode_file, encode_file, strip_version};
+use super::{
+    FORMAT_VERSION, MIN_FORMAT_VERSION, decode_file, decode_version, encode_file, strip_version,
+};
 use crate::ValidatorSetup;
 
 /// What a log holds from its checkpoint on.
@@ -53,8 +55,9 @@ impl Scope {
     }
 }
 
+/// `Report<()>` has the encoding of version 2.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Report {
+pub(super) struct Report<Losses = LostHeights> {
     pub scope: Scope,
     pub log_id: Digest,
     /// Whether the mirror or the operator confirms that the log holds all that its validator signed.
@@ -69,10 +72,44 @@ pub(super) struct Report {
     pub executed: BlockId,
     /// The heights up to the validator's snapshot that it has not backfilled.
     pub missing_heights: Range<Height>,
-    pub lost_heights: LostHeights,
+    pub lost_heights: Losses,
     pub tail: LogTail,
     /// The highest receipt that the member presents.
     pub receipt: Option<CertifiedHeader>,
+}
+
+impl<Losses: BorshSerialize + BorshDeserialize> Report<Losses> {
+    fn compute_message(&self, network: &Network) -> Digest {
+        hash_value("pelham/restart-report", &(network.id, self))
+    }
+
+    /// Returns the report in `bytes` if `key` verifies its signature.
+    fn decode_signed(network: &Network, key: &VerifyingKey, bytes: &[u8]) -> Option<Self> {
+        let (report, signature): (Self, Signature) = decode_file(bytes)?;
+        key.verify(&report.compute_message(network), &signature).then_some(report)
+    }
+}
+
+/// The signer of a version 2 report has not probed its archive, so its history is unconfirmed.
+impl From<Report<()>> for Report {
+    fn from(report: Report<()>) -> Self {
+        Self {
+            scope: report.scope,
+            log_id: report.log_id,
+            is_log_intact: report.is_log_intact,
+            sequence: report.sequence,
+            closed_round: report.closed_round,
+            statements: report.statements,
+            executed: report.executed,
+            missing_heights: report.missing_heights,
+            lost_heights: LostHeights {
+                is_archive_unconfirmed: report.executed.round > 0,
+                ..LostHeights::default()
+            },
+            tail: report.tail,
+            receipt: report.receipt,
+        }
+    }
 }
 
 impl Report {
@@ -85,12 +122,11 @@ impl Report {
             .filter(|gap| !gap.is_empty())
     }
 
-    fn compute_message(&self, network: &Network) -> Digest {
-        hash_value("pelham/restart-report", &(network.id, self))
-    }
-
     pub fn sign(&self, setup: &ValidatorSetup) -> Vec<u8> {
-        encode_file(&(self, setup.identity.sign(&self.compute_message(&setup.network))))
+        encode_file(
+            FORMAT_VERSION,
+            &(self, setup.identity.sign(&self.compute_message(&setup.network))),
+        )
     }
 
     /// Returns the report in `bytes` if `signer` signed it and all of its certificates are valid.
@@ -100,14 +136,16 @@ impl Report {
         bytes: &[u8],
     ) -> Option<Self> {
         let ValidatorSetup { network, cryptography, .. } = setup;
-        let (report, signature): (Self, Signature) = decode_file(bytes)?;
         let member = network.epoch.validator_set.get_validator(signer)?;
         let key = VerifyingKey::new(&member.validator_key).ok()?;
+        let report = match decode_version(bytes)? {
+            MIN_FORMAT_VERSION => Report::<()>::decode_signed(network, &key, bytes)?.into(),
+            _ => Self::decode_signed(network, &key, bytes)?,
+        };
         let is_valid_receipt = |CertifiedHeader { header, certificate }| {
             cryptography.verify_certificate(&header.compute_digest(&network.id), &certificate)
         };
-        let is_valid = key.verify(&report.compute_message(network), &signature)
-            && report.lost_heights.ranges.len() <= LostHeights::MAX_RANGE_COUNT
+        let is_valid = report.lost_heights.ranges.len() <= LostHeights::MAX_RANGE_COUNT
             && report.receipt.is_none_or(is_valid_receipt)
             && report.tail.blocks.iter().all(|block| block.is_consistent());
         is_valid.then_some(report)
