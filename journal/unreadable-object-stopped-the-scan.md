@@ -15,5 +15,4 @@ so the first reads of one wait for their own timeout.
 **The first fix caused two bugs,** which a model tester found. The limiter had also hidden how weak the control read was. On a path that drops large
 packets, its one byte arrived, so a stalled download was no outage and `disk_loss_margin` stayed full. With 80% of downloads refused, one of several control objects
 was usually readable, so an intact segment was marked lost. Now a timeout is always an outage, and a segment is marked only after 11 failures in a row, between which
-one control object always succeeds. `scan_takes_stalled_and_flaky_downloads_for_an_outage` shows both. One object whose download always hangs therefore still stops the scan, and is reported as an outage.
-`known_issue_object_whose_download_always_times_out_stops_the_scan` shows that.
+one control object always succeeds. `scan_takes_stalled_and_flaky_downloads_for_an_outage` shows both. One object whose download always hangs therefore [stopped the scan](stalled-object.md) until 0.6.0.

@@ -1,6 +1,11 @@
 //! A read-only handle of an archived segment.
 
-use std::{collections::BTreeMap, fmt, io, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt, io,
+    ops::Range,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -8,7 +13,7 @@ use pelham_storage::{ArchiveFailure, BoundedCache, File};
 
 use crate::{
     ArchiveBackend, ArchiveOwner,
-    backend::ArchiveResult,
+    backend::{ArchiveResult, create_damage_error},
     catalog::Catalog,
     object::{
         BLOCK_BYTES, Block, ENCODED_BLOCK_BYTES, PART_BLOCK_COUNT, PROBE_NAME, SegmentObjects,
@@ -19,6 +24,9 @@ use crate::{
 const CACHE_BYTES: usize = 64 << 20;
 const MAX_FAILED_READS: usize = 256;
 
+/// A file name, and the index of a block in that file.
+pub type BlockAddress = (String, u64);
+
 /// The state that all handles of one data directory share.
 pub struct BlockReader {
     backend: Option<Arc<dyn ArchiveBackend>>,
@@ -28,6 +36,8 @@ pub struct BlockReader {
     cache: Mutex<BoundedCache<(u64, u64), Block>>,
     /// The reads that found damage, by file name and part. A missing object is not requested again.
     failed_reads: Mutex<BTreeMap<(String, u64), Option<ArchiveFailure>>>,
+    /// The first blocks of the reads that have failed without finding damage.
+    unavailable_blocks: Mutex<BTreeSet<BlockAddress>>,
     read_ahead: Mutex<ReadAhead>,
     /// By series id, the number of blocks in the segment that was read last.
     segment_blocks: Mutex<BTreeMap<u64, u64>>,
@@ -46,8 +56,17 @@ impl BlockReader {
         catalog: Arc<RwLock<Arc<Catalog>>>,
     ) -> Self {
         let cache = Mutex::new(BoundedCache::new(CACHE_BYTES));
-        let (failed_reads, read_ahead, segment_blocks) = Default::default();
-        Self { backend, owner, catalog, cache, failed_reads, read_ahead, segment_blocks }
+        let (failed_reads, unavailable_blocks, read_ahead, segment_blocks) = Default::default();
+        Self {
+            backend,
+            owner,
+            catalog,
+            cache,
+            failed_reads,
+            unavailable_blocks,
+            read_ahead,
+            segment_blocks,
+        }
     }
 
     /// Returns a reader of the same archive that shares neither cached blocks nor failed reads.
@@ -134,6 +153,19 @@ impl BlockReader {
         names
     }
 
+    /// Returns the first blocks of the reads that have failed without finding damage since the last call.
+    pub fn take_unavailable_blocks(&self) -> BTreeSet<BlockAddress> {
+        std::mem::take(&mut self.unavailable_blocks.lock())
+    }
+
+    /// Until the next [`Self::take_failed_files`], treats the objects of `blocks` like absent ones.
+    pub fn skip_objects(&self, blocks: BTreeSet<BlockAddress>) {
+        for (name, index) in blocks {
+            let failure = create_damage_error(&name, "its download fails repeatedly");
+            self.failed_reads.lock().insert((name, index / PART_BLOCK_COUNT), Some(failure));
+        }
+    }
+
     /// Requests the blocks `indices`, which must be in one part.
     fn fetch_blocks(
         &self,
@@ -151,12 +183,18 @@ impl BlockReader {
         let bytes = self.confirm_damage(|| self.fetch_extents(objects, &extents));
         let is_damage = |x: &ArchiveFailure| matches!(x, ArchiveFailure::Damaged { .. });
         let absence = bytes.clone().err().filter(is_damage);
-        bytes.and_then(|bytes| objects.decode_blocks(indices, &bytes)).inspect_err(|failure| {
-            let mut failed_reads = self.failed_reads.lock();
-            if is_damage(failure) && failed_reads.len() < MAX_FAILED_READS {
-                failed_reads.insert(object, absence);
-            }
-        })
+        bytes.and_then(|bytes| objects.decode_blocks(indices.clone(), &bytes)).inspect_err(
+            |failure| {
+                let mut failed_reads = self.failed_reads.lock();
+                if is_damage(failure) && failed_reads.len() < MAX_FAILED_READS {
+                    failed_reads.insert(object, absence);
+                }
+                let mut unavailable_blocks = self.unavailable_blocks.lock();
+                if !is_damage(failure) && unavailable_blocks.len() < MAX_FAILED_READS {
+                    unavailable_blocks.insert((objects.file_name.clone(), indices.start));
+                }
+            },
+        )
     }
 
     /// Caches the valid blocks of `extents`, and returns the bytes of the first.

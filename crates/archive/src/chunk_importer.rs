@@ -15,13 +15,13 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_execution::{Store, StoreError};
-use pelham_storage::{File, LogReader, Series, StorageError, state_file};
+use pelham_storage::{ArchiveFailure, File, LogReader, Series, StorageError, state_file};
 use pelham_types::Height;
 use rangemap::RangeSet;
 
 use crate::{
     ArchivedFileSystem,
-    archived_file::{ArchivedFile, BlockReader},
+    archived_file::{ArchivedFile, BlockAddress, BlockReader},
     concurrency::map_concurrently,
     generations::LogGeneration,
     object::{GROUP_SEGMENT_COUNT, SegmentObjects},
@@ -34,6 +34,8 @@ const FORMAT_VERSION: u32 = 2;
 const CONCURRENT_SEGMENT_COUNT: usize = 4;
 /// The interval between two reads of an incompletely imported segment doubles up to this limit.
 const MAX_RETRY_INTERVAL_PASSES: u64 = 512;
+/// A pass skips an object once this many attempts in a row have timed out at the same block.
+const MAX_TIMEOUT_COUNT: u32 = 3;
 
 /// The segments that are completely imported for the heights up to `last_height`.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -61,8 +63,45 @@ impl GenerationProgress {
 #[derive(Clone)]
 enum ImportStep {
     ListGroups,
-    ListSegments { group: u32 },
-    ImportSegments { indexes: Range<u32> },
+    ListSegments {
+        group: u32,
+    },
+    ImportSegments {
+        indexes: Range<u32>,
+    },
+    /// The last `timeout_count` attempts to import the segment `index` alone have timed out at `blocks`.
+    RetrySegment {
+        index: u32,
+        blocks: BTreeSet<BlockAddress>,
+        timeout_count: u32,
+    },
+}
+
+impl ImportStep {
+    /// Returns the steps that replace this one after a timeout at `failed_blocks`. Each has one
+    /// segment, because the backend refuses concurrent reads after a timeout.
+    fn plan_retries(self, failed_blocks: BTreeSet<BlockAddress>) -> Vec<Self> {
+        match self {
+            Self::ImportSegments { indexes } => indexes
+                .map(|index| Self::RetrySegment {
+                    index,
+                    blocks: BTreeSet::new(),
+                    timeout_count: 0,
+                })
+                .collect(),
+            // This attempt has skipped the objects of `blocks`, so another one has timed out.
+            Self::RetrySegment { index, blocks, timeout_count: MAX_TIMEOUT_COUNT } => {
+                let blocks = &blocks | &failed_blocks;
+                vec![Self::RetrySegment { index, blocks, timeout_count: MAX_TIMEOUT_COUNT }]
+            }
+            // On a slow link, the cached blocks let each attempt reach a later one.
+            Self::RetrySegment { index, blocks, timeout_count } => {
+                let timeout_count = if blocks == failed_blocks { timeout_count + 1 } else { 1 };
+                vec![Self::RetrySegment { index, blocks: failed_blocks, timeout_count }]
+            }
+            Self::ListGroups | Self::ListSegments { .. } => vec![self],
+        }
+    }
 }
 
 /// Imports a few segments at a time, and continues there after a restart or an error.
@@ -74,6 +113,8 @@ pub struct ChunkImporter {
     last_height: Height,
     progress: BTreeMap<LogGeneration, GenerationProgress>,
     pass_number: u64,
+    /// Whether the latest pass has omitted a `generations/N` object after a timeout.
+    has_unread_generation: bool,
     /// The stack of the current pass's remaining steps. `None` between passes.
     steps: Option<Vec<(LogGeneration, ImportStep)>>,
 }
@@ -94,7 +135,16 @@ impl ChunkImporter {
             progress.entry(log).or_default().imported_indexes.extend(indexes);
         }
         let reader = Arc::new(file_system.reader.create_isolated_reader());
-        Self { file_system, store, reader, last_height, progress, pass_number: 0, steps: None }
+        Self {
+            file_system,
+            store,
+            reader,
+            last_height,
+            progress,
+            pass_number: 0,
+            has_unread_generation: false,
+            steps: None,
+        }
     }
 
     /// Returns false at the end of a pass, or if no chunk of those heights is missing. The next call
@@ -102,16 +152,25 @@ impl ChunkImporter {
     pub fn import_next_segments(&mut self) -> Result<bool, StoreError> {
         let repair = self.store.get_chunk_repair();
         if repair.count_unrepaired_batches(self.last_height + 1, &Default::default())? == 0 {
+            self.has_unread_generation = false;
             self.progress.values_mut().for_each(|progress| progress.first_failed_passes.clear());
         } else {
             let mut steps = self.steps.take().map_or_else(|| self.start_pass(), Ok)?;
-            if let Some((log, step)) = steps.last().cloned() {
-                let result = self.run_step(&log, step).map(|next_steps| {
-                    steps.pop();
-                    steps.extend(next_steps.into_iter().rev().map(|step| (log.clone(), step)));
-                });
+            if let Some((log, step)) = steps.pop() {
+                let result = self.run_step(&log, step.clone());
+                let blocks = self.reader.take_unavailable_blocks();
+                let next_steps = match &result {
+                    Ok(next_steps) => next_steps.clone(),
+                    Err(StoreError::Storage(StorageError::Archive(ArchiveFailure::TimedOut(
+                        _,
+                    )))) if !blocks.is_empty() && self.reader.check_archive().is_ok() => {
+                        step.plan_retries(blocks)
+                    }
+                    Err(_) => vec![step],
+                };
+                steps.extend(next_steps.into_iter().rev().map(|step| (log.clone(), step)));
                 self.steps = Some(steps);
-                return result.map(|()| true);
+                return result.map(|_| true);
             }
         }
         // This frees the cached blocks.
@@ -119,13 +178,19 @@ impl ChunkImporter {
         Ok(false)
     }
 
-    /// Returns whether a segment is incompletely imported, so that a later pass reads it again.
+    /// Returns whether an object is incompletely read, so that a later pass reads it again.
     pub fn has_pending_retries(&self) -> bool {
-        self.progress.values().any(|progress| !progress.first_failed_passes.is_empty())
+        self.has_unread_generation
+            || self.progress.values().any(|progress| !progress.first_failed_passes.is_empty())
     }
 
     fn start_pass(&mut self) -> Result<Vec<(LogGeneration, ImportStep)>, StorageError> {
-        let (logs, known_count) = (self.file_system.list_generations()?, self.progress.len());
+        self.has_unread_generation = false;
+        let logs = self.file_system.list_generations(|_| {
+            self.has_unread_generation = true;
+            self.reader.check_archive()
+        })?;
+        let known_count = self.progress.len();
         logs.iter().for_each(|log| _ = self.progress.entry(log.clone()).or_default());
         if self.progress.len() > known_count {
             self.save_progress()?;
@@ -144,7 +209,14 @@ impl ChunkImporter {
             ImportStep::ListGroups => Ok(self.list_groups(log)?),
             ImportStep::ListSegments { group } => Ok(self.list_segments(log, group)?),
             ImportStep::ImportSegments { indexes } => {
-                self.import_segments(log, indexes).map(|()| Vec::new())
+                self.import_segments(log, indexes.clone())?;
+                Ok(self.plan_partial_imports(log, indexes))
+            }
+            ImportStep::RetrySegment { index, blocks, timeout_count } => {
+                if timeout_count == MAX_TIMEOUT_COUNT {
+                    self.reader.skip_objects(blocks);
+                }
+                self.import_segments(log, index..index + 1).map(|()| Vec::new())
             }
         }
     }
@@ -206,6 +278,22 @@ impl ChunkImporter {
             }
         }
         Ok(self.save_progress()?)
+    }
+
+    /// Returns a step for each of `indexes` that has failed while its previous segment was unreadable.
+    /// That step omits only the records that refer to the previous segment.
+    fn plan_partial_imports(&self, log: &LogGeneration, indexes: Range<u32>) -> Vec<ImportStep> {
+        let series = Series::from_log_name(&log.log_name);
+        let unavailable_blocks = self.reader.take_unavailable_blocks();
+        let create_step = |index: u32| {
+            let previous_name = series.get_file_name(index.checked_sub(1)?);
+            let mut blocks = unavailable_blocks.clone();
+            blocks.retain(|(name, _)| *name == previous_name);
+            (!blocks.is_empty() && !self.progress[log].imported_indexes.contains(&index)).then_some(
+                ImportStep::RetrySegment { index, blocks, timeout_count: MAX_TIMEOUT_COUNT },
+            )
+        };
+        indexes.filter_map(create_step).collect()
     }
 
     fn save_progress(&self) -> Result<(), StorageError> {

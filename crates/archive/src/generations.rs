@@ -49,11 +49,20 @@ impl ArchivedFileSystem {
     }
 
     /// Returns the distinct contents of the readable objects, by ascending number.
-    pub(crate) fn list_generations(&self) -> ArchiveResult<Vec<LogGeneration>> {
+    /// `handle_timeout` either returns an error, or lets the list omit the object that has timed out.
+    pub(crate) fn list_generations(
+        &self,
+        mut handle_timeout: impl FnMut(ArchiveFailure) -> ArchiveResult<()>,
+    ) -> ArchiveResult<Vec<LogGeneration>> {
         let names = self.reader.get_backend()?.list_names(&self.owner.get_key("generations"))?;
         let mut generations = Vec::new();
         for number in BTreeSet::from_iter(names.iter().filter_map(|name| name.parse().ok())) {
-            let generation = self.read_generation(number)?;
+            let generation = match self.read_generation(number) {
+                Err(failure @ ArchiveFailure::TimedOut(_)) => {
+                    handle_timeout(failure).map(|()| None)
+                }
+                result => result,
+            }?;
             generations.extend(generation.filter(|generation| !generations.contains(generation)));
         }
         Ok(generations)
@@ -64,7 +73,7 @@ impl ArchivedFileSystem {
     pub(crate) fn append_missing_generations(&self) -> Result<(), StorageError> {
         let mut entries = self.get_catalog().entries.clone();
         entries.retain(|entry| CHUNK_LOG_NAMES.contains(&&*entry.series.name));
-        let listed = if entries.is_empty() { Vec::new() } else { self.list_generations()? };
+        let listed = if entries.is_empty() { Vec::new() } else { self.list_generations(Err)? };
         for entry in entries {
             let log_format = Log::export_format(&*self.local, &entry.series.name)?;
             for (first_segment_index, generation) in entry.generations {

@@ -29,6 +29,7 @@ pub const BLOCK_BYTES: u64 = 32 << 10;
 pub const ENCODED_BLOCK_BYTES: u64 = BLOCK_BYTES + 16;
 pub const PART_BLOCK_COUNT: u64 = 256;
 pub const PART_BYTES: u64 = PART_BLOCK_COUNT * BLOCK_BYTES;
+pub const MAX_OBJECT_BYTES: u64 = HEADER_BYTES + PART_BLOCK_COUNT * ENCODED_BLOCK_BYTES;
 /// The number of consecutive segments in one *group*, whose objects share a directory.
 pub const GROUP_SEGMENT_COUNT: u32 = 1000;
 

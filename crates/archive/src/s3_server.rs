@@ -40,6 +40,8 @@ pub enum ServerFault {
     OfflineObject(&'static str),
     /// Never answers the download of a segment's object, like a path that drops large packets.
     StalledDownload,
+    /// Never answers the download of an object whose key has this suffix.
+    StalledObject(&'static str),
     /// Never answers a listing.
     StalledListing,
     /// Refuses each download with a probability of one half.
@@ -145,6 +147,11 @@ impl Handler {
             Some(ServerFault::Hang) => std::future::pending().await,
             Some(ServerFault::StalledDownload)
                 if is_download && request.uri().path().contains(".part") =>
+            {
+                std::future::pending().await
+            }
+            Some(ServerFault::StalledObject(suffix))
+                if is_download && request.uri().path().ends_with(suffix) =>
             {
                 std::future::pending().await
             }

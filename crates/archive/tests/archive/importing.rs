@@ -22,7 +22,7 @@ use crate::{CHAIN, OWN_INDEX, Process, SEGMENT_BYTES, assert_unavailable, create
 const LAST_HEIGHT: Height = 600;
 
 /// Returns a disk with all history and no chunks, and the archive of its predecessor.
-fn replace_disk() -> (Arc<MemoryFileSystem>, Arc<MemoryBackend>) {
+pub fn replace_disk() -> (Arc<MemoryFileSystem>, Arc<MemoryBackend>) {
     let (disk, backend) = (MemoryFileSystem::new(2), Arc::new(MemoryBackend::default()));
     let mut old = Process::open(&MemoryFileSystem::new(1), backend.clone()).unwrap();
     old.execute_to(LAST_HEIGHT).unwrap();
@@ -39,7 +39,7 @@ fn import_chunks(process: &Process) -> Result<(), StoreError> {
 }
 
 /// Returns the heights with an absent chunk, and asserts that no chunk is wrong.
-fn list_chunkless_heights(process: &Process) -> Vec<Height> {
+pub fn list_chunkless_heights(process: &Process) -> Vec<Height> {
     let is_chunkless = |&height: &Height| {
         CHAIN.get_block(height).batches.iter().any(|(batch, bundles)| {
             let address = BundleAddress { height, batch: batch.id, bundle_index: 1 };
@@ -244,7 +244,7 @@ fn known_issue_first_move_of_a_replaced_disk_accepts_an_empty_mount_point() {
     assert_eq!(archived_bytes, 0, "segments have moved to the mount point");
 }
 
-fn create_importer(process: &Process) -> ChunkImporter {
+pub fn create_importer(process: &Process) -> ChunkImporter {
     ChunkImporter::new(process.file_system.clone(), process.validator.store.clone(), LAST_HEIGHT)
 }
 
@@ -253,7 +253,7 @@ fn run_passes(importer: &mut ChunkImporter, pass_count: usize) {
 }
 
 /// Returns the heights that lack a chunk after an import into a copy of `disk`.
-fn import_into_copy(disk: &MemoryFileSystem, backend: &Arc<MemoryBackend>) -> Vec<Height> {
+pub fn import_into_copy(disk: &MemoryFileSystem, backend: &Arc<MemoryBackend>) -> Vec<Height> {
     let copy = MemoryFileSystem::new(9);
     copy.restore_snapshot(&disk.take_snapshot());
     let process = Process::open(&copy, backend.clone()).unwrap();
@@ -261,7 +261,7 @@ fn import_into_copy(disk: &MemoryFileSystem, backend: &Arc<MemoryBackend>) -> Ve
     list_chunkless_heights(&process)
 }
 
-fn find_segment_key(backend: &MemoryBackend, index: u32) -> String {
+pub fn find_segment_key(backend: &MemoryBackend, index: u32) -> String {
     let name = format!("/log.{index:08}.segment");
     backend.objects.lock().keys().find(|key| key.contains(&name)).unwrap().clone()
 }

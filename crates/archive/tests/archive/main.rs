@@ -5,6 +5,7 @@
 mod catch_up;
 mod checkpoint_damage;
 mod damage;
+mod failed_downloads;
 mod importing;
 mod known_issues;
 mod late_archive;

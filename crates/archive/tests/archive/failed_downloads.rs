@@ -1,0 +1,295 @@
+//! Downloads that break or time out, although the archive answers other requests.
+
+use std::{
+    fmt,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use pelham_archive::{
+    ArchiveBackend, ChunkImporter, Scanner,
+    s3_server::{S3Server, SECRET_KEY, ServerFault},
+    testing::{ArchiveFault, MemoryBackend},
+};
+use pelham_storage::ArchiveFailure;
+
+use crate::{
+    CHAIN, OWN_INDEX, Process, assert_unavailable, create_archived_ledger,
+    importing::{
+        create_importer, find_segment_key, import_into_copy, list_chunkless_heights, replace_disk,
+    },
+};
+
+type ObjectRange = (String, Range<u64>);
+type DownloadFault = Box<dyn FnMut(&str, Range<u64>) -> Option<ArchiveFailure> + Send>;
+
+/// Fails each download for which `fault` returns a failure, given its key and its existing bytes.
+struct FaultyBackend {
+    inner: Arc<MemoryBackend>,
+    fault: Mutex<DownloadFault>,
+}
+
+impl fmt::Debug for FaultyBackend {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.inner.fmt(formatter)
+    }
+}
+
+impl FaultyBackend {
+    fn new(
+        inner: &Arc<MemoryBackend>,
+        create_failure: fn(String) -> ArchiveFailure,
+        mut is_failing: impl FnMut(&str, Range<u64>) -> bool + Send + 'static,
+    ) -> Arc<Self> {
+        let fault =
+            move |key: &str, range| is_failing(key, range).then(|| create_failure(key.into()));
+        Arc::new(Self { inner: inner.clone(), fault: Mutex::new(Box::new(fault)) })
+    }
+
+    fn clear_fault(&self) {
+        *self.fault.lock() = Box::new(|_, _| None);
+    }
+
+    fn apply_fault(&self, key: &str, start: u64, bytes: Bytes) -> Result<Bytes, ArchiveFailure> {
+        self.fault.lock()(key, start..start + bytes.len() as u64).map_or(Ok(bytes), Err)
+    }
+}
+
+impl ArchiveBackend for FaultyBackend {
+    fn create_object(&self, key: &str, content: Bytes) -> Result<(), ArchiveFailure> {
+        self.inner.create_object(key, content)
+    }
+
+    fn has_object(&self, key: &str) -> Result<bool, ArchiveFailure> {
+        self.inner.has_object(key)
+    }
+
+    fn list_names(&self, directory: &str) -> Result<Vec<String>, ArchiveFailure> {
+        self.inner.list_names(directory)
+    }
+
+    fn read_object(&self, key: &str) -> Result<Bytes, ArchiveFailure> {
+        self.apply_fault(key, 0, self.inner.read_object(key)?)
+    }
+
+    fn probe_range(&self, range: &ObjectRange) -> Result<Bytes, ArchiveFailure> {
+        self.apply_fault(&range.0, range.1.start, self.inner.probe_range(range)?)
+    }
+
+    fn read_ranges(
+        &self,
+        needed: &ObjectRange,
+        optional: &[ObjectRange],
+    ) -> Result<Vec<Bytes>, ArchiveFailure> {
+        let others = optional.iter().map(|range| self.probe_range(range).unwrap_or_default());
+        Ok([self.probe_range(needed)?].into_iter().chain(others).collect())
+    }
+}
+
+fn stall_object(
+    inner: &Arc<MemoryBackend>,
+    stalled_key: String,
+    offset: u64,
+) -> Arc<FaultyBackend> {
+    FaultyBackend::new(inner, ArchiveFailure::TimedOut, move |key, range| {
+        key == stalled_key && range.contains(&offset)
+    })
+}
+
+fn create_scanner(process: &Process) -> Scanner {
+    Scanner::new(process.file_system.clone(), process.validator.store.clone())
+}
+
+/// Returns the number of failed steps.
+fn run_steps(scanner: &mut Scanner, step_count: usize) -> usize {
+    (0..step_count).filter(|_| scanner.run_step().is_err()).count()
+}
+
+#[track_caller]
+fn finish_pass(importer: &mut ChunkImporter) {
+    let is_finished = (0..1000).any(|_| matches!(importer.import_next_segments(), Ok(false)));
+    assert!(is_finished, "the pass has not ended");
+}
+
+#[test]
+fn downloads_that_all_break_are_an_outage_and_no_loss() {
+    let (disk, inner, _) = create_archived_ledger(200);
+    for max_bytes in [0, 1, 4000, 33_000] {
+        let backend = FaultyBackend::new(&inner, ArchiveFailure::Unavailable, move |_, range| {
+            range.end - range.start > max_bytes
+        });
+        let process = Process::open(&disk, backend.clone()).unwrap();
+        let mut scanner = create_scanner(&process);
+        let failure_count = run_steps(&mut scanner, 400);
+        assert_eq!((scanner.get_loss_count(), failure_count), (0, 400), "max_bytes = {max_bytes}");
+        backend.clear_fault();
+        run_steps(&mut scanner, 151);
+        assert!(!process.validator.store.archive.is_unreachable());
+    }
+}
+
+#[test]
+fn object_with_one_unreadable_byte_is_lost() {
+    for offset in [0, 1, 511, 20_001, 32_767, 32_768, 33_295] {
+        let (disk, inner, _) = create_archived_ledger(200);
+        let broken_key = find_segment_key(&inner, 2);
+        let backend = FaultyBackend::new(&inner, ArchiveFailure::Unavailable, move |key, range| {
+            key == broken_key && range.contains(&offset)
+        });
+        let process = Process::open(&disk, backend).unwrap();
+        assert_eq!(process.scan_archive(&inner).unwrap(), 1, "offset = {offset}");
+    }
+}
+
+#[test]
+fn scan_passes_a_stalled_object_and_reports_an_outage_until_it_is_read() {
+    // Only the download of the whole object includes offset 100.
+    for (stalled_index, offset) in [(0, 1000), (1, 1000), (1, 100)] {
+        let (disk, inner, _) = create_archived_ledger(200);
+        let [stalled_key, deleted_key] = [stalled_index, 5].map(|x| find_segment_key(&inner, x));
+        inner.objects.lock().remove(&deleted_key);
+        let backend = stall_object(&inner, stalled_key, offset);
+        let process = Process::open(&disk, backend.clone()).unwrap();
+        let mut scanner = create_scanner(&process);
+        run_steps(&mut scanner, 100);
+        assert_eq!(run_steps(&mut scanner, 500), 500);
+        assert_eq!(scanner.get_loss_count(), 1);
+        backend.clear_fault();
+        run_steps(&mut scanner, 150);
+        assert_eq!((run_steps(&mut scanner, 100), scanner.get_loss_count()), (0, 1));
+    }
+}
+
+#[test]
+fn first_steps_after_an_outage_check_each_segment_that_the_cursors_have_passed() {
+    let (_, backend, process) = create_archived_ledger(1700);
+    let (mut scanner, deleted_key) = (create_scanner(&process), find_segment_key(&backend, 20));
+    backend.objects.lock().remove(&deleted_key);
+    *backend.fault.lock() = Some(ArchiveFault::Outage);
+    assert_eq!(run_steps(&mut scanner, 1000), 1000);
+    *backend.fault.lock() = None;
+    assert_eq!((run_steps(&mut scanner, 2), scanner.get_loss_count()), (0, 1));
+}
+
+#[test]
+fn probe_of_a_network_restart_passes_a_stalled_object() {
+    let (disk, inner, _) = create_archived_ledger(200);
+    let [stalled_key, deleted_key] = [1, 5].map(|index| find_segment_key(&inner, index));
+    inner.objects.lock().remove(&deleted_key);
+    let process = Process::open(&disk, stall_object(&inner, stalled_key, 1000)).unwrap();
+    assert_unavailable(create_scanner(&process).probe_segments(|| false));
+    assert_eq!(process.validator.store.archive.count_lost_segments(), 1);
+}
+
+#[test]
+fn stalled_object_is_restored_after_its_removal() {
+    let (disk, inner, _) = create_archived_ledger(200);
+    let stalled_key = find_segment_key(&inner, 1);
+    let process = Process::open(&disk, stall_object(&inner, stalled_key.clone(), 1000)).unwrap();
+    let mut scanner = create_scanner(&process);
+    assert!(run_steps(&mut scanner, 100) > 0);
+    inner.objects.lock().remove(&stalled_key);
+    run_steps(&mut scanner, 151);
+    assert!(!process.validator.store.archive.is_unreachable());
+    process.validator.restore_history(&CHAIN).unwrap();
+    process.repair_chunks();
+    process.check_all_data(200);
+}
+
+/// See `journal/stalled-object.md`.
+#[test]
+#[should_panic(expected = "the pass waits for the stalled object")]
+fn known_issue_stalled_object_blocks_the_restoration_of_another() {
+    let (disk, inner, _) = create_archived_ledger(200);
+    let [stalled_key, deleted_key] = [1, 5].map(|index| find_segment_key(&inner, index));
+    inner.objects.lock().remove(&deleted_key);
+    let process = Process::open(&disk, stall_object(&inner, stalled_key, 1000)).unwrap();
+    run_steps(&mut create_scanner(&process), 100);
+    let result = process.validator.restore_history(&CHAIN);
+    assert!(result.is_ok(), "the pass waits for the stalled object");
+}
+
+#[test]
+fn import_omits_no_more_for_a_stalled_or_unreadable_object_than_for_an_absent_one() {
+    let (disk, inner) = replace_disk();
+    let (chunkless_disk, expected) = (disk.take_snapshot(), import_into_copy(&disk, &inner));
+    for index in 0..5 {
+        disk.restore_snapshot(&chunkless_disk);
+        let failing_key = find_segment_key(&inner, index);
+        let object = inner.objects.lock().remove(&failing_key).unwrap();
+        let expected_without_object = import_into_copy(&disk, &inner);
+        inner.objects.lock().insert(failing_key.clone(), object);
+        for create_failure in [ArchiveFailure::Unavailable, ArchiveFailure::TimedOut] {
+            disk.restore_snapshot(&chunkless_disk);
+            let failing_key = failing_key.clone();
+            let backend =
+                FaultyBackend::new(&inner, create_failure, move |key, _| key == failing_key);
+            let process = Process::open(&disk, backend.clone()).unwrap();
+            let mut importer = create_importer(&process);
+            finish_pass(&mut importer);
+            assert_eq!(list_chunkless_heights(&process), expected_without_object);
+            assert!(importer.has_pending_retries());
+            backend.clear_fault();
+            finish_pass(&mut importer);
+            assert_eq!(list_chunkless_heights(&process), expected);
+            assert!(!importer.has_pending_retries());
+        }
+    }
+}
+
+#[test]
+fn import_skips_no_object_while_its_attempts_progress() {
+    let (disk, inner) = replace_disk();
+    let (expected, mut download_count) = (import_into_copy(&disk, &inner), 0);
+    let backend = FaultyBackend::new(&inner, ArchiveFailure::TimedOut, move |key, _| {
+        download_count += 1;
+        key.contains(".part") && download_count % 2 == 0
+    });
+    let process = Process::open(&disk, backend).unwrap();
+    finish_pass(&mut create_importer(&process));
+    assert_eq!(list_chunkless_heights(&process), expected);
+}
+
+#[test]
+fn import_passes_a_stalled_generation_object() {
+    let (disk, inner) = replace_disk();
+    let expected = import_into_copy(&disk, &inner);
+    let get_key = |number| format!("{}/{OWN_INDEX}/generations/{number}", CHAIN.network.id);
+    let object = inner.objects.lock()[&get_key(0)].clone();
+    inner.objects.lock().insert(get_key(1), object);
+    let process = Process::open(&disk, stall_object(&inner, get_key(0), 0)).unwrap();
+    let mut importer = create_importer(&process);
+    finish_pass(&mut importer);
+    assert_eq!(list_chunkless_heights(&process), expected);
+    assert!(importer.has_pending_retries());
+}
+
+/// Unlike the archive in memory, `RemoteBackend` refuses other reads after a timeout.
+#[test]
+fn import_from_a_bucket_passes_a_stalled_object() {
+    let ((disk, inner), server) = (replace_disk(), S3Server::start());
+    let backend = server.connect_client(SECRET_KEY);
+    for (key, object) in inner.objects.lock().iter() {
+        let path = server.get_object_directory().join(key);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, object).unwrap();
+    }
+    let stalled_key = find_segment_key(&inner, 0);
+    inner.objects.lock().remove(&stalled_key);
+    let expected = import_into_copy(&disk, &inner);
+    *server.fault.lock() = Some(ServerFault::StalledObject("/log.00000000.segment.part0000"));
+    let process = Process::open(&disk, backend).unwrap();
+    let mut importer = create_importer(&process);
+    let deadline = Instant::now() + Duration::from_secs(240);
+    loop {
+        match importer.import_next_segments() {
+            Ok(false) if list_chunkless_heights(&process) == expected => break,
+            Ok(_) => {}
+            Err(_) => std::thread::sleep(Duration::from_secs(1)),
+        }
+        assert!(Instant::now() < deadline, "the import has not passed the stalled object");
+    }
+}
