@@ -13,5 +13,4 @@
 
 **Cost.** Up to 5 MiB/s of buffered reads after each start, and weekly. A local record with an archived summary, or a local blank slot with an archived record, needs a read of the archive.
 
-**Not covered.** Damage between the last scan and a segment's move goes to the archive with valid object checksums. Only a read, a pass or an audit finds it.
-`known_issue_damage_to_a_history_segment_after_its_last_scan_moves_to_the_archive` shows it.
+**Not covered** until 0.6.0: [damage between the last scan and a segment's move](history-damage-before-move.md).

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 use bytes::Bytes;
 use pelham_execution::{
     CHUNK_LOG_NAMES, ID_CHAIN_NAME, INDEX_NAME, SealedCounts, Store, StoreError,
+    find_history_damage,
 };
 use pelham_storage::{
     Access, ArchiveFailure, FileSystem, IoContext, Log, PAGE_BYTES, Result, SegmentedFile, Series,
@@ -242,7 +243,7 @@ impl Archiver {
                 // The segment is listed without objects, so that the later ones can move.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok((0, damage)),
                 _ => match self.upload_segment(&objects, damage.is_some()) {
-                    // Only the upload reads the pages of a history segment.
+                    // Only the upload reads the pages of restored heights.
                     Err(error) if error.get_unreadable_file() == Some(&objects.file_name) => {
                         Ok((self.upload_segment(&objects, true)?, Some(error)))
                     }
@@ -278,13 +279,17 @@ impl Archiver {
     /// all the same, because its other records may hold the only copies of some chunks.
     fn find_damage(&self, series: &Series, index: u32) -> Result<Option<StorageError>> {
         let (local, name) = (self.file_system.local.clone(), &series.name);
-        let result = match *series == Series::from_log_name(name) {
+        let is_log = *series == Series::from_log_name(name);
+        let result = match is_log {
             true => Log::verify_segment(local, name, index),
             false => SegmentedFile::verify_segment(local, name, index),
         };
         match result {
             Err(error) if error.get_unreadable_file() == Some(&series.get_file_name(index)) => {
                 Ok(Some(error))
+            }
+            Ok(()) if !is_log => {
+                Ok(find_history_damage(self.file_system.create_isolated_view(), name, index))
             }
             result => result.map(|()| None),
         }
@@ -294,7 +299,10 @@ impl Archiver {
     /// replace the pages that the disk cannot read.
     fn upload_segment(&self, objects: &SegmentObjects, is_damaged: bool) -> Result<u64> {
         let (name, backend) = (&objects.file_name, self.file_system.reader.get_backend()?);
-        let file = self.file_system.local.open_file(name, Access::Direct).for_file(name)?;
+        // The page cache may hide damage from `find_damage`, so the upload must read the same copy.
+        let is_log = objects.series == Series::from_log_name(&objects.series.name);
+        let access = if is_log { Access::Direct } else { Access::Buffered };
+        let file = self.file_system.local.open_file(name, access).for_file(name)?;
         let (length_bytes, mut result) = (file.get_length().for_file(name)?, Ok(()));
         for part in 0..count_parts(length_bytes) {
             let mut data = vec![0; (length_bytes - part * PART_BYTES).min(PART_BYTES) as usize];

@@ -9,7 +9,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use pelham_storage::{Access, File, FileSystem, IoContext, Result, Series};
+use pelham_storage::{Access, File, FileSystem, IoContext, ReadOnlyFileSystem, Result, Series};
 
 use crate::{
     ArchiveBackend, ArchiveOwner,
@@ -62,6 +62,18 @@ impl ArchivedFileSystem {
     /// Returns the total length of the archived segments.
     pub fn get_archived_bytes(&self) -> u64 {
         self.get_catalog().entries.iter().map(|entry| entry.archived_bytes).sum()
+    }
+
+    /// Returns a view for reads that neither use nor change this one's cache and read-ahead.
+    pub(crate) fn create_isolated_view(&self) -> Arc<dyn FileSystem> {
+        Arc::new(ReadOnlyFileSystem::new(Arc::new(Self {
+            local: self.local.clone(),
+            reader: Arc::new(self.reader.create_isolated_reader()),
+            owner: self.owner,
+            catalog: self.catalog.clone(),
+            is_catalog_saved: Mutex::new(true),
+            is_following: AtomicBool::new(false),
+        })))
     }
 
     pub(crate) fn get_catalog(&self) -> Arc<Catalog> {

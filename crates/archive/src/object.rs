@@ -73,7 +73,7 @@ pub struct Block {
 pub struct SegmentObjects {
     owner: ArchiveOwner,
     pub file_name: String,
-    series: Series,
+    pub series: Series,
     generation: u64,
     pub index: u32,
     key_prefix: String,

@@ -77,7 +77,7 @@ pub use damage::DamageReport;
 pub use error::StoreError;
 pub use executed_block::{ExecutedBlock, ExecutedBundle, PayloadCommitment};
 pub use executor::{ExecutionResult, ExecutionTask, Executor, StoreJob};
-pub use history::{ID_CHAIN_NAME, LossState};
+pub use history::{ID_CHAIN_NAME, LossState, find_history_damage};
 pub use history_verifier::HistoryVerifier;
 pub use id_lookups::IdLookupJob;
 pub use id_verifier::IdVerifier;

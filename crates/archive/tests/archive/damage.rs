@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use pelham_archive::testing::{ArchiveFault, MemoryBackend};
-use pelham_execution::testing::TestChain;
+use pelham_execution::{find_history_damage, testing::TestChain};
 use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::{Access, FileSystem};
 
-use crate::{CHAIN, Process, assert_unavailable, create_archived_ledger};
+use crate::{CHAIN, Process, assert_unavailable, create_archived_ledger, importing::replace_disk};
 
 fn restore_all_data(process: &Process, backend: &MemoryBackend) {
     process.scan_archive(backend).unwrap();
@@ -259,5 +259,83 @@ fn damaged_copy_of_the_catalog_is_replaced_without_a_move() {
     for name in ["archive.catalog.copy", "archive.catalog"] {
         assert!(disk.corrupt_byte(name, 20));
         Process::open(&disk, backend.clone()).unwrap().move_segments().unwrap();
+    }
+}
+
+#[test]
+fn history_segment_with_damage_after_its_last_scan_is_reported_and_moves() {
+    for name in ["records", "summaries", "certificates"].map(|x| format!("store.history.{x}")) {
+        for is_erased in [false, true] {
+            let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
+            let mut process = Process::open(&disk, backend.clone()).unwrap();
+            process.execute_to(1400).unwrap();
+            let file = disk.open_file(&name, Access::Buffered).unwrap();
+            match is_erased {
+                true => {
+                    file.write_all_at(&vec![0; file.get_length().unwrap() as usize], 0).unwrap()
+                }
+                false => assert!(disk.corrupt_byte(&name, 1000)),
+            }
+            process.move_segments().unwrap();
+            assert!(!process.has_local_file(&name));
+            let process = Process::open(&disk, backend.clone()).unwrap();
+            assert_eq!(process.validator.store.damage.list_unrestored_files(), [name.as_str()]);
+            restore_all_data(&process, &backend);
+            process.check_all_data(1400);
+        }
+    }
+}
+
+#[test]
+fn restored_damage_of_a_history_segment_is_not_reported_again_by_its_move() {
+    for name in ["records", "summaries"].map(|x| format!("store.history.{x}")) {
+        let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
+        Process::open(&disk, backend.clone()).unwrap().execute_to(1400).unwrap();
+        assert!((0..4096).all(|offset| disk.corrupt_byte(&name, offset)));
+        let mut process = Process::open(&disk, backend.clone()).unwrap();
+        assert!(process.check_heights(1..=20).is_err());
+        restore_all_data(&process, &backend);
+        process.move_segments().unwrap();
+        assert!(!process.has_local_file(&name) && !process.validator.store.has_unrestored_data());
+    }
+}
+
+/// It covers backfilled and executed heights, with local and with archived summaries.
+#[test]
+fn damage_at_either_end_of_any_history_segment_is_found_before_its_move() {
+    for file_suffixes in
+        [["records", "certificates", "summaries"], ["summaries", "records", "certificates"]]
+    {
+        let (disk, backend) = replace_disk();
+        let mut process = Process::open(&disk, backend).unwrap();
+        process.execute_to(1700).unwrap();
+        let sealed_counts = process.validator.store.count_sealed_segments().unwrap();
+        let mut segment_count = 0;
+        for suffix in file_suffixes {
+            for (series, count) in sealed_counts.iter().filter(|(x, _)| x.name.ends_with(suffix)) {
+                for index in 0..*count {
+                    let name = series.get_file_name(index);
+                    let file = disk.open_file(&name, Access::Buffered).unwrap();
+                    let mut bytes = vec![0; file.get_length().unwrap() as usize];
+                    file.read_exact_at(&mut bytes, 0).unwrap();
+                    let find_damage =
+                        || find_history_damage(process.file_system.clone(), &series.name, index);
+                    // No read uses the slot of the snapshot's height, or the zeros at the ends.
+                    if name == "store.history.backfill.certificates" {
+                        bytes.truncate(56 * process.validator.store.get_snapshot_height() as usize);
+                    }
+                    let mut offsets = (0..bytes.len()).filter(|offset| bytes[*offset] != 0);
+                    for offset in offsets.next().into_iter().chain(offsets.next_back()) {
+                        file.write_all_at(&[!bytes[offset]], offset as u64).unwrap();
+                        assert!(find_damage().is_some(), "offset {offset} of {name}");
+                        file.write_all_at(&[bytes[offset]], offset as u64).unwrap();
+                    }
+                    assert!(find_damage().is_none(), "{name}");
+                    process.archiver.move_sealed_segments(series, index..index + 1).unwrap();
+                    segment_count += 1;
+                }
+            }
+        }
+        assert!(segment_count > 10, "segment_count = {segment_count}");
     }
 }

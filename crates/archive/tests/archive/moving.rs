@@ -55,6 +55,7 @@ fn directory_stays_under_its_limit_and_every_height_stays_readable() {
 #[test]
 fn sequential_reads_take_few_round_trips_and_a_single_read_stays_small() {
     let (disk, backend, _) = create_archived_ledger(1700);
+    backend.read_lengths.lock().clear();
     let process = Process::open(&disk, backend.clone()).unwrap();
     let take_read_lengths = || std::mem::take(&mut *backend.read_lengths.lock());
     process.check_heights(300..=300).unwrap();

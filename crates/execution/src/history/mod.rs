@@ -15,6 +15,7 @@ mod height_finder;
 mod lost_segments;
 mod part;
 mod restored;
+mod segment_verifier;
 mod writer;
 
 use std::{
@@ -39,6 +40,7 @@ pub use self::{
     lost_segments::{LossState, LostSegments},
     part::{HistoryPart, PartNames, open_history_file},
     restored::{RESTORED_LOG_NAME, RESTORED_PREFIX, RestoredHeight, RestoredHistory},
+    segment_verifier::find_history_damage,
     writer::HistoryWriter,
 };
 use crate::LOG_NAME;
