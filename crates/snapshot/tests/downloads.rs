@@ -5,14 +5,14 @@
 use std::sync::Arc;
 
 use pelham_execution::{
-    AuditError, RepairedBatch, Store, StoreConfig, StoreError,
+    AuditError, HistoryRestorer, RepairedBatch, Store, StoreConfig, StoreError,
     testing::{TestChain, TestValidator, audit_directory},
 };
 use pelham_faultfs::MemoryFileSystem;
 use pelham_snapshot::{
     Backfill, Download, DownloadSetup, OutgoingRequest, POLL_INTERVAL_US, SnapshotDownload,
 };
-use pelham_storage::StorageError;
+use pelham_storage::{Access, FileSystem, StorageError};
 use pelham_types::{
     AccountId, BlockVersion, Height, MemberSet, ValidatorCryptography, ValidatorIndex,
     client_protocol::Cursor, peer_protocol::PeerResponse,
@@ -377,4 +377,56 @@ fn the_highest_snapshot_is_loaded_although_stalled_peers_answer_first_and_one_is
     }
     assert!(download.get_status().is_finished);
     assert_eq!(open_validator(&disk, &fixture.chain).unwrap().store.get_executed_height(), 30);
+}
+
+#[test]
+fn stalled_restoring_pass_serves_the_heights_that_it_has_written_and_resumes_after_a_power_loss() {
+    const LAST_SERVED_HEIGHT: Height = 32;
+    const NAME: &str = "store.history.records";
+    let (fixture, disk) = (Fixture::new(200), MemoryFileSystem::new(1));
+    let open_store = || {
+        let config = StoreConfig { checkpoint_block_count: 256, ..StoreConfig::default() };
+        TestValidator::open(disk.clone(), fixture.chain.network.clone(), OWN_INDEX, config).unwrap()
+    };
+    let mut validator = open_store();
+    validator.execute_heights(&fixture.chain, 1..=60, true).unwrap();
+    validator.write_checkpoint().unwrap();
+    let file = disk.open_file(NAME, Access::Buffered).unwrap();
+    let erased_bytes = vec![0; file.get_length().unwrap() as usize];
+    validator.catch_up(&fixture.chain, true).unwrap();
+    validator.write_checkpoint().unwrap();
+    file.write_all_at(&erased_bytes, 0).and_then(|()| file.sync_data()).unwrap();
+    let validator = open_store();
+    assert!(validator.store.get_block(1).is_err());
+
+    let mut peer = open_validator(&MemoryFileSystem::new(2), &fixture.chain).unwrap();
+    peer.execute_heights(&fixture.chain, 1..=LAST_SERVED_HEIGHT, true).unwrap();
+    peer.run_task(fixture.chain.certify_height(LAST_SERVED_HEIGHT)).unwrap();
+    let mut restorer = HistoryRestorer::start(&validator.store).unwrap().unwrap();
+    assert!(!restorer.process_local_height().unwrap());
+    let mut download = Backfill::new(fixture.setup.clone(), restorer);
+    for now_us in (0..60_000_000).step_by(POLL_INTERVAL_US as usize) {
+        for OutgoingRequest { id, request, .. } in download.poll_requests(now_us) {
+            download.handle_response(now_us, id, peer.store.handle_peer_request(&request));
+        }
+        while download.write_data().unwrap() {}
+    }
+    let count_served_heights = |store: &Store| {
+        let is_served = |height: &Height| {
+            let expected = &fixture.chain.get_block(*height).entries;
+            store.get_block(*height).is_ok_and(|block| block.unwrap().entries == *expected)
+        };
+        (1..=200).take_while(is_served).count() as Height
+    };
+    assert_eq!(count_served_heights(&validator.store), LAST_SERVED_HEIGHT);
+
+    drop((download, validator));
+    disk.lose_power(1);
+    let validator = open_store();
+    assert_eq!(count_served_heights(&validator.store), LAST_SERVED_HEIGHT);
+    assert_eq!(
+        validator.restore_history(&fixture.chain).unwrap() as Height,
+        60 - LAST_SERVED_HEIGHT
+    );
+    assert_eq!(count_served_heights(&validator.store), 200);
 }
