@@ -11,4 +11,4 @@
 **Not changed.** `--valid-hours` still counts from the latest clock, so that a slow clock or a halt uses up no id. A clock that is 10 days ahead makes 24 hours 11 days; the displayed expiry is the true one. An action without a proposal file takes its expiry from the same clock, like a transfer.
 
 **Test.** `operator_with_a_fast_clock_signs_no_proposal_that_is_valid_for_more_than_720_hours`.
-`known_issue_fast_clock_lengthens_the_validity_of_a_proposal` shows the 11 days. No output or receipt states the expiry of an action without a proposal.
+The 11 days were [fixed later](fast-clock-lengthens-proposal.md).

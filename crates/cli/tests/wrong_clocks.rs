@@ -115,25 +115,26 @@ fn operator_with_a_fast_clock_signs_no_proposal_that_is_valid_for_more_than_720_
     *expires_at_ms = (expires_at_ms.as_u64().unwrap() + 400 * 86_400_000).into();
     file["proposal"]["approvals"] = Value::Array(Vec::new());
     std::fs::write(&path, file.to_string()).unwrap();
-    for arguments in ["currency add CHF --proposal new.json", "approve edited.json --offline"] {
-        run_with_offset("+400d", arguments).expect_error(2, "more than 720 hours");
-    }
-    assert!(!test.get_path("new.json").exists());
+    run_with_offset("+400d", "approve edited.json --offline")
+        .expect_error(2, "more than 720 hours");
     assert_eq!(std::fs::read_to_string(path).unwrap(), file.to_string());
 }
 
-/// See `journal/proposal-expiry-with-a-fast-clock.md`.
 #[test]
 #[ignore = "needs faketime on PATH"]
-#[should_panic(expected = "the validity exceeds --valid-hours")]
-fn known_issue_fast_clock_lengthens_the_validity_of_a_proposal() {
+fn wrong_local_clock_does_not_change_the_validity_of_a_proposal() {
     let mut test = TestCluster::start();
-    test.environment = build_clock_environment("+10d");
-    test.run_as(pelham_types::OPERATOR.0, "currency add CHF --proposal a.json --valid-hours 24")
-        .expect_exit(0);
-    let file: Value =
-        serde_json::from_slice(&std::fs::read(test.get_path("a.json")).unwrap()).unwrap();
-    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    let valid_hours = (file["proposal"]["expires_at_ms"].as_u64().unwrap() - now_ms) / 3_600_000;
-    assert!(valid_hours <= 24, "the validity exceeds --valid-hours: {valid_hours} hours");
+    for offset in ["+10d", "+400d", "-10d"] {
+        let file_name = format!("offset{offset}.json");
+        test.environment = build_clock_environment(offset);
+        let arguments = format!("currency add CHF --proposal {file_name} --valid-hours 24");
+        let get_unix_time_ms = || UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let start_ms = get_unix_time_ms();
+        test.run_as(pelham_types::OPERATOR.0, &arguments).expect_exit(0);
+        let file: Value =
+            serde_json::from_slice(&std::fs::read(test.get_path(&file_name)).unwrap()).unwrap();
+        let time_ms = file["proposal"]["expires_at_ms"].as_u64().unwrap() - 24 * 3_600_000;
+        let expected_ms = start_ms - 2000..get_unix_time_ms() + 2000;
+        assert!(expected_ms.contains(&time_ms), "{offset}: {time_ms} is outside {expected_ms:?}");
+    }
 }

@@ -15,7 +15,7 @@ use crate::{
     Transfer, TransferContent, TransferResult, TransferStream, action,
     endpoint::Endpoint,
     read::Reader,
-    submission::{MarkerSet, Responder, Submitter},
+    submission::{MarkerSet, Responder, Submitter, agrees_with_local_clock},
 };
 
 /// A client's limits and timeouts.
@@ -195,6 +195,13 @@ impl Client {
     /// clock, the validators' clocks and the ledger time. Call [`Self::wait_until_connected`] first.
     pub fn get_time_ms(&self) -> u64 {
         self.submitter.get_time_ms()
+    }
+
+    /// Returns the later of the ledger time and the validators' clocks. One validator suffices if it
+    /// agrees with the local clock.
+    pub async fn read_network_time_ms(&self) -> Result<u64, ReadError> {
+        let ledger_time_ms = self.get_header(None, ReadOptions::default()).await?.header.time_ms;
+        Ok(ledger_time_ms.max(self.reader.read_validator_time(agrees_with_local_clock).await?))
     }
 
     /// Connects to gateways ahead of the first transfer, and waits until one of them is ready.

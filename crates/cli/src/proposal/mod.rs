@@ -316,10 +316,9 @@ fn accept_encrypted_reference(proposed: &ProposedAction, result: TransferResult)
     }
 }
 
-/// Returns the later of the ledger's time and the local clock.
+/// Returns the time from which an action's validity counts. The local clock may be wrong.
 async fn get_time_ms(session: &Session) -> anyhow::Result<u64> {
-    let proof = session.client.get_header(None, ReadOptions::default()).await;
-    Ok(proof.map_err(convert_read_error)?.header.time_ms.max(session.client.get_time_ms()))
+    session.client.read_network_time_ms().await.map_err(convert_read_error)
 }
 
 /// Returns whether the action's id has an outcome. If it has none, fails with the reason for which

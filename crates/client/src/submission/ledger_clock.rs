@@ -87,7 +87,7 @@ impl LedgerClock {
     }
 }
 
-pub(super) fn agrees_with_local_clock(time_ms: u64) -> bool {
+pub fn agrees_with_local_clock(time_ms: u64) -> bool {
     time_ms.abs_diff(get_unix_time_ms()) <= MAX_SKEW_MS
 }
 

@@ -33,6 +33,7 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
+pub(crate) use self::ledger_clock::agrees_with_local_clock;
 pub use self::marker::MarkerSet;
 use self::{comparison::Comparator, ledger_clock::LedgerClock, stale_keys::StaleKeyHandler};
 use crate::{
