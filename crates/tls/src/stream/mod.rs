@@ -8,6 +8,7 @@ mod admission;
 mod handshake;
 mod listener;
 mod message;
+mod resolver;
 mod socket;
 
 pub use handshake::{connect, connect_from, connect_with_protocol};

@@ -13,10 +13,12 @@ use nix::sys::socket::{setsockopt, sockopt};
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_io_timeout::TimeoutWriter;
+
+use super::resolver::resolve_address;
 
 /// The idle time before, and the interval between, TCP keepalive probes.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
@@ -53,7 +55,7 @@ pub(super) async fn open_socket(source_ip: Option<IpAddr>, address: &str) -> io:
     let source_ip = source_ip.filter(|ip| !ip.is_unspecified());
     let is_usable =
         |remote: &SocketAddr| source_ip.is_none_or(|ip| ip.is_ipv4() == remote.is_ipv4());
-    let remotes: Vec<_> = lookup_host(address).await?.filter(is_usable).collect();
+    let remotes: Vec<_> = resolve_address(address).await?.into_iter().filter(is_usable).collect();
     connect_any_address(source_ip, &remotes).await
 }
 

@@ -1,0 +1,11 @@
+# With its first name server down, a validator never recovered
+
+**Found by** a model tester. Each look-up then takes 5 s. A replaced disk executed no block in 120 s, and `committee change` got no key offer.
+
+**Cause.** Every connection resolved its name again, within a request's timeout of about 2 s. The late answer was dropped.
+
+**Fix.** A look-up [outlives its caller](slow-name-lookups.md), and stores its answer. A connection uses that if its own look-up fails or takes over 100 ms. Peers authenticate by key, so an outdated address costs one attempt.
+
+**Test.** `slow_or_failed_lookup_gives_the_last_answer_until_a_new_one_arrives`, seen to fail with the stored answer cleared before each look-up.
+
+**Cost.** With slow DNS, the first connection after a move goes to the old address.
