@@ -4,7 +4,7 @@
 use std::{
     io,
     net::{Ipv4Addr, SocketAddr, UdpSocket},
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -146,6 +146,41 @@ fn follows_a_name_through_failures_stale_answers_and_several_addresses() {
     let resolve = move |_: &str| answers.lock().unwrap().pop().unwrap_or(Ok(vec![stale, address]));
     let config = MeshConfig { resolver: Some(Arc::new(resolve)), ..create_config(0, &peers) };
     assert_delivered(&mut [start_node(config), start_node(moved)], 0, 1, 100);
+}
+
+#[test]
+fn late_lookup_does_not_replace_an_address_that_works() {
+    let mut peers = create_peers(2);
+    let peer_config = create_config(1, &peers);
+    let address: SocketAddr = peer_config.listen_address.parse().unwrap();
+    peers[1].address = "validator.example:1".into();
+    let (request_sender, requests) = mpsc::channel();
+    let resolve = move |_: &str| {
+        let (answer_sender, answer) = mpsc::channel();
+        drop(request_sender.send(answer_sender));
+        answer.recv().map_err(io::Error::other)
+    };
+    let config = MeshConfig { resolver: Some(Arc::new(resolve)), ..create_config(0, &peers) };
+    let wait_for_request = |nodes: &mut [Node]| {
+        let mut request = None;
+        poll_until(nodes, |_| {
+            request = requests.try_recv().ok();
+            request.is_some()
+        });
+        request.unwrap()
+    };
+    let mut nodes = vec![start_node(config)];
+    wait_for_request(&mut nodes).send(vec![address]).unwrap();
+    let late_request = wait_for_request(&mut nodes);
+    nodes.push(start_node(peer_config));
+    assert_delivered(&mut nodes, 0, 1, 100);
+    poll_until(&mut nodes, |nodes| {
+        let mesh = &nodes[0].mesh;
+        !mesh.endpoint.get_link_status(mesh.read_clock_us(), 1).is_dormant
+    });
+    late_request.send(vec![find_free_address()]).unwrap();
+    poll_for(&mut nodes, Duration::from_millis(300));
+    assert_delivered(&mut nodes, 0, 1, 100);
 }
 
 /// Floods `address`, that of node 1, with `datagram` from `socket`, and checks that a single packet

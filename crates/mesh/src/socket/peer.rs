@@ -82,8 +82,8 @@ impl Peer {
         }
     }
 
-    /// Applies a finished look-up, and starts the next one if it is due. Each runs on a thread of
-    /// its own, so that one slow name delays no other.
+    /// Applies a finished look-up unless the link works again, and starts the next one if it is due.
+    /// Each runs on a thread of its own, so that one slow name delays no other.
     pub fn update_address(
         &mut self,
         now_us: u64,
@@ -91,14 +91,15 @@ impl Peer {
         port: &UdpPort,
         resolver: &Resolver,
     ) {
-        if let Some(lookup) = self.lookup.take_if(|lookup| lookup.is_finished()) {
+        let needs_address = self.route.is_none() || is_dormant;
+        if let Some(lookup) = self.lookup.take_if(|lookup| lookup.is_finished())
+            && needs_address
+        {
             let result = lookup.join().unwrap_or_else(|_| Err(io::Error::other("panicked")));
             self.choose_address(port, result);
+            self.next_lookup_us = now_us + LOOKUP_INTERVAL_US;
         }
-        if self.lookup.is_some()
-            || now_us < self.next_lookup_us
-            || (self.route.is_some() && !is_dormant)
-        {
+        if self.lookup.is_some() || now_us < self.next_lookup_us || !needs_address {
             return;
         }
         self.next_lookup_us = now_us + LOOKUP_INTERVAL_US;
