@@ -1,6 +1,6 @@
 //! A member's or the operator's private directory.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirEntry, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -139,23 +139,44 @@ impl PrivateDirectory {
         save_secret(&self.path.join(VALIDATOR_KEY_NAME), keys)?;
         ValidatorConfig::new(GENESIS_NAME, VALIDATOR_KEY_NAME, DATA_NAME)
             .save(&self.path.join("validator.toml"))?;
-        let data_path = self.path.join(DATA_NAME);
-        if !data_path.exists() {
-            let staging_path = self.path.join(PENDING_NAME).join(DATA_NAME);
-            remove_directory(&staging_path)?;
-            let file_system = DiskFileSystem::open(&staging_path).map_err(ValidatorError::from)?;
-            create_first_log(Arc::new(file_system), genesis.compute_network_id(), keys.index)?;
-            let result = fs::rename(&staging_path, &data_path)
-                .and_then(|()| sync_directory(&self.path.join(PENDING_NAME)))
-                .and_then(|()| sync_directory(&self.path));
-            result.map_err(|cause| ConfigError::Write { path: data_path, cause })?;
-        }
+        self.install_first_log(genesis, keys)?;
         Ok(save_genesis(&self.get_genesis_path(), genesis)?)
     }
 
+    /// Moves a new first log to the data directory, unless an interrupted installation has done so.
+    fn install_first_log(
+        &self,
+        genesis: &Genesis,
+        keys: &ValidatorKeys,
+    ) -> Result<(), CeremonyError> {
+        let (data_path, pending_path) = (self.path.join(DATA_NAME), self.path.join(PENDING_NAME));
+        let staging_path = pending_path.join(DATA_NAME);
+        remove_directory(&staging_path)?;
+        let file_system = DiskFileSystem::open(&staging_path).map_err(ValidatorError::from)?;
+        create_first_log(Arc::new(file_system), genesis.compute_network_id(), keys.index)?;
+        let describe_error = |cause| ConfigError::Write { path: data_path.clone(), cause };
+        let files: Vec<_> =
+            fs::read_dir(&staging_path).and_then(Iterator::collect).map_err(describe_error)?;
+        if !files.iter().all(|file: &DirEntry| data_path.join(file.file_name()).exists()) {
+            fs::rename(&staging_path, &data_path).map_err(|cause| {
+                CeremonyError::OccupiedDataDirectory { path: data_path.clone(), cause }
+            })?;
+        }
+        let result = sync_directory(&pending_path).and_then(|()| sync_directory(&self.path));
+        Ok(result.map_err(describe_error)?)
+    }
+
     /// Deletes the polynomials and decryption keys. No later run can create a first log again.
-    pub fn remove_pending_secrets(&self) -> Result<(), ConfigError> {
-        remove_directory(&self.path.join(PENDING_NAME))
+    /// Fails if they may be the only copy of the validator's keys.
+    pub fn remove_pending_secrets(&self) -> Result<(), CeremonyError> {
+        let mut paths =
+            [VALIDATOR_KEY_NAME, DATA_NAME].into_iter().map(|name| self.path.join(name));
+        match paths.find(|path| !path.exists()) {
+            Some(path) if self.get_member_keys_path().exists() => {
+                Err(CeremonyError::IncompleteInstallation(path))
+            }
+            _ => Ok(remove_directory(&self.path.join(PENDING_NAME))?),
+        }
     }
 }
 

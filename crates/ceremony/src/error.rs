@@ -42,6 +42,16 @@ pub enum CeremonyError {
     UnsignedMessage { path: PathBuf, index: ValidatorIndex },
     #[error("{0} already exists; use a new directory")]
     AlreadyExists(PathBuf),
+    #[error(
+        "genesis.json exists, but {0} is missing; if you copied genesis.json there, delete it and \
+         run the command again; if this directory's validator is installed elsewhere, delete pending/"
+    )]
+    IncompleteInstallation(PathBuf),
+    #[error(
+        "{path} holds no first log, and cannot be replaced: {cause}; unmount it or move it away, run \
+         the command again, and then move the files to the validator's disk"
+    )]
+    OccupiedDataDirectory { path: PathBuf, cause: std::io::Error },
     #[error("another ceremony command is using {0}; wait until it exits")]
     Locked(PathBuf),
     #[error("{0} is not the genesis that the plan describes and that the members confirmed")]

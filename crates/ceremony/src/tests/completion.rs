@@ -189,3 +189,36 @@ fn directory_admits_one_command_at_a_time() {
     let _directory = PrivateDirectory::open(&fixture.get_path(0)).unwrap();
     assert_error(fixture.run_member(0), "another ceremony command");
 }
+
+#[test]
+fn copied_genesis_does_not_count_as_an_installation() {
+    let fixture = Fixture::new();
+    let get_genesis_path = |index| fixture.get_path(format!("{index}/genesis.json"));
+    let is_installed = |index: &u16| {
+        fixture.run_member(*index).unwrap();
+        get_genesis_path(*index).exists()
+    };
+    let installed_index = (0..MEMBER_COUNT).cycle().take(100).find(is_installed).unwrap();
+    let index = (installed_index + 1) % MEMBER_COUNT;
+    fs::copy(get_genesis_path(installed_index), get_genesis_path(index)).unwrap();
+    assert_error(fixture.run_member(index), "validator.key is missing");
+    fs::remove_file(get_genesis_path(index)).unwrap();
+    fixture.complete_ceremony();
+    load_secret::<ValidatorKeys>(&fixture.get_path(format!("{index}/validator.key"))).unwrap();
+}
+
+#[test]
+fn existing_data_directory_does_not_count_as_a_first_log() {
+    let fixture = Fixture::new();
+    fs::create_dir(fixture.get_path("1/data")).unwrap();
+    fs::create_dir_all(fixture.get_path("2/data/lost+found")).unwrap();
+    for index in (0..MEMBER_COUNT).cycle().take(5 * usize::from(MEMBER_COUNT)) {
+        assert!(fixture.run_member(index).is_ok() || index == 2);
+    }
+    assert_error(fixture.run_member(2), "holds no first log");
+    fs::remove_dir(fixture.get_path("2/data/lost+found")).unwrap();
+    fixture.complete_ceremony();
+    let count_files =
+        |index| fs::read_dir(fixture.get_path(format!("{index}/data"))).unwrap().count();
+    assert_eq!([1, 2].map(count_files), [count_files(0); 2]);
+}
