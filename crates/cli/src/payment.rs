@@ -172,7 +172,10 @@ impl Reporter<'_> {
                 let transfer = TransferView::from_entry(configuration, entry);
                 output.print_value(&Certified { transfer, already_settled })?;
                 saved.transpose()?;
-                Ok(Exit::from_success(entry.get_outcome() == Outcome::Settled))
+                Ok(Exit::from_success(matches!(
+                    entry.get_outcome(),
+                    Outcome::Settled | Outcome::Applied
+                )))
             }
             TransferResult::Conflict(entry) if entry.get_entry().is_record() => {
                 output.print_value(&Unsettled::RecordConflict { id }).map(|()| Exit::Rejected)

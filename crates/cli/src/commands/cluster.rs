@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use pelham_cluster::{Cluster, ClusterError, ClusterOptions, ValidatorStatus};
-use pelham_types::ValidatorIndex;
+use pelham_types::{Epoch, OPERATOR, ValidatorIndex};
 use serde::Serialize;
 
 use crate::{
@@ -128,9 +128,27 @@ async fn start_validators(cluster: &Cluster) -> anyhow::Result<()> {
         cluster.start_detached(index, build_validator_command()?)?;
     }
     let hint = "the cluster did not start, and `pelham cluster stop` ends its other validators";
-    cluster.wait_until_ready(indexes, START_TIMEOUT).context(hint)?;
+    let mut indexes = Vec::from_iter(indexes);
+    while let Err(error) = cluster.wait_until_ready(indexes.clone(), START_TIMEOUT) {
+        match error {
+            ClusterError::Exited { index, .. } if has_left_committee(cluster, index).await => {
+                indexes.retain(|other| *other != index);
+            }
+            error => return Err(error).context(hint),
+        }
+    }
     cluster.complete_funding(OPENING_BALANCE).await.context(hint)?;
     Ok(())
+}
+
+/// Returns whether the certified committee lacks the key that the genesis has at `index`.
+async fn has_left_committee(cluster: &Cluster, index: ValidatorIndex) -> bool {
+    let Ok(client) = cluster.create_client(OPERATOR) else { return false };
+    let get_key =
+        |epoch: &Epoch| epoch.validator_set.get_validator(index).map(|it| it.validator_key);
+    client.fetch_configuration(Default::default()).await.is_ok_and(|certified| {
+        get_key(&certified.configuration.committee.epoch) != get_key(&cluster.get_network().epoch)
+    })
 }
 
 impl ClusterReport {
@@ -143,9 +161,11 @@ impl ClusterReport {
             validators.push(ValidatorReport { index, pid, status_url, status });
         }
         let statuses = validators.iter().filter_map(|validator| validator.status.as_ref());
+        let newest = statuses.clone().max_by_key(|status| status.certified_height);
+        let quorum = newest.and_then(|status| status.quorum).unwrap_or(bounds.quorum);
         let ready_count = statuses.filter(|status| status.is_ready).count();
         let genesis_file = cluster.get_genesis_file();
-        Ok(Self { genesis_file, quorum: bounds.quorum, ready_count, validators })
+        Ok(Self { genesis_file, quorum, ready_count, validators })
     }
 }
 

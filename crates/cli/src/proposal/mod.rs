@@ -147,6 +147,7 @@ impl OperatorArguments {
         operation: Operation,
     ) -> anyhow::Result<Height> {
         self.proposal.check_threshold(session)?;
+        self.receipt.as_deref().map(files::check_writable).transpose()?;
         let proposed =
             build_immediate_action(session, id.to_string(), Action::Change(operation)).await?;
         check_action(session, &proposed).await?;

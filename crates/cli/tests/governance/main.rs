@@ -4,6 +4,7 @@
 
 mod activation;
 mod byzantine_gateway;
+mod changed_committee;
 mod committee;
 mod committee_faults;
 mod committee_interactions;

@@ -52,7 +52,7 @@ impl TestCluster {
         let options = ClusterOptions { bounds, ..ClusterOptions::new(6).unwrap() };
         let cluster = Cluster::create(&directory.path().join("cluster"), &options).unwrap();
         Self {
-            validators: (0..6).map(|_| None).collect(),
+            validators: (0..bounds.validator_count).map(|_| None).collect(),
             cluster,
             environment: Vec::new(),
             directory,
@@ -69,9 +69,9 @@ impl TestCluster {
         Self::start_with_bounds(FaultBounds::new(6, 0, 1).unwrap())
     }
 
-    fn start_with_bounds(bounds: FaultBounds) -> Self {
+    pub fn start_with_bounds(bounds: FaultBounds) -> Self {
         let mut test = Self::create_with_bounds(bounds);
-        test.start_validators(0..6);
+        test.start_validators(0..bounds.validator_count as u16);
         let runtime = tokio::runtime::Runtime::new().unwrap();
         runtime.block_on(test.cluster.fund_members(OPENING_BALANCE)).unwrap();
         test
