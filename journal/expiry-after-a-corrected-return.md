@@ -15,8 +15,4 @@ Looking up the `UETR` at every member was rejected: each leg of a payment chain 
 
 **Cost.** The first AB03 of an early return makes up to four look-ups of the member's own ids for each other member. This was not measured on a network with many members.
 
-**Open.** AB03 is still given in these cases:
-
-- The `OrgnlUETR` is wrong, and no other stated reference is the payment's id (the first script's `--uetr`). A return by a `UETR` has no index entry under its `RtrId`, so nothing leads to the copy. A fix needs such entries and a migration, and was not attempted. `known_issue_a_return_with_a_wrong_uetr_expires_after_its_corrected_copy_has_settled` shows it.
-- The receiver is wrong, and no stated reference is the payment's id.
-- In either script's case, the corrected copy is in flight during the resolution. In the second, also if the copy has no index entry.
+That fix left AB03 for a wrong `OrgnlUETR`, for a wrong receiver without the payment's id, and for a copy in flight. [A later fix](no-expiry-without-a-selected-original.md) covers those, and keeps this search only for an AB03 of 0.4.0.

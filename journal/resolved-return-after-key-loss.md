@@ -6,6 +6,6 @@
 
 **Fix.** The answer without the registered element is CH21 again, and the closures stay. Unless one stated element is registered for each possible message type, the resolver also closes the return under a name that stands for all unreadable payments of the debtor.
 
-**Test.** `a_return_never_pays_after_its_resolution_gave_ab03_and_a_key_is_lost` failed before the fix. The earlier fix's test now expects CH21 from the resolution, and still AB03 from the later copy.
+**Test.** `a_return_never_pays_after_its_resolution_and_a_key_loss` failed before the fix. The earlier fix's test now expects CH21 from the resolution, and still AB03 from the later copy.
 
 **Cost.** Such a resolution writes up to three more entries. A return of another unreadable payment of that debtor with the resolved `RtrId` gets AB03, and needs a new one.

@@ -184,7 +184,7 @@ fn a_return_by_location_needs_a_reference_of_its_unreadable_original() {
 }
 
 #[test]
-fn a_return_never_pays_after_its_resolution_gave_ab03_and_a_key_is_lost() {
+fn a_return_never_pays_after_its_resolution_and_a_key_loss() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
     let build_named_return =
@@ -194,7 +194,7 @@ fn a_return_never_pays_after_its_resolution_gave_ab03_and_a_key_is_lost() {
     cluster.run_as(0, "register UETR").expect_exit(0);
     let after_registration = resolve_message(&creditor, &build_named_return("R-2", "TxId=TX-2"));
     let by_location = resolve_message(&creditor, &build_located_return("1-999", "TxId=TX-3"));
-    assert_eq!(by_location, "RJCT AB03");
+    assert_eq!(by_location, "RJCT AG09");
     assert_statuses(&debtor, [2, 3].map(|index| (build_message(index, "TxId UETR"), "ACSC")));
     // R-1 remains usable for a readable payment that has no references.
     let arguments = format!("transfer --id {UETR} --to 1 --amount 500 --currency EUR");
@@ -210,7 +210,7 @@ fn a_return_never_pays_after_its_resolution_gave_ab03_and_a_key_is_lost() {
             (build_named_return("R-3", &format_uetr_item(1)), "ACSC"),
         ],
     );
-    assert_eq!([before_registration, after_registration], ["RJCT AB03", "RJCT CH21"]);
+    assert_eq!([before_registration, after_registration], ["RJCT AG09", "RJCT CH21"]);
 }
 
 #[test]

@@ -130,10 +130,10 @@ fn a_return_that_is_resolved_before_its_original_never_pays() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
     let resolved = build_return("R-1", "10");
-    assert_eq!(resolve_message(&creditor, &resolved), "RJCT AB03");
+    assert_eq!(resolve_message(&creditor, &resolved), "RJCT AG09");
     assert_statuses(
         &creditor,
-        [(resolved.clone(), "RJCT AB03"), (build_return("R-2", "20"), "RJCT AG09")],
+        [(resolved.clone(), "RJCT AG09"), (build_return("R-2", "20"), "RJCT AG09")],
     );
     assert_statuses(&debtor, [(PACS008.into(), "ACSC")]);
     assert_statuses(
@@ -188,7 +188,7 @@ fn a_resolved_return_does_not_stop_a_return_to_another_bank_with_the_same_refere
     let cluster = TestCluster::start();
     let creditor = TestConnector::start(&cluster, 1, "");
     let message = name_original(PACS004, "TxId=INV-1");
-    assert_eq!(resolve_message(&creditor, &message), "RJCT AB03");
+    assert_eq!(resolve_message(&creditor, &message), "RJCT AG09");
     for member in [0, 2] {
         let arguments = "transfer --id INV-1 --to 1 --amount 125.50 --currency EUR";
         cluster.run_as(member, arguments).expect_exit(0);

@@ -46,8 +46,12 @@ fn a_return_to_a_wrong_receiver_does_not_expire_after_its_corrected_copy_has_set
     let message = corrected.replace("BKAA", "BKAC");
     assert_statuses(&creditor, [(corrected, "ACSC")]);
     assert_eq!(resolve_message(&creditor, &message), "RJCT AG09");
-    assert_eq!(resolve_message(&creditor, &message.replace("RETURN-1", "RETURN-2")), "RJCT AB03");
-    assert_statuses(&creditor, [(message, "RJCT AG09")]);
+    let other = message.replace("RETURN-1", "RETURN-2");
+    assert_eq!(resolve_message(&creditor, &other), "RJCT AG09");
+    assert_statuses(
+        &creditor,
+        [(message, "RJCT AG09"), (other.replace("BKAC", "BKAA"), "RJCT AB03")],
+    );
 }
 
 #[test]
@@ -67,8 +71,9 @@ fn an_expired_return_without_an_id_keeps_its_status_after_a_new_attempt() {
     let [debtor, creditor] = start_connectors(&cluster, "UETR");
     let items = format!("UETR={}", format_uetr(1));
     let [first, second] = ["RM-1", "RM-2"].map(|id| build_return_without_id(id, &items));
-    assert_eq!(resolve_message(&creditor, &first), "RJCT AB03");
+    assert_eq!(resolve_message(&creditor, &first), "RJCT AG09");
     settle_message(&debtor, &build_message(1, "UETR"));
+    assert_statuses(&creditor, [(first.clone(), "RJCT AB03")]);
     assert_statuses(&creditor, [(second, "ACSC"), (first.clone(), "RJCT AB03")]);
     assert_eq!(resolve_message(&creditor, &first), "RJCT AB03");
 }
@@ -98,19 +103,50 @@ fn returned_payments_of_the_program_0_4_without_a_return_id_do_not_pay_again() {
     assert_statuses(&creditor, [(copy, "RJCT AM05"), (other_amount, "ACSC")]);
 }
 
-/// See `journal/expiry-after-a-corrected-return.md`.
 #[test]
-#[should_panic(expected = "the return expired after its copy had settled")]
-fn known_issue_a_return_with_a_wrong_uetr_expires_after_its_corrected_copy_has_settled() {
+#[ignore = "needs the program of release 0.4.0 in RELEASED_PROGRAM_0_4"]
+fn an_expiry_before_payments_of_the_program_0_4_is_kept_while_the_original_is_absent() {
+    let cluster = TestCluster::start();
+    let [_, creditor] = start_connectors(&cluster, "TxId");
+    let message = build_return("TxId=TX-1");
+    assert_eq!(run_released_program(&cluster, "resolve --message", &message), "RJCT AB03");
+    assert_eq!(resolve_message(&creditor, &message), "RJCT AB03");
+}
+
+#[test]
+fn a_return_with_a_wrong_uetr_or_receiver_gets_no_ab03_before_or_after_its_corrected_copy() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = start_connectors(&cluster, "UETR");
-    settle_message(&debtor, &build_message(1, "UETR"));
-    let [corrected, message] = [1, 9].map(|index| {
+    settle_message(&debtor, &build_message(1, "TxId UETR").replace("125.50", "500"));
+    let [corrected, wrong_uetr] = [1, 9].map(|index| {
         build_return(&format!("pacs.008=M-1 EndToEndId=ORDER-1 UETR={}", format_uetr(index)))
     });
-    assert_statuses(&creditor, [(corrected, "ACSC")]);
-    let status = resolve_message(&creditor, &message);
-    assert_ne!(status, "RJCT AB03", "the return expired after its copy had settled");
+    let wrong_receiver = build_return("TxId=TX-1").replace("BKAA", "BKAC");
+    for (index, message) in [wrong_uetr, wrong_receiver].iter().enumerate() {
+        for is_resolved_first in [false, true] {
+            let return_id = format!("R-{index}-{is_resolved_first}");
+            let [corrected, message] =
+                [&corrected, message].map(|x| x.replace("RETURN-1", &return_id));
+            if is_resolved_first {
+                assert_eq!(resolve_message(&creditor, &message), "RJCT AG09");
+            }
+            assert_statuses(&creditor, [(corrected, "ACSC")]);
+            assert_eq!(resolve_message(&creditor, &message), "RJCT AG09");
+            assert_statuses(&creditor, [(message, "RJCT AG09")]);
+        }
+    }
+}
+
+#[test]
+fn a_return_by_an_unrecorded_uetr_gets_no_ab03_while_its_corrected_copy_can_settle() {
+    let cluster = TestCluster::start();
+    let transfer = Transfer::new(AccountId(1), EUR, 12_550).with_reference("TX-1");
+    send_transfer(&cluster, transfer.with_payload(build_message(1, "TxId UETR")));
+    let creditor = TestConnector::start(&cluster, 1, "");
+    let message = build_return(&format!("UETR={}", format_uetr(1)));
+    // A concurrent copy may already have read that the return has no closure.
+    assert_eq!(resolve_message(&creditor, &message), "RJCT AG09");
+    assert_statuses(&creditor, [(build_return("TxId=TX-1"), "RJCT AB03")]);
 }
 
 /// See `journal/unmigrated-transaction-id.md`.

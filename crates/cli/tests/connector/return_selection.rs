@@ -132,7 +132,7 @@ fn a_settled_return_with_the_debtors_clearing_reference_is_not_rejected_after_a_
 fn a_resolved_return_never_pays_an_unreadable_original_with_a_fallback_id() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = start_connectors(&cluster, "EndToEndId");
-    assert_eq!(resolve_message(&creditor, &build_return("EndToEndId=ORDER-2")), "RJCT AB03");
+    assert_eq!(resolve_message(&creditor, &build_return("EndToEndId=ORDER-2")), "RJCT AG09");
     settle_message(&debtor, &build_message(1, "TxId").replace("TX-1", "ORDER-2"));
     let location = settle_message(&debtor, &build_message(2, "TxId UETR"));
     // A fallback id takes two attempts, so a race decides whether the `UETR` is a guard.
@@ -144,7 +144,7 @@ fn a_resolved_return_never_pays_an_unreadable_original_with_a_fallback_id() {
 fn a_resolved_return_never_pays_an_unreadable_original_of_the_other_type() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = start_connectors(&cluster, "TxId --message-type pacs.008");
-    assert_eq!(resolve_message(&creditor, &build_return("pacs.008=M-1 TxId=TX-1")), "RJCT AB03");
+    assert_eq!(resolve_message(&creditor, &build_return("pacs.008=M-1 TxId=TX-1")), "RJCT AG09");
     settle_message(&debtor, &convert_to_pacs009(&build_message(1, "TxId UETR")));
     let copy = build_return(&format!("UETR={}", format_uetr(1)));
     assert_statuses(&replace_lost_key(&cluster, 1), [(copy, "RJCT AB03")]);
@@ -170,16 +170,19 @@ fn the_location_of_an_unreadable_payment_stops_no_return_of_another_payment() {
 }
 
 #[test]
-fn an_expired_return_keeps_its_status_after_unrelated_payments() {
+#[ignore = "needs the program of release 0.5.0 in RELEASED_PROGRAM_0_5"]
+fn an_expiry_before_payments_of_the_program_0_5_is_permanent_after_unrelated_payments() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
     let message = build_return("TxId=TX-1");
-    assert_eq!(resolve_message(&creditor, &message), "RJCT AB03");
+    let status = run_program(&cluster, "RELEASED_PROGRAM_0_5", "resolve --message", &message);
+    assert_eq!(status, "RJCT AB03");
     // The first registers `UETR`, and the second uses the `TxId`.
     for index in [9, 1] {
         settle_message(&debtor, &build_message(index, "TxId UETR").replace("BKAB", "BKAC"));
         let copies = [message.clone(), message.replace("11:05", "12:00")];
         assert_statuses(&creditor, copies.map(|copy| (copy, "RJCT AB03")));
+        assert_eq!(resolve_message(&creditor, &message), "RJCT AB03");
     }
 }
 
@@ -333,9 +336,14 @@ fn known_issue_a_settled_return_by_a_registered_end_to_end_id_is_pending_after_a
 
 /// Runs member 1's `command` on `message` with the program of release 0.4.0. Returns the status.
 pub fn run_released_program(cluster: &TestCluster, command: &str, message: &str) -> String {
+    run_program(cluster, "RELEASED_PROGRAM_0_4", command, message)
+}
+
+/// Like [`run_released_program`] with the program in the environment variable `variable_name`.
+fn run_program(cluster: &TestCluster, variable_name: &str, command: &str, message: &str) -> String {
     write_files(cluster, &[("a.xml", message)]);
     let template = cluster.build_client_command(1, &format!("{command} a.xml"));
-    let mut program = Command::new(std::env::var("RELEASED_PROGRAM_0_4").unwrap());
+    let mut program = Command::new(std::env::var(variable_name).unwrap());
     program.args(template.get_args()).current_dir(cluster.get_path("")).output().unwrap();
     summarize_report(&read_file(cluster, "a.pacs002.xml"))
 }

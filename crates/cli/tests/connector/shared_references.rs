@@ -39,7 +39,7 @@ fn a_resolved_return_never_pays_however_its_copy_names_the_original() {
     };
     assert_eq!(
         resolve_message(&creditor, &build("R-1", "10", &format!(" UETR={UETR}"))),
-        "RJCT AB03"
+        "RJCT AG09"
     );
     assert_statuses(&debtor, [(PACS008.into(), "ACSC")]);
     assert_statuses(
@@ -52,7 +52,7 @@ fn a_resolved_return_never_pays_however_its_copy_names_the_original() {
 fn a_resolved_return_stops_another_letter_case_only_with_its_amount() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
-    assert_eq!(resolve_message(&creditor, &build_return("RA", "10")), "RJCT AB03");
+    assert_eq!(resolve_message(&creditor, &build_return("RA", "10")), "RJCT AG09");
     assert_statuses(&debtor, [(PACS008.into(), "ACSC")]);
     assert_statuses(
         &creditor,

@@ -5,9 +5,8 @@
 //! A submitter finds the original and then reads the closures. Reads are monotonic, so if the
 //! resolver finds no original, every submitter finds the closures.
 //!
-//! AB03 states that no copy of the return has settled or can settle. Without a selected original, that
-//! needs a stated reference that every original with it records, no entry under any stated name, and
-//! closures under that reference and under the name of all unreadable payments.
+//! AB03 states that no copy of the return has settled or can settle. Only the return numbers of a
+//! selected original prove that: closures do not stop a copy that corrects a wrong reference or receiver.
 
 use std::collections::BTreeSet;
 

@@ -58,11 +58,21 @@ impl PreparedTransaction {
         }
         let final_height = self.find_final_height(ledger).await?;
         let debtor = payment.creditor;
-        let expiry_id = self.derive_expiry_id(&payment, original);
+        let [expiry_id, refusal_id] = self.derive_answer_ids(&payment, original);
         if self.order.is_ok() && ledger.find_entry(expiry_id, 0).await?.is_some() {
             // An earlier release reads no closures, and may have sent the return since.
             let copy = self.find_copy_after_expiry(ledger, &payment).await?;
-            return Ok(copy.map_or_else(|| self.report_closure(), |x| self.report_repeat(x)));
+            return Ok(
+                copy.map_or_else(|| self.report_released_expiry(), |x| self.report_repeat(x))
+            );
+        }
+        // A submission searches again, because it gets AB03 once the original exists.
+        if self.is_resolution
+            && self.order.is_ok()
+            && ledger.find_entry(refusal_id, 0).await?.is_some()
+            && self.list_named_returns(ledger).await?.is_empty()
+        {
+            return Ok(self.report_closure());
         }
         let _permit = match self.is_resolution && self.order.is_ok() {
             true => Some(ledger.acquire_resolution_permit().await?),
@@ -124,40 +134,48 @@ impl PreparedTransaction {
             return Ok(self.report_repeat(entry));
         }
         final_height.ok_or(Unavailable)?;
-        // With a candidate, or without the registered element, the original may exist, and a copy
-        // that names it correctly may have settled.
-        let is_absent = is_fully_closed
-            && ((candidates.is_empty() && rejection.reason == Reason::UnknownOriginal)
-                || self.has_released_expiry(ledger, &search, &candidates).await?);
-        if !is_absent || self.has_corrected_copy(ledger, &payment, original).await? {
+        let is_absent = candidates.is_empty() && rejection.reason == Reason::UnknownOriginal;
+        let (marker_id, status) = if is_fully_closed
+            && self.has_released_expiry(ledger, &search, &candidates, is_absent).await?
+            && !self.has_corrected_copy(ledger, &payment, original).await?
+        {
+            (expiry_id, self.report_released_expiry())
+        } else if is_fully_closed && is_absent {
+            // Any stated reference may be wrong, and a corrected copy may have settled or be in flight.
+            (refusal_id, self.report_closure())
+        } else {
             return Ok(self.reject_return(rejection));
-        }
-        // A later payment or registration can invalidate these conditions, but not the outcome.
-        ledger.write_once(ledger.build_marker(expiry_id)).await?;
-        Ok(self.report_closure())
+        };
+        // A later payment or registration can invalidate these conditions, but not the closures.
+        ledger.write_once(ledger.build_marker(marker_id)).await?;
+        Ok(status)
     }
 
-    /// Returns the id that has a marker if this return got AB03 before its `original`. The id is a stored
-    /// format. Release 0.4.0 used another, and its markers do not prove that no copy has settled.
-    fn derive_expiry_id(&self, payment: &Payment, original: &OriginalPayment) -> TransferId {
+    /// Returns the ids that have a marker if this return got [`Self::report_released_expiry`] or
+    /// [`Self::report_closure`] before its `original`. Both are stored formats. Release 0.5.0 wrote the
+    /// first for each such AB03.
+    fn derive_answer_ids(&self, payment: &Payment, original: &OriginalPayment) -> [TransferId; 2] {
         let names =
             (self.transaction.get_message_id(), &self.transaction.references.transaction_id);
         let ids = IdElement::ALL.map(|element| original.references.derive_id(element));
         let key = (payment.creditor, payment.amount, names, ids, original.location);
-        derive_custom_id("pelham/return/expiry", &key)
+        ["pelham/return/expiry", "pelham/return/refusal"].map(|x| derive_custom_id(x, &key))
     }
 
-    /// Returns whether release 0.4.0 gave these bytes AB03, and their `OrgnlUETR` is still the id of none
-    /// of `candidates`. The marker's id is a stored format.
+    /// Returns whether release 0.4.0 gave these bytes AB03, and either the original `is_absent` or their
+    /// `OrgnlUETR` is still the id of none of `candidates`. The marker's id is a stored format.
     async fn has_released_expiry(
         &self,
         ledger: &Ledger<'_>,
         search: &OriginalSearch<'_>,
         candidates: &[CertifiedEntry],
+        is_absent: bool,
     ) -> Result<bool, Unavailable> {
         let is_unused = (search.original.references.derive_id(IdElement::Uetr))
             .is_some_and(|uetr| candidates.iter().all(|x| x.get_entry().instruction.id != uetr));
-        let Some((_, payload_hash)) = self.payload_hashes.first().filter(|_| is_unused) else {
+        let Some((_, payload_hash)) =
+            self.payload_hashes.first().filter(|_| is_absent || is_unused)
+        else {
             return Ok(false);
         };
         let id = derive_custom_id("pelham/return/resolution", &(search.debtor, payload_hash));
@@ -202,9 +220,7 @@ impl PreparedTransaction {
         ledger: &Ledger<'_>,
         payment: &Payment,
     ) -> Result<Option<CertifiedEntry>, Unavailable> {
-        let originals = self.list_named_payments(ledger).await?.into_iter();
-        let returns = try_join_all(originals.map(|(debtor, id)| list_returns(ledger, debtor, id)));
-        for entry in returns.await?.concat() {
+        for entry in self.list_named_returns(ledger).await? {
             let is_copy = match self.compare_entry(ledger, &entry, true).await? {
                 Similarity::Copy => (ledger.fetch_booking(&entry).await?)
                     .is_none_or(|booking| self.is_same_return(payment, &booking)),
@@ -272,6 +288,16 @@ impl PreparedTransaction {
         let originals = self.list_named_payments(ledger).await?;
         let searches = originals.into_iter().map(|(debtor, id)| self.find_copy(ledger, debtor, id));
         Ok(try_join_all(searches).await?.into_iter().flatten().next())
+    }
+
+    /// Returns the member's returns of each of [`Self::list_named_payments`].
+    async fn list_named_returns(
+        &self,
+        ledger: &Ledger<'_>,
+    ) -> Result<Vec<CertifiedEntry>, Unavailable> {
+        let originals = self.list_named_payments(ledger).await?.into_iter();
+        let returns = try_join_all(originals.map(|(debtor, id)| list_returns(ledger, debtor, id)));
+        Ok(returns.await?.concat())
     }
 
     /// Returns the debtor and the id of each payment that this return may name.
@@ -392,9 +418,19 @@ impl PreparedTransaction {
         reject(Rejection::new(Reason::Forbidden, detail))
     }
 
+    /// Returns AG09 for a return that closures stop for every payment with its stated references.
     fn report_closure(&self) -> TransactionStatus {
-        let detail =
-            "the return was resolved before it could be sent; a new attempt needs a new RtrId";
+        let detail = "the return was resolved while no payment had its references, and never settles \
+                      with them; a corrected copy may have settled, so keep the RtrId until a \
+                      submission gets AB03";
+        self.build_status(Status::Rejected(Rejection::new(Reason::UnknownOriginal, detail)))
+    }
+
+    /// Returns the AB03 that release 0.4.0 or 0.5.0 gave this return without an original.
+    fn report_released_expiry(&self) -> TransactionStatus {
+        let detail = "the return was resolved before it could be sent; a new attempt needs a new RtrId, \
+                      but if a reference or the receiving bank was wrong, a corrected copy may have \
+                      settled";
         self.build_status(Status::Rejected(Rejection::new(Reason::Expired, detail)))
     }
 
