@@ -4,6 +4,8 @@
 
 **Cause.** The search finds both entries. `select_entry` prefers an entry that counts as the transaction's copy, here the resolved one, to a settled one that only shares a reference.
 
-**Open.** No fix was attempted. The same bytes may have had AB03 before the other payment settled, or from a release, so a fix must decide which answers may change.
+**Fix.** The answer keeps its reason, because a release may have given it to the same bytes. It adds `ORIGINAL-ACSC` with the settled payment's location, and its `AddtlInf` warns instead of asking for a new id. That also holds for AM04 and for a copy that is not sent. A payment that matches only by `MsgId`, `EndToEndId` and values does not count, because a reference has selected the rejected one.
 
-**Tests.** `known_issue_a_copy_of_a_resolved_transaction_gets_ab03_despite_a_settled_uetr` and `known_issue_a_copy_of_a_resolved_transaction_gets_ab03_despite_a_settled_transaction_id`.
+**Tests.** The two `a_copy_of_a_resolved_transaction_reports_the_settled_payment_with_its_*` tests failed before the fix.
+
+**Cost.** At most one payload read for such an answer. A bank that reads only the first reason code sees no change.

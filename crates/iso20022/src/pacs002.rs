@@ -58,7 +58,7 @@ pub struct TransactionStatus {
     pub status: Status,
     /// Whether the status is the outcome of an earlier submission.
     pub is_repeat: bool,
-    /// With a rejection: the other instruction that has the transfer id.
+    /// With a rejection: the other instruction that has the transfer id or another reference.
     pub original: Option<Original>,
     /// Present in the answer to a pacs.028.
     pub inquiry: Option<Box<Inquiry>>,

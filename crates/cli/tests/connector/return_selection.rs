@@ -293,10 +293,8 @@ fn known_issue_a_registered_transaction_id_selects_an_unreadable_payment_of_the_
     assert_ne!(summarize_report(&report), "ACSC", "the request got the status of the pacs.009");
 }
 
-/// See `journal/resolved-copy-beside-settled-payment.md`.
 #[test]
-#[should_panic(expected = "the answer omits the settled payment")]
-fn known_issue_a_copy_of_a_resolved_transaction_gets_ab03_despite_a_settled_uetr() {
+fn a_copy_of_a_resolved_transaction_reports_the_settled_payment_with_its_uetr() {
     let cluster = TestCluster::start();
     cluster.run_as(0, "register TxId --message-type pacs.009").expect_exit(0);
     let [debtor, _] = start_connectors(&cluster, "UETR --message-type pacs.008");
@@ -304,21 +302,20 @@ fn known_issue_a_copy_of_a_resolved_transaction_gets_ab03_despite_a_settled_uetr
     let resolved = convert_to_pacs009(&build_message(2, "TxId"));
     assert_eq!(resolve_message(&debtor, &resolved), "RJCT AB03");
     let copy = build_message(2, "TxId UETR").replace(&format_uetr(2), &format_uetr(1));
-    let report = post_message(&debtor, &convert_to_pacs009(&copy));
-    assert_ne!(summarize_report(&report), "RJCT AB03", "the answer omits the settled payment");
+    let copy = convert_to_pacs009(&copy);
+    assert_statuses(&debtor, [(copy.clone(), "RJCT AB03 ORIGINAL-ACSC"), (resolved, "RJCT AB03")]);
+    assert_eq!(resolve_message(&debtor, &copy), "RJCT AB03 ORIGINAL-ACSC");
 }
 
-/// See `journal/resolved-copy-beside-settled-payment.md`.
 #[test]
-#[should_panic(expected = "the answer omits the settled payment")]
-fn known_issue_a_copy_of_a_resolved_transaction_gets_ab03_despite_a_settled_transaction_id() {
+fn a_copy_of_a_resolved_transaction_reports_the_settled_payment_with_its_transaction_id() {
     let cluster = TestCluster::start();
     cluster.run_as(0, "register EndToEndId --message-type pacs.009").expect_exit(0);
     let [debtor, _] = start_connectors(&cluster, "TxId --message-type pacs.008");
     assert_eq!(resolve_message(&debtor, &convert_to_pacs009(&build_message(1, ""))), "RJCT AB03");
     cluster.run_as(0, "transfer --id TX-1 --to 1 --amount 125.50 --currency EUR").expect_exit(0);
     let report = post_message(&debtor, &convert_to_pacs009(&build_message(1, "TxId UETR")));
-    assert_ne!(summarize_report(&report), "RJCT AB03", "the answer omits the settled payment");
+    assert_eq!(summarize_report(&report), "RJCT AB03 ORIGINAL-ACSC");
 }
 
 /// See `journal/settled-return-by-end-to-end-id.md`.

@@ -37,6 +37,8 @@ pub(crate) struct Identity {
 pub(crate) struct SearchResult {
     /// The payments and closed ids that the transaction repeats, without duplicates.
     pub entries: Vec<CertifiedEntry>,
+    /// Those of `entries` to which an id other than the content id leads.
+    pub referenced_entries: Vec<CertifiedEntry>,
     /// The id that a record reserves for the transaction, if that has no entry yet.
     pub reserved_id: Option<TransferId>,
     /// The ids that have no entry.
@@ -227,6 +229,8 @@ impl Identity {
                 Ok(entry) => {
                     if Some(id) == content_id {
                         result.content_match = Some((id, entry.get_cursor()));
+                    } else {
+                        result.referenced_entries.push(entry.clone());
                     }
                     result.entries.push(entry);
                 }

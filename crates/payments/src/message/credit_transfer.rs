@@ -3,7 +3,7 @@
 use futures_util::future::try_join3;
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_iso20022::{
-    IdElement, Payment, Reason, Rejection,
+    IdElement, Payment, Reason, Rejection, format_ledger_reference,
     pacs002::{Status, TransactionStatus},
 };
 use pelham_types::{Height, OPERATOR, Outcome, TransferId};
@@ -128,6 +128,34 @@ impl PreparedTransaction {
         })
     }
 
+    /// If `status` is a rejection, adds the first of `entries` that has settled with this transaction's
+    /// values. The reason is unchanged, because an earlier release may have given it as a final answer.
+    async fn add_settled_payment(
+        &self,
+        ledger: &Ledger<'_>,
+        mut status: TransactionStatus,
+        entries: &[CertifiedEntry],
+    ) -> Result<TransactionStatus, Unavailable> {
+        let is_paid = |entry: &&CertifiedEntry| {
+            entry.get_outcome() == Outcome::Settled
+                && self.payment.is_some_and(|x| x.has_values(&entry.get_entry().instruction))
+        };
+        if let Status::Rejected(rejection) = &mut status.status
+            && let Some(entry) = entries.iter().find(is_paid)
+        {
+            let detail = format!(
+                "this transaction never settles, but a payment with its values and one of its \
+                 references settled at {}; check that before a new attempt",
+                format_ledger_reference(entry.get_cursor())
+            );
+            *rejection = Rejection::new(rejection.reason, detail);
+            if !self.is_unverified_original(ledger, entry).await? {
+                status.original = describe_original(entry);
+            }
+        }
+        Ok(status)
+    }
+
     /// Continues after one of the transaction's ids turned out to be in use.
     async fn settle_after_conflict(
         &self,
@@ -168,7 +196,10 @@ impl PreparedTransaction {
                 }
                 let id = entry.get_entry().instruction.id;
                 return match (is_copy, entry.get_entry().is_closed_id()) {
-                    (true, _) => self.report_copy(ledger, entry).await,
+                    (true, _) => {
+                        let status = self.report_copy(ledger, entry).await?;
+                        self.add_settled_payment(ledger, status, &search.referenced_entries).await
+                    }
                     (false, true) => Ok(self.report_repeat(entry)),
                     (false, false) => Ok(self.report_result(id, &TransferResult::Conflict(entry))),
                 };
@@ -255,7 +286,9 @@ impl PreparedTransaction {
         let final_height = self.find_final_height(ledger).await?;
         let entries = self.list_earlier_entries(ledger, own_id, final_height.unwrap_or(0)).await?;
         match self.select_entry(ledger, &entries, accepts_copy).await? {
-            Some((entry, true)) => Ok(self.report_repeat(entry)),
+            Some((entry, true)) => {
+                self.add_settled_payment(ledger, self.report_repeat(entry), &entries).await
+            }
             // An advice shares its UETR with the cover payment, which is no earlier copy of it.
             Some((entry, _))
                 if accepts_copy && reason != Some(Reason::NotSettlementInstruction) =>
