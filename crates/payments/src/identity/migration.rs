@@ -49,7 +49,7 @@ impl Migration {
         ["spellings", "references", "contents", "returns"][self as usize]
     }
 
-    fn derive_marker_id(self) -> TransferId {
+    pub(super) fn derive_marker_id(self) -> TransferId {
         derive_custom_id("pelham/migration", &self.get_name())
     }
 

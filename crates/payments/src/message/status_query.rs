@@ -12,13 +12,12 @@ use pelham_iso20022::{
 use pelham_types::{AccountId, Configuration, TransferId, derive_transfer_id};
 
 use super::{
-    original::{Match, OriginalSearch, is_own_payment},
+    original::{Match, OriginalSearch, is_own_payment, is_unique_transaction_id},
     return_index::{find_index_gap, find_payment_by_uetr, find_returned_ids},
     returns::iter_return_references,
 };
 use crate::{
     booking::build_booking,
-    identity::derive_reuse_id,
     ledger::{Ledger, Unavailable},
     settlement::get_status,
 };
@@ -145,7 +144,7 @@ impl PreparedQuery {
         }
         if let Some(id) = self.find_payment_id(IdElement::TransactionId, found)
             && subject.references.transaction_id != found.references.return_id
-            && ledger.find_debtor_entry(debtor, derive_reuse_id(id), 0).await?.is_none()
+            && is_unique_transaction_id(ledger, debtor, id).await?
         {
             return Ok(true);
         }
