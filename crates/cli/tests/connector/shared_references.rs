@@ -524,3 +524,39 @@ fn known_issue_a_refused_transaction_may_use_up_its_other_references() {
     let report = post_message(&connector, &build_message(3, "TxId UETR"));
     assert_eq!(summarize_report(&report), "ACSC", "the refused transaction used up its UETR");
 }
+
+#[test]
+fn a_copy_without_the_registered_element_keeps_its_status_after_its_transaction_id_is_reused() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    let connector = TestConnector::start(&cluster, 0, "");
+    let get_location = |message: &str| list_texts(&post_message(&connector, message), "ClrSysRef");
+    let original = build_message(1, "TxId UETR");
+    let [copy, later_copy] = ["M-8", "M-9"].map(|id| build_message(1, "TxId").replace("M-1", id));
+    assert_statuses(
+        &connector,
+        [
+            (original.clone(), "ACSC"),
+            (copy.clone(), "ACSC"),
+            (original.replace("M-1", "M-2").replace("00000001", "00000002"), "ACSC"),
+            (copy.clone(), "ACSC"),
+            (later_copy, "RJCT CH21"),
+        ],
+    );
+    assert_eq!(get_location(&copy), get_location(&original));
+}
+
+#[test]
+fn a_refused_duplicate_gets_the_status_of_a_later_copy_that_settled_with_its_uetr() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    let connector = TestConnector::start(&cluster, 0, "");
+    assert_eq!(resolve_message(&connector, &build_message(1, "TxId UETR")), "RJCT AB03");
+    let [duplicate, copy] =
+        ["TxId UETR", "UETR"].map(|names| build_message(1, names).replace("00000001", "00000002"));
+    assert_statuses(
+        &connector,
+        [(duplicate.clone(), "RJCT AM05 ORIGINAL-RJCT-AB03"), (copy.replace("M-1", "M-2"), "ACSC")],
+    );
+    assert!(post_message(&connector, &duplicate).contains("already settled"));
+}
