@@ -2,6 +2,7 @@
 
 use pelham_client::{Guard, Transfer};
 use pelham_config::{load_secret, save_secret};
+use pelham_golden::RELEASE_0_2;
 use pelham_types::{AccountId, ClientKeys, derive_transfer_id};
 
 use crate::{
@@ -12,7 +13,7 @@ use crate::{
     lost_keys::replace_lost_key,
     messages::{assert_payment_count, build_message, combine_messages},
     process::TestConnector,
-    support::{OPENING_BALANCE, TestCluster},
+    support::{OPENING_BALANCE, TestCluster, golden::GoldenCluster},
 };
 
 const SETTLED_DUPLICATE: &str = "RJCT AM05 ORIGINAL-ACSC";
@@ -120,9 +121,27 @@ fn an_unreadable_payment_under_an_unregistered_end_to_end_id_stops_its_copy() {
 
 /// Asserts that `messages` get AM05 after member 0 has lost its key. Returns a connector with that key.
 fn refuse_and_restore_key(cluster: &TestCluster, messages: &[&String]) -> TestConnector {
+    refuse_without_key(cluster, messages, replace_lost_key)
+}
+
+/// Like [`replace_lost_key`] without the operator, whose action needs two keys on a released network.
+fn rotate_and_delete_key(cluster: &TestCluster, member: u16) -> TestConnector {
+    cluster.run_as(member, "key rotate").expect_exit(0);
+    let key_path = cluster.get_path(&format!("cluster/members/{member}/client.key"));
+    let keys: ClientKeys = load_secret(&key_path).unwrap();
+    save_secret(&key_path, &ClientKeys::from(keys.get_current().clone())).unwrap();
+    TestConnector::start(cluster, member, "")
+}
+
+/// Like [`refuse_and_restore_key`], with `delete_key` as the key loss.
+fn refuse_without_key(
+    cluster: &TestCluster,
+    messages: &[&String],
+    delete_key: fn(&TestCluster, u16) -> TestConnector,
+) -> TestConnector {
     let key_path = cluster.get_path("cluster/members/0/client.key");
     let mut keys: ClientKeys = load_secret(&key_path).unwrap();
-    let connector = replace_lost_key(cluster, 0);
+    let connector = delete_key(cluster, 0);
     for message in messages.repeat(2) {
         assert_statuses(&connector, [(message.clone(), "RJCT AM05")]);
     }
@@ -143,6 +162,40 @@ fn a_refused_recurring_payment_gets_no_outcome_after_a_key_is_restored() {
     let connector = refuse_and_restore_key(&cluster, &[&copy, &recurring]);
     assert_statuses(&connector, [(copy, "ACSC"), (recurring, "RJCT AM05")]);
     assert_payment_count(&cluster, 1);
+}
+
+/// Starts the network of release 0.2.0, on which member 0 then registers `element` and migrates.
+fn start_cluster_with_aliases(element: &str) -> GoldenCluster {
+    let mut golden = GoldenCluster::from_release(RELEASE_0_2);
+    golden.test.start_validators(0..6);
+    golden.test.run_as(0, &format!("register {element}")).expect_exit(0);
+    golden.test.run_as(0, "migrate").expect_exit(0);
+    golden
+}
+
+#[test]
+fn an_unreadable_alias_stops_a_copy_that_adds_a_transaction_id() {
+    let golden = start_cluster_with_aliases("TxId");
+    // Only the alias of `MsgId` and `EndToEndId` matches. Without its key, the original may lack a `TxId`.
+    let copy = (build_message(7, "TxId").replace("BKA", "GLD"))
+        .replace("M-7", "GOLDEN-2")
+        .replace("ORDER-7", "E2E-3");
+    let connector = refuse_without_key(&golden.test, &[&copy], rotate_and_delete_key);
+    let unrelated = build_message(8, "TxId").replace("BKA", "GLD");
+    assert_statuses(&connector, [(copy, "RJCT AM05"), (unrelated, "ACSC")]);
+}
+
+#[test]
+fn a_refusal_by_an_unreadable_alias_is_final_after_a_key_is_restored() {
+    for element in ["UETR", "EndToEndId"] {
+        let golden = start_cluster_with_aliases(element);
+        let [unrelated, recurring, with_used_id] = [(6, "ORDER-8"), (7, "TX-3"), (8, "TX-3")]
+            .map(|(index, id)| build_with_transaction_id(index, id).replace("BKA", "GLD"));
+        assert_statuses(&TestConnector::start(&golden.test, 0, ""), [(unrelated, "ACSC")]);
+        let connector =
+            refuse_without_key(&golden.test, &[&recurring, &with_used_id], rotate_and_delete_key);
+        assert_statuses(&connector, [(recurring, "RJCT AM05"), (with_used_id, "RJCT AM05")]);
+    }
 }
 
 #[test]

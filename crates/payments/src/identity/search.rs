@@ -581,16 +581,28 @@ impl Identity {
         entry: &CertifiedEntry,
     ) -> Result<bool, Unavailable> {
         let (mut own_id, mut ids) = (self.record.id, search.unused_ids.clone());
-        if self.end_to_end_id == Some(own_id) {
+        // An unreadable alias of release 0.2.0 has replaced the transfer id.
+        let has_alias_id = !self.stated_ids.contains(&Some(own_id))
+            && self.end_to_end_id.is_none_or(|id| ![id, derive_fallback_id(id)].contains(&own_id));
+        if self.end_to_end_id == Some(own_id) || has_alias_id {
             match element {
                 IdElement::Uetr => own_id = self.uetr.unwrap_or(own_id),
-                IdElement::TransactionId => own_id = self.transaction_id.unwrap_or(own_id),
+                IdElement::TransactionId => own_id = self.stated_ids[1].unwrap_or(own_id),
                 IdElement::EndToEndId => {
-                    if let Some(holder) = ledger.find_entry(own_id, 0).await?
+                    let id = self.end_to_end_id.unwrap_or(own_id);
+                    let holder = ledger.find_entry(id, 0).await?;
+                    if let Some(holder) = &holder
                         && holder.get_entry().is_record()
-                        && has_unreadable_references(ledger, &holder).await?
+                        && (has_unreadable_references(ledger, holder).await?
+                            || (has_alias_id
+                                && (fetch_record(ledger, holder).await?).is_some_and(|other| {
+                                    !self.record.has_same_end_to_end_id(&other)
+                                })))
                     {
-                        own_id = derive_fallback_id(own_id);
+                        own_id = derive_fallback_id(id);
+                        ids.push(own_id);
+                    } else if has_alias_id && holder.is_none() {
+                        own_id = id;
                         ids.push(own_id);
                     }
                 }
