@@ -109,3 +109,20 @@ fn known_issue_copies_of_payments_of_the_program_0_4_lose_a_rejection_if_their_u
     let report = post_message(&TestConnector::start(&cluster, 0, ""), &copy);
     assert_eq!(summarize_report(&report), expected, "the copy lost the rejection of its original");
 }
+
+/// See `journal/answered-copy-after-upgrade.md`.
+#[test]
+#[ignore = "needs the program of release 0.4.0 in RELEASED_PROGRAM_0_4"]
+#[should_panic(expected = "the copy got the first attempt's rejection")]
+fn known_issue_copies_of_payments_of_the_program_0_4_get_a_rejection_if_their_id_is_closed() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR --message-type pacs.009").expect_exit(0);
+    cluster.run_as(0, "register TxId --message-type pacs.008").expect_exit(0);
+    let first = convert_to_pacs009(&build_message(1, "UETR"));
+    assert_eq!(run_program_0_4(&cluster, 0, "resolve --message", &first), "RJCT AB03");
+    let second = first.replace("00000001", "00000002");
+    assert_eq!(run_program_0_4(&cluster, 0, "submit", &second), "ACSC");
+    cluster.run_as(0, "resolve TX-1 --transfer-id").expect_exit(1);
+    let report = post_message(&TestConnector::start(&cluster, 0, ""), &build_message(1, "TxId"));
+    assert!(!report.contains("ORIGINAL-RJCT"), "the copy got the first attempt's rejection");
+}
