@@ -140,9 +140,12 @@ impl<'a, 'input> Envelope<'a, 'input> {
             // The child of a `Document` is a message's body, unless an envelope has that name too.
             let has_other_body =
                 name == "Document" && child != self.body && get_name(child) != "Document";
+            // The envelope nvlp.001 has its business message in `Doc`.
+            let is_standard_envelope = name == "BizMsgEnvlp" && get_name(child) == "Doc";
             return is_other_type
                 || has_other_body
-                || QUOTATION_NAME_PARTS.iter().any(|part| name.contains(part));
+                || (!is_standard_envelope
+                    && QUOTATION_NAME_PARTS.iter().any(|part| name.contains(part)));
         }
         if name == "AppHdr" {
             return Some(element) != self.application_header;

@@ -89,6 +89,20 @@ fn build_cancellation() -> String {
 }
 
 #[test]
+fn the_standard_envelope_pays_only_the_message_in_its_doc_element() {
+    let wrap_in_envelope = |start_tags: &str, end_tags: &str| {
+        let start = format!("<BizMsgEnvlp xmlns='{NAMESPACE}:nvlp.001.001.01'>{start_tags}");
+        wrap_message(&start, PACS008, &format!("{end_tags}</BizMsgEnvlp>"))
+    };
+    assert_results([
+        (wrap_in_envelope("<Doc>", "</Doc>"), PAID),
+        (wrap_in_envelope("<Doc/><Ref><Val>", "</Val></Ref>"), "FF01"),
+        (wrap_in_envelope("<Doc><Envlp>", "</Envlp></Doc>"), "FF01"),
+        (wrap_in_envelope("<Doc/><SplmtryData><Envlp>", "</Envlp></SplmtryData>"), "FF01"),
+    ]);
+}
+
+#[test]
 fn only_a_settlement_instruction_pays() {
     let set_method = |text, new| edit_text(text, "CLRG", new);
     let add_setting =
