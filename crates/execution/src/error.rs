@@ -9,6 +9,18 @@ pub(crate) type Result<T> = std::result::Result<T, StoreError>;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum StoreError {
+    /// The data directory has the files of two stores.
+    #[error(
+        "the checkpoint at height {checkpoint_height} precedes the snapshot at height \
+         {snapshot_height}, as after a backup was copied over a data directory; move the data \
+         directory away, and restore the backup into an empty one"
+    )]
+    CheckpointBelowSnapshot {
+        /// The executed height of the checkpoint.
+        checkpoint_height: Height,
+        /// The height of the snapshot that the backfilled files belong to.
+        snapshot_height: Height,
+    },
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error(

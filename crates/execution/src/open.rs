@@ -16,7 +16,10 @@ use crate::{
         requires_manifest, write_copy, write_initial_marker,
     },
     error::Result,
-    history::{CERTIFICATES_NAME, HistoryPart, RestoredHistory, Totals, create_damage_error},
+    history::{
+        BackfillProgress, CERTIFICATES_NAME, HistoryPart, RestoredHistory, Totals,
+        create_damage_error,
+    },
     rebuild::discard_ledger,
     repair::CHUNK_LOG_NAME,
 };
@@ -139,6 +142,15 @@ impl StoreFiles {
             return Err(StorageError::damaged(INDEX_NAME, "a read found damage").into());
         }
         let state = self.read_state()?;
+        // This is no damage, because a rebuild would delete the history of one of the two stores.
+        if let Ok(Some(progress)) = BackfillProgress::read_file(&**file_system)
+            && state.get_executed_height() < progress.snapshot.header.height
+        {
+            return Err(StoreError::CheckpointBelowSnapshot {
+                checkpoint_height: state.get_executed_height(),
+                snapshot_height: progress.snapshot.header.height,
+            });
+        }
         let (index, _) = IdIndex::open_with_config(file_system.clone(), INDEX_NAME, config.index)?;
         match RestoredHistory::check_files(file_system) {
             Err(error @ StorageError::Damaged { .. }) => self.discard_copies(&error)?,

@@ -679,3 +679,20 @@ fn lost_heights_are_those_that_known_damage_makes_unreadable() {
     validator.restore_history(&chain).unwrap();
     assert_eq!(store.find_lost_heights(|| false), Default::default());
 }
+
+#[test]
+fn backup_that_is_copied_over_a_store_with_a_later_snapshot_is_refused() {
+    let chain = build_chain(100);
+    let (disk, (backup, _)) =
+        (create_replaced_disk(&chain), execute_chain(&chain.copy_prefix(30, 1), true));
+    for name in backup.list_files().unwrap() {
+        let file = backup.open_file(&name, Access::Buffered).unwrap();
+        let mut bytes = vec![0; file.get_length().unwrap() as usize];
+        file.read_exact_at(&mut bytes, 0).unwrap();
+        disk.create_file(&name, Access::Buffered).unwrap().write_all_at(&bytes, 0).unwrap();
+    }
+    let names = disk.list_files().unwrap();
+    let message = open_validator(&disk, &chain).err().unwrap().to_string();
+    assert!(message.contains("precedes the snapshot at height 50"), "{message}");
+    assert_eq!(disk.list_files().unwrap(), names);
+}
