@@ -10,16 +10,28 @@ use crate::{DownloadSetup, requests::Verdict};
 
 /// How long after the (f + 1)-th answer the choice waits for the other peers.
 const GRACE_PERIOD_US: u64 = 1_000_000;
+/// The grace period grows by the time that it has taken to ask every peer, up to this limit.
+const MAX_GRACE_EXTENSION_US: u64 = 15_000_000;
 
 /// The peers' answers so far.
 #[derive(Default)]
 pub struct HeadSelection {
     pub highest: Option<SnapshotHead>,
     pub answered_peers: MemberSet,
+    asked_peers: MemberSet,
+    first_request_at_us: Option<u64>,
+    /// The time from the first request until the first one to the latest of `asked_peers`.
+    grace_extension_us: u64,
     grace_end_us: Option<u64>,
 }
 
 impl HeadSelection {
+    pub fn record_request(&mut self, now_us: u64, peer: ValidatorIndex) {
+        if self.asked_peers.insert(peer) {
+            self.grace_extension_us = now_us - *self.first_request_at_us.get_or_insert(now_us);
+        }
+    }
+
     /// Adds the answer of `peer`, which has no snapshot if `encoded_head` is `None`.
     pub fn add_answer(
         &mut self,
@@ -42,8 +54,13 @@ impl HeadSelection {
     }
 
     pub fn is_decided(&self, setup: &DownloadSetup, now_us: u64) -> bool {
-        self.answered_peers.len() == setup.iter_peers().count()
-            || self.grace_end_us.is_some_and(|end_us| now_us >= end_us)
+        let peer_count = setup.iter_peers().count();
+        let extension_us = match self.asked_peers.len() == peer_count {
+            true => self.grace_extension_us.min(MAX_GRACE_EXTENSION_US),
+            false => MAX_GRACE_EXTENSION_US,
+        };
+        self.answered_peers.len() == peer_count
+            || self.grace_end_us.is_some_and(|end_us| now_us >= end_us + extension_us)
     }
 }
 

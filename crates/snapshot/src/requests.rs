@@ -92,10 +92,22 @@ impl<Subject: PartialEq> Requests<Subject> {
         excluded: MemberSet,
         request: PeerRequest,
     ) {
+        let in_flight = self.requests.values().filter(|request| request.due_at_us.is_some());
+        if in_flight.count() < self.window_requests {
+            self.start_request_without_window(now_us, subject, excluded, request);
+        }
+    }
+
+    /// Like [`Self::start_request`], but only the number of subjects limits the requests in flight.
+    pub fn start_request_without_window(
+        &mut self,
+        now_us: u64,
+        subject: Subject,
+        excluded: MemberSet,
+        request: PeerRequest,
+    ) {
         let mut in_flight = self.requests.values().filter(|request| request.due_at_us.is_some());
-        if in_flight.clone().count() >= self.window_requests
-            || in_flight.any(|request| request.subject == subject)
-        {
+        if in_flight.any(|request| request.subject == subject) {
             return;
         }
         let candidates = (self.peers.iter_mut())

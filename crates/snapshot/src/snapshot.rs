@@ -115,7 +115,12 @@ impl Download for SnapshotDownload {
                     .chain(self.requests.iter_busy_peers())
                     .collect();
                 let request = PeerRequest::SnapshotHead;
-                self.requests.start_request(now_us, Subject::Head(index), excluded, request);
+                self.requests.start_request_without_window(
+                    now_us,
+                    Subject::Head(index),
+                    excluded,
+                    request,
+                );
             }),
             Stage::Loading(_, links) => links.iter_missing_pieces().for_each(|indexes| {
                 let (subject, request) =
@@ -123,6 +128,9 @@ impl Download for SnapshotDownload {
                 self.requests.start_request(now_us, subject, MemberSet::default(), request);
             }),
             Stage::Finished => {}
+        }
+        if let Stage::Selecting(selection) = &mut self.stage {
+            self.requests.outgoing.iter().for_each(|x| selection.record_request(now_us, x.peer));
         }
         std::mem::take(&mut self.requests.outgoing)
     }

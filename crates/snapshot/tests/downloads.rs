@@ -430,3 +430,37 @@ fn stalled_restoring_pass_serves_the_heights_that_it_has_written_and_resumes_aft
     );
     assert_eq!(count_served_heights(&validator.store), 200);
 }
+
+#[test]
+fn the_highest_snapshot_is_loaded_although_its_peer_is_asked_last_and_all_answer_slowly() {
+    const LATENCY_US: u64 = 1_500_000;
+    let mut chain = TestChain::new(64, 1);
+    chain.add_random_blocks(4);
+    let stalled = Fixture::from_chain(chain.copy_prefix(2, 1));
+    let (fixture, disk) = (Fixture::from_chain(chain), MemoryFileSystem::new(1));
+    let mut download =
+        SnapshotDownload::start(fixture.setup.clone(), disk.clone(), get_config()).unwrap();
+    let (mut requests, mut asked_peers) = (Vec::new(), Vec::new());
+    for now_us in (0..60_000_000).step_by(POLL_INTERVAL_US as usize) {
+        for request in download.poll_requests(now_us) {
+            if !asked_peers.contains(&request.peer) {
+                asked_peers.push(request.peer);
+            }
+            requests.push((now_us + LATENCY_US, request));
+        }
+        for (_, request) in requests.extract_if(.., |(at_us, _)| *at_us <= now_us) {
+            let store = match asked_peers.iter().position(|peer| *peer == request.peer) {
+                Some(0..10) => continue,
+                Some(62) => &fixture.source.store,
+                _ => &stalled.source.store,
+            };
+            download.handle_response(
+                now_us,
+                request.id,
+                store.handle_peer_request(&request.request),
+            );
+        }
+        while download.write_data().unwrap() {}
+    }
+    assert_eq!(open_validator(&disk, &fixture.chain).unwrap().store.get_executed_height(), 4);
+}
