@@ -6,7 +6,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -44,6 +47,7 @@ pub struct DamageReport {
     report: Mutex<Report>,
     /// The encoding of the durable report. The lock also serializes writes.
     saved_bytes: Mutex<Vec<u8>>,
+    is_scan_failing: AtomicBool,
 }
 
 impl DamageReport {
@@ -61,16 +65,22 @@ impl DamageReport {
             }
             result => result,
         };
+        let is_scan_failing = AtomicBool::new(false);
         let report = match saved {
             Err(StorageError::Damaged { file, .. }) => {
                 let files = BTreeMap::from([(file, LossState::Detected)]);
                 let report = Report { files, is_index_damaged: true, ..Report::default() }.into();
-                return Ok(Self { file_system, report, saved_bytes: Mutex::default() });
+                return Ok(Self {
+                    file_system,
+                    report,
+                    saved_bytes: Mutex::default(),
+                    is_scan_failing,
+                });
             }
             result => result?.unwrap_or_default(),
         };
         let saved_bytes = pelham_types::wire::to_bytes(&report).into();
-        Ok(Self { file_system, report: report.into(), saved_bytes })
+        Ok(Self { file_system, report: report.into(), saved_bytes, is_scan_failing })
     }
 
     /// Like [`Self::read_file`], and replaces an earlier release's marker, which may be mistaken.
@@ -152,6 +162,16 @@ impl DamageReport {
         let report = self.report.lock();
         let unrestored = report.files.iter().filter(|(_, state)| **state != LossState::Replaced);
         unrestored.map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Returns whether the scans of the local files keep failing with I/O errors that show no damage.
+    pub fn is_scan_failing(&self) -> bool {
+        self.is_scan_failing.load(Ordering::Relaxed)
+    }
+
+    /// Sets the result of [`Self::is_scan_failing`], which is not durable.
+    pub fn set_scan_failing(&self, is_failing: bool) {
+        self.is_scan_failing.store(is_failing, Ordering::Relaxed);
     }
 
     /// Returns whether the next start must rebuild the ID index.

@@ -58,3 +58,13 @@ impl StoreError {
         matches!(self, Self::LogNotAttached | Self::Storage(StorageError::NotBackfilled))
     }
 }
+
+impl StoreError {
+    /// Returns whether this is a local I/O error that shows no damage, such as `EACCES`.
+    pub fn is_non_media_io_error(&self) -> bool {
+        matches!(
+            self,
+            Self::Storage(error @ StorageError::Io { .. }) if error.get_unreadable_file().is_none()
+        )
+    }
+}

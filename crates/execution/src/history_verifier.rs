@@ -33,6 +33,8 @@ pub struct HistoryVerifier {
 struct PartScan {
     heights: RangeInclusive<Height>,
     is_last_record_local: bool,
+    /// Includes each height whose read has failed with a local I/O error that shows no damage.
+    unread_heights: Option<RangeInclusive<Height>>,
 }
 
 /// Counts the executed heights up to `height` that have a certificate or a restored copy.
@@ -49,7 +51,7 @@ impl HistoryVerifier {
         let base_height = store.history.get_base_height();
         let backfilled_heights = 1..=store.get_missing_heights().start - 1;
         let part_scans = [backfilled_heights, base_height + 1..=store.get_checkpoint_height()]
-            .map(|heights| PartScan { heights, is_last_record_local: true });
+            .map(PartScan::new);
         let counter = CertificateCounter {
             height: base_height,
             certificate_count: 0,
@@ -79,10 +81,14 @@ impl HistoryVerifier {
 
     fn verify_heights(&mut self) -> Result<()> {
         let Store { history, file_system, .. } = &*self.store;
-        self.part_scans.retain(|scan| !scan.heights.is_empty());
+        while let Some(scan) = self.part_scans.pop_if(|scan| scan.heights.is_empty()) {
+            // The other scan goes first, because the error may be permanent.
+            self.part_scans.splice(..0, scan.unread_heights.map(PartScan::new));
+        }
         let Some(scan) = self.part_scans.last_mut() else { return Ok(()) };
         let local_names = file_system.list_files().for_file("the data directory")?;
         let (first_height, mut verified_bytes) = (*scan.heights.start(), 0);
+        let mut step_result = Ok(());
         for _ in 0..STEP_HEIGHT_COUNT {
             let Some(height) = scan.heights.next_back() else { break };
             let result = match scan.verify_height(history, height, &local_names) {
@@ -92,7 +98,12 @@ impl HistoryVerifier {
                 }
                 result => result,
             };
-            if result.as_ref().is_err_and(is_transient_error) {
+            if result.as_ref().is_err_and(StoreError::is_non_media_io_error) {
+                let last_height = scan.unread_heights.take().map_or(height, |x| *x.end());
+                (scan.unread_heights, step_result) = (Some(height..=last_height), result.map(drop));
+                continue;
+            }
+            if result.as_ref().is_err_and(is_archive_outage) {
                 scan.heights = first_height..=height;
             }
             verified_bytes += result?;
@@ -100,7 +111,7 @@ impl HistoryVerifier {
                 break;
             }
         }
-        Ok(())
+        step_result
     }
 
     /// Releases 0.2.0 and 0.3.0 left the slot of an absent certificate blank, so only their count
@@ -150,15 +161,15 @@ impl HistoryVerifier {
     }
 }
 
-/// Returns whether `error` is a failed read that shows no damage, so that no pass follows it.
-fn is_transient_error(error: &StoreError) -> bool {
-    let StoreError::Storage(error) = error else { return false };
-    matches!(error, StorageError::Io { .. } | StorageError::Archive(_))
-        && !error.is_damage()
-        && error.get_unreadable_file().is_none()
+fn is_archive_outage(error: &StoreError) -> bool {
+    matches!(error, StoreError::Storage(error @ StorageError::Archive(_)) if !error.is_damage())
 }
 
 impl PartScan {
+    fn new(heights: RangeInclusive<Height>) -> Self {
+        Self { heights, is_last_record_local: true, unread_heights: None }
+    }
+
     /// Verifies the data of `height` in the files `local_names`, and returns its approximate length.
     fn verify_height(
         &mut self,

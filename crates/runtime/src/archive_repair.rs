@@ -22,6 +22,29 @@ const SCAN_STEP_INTERVAL: Duration = Duration::from_millis(1000 / SCAN_STEPS_PER
 /// The least time between the starts of two scans of the local logs, history or IDs. The first starts with the validator.
 const LOG_SCAN_INTERVAL_STEPS: u64 = 7 * 86_400 * SCAN_STEPS_PER_SECOND;
 const RESTORATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The local scans count as failing after this many steps with an I/O error.
+const MIN_FAILED_STEP_COUNT: u64 = 5 * SCAN_STEPS_PER_SECOND;
+/// This many steps in a row without an I/O error reset that count.
+const RECOVERY_STEP_COUNT: u64 = 30 * SCAN_STEPS_PER_SECOND;
+
+/// Distinguishes persistent I/O errors of the local scans from transient ones.
+#[derive(Default)]
+struct ScanFailures {
+    failed_step_count: u64,
+    steps_since_failure: u64,
+}
+
+impl ScanFailures {
+    /// Returns whether the scans count as failing.
+    fn record_step(&mut self, has_failed: bool) -> bool {
+        self.steps_since_failure = if has_failed { 0 } else { self.steps_since_failure + 1 };
+        self.failed_step_count += u64::from(has_failed);
+        if self.steps_since_failure >= RECOVERY_STEP_COUNT {
+            self.failed_step_count = 0;
+        }
+        self.failed_step_count >= MIN_FAILED_STEP_COUNT
+    }
+}
 
 pub(crate) fn start_archive_scan(
     file_system: Arc<ArchivedFileSystem>,
@@ -34,6 +57,7 @@ pub(crate) fn start_archive_scan(
     let (mut log_verifier, mut step_count) = (LogVerifier::new(store.clone()), 0u64);
     let mut id_verifier = IdVerifier::new(store.clone());
     let mut history_verifier = HistoryVerifier::new(store.clone());
+    let mut failures = ScanFailures::default();
     let run_scan = move || {
         loop {
             step_count += 1;
@@ -41,21 +65,25 @@ pub(crate) fn start_archive_scan(
             if is_scan_due && log_verifier.is_finished() {
                 log_verifier = LogVerifier::new(store.clone());
             }
-            if let Err(error) = log_verifier.run_step() {
-                tracing::debug!("cannot verify the log: {error}");
-            }
             if is_scan_due && id_verifier.is_finished() {
                 id_verifier = IdVerifier::new(store.clone());
-            }
-            if let Err(error) = id_verifier.run_step() {
-                tracing::debug!("cannot verify the IDs: {error}");
             }
             if is_scan_due && history_verifier.is_finished() {
                 history_verifier = HistoryVerifier::new(store.clone());
             }
-            if let Err(error) = history_verifier.run_step() {
-                tracing::debug!("cannot verify the history: {error}");
+            let results =
+                [log_verifier.run_step(), id_verifier.run_step(), history_verifier.run_step()];
+            let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+            errors.iter().for_each(|error| tracing::debug!("cannot verify a local file: {error}"));
+            let io_error = errors.iter().find(|error| error.is_non_media_io_error());
+            let is_failing = failures.record_step(io_error.is_some());
+            if let Some(error) = io_error.filter(|_| is_failing && !store.damage.is_scan_failing())
+            {
+                tracing::error!(
+                    "cannot scan the data directory, which counts as a lost disk: {error}"
+                );
             }
+            store.damage.set_scan_failing(is_failing);
             let error = scanner.run_step().err();
             report.lock().scan_error = error.map(|error| error.to_string());
             report.lock().detected_loss_count = scanner.get_loss_count();
@@ -110,4 +138,25 @@ fn run_pass(
         "restored the history of the lost archive objects and damaged files; their chunks are next"
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scans_count_as_failing_only_while_errors_recur() {
+        let mut failures = ScanFailures::default();
+        for (has_failed, step_count, expected) in [
+            (true, MIN_FAILED_STEP_COUNT - 1, false),
+            (false, RECOVERY_STEP_COUNT, false),
+            (true, MIN_FAILED_STEP_COUNT - 1, false),
+            (false, 1, false),
+            (true, 1, true),
+            (false, RECOVERY_STEP_COUNT - 1, true),
+            (false, 1, false),
+        ] {
+            (0..step_count).for_each(|_| assert_eq!(failures.record_step(has_failed), expected));
+        }
+    }
 }

@@ -82,7 +82,9 @@ impl SyncService {
         let is_repaired = reports.lost_batch_count == Some(0)
             && self.store.get_missing_heights().is_empty()
             && !self.store.has_unrestored_data();
-        let is_complete = is_repaired && !self.store.archive.is_unreachable();
+        let is_complete = is_repaired
+            && !self.store.archive.is_unreachable()
+            && !self.store.damage.is_scan_failing();
         let is_incomplete = |&index: &_| match index == self.own_index {
             true => !is_complete,
             false => !reports.repaired_peers.contains(index),

@@ -696,3 +696,25 @@ fn backup_that_is_copied_over_a_store_with_a_later_snapshot_is_refused() {
     assert!(message.contains("precedes the snapshot at height 50"), "{message}");
     assert_eq!(disk.list_files().unwrap(), names);
 }
+
+#[test]
+fn scan_passes_a_height_whose_read_always_fails_and_ends_only_after_reading_it() {
+    const NAME: &str = "store.history.summaries";
+    let chain = build_chain(100);
+    for damaged_name in ["store.history.records", "store.history.backfill.records"] {
+        let disk = create_replaced_disk(&chain);
+        let validator = open_validator(&disk, &chain).unwrap();
+        assert!(disk.corrupt_byte(damaged_name, 0));
+        let (mut verifier, mut downloaded_count) =
+            (HistoryVerifier::new(validator.store.clone()), 0);
+        for _ in 0..20 {
+            assert!(disk.fail_next_read_at(NAME, 216 * 20));
+            _ = verifier.run_step();
+            assert!(disk.fail_next_read_at(NAME, u64::MAX));
+            downloaded_count += validator.restore_history(&chain).unwrap();
+        }
+        assert_eq!((downloaded_count, verifier.is_finished()), (1, false), "{damaged_name}");
+        (0..3).for_each(|_| verifier.run_step().unwrap());
+        assert!(verifier.is_finished());
+    }
+}
