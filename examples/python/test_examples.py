@@ -135,14 +135,18 @@ class ExamplesTest(unittest.TestCase):
 
     def test_a_receipt_with_unverified_text_is_refused(self) -> None:
         self.settle_payment("forged", "1")
-        text, path = json.dumps(self.load_json("forged.json")), self.directory / "copy.json"
+        receipt = self.load_json("forged.json")
+        receipt.pop("payload_opening", None)
+        text, path = json.dumps(receipt), self.directory / "copy.json"
         amount = '"amount_minor_units": "100"'
+        opening = json.dumps({"salt": "invoice 7 is paid", "body_hash": "00" * 32})
         for original, replacement, exit_code in [
             (amount, amount, 0),
             (amount, f'{amount}, "amount": "1000000.00"', 1),
             (amount, f'"amount_minor_units": "100000000", {amount}', 1),
             (amount, '"amount_minor_units": 100.99', 1),
             (amount, '"amount_minor_units": "1_00"', 1),
+            ('"position"', f'"payload_opening": {opening}, "position"', 1),
             ('"creditor": 1', '"creditor": true', 1),
             ('"format_version": 1', '"format_version": 2', 0),
             ('"format_version": 1', '"format_version": 3', 2),

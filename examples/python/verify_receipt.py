@@ -231,6 +231,8 @@ def verify_receipt(genesis: JsonObject, receipt: JsonObject) -> None:
         raise UnverifiableError(f"format_version is {version}, but this program reads up to 2")
     check_schema(receipt, RECEIPT_SCHEMA, "the receipt")
     require_condition(version in (1, 2), "format_version is not 1 or 2")
+    for text in (receipt.get("payload_opening") or {}).values():
+        decode_hex(text)
     proof = receipt["proof"]
     header, leaf = proof["header"], encode_entry(receipt["entry"])
     root = compute_outcomes_root(

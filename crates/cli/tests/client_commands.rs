@@ -56,11 +56,17 @@ fn verify_refuses_altered_receipts_and_other_networks() {
     let test = TestCluster::start();
     test.run_as(0, "transfer --to 1 --amount 125.50 --currency EUR --receipt good").expect_exit(0);
     let receipt = fs::read_to_string(test.get_path("good")).unwrap();
+    let mut entry_as_array: serde_json::Value = serde_json::from_str(&receipt).unwrap();
+    let fields =
+        ["debtor", "instruction", "outcome"].map(|name| entry_as_array["entry"][name].take());
+    entry_as_array["entry"] = fields.into();
     let alterations = [
         receipt.replace("\"12550\"", "\"12551\""),
         receipt.replace("settled", "expired"),
         receipt.replace("\"time_ms\": 1", "\"time_ms\": 2"),
         receipt[..100].into(),
+        receipt.replace("\"settled\"", "{\"settled\": null}"),
+        entry_as_array.to_string(),
     ];
     for altered in alterations {
         fs::write(test.get_path("bad"), altered).unwrap();

@@ -1,10 +1,11 @@
 //! `pelham verify`: checks a receipt against the genesis file, without a network.
 
-use std::{fmt, path::PathBuf};
+use std::{fmt, mem, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use pelham_types::{Network, Operation, Receipt};
 use serde::Serialize;
+use serde_json::Value;
 
 use crate::{exit::Exit, files, output::Output, views::TransferView};
 
@@ -55,6 +56,10 @@ pub fn verify_receipt(
     payload: Option<&[u8]>,
 ) -> anyhow::Result<TransferView> {
     let receipt: Receipt = serde_json::from_slice(content).context("the file is not a receipt")?;
+    ensure!(
+        has_expected_types(&serde_json::from_slice(content)?, &serde_json::to_value(&receipt)?),
+        "the file is not a receipt: a value has the wrong JSON type"
+    );
     receipt.verify(network)?;
     ensure!(
         payload.is_none_or(|payload| receipt.proves_payload(payload)),
@@ -65,6 +70,21 @@ pub fn verify_receipt(
         }
     );
     Ok(TransferView::from_receipt(&network.genesis_configuration, &receipt))
+}
+
+/// Compares the JSON types of the values that both have. Serde also reads a struct from an array,
+/// and a unit variant from an object.
+fn has_expected_types(actual: &Value, expected: &Value) -> bool {
+    match (actual, expected) {
+        (Value::Array(actual), Value::Array(expected)) => actual
+            .iter()
+            .zip(expected)
+            .all(|(actual, expected)| has_expected_types(actual, expected)),
+        (Value::Object(actual), Value::Object(expected)) => actual.iter().all(|(name, actual)| {
+            expected.get(name).is_none_or(|expected| has_expected_types(actual, expected))
+        }),
+        _ => mem::discriminant(actual) == mem::discriminant(expected),
+    }
 }
 
 impl fmt::Display for Verdict {
