@@ -238,3 +238,14 @@ fn restart_for_rotated_keys_keeps_the_recover_flag_until_the_restart_check_has_p
     });
     assert_eq!(results, [true, true]);
 }
+
+/// See `journal/revoked-key-after-moves.md`.
+#[test]
+#[should_panic(expected = "the revocation is not recognized")]
+fn known_issue_revoked_key_gets_unknown_after_validators_have_moved() {
+    let mut test = TestCluster::start();
+    (3..6).for_each(|index| _ = move_validator(&mut test, index));
+    test.apply_change("member revoke-key --member 1");
+    test.kill_validators([0]);
+    assert_eq!(test.run_as(1, "balance").exit_code, Some(2), "the revocation is not recognized");
+}
