@@ -14,3 +14,5 @@
 **Limit.** Such a copy that is already in flight during the resolution is not stopped. The creditor or currency must then be added between the resolver's check and its commit.
 
 A resolution beside a possible corrected copy [was fixed later](resolution-beside-corrected-copy.md).
+
+**Open.** A model tester found that the resolution gives AB03 after a corrected copy has settled, if they have no `UETR` or `TxId` in common: `known_issue_an_unknown_creditor_gets_ab03_after_a_corrected_copy_of_the_other_type`. Finding that copy takes the content id of every member and currency. No fix was attempted.

@@ -9,4 +9,6 @@
 
 **Tests.** `an_unreadable_alias_stops_a_copy_that_adds_a_transaction_id` and `a_refusal_by_an_unreadable_alias_is_final_after_a_key_is_restored` failed before the fix.
 
+The first fix left a transaction PDNG if another payment had its fallback id, as the tester's `fuzz_lost_keys` showed with the seed 2. `an_unreadable_alias_gives_am05_if_another_payment_has_the_fallback_id` failed with it.
+
 **Cost.** After a key loss, a distinct transaction with a `TxId` and with the `MsgId` and `EndToEndId` of one of 0.2.0 gets AM05, as one without a `TxId` already did.

@@ -199,6 +199,20 @@ fn a_refusal_by_an_unreadable_alias_is_final_after_a_key_is_restored() {
 }
 
 #[test]
+fn an_unreadable_alias_gives_am05_if_another_payment_has_the_fallback_id() {
+    let golden = start_cluster_with_aliases("EndToEndId");
+    let [unrelated, with_fallback_id, recurring] = [(6, "ORDER-8"), (8, "TX-8"), (9, "TX-3")]
+        .map(|(index, id)| build_with_transaction_id(index, id).replace("BKA", "GLD"));
+    assert_statuses(
+        &TestConnector::start(&golden.test, 0, ""),
+        [(unrelated, "ACSC"), (with_fallback_id, "ACSC")],
+    );
+    let recurring = recurring.replace("ORDER-9", "ORDER-8");
+    let connector = refuse_without_key(&golden.test, &[&recurring], rotate_and_delete_key);
+    assert_statuses(&connector, [(recurring, SETTLED_DUPLICATE)]);
+}
+
+#[test]
 fn a_refusal_by_registered_end_to_end_id_is_final_after_a_key_is_restored() {
     let cluster = start_registered_cluster("EndToEndId", "EndToEndId");
     let original = build_with_transaction_id(1, "ORDER-2");

@@ -560,3 +560,16 @@ fn a_refused_duplicate_gets_the_status_of_a_later_copy_that_settled_with_its_uet
     );
     assert!(post_message(&connector, &duplicate).contains("already settled"));
 }
+
+/// See `journal/resolution-without-values.md`.
+#[test]
+#[should_panic(expected = "the transaction expired after its corrected copy had settled")]
+fn known_issue_an_unknown_creditor_gets_ab03_after_a_corrected_copy_of_the_other_type() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR --message-type pacs.008").expect_exit(0);
+    cluster.run_as(0, "register TxId --message-type pacs.009").expect_exit(0);
+    let connector = TestConnector::start(&cluster, 0, "");
+    assert_statuses(&connector, [(convert_to_pacs009(&build_message(1, "TxId")), "ACSC")]);
+    let status = resolve_message(&connector, &build_message(1, "UETR").replace("BKAB", "NONE"));
+    assert_ne!(status, "RJCT AB03", "the transaction expired after its corrected copy had settled");
+}

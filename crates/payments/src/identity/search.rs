@@ -600,7 +600,10 @@ impl Identity {
                                 })))
                     {
                         own_id = derive_fallback_id(id);
-                        ids.push(own_id);
+                        // A repeated search under an alias would not find a payment with this id.
+                        if !has_alias_id || ledger.find_entry(own_id, 0).await?.is_none() {
+                            ids.push(own_id);
+                        }
                     } else if has_alias_id && holder.is_none() {
                         own_id = id;
                         ids.push(own_id);
