@@ -213,6 +213,17 @@ fn an_unreadable_alias_gives_am05_if_another_payment_has_the_fallback_id() {
 }
 
 #[test]
+fn an_unreadable_alias_of_a_message_selects_no_payment_by_the_transaction_id() {
+    let golden = start_cluster_with_aliases("EndToEndId");
+    let [unrelated, message] = [(6, "TX-6"), (7, "ORDER-6")]
+        .map(|(index, id)| build_with_transaction_id(index, id).replace("BKA", "GLD"));
+    let connector = rotate_and_delete_key(&golden.test, 0);
+    assert_statuses(&connector, [(unrelated, "ACSC")]);
+    let message = message.replace("M-7", "GOLDEN-2").replace("ORDER-7", "E2E-3");
+    assert_statuses(&connector, [(message, "RJCT AM05")]);
+}
+
+#[test]
 fn a_refusal_by_registered_end_to_end_id_is_final_after_a_key_is_restored() {
     let cluster = start_registered_cluster("EndToEndId", "EndToEndId");
     let original = build_with_transaction_id(1, "ORDER-2");
@@ -312,4 +323,20 @@ fn a_transaction_that_0_4_may_have_refused_despite_its_uetr_pays_nothing() {
         [second, build_message(2, "UETR").replace("M-2", "M-1")].map(|x| (x, SETTLED_DUPLICATE)),
     );
     assert_payment_count(&cluster, 2);
+}
+
+/// See `journal/unreadable-alias.md`.
+#[test]
+#[should_panic(expected = "the copy paid again")]
+fn known_issue_an_unreadable_alias_stops_no_copy_if_an_equal_payment_has_its_transaction_id() {
+    let mut golden = GoldenCluster::from_release(RELEASE_0_2);
+    golden.test.start_validators(0..6);
+    golden.test.run_as(0, "register EndToEndId").expect_exit(0);
+    let connector = rotate_and_delete_key(&golden.test, 0);
+    let [unrelated, copy] = [6, 3].map(|index| build_message(index, "TxId").replace("BKA", "GLD"));
+    assert_statuses(&connector, [(unrelated.replace("ORDER-6", "TX-3"), "ACSC")]);
+    let copy = copy.replace("M-3", "GOLDEN-2").replace("ORDER-3", "E2E-3");
+    let report = crate::messages::post_message(&connector, &copy);
+    let is_paid = list_texts(&report, "TxSts") == ["ACSC"] && !report.contains("already settled");
+    assert!(!is_paid, "the copy paid again");
 }

@@ -135,11 +135,16 @@ impl Claim {
     }
 
     /// Returns the holder whose transfer id this claim must use, if any.
-    fn select_predecessor(&self, by_message: Self, by_transaction: Self) -> Option<Self> {
+    fn select_predecessor(&self, mut by_message: Self, by_transaction: Self) -> Option<Self> {
+        // An unreadable claim has its alias as its id. It lacks this `TxId` if that has no other claim.
+        if by_message.id == self.message_alias
+            && by_transaction == *self
+            && Some(self.id) != self.derive_transaction_alias()
+        {
+            by_message.transaction_id = None;
+        }
         // If two copies won one alias each, the holder of the `TxId` alias is the first.
-        // The `TxId` of an unreadable claim, whose id is its alias, is unknown.
         let is_first = by_transaction == *self
-            && by_message.id != self.message_alias
             && self.transaction_id.is_some()
             && by_message.derive_transaction_alias() == self.derive_transaction_alias();
         [by_message, by_transaction]
