@@ -271,9 +271,9 @@ fn a_date_serial_shares_the_guard_of_its_date() {
 #[test]
 fn a_serial_row_sends_the_guard_of_its_date() {
     let cluster = TestCluster::start();
-    // A date does not look up its serial with a leading zero.
-    submit_row(&cluster, "043587,1,5", "").expect_exit(0);
-    let expected = format!("settled with the id {}", derive_transfer_id("043587"));
+    // A date does not look up its serial with grouping.
+    submit_row(&cluster, "43'587,1,5", "").expect_exit(0);
+    let expected = format!("settled with the id {}", derive_transfer_id("43'587"));
     submit_row(&cluster, "2019-05-02,1,5", "").expect_error(2, &expected);
 }
 
@@ -339,7 +339,7 @@ fn known_issue_the_serial_of_a_date_before_2018_pays_again() {
 fn a_date_is_refused_after_a_command_has_paid_its_formatted_serial() {
     let cluster = TestCluster::start();
     for (original, copy) in
-        [("46389.00", "2027-01-02"), ("46390.50", "2027-01-03 12:00"), ("46,391", "2027-01-04")]
+        [("46,389.00", "2027-01-02"), ("46390.50", "2027-01-03 12:00"), ("46,391", "2027-01-04")]
     {
         cluster
             .run_as(0, &format!("transfer --to 1 --amount 5 --currency EUR --id {original}"))
@@ -350,15 +350,32 @@ fn a_date_is_refused_after_a_command_has_paid_its_formatted_serial() {
 }
 
 #[test]
-#[should_panic(expected = "the copy paid again")]
-fn known_issue_a_date_pays_again_after_a_command_has_paid_its_padded_serial() {
+fn a_date_is_refused_after_its_unguarded_serial_with_zeros() {
     let cluster = TestCluster::start();
     cluster.run_as(0, "transfer --to 1 --amount 5 --currency EUR --id 0046392").expect_exit(0);
-    assert_ne!(
-        submit_row(&cluster, "2027-01-05,1,5", "").exit_code,
-        Some(0),
-        "the copy paid again"
-    );
+    submit_row(&cluster, "2027-01-05,1,5", "").expect_error(2, "would pay again");
+    // Like release 0.4.0, the library sends no guard of the date.
+    send_transfer(&cluster, Transfer::new(AccountId(1), EUR, 500).with_reference("46393.00"));
+    submit_row(&cluster, "2027-01-06,1,5", "").expect_error(2, "would pay again");
+}
+
+#[test]
+fn a_row_is_refused_after_a_serial_with_another_precision_or_apostrophe() {
+    let cluster = TestCluster::start();
+    let exit_codes = [
+        ("46399.4305555556", "46399.43056"),
+        ("46400.43056", "46400.4305555556"),
+        ("46’390", "2027-01-03"),
+        ("2027-01-15", "46’402"),
+    ]
+    .map(|(original, copy)| {
+        cluster
+            .run_as(0, &format!("transfer --to 1 --amount 5 --currency EUR --id {original}"))
+            .expect_exit(0);
+        let result = submit_row(&cluster, &format!("10001,1,5,EUR\n{copy},1,5"), "");
+        result.exit_code.filter(|_| result.stderr.contains("would pay again"))
+    });
+    assert_eq!(exit_codes, [Some(2); 4]);
 }
 
 #[test]
@@ -369,4 +386,14 @@ fn known_issue_an_unreadable_transaction_id_stops_the_serials_of_its_date() {
     crate::lost_keys::replace_lost_key(&cluster, 0);
     let result = submit_row(&cluster, "43101,2,7", "");
     assert_eq!(result.exit_code, Some(0), "a distinct row was refused");
+}
+
+/// Like release 0.4.0, the library sends no guard of the date.
+#[test]
+#[should_panic(expected = "the copy paid again")]
+fn known_issue_a_date_pays_again_after_its_grouped_serial_without_a_guard() {
+    let cluster = TestCluster::start();
+    send_transfer(&cluster, Transfer::new(AccountId(1), EUR, 500).with_reference("46,392"));
+    let result = submit_row(&cluster, "2027-01-05,1,5", "");
+    assert_ne!(result.exit_code, Some(0), "the copy paid again");
 }

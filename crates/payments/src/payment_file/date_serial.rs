@@ -7,7 +7,7 @@ use jiff::{
     civil::{Date, DateTime, date},
 };
 
-use super::{canonical_id::list_number_values, dates::MONTH_NAMES};
+use super::{canonical_id::list_canonical_forms, dates::MONTH_NAMES};
 
 /// The day from which spreadsheets count their date serials.
 const SERIAL_EPOCH: Date = date(1899, 12, 30);
@@ -22,7 +22,7 @@ pub(super) fn compute_serial(day: Date) -> i32 {
 /// Returns the time of which `id` is one of the [`list_serials`]. The id of a
 /// [spelling guard](super::spelling_guard) follows from it, so it is part of a stored format.
 pub(super) fn parse_serial(id: &str) -> Option<DateTime> {
-    list_number_values(id).into_iter().find_map(|value| {
+    list_canonical_forms(id).into_iter().find_map(|value| {
         let serial: f64 = value.parse().ok().filter(|serial| SERIAL_RANGE.contains(serial))?;
         let duration = SignedDuration::from_secs((serial * SECONDS_PER_DAY).round() as i64);
         let time = DateTime::from(SERIAL_EPOCH).checked_add(duration).ok()?;

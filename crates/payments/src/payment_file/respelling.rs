@@ -220,12 +220,13 @@ fn list_yearless_notations(date: &str) -> Vec<String> {
     notations
 }
 
-/// Returns the dates of a `reference` that is a serial. For a date, with or without a time of day,
-/// returns its serials, and at midnight its notations without a year.
+/// Returns the dates and the other precisions of a `reference` that is a serial. For a date, with or
+/// without a time of day, returns its serials, and at midnight its notations without a year.
 fn list_date_conversions(reference: &str) -> Vec<String> {
     let mut texts = Vec::new();
     if let Some(time) = parse_serial(reference) {
         texts.extend(list_canonical_forms(&time.to_string()));
+        texts.extend(list_serials(time).into_iter().flat_map(|x| [x.replace('.', ","), x]));
         if time.time() == Time::midnight() {
             texts.extend(list_local_notations(time.date()).into_iter().flat_map(list_letter_cases));
         }
@@ -237,6 +238,10 @@ fn list_date_conversions(reference: &str) -> Vec<String> {
         {
             texts.extend(list_serials(time).into_iter().flat_map(|x| [x.replace('.', ","), x]));
             texts.extend(list_yearless_notations(&form));
+            if time.time() == Time::midnight() {
+                // An id of digits has no guard, whatever its leading zeros.
+                texts.extend(list_serials(time).iter().flat_map(|x| list_number_spellings(x)));
+            }
         }
     }
     texts.sort_unstable();
