@@ -162,11 +162,12 @@ fn find_yearless_phrases(text: &str, current_year: i16) -> Vec<(&str, &str)> {
 fn split_words(text: &str) -> Vec<Range<usize>> {
     let is_punctuation = |character: char| !character.is_alphanumeric();
     let (mut words, mut end) = (Vec::new(), 0);
-    let mut previous = ' ';
+    let (mut previous, mut following) = (' ', text.chars().skip(1));
     // A colon ends a label, but not the hour of a time.
     let is_separator = |mark: char| {
-        let is_after_letter = std::mem::replace(&mut previous, mark).is_alphabetic();
-        mark.is_whitespace() || ",;".contains(mark) || (mark == ':' && is_after_letter)
+        let neighbors = [std::mem::replace(&mut previous, mark), following.next().unwrap_or(' ')];
+        let is_between_digits = neighbors.iter().all(char::is_ascii_digit);
+        mark.is_whitespace() || ",;=".contains(mark) || (mark == ':' && !is_between_digits)
     };
     for part in text.split_inclusive(is_separator) {
         end += part.len();
