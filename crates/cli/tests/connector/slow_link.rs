@@ -108,3 +108,18 @@ fn an_outage_during_the_spelling_check_ends_submit_after_one_timeout() {
         assert!(elapsed < Duration::from_secs(32), "submit ended {elapsed:?} after the validators");
     });
 }
+
+#[test]
+fn a_statement_page_waits_for_payloads_that_take_longer_than_the_read_timeout() {
+    let cluster = TestCluster::start();
+    write_files(&cluster, &[("payload", &"x".repeat(65_536))]);
+    let transfer = "transfer --to 1 --amount 1 --currency EUR --id INV-1 --payload payload";
+    cluster.run_as(0, transfer).expect_exit(0);
+    install_slow_proxies(&cluster);
+    // A connector keeps the progress of a cancelled download, so each attempt starts a new one.
+    let response = wait_until("the page has arrived", || {
+        let connector = TestConnector::start(&cluster, 1, "--timeout 4");
+        Some(connector.get_path("/v1/statement?format=csv")).filter(|x| x.status != 503)
+    });
+    assert!(response.expect_text(200).contains("INV-1"));
+}

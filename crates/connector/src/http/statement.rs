@@ -82,8 +82,8 @@ pub(super) async fn get_statement(
         page_limit: Some(PageLimit { entry_count, deadline }),
     };
     let permit = service.admission.reserve_bulk_read()?;
-    let fetch = async { Ok(Statement::fetch(&service.client, options, |_, _| {}).await?) };
-    let (statement, mut body) = (service.limit_read(fetch).await?, Vec::new());
+    let statement = Statement::fetch(&service.client, options, |_, _| {}).await?;
+    let mut body = Vec::new();
     let format = query.format.unwrap_or(Format::Json);
     statement.write_as(format, &mut body).map_err(|error| ApiError::from_failure(&error))?;
     let content_type = match format {

@@ -22,7 +22,7 @@ use pelham_types::{AccountId, Configuration, CurrencyCode, Height, OPERATOR};
 pub use range::Bound;
 use serde::Deserialize;
 pub use table::StatementRow;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
 use crate::spool::Spool;
@@ -44,7 +44,8 @@ pub struct StatementOptions {
 pub struct PageLimit {
     /// The number of entries.
     pub entry_count: u64,
-    /// When the page must be complete. Blocks are read for only a part of the time until then.
+    /// When the range must be resolved. Blocks are added for only a part of the time until then, and
+    /// each read of their entries, payloads and balances has its own timeout.
     pub deadline: Instant,
 }
 
@@ -124,7 +125,16 @@ impl Statement {
         if member == OPERATOR {
             return Err(StatementError::NoAccount);
         }
-        let heights @ (opening, last_height) = range::resolve_range(client, *range, *read).await?;
+        let resolve_range = range::resolve_range(client, *range, *read);
+        let heights @ (opening, last_height) = match options.page_limit {
+            None => resolve_range.await?,
+            Some(PageLimit { deadline, .. }) => {
+                let timeout = deadline.saturating_duration_since(Instant::now());
+                let cause = "the heights of the range are unknown".into();
+                let result = timeout_at(deadline, resolve_range).await;
+                result.map_err(|_| ReadError::Timeout { timeout, cause })??
+            }
+        };
         let (bookings, closing, unreadable_count) =
             bookings::fetch_bookings(client, heights, &options, on_progress).await?;
         let mut opening = fetch_boundary(client, opening, *read).await?;
