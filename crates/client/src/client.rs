@@ -179,6 +179,12 @@ impl Client {
                  operators replace that key or clear the supervisor",
             );
         }
+        if self.endpoint.has_withheld_transfer() {
+            return Some(
+                "a transfer has the TxId and the values of a message of release 0.2.0; run \
+                 `pelham migrate`, and submit it again",
+            );
+        }
         self.endpoint.has_archive_refusal().then_some(
             "a validator reports that an id has an earlier outcome, whose receipt is in an \
              unavailable archive",
@@ -245,6 +251,7 @@ impl Client {
 
     /// Like [`Self::submit`], for a caller that needs [`Self::is_own_entry`]. Each bundle with such
     /// transfers gets one further entry, a record with a random id, which is added to `markers`.
+    /// The caller must itself rule out that `transfer` repeats a message of release 0.2.0.
     pub async fn submit_marked(
         &self,
         transfer: Transfer,

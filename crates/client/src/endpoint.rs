@@ -55,6 +55,7 @@ pub(crate) struct Endpoint {
     proved_height: AtomicU64,
     refusals: watch::Sender<Refusals>,
     archive_refused_at: watch::Sender<Option<tokio::time::Instant>>,
+    transfer_withheld_at: watch::Sender<Option<tokio::time::Instant>>,
 }
 
 impl Endpoint {
@@ -89,6 +90,7 @@ impl Endpoint {
             proved_height: AtomicU64::new(0),
             refusals: watch::Sender::default(),
             archive_refused_at: watch::Sender::default(),
+            transfer_withheld_at: watch::Sender::default(),
         })
     }
 
@@ -99,6 +101,17 @@ impl Endpoint {
     /// Returns whether `credentials` are not the ones in use any more.
     pub fn is_replaced(&self, credentials: &Arc<Credentials>) -> bool {
         !Arc::ptr_eq(credentials, &self.credentials.borrow())
+    }
+
+    pub fn record_withheld_transfer(&self) {
+        self.transfer_withheld_at.send_replace(Some(tokio::time::Instant::now()));
+    }
+
+    /// Returns whether a transfer was withheld because of an alias within the last `receipt_timeout`.
+    pub fn has_withheld_transfer(&self) -> bool {
+        self.transfer_withheld_at
+            .borrow()
+            .is_some_and(|x| x.elapsed() <= self.options.receipt_timeout)
     }
 
     pub fn record_archive_refusal(&self) {

@@ -1,6 +1,6 @@
 //! A transaction's identifiers, and the transfer id that follows from them.
 
-use pelham_crypto::hash_value;
+pub use pelham_types::record_ids::derive_custom_id;
 use pelham_types::{TransferId, derive_transfer_id, input::parse_transfer_id};
 use roxmltree::Node;
 
@@ -124,10 +124,4 @@ impl References {
 /// payment's `TxId`. This is a stored format.
 pub fn derive_fallback_id(id: TransferId) -> TransferId {
     derive_custom_id("pelham/fallback", &id)
-}
-
-/// Returns the version 8 UUID of `key` in `domain`. No reference maps to such an id.
-pub fn derive_custom_id(domain: &str, key: &impl borsh::BorshSerialize) -> TransferId {
-    let digest = hash_value(domain, key);
-    uuid::Builder::from_custom_bytes(std::array::from_fn(|index| digest.0[index])).into_uuid()
 }

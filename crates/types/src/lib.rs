@@ -29,6 +29,7 @@ pub mod peer_protocol;
 mod proposed_action;
 mod receipt;
 mod recipients;
+pub mod record_ids;
 mod state;
 mod statement;
 mod tally;

@@ -3,6 +3,7 @@
 use pelham_client::{Guard, Transfer, TransferResult};
 use pelham_golden::RELEASE_0_2;
 use pelham_iso20022::{derive_custom_id, format_ledger_reference};
+use pelham_payments::settlement::get_result_name;
 use pelham_types::{AccountId, CurrencyCode, OPERATOR, Outcome, TransferId, derive_transfer_id};
 
 use crate::{
@@ -110,11 +111,40 @@ fn after_the_migration_the_library_repeats_no_message_of_0_2() {
 }
 
 #[test]
-#[should_panic(expected = "the library paid the TxId")]
-fn known_issue_before_the_migration_the_library_repeats_a_message_of_0_2() {
+fn before_the_migration_the_library_repeats_no_message_of_0_2() {
     let mut golden = GoldenCluster::from_release(RELEASE_0_2);
     golden.test.start_validators(0..6);
     assert!(!is_paid_by_library(&golden, "TX-3"), "the library paid the TxId");
+}
+
+#[test]
+fn the_library_withholds_only_the_aliased_transfer_and_only_until_the_migration() {
+    let mut golden = GoldenCluster::from_release(RELEASE_0_2);
+    golden.test.start_validators(0..6);
+    let build = |text| Transfer::new(AccountId(1), EUR, 12_550).with_reference(text);
+    // Release 0.2.0 also wrote an alias if the `TxId` was the transfer id, or no payment followed.
+    assert!(is_paid_by_library(&golden, "TX-PAID"));
+    for text in ["TX-PAID", "TX-UNPAID"] {
+        let key = (derive_transfer_id(text), AccountId(1), EUR, 12_550i64);
+        let alias = derive_custom_id("pelham/alias/transaction-id", &key);
+        send_transfer(&golden.test, Transfer::new(OPERATOR, EUR, 0).with_id(alias));
+    }
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let client = golden.test.cluster.create_client(AccountId(0)).unwrap();
+    let settle_transfers = || {
+        let pending = ["TX-3", "TX-UNPAID", "TX-PAID", "TX-NEW"]
+            .map(|text| client.try_submit(build(text)).unwrap());
+        pending.map(|pending| get_result_name(&runtime.block_on(pending)))
+    };
+    assert_eq!(settle_transfers(), ["unknown", "unknown", "settled", "settled"]);
+    assert!(client.explain_unknown_outcome().unwrap().contains("pelham migrate"));
+    let submit_new = |_| client.try_submit(Transfer::new(AccountId(1), EUR, 1)).unwrap();
+    for pending in Vec::from_iter((0..10_000).map(submit_new)) {
+        assert_eq!(get_result_name(&runtime.block_on(pending)), "settled");
+    }
+    golden.test.run_as(0, "migrate").expect_exit(0);
+    assert_eq!(settle_transfers(), ["conflict", "settled", "settled", "settled"]);
 }
 
 #[test]

@@ -17,7 +17,12 @@ use tokio::{
     time::{Instant, sleep_until, timeout_at},
 };
 
-use super::{Caller, SharedState, get_reserved_bytes, pending_bundle::PendingBundle};
+use super::{
+    Caller, SharedState,
+    alias_check::{AliasCheck, MAX_CHECKED_TRANSFERS},
+    get_reserved_bytes,
+    pending_bundle::PendingBundle,
+};
 use crate::{Transfer, endpoint::Endpoint, routing::BundleId};
 
 /// A transfer joins a bundle that expires earlier by at most this fraction of its remaining lifetime.
@@ -27,6 +32,7 @@ const LIFETIME_LOSS_DIVISOR: u64 = 64;
 pub(super) async fn run_bundler(
     endpoint: Arc<Endpoint>,
     shared: Arc<SharedState>,
+    alias_check: AliasCheck,
     mut transfers: mpsc::UnboundedReceiver<(Transfer, Caller)>,
     bundles: mpsc::Sender<PendingBundle>,
 ) {
@@ -47,9 +53,12 @@ pub(super) async fn run_bundler(
         }
         let interval = Duration::from_millis(shared.bundle_interval_ms.load(Ordering::Relaxed));
         next_bundle_at = Instant::now() + interval;
+        let item_limit =
+            if alias_check.needs_read(&first) { MAX_CHECKED_TRANSFERS } else { usize::MAX };
         let others = (0..transfers.len()).map_while(|_| transfers.try_recv().ok());
+        let items = Vec::from_iter(iter::once(first).chain(others).take(item_limit));
+        let items = alias_check.filter_transfers(items, &shared).await;
         let now_ms = clock.borrow().get_time_ms();
-        let items = Vec::from_iter(iter::once(first).chain(others));
         let marker_count =
             usize::from(items.iter().any(|(_, caller)| caller.get_markers().is_some()));
         let max_count = max_transfers.min(Bundle::MAX_INSTRUCTIONS - marker_count);

@@ -7,6 +7,7 @@
 //! gateway, and delivers the results that the links have verified. While the router reports an
 //! overload, new transfers wait or are refused before any work is spent on them.
 
+mod alias_check;
 mod bundler;
 mod comparison;
 mod driver;
@@ -35,7 +36,10 @@ use tokio::{
 
 pub(crate) use self::ledger_clock::agrees_with_local_clock;
 pub use self::marker::MarkerSet;
-use self::{comparison::Comparator, ledger_clock::LedgerClock, stale_keys::StaleKeyHandler};
+use self::{
+    alias_check::AliasCheck, comparison::Comparator, ledger_clock::LedgerClock,
+    stale_keys::StaleKeyHandler,
+};
 use crate::{
     Guard, ResultHandler, Statistics, SubmitError, Transfer, TransferResult, endpoint::Endpoint,
     read::Reader,
@@ -150,8 +154,14 @@ impl Submitter {
         });
         let (transfers, transfer_receiver) = mpsc::unbounded_channel();
         let (bundles, bundle_receiver) = mpsc::channel(BUNDLE_QUEUE_LENGTH);
-        let bundler =
-            bundler::run_bundler(endpoint.clone(), shared.clone(), transfer_receiver, bundles);
+        let alias_check = AliasCheck::new(Arc::clone(endpoint), Arc::clone(reader));
+        let bundler = bundler::run_bundler(
+            endpoint.clone(),
+            shared.clone(),
+            alias_check,
+            transfer_receiver,
+            bundles,
+        );
         let key_refresh = key_refresh::run_key_refresh(Arc::clone(reader), shared.clone());
         tokio::spawn(select(Box::pin(bundler), Box::pin(key_refresh)).map(drop));
         let driver = driver::run_driver(

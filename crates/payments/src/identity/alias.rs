@@ -9,7 +9,10 @@ use futures_util::future::{try_join, try_join_all};
 use pelham_client::{CertifiedEntry, Transfer};
 use pelham_crypto::{Digest, hash_value};
 use pelham_iso20022::{IdElement, Payment, References, derive_custom_id};
-use pelham_types::{Outcome, TransferId};
+use pelham_types::{
+    Outcome, TransferId,
+    record_ids::{ALIAS_MARKER_IDS, derive_transaction_alias, get_alias_marker_index},
+};
 
 use super::{
     finish_upgrade,
@@ -18,11 +21,6 @@ use super::{
 };
 use crate::ledger::{Ledger, Unavailable};
 
-/// The ids that have an entry if the member has an alias of a `TxId` that is a UUID, and a reference.
-pub(crate) const MARKER_IDS: [TransferId; 2] = [
-    uuid::uuid!("70656c68-616d-8000-8000-000000000000"),
-    uuid::uuid!("70656c68-616d-8000-8000-000000000001"),
-];
 /// The first byte of an alias's payload.
 const FORMAT_VERSION: u8 = 1;
 /// A chain of holders has at most three links, unless concurrent submitters made a cycle.
@@ -188,13 +186,14 @@ pub(crate) async fn replace_aliased_ids(
     ledger: &Ledger<'_>,
     transfers: &mut [Transfer],
 ) -> Result<(), Unavailable> {
-    let read_markers = || Box::pin(try_join_all(MARKER_IDS.map(|id| ledger.wait_for_presence(id))));
+    let read_markers =
+        || Box::pin(try_join_all(ALIAS_MARKER_IDS.map(|id| ledger.wait_for_presence(id))));
     let markers = ledger.get_registry().alias_markers.get_or_try_init(read_markers);
     let (has_marker, ()) = try_join(ledger.wait_for_setup(markers), finish_upgrade(ledger)).await?;
     count_transfers(ledger, transfers.len()).await;
     let mut replacements = Vec::new();
     for transfer in transfers {
-        if has_marker[usize::from(transfer.id.get_version() == Some(uuid::Version::Sha1))] {
+        if has_marker[get_alias_marker_index(transfer.id)] {
             replacements.push(replace_aliased_id(ledger, transfer));
         }
     }
@@ -232,10 +231,6 @@ fn derive_message_alias(
     repeat_index: u32,
 ) -> TransferId {
     derive_custom_id("pelham/alias/end-to-end-id", &(message_digest, end_to_end_id, repeat_index))
-}
-
-fn derive_transaction_alias(transaction_id: TransferId, values: Values) -> TransferId {
-    derive_custom_id("pelham/alias/transaction-id", &(transaction_id, values))
 }
 
 #[cfg(test)]

@@ -13,7 +13,10 @@ use std::{
 use futures_util::future::try_join_all;
 use pelham_client::CertifiedEntry;
 use pelham_iso20022::{camt053::Booking, derive_custom_id};
-use pelham_types::{BATCH_WINDOW_ROUNDS, Outcome, TransferId};
+use pelham_types::{
+    BATCH_WINDOW_ROUNDS, Outcome, TransferId,
+    record_ids::{REFERENCES_MIGRATION_NAME, derive_migration_marker_id},
+};
 
 use super::{
     Identity, Record, fetch_record, finish_upgrade,
@@ -46,11 +49,11 @@ impl Migration {
     pub(super) const COUNT: usize = 4;
 
     fn get_name(self) -> &'static str {
-        ["spellings", "references", "contents", "returns"][self as usize]
+        ["spellings", REFERENCES_MIGRATION_NAME, "contents", "returns"][self as usize]
     }
 
     pub(super) fn derive_marker_id(self) -> TransferId {
-        derive_custom_id("pelham/migration", &self.get_name())
+        derive_migration_marker_id(self.get_name())
     }
 
     /// Returns whether the records exist, without writing them.

@@ -26,7 +26,7 @@ mod search;
 mod upgrade;
 
 pub(crate) use self::{
-    alias::{Claim, MARKER_IDS as ALIAS_MARKER_IDS, replace_aliased_ids},
+    alias::{Claim, replace_aliased_ids},
     history::History,
     migration::Migration,
     record::{Record, Values, fetch_record, follow_records, get_values},

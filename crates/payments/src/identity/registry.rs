@@ -11,11 +11,11 @@ use futures_util::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use pelham_client::{CertifiedEntry, Cursor, Transfer};
 use pelham_iso20022::{CREDIT_TRANSFER_TYPES, IdElement, derive_custom_id};
-use pelham_types::{AccountId, CurrencyCode, OPERATOR, TransferId};
+use pelham_types::{AccountId, CurrencyCode, OPERATOR, TransferId, record_ids::ALIAS_MARKER_IDS};
 use tokio::sync::OnceCell;
 
 use super::{
-    ALIAS_MARKER_IDS, Migration, finish_upgrade,
+    Migration, finish_upgrade,
     history::{History, has_released_messages, scan_or_assume_messages},
     migration::derive_start_id,
     upgrade::{derive_messages_id, derive_upgrade_id, has_first_release_messages},

@@ -4,9 +4,7 @@ use std::collections::HashSet;
 
 use pelham_client::{Client, Lookup, ReadOptions, StreamOptions};
 use pelham_iso20022::Payment;
-use pelham_types::{AccountId, CurrencyCode, Outcome, TransferId};
-
-use crate::identity::ALIAS_MARKER_IDS;
+use pelham_types::{AccountId, CurrencyCode, Outcome, TransferId, record_ids::ALIAS_MARKER_IDS};
 
 /// Limits each of the two sets to about 140 MB.
 const MAX_TRANSFER_COUNT: usize = 7_000_000;
