@@ -20,6 +20,14 @@ a Byzantine primary that reads slowly looks like a slow uplink, and could then d
 The validators' [saturation detector](slow-link-catch-up.md) does not transfer, and was not tried. It needs f + k + 1 concurrent transfers, and a bundle that takes 25 s alone misses the timeout of 60 s with three.
 A fix must start the copies as now, and later abort all but the most advanced. That needs each socket's acknowledged bytes, which the client does not read, and a reset, which also discards the connection's other bundles.
 
+Three more options were considered for 0.6.0, and not tried.
+
+| option | objection |
+| --- | --- |
+| a limit on a bundle's unacknowledged copies | below f + k + 1, gateways that read slowly hold the bundle. At f + k + 1 the case above still fails |
+| smaller bundles | all rows of the window start their timeouts together, and standbys ask for each bundle that waits behind the first |
+| a window of rows in flight that starts at a few KB, and grows with timely receipts | it leaves hedging unchanged, and should work. But it delays every large file by several round trips, and helps neither a message nor the library |
+
 **Tests.** `messages_of_a_finished_bundle_are_skipped` and `a_blocked_write_times_out_only_after_its_bundle_is_finished`.
 
 **Cost.** A gateway that sends heartbeats but does not read keeps its connection until the blocked bundle is finished. Its queue no longer holds any bundle's bytes.
