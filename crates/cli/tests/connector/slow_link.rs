@@ -12,6 +12,7 @@ use std::{
 };
 
 use pelham_config::{load_genesis, save_genesis};
+use serde_json::json;
 
 use crate::{
     files::write_files,
@@ -78,6 +79,30 @@ fn a_payload_that_takes_longer_than_the_read_timeout_arrives() {
         Some(connector.get_path("/v1/transfers/A/payload?debtor=0")).filter(|x| x.status != 503)
     });
     assert!(response.expect_text(200) == payload);
+}
+
+#[test]
+fn entries_that_take_longer_than_the_read_timeout_arrive() {
+    let cluster = TestCluster::start();
+    let (debtor, mut ids) = (TestConnector::start(&cluster, 0, ""), 0..);
+    let height = wait_until("a block has 800 of the transfers", || {
+        let build_transfer = |id| json!({ "id": format!("T-{id}"), "creditor": 1, "amount": "1", "currency": "EUR" });
+        let transfers = Vec::from_iter(ids.by_ref().take(1000).map(build_transfer));
+        let batch = debtor.post_body("/v1/batches", json!({ "transfers": transfers }));
+        let batch = batch.expect_json(200);
+        let get_height = |index: usize| batch["results"][index]["transfer"]["height"].as_u64();
+        let entry_count = (0..1000).filter(|&index| get_height(index) == get_height(500)).count();
+        get_height(500).filter(|_| entry_count >= 800)
+    });
+    install_slow_proxies(&cluster);
+    let paths =
+        [format!("/v1/transfers?cursor={height}&references=false"), format!("/v1/blocks/{height}")];
+    let has_entries = |path: &str| {
+        let response = TestConnector::start(&cluster, 1, "--timeout 4").get_path(path);
+        response.status != 503 && response.expect_json(200)["transfers"].get(799).is_some()
+    };
+    // A handshake or a small read can time out on a busy machine.
+    assert_eq!(paths.map(|path| (0..3).any(|_| has_entries(&path))), [true; 2]);
 }
 
 /// The rows need about 180,000 look-ups.

@@ -24,6 +24,9 @@ use crate::ReadError;
 
 /// The time between two checks whether a postponed hedge is due.
 const PACING_INTERVAL_US: u64 = 25_000;
+/// The read timeouts that a page of entries may take while it is arriving. The count is limited
+/// because a validator can trickle for ever.
+pub(super) const MAX_PAGE_TIMEOUT_COUNT: u32 = 30;
 
 /// A response that no honest validator sends.
 #[derive(Debug, thiserror::Error)]
@@ -47,6 +50,8 @@ pub(super) struct Fetch<'a> {
     requested_at_us: u64,
     deadline: Instant,
     responses: FuturesUnordered<BoxFuture<'a, (ValidatorIndex, Response, RequestTracker<'a>)>>,
+    /// The validators with a request in `responses`.
+    in_flight: MemberSet,
     /// The validators that have sent a valid answer. They are not asked again.
     pub answered: MemberSet,
     /// The explanation for a timeout.
@@ -74,6 +79,13 @@ impl Reader {
         now + read_timeout.min(Duration::from_secs(u32::MAX.into()))
     }
 
+    /// Returns whether responses of f + k + 1 of `sources` are arriving. One of them is then honest
+    /// and unimpaired, so a further copy of a page would only take a share of the client's link.
+    pub(super) fn has_enough_page_copies(&self, sources: &MemberSet) -> bool {
+        let receiving = sources.iter().filter(|&source| self.connections.is_receiving(source));
+        receiving.count() >= self.endpoint.network.bounds.get_unimpaired_quorum()
+    }
+
     pub(super) fn build_timeout_error(&self, cause: &str) -> ReadError {
         ReadError::Timeout { timeout: self.endpoint.options.read_timeout, cause: cause.into() }
     }
@@ -98,6 +110,7 @@ impl<'a> Fetch<'a> {
             requested_at_us,
             deadline,
             responses,
+            in_flight: MemberSet::default(),
             answered,
             cause,
         }
@@ -129,9 +142,16 @@ impl<'a> Fetch<'a> {
             self.cause = format!("only {answer_count} of {target_count} validators agreed");
         }
         let (deadline, peers, reader) = (self.deadline, self.peers, self.reader);
-        let is_part = self.part.is_some();
+        let (is_part, is_page, pinned) = (self.part.is_some(), self.is_page_request(), self.pinned);
+        let is_receiving = || match pinned {
+            Some(validator) => reader.connections.is_receiving(validator),
+            None => reader.connections.is_any_receiving(),
+        };
         let wait_for_timeout = async {
             sleep_until(deadline).await;
+            for _ in (1..MAX_PAGE_TIMEOUT_COUNT).take_while(|_| is_page && is_receiving()) {
+                sleep_until(reader.get_deadline()).await;
+            }
             let get_wait = || reader.endpoint.options.read_timeout + deadline.elapsed();
             while is_part && reader.may_exceed_timeout(get_wait()) {
                 sleep(Duration::from_micros(PACING_INTERVAL_US)).await;
@@ -166,6 +186,10 @@ impl<'a> Fetch<'a> {
         result.ok_or_else(|| self.reader.build_timeout_error(&self.cause))?
     }
 
+    fn is_page_request(&self) -> bool {
+        matches!(self.request, ClientRequest::Entries { .. } | ClientRequest::AccountEntries { .. })
+    }
+
     /// Sends requests and hedges for `missing_count` answers, until any response arrives.
     async fn next_response(
         &mut self,
@@ -175,13 +199,18 @@ impl<'a> Fetch<'a> {
         loop {
             tokio::select! {
                 biased;
-                Some(result) = self.responses.next() => return result,
+                Some(result) = self.responses.next() => {
+                    self.in_flight.remove(result.0);
+                    return result;
+                }
                 () = self.peers.wait_until(poll_at_us) => {}
             }
             let now_us = self.peers.get_time_us();
             let is_postponed =
                 |x: &Part| !x.is_retired() && !x.may_hedge(now_us, self.requested_at_us);
-            poll_at_us = match self.part.is_some_and(is_postponed) && !self.responses.is_empty() {
+            let must_wait = self.part.is_some_and(is_postponed)
+                || (self.is_page_request() && self.reader.has_enough_page_copies(&self.in_flight));
+            poll_at_us = match must_wait && !self.responses.is_empty() {
                 // The delay shrinks as other parts arrive.
                 true => Some(now_us + PACING_INTERVAL_US),
                 false => self.send_requests(missing_count),
@@ -203,6 +232,7 @@ impl<'a> Fetch<'a> {
             let tracker = peers.track_request(validator);
             responses.push(response.map(move |x| (validator, x, tracker)).boxed());
             part.inspect(|part| part.record_request(validator));
+            self.in_flight.insert(validator);
             self.requested_at_us = now_us;
         }
         hedging.get_deadline_us(now_us)

@@ -26,8 +26,11 @@ use tokio::{
 };
 
 use super::{
-    Reader, StreamOptions, account_page::AccountPageQuery, connection::Response,
-    fetch::judge_response, page::Page,
+    Reader, StreamOptions,
+    account_page::AccountPageQuery,
+    connection::Response,
+    fetch::{MAX_PAGE_TIMEOUT_COUNT, judge_response},
+    page::Page,
 };
 use crate::ReadError;
 
@@ -109,8 +112,19 @@ pub(super) async fn follow_ledger(
 impl Follower {
     async fn read_page(&mut self) -> Result<Page, ReadError> {
         let (started_at, mut cause) = (Instant::now(), "no validator answered".to_string());
-        let result = timeout_at(self.reader.get_deadline(), self.race_sources(&mut cause)).await;
-        let page = result.map_err(|_| self.reader.build_timeout_error(&cause))?;
+        let mut timeout_count = 0;
+        let page = loop {
+            let deadline = self.reader.get_deadline();
+            if let Ok(page) = timeout_at(deadline, self.race_sources(started_at, &mut cause)).await
+            {
+                break page;
+            }
+            timeout_count += 1;
+            // After an error, the caller may drop the stream, and with it the partial page.
+            if timeout_count == MAX_PAGE_TIMEOUT_COUNT || !self.is_receiving() {
+                return Err(self.reader.build_timeout_error(&cause));
+            }
+        };
         if self.own_cursor < self.query.from {
             self.own_lagged_at = Instant::now();
         }
@@ -118,24 +132,32 @@ impl Follower {
         let is_own_lagging = self.own_lagged_at.elapsed() < Duration::from_micros(FAULT_MEMORY_US);
         // On a slow link, copies of a large page of old blocks would delay it further.
         self.source_count = if is_own_lagging && !page.is_full { PAGE_SOURCE_COUNT } else { 1 };
-        let min_interval = if page.is_full { 4 * started_at.elapsed() } else { Duration::ZERO };
+        let read_time = started_at.elapsed().min(self.reader.endpoint.options.read_timeout);
+        let min_interval = if page.is_full { 4 * read_time } else { Duration::ZERO };
         self.exploration_interval = self.reader.retry_delay.max(min_interval);
         Ok(page)
     }
 
-    async fn race_sources(&mut self, cause: &mut String) -> Page {
+    async fn race_sources(&mut self, started_at: Instant, cause: &mut String) -> Page {
         let (reader, next) = (self.reader.clone(), self.query.from);
         loop {
             self.start_request(reader.endpoint.validator_order[0], next, false);
             for index in 0..self.source_count.min(self.sources.len()) {
                 self.start_request(self.sources[index], next, index > 0);
             }
-            if self.explored_at.elapsed() >= self.exploration_interval {
+            // The pushes of a live stream are also partial messages, so its first explorations never wait.
+            let is_postponed = started_at.elapsed() >= MAX_EXPLORATION_INTERVAL
+                && reader.has_enough_page_copies(&self.in_flight);
+            if !is_postponed && self.explored_at.elapsed() >= self.exploration_interval {
                 self.explore_validator();
             }
+            let poll_at = match is_postponed {
+                true => Instant::now() + reader.retry_delay,
+                false => self.explored_at + self.exploration_interval,
+            };
             let (validator, from, is_probe, response) = tokio::select! {
                 Some(Ok(result)) = self.requests.join_next() => result,
-                () = sleep_until(self.explored_at + self.exploration_interval) => continue,
+                () = sleep_until(poll_at) => continue,
             };
             self.in_flight.remove(validator);
             if is_probe && matches!(response, Ok(ServerMessage::Header(_))) {

@@ -254,11 +254,10 @@ pub(super) async fn get_block(
     Path(height): Path<u64>,
 ) -> Result<(ResponsePermit, Json<Block>), ApiError> {
     let permit = service.admission.reserve_bulk_read()?;
-    let read = service.limit_read(async {
-        service.settler.get_heights().check_height(height).await?;
-        Ok(service.client.get_block(height, ReadOptions::default()).await?)
-    });
-    let block = read.await?;
+    let heights = service.settler.get_heights();
+    service.limit_read(async { Ok(heights.check_height(height).await?) }).await?;
+    // The client ends this read itself, and extends its timeout while a response is arriving.
+    let block = service.client.get_block(height, ReadOptions::default()).await?;
     let transfers =
         block.entries.iter().map(|entry| TransferView::new(&service.get_configuration(), entry));
     let transfers = transfers.collect();

@@ -3,9 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use pelham_client::{CertifiedEntry, Client, ClientOptions, ReadOptions, Transfer, TransferResult};
+use pelham_client::{
+    CertifiedEntry, Client, ClientOptions, ReadError, ReadOptions, StreamOptions, Transfer,
+    TransferResult,
+};
 use pelham_execution::testing::EUR;
-use pelham_types::{AccountId, Network, client_protocol::PayloadResult};
+use pelham_types::{AccountId, Network, ValidatorIndex, client_protocol::PayloadResult};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy},
     net::{TcpListener, TcpStream},
@@ -191,6 +194,88 @@ async fn large_payloads_cross_a_link_of_128_kilobits_with_few_copies() {
 #[tokio::test]
 async fn a_small_read_crosses_a_link_that_its_copies_fill() {
     read_over_slow_link(&Link::new(7000.0), 1, 32_000).await;
+}
+
+/// The entries of the block of [`start_with_large_page`].
+const PAGE_ENTRY_COUNT: usize = 4096;
+const SHORT_READ_TIMEOUT: Duration = Duration::from_secs(4);
+
+async fn start_with_large_page() -> Arc<Fixture> {
+    let fixture = Fixture::start().await;
+    let generate_bundle = |_| fixture.generate_bundle(MEMBER, 256);
+    fixture.certify_block((0..PAGE_ENTRY_COUNT / 256).map(generate_bundle).collect());
+    fixture
+}
+
+async fn count_first_page_entries(client: &Client, read: ReadOptions) -> Result<usize, ReadError> {
+    let options = StreamOptions { include_outgoing: true, read, ..Default::default() };
+    Ok(client.stream_transfers(options).next_page().await?.len())
+}
+
+/// Runs `read` over a link on which one copy of the page takes longer than the read timeout, and
+/// returns the downloaded bytes. Each attempt has a new client and link, so it keeps no progress.
+async fn measure_page_download(
+    fixture: &Fixture,
+    read: impl AsyncFn(&Client) -> Result<usize, ReadError>,
+) -> usize {
+    for _ in 0..3 {
+        let link = Link::new(70_000.0);
+        let options = ClientOptions { read_timeout: SHORT_READ_TIMEOUT, ..Default::default() };
+        let client = create_remote_client_with(fixture, [&link; 6], options).await;
+        if let Ok(entry_count) = read(&client).await {
+            assert!(entry_count >= PAGE_ENTRY_COUNT);
+            return link.get_byte_count();
+        }
+    }
+    panic!("each attempt to read the page has failed");
+}
+
+/// Checks that `read` completes if it is pinned, and otherwise downloads at most f + k + 1 = 3 copies.
+async fn check_page_copies(read: impl AsyncFn(&Client, ReadOptions) -> Result<usize, ReadError>) {
+    let fixture = start_with_large_page().await;
+    let pinned = ReadOptions { validator: Some(ValidatorIndex(0)), ..Default::default() };
+    let (pinned_bytes, hedged_bytes) = tokio::join!(
+        measure_page_download(&fixture, async |client| read(client, pinned).await),
+        measure_page_download(&fixture, async |client| read(client, ReadOptions::default()).await),
+    );
+    let factor = hedged_bytes as f64 / pinned_bytes as f64;
+    assert!(factor < 4.0, "the page was downloaded {factor} times");
+}
+
+#[tokio::test]
+async fn stream_page_that_exceeds_the_read_timeout_arrives_with_few_copies() {
+    check_page_copies(count_first_page_entries).await;
+}
+
+#[tokio::test]
+async fn block_page_that_exceeds_the_read_timeout_arrives_with_few_copies() {
+    check_page_copies(async |client, read| Ok(client.get_block(1, read).await?.entries.len()))
+        .await;
+}
+
+/// The own validator and each other one in turn trickle. Their copies would take over two minutes.
+#[tokio::test]
+async fn validators_that_trickle_do_not_hold_up_a_page() {
+    let fixture = start_with_large_page().await;
+    for other_index in [0, 1, 3, 4, 5] {
+        let (fast, [own, other]) = (Link::new(1e9), [(); 2].map(|()| Link::new(3000.0)));
+        let mut links = [&fast; 6];
+        (links[usize::from(MEMBER)], links[other_index]) = (&own, &other);
+        let client = create_remote_client(&fixture, links).await;
+        count_first_page_entries(&client, ReadOptions::default()).await.unwrap();
+        client.get_block(1, ReadOptions::default()).await.unwrap();
+        assert!(own.get_byte_count().max(other.get_byte_count()) < 100_000);
+    }
+}
+
+#[tokio::test]
+async fn page_that_every_validator_trickles_times_out() {
+    let (fixture, links) = (start_with_large_page().await, [(); 6].map(|()| Link::new(10_000.0)));
+    let options = ClientOptions { read_timeout: Duration::from_millis(500), ..Default::default() };
+    let client = create_remote_client_with(&fixture, links.each_ref(), options).await;
+    let read = ReadOptions::default();
+    let results = tokio::join!(count_first_page_entries(&client, read), client.get_block(1, read));
+    assert!(matches!(results, (Err(ReadError::Timeout { .. }), Err(ReadError::Timeout { .. }))));
 }
 
 /// The upload takes 8 s alone. Standbys ask for the bundle meanwhile, and their copies share the link.

@@ -1,0 +1,17 @@
+# Long polling never passed a backlog on a slow link
+
+**Found** by a model tester, with the script `long_poll_never_advances`. After a file of 20,000 rows, `GET /v1/transfers` answered 503 at the same cursor on every attempt, at 1 to 4 Mbit/s.
+
+**Cause.** All six validators were asked for the first page of 2 MiB, and no copy ended within the read timeout. The error made the caller drop the partial page.
+Statements, `pelham block`, `GET /v1/blocks`, a file's scan of settled transfers and streams with `--validator` lost their progress in the same way.
+
+**Fix.** A page's timeout restarts while a response is arriving, up to 30 timeouts, as for payloads. No further copy is requested while f + k + 1 are arriving. The block route's own timeout covers only the check of the height.
+
+**Result.** In one run each, the 20,000 transfers took 19 s at 4 Mbit/s, 45 s at 2 and 81 s at 1, without a 503. `watch` downloads 7.5 MB for 3.1 MB, in place of 13.8 MB.
+
+**Tests.** `stream_page_that_exceeds_the_read_timeout_arrives_with_few_copies`, its `block_page_` counterpart and `entries_that_take_longer_than_the_read_timeout_arrive` failed before.
+`validators_that_trickle_do_not_hold_up_a_page` and `page_that_every_validator_trickles_times_out` pass before and after.
+
+**Wrong guess.** Asking for a header before the first page would save nothing, by reading: each exploration allows one copy after its probe. With fewer than f + k + 1 copies, validators that trickle could hold up a stream.
+
+**Cost.** If a validator trickles and no other answers, a page fails after 300 s in place of 10 s. A large committee allows more copies, so only the doubling interval limits a stream's.
