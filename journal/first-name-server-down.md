@@ -8,4 +8,7 @@
 
 **Test.** `slow_or_failed_lookup_gives_the_last_answer_until_a_new_one_arrives`, seen to fail with the stored answer cleared before each look-up.
 
-**Cost.** With slow DNS, the first connection after a move goes to the old address.
+**Cost.** With slow DNS, the first connection after a move can fail at the old address.
+
+**A regression,** found by a model tester. After all names had moved, with look-ups of 150 ms and silent old addresses, a payment took 10 s instead of 0.5 s: the attempt ignored the answer that came 50 ms later.
+It now tries that answer too. `silent_first_address_does_not_hide_the_second` has the case.

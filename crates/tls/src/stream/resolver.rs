@@ -28,10 +28,13 @@ struct NameState {
     last_answer: watch::Sender<Vec<SocketAddr>>,
 }
 
+/// A name's socket addresses. A look-up that is still running may change them.
+pub(super) type Addresses = watch::Receiver<Vec<SocketAddr>>;
+
 /// Returns the socket addresses of a `host:port`.
-pub(super) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
+pub(super) async fn resolve_address(address: &str) -> io::Result<Addresses> {
     match address.parse() {
-        Ok(address) => Ok(vec![address]),
+        Ok(address) => Ok(watch::channel(vec![address]).1),
         Err(_) => run_lookup(address, |address| Ok(address.to_socket_addrs()?.collect())).await,
     }
 }
@@ -41,7 +44,7 @@ pub(super) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>
 async fn run_lookup(
     address: &str,
     resolve: impl FnOnce(&str) -> io::Result<Vec<SocketAddr>> + Send + 'static,
-) -> io::Result<Vec<SocketAddr>> {
+) -> io::Result<Addresses> {
     let address = address.to_owned();
     let create_state = || NameState {
         permits: Arc::new(Semaphore::new(MAX_LOOKUPS_PER_ADDRESS)),
@@ -68,8 +71,10 @@ async fn run_lookup(
         result = look_up => result,
         () = wait_for_fallback => Ok(()),
     };
-    let answer = answers.borrow().clone();
-    if answer.is_empty() { result.map(|()| answer) } else { Ok(answer) }
+    if answers.borrow().is_empty() {
+        result?;
+    }
+    Ok(answers)
 }
 
 #[cfg(test)]
@@ -114,16 +119,19 @@ mod tests {
         let [old, new] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
         let fail_lookup = || run_lookup("moving:1", |_| Err(io::Error::other("no answer")));
         assert!(fail_lookup().await.is_err());
-        assert_eq!(run_lookup("moving:1", move |_| Ok(vec![old])).await.unwrap(), [old]);
-        assert_eq!(fail_lookup().await.unwrap(), [old]);
+        assert_eq!(*run_lookup("moving:1", move |_| Ok(vec![old])).await.unwrap().borrow(), [old]);
+        assert_eq!(*fail_lookup().await.unwrap().borrow(), [old]);
 
         let (sender, receiver) = std::sync::mpsc::channel();
         let slow_lookup =
             run_lookup("moving:1", move |_| receiver.recv().map_err(io::Error::other));
-        assert_eq!(timeout(Duration::from_secs(30), slow_lookup).await.unwrap().unwrap(), [old]);
+        assert_eq!(
+            *timeout(Duration::from_secs(30), slow_lookup).await.unwrap().unwrap().borrow(),
+            [old]
+        );
         let mut answers = NAMES.lock()["moving:1"].last_answer.subscribe();
         sender.send(vec![new]).unwrap();
         answers.changed().await.unwrap();
-        assert_eq!(fail_lookup().await.unwrap(), [new]);
+        assert_eq!(*fail_lookup().await.unwrap().borrow(), [new]);
     }
 }
