@@ -13,6 +13,7 @@ use std::{
 
 use super::{
     MeshPeer,
+    address_selector::AddressSelector,
     cipher::PacketCipher,
     sources::{SourceLimits, Sources},
     udp::{UdpPort, UdpRoute},
@@ -47,7 +48,7 @@ pub(super) struct Peer {
     lookup: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
     lookup_error: Option<String>,
     next_lookup_us: u64,
-    lookup_count: usize,
+    selector: AddressSelector,
     /// `None` while the link works.
     next_warning_us: Option<u64>,
 }
@@ -70,7 +71,7 @@ impl Peer {
             lookup: None,
             lookup_error: None,
             next_lookup_us: 0,
-            lookup_count: 0,
+            selector: AddressSelector::default(),
             next_warning_us: None,
         }
     }
@@ -92,11 +93,12 @@ impl Peer {
         resolver: &Resolver,
     ) {
         let needs_address = self.route.is_none() || is_dormant;
+        self.selector.record_link_state(now_us, !needs_address);
         if let Some(lookup) = self.lookup.take_if(|lookup| lookup.is_finished())
             && needs_address
         {
             let result = lookup.join().unwrap_or_else(|_| Err(io::Error::other("panicked")));
-            self.choose_address(port, result);
+            self.choose_address(now_us, port, result);
             self.next_lookup_us = now_us + LOOKUP_INTERVAL_US;
         }
         if self.lookup.is_some() || now_us < self.next_lookup_us || !needs_address {
@@ -104,7 +106,7 @@ impl Peer {
         }
         self.next_lookup_us = now_us + LOOKUP_INTERVAL_US;
         if let Ok(address) = self.address.parse() {
-            return self.choose_address(port, Ok(vec![address]));
+            return self.choose_address(now_us, port, Ok(vec![address]));
         }
         let (resolver, address) = (resolver.clone(), self.address.clone());
         let look_up = move || resolver(&address);
@@ -116,7 +118,7 @@ impl Peer {
     }
 
     /// Tries a name's addresses in turn, for as long as the link stays dormant.
-    fn choose_address(&mut self, port: &UdpPort, result: io::Result<Vec<SocketAddr>>) {
+    fn choose_address(&mut self, now_us: u64, port: &UdpPort, result: io::Result<Vec<SocketAddr>>) {
         let resolved = result.as_deref().unwrap_or_default();
         let mut usable: Vec<_> =
             resolved.iter().filter_map(|address| port.convert_address(*address)).collect();
@@ -129,8 +131,7 @@ impl Peer {
             }
             Ok(_) => None,
         };
-        let Some(&address) = usable.get(self.lookup_count % usable.len().max(1)) else { return };
-        self.lookup_count += 1;
+        let Some(address) = self.selector.select_address(now_us, &usable) else { return };
         if self.route.as_ref().is_none_or(|route| route.destination != address) {
             let sources = Sources::new(self.index, address, self.limits);
             self.route = Some(UdpRoute::new(port, address, sources));
