@@ -8,3 +8,5 @@
 Writing into the directory was rejected, because a crash could leave a partial log. `validator keygen` checks for the log itself.
 
 **Test.** `existing_data_directory_does_not_count_as_a_first_log`, which failed before.
+
+**Incomplete at first,** as a model tester showed. Another network's log has the same file names, so its owner is now checked. The refused run had already written `validator.key`, so a copied genesis then completed it; the log now comes first.

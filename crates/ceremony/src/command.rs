@@ -296,7 +296,7 @@ fn republish_messages(
     // The signature identifies the member, because `validator.key` is erased once it is installed.
     let index = confirmation
         .and_then(|message| plan.bounds.iter_members().find(|x| message.is_signed_by(plan, *x)))
-        .ok_or_else(|| CeremonyError::AlreadyExists(directory.get_genesis_path()))?;
+        .ok_or_else(|| CeremonyError::ForeignGenesis(directory.get_genesis_path()))?;
     republish_message::<Commitment>(directory, exchange, index)?;
     republish_message::<Dealing>(directory, exchange, index)?;
     republish_message::<Verdict>(directory, exchange, index)?;

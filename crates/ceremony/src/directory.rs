@@ -13,8 +13,8 @@ use pelham_crypto::Digest;
 use pelham_crypto::ring::RingSecretKey;
 use pelham_crypto::signature::SigningKey;
 use pelham_storage::DiskFileSystem;
-use pelham_types::{Genesis, ValidatorKeys};
-use pelham_validator::{ValidatorError, create_first_log};
+use pelham_types::{Genesis, Network, ValidatorKeys};
+use pelham_validator::{ValidatorError, check_directory_owner, create_first_log};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -136,10 +136,10 @@ impl PrivateDirectory {
         genesis: &Genesis,
         keys: &ValidatorKeys,
     ) -> Result<(), CeremonyError> {
+        self.install_first_log(genesis, keys)?;
         save_secret(&self.path.join(VALIDATOR_KEY_NAME), keys)?;
         ValidatorConfig::new(GENESIS_NAME, VALIDATOR_KEY_NAME, DATA_NAME)
             .save(&self.path.join("validator.toml"))?;
-        self.install_first_log(genesis, keys)?;
         Ok(save_genesis(&self.get_genesis_path(), genesis)?)
     }
 
@@ -157,7 +157,12 @@ impl PrivateDirectory {
         let describe_error = |cause| ConfigError::Write { path: data_path.clone(), cause };
         let files: Vec<_> =
             fs::read_dir(&staging_path).and_then(Iterator::collect).map_err(describe_error)?;
-        if !files.iter().all(|file: &DirEntry| data_path.join(file.file_name()).exists()) {
+        let network = Network::new(genesis.clone())?;
+        let is_installed =
+            files.iter().all(|file: &DirEntry| data_path.join(file.file_name()).exists())
+                && DiskFileSystem::open_read_only(&data_path)
+                    .is_ok_and(|data| check_directory_owner(&data, &network, keys.index).is_ok());
+        if !is_installed {
             fs::rename(&staging_path, &data_path).map_err(|cause| {
                 CeremonyError::OccupiedDataDirectory { path: data_path.clone(), cause }
             })?;

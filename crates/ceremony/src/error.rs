@@ -47,9 +47,11 @@ pub enum CeremonyError {
          run the command again; if this directory's validator is installed elsewhere, delete pending/"
     )]
     IncompleteInstallation(PathBuf),
+    #[error("{0} already exists; delete it if you copied it there, or else use another directory")]
+    ForeignGenesis(PathBuf),
     #[error(
-        "{path} holds no first log, and cannot be replaced: {cause}; unmount it or move it away, run \
-         the command again, and then move the files to the validator's disk"
+        "{path} holds no first log of this validator, and cannot be replaced: {cause}; unmount it or \
+         move it away, run the command again, and then move the files to the validator's disk"
     )]
     OccupiedDataDirectory { path: PathBuf, cause: std::io::Error },
     #[error("another ceremony command is using {0}; wait until it exits")]

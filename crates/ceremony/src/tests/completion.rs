@@ -216,7 +216,16 @@ fn existing_data_directory_does_not_count_as_a_first_log() {
         assert!(fixture.run_member(index).is_ok() || index == 2);
     }
     assert_error(fixture.run_member(2), "holds no first log");
-    fs::remove_dir(fixture.get_path("2/data/lost+found")).unwrap();
+    fs::copy(fixture.get_path("0/genesis.json"), fixture.get_path("2/genesis.json")).unwrap();
+    assert_error(fixture.run_member(2), "validator.key is missing");
+    fs::remove_file(fixture.get_path("2/genesis.json")).unwrap();
+    fs::remove_dir_all(fixture.get_path("2/data")).unwrap();
+
+    let other = Fixture::new();
+    other.complete_ceremony();
+    fs::rename(other.get_path("2/data"), fixture.get_path("2/data")).unwrap();
+    assert_error(fixture.run_member(2), "holds no first log");
+    fs::remove_dir_all(fixture.get_path("2/data")).unwrap();
     fixture.complete_ceremony();
     let count_files =
         |index| fs::read_dir(fixture.get_path(format!("{index}/data"))).unwrap().count();
