@@ -27,9 +27,6 @@ pub struct ValidatorStatus {
     pub certified_height: Height,
     /// The number of peers whose link is up.
     pub connected_peer_count: usize,
-    /// The quorum of the validator's current committee.
-    #[serde(skip_serializing)]
-    pub quorum: Option<usize>,
 }
 
 /// A `/status` document and its sender.

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use pelham_cluster::{Cluster, ClusterError, ClusterOptions, ValidatorStatus};
-use pelham_types::{Epoch, OPERATOR, ValidatorIndex};
+use pelham_types::{OPERATOR, ValidatorIndex};
 use serde::Serialize;
 
 use crate::{
@@ -141,13 +141,13 @@ async fn start_validators(cluster: &Cluster) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns whether the certified committee lacks the key that the genesis has at `index`.
+/// Returns whether `index` is vacant, or has a successor: a validator with its own key and addresses.
 async fn has_left_committee(cluster: &Cluster, index: ValidatorIndex) -> bool {
     let Ok(client) = cluster.create_client(OPERATOR) else { return false };
-    let get_key =
-        |epoch: &Epoch| epoch.validator_set.get_validator(index).map(|it| it.validator_key);
+    let first_key = cluster.get_network().genesis.members[usize::from(index)].validator_key;
     client.fetch_configuration(Default::default()).await.is_ok_and(|certified| {
-        get_key(&certified.configuration.committee.epoch) != get_key(&cluster.get_network().epoch)
+        let validator = certified.configuration.committee.epoch.validator_set.get_validator(index);
+        validator.is_none_or(|it| it.validator_key != first_key && it.addresses.is_some())
     })
 }
 
@@ -161,11 +161,9 @@ impl ClusterReport {
             validators.push(ValidatorReport { index, pid, status_url, status });
         }
         let statuses = validators.iter().filter_map(|validator| validator.status.as_ref());
-        let newest = statuses.clone().max_by_key(|status| status.certified_height);
-        let quorum = newest.and_then(|status| status.quorum).unwrap_or(bounds.quorum);
         let ready_count = statuses.filter(|status| status.is_ready).count();
         let genesis_file = cluster.get_genesis_file();
-        Ok(Self { genesis_file, quorum, ready_count, validators })
+        Ok(Self { genesis_file, quorum: bounds.quorum, ready_count, validators })
     }
 }
 

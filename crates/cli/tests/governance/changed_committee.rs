@@ -36,8 +36,21 @@ fn cluster_starts_without_a_removed_validator() {
     test.apply_change("committee change --remove 5 --byzantine-count 0");
     test.wait_for_epoch(0..5, 1);
     test.take_validator(5).wait_for_exit(Duration::from_secs(60)).unwrap();
-    let report = test.run_command("cluster start --directory cluster --json").expect_json(0);
-    assert_eq!(report["quorum"], 3);
+    test.run_command("cluster start --directory cluster").expect_exit(0);
+}
+
+#[test]
+fn cluster_start_reports_the_failure_of_a_validator_with_rotated_keys() {
+    let mut test = TestCluster::start();
+    test.run_command(
+        "validator rotate-keys --config cluster/members/2/validator.toml --card card.json",
+    )
+    .expect_exit(0);
+    test.apply_change("committee change --replace card.json");
+    test.wait_for_epoch(0..6, 1);
+    test.kill_validators([2]);
+    std::fs::remove_file(test.get_path("cluster/members/2/validator.key")).unwrap();
+    test.run_command("cluster start --directory cluster").expect_error(1, "validator 2 has exited");
 }
 
 /// See `journal/added-validator-lacks-versions.md`.
