@@ -24,5 +24,5 @@ The fix only removes selections, so no settled or closed return can pay through 
 **Open.** The registered element still selects an unreadable payment whose other references differ, as in seed 218. Those references are only in payloads under the lost key, and refusing the request would refuse the correct one too.
 `known_issue_the_registered_element_selects_an_unreadable_payment_with_other_references` shows it.
 The same holds for the message type, if one type has `TxId` registered and the other `EndToEndId`: `known_issue_a_registered_transaction_id_selects_an_unreadable_payment_of_the_other_type`.
-In seed 14, `OrgnlTxId` selects a transfer that is no message, although `OrgnlEndToEndId` is another payment's. A rule for that seems possible, but none was attempted, and it has no test.
+In seed 14, `OrgnlTxId` selects a transfer that is no message, although `OrgnlEndToEndId` is another payment's. A rule for that seems possible, but none was attempted. `known_issue_a_transaction_id_selects_an_unreadable_csv_row_despite_another_end_to_end_id` shows it.
 Of 242 seeds, the checker flagged a wrong selection in 21 before the fix and in 13 after it. Apart from seed 14, those state the reference that is registered for the selected payment.

@@ -10,7 +10,7 @@
 
 **Cost.** One record with a new id for such a copy, and one look-up if its `TxId` is reused.
 
-**Open.** An answer of an earlier release, or to a copy that was already invalid, has no record and can still become the refusal.
+**Open.** An answer of an earlier release, or to a copy that was already invalid, has no record and can still become the refusal. `known_issue_copies_of_payments_of_the_program_0_5_get_ch21_after_a_reused_transaction_id` shows the first case.
 
 ## A related lead that is no bug
 

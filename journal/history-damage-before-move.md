@@ -11,6 +11,7 @@ The upload of a history segment now reads through the page cache, as the verific
 
 **Not covered.** A height whose verification needs an archive object that is unreadable just then, and the rest of the segment after four such heights. The move logs a warning and goes on, because a pass waits for the moves.
 As for a log segment, a crash between a move and its report forgets the damage.
+`known_issue_history_damage_moves_unreported_if_its_verification_cannot_read_the_archive` and `known_issue_history_damage_is_unreported_after_a_crash_that_follows_its_move` show both.
 
 **Cost.** Each history segment is decoded once more. Its first height usually starts in the previous segment, which costs one read of the archive.
 So `sequential_reads_take_few_round_trips_and_a_single_read_stays_small` now starts its count after the moves, with the same limits.

@@ -10,4 +10,4 @@ While the record is unreadable, `with_unused_id` ignores that refusal, so a retr
 
 **Test.** `a_refusal_by_registered_end_to_end_id_is_final_after_a_key_is_restored` failed before the fix.
 
-**Cost.** One commit for such a refusal. A refusal of an earlier release left no entry, so it cannot be distinguished from a first submission, and can still settle after a restore.
+**Cost.** One commit for such a refusal. A refusal of an earlier release left no entry, so it cannot be distinguished from a first submission, and can still settle after a restore. `known_issue_refused_payments_of_the_program_0_4_settle_after_a_key_is_restored` shows it.

@@ -12,3 +12,9 @@
 The tests that expected AB03 without an original now expect AG09 there, and still require AB03 from each copy after the original. The test that such an AB03 is permanent now gets it from the program of 0.5.0.
 
 **Cost.** A bank learns that it needs a new `RtrId` only from a submission after the original, which uses one of that payment's 100 return numbers. A regenerated copy of a return that only 0.4.0 has resolved gets AG09 instead of AB03 until then, because that release's marker follows from the bytes.
+
+**Open.** A stored AB03 of an earlier release stays even if the corrected copy has settled, because a final answer must not change. These tests show it:
+
+- `known_issue_returned_payments_of_the_program_0_4_keep_ab03_for_a_wrong_uetr`
+- `known_issue_returned_payments_of_the_program_0_5_keep_ab03_for_a_wrong_uetr`
+- `known_issue_returned_payments_of_the_program_0_5_keep_ab03_for_a_wrong_receiver`

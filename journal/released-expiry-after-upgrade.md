@@ -10,4 +10,4 @@
 
 **Cost.** One look-up for such a return.
 
-**Open.** The AB03 can still become another rejection for other bytes, without an `OrgnlUETR`, or once a payment that does not match has that `UETR`. The marker does not prove there that no copy has settled.
+**Open.** The AB03 can still become another rejection for other bytes, without an `OrgnlUETR`, or once a payment that does not match has that `UETR`. The marker does not prove there that no copy has settled. `known_issue_an_expiry_before_payments_of_the_program_0_4_changes_without_a_uetr` shows it.

@@ -9,19 +9,22 @@ use pelham_execution::{
     testing::{TestChain, TestValidator, audit_directory},
 };
 use pelham_faultfs::MemoryFileSystem;
+use pelham_flow::SaturationDetector;
 use pelham_snapshot::{
     Backfill, Download, DownloadSetup, OutgoingRequest, POLL_INTERVAL_US, SnapshotDownload,
 };
 use pelham_storage::{Access, FileSystem, StorageError};
 use pelham_types::{
     AccountId, BlockVersion, Height, MemberSet, ValidatorCryptography, ValidatorIndex,
-    client_protocol::Cursor, peer_protocol::PeerResponse,
+    client_protocol::Cursor, peer_protocol::PeerResponse, wire,
 };
 
 const OWN_INDEX: ValidatorIndex = ValidatorIndex(0);
 /// Peers other than this one answer only from this time on, so that every download asks it.
 const FIRST_PEER: ValidatorIndex = ValidatorIndex(1);
 const OTHER_PEERS_START_US: u64 = 500_000;
+/// The size of the largest response that `pelham-sync` accepts.
+const JUNK_BYTES: usize = 4 << 20;
 
 /// Changes a response of [`FIRST_PEER`].
 type Forgery = fn(&mut PeerResponse);
@@ -463,4 +466,115 @@ fn the_highest_snapshot_is_loaded_although_its_peer_is_asked_last_and_all_answer
         while download.write_data().unwrap() {}
     }
     assert_eq!(open_validator(&disk, &fixture.chain).unwrap().store.get_executed_height(), 4);
+}
+
+/// What a backfill has received over a simulated link.
+#[derive(Debug, Default)]
+struct LinkTotals {
+    received_bytes: usize,
+    /// The size of one honest response to each distinct request.
+    distinct_bytes: usize,
+    /// The most bytes of one junk response that arrived before an honest peer got its request.
+    max_blocking_junk_bytes: usize,
+}
+
+/// Backfills `block_count` large blocks in simulated time, over 10 Mbit/s that all responses share
+/// equally. As in `pelham-sync`, each request has its own connection, and a [`SaturationDetector`]
+/// extends its timeouts. `junk_peer` answers each request for bodies with 4 MiB that do not decode.
+fn simulate_slow_backfill(
+    validator_count: usize,
+    block_count: usize,
+    junk_peer: Option<ValidatorIndex>,
+) -> LinkTotals {
+    const STEP_US: usize = 10_000;
+    const STEP_BYTES: usize = 12_500;
+    const REQUEST_TIMEOUT_US: u64 = 2_400_000;
+    struct PendingResponse {
+        sent: OutgoingRequest,
+        /// `None` for junk.
+        response: Option<PeerResponse>,
+        remaining_bytes: usize,
+        deadline_us: u64,
+    }
+
+    let mut chain = TestChain::new(validator_count, 1);
+    for _ in 0..block_count {
+        let bundles = (0..4).map(|_| chain.generate_bundle(AccountId(1), 256, 0)).collect();
+        chain.add_block(vec![bundles]);
+    }
+    let (fixture, disk) = (Fixture::from_chain(chain), MemoryFileSystem::new(1));
+    fixture.load_snapshot(&disk).unwrap();
+    let store = open_validator(&disk, &fixture.chain).unwrap().store;
+    let mut backfill = Backfill::start(fixture.setup.clone(), &store).unwrap().unwrap();
+    let min_slow_peer_count = fixture.chain.network.bounds.get_unimpaired_quorum();
+    let mut detector = SaturationDetector::new(min_slow_peer_count, REQUEST_TIMEOUT_US);
+    let (mut totals, mut honest_requests) = (LinkTotals::default(), Vec::new());
+    let mut responses = Vec::new();
+    for now_us in (0..120_000_000).step_by(STEP_US) {
+        for sent in backfill.poll_requests(now_us) {
+            let response = Some(fixture.source.store.handle_peer_request(&sent.request))
+                .filter(|x| Some(sent.peer) != junk_peer || !matches!(x, PeerResponse::Bodies(_)));
+            let remaining_bytes = response.as_ref().map_or(JUNK_BYTES, |x| wire::to_bytes(x).len());
+            if response.is_some() && !honest_requests.contains(&sent.request) {
+                honest_requests.push(sent.request.clone());
+                totals.distinct_bytes += remaining_bytes;
+            }
+            let deadline_us = now_us + REQUEST_TIMEOUT_US;
+            responses.push(PendingResponse { sent, response, remaining_bytes, deadline_us });
+        }
+        let share_bytes = STEP_BYTES / responses.len().max(1);
+        responses.retain_mut(|PendingResponse { sent, response, remaining_bytes, deadline_us }| {
+            let byte_count = share_bytes.min(*remaining_bytes);
+            *remaining_bytes -= byte_count;
+            totals.received_bytes += byte_count;
+            detector.record_bytes(now_us, (sent.id, sent.peer), byte_count, *remaining_bytes > 0);
+            let progress = detector.get_connection_progress(sent.id);
+            *deadline_us = (*deadline_us).max(progress.extended_until_us + REQUEST_TIMEOUT_US);
+            if *remaining_bytes > 0 && now_us < *deadline_us {
+                if progress.is_extended(now_us) {
+                    backfill.extend_timeout(now_us, sent.id);
+                }
+                return true;
+            }
+            if response.is_none() && !honest_requests.contains(&sent.request) {
+                totals.max_blocking_junk_bytes =
+                    totals.max_blocking_junk_bytes.max(JUNK_BYTES - *remaining_bytes);
+            }
+            detector.close_connection(sent.id);
+            let response = response.take().filter(|_| *remaining_bytes == 0);
+            backfill.handle_response(
+                now_us,
+                sent.id,
+                response.unwrap_or(PeerResponse::Unavailable),
+            );
+            false
+        });
+        while backfill.write_data().unwrap() {}
+        if backfill.get_status().is_finished {
+            return totals;
+        }
+    }
+    panic!("the backfill is stuck at {:?}", backfill.get_status());
+}
+
+/// See `journal/slow-link-catch-up.md`.
+#[test]
+#[should_panic(expected = "the backfill received over three times its data")]
+fn known_issue_backfill_over_a_slow_link_downloads_several_copies() {
+    let totals = simulate_slow_backfill(19, 16, None);
+    assert!(
+        totals.received_bytes <= 3 * totals.distinct_bytes,
+        "the backfill received over three times its data: {totals:?}"
+    );
+}
+
+/// See `journal/junk-extends-withheld-request.md`.
+#[test]
+#[should_panic(expected = "a request waited for 4 MiB of junk")]
+fn known_issue_junk_delays_a_backfill_request_on_a_slow_link() {
+    let totals = simulate_slow_backfill(6, 80, Some(FIRST_PEER));
+    assert!(
+        totals.max_blocking_junk_bytes < JUNK_BYTES,
+        "a request waited for 4 MiB of junk: {totals:?}"
+    );
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
 
 mod back_office;
+mod changed_answers;
 mod copies;
 mod exceptions;
 mod fallback_ids;

@@ -1,0 +1,10 @@
+# A copy of a message of 0.2.0 pays again if another payment has its `TxId` as transfer id
+
+**Found** by a model, in a control run for [an unreadable alias](unreadable-alias.md): the second payment needs no key loss. Release 0.5.0 has the bug.
+
+**How it shows.** Release 0.2.0 paid a transaction with a `UETR` and a `TxId`. The bank registers `EndToEndId`, and does not run `pelham migrate`. Another payment with the same values has that `TxId` as its `EndToEndId`. A copy of the first transaction without its `UETR` then pays again.
+It does not after `pelham migrate`, without the other payment, or with the `UETR`.
+
+**Cause.** `find_earlier_id` takes any settled entry with the claim's values under the id of its `TxId` for the same payment, as sent by a CSV file, JSON or 0.1.0. That id is the copy's own claim id, so the function returns no earlier id, although the alias leads to one. The search then finds that the entry is another transaction, and treats the `TxId` as reused.
+
+**Test.** `known_issue_a_readable_alias_stops_no_copy_if_an_equal_payment_has_its_transaction_id`. No fix was attempted.
