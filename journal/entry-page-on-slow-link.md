@@ -15,3 +15,6 @@ Statements, `pelham block`, `GET /v1/blocks`, a file's scan of settled transfers
 **Wrong guess.** Asking for a header before the first page would save nothing, by reading: each exploration allows one copy after its probe. With fewer than f + k + 1 copies, validators that trickle could hold up a stream.
 
 **Cost.** If a validator trickles and no other answers, a page fails after 300 s in place of 10 s. A large committee allows more copies, so only the doubling interval limits a stream's.
+
+**A caller's own timeout** still discarded a long poll's partial page. The reader of a failed or cancelled poll now stays among the 8 idle readers for 60 s, or for 2 s if it receives pushes.
+`a_long_poll_that_its_caller_cancels_continues_in_the_retry` failed before. Short polls, statements and blocks still start again after a disconnect.

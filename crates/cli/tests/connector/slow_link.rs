@@ -81,8 +81,8 @@ fn a_payload_that_takes_longer_than_the_read_timeout_arrives() {
     assert!(response.expect_text(200) == payload);
 }
 
-#[test]
-fn entries_that_take_longer_than_the_read_timeout_arrive() {
+/// Returns a cluster behind slow proxies, and the height of a block with 800 transfers to member 1.
+fn start_with_large_block() -> (TestCluster, u64) {
     let cluster = TestCluster::start();
     let (debtor, mut ids) = (TestConnector::start(&cluster, 0, ""), 0..);
     let height = wait_until("a block has 800 of the transfers", || {
@@ -95,6 +95,29 @@ fn entries_that_take_longer_than_the_read_timeout_arrive() {
         get_height(500).filter(|_| entry_count >= 800)
     });
     install_slow_proxies(&cluster);
+    (cluster, height)
+}
+
+#[test]
+fn a_long_poll_that_its_caller_cancels_continues_in_the_retry() {
+    let (cluster, height) = start_with_large_block();
+    let connector = TestConnector::start(&cluster, 1, "");
+    let path = format!("/v1/transfers?cursor={height}&references=false");
+    let output = wait_until("a retry has the page", || {
+        // This retry delay exceeds the lifetime of the reader of a successful poll.
+        thread::sleep(Duration::from_secs(3));
+        let output = connector.build_curl_command(&path).args(["--max-time", "3"]).output();
+        Some(output.unwrap()).filter(|output| output.status.success())
+    });
+    let page: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let expected = TestConnector::start(&cluster, 1, "").get_path(&path).expect_json(200);
+    assert!(page["transfers"].get(799).is_some());
+    assert!((0..800).all(|index| page["transfers"][index] == expected["transfers"][index]));
+}
+
+#[test]
+fn entries_that_take_longer_than_the_read_timeout_arrive() {
+    let (cluster, height) = start_with_large_block();
     let paths =
         [format!("/v1/transfers?cursor={height}&references=false"), format!("/v1/blocks/{height}")];
     let has_entries = |path: &str| {
