@@ -16,3 +16,9 @@ The result is `Unknown`: 0.2.0 also wrote aliases that no payment followed, so a
 - **Other values under a `TxId` of 0.2.0.** The only id that depends on the `TxId` is a hash that includes the original values. Two ledgers, with and without that message, give the same answer for every id that the new transfer can derive.
   They differ only in entries and payloads, which may be archived. So any fix reads the history before each member's first new id, which is the undone attempt. A scan with a time limit would treat a timeout as evidence.
 - **A message of 0.1.0, repeated by the library.** That release wrote no alias, so the same holds even for equal values. The member's first payment through a command or the connector closes it.
+
+## Tests of the remaining repeats
+
+- `known_issue_before_the_migration_the_library_repeats_a_message_of_0_1`
+- `known_issue_before_the_migration_submit_marked_repeats_a_message_of_0_2`
+- `known_issue_the_library_repeats_a_message_of_0_2_whose_key_was_lost_before_the_migration`

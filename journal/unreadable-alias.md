@@ -18,3 +18,4 @@ It also kept the `TxId` in the substitute, which then selected an unrelated paym
 
 - Without a migration before the key loss, a copy without a `UETR` pays again if another settled payment with its values has its `TxId` as transfer id. `find_earlier_id` takes that payment for the copy's own. `known_issue_an_unreadable_alias_stops_no_copy_if_an_equal_payment_has_its_transaction_id` shows it. It also happens [without a key loss](alias-with-used-transaction-id.md).
 - After a key is restored, a duplicate's ACSC or AM05 can become AB03, if a transaction with its registered `EndToEndId` was resolved. Without the key, the payment under the duplicate's `UETR` counts as its original. With the key their `EndToEndId`s differ, so `select_entry` prefers the closed id. `known_issue_a_duplicate_with_a_resolved_end_to_end_id_gets_ab03_after_a_key_is_restored` shows it for ACSC. That AB03 has `ORIGINAL-ACSC`.
+- An AM05 that an earlier release gave because of an unreadable alias left no entry, so the transaction can settle after the key is restored: `known_issue_refused_payments_of_the_program_0_5_settle_after_the_key_of_an_alias_is_restored`.

@@ -16,6 +16,7 @@ use crate::{
     identity::name_original,
     lost_keys::replace_lost_key,
     messages::{build_message, post_message, summarize_report},
+    overlapping_references::{rotate_and_delete_key, start_cluster_with_aliases},
     process::TestConnector,
     rejections::resolve_message,
     return_selection::{build_return, format_uetr, start_connectors},
@@ -46,11 +47,15 @@ fn run_program(
     status
 }
 
-/// Calls `callback` while member 0's key is lost. Returns a connector with the restored key.
-fn run_without_key(cluster: &TestCluster, callback: impl FnOnce(&TestConnector)) -> TestConnector {
+/// Calls `callback` after `delete_key` for member 0. Returns a connector with the restored key.
+fn run_without_key(
+    cluster: &TestCluster,
+    delete_key: fn(&TestCluster, u16) -> TestConnector,
+    callback: impl FnOnce(&TestConnector),
+) -> TestConnector {
     let key_path = cluster.get_path("cluster/members/0/client.key");
     let mut keys: ClientKeys = load_secret(&key_path).unwrap();
-    callback(&replace_lost_key(cluster, 0));
+    callback(&delete_key(cluster, 0));
     keys.rotate(load_secret::<ClientKeys>(&key_path).unwrap().get_current().clone());
     save_secret(&key_path, &keys).unwrap();
     TestConnector::start(cluster, 0, "")
@@ -66,7 +71,7 @@ fn known_issue_refused_payments_of_the_program_0_4_settle_after_a_key_is_restore
     let original = build_message(1, "TxId UETR").replace("TX-1", "ORDER-2");
     assert_eq!(run_program(&cluster, PROGRAM_0_4, 0, "submit", &original), "ACSC");
     let refused = build_message(2, "TxId UETR").replace("125.50", "7");
-    let connector = run_without_key(&cluster, |_| {
+    let connector = run_without_key(&cluster, replace_lost_key, |_| {
         assert_eq!(run_program(&cluster, PROGRAM_0_4, 0, "submit", &refused), "RJCT AM05");
     });
     let report = post_message(&connector, &refused);
@@ -174,7 +179,7 @@ fn known_issue_a_duplicate_with_a_resolved_end_to_end_id_gets_ab03_after_a_key_i
     cluster.run_as(0, "register UETR --message-type pacs.009").expect_exit(0);
     let [resolved, duplicate] =
         ["", "UETR"].map(|x| build_message(1, x).replace("ORDER-1", "TX-1"));
-    let connector = run_without_key(&cluster, |connector| {
+    let connector = run_without_key(&cluster, replace_lost_key, |connector| {
         assert_eq!(resolve_message(connector, &resolved), "RJCT AB03");
         assert_eq!(resolve_message(connector, &duplicate), "ACSC");
     });
@@ -196,4 +201,18 @@ fn known_issue_a_readable_alias_stops_no_copy_if_an_equal_payment_has_its_transa
         post_message(&connector, &copy.replace("M-3", "GOLDEN-2").replace("ORDER-3", "E2E-3"));
     let is_paid = summarize_report(&report) == "ACSC" && !report.contains("already settled");
     assert!(!is_paid, "the copy paid again");
+}
+
+/// See `journal/unreadable-alias.md`.
+#[test]
+#[ignore = "needs the program of release 0.5.0 in RELEASED_PROGRAM_0_5"]
+#[should_panic(expected = "the refused transaction settled")]
+fn known_issue_refused_payments_of_the_program_0_5_settle_after_the_key_of_an_alias_is_restored() {
+    let golden = start_cluster_with_aliases("UETR");
+    let refused = build_message(7, "TxId UETR").replace("TX-7", "TX-3").replace("BKA", "GLD");
+    let connector = run_without_key(&golden.test, rotate_and_delete_key, |_| {
+        assert_eq!(run_program(&golden.test, PROGRAM_0_5, 0, "submit", &refused), "RJCT AM05");
+    });
+    let report = post_message(&connector, &refused);
+    assert_ne!(summarize_report(&report), "ACSC", "the refused transaction settled");
 }

@@ -12,6 +12,7 @@ mod finality;
 mod http;
 mod identity;
 mod interruptions;
+mod library_repeats;
 mod limits;
 mod lost_keys;
 mod messages;

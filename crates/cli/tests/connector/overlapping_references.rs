@@ -125,7 +125,7 @@ fn refuse_and_restore_key(cluster: &TestCluster, messages: &[&String]) -> TestCo
 }
 
 /// Like [`replace_lost_key`] without the operator, whose action needs two keys on a released network.
-fn rotate_and_delete_key(cluster: &TestCluster, member: u16) -> TestConnector {
+pub fn rotate_and_delete_key(cluster: &TestCluster, member: u16) -> TestConnector {
     cluster.run_as(member, "key rotate").expect_exit(0);
     let key_path = cluster.get_path(&format!("cluster/members/{member}/client.key"));
     let keys: ClientKeys = load_secret(&key_path).unwrap();
@@ -165,7 +165,7 @@ fn a_refused_recurring_payment_gets_no_outcome_after_a_key_is_restored() {
 }
 
 /// Starts the network of release 0.2.0, on which member 0 then registers `element` and migrates.
-fn start_cluster_with_aliases(element: &str) -> GoldenCluster {
+pub fn start_cluster_with_aliases(element: &str) -> GoldenCluster {
     let mut golden = GoldenCluster::from_release(RELEASE_0_2);
     golden.test.start_validators(0..6);
     golden.test.run_as(0, &format!("register {element}")).expect_exit(0);
