@@ -18,3 +18,5 @@ The tests that expected AB03 without an original now expect AG09 there, and stil
 - `known_issue_returned_payments_of_the_program_0_4_keep_ab03_for_a_wrong_uetr`
 - `known_issue_returned_payments_of_the_program_0_5_keep_ab03_for_a_wrong_uetr`
 - `known_issue_returned_payments_of_the_program_0_5_keep_ab03_for_a_wrong_receiver`
+
+The two with 0.5.0 at first failed in 4 of 112 runs on a busy machine: a connector answered AG09 directly after that program's AB03, and AB03 to the next request. An absence rests on f + k + 1 validators, which may not have the marker's certificate yet. The tests now wait until every validator has it.

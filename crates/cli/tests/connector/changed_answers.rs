@@ -8,6 +8,7 @@ use pelham_client::Transfer;
 use pelham_config::{load_secret, save_secret};
 use pelham_golden::RELEASE_0_2;
 use pelham_types::{AccountId, ClientKeys, OPERATOR};
+use serde_json::Value;
 
 use crate::{
     copies::{EUR, send_transfer},
@@ -23,11 +24,26 @@ use crate::{
     support::{
         OPENING_BALANCE, TestCluster,
         golden::{GoldenCluster, start_upgraded_cluster},
+        wait_until,
     },
 };
 
 const PROGRAM_0_4: &str = "RELEASED_PROGRAM_0_4";
 const PROGRAM_0_5: &str = "RELEASED_PROGRAM_0_5";
+
+/// Waits until every validator has certified all earlier entries. Until then, f + k + 1 that are
+/// behind can tell another process that such an entry is absent.
+pub fn wait_for_certificates(cluster: &TestCluster) {
+    let last = cluster.run_as(1, "transfer --to 0 --amount 1 --currency EUR --json").expect_json(0);
+    let height = last["height"].as_u64().unwrap();
+    for index in 0..6 {
+        wait_until("the validator has certified the last transfer", || {
+            let status: Value =
+                serde_json::from_str(&cluster.fetch_page(index, "/status")?.1).ok()?;
+            (status["certified_height"].as_u64()? >= height).then_some(())
+        });
+    }
+}
 
 /// Runs the `command` of `member` on `message` with the program in the environment variable
 /// `variable_name`. Returns the status.
@@ -41,7 +57,9 @@ fn run_program(
     write_files(cluster, &[("a.xml", message)]);
     let template = cluster.build_client_command(member, &format!("{command} a.xml"));
     let mut program = Command::new(std::env::var(variable_name).unwrap());
+    wait_for_certificates(cluster);
     program.args(template.get_args()).current_dir(cluster.get_path("")).output().unwrap();
+    wait_for_certificates(cluster);
     let status = summarize_report(&read_file(cluster, "a.pacs002.xml"));
     std::fs::remove_file(cluster.get_path("a.pacs002.xml")).unwrap();
     status
@@ -56,6 +74,7 @@ fn run_without_key(
     let key_path = cluster.get_path("cluster/members/0/client.key");
     let mut keys: ClientKeys = load_secret(&key_path).unwrap();
     callback(&delete_key(cluster, 0));
+    wait_for_certificates(cluster);
     keys.rotate(load_secret::<ClientKeys>(&key_path).unwrap().get_current().clone());
     save_secret(&key_path, &keys).unwrap();
     TestConnector::start(cluster, 0, "")
@@ -103,6 +122,7 @@ fn known_issue_an_expiry_before_payments_of_the_program_0_4_changes_without_a_ue
     let message = build_return("TxId=TX-1");
     assert_eq!(run_program(&cluster, PROGRAM_0_4, 1, "resolve --message", &message), "RJCT AB03");
     assert_statuses(&debtor, [(build_message(1, "TxId").replace("BKAB", "BKAC"), "ACSC")]);
+    wait_for_certificates(&cluster);
     assert_ne!(resolve_message(&creditor, &message), "RJCT AG09", "the return's AB03 became AG09");
 }
 

@@ -8,6 +8,7 @@ use pelham_payments::settlement::get_result_name;
 use pelham_types::{AccountId, ClientKeys};
 
 use crate::{
+    changed_answers::wait_for_certificates,
     copies::{EUR, send_transfer},
     messages::build_message,
     overlapping_references::rotate_and_delete_key,
@@ -38,6 +39,7 @@ fn known_issue_before_the_migration_the_library_repeats_a_message_of_0_1() {
     }
     let result = send_transfer(&golden.test, build_transfer("TX-71"));
     golden.test.run_as(0, "migrate").expect_exit(0);
+    wait_for_certificates(&golden.test);
     assert_eq!(get_result_name(&send_transfer(&golden.test, build_transfer("TX-72"))), "conflict");
     assert_unpaid(&result);
 }
@@ -60,6 +62,7 @@ fn known_issue_the_library_repeats_a_message_of_0_2_whose_key_was_lost_before_th
     golden.test.start_validators(0..6);
     drop(rotate_and_delete_key(&golden.test, 0));
     golden.test.run_as(0, "migrate").expect_exit(0);
+    wait_for_certificates(&golden.test);
     let network = golden.test.cluster.get_network().clone();
     let keys: ClientKeys =
         load_secret(&golden.test.get_path("cluster/members/0/client.key")).unwrap();
