@@ -11,4 +11,4 @@
 **Cost.** With slow DNS, the first connection after a move can fail at the old address.
 
 **A regression,** found by a model tester. After all names had moved, with look-ups of 150 ms and silent old addresses, a payment took 10 s instead of 0.5 s: the attempt ignored the answer that came 50 ms later.
-It now tries that answer too. `silent_first_address_does_not_hide_the_second` has the case.
+It now tries that answer too: `new_answer_is_tried_while_the_old_address_is_silent`. The first repair raced only the TCP connections, and a second tester's old address accepted those and then stayed silent. The race now includes the handshake.

@@ -14,6 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
+use super::resolver::{connect_addresses, resolve_address};
 use super::socket::{SharedSocket, open_socket};
 use super::{Connection, Protocol};
 use crate::tls::{PinnedKeys, parse_release, require_alpn};
@@ -67,11 +68,15 @@ async fn connect_with_config(
     config: Arc<ClientConfig>,
 ) -> Result<Connection, NetworkError> {
     let build_connect_error = |source| NetworkError::Connect { address: address.into(), source };
-    let attempt = async {
-        let stream = open_socket(source_ip, address).await.map_err(build_connect_error)?;
-        run_client_handshake(stream, config)
+    let connect_remotes = |remotes| async {
+        let stream = open_socket(source_ip, remotes).await.map_err(build_connect_error)?;
+        run_client_handshake(stream, config.clone())
             .await
             .map_err(|source| NetworkError::Handshake { address: address.into(), source })
+    };
+    let attempt = async {
+        let addresses = resolve_address(address).await.map_err(build_connect_error)?;
+        connect_addresses(addresses, connect_remotes).await
     };
     tokio::time::timeout(CONNECT_TIMEOUT, attempt)
         .await

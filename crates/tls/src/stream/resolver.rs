@@ -77,6 +77,24 @@ async fn run_lookup(
     Ok(answers)
 }
 
+/// Calls `connect` with `addresses`. Those may be outdated, so it also calls it with a later answer
+/// that has another address, while the first call is pending.
+pub(super) async fn connect_addresses<T, E, F: Future<Output = Result<T, E>>>(
+    mut addresses: Addresses,
+    connect: impl Fn(Vec<SocketAddr>) -> F,
+) -> Result<T, E> {
+    let first_answer = addresses.borrow().clone();
+    let connect_after_change = async {
+        let has_new_address = |answer: &Vec<_>| answer.iter().any(|it| !first_answer.contains(it));
+        let answer = addresses.wait_for(has_new_address).await.ok()?.clone();
+        Box::pin(connect(answer)).await.ok()
+    };
+    tokio::select! {
+        result = connect(first_answer.clone()) => result,
+        Some(connection) = connect_after_change => Ok(connection),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
@@ -133,5 +151,18 @@ mod tests {
         sender.send(vec![new]).unwrap();
         answers.changed().await.unwrap();
         assert_eq!(*fail_lookup().await.unwrap().borrow(), [new]);
+    }
+
+    #[test]
+    fn new_answer_is_tried_while_the_old_address_is_silent() {
+        let [old, new] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let connect = |answer: Vec<_>| async move {
+            if answer == [new] { Ok::<_, ()>(new) } else { std::future::pending().await }
+        };
+        let (sender, addresses) = watch::channel(vec![old]);
+        let mut connection = Box::pin(connect_addresses(addresses, connect));
+        assert_eq!(connection.as_mut().now_or_never(), None);
+        sender.send_replace(vec![new]);
+        assert_eq!(connection.now_or_never(), Some(Ok(new)));
     }
 }

@@ -18,8 +18,6 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_io_timeout::TimeoutWriter;
 
-use super::resolver::{Addresses, resolve_address};
-
 /// The idle time before, and the interval between, TCP keepalive probes.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 /// The least time by which a retransmission timeout exceeds the round trip. With Linux's default of
@@ -50,32 +48,14 @@ mod options {
     );
 }
 
-/// Opens a TCP connection to the first of `address`'s IP addresses that accepts one.
-pub(super) async fn open_socket(source_ip: Option<IpAddr>, address: &str) -> io::Result<TcpStream> {
-    let source_ip = source_ip.filter(|ip| !ip.is_unspecified());
-    connect_name(source_ip, resolve_address(address).await?).await
-}
-
-/// The first `addresses` may be outdated, so an answer with another address is tried beside them.
-async fn connect_name(
+/// Opens a TCP connection to the first of `remotes` that accepts one.
+pub(super) async fn open_socket(
     source_ip: Option<IpAddr>,
-    mut addresses: Addresses,
+    mut remotes: Vec<SocketAddr>,
 ) -> io::Result<TcpStream> {
-    let is_usable =
-        |remote: &SocketAddr| source_ip.is_none_or(|ip| ip.is_ipv4() == remote.is_ipv4());
-    let list_usable =
-        |answer: &[SocketAddr]| Vec::from_iter(answer.iter().copied().filter(is_usable));
-    let remotes = list_usable(&addresses.borrow());
-    let connect_after_change = async {
-        let has_new_address =
-            |answer: &Vec<_>| list_usable(answer).iter().any(|remote| !remotes.contains(remote));
-        let new_remotes = list_usable(&addresses.wait_for(has_new_address).await.ok()?);
-        connect_any_address(source_ip, &new_remotes).await.ok()
-    };
-    tokio::select! {
-        result = connect_any_address(source_ip, &remotes) => result,
-        Some(stream) = connect_after_change => Ok(stream),
-    }
+    let source_ip = source_ip.filter(|ip| !ip.is_unspecified());
+    remotes.retain(|remote| source_ip.is_none_or(|ip| ip.is_ipv4() == remote.is_ipv4()));
+    connect_any_address(source_ip, &remotes).await
 }
 
 /// Starts the next attempt when one fails or takes [`NEXT_ADDRESS_DELAY`], as in RFC 8305.
@@ -263,7 +243,6 @@ impl AsyncWrite for SharedSocket {
 
 #[cfg(test)]
 mod tests {
-    use futures_util::FutureExt;
     use tokio::{net::TcpListener, time::timeout};
 
     use super::*;
@@ -278,14 +257,6 @@ mod tests {
         let working = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let remotes = [silent.local_addr().unwrap(), working.local_addr().unwrap()];
         let result = timeout(Duration::from_secs(30), connect_any_address(None, &remotes)).await;
-        assert_eq!(result.unwrap().unwrap().peer_addr().unwrap(), remotes[1]);
-
-        // The second address arrives only with a later answer.
-        let (sender, addresses) = watch::channel(vec![remotes[0]]);
-        let mut connection = Box::pin(connect_name(None, addresses));
-        assert!(connection.as_mut().now_or_never().is_none());
-        sender.send_replace(vec![remotes[1]]);
-        let result = timeout(Duration::from_secs(30), connection).await;
         assert_eq!(result.unwrap().unwrap().peer_addr().unwrap(), remotes[1]);
     }
 }
