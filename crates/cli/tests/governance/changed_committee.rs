@@ -41,7 +41,19 @@ fn cluster_starts_without_a_removed_validator() {
 
 #[test]
 fn cluster_start_reports_the_failure_of_a_validator_with_rotated_keys() {
+    assert_start_fails_after_rotation(TestCluster::start());
+}
+
+/// See `journal/cluster-start-after-removal.md`.
+#[test]
+#[should_panic(expected = "expected \"validator 2 has exited\"")]
+fn known_issue_cluster_start_takes_a_moved_validator_with_rotated_keys_for_a_successor() {
     let mut test = TestCluster::start();
+    crate::committee_faults::move_validator(&mut test, 2);
+    assert_start_fails_after_rotation(test);
+}
+
+fn assert_start_fails_after_rotation(mut test: TestCluster) {
     test.run_command(
         "validator rotate-keys --config cluster/members/2/validator.toml --card card.json",
     )

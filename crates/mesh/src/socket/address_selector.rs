@@ -77,4 +77,14 @@ mod tests {
         assert_eq!(select_ports(selector, 17..23, &[1, 2]), [1, 1, 1, 1, 2, 1]);
         assert_eq!(select_ports(selector, 23..24, &[3]), [3]);
     }
+
+    /// See `journal/two-addresses-flap.md`.
+    #[test]
+    #[should_panic(expected = "the two ends never use the working address together")]
+    fn known_issue_two_ends_without_a_preference_can_alternate_out_of_phase() {
+        let ports = select_ports(&mut AddressSelector::default(), 0..30, &[1, 2]);
+        let peer_ports = select_ports(&mut AddressSelector::default(), 1..30, &[1, 2]);
+        let has_match = ports[1..].iter().zip(&peer_ports).any(|pair| pair == (&2, &2));
+        assert!(has_match, "the two ends never use the working address together");
+    }
 }
