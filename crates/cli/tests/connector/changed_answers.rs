@@ -207,10 +207,8 @@ fn known_issue_a_duplicate_with_a_resolved_end_to_end_id_gets_ab03_after_a_key_i
     assert_ne!(status, "RJCT AB03 ORIGINAL-ACSC", "the duplicate's ACSC became AB03");
 }
 
-/// See `journal/alias-with-used-transaction-id.md`.
 #[test]
-#[should_panic(expected = "the copy paid again")]
-fn known_issue_a_readable_alias_stops_no_copy_if_an_equal_payment_has_its_transaction_id() {
+fn a_readable_alias_stops_a_copy_also_if_an_equal_payment_has_its_transaction_id() {
     let mut golden = GoldenCluster::from_release(RELEASE_0_2);
     golden.test.start_validators(0..6);
     golden.test.run_as(0, "register EndToEndId").expect_exit(0);

@@ -84,10 +84,10 @@ impl Claim {
             return Ok(None);
         }
         // Transfers from CSV files, from JSON and from release 0.1.0 have no aliases.
-        let is_paid = |entry: &CertifiedEntry| {
-            entry.get_outcome() == Outcome::Settled
-                && first.values == get_values(&entry.get_entry().instruction)
-        };
+        let is_paid = |entry: &CertifiedEntry| first.is_settled_by(entry);
+        if first.id != self.id && first.precedes_transaction_id_entry(ledger).await? {
+            return Ok(Some(first.id));
+        }
         let id = match first.transaction_id.filter(|id| *id != first.id) {
             Some(id) if ledger.find_entry(id, 0).await?.as_ref().is_some_and(is_paid) => id,
             _ => first.id,
@@ -108,6 +108,31 @@ impl Claim {
             // Release 0.1.0 may have paid both, and then each keeps its own outcome.
             Some(_) => None,
         })
+    }
+
+    /// Returns whether the id of the claim's `TxId` has an entry that follows both the claim's alias and
+    /// its settlement. Such an entry is not the claim's payment, even if it has the same values.
+    async fn precedes_transaction_id_entry(self, ledger: &Ledger<'_>) -> Result<bool, Unavailable> {
+        let Some((id, alias)) = self.transaction_id.zip(self.derive_transaction_alias()) else {
+            return Ok(false);
+        };
+        let Some(later) = ledger.find_entry(id, 0).await? else { return Ok(false) };
+        let is_earlier =
+            |entry: &CertifiedEntry| entry.get_header().height < later.get_header().height;
+        let is_paid = |entry: &CertifiedEntry| self.is_settled_by(entry);
+        Ok(is_paid(&later)
+            && ledger.find_entry(alias, 0).await?.as_ref().is_some_and(is_earlier)
+            && ledger
+                .find_entry(self.id, 0)
+                .await?
+                .filter(is_earlier)
+                .as_ref()
+                .is_some_and(is_paid))
+    }
+
+    fn is_settled_by(&self, entry: &CertifiedEntry) -> bool {
+        entry.get_outcome() == Outcome::Settled
+            && self.values == get_values(&entry.get_entry().instruction)
     }
 
     /// Returns the claim of the payment's first submission.
