@@ -52,7 +52,7 @@ impl Migration {
         ["spellings", REFERENCES_MIGRATION_NAME, "contents", "returns"][self as usize]
     }
 
-    pub(super) fn derive_marker_id(self) -> TransferId {
+    fn derive_marker_id(self) -> TransferId {
         derive_migration_marker_id(self.get_name())
     }
 

@@ -11,14 +11,14 @@ use futures_util::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use pelham_client::{CertifiedEntry, Cursor, Transfer};
 use pelham_iso20022::{CREDIT_TRANSFER_TYPES, IdElement, derive_custom_id};
-use pelham_types::{AccountId, CurrencyCode, OPERATOR, TransferId, record_ids::ALIAS_MARKER_IDS};
+use pelham_types::{AccountId, CurrencyCode, OPERATOR, TransferId};
 use tokio::sync::OnceCell;
 
 use super::{
     Migration, finish_upgrade,
     history::{History, has_released_messages, scan_or_assume_messages},
     migration::derive_start_id,
-    upgrade::{derive_messages_id, derive_upgrade_id, has_first_release_messages},
+    upgrade::{derive_messages_id, has_first_release_messages},
 };
 use crate::ledger::{Ledger, Unavailable};
 
@@ -53,14 +53,12 @@ pub(crate) struct Registration {
 /// What a process knows of the write-once entries.
 #[derive(Default)]
 pub(crate) struct Registry {
-    /// At most seven for each member, and those of [`Self::is_before_upgrade`] and
+    /// At most three for each member, and those of [`Self::is_before_upgrade`] and
     /// [`Self::is_after_uetr_marker`].
     known_markers: Mutex<HashMap<(AccountId, TransferId), Marker>>,
     /// In the order of [`CREDIT_TRANSFER_TYPES`].
     own_registrations: [OnceCell<Registration>; 2],
     has_released_messages: OnceCell<bool>,
-    /// Whether release 0.1.0 made block 1.
-    is_first_release_network: OnceCell<bool>,
     /// The number of transfers, other than those of messages, that this process has sent.
     pub(super) transfer_count: AtomicUsize,
     /// Set once the member needs no upgrade.
@@ -183,43 +181,6 @@ impl Registry {
             }
             None => Ok(true),
         }
-    }
-
-    /// Returns whether release 0.1.0 or 0.2.0 may have sent a message for `debtor` with a `UETR` and the
-    /// `TxId` of `id`, and no migration has written its record or reuse marker yet.
-    pub async fn may_lack_reuse_marker(
-        &self,
-        ledger: &Ledger<'_>,
-        debtor: AccountId,
-        id: TransferId,
-    ) -> Result<bool, Unavailable> {
-        let genesis = &ledger.get_client().get_network().genesis;
-        if genesis.excludes_old_releases {
-            return Ok(false);
-        }
-        let has_marker =
-            |id| async move { Ok(self.find_marker(ledger, debtor, id).await?.is_some()) };
-        // Release 0.2.0 committed this marker before each such message.
-        let alias_id = ALIAS_MARKER_IDS[usize::from(id.get_version() == Some(uuid::Version::Sha1))];
-        let (is_migrated, has_aliases) =
-            try_join(has_marker(Migration::References.derive_marker_id()), has_marker(alias_id))
-                .await?;
-        if is_migrated || has_aliases {
-            return Ok(!is_migrated);
-        }
-        if usize::from(debtor) >= genesis.members.len()
-            || self.is_first_release_network.get() == Some(&false)
-            || has_marker(derive_upgrade_id()).await?
-            || (self.read_value(ledger, debtor, derive_history_id(), HISTORY_CODES).await?)
-                .is_some_and(|history| history < History::Messages)
-        {
-            return Ok(false);
-        }
-        let read_block = || ledger.is_first_release_block(1);
-        ledger
-            .run_until_deadline(self.is_first_release_network.get_or_try_init(read_block))
-            .await
-            .copied()
     }
 
     /// Returns whether `entry` is later than the first registration of its debtor.

@@ -127,6 +127,6 @@ pub(super) fn derive_messages_id() -> TransferId {
     derive_custom_id("pelham/upgrade/messages", &())
 }
 
-pub(super) fn derive_upgrade_id() -> TransferId {
+fn derive_upgrade_id() -> TransferId {
     derive_custom_id("pelham/upgrade", &())
 }

@@ -92,7 +92,7 @@ impl OriginalSearch<'_> {
                     Ok(found) if self.is_selected_by(ledger, element, &found).await? => {
                         return Ok(Ok(found));
                     }
-                    Ok(_) => mismatch = mismatch.or(Some(reject_ambiguous(ledger, element))),
+                    Ok(_) => mismatch = mismatch.or(Some(reject_ambiguous(element))),
                     Err(rejection) => mismatch = mismatch.or(Some(rejection)),
                 }
             } else if entry.get_entry().is_closed_id()
@@ -372,7 +372,7 @@ impl OriginalSearch<'_> {
             Some(_) => states_values || references.end_to_end_id.is_some(),
             None => states_values && booking.references.to_references().uetr.is_none(),
         };
-        Ok(excludes_reuse || is_unique_transaction_id(ledger, self.debtor, id).await?)
+        Ok(excludes_reuse || !self.has_reuse_marker(ledger, id).await?)
     }
 
     /// Returns whether the payment can never settle, given that `closed` has the id of `element`.
@@ -452,27 +452,10 @@ pub(super) fn is_own_payment(ledger: &Ledger<'_>, entry: &CertifiedEntry) -> boo
     entry.get_entry().has_party(ledger.get_member()) && entry.get_entry().instruction.amount != 0
 }
 
-/// Returns whether at most one payment by `debtor` can have `id` as its transfer id or `TxId`.
-pub(super) async fn is_unique_transaction_id(
-    ledger: &Ledger<'_>,
-    debtor: AccountId,
-    id: TransferId,
-) -> Result<bool, Unavailable> {
-    // A migration commits its own marker last, so that is read first.
-    Ok(!Box::pin(ledger.get_registry().may_lack_reuse_marker(ledger, debtor, id)).await?
-        && ledger.find_debtor_entry(debtor, derive_reuse_id(id), 0).await?.is_none())
-}
-
-fn reject_ambiguous(ledger: &Ledger<'_>, element: IdElement) -> Rejection {
+fn reject_ambiguous(element: IdElement) -> Rejection {
     let fix = match element {
         IdElement::EndToEndId => "add OrgnlUETR, OrgnlTxId or the location",
-        _ if ledger.get_client().get_network().genesis.excludes_old_releases => {
-            "add OrgnlUETR, the location, or OrgnlMsgId and OrgnlEndToEndId"
-        }
-        _ => {
-            "add OrgnlUETR, the location, or OrgnlMsgId and OrgnlEndToEndId; if it is unique, the \
-              debtor must run `pelham migrate`"
-        }
+        _ => "add OrgnlUETR, the location, or OrgnlMsgId and OrgnlEndToEndId",
     };
     let detail = format!("Orgnl{} alone may name several payments; {fix}", element.get_name());
     Rejection::new(Reason::MissingElement, detail)

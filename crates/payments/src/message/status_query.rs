@@ -12,12 +12,13 @@ use pelham_iso20022::{
 use pelham_types::{AccountId, Configuration, TransferId, derive_transfer_id};
 
 use super::{
-    original::{Match, OriginalSearch, is_own_payment, is_unique_transaction_id},
+    original::{Match, OriginalSearch, is_own_payment},
     return_index::{find_index_gap, find_payment_by_uetr, find_returned_ids},
     returns::iter_return_references,
 };
 use crate::{
     booking::build_booking,
+    identity::derive_reuse_id,
     ledger::{Ledger, Unavailable},
     settlement::get_status,
 };
@@ -144,7 +145,7 @@ impl PreparedQuery {
         }
         if let Some(id) = self.find_payment_id(IdElement::TransactionId, found)
             && subject.references.transaction_id != found.references.return_id
-            && is_unique_transaction_id(ledger, debtor, id).await?
+            && ledger.find_debtor_entry(debtor, derive_reuse_id(id), 0).await?.is_none()
         {
             return Ok(true);
         }
