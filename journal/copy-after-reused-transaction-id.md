@@ -1,16 +1,16 @@
-# A copy's ACSC became CH21 after its `TxId` was reused
+# A copy's ACSC became CH21 after its `TxId` was reused (open)
 
 **Found** by a model tester, with `fuzz_upgraded_returns 3 --current`. The copy had no `UETR`, which was the registered element, and another `MsgId` than its original. Release 0.5.0 has the bug.
 
 **Cause.** Once several payments have a `TxId`, `list_originals` keeps only those with the copy's `MsgId`. The first answer was not stored.
 
-**Fix.** Before it answers, a valid copy of that kind commits a record that leads to the payment, and `list_originals` reads it after a reuse. Selecting by the values instead would guess, because a later payment may have them too.
+**A reverted attempt** committed a record that led to the reported payment, and `list_originals` read it after a reuse. A model tester showed with `rejected_copy_omits_settled_payment` that this also kept a rejection: the copy got a bare AB03 after a second attempt with its `TxId` and values had settled. That invites a second payment, whereas the CH21 warns that a copy may have settled. `a_rejected_copy_with_another_message_id_warns_after_a_second_attempt_has_settled` covers that sequence.
 
-**Test.** `a_copy_without_the_registered_element_keeps_its_status_after_its_transaction_id_is_reused` failed before the fix.
+**Rejected.** Selecting by the values would guess, because a later payment may have them too.
 
-**Cost.** One record with a new id for such a copy, and one look-up if its `TxId` is reused.
+**Also open.** With the first attempt's `MsgId`, the copy selects that attempt and gets its AB03 without a warning, as in 0.5.0. That is the first attempt's true outcome, but the answer omits the second. No fix was attempted.
 
-**Open.** An answer of an earlier release, or to a copy that was already invalid, has no record and can still become the refusal. `known_issue_copies_of_payments_of_the_program_0_5_get_ch21_after_a_reused_transaction_id` shows the first case.
+**Tests.** `known_issue_a_copy_without_the_registered_element_gets_ch21_after_a_reused_transaction_id` and `known_issue_a_rejected_copy_with_the_first_message_id_omits_a_settled_second_attempt`.
 
 ## A related lead that is no bug
 

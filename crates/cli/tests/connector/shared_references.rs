@@ -525,25 +525,48 @@ fn known_issue_a_refused_transaction_may_use_up_its_other_references() {
     assert_eq!(summarize_report(&report), "ACSC", "the refused transaction used up its UETR");
 }
 
+/// Returns message 1 with the `MsgId` M-2 and another `UETR`.
+fn build_second_attempt() -> String {
+    build_message(1, "TxId UETR").replace("M-1", "M-2").replace("00000001", "00000002")
+}
+
+/// See `journal/copy-after-reused-transaction-id.md`.
 #[test]
-fn a_copy_without_the_registered_element_keeps_its_status_after_its_transaction_id_is_reused() {
+#[should_panic(expected = "the copy's ACSC became CH21")]
+fn known_issue_a_copy_without_the_registered_element_gets_ch21_after_a_reused_transaction_id() {
     let cluster = TestCluster::start();
     cluster.run_as(0, "register UETR").expect_exit(0);
     let connector = TestConnector::start(&cluster, 0, "");
-    let get_location = |message: &str| list_texts(&post_message(&connector, message), "ClrSysRef");
-    let original = build_message(1, "TxId UETR");
-    let [copy, later_copy] = ["M-8", "M-9"].map(|id| build_message(1, "TxId").replace("M-1", id));
-    assert_statuses(
-        &connector,
-        [
-            (original.clone(), "ACSC"),
-            (copy.clone(), "ACSC"),
-            (original.replace("M-1", "M-2").replace("00000001", "00000002"), "ACSC"),
-            (copy.clone(), "ACSC"),
-            (later_copy, "RJCT CH21"),
-        ],
-    );
-    assert_eq!(get_location(&copy), get_location(&original));
+    let copy = build_message(1, "TxId").replace("M-1", "M-8");
+    let messages = [build_message(1, "TxId UETR"), copy.clone(), build_second_attempt()];
+    assert_statuses(&connector, messages.map(|message| (message, "ACSC")));
+    let report = post_message(&connector, &copy);
+    assert_ne!(summarize_report(&report), "RJCT CH21", "the copy's ACSC became CH21");
+}
+
+/// Resolves message 1, and submits its copy with `message_id` and no `UETR` before and after a second
+/// attempt settles. Asserts that the last report mentions a settlement.
+fn check_rejected_copy(message_id: &str) {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    let connector = TestConnector::start(&cluster, 0, "");
+    assert_eq!(resolve_message(&connector, &build_message(1, "TxId UETR")), "RJCT AB03");
+    let copy = build_message(1, "TxId").replace("M-1", message_id);
+    assert_statuses(&connector, [(copy.clone(), "RJCT AB03"), (build_second_attempt(), "ACSC")]);
+    let report = post_message(&connector, &copy);
+    assert!(report.contains("settled"), "the report omits the settled payment: {report}");
+}
+
+#[test]
+fn a_rejected_copy_with_another_message_id_warns_after_a_second_attempt_has_settled() {
+    check_rejected_copy("M-8");
+}
+
+/// See `journal/copy-after-reused-transaction-id.md`.
+#[test]
+#[should_panic(expected = "the report omits the settled payment")]
+fn known_issue_a_rejected_copy_with_the_first_message_id_omits_a_settled_second_attempt() {
+    check_rejected_copy("M-1");
 }
 
 #[test]

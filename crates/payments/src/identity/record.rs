@@ -153,13 +153,6 @@ impl Record {
         ids
     }
 
-    /// Returns the id, a stored format, of the record that leads to the payment whose outcome was
-    /// reported for this transaction, which lacks the registered element.
-    pub(super) fn derive_answer_id(&self, transaction_id: TransferId) -> TransferId {
-        let key = (transaction_id, self.message_hash, self.end_to_end_hash, self.values);
-        derive_custom_id("pelham/record/answer", &key)
-    }
-
     pub fn to_guard(self, id: TransferId) -> Guard {
         Guard { id, payload: encode_value(FORMAT_VERSION, &self) }
     }

@@ -329,8 +329,7 @@ impl Identity {
     }
 
     /// Returns the entries that a transaction which is not sent may repeat. Without a `UETR`, a
-    /// `TxId` that several payments have selects only those that may have the same `MsgId`, and the
-    /// entry of [`Self::record_answer`].
+    /// `TxId` that several payments have selects only those that may have the same `MsgId`.
     pub async fn list_originals(
         &self,
         ledger: &Ledger<'_>,
@@ -342,32 +341,7 @@ impl Identity {
             return Ok(entries);
         }
         entries.extend(self.list_same_message(ledger, transaction_id).await?);
-        let mut originals = self.select_same_message(ledger, entries).await?;
-        if let Some(record) =
-            ledger.find_entry(self.record.derive_answer_id(transaction_id), 0).await?
-            && let Ok(entry) = follow_records(ledger, record).await?
-        {
-            originals.insert(0, entry);
-        }
-        Ok(originals)
-    }
-
-    /// Keeps `entry` among [`Self::list_originals`], if a later payment with the `TxId` would remove it.
-    pub async fn record_answer(
-        &self,
-        ledger: &Ledger<'_>,
-        entry: &CertifiedEntry,
-    ) -> Result<(), Unavailable> {
-        if let [None, Some(transaction_id)] = self.stated_ids
-            && self.record.has_values(&entry.get_entry().instruction)
-            && let Some(other) = describe_payment(ledger, entry).await?
-            && !self.record.has_same_message(&other)
-            && let id = self.record.derive_answer_id(transaction_id)
-            && !ledger.wait_for_presence(id).await?
-        {
-            ledger.write_once(self.record.with_id(other.id).to_transfer(id)).await?;
-        }
-        Ok(())
+        self.select_same_message(ledger, entries).await
     }
 
     /// Returns the payments with a `UETR`, this `MsgId` and the reused `transaction_id`.

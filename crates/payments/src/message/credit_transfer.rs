@@ -285,11 +285,7 @@ impl PreparedTransaction {
         finish_upgrade(ledger).await?;
         let final_height = self.find_final_height(ledger).await?;
         let entries = self.list_earlier_entries(ledger, own_id, final_height.unwrap_or(0)).await?;
-        let selected = self.select_entry(ledger, &entries, accepts_copy).await?;
-        if let (Some((entry, _)), Some(payment), Ok(_)) = (&selected, &self.payment, &self.order) {
-            self.build_identity(own_id, payment).record_answer(ledger, entry).await?;
-        }
-        match selected {
+        match self.select_entry(ledger, &entries, accepts_copy).await? {
             Some((entry, true)) => {
                 self.add_settled_payment(ledger, self.report_repeat(entry), &entries).await
             }
