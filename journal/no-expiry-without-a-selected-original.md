@@ -20,3 +20,13 @@ The tests that expected AB03 without an original now expect AG09 there, and stil
 - `known_issue_returned_payments_of_the_program_0_5_keep_ab03_for_a_wrong_receiver`
 
 The two with 0.5.0 at first failed in 4 of 112 runs on a busy machine: a connector answered AG09 directly after that program's AB03, and AB03 to the next request. An absence rests on f + k + 1 validators, which may not have the marker's certificate yet. The tests now wait until every validator has it.
+
+The AB03 of a submission [becomes AM05 after a key loss](expired-return-after-key-loss.md).
+
+## Review by a model tester
+
+A bare AG09 is also the answer when nothing is closed, so the changed tests had become weaker. They now use `assert_return_closure`, which requires the text "never settles".
+
+**No bug: AM05 for a resolved return without a `RtrId`.** If a return of its amount with another `MsgId` settles before the first has had AB03, that may be its regenerated copy. AB03 would invite a second payment. `a_resolved_return_without_an_id_gets_am05_after_a_possible_copy_has_settled` shows it. An AB03 of 0.5.0 stays, which has its own test.
+
+**No bug: `fuzz_concurrent_returns` paid after a key loss.** Its last phase sends a copy by location for the first time. The run kept no history. With two copies instead of four, 3 of 146 cases paid in that phase, and each had had only CH21 or an AG09 without "never settles". So that was the return's first payment.

@@ -9,3 +9,5 @@
 **Tests.** The two `a_copy_of_a_resolved_transaction_reports_the_settled_payment_with_its_*` tests failed before the fix.
 
 **Cost.** At most one payload read for such an answer. A bank that reads only the first reason code sees no change.
+
+**Open.** A model tester's `fuzz_lost_keys` showed that a transaction with a settled payment's `UETR` and other values changes from AM05 `ORIGINAL-ACSC` to a bare AB03, once a copy without the `UETR` is resolved. It needs no key loss, and 0.5.0 does the same. No payment with its values has settled. Dropping the comparison of values would also report distinct payments that reuse a `TxId`, and no fix was attempted. `known_issue_a_duplicate_uetr_with_other_values_gets_ab03_after_its_transaction_id_is_resolved` shows it. [A reused `TxId`](copy-after-reused-transaction-id.md) can hide a settled payment too.

@@ -14,7 +14,7 @@ use crate::{
     list_texts,
     messages::{assert_payment_count, build_message, combine_messages, post_message},
     process::TestConnector,
-    rejections::resolve_message,
+    rejections::{assert_return_closure, resolve_message},
     support::{TestCluster, golden::start_upgraded_cluster},
 };
 
@@ -189,12 +189,11 @@ fn a_return_never_pays_after_its_resolution_and_a_key_loss() {
     let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
     let build_named_return =
         |id: &str, items: &str| name_original(PACS004, items).replace("RETURN-1", id);
-    let before_registration = resolve_message(&creditor, &build_named_return("R-1", "TxId=TX-1"));
+    assert_return_closure(&creditor, &build_named_return("R-1", "TxId=TX-1"));
     assert_statuses(&debtor, [(build_message(1, "TxId UETR"), "ACSC")]);
     cluster.run_as(0, "register UETR").expect_exit(0);
     let after_registration = resolve_message(&creditor, &build_named_return("R-2", "TxId=TX-2"));
-    let by_location = resolve_message(&creditor, &build_located_return("1-999", "TxId=TX-3"));
-    assert_eq!(by_location, "RJCT AG09");
+    assert_return_closure(&creditor, &build_located_return("1-999", "TxId=TX-3"));
     assert_statuses(&debtor, [2, 3].map(|index| (build_message(index, "TxId UETR"), "ACSC")));
     // R-1 remains usable for a readable payment that has no references.
     let arguments = format!("transfer --id {UETR} --to 1 --amount 500 --currency EUR");
@@ -210,7 +209,7 @@ fn a_return_never_pays_after_its_resolution_and_a_key_loss() {
             (build_named_return("R-3", &format_uetr_item(1)), "ACSC"),
         ],
     );
-    assert_eq!([before_registration, after_registration], ["RJCT AG09", "RJCT CH21"]);
+    assert_eq!(after_registration, "RJCT CH21");
 }
 
 #[test]

@@ -25,6 +25,14 @@ pub fn resolve_message(connector: &TestConnector, message: &str) -> String {
     summarize_report(&connector.post_body("/v1/iso20022/resolve", message).text)
 }
 
+/// Resolves the return `message`, and asserts the AG09 which states that it never settles.
+#[track_caller]
+pub fn assert_return_closure(connector: &TestConnector, message: &str) {
+    let report = connector.post_body("/v1/iso20022/resolve", message).text;
+    assert_eq!(summarize_report(&report), "RJCT AG09", "{report}");
+    assert!(report.contains("never settles"), "AddtlInf does not state the closure: {report}");
+}
+
 fn add_element(message: &str, element: &str) -> String {
     message.replace("<ChrgBr>", &format!("{element}<ChrgBr>"))
 }
@@ -130,7 +138,7 @@ fn a_return_that_is_resolved_before_its_original_never_pays() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
     let resolved = build_return("R-1", "10");
-    assert_eq!(resolve_message(&creditor, &resolved), "RJCT AG09");
+    assert_return_closure(&creditor, &resolved);
     assert_statuses(
         &creditor,
         [(resolved.clone(), "RJCT AG09"), (build_return("R-2", "20"), "RJCT AG09")],
@@ -188,7 +196,7 @@ fn a_resolved_return_does_not_stop_a_return_to_another_bank_with_the_same_refere
     let cluster = TestCluster::start();
     let creditor = TestConnector::start(&cluster, 1, "");
     let message = name_original(PACS004, "TxId=INV-1");
-    assert_eq!(resolve_message(&creditor, &message), "RJCT AG09");
+    assert_return_closure(&creditor, &message);
     for member in [0, 2] {
         let arguments = "transfer --id INV-1 --to 1 --amount 125.50 --currency EUR";
         cluster.run_as(member, arguments).expect_exit(0);

@@ -7,11 +7,12 @@ use crate::{
     copies::{EUR, send_transfer},
     exceptions::{PACS028, assert_statuses, replace_element},
     identity::name_original,
+    lost_keys::replace_lost_key,
     messages::{build_message, post_message, summarize_report},
     process::TestConnector,
-    rejections::resolve_message,
+    rejections::{assert_return_closure, resolve_message},
     return_selection::{
-        build_return, build_shared_end_to_end_id, format_uetr, run_released_program,
+        build_return, build_shared_end_to_end_id, format_uetr, run_program, run_released_program,
         settle_message, start_connectors,
     },
     support::{TestCluster, golden::start_upgraded_cluster},
@@ -47,7 +48,7 @@ fn a_return_to_a_wrong_receiver_does_not_expire_after_its_corrected_copy_has_set
     assert_statuses(&creditor, [(corrected, "ACSC")]);
     assert_eq!(resolve_message(&creditor, &message), "RJCT AG09");
     let other = message.replace("RETURN-1", "RETURN-2");
-    assert_eq!(resolve_message(&creditor, &other), "RJCT AG09");
+    assert_return_closure(&creditor, &other);
     assert_statuses(
         &creditor,
         [(message, "RJCT AG09"), (other.replace("BKAC", "BKAA"), "RJCT AB03")],
@@ -71,7 +72,7 @@ fn an_expired_return_without_an_id_keeps_its_status_after_a_new_attempt() {
     let [debtor, creditor] = start_connectors(&cluster, "UETR");
     let items = format!("UETR={}", format_uetr(1));
     let [first, second] = ["RM-1", "RM-2"].map(|id| build_return_without_id(id, &items));
-    assert_eq!(resolve_message(&creditor, &first), "RJCT AG09");
+    assert_return_closure(&creditor, &first);
     settle_message(&debtor, &build_message(1, "UETR"));
     assert_statuses(&creditor, [(first.clone(), "RJCT AB03")]);
     assert_statuses(&creditor, [(second, "ACSC"), (first.clone(), "RJCT AB03")]);
@@ -128,7 +129,7 @@ fn a_return_with_a_wrong_uetr_or_receiver_gets_no_ab03_before_or_after_its_corre
             let [corrected, message] =
                 [&corrected, message].map(|x| x.replace("RETURN-1", &return_id));
             if is_resolved_first {
-                assert_eq!(resolve_message(&creditor, &message), "RJCT AG09");
+                assert_return_closure(&creditor, &message);
             }
             assert_statuses(&creditor, [(corrected, "ACSC")]);
             assert_eq!(resolve_message(&creditor, &message), "RJCT AG09");
@@ -145,7 +146,7 @@ fn a_return_by_an_unrecorded_uetr_gets_no_ab03_while_its_corrected_copy_can_sett
     let creditor = TestConnector::start(&cluster, 1, "");
     let message = build_return(&format!("UETR={}", format_uetr(1)));
     // A concurrent copy may already have read that the return has no closure.
-    assert_eq!(resolve_message(&creditor, &message), "RJCT AG09");
+    assert_return_closure(&creditor, &message);
     assert_statuses(&creditor, [(build_return("TxId=TX-1"), "RJCT AB03")]);
 }
 
@@ -160,4 +161,45 @@ fn known_issue_a_transaction_id_that_two_payments_of_0_2_share_selects_one_befor
     send_transfer(&cluster, transfer.with_payload(build_message(1, "TxId UETR")));
     let report = post_message(&TestConnector::start(&cluster, 1, ""), &build_return("TxId=TX-1"));
     assert_ne!(summarize_report(&report), "ACSC", "the shared TxId selected a payment");
+}
+
+#[test]
+fn a_resolved_return_without_an_id_gets_am05_after_a_possible_copy_has_settled() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = start_connectors(&cluster, "UETR");
+    let items = format!("UETR={}", format_uetr(1));
+    let [first, second] = ["RM-1", "RM-2"].map(|id| build_return_without_id(id, &items));
+    assert_return_closure(&creditor, &first);
+    settle_message(&debtor, &build_message(1, "UETR"));
+    assert_statuses(&creditor, [(second, "ACSC"), (first.clone(), "RJCT AM05")]);
+    assert_eq!(resolve_message(&creditor, &first), "RJCT AM05");
+}
+
+#[test]
+#[ignore = "needs the program of release 0.5.0 in RELEASED_PROGRAM_0_5"]
+fn an_expiry_before_payments_of_the_program_0_5_is_permanent_after_a_new_attempt_without_an_id() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = start_connectors(&cluster, "UETR");
+    let items = format!("UETR={}", format_uetr(1));
+    let [first, second] = ["RM-1", "RM-2"].map(|id| build_return_without_id(id, &items));
+    let status = run_program(&cluster, "RELEASED_PROGRAM_0_5", "resolve --message", &first);
+    assert_eq!(status, "RJCT AB03");
+    settle_message(&debtor, &build_message(1, "UETR"));
+    assert_statuses(&creditor, [(second, "ACSC"), (first.clone(), "RJCT AB03")]);
+    assert_eq!(resolve_message(&creditor, &first), "RJCT AB03");
+}
+
+/// See `journal/expired-return-after-key-loss.md`.
+#[test]
+#[should_panic(expected = "the return's AB03 became AM05")]
+fn known_issue_an_expired_return_gets_am05_after_a_key_loss() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = start_connectors(&cluster, "UETR");
+    let message = build_return(&format!("UETR={}", format_uetr(1)));
+    assert_return_closure(&creditor, &message);
+    settle_message(&debtor, &build_message(1, "UETR"));
+    assert_statuses(&creditor, [(message.clone(), "RJCT AB03")]);
+    drop(creditor);
+    let report = post_message(&replace_lost_key(&cluster, 1), &message);
+    assert_ne!(summarize_report(&report), "RJCT AM05", "the return's AB03 became AM05");
 }

@@ -16,7 +16,7 @@ use crate::{
     lost_keys::replace_lost_key,
     messages::{build_message, combine_messages, post_message, summarize_report},
     process::TestConnector,
-    rejections::resolve_message,
+    rejections::{assert_return_closure, resolve_message},
     support::{TestCluster, golden::start_upgraded_cluster},
 };
 
@@ -132,7 +132,7 @@ fn a_settled_return_with_the_debtors_clearing_reference_is_not_rejected_after_a_
 fn a_resolved_return_never_pays_an_unreadable_original_with_a_fallback_id() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = start_connectors(&cluster, "EndToEndId");
-    assert_eq!(resolve_message(&creditor, &build_return("EndToEndId=ORDER-2")), "RJCT AG09");
+    assert_return_closure(&creditor, &build_return("EndToEndId=ORDER-2"));
     settle_message(&debtor, &build_message(1, "TxId").replace("TX-1", "ORDER-2"));
     let location = settle_message(&debtor, &build_message(2, "TxId UETR"));
     // A fallback id takes two attempts, so a race decides whether the `UETR` is a guard.
@@ -144,7 +144,7 @@ fn a_resolved_return_never_pays_an_unreadable_original_with_a_fallback_id() {
 fn a_resolved_return_never_pays_an_unreadable_original_of_the_other_type() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = start_connectors(&cluster, "TxId --message-type pacs.008");
-    assert_eq!(resolve_message(&creditor, &build_return("pacs.008=M-1 TxId=TX-1")), "RJCT AG09");
+    assert_return_closure(&creditor, &build_return("pacs.008=M-1 TxId=TX-1"));
     settle_message(&debtor, &convert_to_pacs009(&build_message(1, "TxId UETR")));
     let copy = build_return(&format!("UETR={}", format_uetr(1)));
     assert_statuses(&replace_lost_key(&cluster, 1), [(copy, "RJCT AB03")]);
@@ -167,6 +167,20 @@ fn the_location_of_an_unreadable_payment_stops_no_return_of_another_payment() {
             (build_return(&format!("TxId=TX-2 UETR={}", format_uetr(2))), "ACSC"),
         ],
     );
+}
+
+#[test]
+fn a_resolved_return_keeps_its_closure_report_after_unrelated_payments() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    let message = build_return("TxId=TX-1");
+    assert_return_closure(&creditor, &message);
+    // The first registers `UETR`, and the second uses the `TxId`.
+    for index in [9, 1] {
+        settle_message(&debtor, &build_message(index, "TxId UETR").replace("BKAB", "BKAC"));
+        assert_return_closure(&creditor, &message);
+        assert_return_closure(&creditor, &message.replace("11:05", "12:00"));
+    }
 }
 
 #[test]
@@ -337,7 +351,12 @@ pub fn run_released_program(cluster: &TestCluster, command: &str, message: &str)
 }
 
 /// Like [`run_released_program`] with the program in the environment variable `variable_name`.
-fn run_program(cluster: &TestCluster, variable_name: &str, command: &str, message: &str) -> String {
+pub fn run_program(
+    cluster: &TestCluster,
+    variable_name: &str,
+    command: &str,
+    message: &str,
+) -> String {
     write_files(cluster, &[("a.xml", message)]);
     let template = cluster.build_client_command(1, &format!("{command} a.xml"));
     let mut program = Command::new(std::env::var(variable_name).unwrap());

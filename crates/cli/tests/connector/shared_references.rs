@@ -16,6 +16,7 @@ use crate::{
         assert_payment_count, build_message, combine_messages, post_message, summarize_report,
     },
     process::TestConnector,
+    rejections::assert_return_closure,
     support::TestCluster,
 };
 
@@ -37,10 +38,7 @@ fn a_resolved_return_never_pays_however_its_copy_names_the_original() {
         let message = name_original(PACS004, &format!("EndToEndId=ORDER-4471{items}"));
         message.replace("RETURN-1", id).replace("120.00", amount)
     };
-    assert_eq!(
-        resolve_message(&creditor, &build("R-1", "10", &format!(" UETR={UETR}"))),
-        "RJCT AG09"
-    );
+    assert_return_closure(&creditor, &build("R-1", "10", &format!(" UETR={UETR}")));
     assert_statuses(&debtor, [(PACS008.into(), "ACSC")]);
     assert_statuses(
         &creditor,
@@ -52,7 +50,7 @@ fn a_resolved_return_never_pays_however_its_copy_names_the_original() {
 fn a_resolved_return_stops_another_letter_case_only_with_its_amount() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
-    assert_eq!(resolve_message(&creditor, &build_return("RA", "10")), "RJCT AG09");
+    assert_return_closure(&creditor, &build_return("RA", "10"));
     assert_statuses(&debtor, [(PACS008.into(), "ACSC")]);
     assert_statuses(
         &creditor,
@@ -595,4 +593,23 @@ fn known_issue_an_unknown_creditor_gets_ab03_after_a_corrected_copy_of_the_other
     assert_statuses(&connector, [(convert_to_pacs009(&build_message(1, "TxId")), "ACSC")]);
     let status = resolve_message(&connector, &build_message(1, "UETR").replace("BKAB", "NONE"));
     assert_ne!(status, "RJCT AB03", "the transaction expired after its corrected copy had settled");
+}
+
+/// See `journal/resolved-copy-beside-settled-payment.md`.
+#[test]
+#[should_panic(expected = "the duplicate's AM05 became AB03")]
+fn known_issue_a_duplicate_uetr_with_other_values_gets_ab03_after_its_transaction_id_is_resolved() {
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register TxId").expect_exit(0);
+    let connector = TestConnector::start(&cluster, 0, "");
+    let [duplicate, resolved] = ["TxId UETR", "TxId"].map(|names| {
+        build_message(2, names).replace("00000002", "00000001").replace("125.50", "7")
+    });
+    assert_statuses(
+        &connector,
+        [(build_message(1, "TxId UETR"), "ACSC"), (duplicate.clone(), "RJCT AM05 ORIGINAL-ACSC")],
+    );
+    assert_eq!(resolve_message(&connector, &resolved), "RJCT AB03");
+    let report = post_message(&connector, &duplicate);
+    assert_ne!(summarize_report(&report), "RJCT AB03", "the duplicate's AM05 became AB03");
 }
