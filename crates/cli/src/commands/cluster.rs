@@ -131,7 +131,7 @@ async fn start_validators(cluster: &Cluster) -> anyhow::Result<()> {
     let mut indexes = Vec::from_iter(indexes);
     while let Err(error) = cluster.wait_until_ready(indexes.clone(), START_TIMEOUT) {
         match error {
-            ClusterError::Exited { index, .. } if has_left_committee(cluster, index).await => {
+            ClusterError::Exited { index, .. } if is_index_vacant(cluster, index).await => {
                 indexes.retain(|other| *other != index);
             }
             error => return Err(error).context(hint),
@@ -141,13 +141,11 @@ async fn start_validators(cluster: &Cluster) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns whether `index` is vacant, or has a successor: a validator with its own key and addresses.
-async fn has_left_committee(cluster: &Cluster, index: ValidatorIndex) -> bool {
+/// Returns whether the certified committee has no validator at `index`.
+async fn is_index_vacant(cluster: &Cluster, index: ValidatorIndex) -> bool {
     let Ok(client) = cluster.create_client(OPERATOR) else { return false };
-    let first_key = cluster.get_network().genesis.members[usize::from(index)].validator_key;
     client.fetch_configuration(Default::default()).await.is_ok_and(|certified| {
-        let validator = certified.configuration.committee.epoch.validator_set.get_validator(index);
-        validator.is_none_or(|it| it.validator_key != first_key && it.addresses.is_some())
+        certified.configuration.committee.epoch.validator_set.get_validator(index).is_none()
     })
 }
 

@@ -41,19 +41,7 @@ fn cluster_starts_without_a_removed_validator() {
 
 #[test]
 fn cluster_start_reports_the_failure_of_a_validator_with_rotated_keys() {
-    assert_start_fails_after_rotation(TestCluster::start());
-}
-
-/// See `journal/cluster-start-after-removal.md`.
-#[test]
-#[should_panic(expected = "expected \"validator 2 has exited\"")]
-fn known_issue_cluster_start_takes_a_moved_validator_with_rotated_keys_for_a_successor() {
     let mut test = TestCluster::start();
-    crate::committee_faults::move_validator(&mut test, 2);
-    assert_start_fails_after_rotation(test);
-}
-
-fn assert_start_fails_after_rotation(mut test: TestCluster) {
     test.run_command(
         "validator rotate-keys --config cluster/members/2/validator.toml --card card.json",
     )
@@ -63,6 +51,18 @@ fn assert_start_fails_after_rotation(mut test: TestCluster) {
     test.kill_validators([2]);
     std::fs::remove_file(test.get_path("cluster/members/2/validator.key")).unwrap();
     test.run_command("cluster start --directory cluster").expect_error(1, "validator 2 has exited");
+}
+
+/// See `journal/cluster-start-after-removal.md`.
+#[test]
+#[should_panic(expected = "the quorum is that of the genesis")]
+fn known_issue_cluster_status_ignores_a_committee_change() {
+    let test = TestCluster::start();
+    test.apply_change("committee change --remove 5 --byzantine-count 0");
+    test.wait_for_epoch(0..5, 1);
+    let output = test.run_command("cluster status --directory cluster --json").stdout;
+    let report: Value = serde_json::from_str(&output).unwrap();
+    assert_eq!(report["quorum"], 3, "the quorum is that of the genesis");
 }
 
 /// See `journal/added-validator-lacks-versions.md`.
