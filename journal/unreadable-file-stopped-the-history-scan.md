@@ -9,4 +9,4 @@ Reporting damage was rejected: a pass stops the validator at such an error, whic
 
 **Tests.** `scan_passes_a_height_whose_read_always_fails_and_ends_only_after_reading_it` fails without the fix. A unit test covers the thresholds, and only a variant of the script without damage the margin.
 
-**Cost.** The margin returns 30 s after the last error. If the scan now finds damage elsewhere, the pass stops the validator at the unreadable file, with an error that names it.
+**Cost.** The margin returns 30 s after the last error. If the scan now finds damage elsewhere, the pass [waits at the unreadable file](unreadable-file-stopped-every-start.md).

@@ -23,6 +23,10 @@ pub enum StoreError {
     },
     #[error(transparent)]
     Storage(#[from] StorageError),
+    /// A pass could not read a block because of an I/O error that shows no damage. No write has
+    /// failed, so the pass may resume.
+    #[error("cannot read height {height}: {cause}")]
+    BlockReadFailed { height: Height, cause: Box<StoreError> },
     #[error(
         "the header executed at height {height} has digest {own_digest}, but the network \
          certified {certified_digest}; keep the data directory for diagnosis, and restart with an \

@@ -150,8 +150,14 @@ impl HistoryRestorer {
     /// false, and [`BlockSink::get_remaining_heights`] names the heights to download.
     pub fn process_local_height(&mut self) -> Result<bool> {
         let height = self.get_next_height();
-        if let Some(block) = self.read_local_block(height)? {
-            return self.append_block(block).map(|()| true);
+        match self.read_local_block(height) {
+            Ok(Some(block)) => return self.append_block(block).map(|()| true),
+            Ok(None) => {}
+            Err(cause) if cause.is_non_media_io_error() => {
+                self.publish_blocks()?;
+                return Err(StoreError::BlockReadFailed { height, cause: cause.into() });
+            }
+            Err(error) => return Err(error),
         }
         self.lost_segment_count = self.store.archive.count_lost_segments();
         let end = (height + MAX_DOWNLOADED_HEIGHTS)

@@ -215,7 +215,15 @@ impl SegmentedFile {
         let file = match position.and_then(|position| open_files.remove(position)) {
             Some((_, file)) => file,
             None => {
-                self.file_system.open_file(&self.series.get_file_name(index), Access::Buffered)?
+                let name = self.series.get_file_name(index);
+                // The callers' errors name only the series.
+                let add_name = |error: io::Error| match error.kind() {
+                    kind @ io::ErrorKind::PermissionDenied => {
+                        io::Error::new(kind, format!("cannot open {name}: {error}"))
+                    }
+                    _ => error,
+                };
+                self.file_system.open_file(&name, Access::Buffered).map_err(add_name)?
             }
         };
         open_files.truncate(MAX_OPEN_SEGMENTS - 1);

@@ -2,10 +2,10 @@
 
 #![allow(clippy::unwrap_used, reason = "a panic fails the test")]
 
-use std::ops::ControlFlow;
+use std::{io, ops::ControlFlow, sync::Arc};
 
 use pelham_faultfs::MemoryFileSystem;
-use pelham_storage::{File, FileSystem, Log, LogPosition, SegmentedFile};
+use pelham_storage::{Access, File, FileSystem, Log, LogPosition, SegmentedFile};
 use rand::Rng;
 
 fn read_file(file: &SegmentedFile) -> Vec<u8> {
@@ -80,4 +80,59 @@ fn only_an_unreadable_page_is_cleared() {
     assert!(!file.clear_unreadable_pages(0..expected.len() as u64).unwrap());
     expected[4096..8192].fill(0);
     assert_eq!(read_file(&file), expected);
+}
+
+/// Fails to open the file `denied_name` with `EACCES`, which a file mode cannot cause for root.
+#[derive(Debug)]
+struct RestrictedFileSystem {
+    inner: Arc<MemoryFileSystem>,
+    denied_name: &'static str,
+}
+
+impl FileSystem for RestrictedFileSystem {
+    fn create_file(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        self.inner.create_file(name, access)
+    }
+
+    fn open_file(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        match name == self.denied_name {
+            true => Err(io::ErrorKind::PermissionDenied.into()),
+            false => self.inner.open_file(name, access),
+        }
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.inner.rename_file(from, to)
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.inner.remove_file(name)
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.inner.list_files()
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.inner.sync_directory()
+    }
+
+    fn get_written_bytes(&self) -> u64 {
+        self.inner.get_written_bytes()
+    }
+
+    fn generate_salt(&self) -> u64 {
+        self.inner.generate_salt()
+    }
+}
+
+#[test]
+fn permission_error_names_the_segment() {
+    let (inner, denied_name) = (MemoryFileSystem::new(1), "file.00000002.segment");
+    let file = SegmentedFile::open_segmented(inner.clone(), "file", 128).unwrap();
+    file.write_all_at(&[1; 512], 0).unwrap();
+    let file = SegmentedFile::open(Arc::new(RestrictedFileSystem { inner, denied_name }), "file");
+    let error = file.unwrap().read_exact_at(&mut [0; 512], 0).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::PermissionDenied);
+    assert!(error.to_string().contains(denied_name), "{error}");
 }

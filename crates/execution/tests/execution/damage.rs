@@ -718,3 +718,22 @@ fn scan_passes_a_height_whose_read_always_fails_and_ends_only_after_reading_it()
         assert!(verifier.is_finished());
     }
 }
+
+/// The runtime stops after `StorageError::Io`, because that may be a failed write.
+#[test]
+fn pass_distinguishes_a_failed_read_from_a_failed_write_and_resumes_at_its_height() {
+    let chain = build_chain(100);
+    let disk = create_replaced_disk(&chain);
+    let validator = open_validator(&disk, &chain).unwrap();
+    assert!(disk.corrupt_byte("store.history.records", 0));
+    let mut verifier = HistoryVerifier::new(validator.store.clone());
+    (0..20).for_each(|_| drop(verifier.run_step()));
+    for _ in 0..3 {
+        assert!(disk.fail_next_read_at("store.history.summaries", 216 * 20));
+        let error = validator.restore_history(&chain).unwrap_err();
+        assert!(!matches!(error, StoreError::Storage(_)), "{error}");
+        assert!(validator.store.has_unrestored_data());
+    }
+    assert_eq!(validator.restore_history(&chain).unwrap(), 0);
+    assert!(!validator.store.has_unrestored_data());
+}
