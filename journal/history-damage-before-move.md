@@ -9,7 +9,7 @@ The upload of a history segment now reads through the page cache, as the verific
 
 **Tests.** `history_segment_with_damage_after_its_last_scan_is_reported_and_moves` fails without the fix. Two more cover the segments' ends, and damage that is already restored.
 
-**Not covered.** A height whose verification needs an archive object that is unreadable just then, and the rest of the segment after four such heights. The move logs a warning and goes on, because a pass waits for the moves.
+**Not covered.** A height whose verification needs an archive object that is unreadable in [three attempts](timeout-skipped-a-verification.md), and the rest of the segment after four such heights. The move logs a warning and goes on, because a pass waits for the moves.
 As for a log segment, a crash between a move and its report forgets the damage.
 `known_issue_history_damage_moves_unreported_if_its_verification_cannot_read_the_archive` and `known_issue_history_damage_is_unreported_after_a_crash_that_follows_its_move` show both.
 

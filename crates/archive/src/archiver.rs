@@ -23,6 +23,7 @@ use crate::{
 const RESERVE_NAME: &str = "archive.reserve";
 const RESERVE_BYTES: usize = 64 << 10;
 const MIN_SEGMENT_BYTES: u64 = 256 << 10;
+const MAX_VERIFICATION_ATTEMPT_COUNT: u32 = 3;
 
 /// The disk space of each file.
 type FileSizes = BTreeMap<String, u64>;
@@ -288,10 +289,32 @@ impl Archiver {
             Err(error) if error.get_unreadable_file() == Some(&series.get_file_name(index)) => {
                 Ok(Some(error))
             }
-            Ok(()) if !is_log => {
-                Ok(find_history_damage(self.file_system.create_isolated_view(), name, index))
-            }
+            Ok(()) if !is_log => self.verify_history_segment(name, index),
             result => result.map(|()| None),
+        }
+    }
+
+    /// Calls [`find_history_damage`], and repeats it after a failed read of the archive. The attempts
+    /// are limited, because segments must move even if an object stays unreadable.
+    fn verify_history_segment(&self, name: &str, index: u32) -> Result<Option<StorageError>> {
+        // The attempts share the cached blocks of `view`.
+        let (view, mut attempt_count) = (self.file_system.create_isolated_view(), 0);
+        loop {
+            attempt_count += 1;
+            match find_history_damage(view.clone(), name, index) {
+                Err(error @ StorageError::Archive(_))
+                    if !error.is_damage() && attempt_count < MAX_VERIFICATION_ATTEMPT_COUNT =>
+                {
+                    self.file_system.reader.get_backend()?.wait_for_retry();
+                }
+                Err(error) => {
+                    tracing::warn!(
+                        "cannot verify all of segment {index} of {name} before its move: {error}"
+                    );
+                    return Ok(None);
+                }
+                result => return result,
+            }
         }
     }
 

@@ -36,6 +36,9 @@ pub trait ArchiveBackend: Debug + Send + Sync {
         needed: &ObjectRange,
         optional: &[ObjectRange],
     ) -> ArchiveResult<Vec<Bytes>>;
+
+    /// Blocks for as long as [`Self::read_ranges`] refuses all reads after a failure.
+    fn wait_for_retry(&self) {}
 }
 
 pub(crate) fn create_damage_error(key: &str, reason: &str) -> ArchiveFailure {

@@ -10,7 +10,7 @@ use crate::backend::ArchiveResult;
 /// The most threads that wait for archived data. Further reads are unavailable.
 pub const MAX_CONCURRENT_READS: usize = 16;
 /// After a failure, reads fail at once for this long. Then one at a time is tried.
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+pub const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The part of a read's duration that counts against a member's quota, for each MiB.
 const CHARGED_TIME: Duration = Duration::from_millis(1);

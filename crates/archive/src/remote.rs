@@ -24,7 +24,7 @@ use crate::{
     environment::read_environment,
     object::PROBE_NAME,
     object_timeout::ObjectTimeout,
-    read_limiter::ReadLimiter,
+    read_limiter::{self, ReadLimiter},
 };
 
 /// The timeout of a request without data.
@@ -251,5 +251,9 @@ impl ArchiveBackend for RemoteBackend {
         };
         let read = || self.run_request(&needed.0, BASE_TIMEOUT + transfer_time, read_ranges);
         self.read_limiter.run_read(total_bytes, read)?
+    }
+
+    fn wait_for_retry(&self) {
+        std::thread::sleep(read_limiter::RETRY_DELAY);
     }
 }

@@ -4,9 +4,6 @@
 //! finds deletion, truncation and an offline storage class. The other verifies whole objects. Some
 //! segments are *suspects*, and are checked at once: one whose read has failed, the oldest of each
 //! series, which an expiry rule deletes first, and the one after a segment whose state has changed.
-//!
-//! A check that an outage leaves without a result is *deferred*, so that one object cannot stop the
-//! scan. The archive counts as unreachable until each deferred check has a result.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -34,10 +31,6 @@ const SAVE_INTERVAL_STEPS: u64 = 60 * SCAN_STEPS_PER_SECOND;
 /// An object is unreadable once this many reads of one byte fail in a row, while those of another
 /// object succeed. Random failures pass each attempt with a probability of at most 1/4.
 const READ_ATTEMPT_COUNT: usize = 10;
-/// With this many deferred checks, the cursors wait.
-const MAX_DEFERRED_COUNT: usize = 256;
-/// The delay after a failed retry of a deferred check doubles up to this limit.
-const MAX_RETRY_DELAY_STEPS: u64 = 30 * SCAN_STEPS_PER_SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Depth {
@@ -55,13 +48,6 @@ struct Cursor {
     part: u64,
 }
 
-/// The check of the segment `name`, whose latest attempt has ended with `failure`.
-struct DeferredCheck {
-    name: String,
-    depth: Depth,
-    failure: ArchiveFailure,
-}
-
 /// The single scanner of a data directory's archive. After an error it may simply be called again.
 pub struct Scanner {
     file_system: Arc<ArchivedFileSystem>,
@@ -70,10 +56,6 @@ pub struct Scanner {
     cursors: [Cursor; 2],
     /// File names.
     suspects: VecDeque<(String, Depth)>,
-    deferred_checks: VecDeque<DeferredCheck>,
-    /// The first step that may retry a deferred check.
-    retry_step: u64,
-    retry_delay_steps: u64,
     step_count: u64,
     loss_count: u64,
     /// The verified bytes that the steps' allowance has not yet covered.
@@ -90,9 +72,6 @@ impl Scanner {
             store,
             cursors,
             suspects,
-            deferred_checks: VecDeque::new(),
-            retry_step: 0,
-            retry_delay_steps: 0,
             step_count: 0,
             loss_count: 0,
             excess_bytes: 0,
@@ -100,7 +79,7 @@ impl Scanner {
     }
 
     /// Checks the suspects and the next objects, and records the results in the store. Fails if
-    /// the archive does not answer or a check is deferred, which marks no segment as lost.
+    /// the archive does not answer, which marks no segment as lost.
     pub fn run_step(&mut self) -> Result<(), StoreError> {
         let result = self.check_objects();
         let is_unreachable = matches!(result, Err(StoreError::Storage(StorageError::Archive(_))));
@@ -145,72 +124,29 @@ impl Scanner {
         if entries.is_empty() {
             return Ok(());
         }
-        let is_queue_full = self.deferred_checks.len() >= MAX_DEFERRED_COUNT;
-        let result = if is_queue_full { Ok(()) } else { self.check_next_objects(&entries) };
-        self.step_count += 1;
-        let mut save_result = Ok(());
-        if self.step_count.is_multiple_of(SAVE_INTERVAL_STEPS) {
-            let (file_system, cursors) = (&*self.file_system, &self.cursors);
-            save_result =
-                state_file::write_value(file_system, CURSORS_NAME, FORMAT_VERSION, cursors);
-        }
-        result?;
-        if is_queue_full || self.step_count >= self.retry_step {
-            self.retry_deferred_checks(&entries)?;
-        }
-        match self.deferred_checks.front() {
-            Some(check) => Err(StorageError::from(check.failure.clone()).into()),
-            None => Ok(save_result?),
-        }
-    }
-
-    fn check_next_objects(&mut self, entries: &[CatalogEntry]) -> Result<(), StoreError> {
         if self.suspects.is_empty() {
-            self.add_suspects(entries);
+            self.add_suspects(&entries);
         }
-        self.advance_cursor(entries, Depth::Probe)?;
+        self.advance_cursor(&entries, Depth::Probe)?;
         let rate = (self.file_system.get_archived_bytes() / VERIFICATION_PERIOD_SECONDS)
             .clamp(MIN_VERIFIED_BYTES_PER_SECOND, MAX_VERIFIED_BYTES_PER_SECOND);
         self.excess_bytes = self.excess_bytes.saturating_sub(rate / SCAN_STEPS_PER_SECOND);
         if self.excess_bytes == 0 {
-            // A failed download may have transferred most of a part.
-            self.excess_bytes = PART_BYTES;
-            self.excess_bytes = self.advance_cursor(entries, Depth::Verify)?;
+            self.excess_bytes = self.advance_cursor(&entries, Depth::Verify)?;
         }
         while let Some((name, depth)) = self.suspects.pop_front() {
-            self.check_or_defer_suspect(entries, name, depth)?;
+            self.check_suspect(&entries, &name, depth)?;
+        }
+        self.step_count += 1;
+        if self.step_count.is_multiple_of(SAVE_INTERVAL_STEPS) {
+            state_file::write_value(
+                &*self.file_system,
+                CURSORS_NAME,
+                FORMAT_VERSION,
+                &self.cursors,
+            )?;
         }
         Ok(())
-    }
-
-    /// Repeats the deferred checks, oldest first, until one fails again.
-    fn retry_deferred_checks(&mut self, entries: &[CatalogEntry]) -> Result<(), StoreError> {
-        self.retry_delay_steps = (2 * self.retry_delay_steps).clamp(1, MAX_RETRY_DELAY_STEPS);
-        self.retry_step = self.step_count + self.retry_delay_steps;
-        while let Some(DeferredCheck { name, depth, .. }) = self.deferred_checks.pop_front() {
-            self.check_or_defer_suspect(entries, name, depth)?;
-        }
-        (self.retry_step, self.retry_delay_steps) = (0, 0);
-        Ok(())
-    }
-
-    fn check_or_defer_suspect(
-        &mut self,
-        entries: &[CatalogEntry],
-        name: String,
-        depth: Depth,
-    ) -> Result<(), StoreError> {
-        self.check_suspect(entries, &name, depth).inspect_err(|error| {
-            if let StoreError::Storage(StorageError::Archive(failure)) = error {
-                self.defer_check(name, depth, failure.clone());
-            }
-        })
-    }
-
-    fn defer_check(&mut self, name: String, depth: Depth, failure: ArchiveFailure) {
-        if !self.deferred_checks.iter().any(|check| check.name == name && check.depth == depth) {
-            self.deferred_checks.push_back(DeferredCheck { name, depth, failure });
-        }
     }
 
     fn add_suspects(&mut self, entries: &[CatalogEntry]) {
@@ -229,8 +165,7 @@ impl Scanner {
         }
     }
 
-    /// Checks the object at the cursor of `depth`, and returns its approximate length. After an
-    /// error, the check of its segment is deferred, and the cursor is at the next segment.
+    /// Checks the object at the cursor of `depth`, and returns its approximate length.
     fn advance_cursor(
         &mut self,
         entries: &[CatalogEntry],
@@ -242,25 +177,17 @@ impl Scanner {
         while get_state(cursor.segment_index) == Some(LossState::Replaced) {
             (cursor.segment_index, cursor.part) = (cursor.segment_index + 1, 0);
         }
-        let (mut file_length, mut outage) = (0, None);
+        let mut file_length = 0;
         if cursor.segment_index < entry.segment_count {
             let objects = self.file_system.locate_segment(entry, cursor.segment_index);
-            match self.confirm_part(&objects, cursor.part, depth) {
-                Ok(result) => {
-                    let is_lost = get_state(cursor.segment_index).is_some();
-                    let is_last_part =
-                        result.as_ref().is_ok_and(|x| cursor.part + 1 >= count_parts(*x));
-                    let may_have_changed = if is_lost { is_last_part } else { result.is_err() };
-                    if may_have_changed {
-                        self.suspects.push_back((objects.file_name, Depth::Verify));
-                    }
-                    file_length = result.unwrap_or(0);
-                }
-                Err(failure) => {
-                    self.defer_check(objects.file_name, depth, failure.clone());
-                    outage = Some(failure);
-                }
+            let result = self.confirm_part(&objects, cursor.part, depth)?;
+            let is_lost = get_state(cursor.segment_index).is_some();
+            let is_last_part = result.as_ref().is_ok_and(|x| cursor.part + 1 >= count_parts(*x));
+            let may_have_changed = if is_lost { is_last_part } else { result.is_err() };
+            if may_have_changed {
+                self.suspects.push_back((objects.file_name, Depth::Verify));
             }
+            file_length = result.unwrap_or(0);
         }
         cursor.part += 1;
         if cursor.part >= count_parts(file_length) {
@@ -271,7 +198,7 @@ impl Scanner {
             cursor = Cursor { entry_index, ..Cursor::default() };
         }
         self.cursors[depth as usize] = cursor;
-        outage.map_or(Ok(file_length.min(PART_BYTES)), |failure| Err(failure.into()))
+        Ok(file_length.min(PART_BYTES))
     }
 
     /// Checks each object of the segment `name`, and records a change of its state.
@@ -390,12 +317,7 @@ impl Scanner {
     fn check_part(&self, objects: &SegmentObjects, part: u64, depth: Depth) -> ArchiveResult<u64> {
         let backend = self.file_system.reader.get_backend()?;
         if depth == Depth::Verify {
-            let key = objects.get_key(part);
-            if self.store.archive.is_unreachable() {
-                // A stalled download of one byte times out much sooner than that of a whole object.
-                backend.probe_range(&(key.clone(), 0..1))?;
-            }
-            return objects.verify_part(part, &backend.read_object(&key)?);
+            return objects.verify_part(part, &backend.read_object(&objects.get_key(part))?);
         }
         let read_length = |index| -> ArchiveResult<u64> {
             let bytes = backend.probe_range(&objects.locate_blocks(&(index..index + 1)))?;

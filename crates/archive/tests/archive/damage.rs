@@ -318,8 +318,10 @@ fn damage_at_either_end_of_any_history_segment_is_found_before_its_move() {
                     let file = disk.open_file(&name, Access::Buffered).unwrap();
                     let mut bytes = vec![0; file.get_length().unwrap() as usize];
                     file.read_exact_at(&mut bytes, 0).unwrap();
-                    let find_damage =
-                        || find_history_damage(process.file_system.clone(), &series.name, index);
+                    let find_damage = || {
+                        find_history_damage(process.file_system.clone(), &series.name, index)
+                            .unwrap()
+                    };
                     // No read uses the slot of the snapshot's height, or the zeros at the ends.
                     if name == "store.history.backfill.certificates" {
                         bytes.truncate(56 * process.validator.store.get_snapshot_height() as usize);

@@ -14,6 +14,7 @@ use pelham_archive::{
     s3_server::{S3Server, SECRET_KEY, ServerFault},
     testing::{ArchiveFault, MemoryBackend},
 };
+use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::ArchiveFailure;
 
 use crate::{
@@ -144,34 +145,22 @@ fn object_with_one_unreadable_byte_is_lost() {
     }
 }
 
+/// See `journal/deferred-checks-prolonged-an-outage.md`.
 #[test]
-fn scan_passes_a_stalled_object_and_reports_an_outage_until_it_is_read() {
-    // Only the download of the whole object includes offset 100.
-    for (stalled_index, offset) in [(0, 1000), (1, 1000), (1, 100)] {
-        let (disk, inner, _) = create_archived_ledger(200);
-        let [stalled_key, deleted_key] = [stalled_index, 5].map(|x| find_segment_key(&inner, x));
-        inner.objects.lock().remove(&deleted_key);
-        let backend = stall_object(&inner, stalled_key, offset);
-        let process = Process::open(&disk, backend.clone()).unwrap();
-        let mut scanner = create_scanner(&process);
-        run_steps(&mut scanner, 100);
-        assert_eq!(run_steps(&mut scanner, 500), 500);
-        assert_eq!(scanner.get_loss_count(), 1);
-        backend.clear_fault();
-        run_steps(&mut scanner, 150);
-        assert_eq!((run_steps(&mut scanner, 100), scanner.get_loss_count()), (0, 1));
-    }
-}
-
-#[test]
-fn first_steps_after_an_outage_check_each_segment_that_the_cursors_have_passed() {
-    let (_, backend, process) = create_archived_ledger(1700);
-    let (mut scanner, deleted_key) = (create_scanner(&process), find_segment_key(&backend, 20));
-    backend.objects.lock().remove(&deleted_key);
-    *backend.fault.lock() = Some(ArchiveFault::Outage);
-    assert_eq!(run_steps(&mut scanner, 1000), 1000);
-    *backend.fault.lock() = None;
-    assert_eq!((run_steps(&mut scanner, 2), scanner.get_loss_count()), (0, 1));
+#[should_panic(expected = "the scan reports an outage and misses the deleted object")]
+fn known_issue_object_whose_download_always_times_out_stops_the_scan() {
+    let (disk, inner, _) = create_archived_ledger(200);
+    let [stalled_key, deleted_key] = [1, 3].map(|index| find_segment_key(&inner, index));
+    inner.objects.lock().remove(&deleted_key);
+    let run_scan = |backend: Arc<dyn ArchiveBackend>| {
+        let process = Process::open(&disk, backend).unwrap();
+        run_steps(&mut create_scanner(&process), 600);
+        let archive = &process.validator.store.archive;
+        (archive.is_unreachable(), archive.count_lost_segments())
+    };
+    let result = run_scan(stall_object(&inner, stalled_key, 1000));
+    assert_eq!(run_scan(inner), (false, 1));
+    assert_ne!(result, (true, 0), "the scan reports an outage and misses the deleted object");
 }
 
 #[test]
@@ -207,7 +196,7 @@ fn known_issue_stalled_object_blocks_the_restoration_of_another() {
     let [stalled_key, deleted_key] = [1, 5].map(|index| find_segment_key(&inner, index));
     inner.objects.lock().remove(&deleted_key);
     let process = Process::open(&disk, stall_object(&inner, stalled_key, 1000)).unwrap();
-    run_steps(&mut create_scanner(&process), 100);
+    assert_unavailable(create_scanner(&process).probe_segments(|| false));
     let result = process.validator.restore_history(&CHAIN);
     assert!(result.is_ok(), "the pass waits for the stalled object");
 }
@@ -291,5 +280,51 @@ fn import_from_a_bucket_passes_a_stalled_object() {
             Err(_) => std::thread::sleep(Duration::from_secs(1)),
         }
         assert!(Instant::now() < deadline, "the import has not passed the stalled object");
+    }
+}
+
+#[test]
+fn scan_reports_the_end_of_a_long_outage_despite_occasional_timeouts() {
+    let ((disk, inner, _), mut download_count) = (create_archived_ledger(1700), 0);
+    let backend = FaultyBackend::new(&inner, ArchiveFailure::TimedOut, move |_, _| {
+        download_count += 1;
+        download_count % 20 == 0
+    });
+    let mut scanner = create_scanner(&Process::open(&disk, backend).unwrap());
+    *inner.fault.lock() = Some(ArchiveFault::Outage);
+    assert_eq!(run_steps(&mut scanner, 1000), 1000);
+    *inner.fault.lock() = None;
+    let failure_count = run_steps(&mut scanner, 100);
+    assert!(failure_count < 25, "failure_count = {failure_count}");
+}
+
+/// The summaries move first, so the verification of the records reads them from the archive.
+#[test]
+fn move_reports_damaged_records_whichever_read_of_a_summary_fails_once() {
+    let (disk, inner) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
+    let mut process = Process::open(&disk, inner.clone()).unwrap();
+    process.execute_to(1700).unwrap();
+    let sealed_counts = process.validator.store.count_sealed_segments().unwrap();
+    let [(summaries, summary_count), (records, _)] = ["summaries", "records"]
+        .map(|suffix| sealed_counts.iter().find(|(x, _)| x.name.ends_with(suffix)).unwrap());
+    process.archiver.move_sealed_segments(summaries, 0..*summary_count).unwrap();
+    process.archiver.move_sealed_segments(records, 0..1).unwrap();
+    drop(process);
+    assert!(disk.corrupt_byte(&records.get_file_name(1), 1000));
+    let snapshot = disk.take_snapshot();
+    for failing_read_number in 1..=8 {
+        for create_failure in [ArchiveFailure::Unavailable, ArchiveFailure::TimedOut] {
+            disk.restore_snapshot(&snapshot);
+            let mut read_count = 0;
+            let backend = FaultyBackend::new(&inner, create_failure, move |key, _| {
+                let is_summary = key.contains("summaries");
+                read_count += u32::from(is_summary);
+                is_summary && read_count == failing_read_number
+            });
+            let Process { mut archiver, validator, .. } = Process::open(&disk, backend).unwrap();
+            archiver.move_sealed_segments(records, 1..2).unwrap();
+            archiver.report_damage(&validator.store);
+            assert!(validator.store.has_unrestored_data(), "read {failing_read_number} has failed");
+        }
     }
 }

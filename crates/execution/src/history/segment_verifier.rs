@@ -2,7 +2,7 @@
 //!
 //! No scan decodes an archived segment, and its objects' checksums are computed from the moved bytes.
 
-use std::{ops::Range, sync::Arc};
+use std::{cell::Cell, ops::Range, sync::Arc};
 
 use pelham_storage::{FileSystem, IoContext, ReadOnlyFileSystem, Result, Series, StorageError};
 use pelham_types::Height;
@@ -15,30 +15,24 @@ const MAX_ARCHIVE_FAILURE_COUNT: usize = 4;
 /// Returns the first damage in the heights of the sealed segment `index` of the history file `name`,
 /// apart from restored heights. It writes no file, and the store may be open or closed.
 ///
-/// A height that needs an unreadable archive object is skipped, because segments must still move.
+/// Fails if it has found no damage, but could not read every height.
 pub fn find_history_damage(
     file_system: Arc<dyn FileSystem>,
     name: &str,
     index: u32,
-) -> Option<StorageError> {
+) -> Result<Option<StorageError>> {
     let file_system: Arc<dyn FileSystem> = Arc::new(ReadOnlyFileSystem::new(file_system));
-    let find_damage = || -> Result<Option<StorageError>> {
-        let history = &History::open(&file_system, None)?;
-        if history.restored.has_files() {
-            history.restored.open_reader()?;
-        }
-        let mut parts = history.backfilled.iter().map(|x| &x.part).chain([&history.executed]);
-        let Some(part) = parts.find(|part| part.names.owns_file(name)) else { return Ok(None) };
-        let local_names = file_system.list_files().for_file(name)?;
-        match (SegmentVerifier { history, part, index, local_names }).verify_file(name) {
-            Err(error) if error.get_unreadable_file().is_some() => Ok(Some(error)),
-            result => result.map(|()| None),
-        }
-    };
-    find_damage().unwrap_or_else(|error| {
-        tracing::warn!("cannot verify all of segment {index} of {name} before its move: {error}");
-        None
-    })
+    let history = &History::open(&file_system, None)?;
+    if history.restored.has_files() {
+        history.restored.open_reader()?;
+    }
+    let mut parts = history.backfilled.iter().map(|x| &x.part).chain([&history.executed]);
+    let Some(part) = parts.find(|part| part.names.owns_file(name)) else { return Ok(None) };
+    let local_names = file_system.list_files().for_file(name)?;
+    match (SegmentVerifier { history, part, index, local_names }).verify_file(name) {
+        Err(error) if error.get_unreadable_file().is_some() => Ok(Some(error)),
+        result => result.map(|()| None),
+    }
 }
 
 struct SegmentVerifier<'a> {
@@ -73,13 +67,17 @@ impl SegmentVerifier<'_> {
 
     fn verify_records(&self, mut heights: Range<Height>) -> Result<()> {
         let Self { history, part, .. } = self;
+        let search_failure = Cell::new(None);
         let locate_record = |height| match history.read_original_summary(height) {
             Ok(summary) => {
                 let end_offset = summary.totals.record_bytes;
                 Some(*part.records.find_segments(end_offset.checked_sub(1)?..end_offset).end())
             }
-            // The archived summaries are the oldest ones.
-            Err(StorageError::Archive(_)) => Some(0),
+            // The archived summaries are the oldest ones. The search may skip heights after this.
+            Err(error @ StorageError::Archive(_)) => {
+                search_failure.set(Some(error));
+                Some(0)
+            }
             Err(_) => None,
         };
         // The search reads the archive only if the segment may have a record with an archived summary.
@@ -98,7 +96,8 @@ impl SegmentVerifier<'_> {
                 history.read_entry_groups(&summary, 0..=last_position)?;
             }
             Ok(())
-        })
+        })?;
+        search_failure.take().map_or(Ok(()), Err)
     }
 
     fn verify_certificates(&self, heights: Range<Height>) -> Result<()> {
