@@ -170,6 +170,8 @@ impl ArchiveLoop {
         {
             tracing::warn!("the disk is nearly full, and no segment can move: {error}");
         }
+        // The start may fail before the store opens.
+        self.archiver.iter().for_each(Archiver::save_damage_offline);
     }
 
     fn move_segments_offline(
