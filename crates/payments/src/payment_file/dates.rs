@@ -33,6 +33,15 @@ const CURRENCY_SIGNS: [char; 4] = ['€', '$', '£', '¥'];
 /// A number that differs more from the current year may also be an amount or an hour.
 const MAX_YEAR_DISTANCE: i16 = 10;
 
+/// Returns whether a character ends a label, given that character and its two neighbors.
+type LabelRule = fn(char, [char; 2]) -> bool;
+/// A date counts if any one rule finds it. A further word boundary can also hide a date, because the
+/// number in `year=2026, March 15` then reads as its year.
+const LABEL_RULES: [LabelRule; 2] = [
+    |mark, [previous, _]| mark == ':' && previous.is_alphabetic(),
+    |mark, neighbors| mark == '=' || (mark == ':' && !neighbors.iter().all(char::is_ascii_digit)),
+];
+
 /// A part of a text that can be read as a date.
 pub(super) struct DateMatch {
     /// The latest of its readings.
@@ -105,15 +114,20 @@ pub(super) fn find_upcoming_date(text: &str, today: Date) -> Option<Date> {
     let slashed = (words.windows(2).filter(|pair| DATE_PREFIXES.contains(&pair[0])))
         .filter_map(|pair| pair[1].trim_end_matches('.').split_once('/'))
         .flat_map(|(first, second)| [(first, second), (second, first)]);
-    (dotted.chain(slashed).chain(find_yearless_phrases(&text, year)))
+    let phrases = LABEL_RULES.into_iter().flat_map(|rule| find_yearless_phrases(&text, year, rule));
+    (dotted.chain(slashed).chain(phrases))
         .filter_map(|(day, month)| build_yearless_date(year, month, day))
         .find(|date| is_upcoming(*date, today))
 }
 
 /// Returns each day and month name in the lower-case `text` that no unambiguous year accompanies.
 /// [`find_dates`] reads any adjacent number as the year, even an hour or the end of a range.
-fn find_yearless_phrases(text: &str, current_year: i16) -> Vec<(&str, &str)> {
-    let (words, mut phrases) = (split_words(text), Vec::new());
+fn find_yearless_phrases(
+    text: &str,
+    current_year: i16,
+    label_rule: LabelRule,
+) -> Vec<(&str, &str)> {
+    let (words, mut phrases) = (split_words(text, label_rule), Vec::new());
     for index in 0..words.len() {
         let get_range = |offset| words.get(index.wrapping_add_signed(offset)).cloned();
         let get_word = |offset| get_range(offset).map_or("", |range| &text[range]);
@@ -159,15 +173,13 @@ fn find_yearless_phrases(text: &str, current_year: i16) -> Vec<(&str, &str)> {
 }
 
 /// Returns the range of each word that is no filler word, without the punctuation around it.
-fn split_words(text: &str) -> Vec<Range<usize>> {
+fn split_words(text: &str, ends_label: LabelRule) -> Vec<Range<usize>> {
     let is_punctuation = |character: char| !character.is_alphanumeric();
     let (mut words, mut end) = (Vec::new(), 0);
     let (mut previous, mut following) = (' ', text.chars().skip(1));
-    // A colon ends a label, but not the hour of a time.
     let is_separator = |mark: char| {
         let neighbors = [std::mem::replace(&mut previous, mark), following.next().unwrap_or(' ')];
-        let is_between_digits = neighbors.iter().all(char::is_ascii_digit);
-        mark.is_whitespace() || ",;=".contains(mark) || (mark == ':' && !is_between_digits)
+        mark.is_whitespace() || ",;".contains(mark) || ends_label(mark, neighbors)
     };
     for part in text.split_inclusive(is_separator) {
         end += part.len();
