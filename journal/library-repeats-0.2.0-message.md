@@ -11,6 +11,9 @@ The result is `Unknown`: 0.2.0 also wrote aliases that no payment followed, so a
 
 **Cost.** None with `excludes_old_releases`. Elsewhere, one presence read before a client's first unmarked transfer, and for an unmigrated member with aliases before each batch of transfers. Such a read needs f + 2k + 1 validators, as those of a command do.
 
+A model tester measured the cost with the script `alias_check_limits_throughput`. At a round trip of 150 ms, an unmigrated member's client settled about 2,500 of 8,000 offered transfers/s, and the latency grew to 32 s. All 120,000 settled.
+With 0.5.0, or after `pelham migrate`, it kept up. The check stays, because it prevents a double payment and the migration ends the cost.
+
 ## What no presence read can find
 
 - **Other values under a `TxId` of 0.2.0.** The only id that depends on the `TxId` is a hash that includes the original values. Two ledgers, with and without that message, give the same answer for every id that the new transfer can derive.
