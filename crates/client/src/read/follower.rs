@@ -37,7 +37,7 @@ use crate::ReadError;
 /// A source that has sent an invalid page waits this many times longer than one that has failed.
 const INVALID_DELAY_FACTOR: u32 = 32;
 const MAX_EXPLORATION_INTERVAL: Duration = Duration::from_secs(1);
-/// The same while a page is arriving. On a slow link, a copy each second would keep all from ending.
+/// The same while many copies are arriving. On a slow link, a copy each second would keep all from ending.
 const MAX_RECEIVING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// A page, or an error and its time.
@@ -199,14 +199,21 @@ impl Follower {
     }
 
     fn is_receiving(&self) -> bool {
-        self.in_flight.iter().any(|source| self.reader.connections.is_receiving(source))
+        self.count_arriving_copies() > 0
+    }
+
+    fn count_arriving_copies(&self) -> u32 {
+        let connections = &self.reader.connections;
+        self.in_flight.iter().filter(|&source| connections.is_receiving(source)).count() as u32
     }
 
     /// Asks one more validator. The interval doubles until a page arrives.
     fn explore_validator(&mut self) {
         self.may_copy = true;
-        let max_interval =
-            if self.is_receiving() { MAX_RECEIVING_INTERVAL } else { MAX_EXPLORATION_INTERVAL };
+        // The limit doubles with each arriving copy after the second. On a slow link each exploration
+        // adds a copy, but a validator that trickles counts only once.
+        let factor = 2_u32.saturating_pow(self.count_arriving_copies().saturating_sub(2));
+        let max_interval = MAX_RECEIVING_INTERVAL.min(factor * MAX_EXPLORATION_INTERVAL);
         let max_interval = self.exploration_interval.max(max_interval);
         self.exploration_interval = max_interval.min(2 * self.exploration_interval);
         self.explored_at = Instant::now();

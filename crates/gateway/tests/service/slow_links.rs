@@ -24,6 +24,8 @@ const PAYLOAD_BYTES: usize = 2048;
 struct Link {
     bytes_per_second: f64,
     is_uplink: bool,
+    /// The connections that the link closes before it forwards one.
+    remaining_refusal_count: Mutex<usize>,
     /// The time from which the link is free, and the bytes that it has carried.
     state: Mutex<(Instant, usize)>,
 }
@@ -33,6 +35,7 @@ impl Link {
         Arc::new(Self {
             bytes_per_second,
             is_uplink: false,
+            remaining_refusal_count: Mutex::new(0),
             state: Mutex::new((Instant::now(), 0)),
         })
     }
@@ -42,6 +45,10 @@ impl Link {
     }
 
     async fn forward_connection(self: Arc<Self>, mut client: TcpStream, address: String) {
+        if let count @ 1.. = &mut *self.remaining_refusal_count.lock() {
+            *count -= 1;
+            return;
+        }
         let mut server = TcpStream::connect(address).await.unwrap();
         if self.is_uplink {
             std::mem::swap(&mut client, &mut server);
@@ -268,6 +275,43 @@ async fn validators_that_trickle_do_not_hold_up_a_page() {
     }
 }
 
+/// If the exploration interval doubled after each refusal, the own validator's copy would end first.
+#[tokio::test]
+async fn one_trickling_validator_does_not_slow_the_retries_at_other_validators() {
+    let fixture = start_with_large_page().await;
+    let (fast, own) = (Link::new(1e9), Link::new(3000.0));
+    *fast.remaining_refusal_count.lock() = 10;
+    let mut links = [&fast; 6];
+    links[usize::from(MEMBER)] = &own;
+    let client = create_remote_client(&fixture, links).await;
+    count_first_page_entries(&client, ReadOptions::default()).await.unwrap();
+    let byte_count = own.get_byte_count();
+    assert!(byte_count < 150_000, "the stream waited for {byte_count} trickled bytes");
+}
+
+/// Only the own validator serves the first page, in 7 s. The others then become reachable.
+#[tokio::test]
+#[should_panic(expected = "without a hedge")]
+async fn known_issue_a_slow_source_delays_the_next_page_of_a_backlog() {
+    let fixture = start_with_large_page().await;
+    let (fast, own) = (Link::new(1e9), Link::new(70_000.0));
+    *fast.remaining_refusal_count.lock() = usize::MAX;
+    let mut links = [&fast; 6];
+    links[usize::from(MEMBER)] = &own;
+    let client = create_remote_client(&fixture, links).await;
+    let mut stream =
+        client.stream_transfers(StreamOptions { include_outgoing: true, ..Default::default() });
+    stream.next_page().await.unwrap();
+    let first_page_bytes = own.get_byte_count();
+    // Each other validator may still have one request for the first page.
+    *fast.remaining_refusal_count.lock() = 5;
+    let generate_bundle = |_| fixture.generate_bundle(MEMBER, 256);
+    fixture.certify_block((0..2 * PAGE_ENTRY_COUNT / 256).map(generate_bundle).collect());
+    stream.next_page().await.unwrap();
+    let byte_count = own.get_byte_count() - first_page_bytes;
+    assert!(byte_count < first_page_bytes * 3 / 2, "{byte_count} bytes arrived without a hedge");
+}
+
 #[tokio::test]
 async fn page_that_every_validator_trickles_times_out() {
     let (fixture, links) = (start_with_large_page().await, [(); 6].map(|()| Link::new(10_000.0)));
@@ -285,7 +329,12 @@ async fn known_issue_a_bundle_is_copied_while_it_crosses_a_slow_uplink() {
     const TRANSFER_COUNT: usize = 100;
     let fixture = Fixture::start_with_blocks().await;
     let state = Mutex::new((Instant::now(), 0));
-    let link = Arc::new(Link { bytes_per_second: 28_000.0, is_uplink: true, state });
+    let link = Arc::new(Link {
+        bytes_per_second: 28_000.0,
+        is_uplink: true,
+        remaining_refusal_count: Mutex::new(0),
+        state,
+    });
     let (client, mut submitted) = (create_remote_client(&fixture, [&link; 6]).await, Vec::new());
     for _ in 0..TRANSFER_COUNT {
         let transfer = Transfer::new(AccountId(3), EUR, 1).with_payload(vec![0; PAYLOAD_BYTES]);
