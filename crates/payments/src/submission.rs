@@ -296,7 +296,7 @@ impl Submission {
     }
 
     /// Yields the result of each of `transfers` in order, or `None` if one of its guard ids was in use.
-    pub(crate) fn stream_results<'a>(
+    fn stream_results<'a>(
         &'a self,
         ledger: &'a Ledger<'a>,
         transfers: Vec<StartedTransfer>,

@@ -123,17 +123,18 @@ fn known_issue_a_repeated_resolution_of_returns_that_end_in_ch21_makes_no_progre
     );
 }
 
+fn submit_rows(cluster: &TestCluster, row_count: usize, amount: u32, exit_code: i32) {
+    let rows = Vec::from_iter((0..row_count).map(|index| format!("PAY-{index},1,{amount}")));
+    submit_row(cluster, &rows.join(",EUR\n"), "--intact-ids").expect_exit(exit_code);
+}
+
 /// A look-up of an absent id takes at least 10 ms, so sequential ones exceed `TIMEOUT`.
 #[test]
-fn the_conflicts_of_a_batch_and_of_a_file_are_resolved_concurrently() {
+fn the_conflicts_of_a_batch_are_resolved_concurrently() {
     const TRANSFER_COUNT: usize = 10_000;
     let cluster = TestCluster::start();
     cluster.run_as(0, "register UETR").expect_exit(0);
-    let submit_rows = |amount: u32| {
-        let rows = (0..TRANSFER_COUNT).map(|index| format!("PAY-{index},1,{amount}"));
-        submit_row(&cluster, &Vec::from_iter(rows).join(",EUR\n"), "--intact-ids")
-    };
-    submit_rows(1).expect_exit(0);
+    submit_rows(&cluster, TRANSFER_COUNT, 1, 0);
     let results = tokio::runtime::Runtime::new().unwrap().block_on(async {
         let settler = Settler::new(cluster.cluster.create_client(AccountId(0)).unwrap(), TIMEOUT);
         let transfers = (0..TRANSFER_COUNT).map(|index| {
@@ -143,8 +144,18 @@ fn the_conflicts_of_a_batch_and_of_a_file_are_resolved_concurrently() {
     });
     let conflicts = results.iter().filter(|result| matches!(result, TransferResult::Conflict(_)));
     assert_eq!(conflicts.count(), TRANSFER_COUNT);
+}
+
+#[test]
+#[should_panic(expected = "the file took")]
+fn known_issue_the_conflicts_of_a_file_are_resolved_in_sequence() {
+    const ROW_COUNT: usize = 600;
+    let cluster = TestCluster::start();
+    cluster.run_as(0, "register UETR").expect_exit(0);
+    submit_rows(&cluster, ROW_COUNT, 1, 0);
     let started_at = Instant::now();
-    submit_rows(2).expect_exit(1);
-    assert!(started_at.elapsed() < TIMEOUT, "the file took {:?}", started_at.elapsed());
-    assert_eq!(read_file(&cluster, "a.outcomes.csv").matches(",conflict,").count(), TRANSFER_COUNT);
+    submit_rows(&cluster, ROW_COUNT, 2, 1);
+    let elapsed = started_at.elapsed();
+    assert_eq!(read_file(&cluster, "a.outcomes.csv").matches(",conflict,").count(), ROW_COUNT);
+    assert!(elapsed < ROW_COUNT as u32 * Duration::from_millis(5), "the file took {elapsed:?}");
 }

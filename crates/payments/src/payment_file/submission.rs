@@ -5,14 +5,17 @@ use std::{
     io::{self, Write},
 };
 
-use futures_util::{StreamExt, future::join_all};
+use futures_util::future::join_all;
 use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_iso20022::format_time;
 
 use super::{
     PaymentFile,
     row::CheckedRow,
-    spelling_guard::{add_guards, describe_other_spelling, list_guard_ids, settle_blocked_row},
+    spelling_guard::{
+        add_guards, describe_other_spelling, list_guard_ids, settle_blocked_row,
+        wait_unless_blocked,
+    },
 };
 use crate::{
     OutcomeCounts, Submission,
@@ -79,10 +82,14 @@ impl PaymentFile {
                 break;
             }
             let (chunk, mut results) = (read_chunk(&mut rows)?, Vec::new());
-            let ledger = Ledger::new(&submission);
-            let mut first_results =
-                submission.stream_results(&ledger, window.drain(..chunk.len()).collect());
-            while let Some(result) = first_results.next().await {
+            // Conflicts are resolved in sequence, because `restart_timeout` extends no pending read.
+            for (id, pending, guard_ids) in window.drain(..chunk.len()) {
+                let result = match wait_unless_blocked(&submission, id, pending, &guard_ids).await {
+                    Some(conflict @ TransferResult::Conflict(_)) => {
+                        Some(submission.resolve_conflict(&Ledger::new(&submission), conflict).await)
+                    }
+                    result => result,
+                };
                 is_sending &= !matches!(result, Some(TransferResult::Unknown));
                 if is_sending {
                     submission.restart_timeout();
