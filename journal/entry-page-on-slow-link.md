@@ -16,8 +16,8 @@ Statements, `pelham block`, `GET /v1/blocks`, a file's scan of settled transfers
 
 **Cost.** If a validator trickles and no other answers, a page fails after 300 s in place of 10 s. A large committee allows more copies, so only the doubling interval limits a stream's.
 
-**A caller's own timeout** still discarded a long poll's partial page. The reader of a failed or cancelled poll now stays among the 8 idle readers for 60 s, or for 2 s if it receives pushes.
-`a_long_poll_that_its_caller_cancels_continues_in_the_retry` failed before. Short polls, statements and blocks still start again after a disconnect.
+**Open: a caller's own timeout** discards a partial page, as `known_issue_a_long_poll_that_its_caller_cancels_starts_again` shows. Commit d640eb6e kept the reader of a failed or cancelled poll for 60 s, and was undone.
+A model tester showed that such a reader returned its stored errors after an outage, as up to 56 false 503s, and that retries with different `wait_ms` left 8 readers competing for the link, so that none finished.
 
 **Cost of a stall.** A model tester measured it with `page_reads_with_faults`. A partial message counts as arriving until its idle connection closes, after up to 12 s. With `--timeout 2`, an outage during a page gave 503 after 12 s in place of 2 s.
 If only the open connections stalled, `pelham block` took 12 s in place of 6.5 s. That stays: a shorter limit on the time without progress could again drop pages on the slowest links.

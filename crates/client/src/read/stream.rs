@@ -129,11 +129,6 @@ impl TransferStream {
         self.max_window_bytes = max_bytes.max(MAX_DELIVERY_BYTES);
     }
 
-    /// Returns whether gateways push payloads to this stream.
-    pub fn has_subscription(&self) -> bool {
-        self.subscription.is_some()
-    }
-
     /// Returns the cursor from which a new stream continues after the pages returned so far.
     pub fn get_cursor(&self) -> Cursor {
         let entries = self.deliveries.front().map_or(&self.entries[..], |first| &first.entries);

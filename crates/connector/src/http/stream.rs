@@ -44,8 +44,6 @@ const MAX_WINDOW_BYTES: usize = 24 << 20;
 const ITEM_BYTES: usize = 512;
 const MAX_IDLE_READERS: usize = 8;
 const IDLE_READER_LIFETIME: Duration = Duration::from_secs(2);
-/// The lifetime of the reader of a failed or cancelled poll. It covers the caller's retry delay.
-const INTERRUPTED_READER_LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -127,35 +125,6 @@ enum CursorStatus {
 #[derive(Default)]
 pub(super) struct IdleReaders(Mutex<VecDeque<(PageReader, Instant)>>);
 
-/// Adds the reader of a long poll to the [`IdleReaders`] when the poll ends. If it has failed or its
-/// caller has disconnected, the query is unchanged, so a retry continues the download.
-struct ReaderGuard {
-    reader: Option<PageReader>,
-    is_answered: bool,
-}
-
-impl Drop for ReaderGuard {
-    fn drop(&mut self) {
-        // A short poll and `latest` must see the newest block, and not one that was read ahead.
-        let is_reusable = |PageReader { query, .. }: &PageReader| {
-            query.wait_ms.is_none_or(|wait_ms| wait_ms >= MIN_LONG_WAIT_MS)
-                && query.cursor.as_deref() != Some("latest")
-        };
-        let Some(reader) = self.reader.take().filter(is_reusable) else { return };
-        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
-        let lifetime = match self.is_answered || reader.stream.has_subscription() {
-            true => IDLE_READER_LIFETIME,
-            false => INTERRUPTED_READER_LIFETIME,
-        };
-        let service = Arc::clone(&reader.service);
-        service.idle_readers.insert_reader(reader, lifetime);
-        runtime.spawn(async move {
-            tokio::time::sleep(lifetime).await;
-            service.idle_readers.0.lock().retain(|(_, expires_at)| *expires_at > Instant::now());
-        });
-    }
-}
-
 /// Get the next page of the member's transfers
 #[utoipa::path(
     get, path = "/v1/transfers", tag = "stream", params(StreamQuery),
@@ -170,21 +139,26 @@ pub(super) async fn list_transfers(
     Query(query): Query<StreamQuery>,
 ) -> Result<(ResponsePermit, Json<Page>), ApiError> {
     let permit = service.admission.reserve_bulk_read()?;
-    let reader = match service.idle_readers.take_reader(&query) {
+    let mut reader = match service.idle_readers.take_reader(&query) {
         Some(reader) => reader,
         None => {
             let from = service.limit_read(find_start(&service, &query)).await?;
             PageReader::new(Arc::clone(&service), query, from)
         }
     };
-    let mut guard = ReaderGuard { reader: None, is_answered: false };
-    let reader = guard.reader.insert(reader);
     let (configuration, transfers) =
         (service.get_configuration(), reader.read_transfers(MAX_PAGE_BYTES).await?);
     let items = transfers.into_iter().map(|x| StreamItem::new(&configuration, &reader.query, x));
     let page = Page { transfers: items.collect(), next_cursor: reader.format_cursor() };
-    reader.query.cursor = Some(page.next_cursor.clone());
-    guard.is_answered = true;
+    // A short poll must see the newest block, and not one that was read ahead.
+    if reader.query.wait_ms.is_none_or(|wait_ms| wait_ms >= MIN_LONG_WAIT_MS) {
+        reader.query.cursor = Some(page.next_cursor.clone());
+        service.idle_readers.insert_reader(reader);
+        tokio::spawn(async move {
+            tokio::time::sleep(IDLE_READER_LIFETIME).await;
+            service.idle_readers.0.lock().retain(|(_, expires_at)| *expires_at > Instant::now());
+        });
+    }
     Ok((permit, Json(page)))
 }
 
@@ -266,9 +240,9 @@ impl IdleReaders {
         readers.remove(index).map(|(reader, _)| reader)
     }
 
-    fn insert_reader(&self, reader: PageReader, lifetime: Duration) {
+    fn insert_reader(&self, reader: PageReader) {
         let mut readers = self.0.lock();
-        readers.push_front((reader, Instant::now() + lifetime));
+        readers.push_front((reader, Instant::now() + IDLE_READER_LIFETIME));
         readers.truncate(MAX_IDLE_READERS);
     }
 }
