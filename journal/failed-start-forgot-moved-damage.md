@@ -11,3 +11,5 @@
 **Still open.** A crash between a move and the report, or a failed start on a disk that is too full for the report.
 
 **Cost.** One small write for each damaged segment.
+
+**Incomplete at first.** A model tester sent SIGTERM during the later moves, before the one save at their end. Each move now saves. Only that tester's script, `sigterm_during_offline_moves`, covers this call.

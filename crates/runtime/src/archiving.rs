@@ -186,6 +186,8 @@ impl ArchiveLoop {
             && let Some(archiver) = &mut self.archiver
             && (archiver.free_space(&sealed_counts)? || archiver.free_space(&catch_up_counts)?)
         {
+            // A signal may end the process before the last move.
+            archiver.save_damage_offline();
             // The next segment's space may be needed too.
             _ = reserve_space(&self.file_system);
             self.measure_disk();
