@@ -12,4 +12,4 @@ An unreadable alias does not tell the claim's id, and that case stays open.
 
 **Test.** `a_readable_alias_stops_a_copy_also_if_an_equal_payment_has_its_transaction_id`, which failed before.
 
-**Cost.** If the copy, or the library, has already paid a second time, the copy's ACSC now has the location of the first payment.
+**Cost.** If the copy, or the library, has already paid a second time, the copy's ACSC now has the location of the first payment. A model tester confirmed that, and saw an AB03 of 0.5.0 become that ACSC. The fix stays, because the double payment was worse.
