@@ -1,15 +1,10 @@
-# A failed start forgot the damage that its moves had found
+# A failed start forgets the damage that its moves have found (open)
 
-**Found by** a model tester, in the code.
+**Found by** a model tester, by reading, and shown by another with SIGTERM during the moves. Release 0.5.0 has the bug.
 
-**Cause.** On a nearly full disk, segments move before the store opens. Their damage stayed in memory until then, and no scan decodes an archived segment.
+**Cause.** On a nearly full disk, segments move before the store opens. Their findings stay in memory until it has opened.
 
-**Fix.** `free_space_for_start` saves the damage report after its moves.
+**An attempt, undone.** Commits d9dbef9c and 45fcd56d saved the damage report after each such move. A model tester then upgraded from 0.1.0 with a damaged log segment.
+The store took the existing report for damage to its own history, which that upgrade cannot restore, and discarded the ledger. That is worse than a late report.
 
-**Test.** `damage_found_by_an_offline_move_survives_a_failed_start` runs the archiver with and without that step. No test covers the runtime's call.
-
-**Still open.** A crash between a move and the report, or a failed start on a disk that is too full for the report.
-
-**Cost.** One small write for each damaged segment.
-
-**Incomplete at first.** A model tester sent SIGTERM during the later moves, before the one save at their end. Each move now saves. Only that tester's script, `sigterm_during_offline_moves`, covers this call.
+**Test.** `known_issue_failed_start_forgets_the_damage_that_an_offline_move_has_found`.

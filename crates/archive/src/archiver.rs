@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use pelham_execution::{
-    CHUNK_LOG_NAMES, DamageReport, ID_CHAIN_NAME, INDEX_NAME, SealedCounts, Store, StoreError,
+    CHUNK_LOG_NAMES, ID_CHAIN_NAME, INDEX_NAME, SealedCounts, Store, StoreError,
     find_history_damage,
 };
 use pelham_storage::{
@@ -130,14 +130,6 @@ impl Archiver {
     /// pass has covered is reported again, because only its first damaged record is known.
     pub fn report_damage(&mut self, store: &Store) {
         self.damage_errors.drain(..).for_each(|error| store.damage.report_error(&error));
-    }
-
-    /// Saves the moves' findings while no store is open. They stay queued for
-    /// [`Self::report_damage`], because this write may fail on a full disk.
-    pub fn save_damage_offline(&self) {
-        for error in &self.damage_errors {
-            _ = DamageReport::report_error_offline(self.file_system.clone(), error);
-        }
     }
 
     /// Brings back one archived segment of the ID chain. Returns whether any was archived.

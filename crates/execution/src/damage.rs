@@ -98,14 +98,6 @@ impl DamageReport {
         Ok(damage)
     }
 
-    /// Calls [`Self::report_error`] for the directory `file_system`, whose store must not be open.
-    pub fn report_error_offline(
-        file_system: Arc<dyn FileSystem>,
-        error: &StorageError,
-    ) -> Result<()> {
-        Self::read_file(file_system).map(|damage| damage.report_error(error))
-    }
-
     /// Records the file that `error` shows to be unreadable, if any.
     pub fn report_error(&self, error: &StorageError) {
         error.get_unreadable_file().into_iter().for_each(|name| self.report_file(name, error));

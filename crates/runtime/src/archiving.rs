@@ -170,8 +170,6 @@ impl ArchiveLoop {
         {
             tracing::warn!("the disk is nearly full, and no segment can move: {error}");
         }
-        // The start may fail before the store opens.
-        self.archiver.iter().for_each(Archiver::save_damage_offline);
     }
 
     fn move_segments_offline(
@@ -186,8 +184,6 @@ impl ArchiveLoop {
             && let Some(archiver) = &mut self.archiver
             && (archiver.free_space(&sealed_counts)? || archiver.free_space(&catch_up_counts)?)
         {
-            // A signal may end the process before the last move.
-            archiver.save_damage_offline();
             // The next segment's space may be needed too.
             _ = reserve_space(&self.file_system);
             self.measure_disk();
