@@ -178,15 +178,21 @@ impl<Subject: PartialEq> Requests<Subject> {
         if self.faulty_peers.insert(peer) {
             tracing::warn!(peer = peer.0, "a peer sent a false snapshot or false history");
         }
-        let peer = self.get_peer(peer);
+        let peer = self.move_peer_to_end(peer);
         (peer.latency_us, peer.retry_at_us) = (MAX_LATENCY_US, now_us + FAULTY_RETRY_DELAY_US);
     }
 
     fn record_failure(&mut self, now_us: u64, peer: ValidatorIndex) {
         let min_latency_us = self.target_latency_us;
-        let peer = self.get_peer(peer);
+        let peer = self.move_peer_to_end(peer);
         peer.latency_us = (2 * peer.latency_us).max(min_latency_us).min(MAX_LATENCY_US);
         peer.retry_at_us = peer.retry_at_us.max(now_us + peer.latency_us.min(MAX_RETRY_DELAY_US));
+    }
+
+    /// The order breaks ties, so the peers at [`MAX_LATENCY_US`] are asked in turn.
+    fn move_peer_to_end(&mut self, index: ValidatorIndex) -> &mut Peer {
+        self.peers.sort_by_key(|peer| peer.index == index);
+        self.get_peer(index)
     }
 
     fn resize_window(&mut self, is_timely: bool) {

@@ -578,3 +578,28 @@ fn known_issue_junk_delays_a_backfill_request_on_a_slow_link() {
         "a request waited for 4 MiB of junk: {totals:?}"
     );
 }
+
+#[test]
+fn backfill_finds_the_only_peer_that_answers_after_an_outage() {
+    const OUTAGE_US: u64 = 30_000_000;
+    let fixture = Fixture::new(30);
+    for working_peer in (1..6).map(ValidatorIndex) {
+        let disk = MemoryFileSystem::new(1);
+        fixture.load_snapshot(&disk).unwrap();
+        let validator = open_validator(&disk, &fixture.chain).unwrap();
+        let mut backfill =
+            Backfill::start(fixture.setup.clone(), &validator.store).unwrap().unwrap();
+        for now_us in (0..4 * OUTAGE_US).step_by(POLL_INTERVAL_US as usize) {
+            for OutgoingRequest { id, peer, request } in backfill.poll_requests(now_us) {
+                if now_us < OUTAGE_US {
+                    backfill.handle_response(now_us, id, PeerResponse::Unavailable);
+                } else if peer == working_peer {
+                    let response = fixture.source.store.handle_peer_request(&request);
+                    backfill.handle_response(now_us, id, response);
+                }
+            }
+            while backfill.write_data().unwrap() {}
+        }
+        assert!(backfill.get_status().is_finished, "working_peer = {working_peer}");
+    }
+}
