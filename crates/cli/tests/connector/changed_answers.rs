@@ -217,8 +217,8 @@ fn a_readable_alias_stops_a_copy_also_if_an_equal_payment_has_its_transaction_id
     assert_statuses(&connector, [(unrelated.replace("ORDER-6", "TX-3"), "ACSC")]);
     let report =
         post_message(&connector, &copy.replace("M-3", "GOLDEN-2").replace("ORDER-3", "E2E-3"));
-    assert_eq!(summarize_report(&report), "ACSC");
-    assert!(report.contains("already settled"), "the copy paid again");
+    assert_eq!(summarize_report(&report), "RJCT AM05 ORIGINAL-ACSC");
+    assert!(report.contains("<AddtlInf>57-0<"), "the report lacks the original's location");
 }
 
 /// See `journal/unreadable-alias.md`.
