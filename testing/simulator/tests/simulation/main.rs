@@ -3,6 +3,7 @@
 
 mod archive;
 mod attacks;
+mod fuzzing;
 mod handover;
 mod hiding;
 mod planted_bugs;

@@ -1,0 +1,6 @@
+//! Integration tests of `pelham-iso20022`.
+
+mod chains;
+mod messages;
+mod reports;
+mod rules;

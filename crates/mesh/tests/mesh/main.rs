@@ -1,0 +1,4 @@
+//! Integration tests of `pelham-mesh`.
+
+mod endpoints;
+mod sockets;

@@ -1,0 +1,4 @@
+//! Integration tests of `pelham-resharing`.
+
+mod membership;
+mod sessions;

@@ -1,0 +1,6 @@
+//! Integration tests of `pelham-types`.
+
+mod authority;
+mod committee;
+mod genesis;
+mod operations;

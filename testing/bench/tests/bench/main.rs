@@ -1,0 +1,5 @@
+//! Integration tests of `pelham-bench`.
+
+mod machines;
+mod run;
+mod support;

@@ -1,0 +1,4 @@
+//! Integration tests of `pelham-decoding`.
+
+mod decoders;
+mod text;

@@ -1,0 +1,4 @@
+//! Integration tests of `pelham-golden`.
+
+mod erasure;
+mod files;

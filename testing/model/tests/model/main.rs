@@ -1,0 +1,5 @@
+//! Integration tests of `pelham-model`.
+
+mod availability;
+mod handover;
+mod rules;
