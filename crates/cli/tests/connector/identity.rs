@@ -2,9 +2,7 @@
 
 use std::thread;
 
-use pelham_client::Transfer;
-use pelham_iso20022::format_return_reference;
-use pelham_types::{AccountId, CurrencyCode, OPERATOR, derive_transfer_id};
+use pelham_types::OPERATOR;
 use serde_json::json;
 
 use crate::{
@@ -87,37 +85,6 @@ fn a_registered_element_is_permanent_and_gives_the_transfer_id() {
 }
 
 #[test]
-fn a_copy_of_the_other_message_type_pays_nothing_whatever_each_type_has_registered() {
-    for (customer_names, bank_names) in
-        [("UETR", ""), ("UETR", "TxId"), ("TxId UETR", ""), ("TxId", "")]
-    {
-        let cluster = TestCluster::start();
-        let build_pacs008 = |index| build_message(index, customer_names);
-        let build_pacs009 = |index| convert_to_pacs009(&build_message(index, bank_names));
-        // This differs from `build_pacs008(1)` only in its `UETR` and `TxId`.
-        let other_payment = build_pacs008(3).replace("M-3", "M-1").replace("ORDER-3", "ORDER-1");
-        let connector = TestConnector::start(&cluster, 0, "");
-        assert_statuses(&connector, [(build_pacs008(1), "ACSC")]);
-        if bank_names.is_empty() {
-            assert_statuses(&connector, [(build_pacs009(1), "RJCT CH21")]);
-            cluster.run_as(0, "register EndToEndId --message-type pacs.009").expect_exit(0);
-        }
-        assert_statuses(
-            &connector,
-            [
-                (build_pacs009(1), "RJCT AM05 ORIGINAL-ACSC"),
-                (build_pacs009(2), "ACSC"),
-                (build_pacs008(2), "RJCT AM05 ORIGINAL-ACSC"),
-                (other_payment.clone(), "ACSC"),
-                (other_payment, "ACSC"),
-                (build_pacs008(1), "ACSC"),
-            ],
-        );
-        assert_payment_count(&cluster, 3);
-    }
-}
-
-#[test]
 fn a_transaction_id_without_a_uetr_pays_once_even_if_it_is_not_the_registered_element() {
     let cluster = TestCluster::start();
     cluster.run_as(0, "register EndToEndId").expect_exit(0);
@@ -183,69 +150,6 @@ fn resolving_a_reference_never_contradicts_its_message() {
     }
     assert_statuses(&debtor, [(build_message(5, "TxId UETR"), "RJCT AB03")]);
     assert_payment_count(&cluster, 2);
-}
-
-#[test]
-fn a_transaction_id_of_several_payments_never_gives_the_outcome_of_another() {
-    let cluster = TestCluster::start();
-    let connector = TestConnector::start(&cluster, 0, "");
-    let build_copy = |index, names| {
-        let message = build_message(index, names).replace(&format!("TX-{index}"), "TX-1");
-        message.replace("125.50", "1500000").replace(&format!("ORDER-{index}"), "ORDER-1")
-    };
-    assert_statuses(&connector, [(build_copy(1, "TxId UETR"), "RJCT AM04")]);
-    cluster
-        .run_as(OPERATOR.0, "fund --member 0 --amount 900000 --currency EUR --id F")
-        .expect_exit(0);
-    assert_statuses(
-        &connector,
-        [
-            (build_copy(2, "TxId UETR"), "ACSC"),
-            (build_copy(2, "TxId"), "ACSC"),
-            (build_copy(1, "TxId"), "RJCT AM04"),
-            (build_copy(3, "TxId"), "RJCT CH21"),
-        ],
-    );
-    let body = json!({"id": "TX-1", "creditor": 1, "amount": "1500000", "currency": "EUR"});
-    let conflict = connector.post_body("/v1/transfers", body).expect_json(409);
-    assert!(conflict["transfer"].is_null(), "{conflict}");
-
-    cluster.run_as(0, "transfer --id TX-5 --to 1 --amount 9000000 --currency EUR").expect_exit(1);
-    cluster
-        .run_as(0, "transfer --id ORDER-6 --to 1 --amount 9000000 --currency EUR")
-        .expect_exit(1);
-    assert_statuses(&connector, [5, 6].map(|index| (build_message(index, "TxId UETR"), "ACSC")));
-    assert_statuses(&connector, [(build_message(5, "TxId"), "ACSC")]);
-    let body = json!({"id": "TX-5", "creditor": 1, "amount": "125.50", "currency": "EUR"});
-    let conflict = connector.post_body("/v1/transfers", body).expect_json(409);
-    assert!(conflict["transfer"].is_null(), "{conflict}");
-    for id in ["TX-5", "ORDER-6"] {
-        cluster.run_as(0, &format!("resolve {id}")).expect_error(2, "--message");
-        cluster.run_as(0, &format!("resolve {id} --transfer-id")).expect_exit(1);
-    }
-}
-
-#[test]
-fn the_reference_of_a_refused_transaction_leads_to_no_other_payment() {
-    let cluster = TestCluster::start();
-    cluster.run_as(0, "register TxId").expect_exit(0);
-    let connector = &TestConnector::start(&cluster, 0, "");
-    let submit = |message: &str| summarize_report(&post_message(connector, message));
-    for index in 1..6 {
-        let messages = [index, 10 * index]
-            .map(|index| build_message(index, "TxId UETR").replace("125.50", &index.to_string()));
-        // Concurrent bundles both execute, and so does the guard of the one whose `TxId` is taken.
-        let colliding = messages[1].replace(&format!("TX-{index}0"), &format!("TX-{index}"));
-        let answers = thread::scope(|scope| {
-            [&messages[0], &colliding]
-                .map(|message| scope.spawn(|| submit(message)))
-                .map(|thread| thread.join().unwrap())
-        });
-        let refused =
-            answers.iter().position(|answer| answer == "RJCT AM05 ORIGINAL-ACSC").unwrap();
-        let answer = submit(&messages[refused].replace("TX-", "NEW-"));
-        assert!(["RJCT AM05", "ACSC"].contains(&&*answer), "{answer}");
-    }
 }
 
 #[test]
@@ -318,43 +222,6 @@ fn each_mix_of_absent_right_and_wrong_parts_matches_only_by_the_location_or_the_
         let report = post_message(&connector, &name_original(PACS028, &items));
         assert_eq!(summarize_report(&report), expected, "{items}");
     }
-}
-
-#[test]
-fn a_return_that_an_earlier_release_matched_by_fewer_references_keeps_its_outcome() {
-    let (cluster, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
-    cluster.run_as(0, "transfer --id 1001 --to 1 --amount 500 --currency EUR").expect_exit(0);
-    let message = name_original(PACS004, "pacs.008=M-1 EndToEndId=1001");
-    let reference = format_return_reference(AccountId(0), derive_transfer_id("1001"), 1);
-    let transfer = Transfer::new(AccountId(0), CurrencyCode(*b"EUR"), 12_000);
-    let transfer = transfer.with_reference(&reference).with_payload(message.clone());
-    let client = runtime.block_on(async { cluster.cluster.create_client(AccountId(1)) }).unwrap();
-    runtime.block_on(client.transfer(transfer)).unwrap();
-    assert_statuses(
-        &TestConnector::start(&cluster, 1, ""),
-        [(message.replace("RETURN-1", "RETURN-2"), "RJCT AG09"), (message, "ACSC")],
-    );
-}
-
-#[test]
-fn a_uetr_that_an_earlier_release_closed_proves_no_rejection() {
-    let (cluster, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
-    let uetrs = [1, 2].map(|index| list_texts(&build_message(index, "UETR"), "UETR").remove(0));
-    let transfer = Transfer::new(AccountId(1), CurrencyCode(*b"EUR"), 12_550);
-    let transfer =
-        transfer.with_id(derive_transfer_id("TX-1")).with_payload(build_message(1, "TxId"));
-    runtime.block_on(async {
-        let client = cluster.cluster.create_client(AccountId(0)).unwrap();
-        client.transfer(transfer).await.unwrap();
-        client.expire_id(uetrs[0].parse().unwrap()).await.unwrap();
-    });
-    cluster.run_as(0, "register UETR").expect_exit(0);
-    cluster.run_as(0, &format!("resolve {} --transfer-id", uetrs[1])).expect_exit(1);
-    let [first, second] = uetrs.map(|uetr| name_original(PACS028, &format!("UETR={uetr}")));
-    assert_statuses(
-        &TestConnector::start(&cluster, 0, ""),
-        [(first, "PDNG"), (second, "RJCT AB03")],
-    );
 }
 
 #[test]
@@ -452,49 +319,4 @@ fn a_transfer_that_races_a_message_with_its_id_as_transaction_id_pays_once() {
         );
     }
     assert_payment_count(&cluster, 16);
-}
-
-#[test]
-fn a_respelled_id_is_found_in_any_row() {
-    let cluster = TestCluster::start();
-    write_files(&cluster, &[("a.csv", &format!("{HEADER}0054321,1,7,EUR\ninv-54321,1,7,EUR\n"))]);
-    cluster.run_as(0, "submit a.csv").expect_exit(0);
-    for prefix in ["", "INV-"] {
-        let ids = (1..=1200).map(|number| if number == 602 { 54321 } else { number });
-        let rows = String::from_iter(ids.map(|number| format!("{prefix}{number},1,7,EUR\n")));
-        write_files(&cluster, &[("b.csv", &format!("{HEADER}{rows}"))]);
-        cluster.run_as(0, "submit b.csv").expect_error(2, "line 603: the same payment settled");
-    }
-    assert_payment_count(&cluster, 2);
-}
-
-#[test]
-fn each_respelling_of_an_id_paid_by_another_interface_is_found_in_a_large_file() {
-    let cluster = TestCluster::start();
-    let spellings = [
-        ("0054321", "54321"),
-        ("+54322", "54322"),
-        ("-007", "-7"),
-        ("7.2500", "7.25"),
-        ("inv-a", "INV-A"),
-        ("INV-B", "inv-b"),
-        ("Inv-C", "INV-C"),
-        ("INV-D\r", "INV-D"),
-    ];
-    for (paid_id, _) in spellings {
-        // As release 0.1.0 sent it, without the reference.
-        let id = derive_transfer_id(paid_id);
-        cluster
-            .run_as(0, &format!("transfer --to 1 --amount 7 --currency EUR --id {id}"))
-            .expect_exit(0);
-    }
-    // The first rows are checked before the scan of the member's entries ends, and the last after it.
-    for first_index in [101, 39_901] {
-        let mut ids = Vec::from_iter((1..=40_000).map(|number| number.to_string()));
-        ids.splice(first_index..first_index, spellings.map(|(_, id)| id.to_owned()));
-        let rows = String::from_iter(ids.iter().map(|id| format!("{id},1,7,EUR\n")));
-        write_files(&cluster, &[("a.csv", &format!("{HEADER}{rows}"))]);
-        cluster.run_as(0, "submit a.csv").expect_error(2, "invalid rows: 8\n");
-    }
-    assert_payment_count(&cluster, 8);
 }

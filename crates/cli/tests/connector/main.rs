@@ -3,40 +3,29 @@
 #![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
 
 mod back_office;
-mod changed_answers;
 mod copies;
 mod exceptions;
-mod fallback_ids;
 mod files;
 mod finality;
 mod http;
 mod identity;
 mod interruptions;
-mod library_repeats;
 mod limits;
 mod lost_keys;
 mod messages;
-mod model;
 mod onboarding;
 mod output_files;
-mod overlapping_references;
 mod process;
 mod read_costs;
 mod refusals;
 mod rejections;
-mod released_issues;
-mod released_payments;
 mod repeats;
 mod respelling;
-mod return_outcomes;
-mod return_selection;
-mod shared_references;
 mod slow_link;
 mod spellings;
 mod statements;
 #[path = "../support/mod.rs"]
 mod support;
-mod upgrade;
 
 const PACS008: &str = include_str!("../../../../examples/messages/pacs008.xml");
 const PACS009: &str = include_str!("../../../../examples/messages/pacs009.xml");

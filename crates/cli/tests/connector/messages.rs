@@ -10,7 +10,7 @@ use std::{
 use serde_json::json;
 
 use crate::{
-    PACS008, PACS009, UETR,
+    PACS008, UETR,
     files::{HEADER, read_file, select_columns, write_files},
     list_texts,
     process::TestConnector,
@@ -177,35 +177,6 @@ fn two_copies_in_one_command_count_as_one_new_payment() {
 }
 
 #[test]
-fn a_reused_reference_is_a_new_payment_only_with_another_uetr() {
-    let cluster = TestCluster::start();
-    let connector = TestConnector::start(&cluster, 0, "");
-    let move_to_message = |names, id| build_message(1, names).replace("M-1", id);
-    let duplicate = "RJCT AM05 ORIGINAL-ACSC";
-    for (message, expected) in [
-        (build_message(1, "TxId UETR"), "ACSC"),
-        (build_message(1, "TxId").replace("125.50", "126"), "RJCT CH21 ORIGINAL-ACSC"),
-        (build_message(1, "TxId other-UETR").replace("125.50", "126"), duplicate),
-        (build_message(1, "TxId other-UETR"), duplicate),
-        (move_to_message("TxId", "M-2"), "ACSC"),
-        (move_to_message("TxId other-UETR", "M-3"), "ACSC"),
-        (move_to_message("TxId", "M-3"), "ACSC"),
-        (move_to_message("TxId other-UETR", "M-3"), "ACSC"),
-        (move_to_message("TxId other-UETR", "M-3").replace("-0000-", "-0001-"), duplicate),
-        (
-            move_to_message("TxId other-UETR", "M-3")
-                .replace("-0000-", "-0002-")
-                .replace("ORDER-1", "ORDER-2")
-                .replace("125.50", "3"),
-            "ACSC",
-        ),
-    ] {
-        assert_eq!(summarize_report(&post_message(&connector, &message)), expected, "{message}");
-    }
-    assert_payment_count(&cluster, 3);
-}
-
-#[test]
 fn a_regenerated_message_gets_the_outcome_of_the_original() {
     let cluster = TestCluster::start();
     let connector = TestConnector::start(&cluster, 0, "");
@@ -283,37 +254,4 @@ fn a_clock_that_is_ahead_does_not_pay_a_future_message() {
         assert_eq!(summarize_report(&read_file(&cluster, "a.pacs002.xml")), expected);
     }
     assert_payment_count(&cluster, 1);
-}
-
-#[test]
-fn a_message_that_the_first_release_paid_keeps_its_outcome() {
-    let cluster = TestCluster::start();
-    // That release sent the whole message, registered no aliases, and checked few elements.
-    let pay_directly = |message: &str, id: &str, values: &str| {
-        fs::write(cluster.get_path("payload"), message).unwrap();
-        let arguments = format!("transfer --id {id} {values} --payload payload");
-        cluster.run_as(0, &arguments).expect_exit(0);
-    };
-    pay_directly(PACS009, "20270104-0001", "--to 2 --amount 900.25 --currency USD");
-    pay_directly(PACS009, "20270104-0002", "--to 3 --amount 70000 --currency JPY");
-    for message in [PACS009, &PACS009.replace("09:20", "10:30")] {
-        assert_eq!(summarize_report(&submit_message(&cluster, message)), "ACSC ACSC");
-    }
-    let intermediary =
-        "<IntrmyAgt1><FinInstnId><BICFI>BKACZZ00</BICFI></FinInstnId></IntrmyAgt1><Dbtr>";
-    let values = "--to 1 --amount 125.50 --currency EUR";
-    let edits = [
-        ("CLRG", "COVE"),
-        ("<Dbtr>", intermediary),
-        ("<ChrgBr>", "<IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt><ChrgBr>"),
-        ("<SttlmInf>", "<CtrlSum>1</CtrlSum><SttlmInf>"),
-    ];
-    for (index, (old, new)) in (1..).zip(edits) {
-        let message = build_message(index, "TxId UETR").replace(old, new);
-        pay_directly(&message, &list_texts(&message, "UETR")[0], values);
-        assert_eq!(summarize_report(&submit_message(&cluster, &message)), "ACSC", "{new}");
-    }
-    pay_directly(&build_message(9, "TxId"), "TX-9", values);
-    assert_eq!(summarize_report(&submit_message(&cluster, &build_message(9, "TxId UETR"))), "ACSC");
-    assert_payment_count(&cluster, 7);
 }

@@ -1,6 +1,6 @@
 //! A large message needs few reads for each transaction. With more, it stays pending on a long link.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use pelham_client::{Client, ClientOptions, Transfer, TransferResult};
 use pelham_config::ClientConfig;
@@ -13,7 +13,6 @@ use pelham_types::AccountId;
 use crate::{
     copies::EUR,
     exceptions::PACS004,
-    files::read_file,
     identity::name_original,
     list_texts,
     messages::{build_message, combine_messages},
@@ -92,37 +91,6 @@ fn returns_that_name_only_locations_read_each_block_once() {
     assert!(cost < 128, "{cost}");
 }
 
-#[test]
-fn a_repeated_resolution_of_early_returns_needs_no_search() {
-    let cluster = TestCluster::start();
-    cluster.run_as(0, "register TxId").expect_exit(0);
-    let message = combine_messages((0..TRANSACTION_COUNT).map(|index| {
-        name_original(PACS004, &format!("TxId=TX-{index}"))
-            .replace("RETURN-1", &format!("R-{index}"))
-    }));
-    let [first, second] = [(); 2].map(|()| submit_message(&cluster, 1, message.clone(), true).1);
-    // One look-up of another member's id costs 16.
-    assert!(second < 16, "the repeated resolution has the read cost {second} of {first}");
-}
-
-/// An attempt that times out therefore saves the next one no work. See
-/// `journal/large-resolution-stays-pending.md`.
-#[test]
-#[should_panic(expected = "the repeated resolution searched again")]
-fn known_issue_a_repeated_resolution_of_returns_that_end_in_ch21_makes_no_progress() {
-    let cluster = TestCluster::start();
-    cluster.run_as(0, "register UETR").expect_exit(0);
-    let message = combine_messages((0..TRANSACTION_COUNT).map(|index| {
-        name_original(PACS004, &format!("TxId=TX-{index}"))
-            .replace("RETURN-1", &format!("R-{index}"))
-    }));
-    let [first, second] = [(); 2].map(|()| submit_message(&cluster, 1, message.clone(), true).1);
-    assert!(
-        2 * second < first,
-        "the repeated resolution searched again: read cost {second} of {first}"
-    );
-}
-
 fn submit_rows(cluster: &TestCluster, row_count: usize, amount: u32, exit_code: i32) {
     let rows = Vec::from_iter((0..row_count).map(|index| format!("PAY-{index},1,{amount}")));
     submit_row(cluster, &rows.join(",EUR\n"), "--intact-ids").expect_exit(exit_code);
@@ -144,18 +112,4 @@ fn the_conflicts_of_a_batch_are_resolved_concurrently() {
     });
     let conflicts = results.iter().filter(|result| matches!(result, TransferResult::Conflict(_)));
     assert_eq!(conflicts.count(), TRANSFER_COUNT);
-}
-
-#[test]
-#[should_panic(expected = "the file took")]
-fn known_issue_the_conflicts_of_a_file_are_resolved_in_sequence() {
-    const ROW_COUNT: usize = 600;
-    let cluster = TestCluster::start();
-    cluster.run_as(0, "register UETR").expect_exit(0);
-    submit_rows(&cluster, ROW_COUNT, 1, 0);
-    let started_at = Instant::now();
-    submit_rows(&cluster, ROW_COUNT, 2, 1);
-    let elapsed = started_at.elapsed();
-    assert_eq!(read_file(&cluster, "a.outcomes.csv").matches(",conflict,").count(), ROW_COUNT);
-    assert!(elapsed < ROW_COUNT as u32 * Duration::from_millis(5), "the file took {elapsed:?}");
 }

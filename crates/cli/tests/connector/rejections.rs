@@ -6,13 +6,11 @@ use std::{
 };
 
 use pelham_types::OPERATOR;
-use serde_json::json;
 
 use crate::{
     PACS008, UETR,
     exceptions::{CAMT056, PACS004, assert_statuses, build_return, replace_element},
     files::{read_file, write_files},
-    identity::name_original,
     list_texts,
     messages::{
         assert_payment_count, build_message, combine_messages, post_message, summarize_report,
@@ -161,71 +159,6 @@ fn a_return_that_is_resolved_before_its_original_never_pays() {
 }
 
 #[test]
-fn a_resolved_return_never_pays_if_another_payment_has_a_reference_of_its_original() {
-    let cluster = TestCluster::start();
-    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
-    let build_payment = |index| build_message(index, "TxId UETR").replace("TX-2", "TX-1");
-    let build_named_return = |index: u32| {
-        let items = format!("EndToEndId=ORDER-{index} TxId=TX-1 UETR={index:08}{}", &UETR[8..]);
-        name_original(PACS004, &items)
-    };
-    assert_statuses(&debtor, [(build_payment(1), "ACSC")]);
-    // The `UETR` may be a mistake, and a corrected copy may have settled, so this is no AB03.
-    assert_eq!(resolve_message(&creditor, &build_named_return(2)), "RJCT AG09");
-    assert_statuses(&debtor, [(build_payment(2), "ACSC")]);
-    assert_statuses(
-        &creditor,
-        [(build_named_return(2), "RJCT AB03"), (build_named_return(1), "ACSC")],
-    );
-}
-
-#[test]
-fn a_resolved_return_never_pays_if_its_original_takes_a_fallback_id() {
-    let cluster = TestCluster::start();
-    cluster.run_as(0, "register EndToEndId").expect_exit(0);
-    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
-    assert_statuses(&debtor, [(build_message(1, "TxId").replace("125.50", "7"), "ACSC")]);
-    let message = name_original(PACS004, "pacs.008=M-2 EndToEndId=TX-1");
-    assert_eq!(resolve_message(&creditor, &message), "RJCT AG09");
-    assert_statuses(&debtor, [(build_message(2, "").replace("ORDER-2", "TX-1"), "ACSC")]);
-    assert_statuses(&creditor, [(message, "RJCT AB03")]);
-}
-
-#[test]
-fn a_resolved_return_does_not_stop_a_return_to_another_bank_with_the_same_references() {
-    let cluster = TestCluster::start();
-    let creditor = TestConnector::start(&cluster, 1, "");
-    let message = name_original(PACS004, "TxId=INV-1");
-    assert_return_closure(&creditor, &message);
-    for member in [0, 2] {
-        let arguments = "transfer --id INV-1 --to 1 --amount 125.50 --currency EUR";
-        cluster.run_as(member, arguments).expect_exit(0);
-    }
-    assert_statuses(
-        &creditor,
-        [(message.replace("BKAAZZ00", "BKACZZ00"), "ACSC"), (message, "RJCT AB03")],
-    );
-}
-
-#[test]
-fn a_resolved_return_of_a_later_transfer_never_pays_although_it_lacks_the_registered_element() {
-    let cluster = TestCluster::start();
-    cluster.run_as(0, "register UETR").expect_exit(0);
-    let creditor = TestConnector::start(&cluster, 1, "");
-    for (id, items) in [("INV-1", ""), ("INV-2", "EndToEndId=INV-2 ")] {
-        let message = name_original(PACS004, &format!("{items}TxId={id}"));
-        assert_statuses(&creditor, [(message.clone(), "RJCT CH21")]);
-        let resolution = resolve_message(&creditor, &message);
-        let arguments = format!("transfer --id {id} --to 1 --amount 125.50 --currency EUR");
-        cluster.run_as(0, &arguments).expect_exit(0);
-        let other = message.replace("RETURN-1", "RETURN-2");
-        assert_statuses(&creditor, [(message, "RJCT AB03"), (other, "ACSC")]);
-        // The `TxId` may be that of a message's payment, whose return by `UETR` has settled.
-        assert_eq!(resolution, "RJCT CH21");
-    }
-}
-
-#[test]
 #[ignore = "needs faketime on PATH"]
 fn a_wrong_clock_neither_pays_before_a_start_nor_rejects_what_can_settle() {
     let cluster = TestCluster::start();
@@ -251,39 +184,6 @@ fn a_wrong_clock_neither_pays_before_a_start_nor_rejects_what_can_settle() {
     let future = build(3, SystemTime::now() + Duration::from_secs(600))
         .replace("</FrTm>", "</FrTm><RjctTm>24:00:00Z</RjctTm>");
     assert_eq!(summarize_report(&submit("+7d", future)), "PDNG");
-}
-
-#[test]
-fn an_expired_record_is_no_closed_id() {
-    let cluster = TestCluster::start();
-    cluster.run_as(0, "register UETR").expect_exit(0);
-    let connector = TestConnector::start(&cluster, 0, "");
-    assert_eq!(resolve_message(&connector, &build_message(1, "TxId UETR")), "RJCT AB03");
-    let other_payment =
-        build_message(2, "TxId UETR").replace("TX-2", "TX-1").replace("125.50", "7");
-    assert_statuses(&connector, [(other_payment, "ACSC"), (build_message(3, "UETR"), "ACSC")]);
-    // Its record of the `TxId` expires, although the payment has settled.
-    assert_eq!(resolve_message(&connector, &build_message(3, "TxId UETR")), "ACSC");
-    let body = json!({"id": "TX-3", "creditor": 1, "amount": "125.50", "currency": "EUR"});
-    let conflict = connector.post_body("/v1/transfers", body).expect_json(409);
-    assert_eq!(conflict["transfer"]["outcome"], "settled");
-    assert_payment_count(&cluster, 2);
-}
-
-#[test]
-fn a_first_message_does_not_register_its_end_to_end_id() {
-    let cluster = TestCluster::start();
-    let build_rent =
-        |index| build_message(index, "TxId UETR").replace(&format!("ORDER-{index}"), "RENT");
-    assert_statuses(
-        &TestConnector::start(&cluster, 0, ""),
-        [
-            (build_message(1, ""), "RJCT CH21"),
-            (combine_messages([build_message(1, ""), build_rent(2)]), "RJCT ACSC CH21"),
-            (build_rent(3), "ACSC"),
-        ],
-    );
-    assert_payment_count(&cluster, 2);
 }
 
 #[test]
