@@ -1,4 +1,4 @@
-//! Input files, and output files that are replaced at once or not at all.
+//! Input files, and output files that are written atomically and durably.
 
 use std::{
     fs::{self, File},
@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use pelham_config::{commit_file, create_directories, get_parent_directory};
 use pelham_types::{MAX_PAYLOAD_BYTES, Receipt};
 use rustix::{
     fs::{Access, Mode, OFlags},
@@ -55,17 +56,16 @@ impl OutputFile {
         &self.file
     }
 
-    /// Replaces the path's content by a rename. A file that is a mount point, or whose directory or
-    /// owner permits no replacement, gets a copy under a lock.
+    /// Replaces the path's content by a rename, and returns once that is durable. A file that is a
+    /// mount point, or whose directory or owner permits no replacement, gets a copy under a lock.
     pub fn commit_content(mut self) -> io::Result<()> {
-        let Some(target) = self.target else { return Ok(()) };
+        let Some(target) = self.target else {
+            return if self.file.metadata()?.is_file() { self.file.sync_all() } else { Ok(()) };
+        };
         if let Some(temporary_path) = self.temporary_path {
-            if target.exists() {
-                self.file.sync_data()?;
-            }
-            match temporary_path.persist(&target) {
-                Err(failure) if failure.error.kind() == io::ErrorKind::ResourceBusy => {}
-                result => return Ok(result?),
+            match commit_file(&self.file, temporary_path, &target) {
+                Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {}
+                result => return result,
             }
         }
         let mut output = File::options().write(true).open(target)?;
@@ -78,13 +78,12 @@ impl OutputFile {
 
 /// Creates a file beside `target`, with the owner, group and mode of an existing one.
 fn create_replacement(target: &Path) -> io::Result<(File, TempPath)> {
-    let directory = Path::new(".").join(target.parent().unwrap_or(Path::new("")));
     let earlier = fs::metadata(target).ok();
     let mode = if earlier.is_some() { 0o600 } else { 0o666 };
     let (file, path) = tempfile::Builder::new()
         .prefix(".pelham-")
         .permissions(fs::Permissions::from_mode(mode))
-        .tempfile_in(directory)?
+        .tempfile_in(get_parent_directory(target))?
         .into_parts();
     if let Some(earlier) = earlier {
         fchown(&file, Some(earlier.uid()), Some(earlier.gid()))?;
@@ -98,7 +97,11 @@ fn create_replacement(target: &Path) -> io::Result<(File, TempPath)> {
 fn find_replaceable_path(path: &Path) -> io::Result<Option<PathBuf>> {
     let metadata = match fs::metadata(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            return Ok((!path.is_symlink()).then(|| path.into()));
+            // A cycle of links has another error kind, so the recursion ends.
+            return match fs::read_link(path) {
+                Ok(target) => find_replaceable_path(&get_parent_directory(path).join(target)),
+                Err(_) => Ok(Some(path.into())),
+            };
         }
         result => result?,
     };
@@ -167,6 +170,20 @@ pub fn write_file_with(
     OutputFile::create(path)
         .and_then(|output| write_content(output.get_file()).and_then(|()| output.commit_content()))
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Makes the content and the mode of `source` those of the [`OutputFile`] at `path`.
+pub fn copy_file(source: &Path, path: &Path) -> anyhow::Result<()> {
+    write_file_with(path, |mut output| {
+        let mut input = File::open(source)?;
+        output.set_permissions(input.metadata()?.permissions())?;
+        io::copy(&mut input, &mut output).map(drop)
+    })
+}
+
+/// Creates the directory `path` and its missing ancestors durably.
+pub fn create_output_directory(path: &Path) -> anyhow::Result<()> {
+    create_directories(path, 0o777).with_context(|| format!("cannot create {}", path.display()))
 }
 
 /// Fails unless `path` can be written, and leaves it as it is. A pipe is not opened, because its

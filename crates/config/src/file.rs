@@ -2,12 +2,13 @@
 
 use std::{
     fs::{self, DirBuilder, File, Permissions},
-    io::{self, Write},
+    io::{self, ErrorKind, Write},
     os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
 };
 
 use serde::{Serialize, de::DeserializeOwned};
+use tempfile::TempPath;
 
 use crate::{
     ConfigError,
@@ -35,6 +36,18 @@ pub fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
+/// Renames `file` from `temporary_path` to `path`. On success its content and its new directory
+/// entry survive a power loss, and a crash before that leaves any earlier content of `path` intact.
+pub fn commit_file(file: &File, temporary_path: TempPath, path: &Path) -> io::Result<()> {
+    file.sync_all()?;
+    temporary_path.persist(path)?;
+    sync_directory(get_parent_directory(path)).or_else(|error| match error.kind() {
+        // The directory is not readable, or its file system has no `fsync` for directories.
+        ErrorKind::PermissionDenied | ErrorKind::InvalidInput => Ok(rustix::fs::syncfs(file)?),
+        _ => Err(error),
+    })
+}
+
 /// Replaces `path` atomically and durably with a file of permissions `mode` and the same owner.
 ///
 /// Missing parent directories are created. The content is never visible under a wider mode.
@@ -48,9 +61,8 @@ pub fn write_atomically(path: &Path, content: &[u8], mode: u32) -> Result<(), Co
         keep_owner(path, file.as_file())?;
         file.write_all(content)?;
         file.as_file().set_permissions(Permissions::from_mode(mode))?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        sync_directory(directory)
+        let (file, temporary_path) = file.into_parts();
+        commit_file(&file, temporary_path, path)
     };
     write().map_err(|cause| ConfigError::Write { path: path.into(), cause })
 }
@@ -101,6 +113,7 @@ pub(crate) fn resolve_paths<const N: usize>(config_file: &Path, paths: [&mut Pat
     }
 }
 
-pub(crate) fn get_parent_directory(path: &Path) -> &Path {
+/// Returns the directory that holds `path`, which is `.` for a bare file name.
+pub fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

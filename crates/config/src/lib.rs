@@ -25,7 +25,10 @@ mod version;
 pub use client::{ClientConfig, ClientCredentials};
 pub use error::ConfigError;
 pub use evidence::encode_evidence;
-pub use file::{PRIVATE_MODE, PUBLIC_MODE, create_directories, sync_directory, write_atomically};
+pub use file::{
+    PRIVATE_MODE, PUBLIC_MODE, commit_file, create_directories, get_parent_directory,
+    sync_directory, write_atomically,
+};
 pub use genesis::{load_genesis, load_network, save_genesis};
 pub use secret::{
     load_secret, read_private_file, remove_abandoned_secrets, save_secret, save_versioned_secret,

@@ -255,7 +255,7 @@ async fn activate_plan(
     own_plan: Option<(&ValidatorSetChange, Height)>,
 ) -> anyhow::Result<Exit> {
     let mut session = arguments.operator.client.open_operator_session().await?;
-    arguments.operator.proposal.check_threshold(&session)?;
+    arguments.operator.check_options(&session)?;
     if let Some(entry) = arguments.operator.find_earlier_entry(&session).await? {
         let has_same_plan = Some(own_plan.is_none());
         return report_earlier_activation(&session, &arguments.operator, &entry, has_same_plan)

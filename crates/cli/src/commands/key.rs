@@ -51,7 +51,7 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
 async fn rotate_key(arguments: &OperatorArguments) -> anyhow::Result<Exit> {
     let file = KeyFile::lock(&arguments.client)?;
     let session = arguments.client.open_session().await?;
-    arguments.proposal.check_threshold(&session)?;
+    arguments.check_options(&session)?;
     if let Some(entry) = arguments.find_earlier_entry(&session).await? {
         let (instruction, keys) = (&entry.get_entry().instruction, &session.keys);
         let pairs =

@@ -8,6 +8,7 @@ use std::{fmt, path::PathBuf};
 
 use anyhow::{anyhow, ensure};
 use pelham_client::{CertifiedEntry, Lookup, MarkerSet, ReadOptions, TransferResult};
+use pelham_config::get_parent_directory;
 use pelham_payments::settlement::accept_closed_id;
 use pelham_types::{
     Action, Height, Instruction, OPERATOR, Operation, OperationContext, Outcome, ProposedAction,
@@ -76,6 +77,12 @@ pub fn check_reference(text: &str) -> anyhow::Result<String> {
 }
 
 impl OperatorArguments {
+    /// Fails if the options rule out any operation. Call it before a step that has an effect.
+    pub fn check_options(&self, session: &Session) -> anyhow::Result<()> {
+        self.proposal.check_options(session)?;
+        self.receipt.as_deref().map_or(Ok(()), files::check_writable)
+    }
+
     /// Submits `operation` and prints its outcome, or saves it as a proposal.
     pub async fn run_operation(
         &self,
@@ -146,8 +153,7 @@ impl OperatorArguments {
         id: TransferId,
         operation: Operation,
     ) -> anyhow::Result<Height> {
-        self.proposal.check_threshold(session)?;
-        self.receipt.as_deref().map(files::check_writable).transpose()?;
+        self.check_options(session)?;
         let proposed =
             build_immediate_action(session, id.to_string(), Action::Change(operation)).await?;
         check_action(session, &proposed).await?;
@@ -186,18 +192,25 @@ async fn build_immediate_action(
 }
 
 impl ProposalArguments {
-    /// Fails if the session's signature does not suffice and no proposal is requested.
-    pub fn check_threshold(&self, session: &Session) -> anyhow::Result<()> {
-        let threshold = session.get_configuration().operator_threshold;
-        match self.file {
-            Some(_) => ensure!(session.member == OPERATOR, "only operators use --proposal"),
-            None => ensure!(
+    /// Fails unless the session's signature suffices, or the proposal's file can be created.
+    fn check_options(&self, session: &Session) -> anyhow::Result<()> {
+        let Some(path) = &self.file else {
+            let threshold = session.get_configuration().operator_threshold;
+            ensure!(
                 threshold == 1 || session.member != OPERATOR,
                 "{threshold} operator keys must approve; add --proposal FILE, and pass that file \
                  to the other operators for `pelham approve`"
-            ),
-        }
-        Ok(())
+            );
+            return Ok(());
+        };
+        ensure!(session.member == OPERATOR, "only operators use --proposal");
+        ensure!(
+            !path.exists(),
+            "{} exists and may hold approvals; name a new file",
+            path.display()
+        );
+        files::create_output_directory(get_parent_directory(path))?;
+        files::check_writable(path)
     }
 
     /// Writes the proposal and returns true, or returns false if the caller may act at once.
@@ -207,13 +220,8 @@ impl ProposalArguments {
         reference: &str,
         action: &Action,
     ) -> anyhow::Result<bool> {
-        self.check_threshold(session)?;
+        self.check_options(session)?;
         let Some(path) = &self.file else { return Ok(false) };
-        ensure!(
-            !path.exists(),
-            "{} exists and may hold approvals; name a new file",
-            path.display()
-        );
         let proposed = ProposedAction {
             reference: reference.into(),
             expires_at_ms: get_time_ms(session).await? + self.valid_hours * 3_600_000,

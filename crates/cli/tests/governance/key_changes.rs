@@ -172,3 +172,20 @@ fn submit_check_ends_before_its_timeout_after_a_revocation() {
     fs::write(test.get_path("rows.csv"), "id,creditor,amount,currency\nROW-1,1,5,EUR\n").unwrap();
     assert_submit_ends_after_revocation(&test, "rows.csv --check");
 }
+
+#[test]
+fn a_rotation_with_an_unusable_output_path_leaves_the_key_file_unchanged() {
+    let test = TestCluster::start();
+    fs::write(test.get_path("existing.json"), "").unwrap();
+    let key_file = test.get_path("cluster/operator/operator.key");
+    let expected_content = fs::read(&key_file).unwrap();
+    for (option, expected_error) in [
+        ("--receipt absent/receipt.json", "cannot write"),
+        ("--proposal existing.json", "name a new file"),
+        ("--proposal existing.json/proposal.json", "cannot create"),
+    ] {
+        test.run_as(crate::OPERATOR, &format!("key rotate {option}"))
+            .expect_error(2, expected_error);
+        assert!(fs::read(&key_file).unwrap() == expected_content, "{option} changed the key file");
+    }
+}

@@ -1,10 +1,10 @@
 //! Runs the `pelham` program against validator processes.
 
 mod archive;
-mod ceremony_syncs;
 mod client_commands;
 mod directory_owner;
 mod disk_replacement;
+mod durable_files;
 mod local_cluster;
 mod local_damage;
 mod packaging;

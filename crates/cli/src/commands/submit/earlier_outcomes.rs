@@ -18,8 +18,7 @@ pub fn keep_final_outcomes(input: &Input) -> anyhow::Result<()> {
     let extension = path.extension().unwrap_or_default().display();
     let mut paths = (1_u64..).map(|number| path.with_extension(format!("{number}.{extension}")));
     let kept_path = paths.find(|path| fs::symlink_metadata(path).is_err()).with_context(context)?;
-    fs::copy(path, &kept_path).with_context(context)?;
-    fs::File::open(&kept_path).and_then(|file| file.sync_data()).with_context(context)?;
+    crate::files::copy_file(path, &kept_path).with_context(context)?;
     tracing::warn!("the earlier outcomes are kept in {}", kept_path.display());
     Ok(())
 }

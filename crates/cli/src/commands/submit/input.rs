@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
     ffi::OsStr,
-    fs::{self, File},
+    fs::File,
     io::{self, BufRead, BufReader, Read},
     iter,
     path::{Path, PathBuf},
@@ -199,10 +199,11 @@ pub fn prepare_outputs(inputs: &[Input]) -> anyhow::Result<()> {
     for Input { output_path, .. } in inputs {
         let name = output_path.display();
         let directory = Path::new(".").join(output_path.parent().unwrap_or(Path::new("")));
-        let directory = (fs::create_dir_all(&directory).and_then(|()| directory.canonicalize()))
-            .with_context(|| format!("cannot create the directory of {name}"))
-            .and_then(|directory| check_writable(output_path).map(|()| directory))
-            .context("pass another --output-directory")?;
+        let directory = (pelham_config::create_directories(&directory, 0o777)
+            .and_then(|()| directory.canonicalize()))
+        .with_context(|| format!("cannot create the directory of {name}"))
+        .and_then(|directory| check_writable(output_path).map(|()| directory))
+        .context("pass another --output-directory")?;
         let is_unused =
             used_paths.insert(directory.join(output_path.file_name().unwrap_or_default()));
         ensure!(is_unused, "{name} would be overwritten; rename an input");

@@ -3,13 +3,12 @@
 mod printer;
 
 use std::{
-    fmt, fs, io,
+    fmt, io,
     path::{Path, PathBuf},
     pin::pin,
     time::Duration,
 };
 
-use anyhow::Context;
 use futures_util::future::{Either, select};
 use pelham_client::{ReadError, StreamOptions, StreamedTransfer, TransferContent};
 use pelham_iso20022::BankReferences;
@@ -65,7 +64,7 @@ struct WatchedTransfer {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     if let Some(path) = &arguments.payload_directory {
-        fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
+        files::create_output_directory(path)?;
     }
     let (session, from) = match arguments.from {
         Some(cursor) => (None, cursor),
