@@ -197,8 +197,5 @@ pub fn check_writable(path: &Path) -> anyhow::Result<()> {
 
 /// Writes the receipt of `entry` as JSON.
 pub fn write_receipt(path: &Path, receipt: &Receipt) -> anyhow::Result<()> {
-    let format_version =
-        receipt.operation.as_ref().map_or(receipt.format_version, |it| it.get_format_version());
-    let receipt = Receipt { format_version, ..receipt.clone() };
-    write_file(path, (serde_json::to_string_pretty(&receipt)? + "\n").as_bytes())
+    write_file(path, (serde_json::to_string_pretty(receipt)? + "\n").as_bytes())
 }

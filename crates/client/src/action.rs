@@ -1,10 +1,10 @@
 //! Submits a [`ProposedAction`]. Actions are rare, so each uses connections of its own.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{num::NonZeroU64, pin::pin, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use pelham_types::{
-    Instruction, ProposedAction, TransferId, ValidatorIndex,
+    ProposedAction, TransferId, ValidatorIndex,
     client_protocol::{ClientRequest, ServerMessage},
     wire,
 };
@@ -24,7 +24,7 @@ pub(crate) async fn submit_action(
     endpoint: &Endpoint,
     reader: &Arc<Reader>,
     action: &ProposedAction,
-    marker: Option<Instruction>,
+    nonce: Option<NonZeroU64>,
 ) -> TransferResult {
     let id = action.to_instruction().id;
     let wait_for_entry = async {
@@ -36,7 +36,7 @@ pub(crate) async fn submit_action(
                 entry = &mut lookup => return entry,
                 Some(result) = attempts.next() => if let Some(entry) = result { return entry },
                 _ = hedge_timer.tick() => attempts.extend(
-                    gateways.next().map(|gateway| send_bundle(endpoint, gateway, action, marker, id)),
+                    gateways.next().map(|gateway| send_bundle(endpoint, gateway, action, nonce, id)),
                 ),
             }
         }
@@ -66,7 +66,7 @@ async fn send_bundle(
     endpoint: &Endpoint,
     gateway: ValidatorIndex,
     action: &ProposedAction,
-    marker: Option<Instruction>,
+    nonce: Option<NonZeroU64>,
     id: TransferId,
 ) -> Option<CertifiedEntry> {
     let exchange = async {
@@ -74,7 +74,7 @@ async fn send_bundle(
         // The key may have been replaced since an earlier attempt.
         let key = &endpoint.get_credentials().key;
         let (bundle, payloads) =
-            action.sign_marked_bundle(&endpoint.network, endpoint.member, key, marker);
+            action.sign_bundle_with_nonce(&endpoint.network, endpoint.member, key, nonce);
         let request = ClientRequest::Submit { bundle, payloads: payloads.into() };
         writer.write_message(&wire::encode_message(&(0u64, request))).await.ok()?;
         loop {
@@ -87,8 +87,7 @@ async fn send_bundle(
     };
     let entries = timeout(ATTEMPT_TIMEOUT, exchange).await.ok()??;
     endpoint.verify_header(&entries.proof).await.ok()?;
-    // The marker's entry can be in a later range, if another bundle has made the action's.
-    entries.ranges.into_iter().take(2).find_map(|range| {
+    entries.ranges.into_iter().take(1).find_map(|range| {
         let range = ProvedRange::new(&entries.proof, range).ok()?;
         range
             .select_entries(|entry| (entry.debtor, entry.instruction.id) == (endpoint.member, id))

@@ -154,11 +154,9 @@ impl Client {
     pub async fn submit_marked_action(
         &self,
         action: &ProposedAction,
-        markers: &MarkerSet,
+        _markers: &MarkerSet,
     ) -> TransferResult {
-        let marker = action.generate_marker();
-        marker.inspect(|marker| markers.add_marker_id(marker.id, &action.to_instruction()));
-        action::submit_action(&self.endpoint, &self.reader, action, marker).await
+        action::submit_action(&self.endpoint, &self.reader, action, None).await
     }
 
     /// Returns the member whose transfers this client signs.

@@ -2,10 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
-use pelham_crypto::{
-    envelope::PayloadOpening,
-    merkle::{PartialTree, hash_leaves},
-};
+use pelham_crypto::{envelope::PayloadOpening, merkle::PartialTree};
 use pelham_types::{
     Entry, EntryRange, Header, HeaderProof, Outcome, ProofError, Receipt, client_protocol::Cursor,
 };
@@ -34,8 +31,7 @@ impl ProvedRange {
     /// entry.
     pub fn new(proof: &HeaderProof, range: EntryRange) -> Result<Arc<Self>, ProofError> {
         let EntryRange { first_position, entries, merkle_proof } = range;
-        let encodings: Vec<_> = entries.iter().map(Entry::encode_leaf).collect();
-        let leaves = hash_leaves(encodings.as_flattened(), Entry::ENCODED_BYTES);
+        let leaves = Entry::hash_leaves(&entries);
         let leaf_count = proof.header.entry_count as usize;
         let tree = PartialTree::new(&merkle_proof, leaf_count, first_position as usize, &leaves)
             .filter(|tree| tree.get_root() == proof.header.outcomes_root)

@@ -147,7 +147,11 @@ impl Transfer {
     pub(crate) fn to_instruction(&self, payload_hash: Digest) -> Instruction {
         let Self { id, creditor, currency, amount, .. } = *self;
         let payload_length = self.payload.len() as u32;
-        Instruction { id, creditor, currency, amount, payload_length, payload_hash }
+        Instruction {
+            payload_length,
+            payload_hash,
+            ..Instruction::new(id, creditor, currency, amount, &[])
+        }
     }
 }
 

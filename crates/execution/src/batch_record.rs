@@ -11,7 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::{Digest, erasure::Chunk, signature::Signature};
 use pelham_storage::{BoundedCache, Log, LogLocation, LogReader, StorageError};
 use pelham_types::{
-    AccountId, Batch, BatchId, Bundle, BundleLayout, HashedBatch, Instruction, wire::append_value,
+    AccountId, Batch, BatchId, Bundle, BundleLayout, BundlePrefix, HashedBatch, Instruction,
+    wire::append_value,
 };
 
 use crate::{ResponseBudget, error::Result};
@@ -127,22 +128,26 @@ impl BatchWriter {
     }
 }
 
-/// Each instruction's integers are in LEB128, and its currency is omitted if it repeats.
+/// Each instruction's integers are in LEB128, and its currency is omitted if it repeats. Its
+/// flags are omitted in a legacy bundle.
 fn append_bundle(buffer: &mut Vec<u8>, digest: &Digest, bundle: &Bundle, chunk: Option<&Chunk>) {
     let Bundle { expires_at_ms, instructions, chunk_root, signature, .. } = bundle;
     append_value(buffer, digest);
-    bundle.write_signer(buffer).expect("writing to a Vec cannot fail");
+    bundle.write_prefix(buffer).expect("writing to a Vec cannot fail");
     append_value(buffer, &(expires_at_ms, chunk_root, signature, chunk, bundle.get_layout()));
     buffer.extend_from_slice(&bundle.envelope_lengths);
     let mut previous_currency = None;
-    for Instruction { id, creditor, currency, amount, payload_length, payload_hash } in instructions
-    {
+    for instruction in instructions {
+        let Instruction { id, creditor, currency, amount, payload_length, .. } = instruction;
         let has_currency = previous_currency.replace(currency) != Some(currency);
         let flagged_length = u64::from(*payload_length) << 1 | u64::from(has_currency);
         for integer in [flagged_length, creditor.0.into(), amount.cast_unsigned()] {
             leb128::write::unsigned(buffer, integer).expect("writing to a Vec cannot fail");
         }
-        append_value(buffer, &(id, payload_hash));
+        append_value(buffer, id);
+        let flags = instruction.get_flags();
+        buffer.extend((!bundle.is_legacy()).then_some(flags));
+        instruction.write_flagged_fields(flags, buffer).expect("writing to a Vec cannot fail");
         if has_currency {
             append_value(buffer, currency);
         }
@@ -158,8 +163,9 @@ fn decode_entry(bytes: &mut &[u8]) -> io::Result<Entry> {
     if let Some(reference) = BorshDeserialize::deserialize(bytes)? {
         return Ok(Entry::Reference(reference));
     }
-    let (digest, (debtor, authority, recipients)) =
-        (Digest::deserialize(bytes)?, Bundle::read_signer(bytes)?);
+    let digest = Digest::deserialize(bytes)?;
+    let BundlePrefix { submitted_at_ms, recipients, debtor, authority } =
+        Bundle::read_prefix(bytes)?;
     let (expires_at_ms, chunk_root, signature, chunk) = BorshDeserialize::deserialize(bytes)?;
     let layout = BundleLayout::deserialize(bytes)?;
     let envelope_lengths = layout.read_envelope_lengths(bytes)?;
@@ -171,22 +177,19 @@ fn decode_entry(bytes: &mut &[u8]) -> io::Result<Entry> {
         let payload_length = (flagged_length >> 1) as u32;
         let (creditor, amount) =
             (AccountId(decode_integer(bytes)?), decode_integer::<u64>(bytes)?.cast_signed());
-        let (id, payload_hash) = BorshDeserialize::deserialize(bytes)?;
+        let id = BorshDeserialize::deserialize(bytes)?;
+        let flags = if submitted_at_ms.is_some() { u8::deserialize(bytes)? } else { 0 };
+        let fields = (id, creditor, Instruction::NO_CURRENCY, amount, payload_length);
+        let instruction = Instruction::read_flagged_fields(fields, flags, bytes)?;
         let currency = match instructions.last() {
             Some(previous) if flagged_length & 1 == 0 => previous.currency,
             _ => BorshDeserialize::deserialize(bytes)?,
         };
-        instructions.push(Instruction {
-            id,
-            creditor,
-            currency,
-            amount,
-            payload_length,
-            payload_hash,
-        });
+        instructions.push(Instruction { currency, ..instruction });
     }
     let bundle = Bundle {
         debtor,
+        submitted_at_ms,
         expires_at_ms,
         instructions,
         envelope_lengths,
@@ -313,11 +316,17 @@ mod tests {
             amount: [0, -1, 12_345, i64::MAX, i64::MIN][index % 5],
             payload_length: [0, 2048, u32::MAX][index % 3],
             payload_hash: Digest([seed; 32]),
+            nonce: std::num::NonZeroU64::new(index as u64 % 2),
+            ..Instruction::new_key(TransferId::nil(), TransferId::max())
         };
-        let instructions = (0..instruction_count).map(build_instruction).collect();
+        let is_legacy = seed.is_multiple_of(3);
+        let instructions = (0..instruction_count).map(build_instruction);
+        let instructions =
+            instructions.map(|x| if is_legacy { x.to_legacy() } else { x }).collect();
         let (chunk_root, signature) = (Digest([seed; 32]), Signature([seed; 64]));
         Bundle {
             debtor: AccountId(1),
+            submitted_at_ms: (!is_legacy).then_some(1),
             expires_at_ms: 2,
             recipients: (seed % 4 > 1).then_some(pelham_types::Recipients {
                 configuration_height: seed.into(),

@@ -8,10 +8,10 @@ use std::{collections::VecDeque, sync::Arc};
 use pelham_ledger::{Execution, Ledger, TransferIndex};
 use pelham_storage::{IdIndex, IdLookup, StagedEntries, StorageError};
 use pelham_types::{
-    AccountId, BatchId, BlockId, FullBlock, HashedBatch, Header, Height, TransferId,
+    AccountId, BatchId, BlockId, FullBlock, HashedBatch, Header, Height, Instruction, TransferId,
 };
 
-use crate::{error::Result, executed_block::iter_bundles, recent_batches::RecentBatches};
+use crate::{error::Result, executed_block::iter_batches, recent_batches::RecentBatches};
 
 /// Staging loads the memtable slot of the ID that is this many instructions ahead.
 const PREFETCH_DISTANCE: usize = 16;
@@ -71,7 +71,7 @@ impl Branch {
             new_ids: StagedEntries::with_capacity(lookups.len()),
             lookups,
         };
-        let execution = ledger.execute_block(block, iter_bundles(&contents), &mut index)?;
+        let execution = ledger.execute_block(block, iter_batches(&contents), &mut index)?;
         let (header, new_ids) = (execution.header, index.new_ids);
         let executed_batches = RecentBatches::from_execution(&contents, &execution);
         self.0.push_back(PreparedBlock {
@@ -103,15 +103,25 @@ impl TransferIndex for BranchIndex<'_> {
         &mut self,
         debtor: AccountId,
         id: TransferId,
+        keys: &[Instruction],
         sequence: u64,
     ) -> pelham_storage::Result<bool> {
-        let key = (debtor.0, id.as_u128());
-        // Execution may skip instructions, and any look-up of the same ID is as good as its own.
-        let index = self.lookups.iter().position(|lookup| lookup.get_id() == key);
-        let (lookup, later_lookups) = (index.and_then(|index| self.lookups[index..].split_first()))
-            .expect("each instruction has a look-up");
-        self.lookups = later_lookups;
-        later_lookups.get(PREFETCH_DISTANCE).inspect(|later| self.committed.prefetch_lookup(later));
-        self.committed.stage_if_absent(&mut self.new_ids, &self.ancestors, lookup, sequence)
+        let lookups = find_lookup(self.lookups, debtor, id);
+        self.lookups = &lookups[1..];
+        self.lookups.get(PREFETCH_DISTANCE).inspect(|later| self.committed.prefetch_lookup(later));
+        for key in keys {
+            let lookup = &find_lookup(self.lookups, debtor, key.id)[0];
+            if !self.committed.is_absent(&self.new_ids, &self.ancestors, lookup)? {
+                return Ok(false);
+            }
+        }
+        self.committed.stage_if_absent(&mut self.new_ids, &self.ancestors, &lookups[0], sequence)
     }
+}
+
+/// Returns `lookups` from the first one of (`debtor`, `id`) on. Execution may skip instructions, and
+/// any look-up of the same ID is as good as an instruction's own.
+fn find_lookup(lookups: &[IdLookup], debtor: AccountId, id: TransferId) -> &[IdLookup] {
+    let index = lookups.iter().position(|lookup| lookup.get_id() == (debtor.0, id.as_u128()));
+    &lookups[index.expect("each instruction has a look-up")..]
 }

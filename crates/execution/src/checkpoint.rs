@@ -25,7 +25,8 @@ pub const INITIAL_MARKER_NAME: &str = "store.no_checkpoint";
 const INITIAL_MARKER_FORMAT_VERSION: u32 = 1;
 /// The version of the checkpoint and of the history files. Release 0.1.0 wrote version 1, and
 /// releases 0.2.0 and 0.3.0 version 2, which lacks the totals and the empty certificate slots.
-const FORMAT_VERSION: u32 = 3;
+/// Version 3, up to 0.6.0, has no instruction with a kind.
+const FORMAT_VERSION: u32 = 4;
 
 /// The point from which a restarted validator continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,7 +101,7 @@ impl SavedState {
         let state = match found {
             1 => Self::decode_version_1(network, bytes),
             2 => borsh::from_slice(bytes),
-            FORMAT_VERSION => {
+            3 | FORMAT_VERSION => {
                 borsh::from_slice(bytes).map(|(state, totals)| Self { totals, ..state })
             }
             _ => {

@@ -1,5 +1,6 @@
 //! The crate's error type.
 
+use pelham_ledger::{ExecutionError, UpgradeRequired};
 use pelham_storage::StorageError;
 use pelham_types::{BlockId, Digest, Height, ValidatorIndex};
 
@@ -23,6 +24,8 @@ pub enum StoreError {
     },
     #[error(transparent)]
     Storage(#[from] StorageError),
+    #[error(transparent)]
+    UpgradeRequired(#[from] UpgradeRequired),
     /// A pass could not read a block because of an I/O error that shows no damage. No write has
     /// failed, so the pass may resume.
     #[error("cannot read height {height}: {cause}")]
@@ -54,6 +57,15 @@ pub enum StoreError {
     CertificateTooDistant { height: Height, distance: u64 },
     #[error("the validator has not finished replaying its log; retry later")]
     LogNotAttached,
+}
+
+impl From<ExecutionError<StorageError>> for StoreError {
+    fn from(error: ExecutionError<StorageError>) -> Self {
+        match error {
+            ExecutionError::UpgradeRequired(error) => error.into(),
+            ExecutionError::Index(error) => error.into(),
+        }
+    }
 }
 
 impl StoreError {

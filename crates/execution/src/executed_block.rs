@@ -3,9 +3,9 @@
 use std::{num::NonZeroU8, ops::Range, sync::Arc};
 
 use pelham_crypto::merkle::MerkleTree;
-use pelham_ledger::{Balances, Execution, build_outcome_tree};
+use pelham_ledger::{Balances, Execution};
 use pelham_types::{
-    AccountId, Bundle, Digest, Entry, EntryRange, HashedBatch, Header, Height, Outcome,
+    AccountId, Batch, Bundle, Digest, Entry, EntryRange, HashedBatch, Header, Height, Outcome,
     peer_protocol::BundleAddress,
 };
 
@@ -41,6 +41,8 @@ pub struct ExecutedBundle {
     pub positions: Range<u32>,
     /// The number of instructions, repeats included.
     pub instruction_count: u32,
+    /// The number of groups, repeats included.
+    pub group_count: u32,
     chunk_root: Digest,
     data_chunk_count: Option<NonZeroU8>,
     payload_length: u32,
@@ -110,6 +112,7 @@ impl ExecutedBlock {
                 debtor: bundle.debtor,
                 positions: first_position..payload_ranges.len() as u32,
                 instruction_count: bundle.instructions.len() as u32,
+                group_count: bundle.iter_groups().count() as u32,
                 chunk_root: commitment.chunk_root,
                 data_chunk_count: commitment.data_chunk_count,
                 payload_length: commitment.payload_length as u32,
@@ -134,7 +137,7 @@ impl ExecutedBlock {
                 outcome.map(|outcome| Entry { debtor, instruction, outcome })
             },
         ));
-        let tree = build_outcome_tree(&entries);
+        let tree = MerkleTree::new(Entry::hash_leaves(&entries));
         let is_valid = tree.get_root() == header.outcomes_root;
         let (incomplete_bundles, state_proof, id_chain_bytes) = Default::default();
         let execution = Execution {
@@ -186,6 +189,11 @@ impl ExecutedBlock {
             + self.bundles.capacity() * size_of::<ExecutedBundle>()
             + account_count * size_of::<i64>()
     }
+}
+
+/// Iterates over the contents of `batches`.
+pub(crate) fn iter_batches(batches: &[Arc<HashedBatch>]) -> impl Iterator<Item = &Batch> + Clone {
+    batches.iter().map(|batch| &*batch.batch)
 }
 
 /// Iterates over the bundles of `batches` in execution order.

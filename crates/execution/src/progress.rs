@@ -1,6 +1,6 @@
 //! Running totals of execution, for metrics.
 
-use pelham_types::{OPERATOR, Outcome};
+use pelham_types::{Outcome, Role};
 
 use crate::ExecutedBlock;
 
@@ -9,7 +9,7 @@ use crate::ExecutedBlock;
 pub struct ExecutionProgress {
     /// The number of transfers that moved money.
     pub settled_count: u64,
-    /// The number of transfers with any other outcome.
+    /// The number of transfers with any other final outcome.
     pub rejected_count: u64,
     /// The number of bundles whose key or approvals had no authority.
     pub unauthorized_bundle_count: u64,
@@ -19,12 +19,10 @@ pub struct ExecutionProgress {
 
 impl ExecutionProgress {
     pub(crate) fn record_block(&mut self, block: &ExecutedBlock) {
-        // An entry whose creditor is the operator only reserves an ID, and is not a payment.
-        for entry in block.entries.iter().filter(|entry| entry.instruction.creditor != OPERATOR) {
+        for entry in block.entries.iter().filter(|entry| entry.get_role() == Role::Payment) {
             match entry.outcome {
                 Outcome::Settled => self.settled_count += 1,
-                _ if entry.is_notice() => {}
-                _ => self.rejected_count += 1,
+                outcome => self.rejected_count += u64::from(outcome.is_final()),
             }
         }
         self.ledger_time_ms = block.header.time_ms;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pelham_crypto::threshold::Certificate;
 use pelham_ledger::Balances;
 use pelham_storage::StorageError;
-use pelham_types::{CertifiedBalances, Digest, Header, HeaderProof, Height, Outcome, StateProof};
+use pelham_types::{CertifiedBalances, Digest, Header, HeaderProof, Height, StateProof};
 
 use crate::{
     ExecutedBlock, Store, StoreError,
@@ -181,7 +181,7 @@ impl Store {
         Ok(block)
     }
 
-    /// Applies the settled entries between the last snapshot and `height`. Also returns the
+    /// Applies the postings between the last snapshot and `height`. Also returns the
     /// digest of the state.
     fn replay_balances(&self, height: Height) -> Result<(Arc<Balances>, Option<Digest>)> {
         let summary @ BlockSummary { header, totals, .. } = self.history.read_summary(height)?;
@@ -200,9 +200,7 @@ impl Store {
         let base_height = totals.snapshot_height.max(height - height % SNAPSHOT_INTERVAL_HEIGHTS);
         for replayed_height in base_height + 1..=height {
             let block = self.load_block(replayed_height)?;
-            for entry in block.entries.iter().filter(|entry| entry.outcome == Outcome::Settled) {
-                balances.apply_instruction(entry.debtor, &entry.instruction, None);
-            }
+            block.entries.iter().for_each(|entry| balances.apply_entry(entry));
         }
         let state = self.history.read_state_proof(&summary)?.map(|proof| proof.state);
         if balances.build_tree(state.as_ref()).get_root() != header.balances_root {

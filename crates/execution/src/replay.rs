@@ -1,18 +1,19 @@
 //! Executes old blocks again, from the genesis.
 //!
-//! That needs no ID index. The ID chain lists the IDs in ledger order, each once, so an instruction
-//! is new exactly if its ID is the next of that list. Where the chain's file is damaged, the index
-//! decides instead, and the file is corrected.
+//! That rarely needs the ID index. The ID chain lists the IDs in ledger order, each once, so an
+//! instruction is new only if its ID is the next of that list. The chain misleads where its file is
+//! damaged, and where a used key has skipped a group whose ID is the next entry's, such as its close.
+//! The header then differs, so the index decides instead, and the file is corrected.
 
 use std::{borrow::Cow, iter::Peekable, vec};
 
-use pelham_ledger::{Execution, IdChain, Ledger, TransferIndex};
+use pelham_ledger::{Execution, ExecutionError, IdChain, Ledger, TransferIndex};
 use pelham_storage::{IdIndexReader, IoContext, Result, StorageError};
-use pelham_types::{AccountId, TransferId};
+use pelham_types::{AccountId, Instruction, TransferId};
 
 use crate::{
     BackfillBlock, INDEX_NAME, Store,
-    executed_block::iter_bundles,
+    executed_block::iter_batches,
     history::{ID_CHAIN_NAME, create_damage_error},
     recent_batches::RecentBatches,
 };
@@ -48,7 +49,7 @@ impl Replayer {
         store: &Store,
         ledger: &mut Ledger,
         BackfillBlock { header, block, batches, .. }: &BackfillBlock,
-    ) -> Result<(Execution, Vec<bool>)> {
+    ) -> crate::error::Result<(Execution, Vec<bool>)> {
         // The block may change the configuration.
         let may_skip = |id| self.recent_batches.may_skip(&id, header.height);
         let are_skipped = block.batches.iter().map(|id| may_skip(*id)).collect();
@@ -56,17 +57,19 @@ impl Replayer {
         batches.retain(|batch| !may_skip(batch.id));
         let parent = ledger.clone();
         let mut index = ListedIds { store, next_ids: &mut self.next_ids };
-        let execution = match ledger.execute_block(block, iter_bundles(&batches), &mut index) {
+        let execution = match ledger.execute_block(block, iter_batches(&batches), &mut index) {
             Ok(execution) if execution.header == *header => execution,
-            Err(error) if error.get_unreadable_file().is_none() => return Err(error),
+            Err(ExecutionError::Index(error)) if error.get_unreadable_file().is_none() => {
+                return Err(error.into());
+            }
             _ => {
                 (*ledger, self.next_ids) = (parent, Self::new().next_ids);
                 let index = &mut IndexedIds(&store.index);
-                ledger.execute_block(block, iter_bundles(&batches), index)?
+                ledger.execute_block(block, iter_batches(&batches), index)?
             }
         };
         if execution.header != *header {
-            return Err(create_damage_error(INDEX_NAME, header.height));
+            return Err(create_damage_error(INDEX_NAME, header.height).into());
         }
         correct_id_chain(store, ledger, &execution)?;
         let executed = RecentBatches::from_execution(&batches, &execution);
@@ -82,6 +85,7 @@ impl TransferIndex for ListedIds<'_> {
         &mut self,
         debtor: AccountId,
         id: TransferId,
+        _keys: &[Instruction],
         sequence: u64,
     ) -> Result<bool> {
         let id_count = self.store.get_executed_entry_count();
@@ -105,8 +109,14 @@ impl TransferIndex for IndexedIds<'_> {
         &mut self,
         debtor: AccountId,
         id: TransferId,
+        keys: &[Instruction],
         sequence: u64,
     ) -> Result<bool> {
+        for key in keys {
+            if self.0.get(debtor.0, key.id.as_u128())?.is_some_and(|found| found < sequence) {
+                return Ok(false);
+            }
+        }
         Ok(self.0.get(debtor.0, id.as_u128())? == Some(sequence))
     }
 }

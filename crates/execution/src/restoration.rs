@@ -341,9 +341,8 @@ impl BlockSink for HistoryRestorer {
 
     fn append_block(&mut self, block: BackfillBlock) -> Result<()> {
         let (store, height) = (self.store.clone(), block.header.height);
-        let (execution, are_skipped) = store.detect_write_damage(|| {
-            Ok(self.replayer.replay_block(&store, &mut self.ledger, &block)?)
-        })?;
+        let (execution, are_skipped) = store
+            .detect_write_damage(|| self.replayer.replay_block(&store, &mut self.ledger, &block))?;
         let first_sequence = self.batch_count;
         self.batch_count += block.batches.len() as u64;
         let needs_copy =

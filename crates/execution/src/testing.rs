@@ -62,7 +62,7 @@ pub struct TestBlock {
 pub struct TestChain {
     /// Added to the timestamps of later blocks.
     pub time_offset_ms: u64,
-    /// The version of later blocks.
+    /// The version of later blocks, which selects the format of later bundles.
     pub block_version: BlockVersion,
     /// The genesis and its secret keys.
     pub keys: DevelopmentNetwork,
@@ -97,7 +97,7 @@ impl TestChain {
         let (ledger, index) = (Ledger::new(&network), MemoryIndex::default());
         Self {
             time_offset_ms: 0,
-            block_version: BlockVersion::V2,
+            block_version: BlockVersion::CURRENT,
             keys,
             network,
             blocks: Vec::new(),
@@ -147,7 +147,13 @@ impl TestChain {
         payloads: Vec<u8>,
     ) -> TestBundle {
         let key = self.keys.client_keys.get(usize::from(debtor)).unwrap_or(&self.keys.operator_key);
-        let bundle = Bundle::sign(&self.network, debtor, key, u64::MAX, instructions, &payloads);
+        let mut bundle =
+            Bundle::sign(&self.network, debtor, key, u64::MAX, instructions, &payloads);
+        if self.block_version < BlockVersion::V4 {
+            bundle.submitted_at_ms = None;
+            bundle.instructions.iter_mut().for_each(|item| *item = item.to_legacy());
+            bundle.signature = key.sign(&bundle.compute_digest(&self.network.id));
+        }
         TestBundle { bundle, chunks: self.network.erasure_code.encode(&payloads), payloads }
     }
 
@@ -200,8 +206,9 @@ impl TestChain {
         let mut block = FullBlock::new(member_count, parent, Tag([0; 32]), time_ms, ids);
         block.block.batches_digest = self.block_version.hash_batches(&block.batches);
         let block = Arc::new(block);
-        let bundles = batches.iter().flat_map(|(batch, _)| &batch.batch.bundles);
-        let Ok(execution) = self.ledger.execute_block(&block, bundles, &mut self.index);
+        let contents = batches.iter().map(|(batch, _)| &*batch.batch);
+        let execution = self.ledger.execute_block(&block, contents, &mut self.index);
+        let execution = execution.expect("the block has a known version");
         let balances = self.ledger.get_balances().iter_members().map(<[i64]>::to_vec).collect();
         let (header, entries) = (execution.header, execution.entries);
         self.blocks.push(TestBlock { block, batches, header, entries, balances });

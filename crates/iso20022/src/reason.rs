@@ -87,20 +87,29 @@ impl Reason {
         }
     }
 
-    /// Returns the reason that a certified outcome implies, or `None` if it settled.
+    /// Returns the reason that a certified outcome implies, or `None` if it is no rejection.
     pub fn from_outcome(outcome: Outcome) -> Option<Self> {
         match outcome {
-            Outcome::Settled => None,
+            Outcome::Settled | Outcome::Delivered | Outcome::Reserved | Outcome::Queued => None,
             Outcome::InsufficientFunds => Some(Self::InsufficientFunds),
-            Outcome::Expired => Some(Self::Expired),
+            Outcome::Expired | Outcome::Closed | Outcome::Cancelled => Some(Self::Expired),
             Outcome::UnknownCreditor => Some(Self::UnknownCreditor),
             Outcome::UnknownCurrency => Some(Self::UnknownCurrency),
             Outcome::InvalidAmount => Some(Self::ZeroAmount),
-            Outcome::SelfTransfer => Some(Self::Forbidden),
-            Outcome::DebtorSuspended | Outcome::CreditorSuspended => Some(Self::BlockedAccount),
+            Outcome::SelfTransfer | Outcome::Rejected | Outcome::LinkedFailed => {
+                Some(Self::Forbidden)
+            }
+            Outcome::CreditorSignedOff | Outcome::DebtorSuspended | Outcome::CreditorSuspended => {
+                Some(Self::BlockedAccount)
+            }
             Outcome::CreditorRemoved => Some(Self::ClosedAccount),
-            Outcome::Applied | Outcome::InvalidOperation => Some(Self::ConflictingId),
-            Outcome::BalanceOverflow => Some(Self::AmountTooLarge),
+            Outcome::Recorded
+            | Outcome::Duplicate
+            | Outcome::Applied
+            | Outcome::InvalidOperation => Some(Self::ConflictingId),
+            Outcome::BalanceOverflow | Outcome::LimitExceeded | Outcome::ExcessReturn => {
+                Some(Self::AmountTooLarge)
+            }
         }
     }
 }

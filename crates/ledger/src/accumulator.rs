@@ -1,7 +1,7 @@
 //! The part of the [`LedgerState`] that follows from the blocks and their entries alone.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_types::{AccountActivity, Digest, Entry, Height, LedgerState};
+use pelham_types::{AccountActivity, Digest, Entry, Height, LedgerState, RuleCommitment};
 
 use crate::IdChain;
 
@@ -48,13 +48,18 @@ impl StateAccumulator {
     }
 
     /// Returns the state that a version 2 header commits to.
-    pub fn build_state(&self, configuration_digest: Digest) -> LedgerState {
+    pub fn build_state(
+        &self,
+        configuration_digest: Digest,
+        rules: Option<RuleCommitment>,
+    ) -> LedgerState {
         LedgerState {
             entry_count: self.entry_count,
             batch_count: self.batch_count,
             id_digest: self.id_chain.compute_digest(),
             configuration_digest,
             activity: self.activity.clone(),
+            rules,
         }
     }
 }

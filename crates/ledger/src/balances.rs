@@ -1,10 +1,8 @@
-//! Members' balances and the rules that change them.
+//! Members' balances.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::merkle::{MerkleTree, hash_leaves};
-use pelham_types::{
-    AccountId, Configuration, CurrencyCode, Instruction, LedgerState, OPERATOR, Outcome,
-};
+use pelham_types::{AccountId, Configuration, CurrencyCode, Entry, LedgerState, Posting};
 
 /// Every member's balance in every currency. Each is between 0 and 2^63 - 1 minor units.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -66,61 +64,24 @@ impl Balances {
         MerkleTree::new(digests)
     }
 
-    /// Applies a new, unexpired instruction. Only the outcome `Settled` changes a balance.
-    ///
-    /// The first check that fails gives the outcome: `UnknownCreditor`, `UnknownCurrency`,
-    /// `InvalidAmount`, `SelfTransfer`, the accounts' `restriction`, `InsufficientFunds`,
-    /// `BalanceOverflow`. The operator has no balance: its positive amount funds the creditor, and
-    /// its negative amount defunds it.
-    pub fn apply_instruction(
-        &mut self,
-        debtor: AccountId,
-        instruction: &Instruction,
-        restriction: Option<Outcome>,
-    ) -> Outcome {
-        self.move_amount(debtor, instruction, restriction).err().unwrap_or(Outcome::Settled)
+    /// Returns `member`'s balance in `currency`, if both exist.
+    pub fn get_balance(&self, member: AccountId, currency: CurrencyCode) -> Option<i64> {
+        self.find_index(member, currency).map(|index| self.amounts[index])
     }
 
-    fn move_amount(
-        &mut self,
-        debtor: AccountId,
-        instruction: &Instruction,
-        restriction: Option<Outcome>,
-    ) -> Result<(), Outcome> {
-        let &Instruction { creditor, currency, amount, .. } = instruction;
-        let creditor_row = self.find_row(creditor).ok_or(Outcome::UnknownCreditor)?;
-        let column = self.currencies.iter().position(|code| *code == currency);
-        let column = column.ok_or(Outcome::UnknownCurrency)?;
-        if amount == 0 || (amount < 0 && debtor != OPERATOR) {
-            return Err(Outcome::InvalidAmount);
+    /// Applies the postings of `entry`. It checks nothing, so the order of a block's entries does
+    /// not matter.
+    pub fn apply_entry(&mut self, entry: &Entry) {
+        for Posting { account, currency, amount } in entry.get_postings() {
+            if let Some(index) = self.find_index(account, currency) {
+                self.amounts[index] = self.amounts[index].wrapping_add(amount);
+            }
         }
-        if creditor == debtor {
-            return Err(Outcome::SelfTransfer);
-        }
-        restriction.map_or(Ok(()), Err)?;
-        let credited = add_amount(self.amounts[creditor_row + column], amount);
-        if debtor == OPERATOR {
-            self.amounts[creditor_row + column] = credited?;
-            return Ok(());
-        }
-        // A debtor that is not a member has no key, so its bundle is never executed.
-        let debtor_row = self.find_row(debtor).ok_or(Outcome::InsufficientFunds)?;
-        let debited = add_amount(self.amounts[debtor_row + column], -amount)?;
-        self.amounts[creditor_row + column] = credited?;
-        self.amounts[debtor_row + column] = debited;
-        Ok(())
     }
 
-    /// Returns the index of `member`'s first balance in `amounts`.
-    fn find_row(&self, member: AccountId) -> Option<usize> {
-        Some(usize::from(member) * self.currencies.len()).filter(|row| *row < self.amounts.len())
-    }
-}
-
-fn add_amount(balance: i64, amount: i64) -> Result<i64, Outcome> {
-    match balance.checked_add(amount) {
-        Some(sum @ 0..) => Ok(sum),
-        Some(_) => Err(Outcome::InsufficientFunds),
-        None => Err(Outcome::BalanceOverflow),
+    fn find_index(&self, member: AccountId, currency: CurrencyCode) -> Option<usize> {
+        let column = self.currencies.iter().position(|code| *code == currency)?;
+        let index = usize::from(member) * self.currencies.len() + column;
+        (index < self.amounts.len()).then_some(index)
     }
 }

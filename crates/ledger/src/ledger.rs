@@ -5,11 +5,14 @@ use std::{collections::BTreeSet, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::merkle::MerkleTree;
 use pelham_types::{
-    BlockId, BlockVersion, Bundle, Configuration, Digest, Entry, FullBlock, Header, LedgerState,
-    Network, OperationContext, Outcome, StateProof,
+    Batch, BlockId, BlockVersion, Configuration, Digest, Entry, FullBlock, Header, Height,
+    LedgerState, Network, Outcome, RuleVersion, StateProof,
 };
 
-use crate::{Balances, IdChain, StateAccumulator, TransferIndex, build_outcome_tree};
+use crate::{
+    Balances, IdChain, LATEST_RULE_VERSION, RuleState, StateAccumulator, TransferIndex,
+    rules::{BlockContext, BlockResults},
+};
 
 /// The state after some block, except for the [`TransferIndex`].
 ///
@@ -21,10 +24,44 @@ pub struct Ledger {
     entry_count: u64,
     balances: Arc<Balances>,
     accumulator: StateAccumulator,
-    /// Whether the headers have version 2.
-    is_state_committed: bool,
+    format: StateFormat,
     configuration: Arc<Configuration>,
     configuration_digest: Digest,
+}
+
+/// What the headers commit to. The first two variants are the `bool` of earlier releases.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum StateFormat {
+    /// Only the balances, in headers of version 1.
+    Balances,
+    /// Also the [`LedgerState`], from the first block of version 2 or 3.
+    State,
+    /// Also a [`RuleState`], from the first block of version 4.
+    Rules(RuleState),
+}
+
+/// A block that only a later release can execute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum UpgradeRequired {
+    #[error("upgrade required: the block at height {height} has an unknown version")]
+    BlockVersion { height: Height },
+    #[error(
+        "upgrade required: height {height} has rule version {rule_version}, and this program has \
+         the versions up to {LATEST_RULE_VERSION}"
+    )]
+    RuleVersion { height: Height, rule_version: RuleVersion },
+}
+
+/// Why a block has no [`Execution`].
+#[derive(Debug, thiserror::Error)]
+pub enum ExecutionError<IndexError> {
+    /// The ledger and the index are unchanged.
+    #[error(transparent)]
+    UpgradeRequired(#[from] UpgradeRequired),
+    /// The ledger and the index are partly updated, and must be discarded.
+    #[error(transparent)]
+    Index(IndexError),
 }
 
 /// The result of executing one block.
@@ -58,7 +95,7 @@ impl Ledger {
             entry_count: 0,
             balances,
             accumulator: StateAccumulator::default(),
-            is_state_committed: false,
+            format: StateFormat::Balances,
             configuration: network.genesis_configuration.clone(),
             configuration_digest: network.genesis_configuration.compute_digest(),
         }
@@ -74,7 +111,7 @@ impl Ledger {
 
     /// Returns a state before the first block that already has the IDs of `accumulator`, for benchmarks.
     pub fn from_accumulator(network: &Network, accumulator: StateAccumulator) -> Self {
-        let entry_count = accumulator.build_state(Digest::ZERO).entry_count;
+        let entry_count = accumulator.build_state(Digest::ZERO, None).entry_count;
         Self { entry_count, accumulator, ..Self::new(network) }
     }
 
@@ -98,13 +135,22 @@ impl Ledger {
 
     /// Returns whether the last header has version 2.
     pub fn is_state_committed(&self) -> bool {
-        self.is_state_committed
+        self.format != StateFormat::Balances
+    }
+
+    /// Returns the state of the current rules, or `None` before the first block of version 4.
+    pub fn get_rule_state(&self) -> Option<&RuleState> {
+        match &self.format {
+            StateFormat::Rules(state) => Some(state),
+            _ => None,
+        }
     }
 
     /// Returns the state that the last header commits to, or `None` if it has version 1.
     pub fn get_state(&self) -> Option<LedgerState> {
-        let build_state = || self.accumulator.build_state(self.configuration_digest);
-        self.is_state_committed.then(build_state)
+        let rules = self.get_rule_state().map(RuleState::compute_commitment);
+        let build_state = || self.accumulator.build_state(self.configuration_digest, rules);
+        self.is_state_committed().then(build_state)
     }
 
     /// Returns the current members, currencies and keys.
@@ -143,97 +189,94 @@ impl Ledger {
         &self.balances
     }
 
-    /// Executes `block`, whose batches hold `bundles`. After an error, both the ledger and `index`
-    /// are partly updated and must be discarded.
+    /// Executes `block` on `batches`. They may omit one that an earlier block has executed completely.
     ///
     /// # Panics
     /// If the parent of `block` is not [`Self::get_last_block`].
     pub fn execute_block<'a, Index: TransferIndex>(
         &mut self,
-        FullBlock { block, batches }: &FullBlock,
-        bundles: impl Iterator<Item = &'a Bundle> + Clone,
+        full_block: &FullBlock,
+        batches: impl Iterator<Item = &'a Batch> + Clone,
         index: &mut Index,
-    ) -> Result<Execution, Index::Error> {
+    ) -> Result<Execution, ExecutionError<Index::Error>> {
+        let (block, block_id) = (&full_block.block, full_block.block.compute_id());
         assert_eq!(block.get_parent_id(), self.get_last_block(), "blocks must execute in order");
-        let time_ms = self.last_header.map_or(0, |header| header.time_ms).max(block.timestamp_ms);
-        let block_version = block.find_version(batches).unwrap_or(BlockVersion::V1);
+        let block_version = self.select_rules(full_block)?;
+        let parent_time_ms = self.last_header.map_or(0, |header| header.time_ms);
+        let time_ms = match &mut self.format {
+            StateFormat::Rules(state) => {
+                state.clock.advance_time(parent_time_ms, block, batches.clone())
+            }
+            _ => parent_time_ms.max(block.timestamp_ms),
+        };
+        let bundles = batches.flat_map(|batch| &batch.bundles);
         let instruction_count = bundles.clone().map(|bundle| bundle.instructions.len()).sum();
-        let mut entries = Vec::with_capacity(instruction_count);
-        let mut outcomes = Vec::with_capacity(instruction_count);
-        let (mut unauthorized_bundle_count, mut incomplete_bundles) = (0, BTreeSet::new());
+        let parent_configuration = self.configuration.clone();
+        let mut context = BlockContext {
+            network_id: self.network_id,
+            block: block_id,
+            block_version,
+            time_ms,
+            first_sequence: self.entry_count,
+            balances: &mut self.balances,
+            configuration: &mut self.configuration,
+            index,
+            results: BlockResults {
+                entries: Vec::with_capacity(instruction_count),
+                outcomes: Vec::with_capacity(instruction_count),
+                ..BlockResults::default()
+            },
+        };
         for (bundle_index, bundle) in bundles.enumerate() {
-            let (debtor, is_expired) = (bundle.debtor, time_ms > bundle.expires_at_ms);
-            if self.configuration.check_authority(&self.network_id, bundle, block_version).is_err()
-            {
-                unauthorized_bundle_count += 1;
-                if !self.configuration.has_revoked_signing_key(bundle) {
-                    incomplete_bundles.insert(bundle_index);
-                }
-                outcomes.resize(outcomes.len() + bundle.instructions.len(), None);
-                continue;
-            }
-            let operation = bundle.get_operation();
-            let balances = Arc::make_mut(&mut self.balances);
-            for group in bundle.iter_groups() {
-                let (last, outcome_count) = (&group[group.len() - 1], outcomes.len() + group.len());
-                let has_stale_keys = bundle.recipients.is_some_and(|recipients| {
-                    self.configuration.has_stale_keys(recipients, bundle.expires_at_ms, last)
-                });
-                incomplete_bundles.extend(has_stale_keys.then_some(bundle_index));
-                for instruction in group {
-                    if has_stale_keys
-                        || !index.insert_if_absent(debtor, instruction.id, self.entry_count)?
-                    {
-                        break;
-                    }
-                    let outcome = match operation {
-                        _ if is_expired => Outcome::Expired,
-                        Some(operation) => {
-                            let has_balance = &|member| balances.has_balance(member);
-                            let (network_id, height) = (self.network_id, block.round);
-                            let block_digest = block.compute_id().digest;
-                            let context = OperationContext {
-                                network_id,
-                                height,
-                                block_digest,
-                                block_version,
-                                debtor,
-                                has_balance,
-                            };
-                            match self.configuration.apply_operation(operation, &context) {
-                                Ok(next) => {
-                                    balances.extend_to(&next);
-                                    self.configuration_digest = next.compute_digest();
-                                    self.configuration = Arc::new(next);
-                                    Outcome::Applied
-                                }
-                                Err(_) => Outcome::InvalidOperation,
-                            }
-                        }
-                        None => {
-                            let restriction =
-                                self.configuration.find_restriction(debtor, instruction.creditor);
-                            balances.apply_instruction(debtor, instruction, restriction)
-                        }
-                    };
-                    self.entry_count += 1;
-                    outcomes.push(Some(outcome));
-                    entries.push(Entry { debtor, instruction: *instruction, outcome });
-                }
-                outcomes.resize(outcome_count, None);
-            }
+            context.execute_bundle(bundle_index, bundle).map_err(ExecutionError::Index)?;
         }
-        let tree = build_outcome_tree(&entries);
+        let results = context.results;
+        if !Arc::ptr_eq(&self.configuration, &parent_configuration) {
+            self.configuration_digest = self.configuration.compute_digest();
+        }
+        Ok(self.commit_results(block_id, full_block.batches.len(), time_ms, results))
+    }
+
+    /// Switches to the rules of `block`, and returns the block version whose rules those are.
+    fn select_rules(&mut self, block: &FullBlock) -> Result<BlockVersion, UpgradeRequired> {
+        let height = block.block.round;
+        let version = block.block.find_version(&block.batches);
+        let version = version.ok_or(UpgradeRequired::BlockVersion { height })?;
+        match (&self.format, version) {
+            (&StateFormat::Rules(RuleState { rule_version, .. }), _) => {
+                return match rule_version {
+                    ..=LATEST_RULE_VERSION => Ok(BlockVersion::V4),
+                    _ => Err(UpgradeRequired::RuleVersion { height, rule_version }),
+                };
+            }
+            (_, BlockVersion::V1) => {}
+            (_, BlockVersion::V2 | BlockVersion::V3) => self.format = StateFormat::State,
+            (_, BlockVersion::V4) => self.format = StateFormat::Rules(RuleState::new()),
+        }
+        Ok(version)
+    }
+
+    /// Adds the entries of `block` to the state, and builds its header.
+    fn commit_results(
+        &mut self,
+        block: BlockId,
+        batch_count: usize,
+        time_ms: u64,
+        results: BlockResults,
+    ) -> Execution {
+        let BlockResults { entries, outcomes, unauthorized_bundle_count, incomplete_bundles } =
+            results;
+        self.entry_count += entries.len() as u64;
+        let tree = MerkleTree::new(Entry::hash_leaves(&entries));
         let account_count = self.balances.iter_members().count();
         let id_chain_bytes =
-            self.accumulator.add_block(block.round, account_count, batches.len(), &entries);
-        self.is_state_committed = self.is_state_committed || block_version >= BlockVersion::V2;
+            self.accumulator.add_block(block.round, account_count, batch_count, &entries);
         let (balances_root, state_proof) = self.prove_state();
         let header = Header {
             height: block.round,
             previous_header: (self.last_header)
                 .map_or(self.network_id, |header| header.compute_digest(&self.network_id)),
-            block_digest: block.compute_id().digest,
+            block_digest: block.digest,
             time_ms,
             entry_count: u32::try_from(entries.len())
                 .expect("the batch weight limit keeps a block below 2^32 instructions"),
@@ -241,7 +284,7 @@ impl Ledger {
             balances_root,
         };
         self.last_header = Some(header);
-        Ok(Execution {
+        Execution {
             header,
             entries,
             tree,
@@ -250,7 +293,7 @@ impl Ledger {
             incomplete_bundles,
             state_proof,
             id_chain_bytes,
-        })
+        }
     }
 
     /// Returns the current `balances_root`, and the state under it.

@@ -1,20 +1,20 @@
 //! The ledger as a pure state machine: blocks in, outcomes and headers out.
 //!
-//! A block's bundles execute in order, and so do each bundle's instructions:
+//! A block's bundles execute in order, and so do each bundle's [groups](pelham_types::Bundle::iter_groups):
 //!
-//! 1. A bundle without [authority](pelham_types::Configuration::check_authority) is skipped. It
-//!    gets no entry and uses no ID. So is an instruction with
-//!    [stale keys](pelham_types::Configuration::has_stale_keys).
-//! 2. An instruction whose transfer ID, the pair (debtor, id), is already in the
-//!    [`TransferIndex`] is skipped and gets no entry. The first outcome of an ID is therefore
-//!    final, a rejection too, and executing a bundle again changes nothing. If that instruction is a
-//!    [guard](pelham_types::Instruction::is_guard), the one that it guards is skipped too.
-//! 3. Any other instruction gets one entry. It is `Expired` if the block's time, the later of the
-//!    parent's time and the proposal's timestamp, is after the bundle's expiry time. Otherwise
-//!    [`Balances::apply_instruction`] or the bundle's operation determines the outcome.
+//! 1. A bundle without [authority](pelham_types::Configuration::check_authority), or of a release
+//!    before 0.7.0, is skipped. It gets no entry and uses no ID. So is a group with
+//!    [stale keys](pelham_types::Configuration::has_stale_keys), or of a kind that the rules lack.
+//! 2. A group is skipped if any of its transfer IDs, the pairs (debtor, id), is in the
+//!    [`TransferIndex`]. The first outcome of an ID is therefore final, a rejection too, and
+//!    executing a bundle again changes nothing.
+//! 3. Otherwise the group's first instruction gets one entry, whose outcome follows from its kind.
+//!    Its keys get entries if that outcome [takes them](pelham_types::Outcome::takes_keys).
+//! 4. An entry's [postings](pelham_types::Entry::get_postings) change the balances.
 //!
-//! The header commits to the entries and to the resulting balances, and in version 2 also to the
-//! [`pelham_types::LedgerState`]. The caller has verified the bundles' signatures.
+//! Blocks before the first of version 4 keep the rules of their release. The header commits to the
+//! entries, the resulting balances and the [`pelham_types::LedgerState`]. The caller has verified the
+//! bundles' signatures and structure.
 
 #![forbid(unsafe_code)]
 
@@ -23,11 +23,11 @@ mod balances;
 mod id_chain;
 mod index;
 mod ledger;
-mod outcome_tree;
+mod rules;
 
 pub use accumulator::StateAccumulator;
 pub use balances::Balances;
 pub use id_chain::IdChain;
 pub use index::{MemoryIndex, TransferIndex};
-pub use ledger::{Execution, Ledger};
-pub use outcome_tree::build_outcome_tree;
+pub use ledger::{Execution, ExecutionError, Ledger, UpgradeRequired};
+pub use rules::{LATEST_RULE_VERSION, RuleState};

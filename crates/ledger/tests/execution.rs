@@ -5,11 +5,12 @@
 use std::{collections::BTreeSet, sync::LazyLock};
 
 use pelham_crypto::{hash_bytes, merkle::MerkleTree, ring::Tag, signature::Signature};
-use pelham_ledger::{Execution, IdChain, Ledger, MemoryIndex};
+use pelham_ledger::{Execution, ExecutionError, IdChain, Ledger, MemoryIndex, UpgradeRequired};
 use pelham_types::{
-    AccountActivity, AccountId, BlockVersion, Bundle, CertifiedBalances, CurrencyCode, Digest,
-    Entry, FaultBounds, FullBlock, Instruction, Network, OPERATOR, Outcome, Outcome::*, TransferId,
-    development::DevelopmentNetwork, wire,
+    AccountActivity, AccountId, Batch, BatchName, BlockVersion, Bundle, CertifiedBalances,
+    CloseReason, CurrencyCode, Digest, Entry, FaultBounds, FullBlock, Instruction, Kind, Network,
+    OPERATOR, Outcome, Outcome::*, TransferId, ValidatorIndex, development::DevelopmentNetwork,
+    wire,
 };
 use proptest::prelude::*;
 use rand::SeedableRng;
@@ -34,7 +35,7 @@ impl Fixture {
         Self {
             ledger: Ledger::new(&NETWORK),
             index: MemoryIndex::default(),
-            block_version: BlockVersion::V2,
+            block_version: BlockVersion::CURRENT,
         }
     }
 
@@ -43,7 +44,9 @@ impl Fixture {
         let mut block =
             FullBlock::new(MEMBER_COUNT.into(), parent, Tag([0; 32]), timestamp_ms, vec![]);
         block.block.batches_digest = self.block_version.hash_batches(&[]);
-        self.ledger.execute_block(&block, bundles.iter(), &mut self.index).unwrap()
+        let name = BatchName { round: parent.round, author: ValidatorIndex(0) };
+        let batch = Batch { name, bundles: bundles.to_vec() };
+        self.ledger.execute_block(&block, [&batch].into_iter(), &mut self.index).unwrap()
     }
 
     fn get_euro_balances(&self) -> Vec<i64> {
@@ -58,6 +61,7 @@ fn build_bundle(id: u128, debtor: AccountId, creditor: AccountId, amount: i64) -
     let (chunk_root, signature) = (Digest::ZERO, Signature([0; 64]));
     Bundle {
         debtor,
+        submitted_at_ms: Some(0),
         expires_at_ms: 1000,
         instructions,
         envelope_lengths: Vec::new(),
@@ -67,6 +71,11 @@ fn build_bundle(id: u128, debtor: AccountId, creditor: AccountId, amount: i64) -
         authority: None,
         recipients: None,
     }
+}
+
+fn convert_to_legacy(mut bundle: Bundle) -> Bundle {
+    bundle.instructions.iter_mut().for_each(|instruction| *instruction = instruction.to_legacy());
+    Bundle { submitted_at_ms: None, ..bundle }
 }
 
 #[test]
@@ -141,7 +150,8 @@ fn headers_have_version_2_from_the_first_version_2_block_on() {
     let cases = [(V1, None), (V1, None), (V2, Some(3)), (V1, Some(4))];
     for (id, (block_version, expected_entry_count)) in (0..).zip(cases) {
         fixture.block_version = block_version;
-        let execution = fixture.execute_block(0, &[build_bundle(id, OPERATOR, AccountId(0), 1)]);
+        let bundle = convert_to_legacy(build_bundle(id, OPERATOR, AccountId(0), 1));
+        let execution = fixture.execute_block(0, &[bundle]);
         let state = execution.state_proof.map(|proof| proof.state);
         assert_eq!(state.as_ref().map(|state| state.entry_count), expected_entry_count);
         let rows = fixture.ledger.get_balances().iter_members();
@@ -170,7 +180,7 @@ fn a_version_2_header_commits_to_every_byte_of_the_ledger() {
 fn compute_id_digest(entries: &[(u64, Entry)]) -> Digest {
     let mut link = vec![0; 32];
     for (index, (_, entry)) in entries.iter().enumerate() {
-        link.extend(&entry.encode_leaf()[..18]);
+        link.extend(&wire::to_bytes(entry)[..18]);
         if index % 256 == 255 {
             link = hash_bytes(&link).0.to_vec();
         }
@@ -261,15 +271,11 @@ proptest! {
 }
 
 #[test]
-fn a_guard_whose_id_is_in_use_skips_only_its_own_instruction() {
+fn a_legacy_guard_whose_id_is_in_use_skips_only_its_own_instruction() {
     let build_instruction = |(id, is_guard)| match is_guard {
-        true => Instruction::new(
-            TransferId::from_u128(id),
-            OPERATOR,
-            Instruction::GUARD_CURRENCY,
-            0,
-            b"",
-        ),
+        true => {
+            Instruction::new(TransferId::from_u128(id), OPERATOR, Instruction::NO_CURRENCY, 0, b"")
+        }
         false => Instruction::new(TransferId::from_u128(id), AccountId(1), EUR, 5, b""),
     };
     let groups: [&[u128]; 7] = [&[1], &[1, 2], &[3, 4], &[3], &[5, 4, 6], &[2], &[7, 1]];
@@ -282,10 +288,117 @@ fn a_guard_whose_id_is_in_use_skips_only_its_own_instruction() {
     {
         let template = build_bundle(0, AccountId(0), AccountId(1), 5);
         let bundle = Bundle { instructions: instructions.clone(), recipients, ..template };
-        let entries = Fixture::new().execute_block(1, &[bundle.clone(), bundle]).entries;
+        let bundle = convert_to_legacy(bundle);
+        let mut fixture = Fixture { block_version: BlockVersion::V3, ..Fixture::new() };
+        let entries = fixture.execute_block(1, &[bundle.clone(), bundle]).entries;
         assert_eq!(
             Vec::from_iter(entries.iter().map(|entry| entry.instruction.id.as_u128())),
             expected
         );
     }
+}
+
+/// Returns a payment of member 0 with `key_ids`.
+fn build_group(id: u128, amount: i64, key_ids: &[u128]) -> Bundle {
+    let mut bundle = build_bundle(id, AccountId(0), AccountId(1), amount);
+    let payment_id = TransferId::from_u128(id);
+    let keys =
+        key_ids.iter().map(|key| Instruction::new_key(TransferId::from_u128(*key), payment_id));
+    bundle.instructions.extend(keys);
+    bundle
+}
+
+#[test]
+fn a_group_takes_all_of_its_ids_or_only_the_first_or_none() {
+    let cases: [(_, _, &[u128], &[_]); 7] = [
+        (1, 10, &[2, 3], &[Some(Settled), Some(Recorded), Some(Recorded)]),
+        (1, 10, &[4], &[None, None]),
+        (5, 10, &[4, 3], &[None, None, None]),
+        (2, 10, &[], &[None]),
+        (6, 1000, &[4], &[Some(InsufficientFunds), None]),
+        (7, 10, &[6], &[None, None]),
+        (5, 10, &[4], &[Some(Settled), Some(Recorded)]),
+    ];
+    let mut fixture = Fixture::new();
+    fixture.execute_block(0, &[build_bundle(1, OPERATOR, AccountId(0), 100)]);
+    for (id, amount, key_ids, expected) in cases {
+        let execution = fixture.execute_block(0, &[build_group(id, amount, key_ids)]);
+        assert_eq!(execution.outcomes, expected, "id {id} with keys {key_ids:?}");
+        assert!(execution.incomplete_bundles.is_empty());
+    }
+    assert_eq!(fixture.get_euro_balances()[..2], [80, 20]);
+}
+
+#[test]
+fn only_a_payment_moves_money_and_a_late_submission_expires_no_close_or_marker() {
+    let id = TransferId::from_u128(1);
+    let transfer = Instruction::new(id, AccountId(1), EUR, 10, b"");
+    let notice = Instruction { kind: Kind::Notice, amount: 0, ..transfer };
+    let slot = Instruction::new_slot(TransferId::from_u128(2), id, EUR, 10);
+    let return_kind = Kind::Return { original_id: TransferId::max() };
+    let duplicate = CloseReason::Duplicate { related_id: TransferId::max() };
+    let cases = [
+        (vec![transfer], Settled, Expired),
+        (vec![Instruction { kind: return_kind, ..transfer }, slot], Settled, Expired),
+        (vec![notice], Delivered, Expired),
+        (vec![Instruction { creditor: AccountId(0), ..notice }], SelfTransfer, Expired),
+        (vec![Instruction { creditor: OPERATOR, ..notice }], UnknownCreditor, Expired),
+        (vec![Instruction::new_marker(id, [1; 16])], Recorded, Recorded),
+        (vec![Instruction::new_close(id, CloseReason::Resolved)], Closed, Closed),
+        (vec![Instruction::new_close(id, duplicate)], Duplicate, Duplicate),
+        (vec![Instruction::new_close(id, CloseReason::ExcessReturn)], ExcessReturn, ExcessReturn),
+    ];
+    for (instructions, timely_outcome, late_outcome) in cases {
+        for (submitted_at_ms, expected) in [(1000, timely_outcome), (1001, late_outcome)] {
+            let bundle = Bundle {
+                submitted_at_ms: Some(submitted_at_ms),
+                instructions: instructions.clone(),
+                ..build_group(0, 0, &[])
+            };
+            assert_eq!(bundle.check_structure(), Ok(()));
+            let mut fixture = Fixture::new();
+            let funding = build_bundle(1, OPERATOR, AccountId(0), 100);
+            assert_eq!(fixture.execute_block(0, &[funding, bundle]).outcomes[1], Some(expected));
+            let balances = if expected == Settled { [90, 10] } else { [100, 0] };
+            assert_eq!(fixture.get_euro_balances()[..2], balances, "{instructions:?}");
+        }
+    }
+}
+
+#[test]
+fn a_kind_that_the_rules_lack_leaves_its_id_unused() {
+    let mut fixture = Fixture::new();
+    let funding = build_bundle(1, OPERATOR, AccountId(0), 100);
+    let mut extension = funding.clone();
+    extension.instructions[0].kind = Kind::Extension { code: 0, fields: [0; 42] };
+    let execution = fixture.execute_block(0, &[extension, funding]);
+    assert_eq!(execution.outcomes, [None, Some(Settled)]);
+    assert_eq!(execution.incomplete_bundles, BTreeSet::from([0]));
+}
+
+#[test]
+fn the_first_block_of_version_4_switches_the_rules_for_good() {
+    use BlockVersion::{V1, V3, V4};
+    let mut fixture = Fixture::new();
+    for (id, (block_version, rule_version)) in (0..).zip([(V3, 3), (V4, 4), (V3, 4), (V1, 4)]) {
+        fixture.block_version = block_version;
+        let bundle = build_bundle(id, OPERATOR, AccountId(0), 1);
+        let execution = fixture.execute_block(0, &[convert_to_legacy(bundle.clone()), bundle]);
+        let expected =
+            if rule_version == 3 { [Some(Settled), None] } else { [None, Some(Settled)] };
+        assert_eq!(execution.outcomes, expected, "block {id}");
+        assert_eq!(execution.state_proof.unwrap().state.get_rule_version(), rule_version);
+    }
+}
+
+#[test]
+fn a_block_of_an_unknown_version_requires_an_upgrade() {
+    let Fixture { mut ledger, mut index, .. } = Fixture::new();
+    let mut block =
+        FullBlock::new(MEMBER_COUNT.into(), ledger.get_last_block(), Tag([0; 32]), 0, vec![]);
+    block.block.batches_digest = Digest::ZERO;
+    let result = ledger.execute_block(&block, [].into_iter(), &mut index);
+    let expected = UpgradeRequired::BlockVersion { height: 1 };
+    assert!(matches!(result, Err(ExecutionError::UpgradeRequired(error)) if error == expected));
+    assert_eq!(ledger, Ledger::new(&NETWORK));
 }

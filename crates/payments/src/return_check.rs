@@ -140,6 +140,7 @@ mod tests {
             amount,
             payload_length: 0,
             payload_hash: Digest([0; 32]),
+            ..Instruction::new_marker(Default::default(), [0; 16]).to_legacy()
         };
         let entry = Entry { debtor: DEBTOR, instruction, outcome: Outcome::Settled };
         (Cursor { height, position: 0 }, entry)

@@ -13,17 +13,10 @@ use pelham_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    BlockVersion, Bundle, BundleError, Configuration, CurrencyCode, Instruction, OPERATOR,
-    Operation, TransferId,
-};
+use crate::{BlockVersion, Bundle, BundleError, Configuration, Instruction, OPERATOR, Operation};
 
 /// The most current operator keys.
 pub const MAX_OPERATOR_KEYS: usize = 15;
-
-/// The first bytes of the id of a [funding marker](Instruction::generate_funding_marker). They have
-/// UUID version 8, so no derived or generated id has them.
-const FUNDING_MARKER_PREFIX: [u8; 8] = [0x4b, 0x9e, 0x27, 0xd3, 0x61, 0xfa, 0x8c, 0x05];
 
 /// The part of a [`Bundle`] that release 0.1.0 lacks.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -66,46 +59,14 @@ impl Approval {
         instructions: &[Instruction],
         has_operation: bool,
     ) -> Digest {
+        let remove_nonce = |item: &Instruction| Instruction { nonce: None, ..*item };
+        let instructions = Vec::from_iter(instructions.iter().map(remove_nonce));
         hash_value("pelham/approval", &(network_id, expires_at_ms, instructions, has_operation))
     }
 
     /// Returns whether this is `key`'s signature on `message`.
     pub fn is_valid(&self, message: &Digest) -> bool {
         VerifyingKey::new(&self.key).is_ok_and(|key| key.verify(message, &self.signature))
-    }
-}
-
-impl Instruction {
-    /// Returns a new *funding marker*: an alias that precedes approved funding in its bundle, so
-    /// that the submitter can tell its own entry from that of an overlapping submission.
-    ///
-    /// Approvals do not cover it. Its id is in a reserved range, so one operator cannot use it to
-    /// take the id of a pending proposal.
-    pub fn generate_funding_marker(currency: CurrencyCode) -> Self {
-        let mut id_bytes = TransferId::new_v4().into_bytes();
-        id_bytes[..FUNDING_MARKER_PREFIX.len()].copy_from_slice(&FUNDING_MARKER_PREFIX);
-        Self::new(TransferId::from_bytes(id_bytes), OPERATOR, currency, 0, &[])
-    }
-
-    /// Returns whether this is a funding marker in `currency`.
-    fn is_funding_marker(&self, currency: CurrencyCode) -> bool {
-        self.id.as_bytes().starts_with(&FUNDING_MARKER_PREFIX)
-            && *self == Self::new(self.id, OPERATOR, currency, 0, &[])
-    }
-}
-
-impl Bundle {
-    /// Returns the instructions that approvals must cover in a block of `block_version`.
-    fn get_approved_instructions(&self, block_version: BlockVersion) -> &[Instruction] {
-        match &self.instructions[..] {
-            [marker, funding]
-                if block_version >= BlockVersion::V3
-                    && marker.is_funding_marker(funding.currency) =>
-            {
-                &self.instructions[1..]
-            }
-            instructions => instructions,
-        }
     }
 }
 
@@ -121,7 +82,7 @@ impl Authority {
         let is_committed = |operation: &Operation| {
             operation.is_allowed_for(bundle.debtor)
                 && borsh::object_length(operation).is_ok_and(|bytes| bytes <= Operation::MAX_BYTES)
-                && matches!(bundle.instructions[..], [only] if only == operation.to_instruction(only.id))
+                && matches!(bundle.instructions[..], [only] if operation.matches_instruction(&only))
         };
         let is_valid = self.approvals.len() <= max_approval_count
             && self.operation.as_ref().is_none_or(is_committed)
@@ -174,7 +135,7 @@ impl Configuration {
         let message = Approval::hash_content(
             network_id,
             bundle.expires_at_ms,
-            bundle.get_approved_instructions(block_version),
+            bundle.skip_funding_marker(block_version),
             bundle.get_operation().is_some(),
         );
         let is_approved = approvals.len() == required_count

@@ -10,13 +10,19 @@ use pelham_crypto::{
     signature::{Signature, SigningKey},
 };
 
-use crate::{AccountId, Authority, Instruction, MAX_PAYLOAD_BYTES, Network, Operation, Recipients};
+use crate::{
+    AccountId, Authority, Instruction, MAX_PAYLOAD_BYTES, Network, Operation, Recipients,
+    TransferId,
+};
 
 /// Instructions that one debtor signed, with a commitment to the chunks of their payloads.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bundle {
     /// The signer.
     pub debtor: AccountId,
+    /// The debtor's Unix time when it first submitted the instructions. Only a *legacy* bundle, of a
+    /// release before 0.7.0, has none.
+    pub submitted_at_ms: Option<u64>,
     /// Unix time after which the bundle's new transfers are rejected as expired.
     pub expires_at_ms: u64,
     /// The instructions, in execution order.
@@ -50,6 +56,15 @@ pub struct BundleLayout {
     pub data_chunk_count: Option<NonZeroU8>,
 }
 
+/// The fields that start an encoded bundle.
+#[allow(missing_docs, reason = "`Bundle` documents the fields")]
+pub struct BundlePrefix {
+    pub submitted_at_ms: Option<u64>,
+    pub recipients: Option<Recipients>,
+    pub debtor: AccountId,
+    pub authority: Option<Box<Authority>>,
+}
+
 /// Encodes the fields of a bundle between its debtor and its signature.
 struct Body<'a>(&'a Bundle);
 
@@ -76,6 +91,10 @@ pub enum BundleError {
     PayloadsTooLarge(usize),
     #[error("a currency code is not three upper-case letters")]
     MalformedCurrency,
+    #[error("an instruction's fields do not fit its kind, or its kind does not fit the bundle")]
+    MalformedKind,
+    #[error("the keys of {0} must follow a payment, name it, have distinct ids and be at most 2")]
+    MalformedGroup(TransferId),
     #[error("the bundle's approvals or operation do not fit its debtor and instructions")]
     MalformedAuthority,
     #[error("the signature is not the debtor's for this network")]
@@ -97,7 +116,8 @@ impl Bundle {
     pub const MAX_WEIGHT: u32 =
         compute_weight(Self::MAX_INSTRUCTIONS, Self::MAX_TOTAL_PAYLOAD_BYTES);
 
-    /// Encodes `payloads`, the concatenation of the unencrypted payloads, and signs the bundle.
+    /// Encodes `payloads`, the concatenation of the unencrypted payloads, and signs the bundle
+    /// with the submission time 0, so that only ledger time expires it.
     pub fn sign(
         network: &Network,
         debtor: AccountId,
@@ -110,7 +130,7 @@ impl Bundle {
             network,
             debtor,
             key,
-            expires_at_ms,
+            (0, expires_at_ms),
             instructions,
             (Vec::new(), None),
             payloads,
@@ -122,7 +142,7 @@ impl Bundle {
         network: &Network,
         debtor: AccountId,
         key: &SigningKey,
-        expires_at_ms: u64,
+        (submitted_at_ms, expires_at_ms): (u64, u64),
         instructions: Vec<Instruction>,
         (mut envelope_lengths, recipients): (Vec<u8>, Option<Recipients>),
         payloads: &[u8],
@@ -134,6 +154,7 @@ impl Bundle {
         let signature = Signature([0; 64]);
         let mut bundle = Self {
             debtor,
+            submitted_at_ms: Some(submitted_at_ms),
             expires_at_ms,
             instructions,
             envelope_lengths,
@@ -155,14 +176,22 @@ impl Bundle {
         bundle
     }
 
-    /// Iterates over the instructions, each together with the guards that precede it. A bundle from
-    /// before release 0.3.0 has no guards.
-    pub fn iter_groups(&self) -> impl Iterator<Item = &[Instruction]> {
-        self.instructions.split_inclusive(|item| !item.is_guard() || self.recipients.is_none())
+    /// Returns whether the bundle has the format of the releases before 0.7.0.
+    pub fn is_legacy(&self) -> bool {
+        self.submitted_at_ms.is_none()
+    }
+
+    /// Returns whether the bundle's payments are rejected as expired at `ledger_time_ms`.
+    pub fn is_expired_at(&self, ledger_time_ms: u64) -> bool {
+        ledger_time_ms.max(self.submitted_at_ms.unwrap_or(0)) > self.expires_at_ms
     }
 
     /// Returns the message that the debtor signs, which also identifies the bundle.
     pub fn compute_digest(&self, network_id: &Digest) -> Digest {
+        if let Some(submitted_at_ms) = self.submitted_at_ms {
+            let prefix = (submitted_at_ms, self.recipients, self.debtor, &self.authority);
+            return hash_value("pelham/bundle-v2", &(network_id, prefix, Body(self)));
+        }
         let digest = hash_value("pelham/bundle", &(network_id, self.debtor, Body(self)));
         let digest = self
             .recipients
@@ -208,7 +237,7 @@ impl Bundle {
             + self.authority.as_ref().map_or(0, |authority| authority.get_weight())
     }
 
-    /// Checks the size limits and the currency codes.
+    /// Checks the size limits, the currency codes and the groups.
     pub fn check_structure(&self) -> Result<(), BundleError> {
         if !(1..=Self::MAX_INSTRUCTIONS).contains(&self.instructions.len()) {
             return Err(BundleError::InstructionCount(self.instructions.len()));
@@ -222,6 +251,7 @@ impl Bundle {
             }
         }
         self.authority.iter().try_for_each(|authority| authority.check_structure(self))?;
+        self.check_groups()?;
         match self.get_payload_length() {
             0..=Self::MAX_TOTAL_PAYLOAD_BYTES => Ok(()),
             length => Err(BundleError::PayloadsTooLarge(length)),
@@ -233,11 +263,16 @@ impl Bundle {
     /// Precedes the debtor of a bundle that has an [`Authority`]. No account has this id, so other
     /// bundles keep the encoding of release 0.1.0.
     const AUTHORITY_MARKER: AccountId = AccountId(u16::MAX - 1);
-    /// Likewise precedes the [`Recipients`], which come first.
+    /// Likewise precedes the [`Recipients`], which come before.
     const RECIPIENTS_MARKER: AccountId = AccountId(u16::MAX - 2);
+    /// Likewise precedes `submitted_at_ms`, which comes first.
+    const SUBMISSION_MARKER: AccountId = AccountId(u16::MAX - 3);
 
-    /// Writes `recipients`, `debtor` and `authority`.
-    pub fn write_signer(&self, writer: &mut impl io::Write) -> io::Result<()> {
+    /// Writes the fields of the [`BundlePrefix`].
+    pub fn write_prefix(&self, writer: &mut impl io::Write) -> io::Result<()> {
+        if let Some(submitted_at_ms) = self.submitted_at_ms {
+            (Self::SUBMISSION_MARKER, submitted_at_ms).serialize(writer)?;
+        }
         if let Some(recipients) = self.recipients {
             (Self::RECIPIENTS_MARKER, recipients).serialize(writer)?;
         }
@@ -247,20 +282,23 @@ impl Bundle {
         }
     }
 
-    /// Reads the output of [`Self::write_signer`].
-    pub fn read_signer(
-        reader: &mut impl io::Read,
-    ) -> io::Result<(AccountId, Option<Box<Authority>>, Option<Recipients>)> {
-        let (mut debtor, mut recipients) = (AccountId::deserialize_reader(reader)?, None);
+    /// Reads the output of [`Self::write_prefix`].
+    pub fn read_prefix(reader: &mut impl io::Read) -> io::Result<BundlePrefix> {
+        let mut debtor = AccountId::deserialize_reader(reader)?;
+        let (mut submitted_at_ms, mut recipients, mut authority) = (None, None, None);
+        if debtor == Self::SUBMISSION_MARKER {
+            submitted_at_ms = Some(u64::deserialize_reader(reader)?);
+            debtor = AccountId::deserialize_reader(reader)?;
+        }
         if debtor == Self::RECIPIENTS_MARKER {
             recipients = Some(Recipients::deserialize_reader(reader)?);
             debtor = AccountId::deserialize_reader(reader)?;
         }
-        if debtor != Self::AUTHORITY_MARKER {
-            return Ok((debtor, None, recipients));
+        if debtor == Self::AUTHORITY_MARKER {
+            debtor = AccountId::deserialize_reader(reader)?;
+            authority = Some(BorshDeserialize::deserialize_reader(reader)?);
         }
-        let (debtor, authority) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok((debtor, Some(authority), recipients))
+        Ok(BundlePrefix { submitted_at_ms, recipients, debtor, authority })
     }
 }
 
@@ -312,14 +350,15 @@ impl BorshSerialize for Body<'_> {
 
 impl BorshSerialize for Bundle {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.write_signer(writer)?;
+        self.write_prefix(writer)?;
         (Body(self), self.signature).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Bundle {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (debtor, authority, recipients) = Self::read_signer(reader)?;
+        let BundlePrefix { submitted_at_ms, recipients, debtor, authority } =
+            Self::read_prefix(reader)?;
         let (expires_at_ms, layout) = <(_, BundleLayout)>::deserialize_reader(reader)?;
         let envelope_lengths = layout.read_envelope_lengths(reader)?;
         let count = usize::from(layout.instruction_count);
@@ -330,6 +369,7 @@ impl BorshDeserialize for Bundle {
         let (chunk_root, signature) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
             debtor,
+            submitted_at_ms,
             expires_at_ms,
             instructions,
             envelope_lengths,

@@ -15,7 +15,9 @@ use crate::{
 };
 
 /// The largest request: a full bundle with its payloads.
-pub const MAX_REQUEST_BYTES: usize = Bundle::MAX_TOTAL_PAYLOAD_BYTES + 32 * 1024;
+pub const MAX_REQUEST_BYTES: usize = Bundle::MAX_TOTAL_PAYLOAD_BYTES
+    + Bundle::MAX_INSTRUCTIONS * (Instruction::MAX_ENCODED_BYTES + 1)
+    + 16 * 1024;
 /// The largest message from a validator.
 pub const MAX_MESSAGE_BYTES: usize = 8 * 1024 * 1024;
 /// The longest time between two heartbeats to a subscriber.

@@ -17,14 +17,20 @@ mod committee;
 mod configuration;
 pub mod development;
 mod digest_selector;
+mod entry;
 pub mod frame;
 mod genesis;
+mod group;
 mod header;
 pub mod input;
+mod instruction;
 mod keys;
+mod kind;
+mod legacy;
 mod member_set;
 mod network;
 mod operation;
+mod outcome;
 pub mod peer_protocol;
 mod proposed_action;
 mod receipt;
@@ -44,7 +50,7 @@ pub use batch::{
     BATCH_WINDOW_ROUNDS, Batch, BatchId, BatchName, HashedBatch, REPEAT_WINDOW_ROUNDS,
 };
 pub use block::{Block, BlockId, BlockVersion, FullBlock, Notarization, Proposal};
-pub use bundle::{Bundle, BundleError, BundleLayout, EncodedBundle, compute_weight};
+pub use bundle::{Bundle, BundleError, BundleLayout, BundlePrefix, EncodedBundle, compute_weight};
 pub use client_keys::ClientKeys;
 pub use committee::{
     Activation, CommitteeError, CommitteeProof, CommitteeState, Epoch, Plan, ValidatorAddresses,
@@ -55,24 +61,29 @@ pub use configuration::{
     OperationContext, OperationError,
 };
 pub use digest_selector::DigestSelector;
+pub use entry::{Entry, Posting, Role};
 pub use genesis::{FaultBounds, Genesis, GenesisError, Member, OperatorPolicy};
+pub use group::MAX_GROUP_KEYS;
 pub use header::{CertifiedHeader, Header, HeaderProof};
+pub use instruction::{Fingerprint, Instruction, MAX_PAYLOAD_BYTES, ReferenceHashes};
 pub use keys::{Cryptography, ValidatorCryptography, ValidatorKeys};
+pub use kind::{CloseReason, Control, Kind, Link};
 pub use member_set::MemberSet;
 pub use network::Network;
 pub use operation::{MemberIdentity, Operation};
+pub use outcome::Outcome;
 pub use pelham_crypto::{Digest, ValidatorIndex, ValidatorIndexes};
 pub use proposed_action::{Action, ProposedAction};
 pub use receipt::{EntryRange, ProofError, Receipt};
 pub use recipients::Recipients;
-pub use state::{AccountActivity, CertifiedBalances, LedgerState, StateProof};
+pub use state::{
+    AccountActivity, CertifiedBalances, FIRST_RULE_VERSION, LedgerState, RuleCommitment,
+    RuleVersion, StateProof,
+};
 pub use statement::{CastVote, Evidence, SignedVotes, Statement};
 pub use tally::Tally;
 pub use timing::{MAX_CLOCK_SKEW_MS, MAX_STEP_US, Timing, TimingPolicy};
-pub use transfer::{
-    Entry, Instruction, MAX_PAYLOAD_BYTES, Outcome, TransferId, derive_transfer_id,
-    normalize_reference,
-};
+pub use transfer::{TransferId, derive_transfer_id, normalize_reference};
 
 /// A consensus round. The first round is 1; round 0 is the genesis.
 pub type Round = u64;

@@ -8,7 +8,7 @@ use pelham_crypto::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, AccountStatus, Activation, Currency, CurrencyCode, Instruction, OPERATOR, Timing,
+    AccountId, AccountStatus, Activation, Currency, Instruction, Kind, OPERATOR, Timing,
     TransferId, ValidatorAddresses, ValidatorSetChange,
 };
 
@@ -75,19 +75,6 @@ pub struct MemberIdentity {
 impl Operation {
     /// The largest Borsh encoding.
     pub const MAX_BYTES: usize = 128 * 1024;
-    /// The ISO 4217 code for a transaction without a currency.
-    const NO_CURRENCY: CurrencyCode = CurrencyCode(*b"XXX");
-    /// The highest value of [`Self::get_format_version`].
-    pub const MAX_FORMAT_VERSION: u32 = 2;
-
-    /// Returns the `format_version` of a receipt or a proposal that holds this operation, so that an
-    /// earlier release does not take it for an invalid one.
-    pub fn get_format_version(&self) -> u32 {
-        match self {
-            Self::ChangeNames { .. } | Self::ChangeOperatorsWithSpareKey { .. } => 2,
-            _ => 1,
-        }
-    }
 
     /// Returns `member`'s rotation to `new_key`. The proof of possession keeps another member that
     /// sees the pending operation from claiming the key first.
@@ -112,6 +99,14 @@ impl Operation {
 
     /// Returns the instruction whose entry records this operation. Its `id` prevents a replay.
     pub fn to_instruction(&self, id: TransferId) -> Instruction {
-        Instruction::new(id, OPERATOR, Self::NO_CURRENCY, 0, &self.compute_digest().0)
+        let payload = self.compute_digest().0;
+        let instruction = Instruction::new(id, OPERATOR, Instruction::NO_CURRENCY, 0, &payload);
+        Instruction { kind: Kind::Operation, ..instruction }
+    }
+
+    /// Returns whether `instruction`, of any release, commits to this operation.
+    pub fn matches_instruction(&self, instruction: &Instruction) -> bool {
+        matches!(instruction.kind, Kind::Operation | Kind::Legacy)
+            && self.to_instruction(instruction.id).to_legacy() == instruction.to_legacy()
     }
 }

@@ -1,11 +1,13 @@
 //! Funding or a change, while it collects the operators' approvals.
 
+use std::num::NonZeroU64;
+
 use pelham_crypto::{Digest, signature::SigningKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Approval, Authority, Bundle, Configuration, CurrencyCode, Instruction, Network,
-    Operation, derive_transfer_id, transfer::integer_string,
+    AccountId, Approval, Authority, Bundle, Configuration, CurrencyCode, Instruction, Kind,
+    Network, Operation, derive_transfer_id, transfer::integer_string,
 };
 
 /// An action with its id, its expiry time and its approvals so far.
@@ -53,13 +55,18 @@ impl ProposedAction {
     /// Returns whether `instruction` is this action. Funding is the same with or without its reference.
     pub fn matches_instruction(&self, instruction: &Instruction) -> bool {
         let own = self.to_instruction();
-        let build_funding =
-            |payload| Instruction::new(own.id, own.creditor, own.currency, own.amount, payload);
-        match self.action {
+        let build_funding = |payload| {
+            Instruction::new(own.id, own.creditor, own.currency, own.amount, payload).to_legacy()
+        };
+        match &self.action {
             Action::Fund { .. } => {
-                [&[], self.reference.as_bytes()].map(build_funding).contains(instruction)
+                let fundings = [&[], self.reference.as_bytes()].map(build_funding);
+                matches!(instruction.kind, Kind::Transfer | Kind::Legacy)
+                    && fundings.contains(&instruction.to_legacy())
             }
-            Action::Change(_) => own == *instruction,
+            Action::Change(operation) => {
+                instruction.id == own.id && operation.matches_instruction(instruction)
+            }
         }
     }
 
@@ -107,31 +114,23 @@ impl ProposedAction {
         debtor: AccountId,
         key: &SigningKey,
     ) -> (Bundle, Vec<u8>) {
-        self.sign_marked_bundle(network, debtor, key, None)
+        self.sign_bundle_with_nonce(network, debtor, key, None)
     }
 
-    /// Returns a new [marker](Instruction::generate_funding_marker), if the action is funding.
-    pub fn generate_marker(&self) -> Option<Instruction> {
-        match self.action {
-            Action::Fund { currency, .. } => Some(Instruction::generate_funding_marker(currency)),
-            Action::Change(_) => None,
-        }
-    }
-
-    /// Like [`Self::sign_bundle`], with a `marker` from [`Self::generate_marker`] before the action.
-    pub fn sign_marked_bundle(
+    /// Like [`Self::sign_bundle`], with an [`Instruction::nonce`].
+    pub fn sign_bundle_with_nonce(
         &self,
         network: &Network,
         debtor: AccountId,
         key: &SigningKey,
-        marker: Option<Instruction>,
+        nonce: Option<NonZeroU64>,
     ) -> (Bundle, Vec<u8>) {
         let operation = match &self.action {
             Action::Fund { .. } => None,
             Action::Change(operation) => Some(operation.clone()),
         };
         let payloads = self.build_payload();
-        let instructions = marker.into_iter().chain([self.to_instruction()]).collect();
+        let instructions = vec![Instruction { nonce, ..self.to_instruction() }];
         let mut bundle =
             Bundle::sign(network, debtor, key, self.expires_at_ms, instructions, &payloads);
         let approvals = self.approvals.clone();

@@ -10,7 +10,7 @@ use crate::{Entry, Header, HeaderProof, Height, Network, Operation};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Receipt {
-    /// [`Receipt::FORMAT_VERSION`], or that of `operation`.
+    /// [`Receipt::FORMAT_VERSION`], or a lower one if an earlier release wrote the receipt.
     pub format_version: u32,
     /// The transfer and its outcome.
     pub entry: Entry,
@@ -45,7 +45,7 @@ pub struct EntryRange {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum ProofError {
-    #[error("the receipt's format_version is {0}, but this program reads versions 1 and 2")]
+    #[error("the receipt's format_version is {0}, but this program reads versions 1 to 3")]
     UnsupportedVersion(u32),
     #[error("the entry and its Merkle path do not match the header's outcomes_root")]
     OutcomesRootMismatch,
@@ -62,8 +62,8 @@ pub enum ProofError {
 }
 
 impl Receipt {
-    /// The version of a receipt without an operation.
-    pub const FORMAT_VERSION: u32 = 1;
+    /// The version that this release writes.
+    pub const FORMAT_VERSION: u32 = 3;
 
     /// Returns the height of the block that holds the entry.
     pub fn get_height(&self) -> Height {
@@ -81,13 +81,12 @@ impl Receipt {
 
     /// Verifies the Merkle path, the header chain and the certificate.
     pub fn verify(&self, network: &Network) -> Result<(), ProofError> {
-        if !(Self::FORMAT_VERSION..=Operation::MAX_FORMAT_VERSION).contains(&self.format_version) {
+        if !(1..=Self::FORMAT_VERSION).contains(&self.format_version) {
             return Err(ProofError::UnsupportedVersion(self.format_version));
         }
         let Entry { debtor, instruction, .. } = self.entry;
-        let is_committed = |x: &Operation| {
-            x.is_allowed_for(debtor) && x.to_instruction(instruction.id) == instruction
-        };
+        let is_committed =
+            |x: &Operation| x.is_allowed_for(debtor) && x.matches_instruction(&instruction);
         if !self.operation.as_deref().is_none_or(is_committed) {
             return Err(ProofError::OperationMismatch);
         }
@@ -109,7 +108,7 @@ fn verify_entries(
     entries: &[Entry],
     proof: &RangeProof,
 ) -> Result<(), ProofError> {
-    let leaves: Vec<_> = entries.iter().map(Entry::hash_leaf).collect();
+    let leaves = Entry::hash_leaves(entries);
     let root = proof.compute_root(header.entry_count as usize, first_position as usize, &leaves);
     (root == Some(header.outcomes_root)).then_some(()).ok_or(ProofError::OutcomesRootMismatch)
 }

@@ -21,7 +21,7 @@ const STATE_LEAF_PADDING: [i64; 256] = [0; 256];
 const STATE_LEAF_MARKER: i64 = -2;
 
 /// The state after a block, other than the balances. It covers all blocks from height 1.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LedgerState {
     /// The number of entries.
     pub entry_count: u64,
@@ -33,6 +33,23 @@ pub struct LedgerState {
     pub configuration_digest: Digest,
     /// Indexed by [`AccountActivity::get_index`].
     pub activity: Vec<AccountActivity>,
+    /// Absent before the first block of version 4.
+    pub rules: Option<RuleCommitment>,
+}
+
+/// The number of a set of ledger rules. Versions 1 to 3 were the blocks' own.
+pub type RuleVersion = u32;
+
+/// The rule version that the first block of version 4 activates.
+pub const FIRST_RULE_VERSION: RuleVersion = 4;
+
+/// What a header says about the state that only rule versions from 4 have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RuleCommitment {
+    /// The rules that executed the block.
+    pub rule_version: RuleVersion,
+    /// The digest of that state.
+    pub digest: Digest,
 }
 
 /// The entries in which an account, while it existed, was the debtor or the creditor.
@@ -68,6 +85,14 @@ pub struct CertifiedBalances {
 }
 
 impl LedgerState {
+    /// Marks the encoded `entry_count` of a state that ends with `rules`. Other states keep their digests.
+    const RULES_FLAG: u64 = 1 << 63;
+
+    /// Returns the version of the rules that executed the block, or 3 for any earlier release's.
+    pub fn get_rule_version(&self) -> RuleVersion {
+        self.rules.map_or(FIRST_RULE_VERSION - 1, |rules| rules.rule_version)
+    }
+
     /// Returns the digest that the state's leaf holds.
     pub fn compute_digest(&self) -> Digest {
         hash_value("pelham/state", self)
@@ -81,6 +106,34 @@ impl LedgerState {
     /// Returns the activity of `account`, which is empty if the account does not exist.
     pub fn get_activity(&self, account: AccountId) -> AccountActivity {
         self.activity.get(AccountActivity::get_index(account)).copied().unwrap_or_default()
+    }
+}
+
+impl BorshSerialize for LedgerState {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { entry_count, batch_count, id_digest, configuration_digest, activity, rules } =
+            self;
+        let flagged_count = rules.map_or(*entry_count, |_| entry_count | Self::RULES_FLAG);
+        let fields = (flagged_count, batch_count, id_digest, configuration_digest, activity);
+        BorshSerialize::serialize(&fields, writer)?;
+        rules.iter().try_for_each(|rules| rules.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for LedgerState {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (flagged_count, batch_count, id_digest, configuration_digest, activity): (
+            u64,
+            _,
+            _,
+            _,
+            _,
+        ) = BorshDeserialize::deserialize_reader(reader)?;
+        let entry_count = flagged_count & !Self::RULES_FLAG;
+        let rules =
+            (entry_count != flagged_count).then(|| RuleCommitment::deserialize_reader(reader));
+        let rules = rules.transpose()?;
+        Ok(Self { entry_count, batch_count, id_digest, configuration_digest, activity, rules })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{fmt, mem, path::PathBuf};
 
 use anyhow::{Context, ensure};
-use pelham_types::{Network, Operation, Receipt};
+use pelham_types::{Network, Receipt};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -35,11 +35,7 @@ struct Verdict {
 pub fn run(arguments: &Arguments) -> anyhow::Result<Exit> {
     let network = pelham_config::load_network(&arguments.genesis)?;
     let content = files::read_file(&arguments.receipt, files::MAX_PROOF_BYTES)?;
-    pelham_config::check_json_version_up_to(
-        &arguments.receipt,
-        &content,
-        Operation::MAX_FORMAT_VERSION,
-    )?;
+    pelham_config::check_json_version_up_to(&arguments.receipt, &content, Receipt::FORMAT_VERSION)?;
     let payload = arguments.payload.as_deref().map(files::read_payload).transpose()?;
     let verdict = match verify_receipt(&network, &content, payload.as_deref()) {
         Ok(transfer) => Verdict { valid: true, transfer: Some(transfer), reason: None },

@@ -19,7 +19,8 @@ use crate::{
     views::format_time,
 };
 
-const FORMAT_VERSION: u32 = 1;
+/// Versions 1 and 2 differ only in what the approvals sign, so theirs no longer count.
+const FORMAT_VERSION: u32 = 3;
 /// The first byte of `certified_configuration`.
 const CONFIGURATION_VERSION: u8 = 1;
 /// How far the proposer's clock may be ahead of the file's certified ledger time.
@@ -68,7 +69,7 @@ impl ProposalFile {
 
     pub fn load(path: &Path, network: &Network) -> anyhow::Result<Self> {
         let content = files::read_file(path, files::MAX_PROOF_BYTES)?;
-        pelham_config::check_json_version_up_to(path, &content, Operation::MAX_FORMAT_VERSION)?;
+        pelham_config::check_json_version_up_to(path, &content, FORMAT_VERSION)?;
         Self::decode(&content, network)
             .with_context(|| format!("{} is not a valid proposal", path.display()))
     }
@@ -91,10 +92,7 @@ impl ProposalFile {
 
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         let content = serde_json::to_string_pretty(&Encoding {
-            format_version: match &self.proposed.action {
-                Action::Change(operation) => operation.get_format_version(),
-                Action::Fund { .. } => FORMAT_VERSION,
-            },
+            format_version: FORMAT_VERSION,
             network_id: self.network_id,
             proposal: self.proposed.clone(),
             certified_configuration: wire::to_bytes(&(CONFIGURATION_VERSION, &self.certified)),

@@ -30,7 +30,7 @@ pub(super) fn expand_guards(transfers: &[Transfer]) -> Cow<'_, [Transfer]> {
         expanded.extend(transfer.guards.iter().map(|guard| Transfer {
             id: guard.id,
             creditor: OPERATOR,
-            currency: Instruction::GUARD_CURRENCY,
+            currency: Instruction::NO_CURRENCY,
             amount: 0,
             payload: guard.payload.clone(),
             ..template.clone()

@@ -63,11 +63,6 @@ impl Marker {
 }
 
 impl MarkerSet {
-    /// Adds the marker `id`, of a bundle in which it precedes `instruction`.
-    pub(crate) fn add_marker_id(&self, id: TransferId, instruction: &Instruction) {
-        self.add_marker(&Marker::new(id), instruction.payload_hash);
-    }
-
     pub(super) fn add_marker(&self, marker: &Arc<Marker>, payload_hash: Digest) {
         self.0.lock().push((Arc::clone(marker), payload_hash));
     }

@@ -304,7 +304,7 @@ fn sign_requests(
         network,
         *member,
         key,
-        expires_at_ms,
+        (0, expires_at_ms),
         instructions,
         (envelope_lengths, Some(recipients)),
         &payloads,

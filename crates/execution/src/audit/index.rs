@@ -1,14 +1,14 @@
 //! Tells new transfer IDs from repeats without a disk read for each.
 //!
 //! The replay follows the stored outcomes, which claim that some IDs are new. Each other ID is
-//! looked up, and must have an earlier entry. The new ones enter a digest. At the end one
-//! sequential read shows that the index holds exactly those, each once.
+//! looked up, and must have an earlier entry, unless a key of its group has one. The new ones enter a
+//! digest. At the end one sequential read shows that the index holds exactly those, each once.
 
-use std::{collections::HashMap, convert::Infallible};
+use std::collections::HashMap;
 
 use pelham_ledger::TransferIndex;
 use pelham_storage::{IdIndexReader, StorageError};
-use pelham_types::{AccountId, TransferId};
+use pelham_types::{AccountId, Instruction, MAX_GROUP_KEYS, TransferId};
 
 use crate::checkpoint::INDEX_NAME;
 
@@ -20,6 +20,8 @@ pub type LaterIds = HashMap<(u16, u128), u64>;
 
 /// The ID set during the replay of one block.
 pub struct ClaimedIndex<'a> {
+    stored: &'a IdIndexReader,
+    later: &'a LaterIds,
     new_ids: &'a [(u16, u128)],
     first_sequence: u64,
     /// Each repeat, with the number of entries before it.
@@ -27,23 +29,25 @@ pub struct ClaimedIndex<'a> {
 }
 
 impl<'a> ClaimedIndex<'a> {
-    /// `new_ids` are those of the block's entries, the first of which has `first_sequence`.
-    pub fn new(new_ids: &'a [(u16, u128)], first_sequence: u64) -> Self {
-        Self { new_ids, first_sequence, repeats: Vec::new() }
+    /// `new_ids` are those of the block's entries, the first of which has `first_sequence`. `stored`
+    /// or `later` must have them.
+    pub fn new(
+        stored: &'a IdIndexReader,
+        later: &'a LaterIds,
+        new_ids: &'a [(u16, u128)],
+        first_sequence: u64,
+    ) -> Self {
+        Self { stored, later, new_ids, first_sequence, repeats: Vec::new() }
     }
 
     /// Looks up all repeats, and a sample of the new IDs.
-    pub fn check_claims(
-        self,
-        stored: &IdIndexReader,
-        later: &LaterIds,
-    ) -> Result<(), StorageError> {
+    pub fn check_claims(self) -> Result<(), StorageError> {
         let samples = self.new_ids.iter().zip(self.first_sequence..).step_by(SAMPLE_INTERVAL);
         let samples = samples.map(|(id, sequence)| (*id, sequence..sequence + 1));
         let repeats = self.repeats.into_iter().map(|(id, sequence)| (id, 0..sequence));
         let (ids, expected_ranges): (Vec<_>, Vec<_>) = samples.chain(repeats).unzip();
-        for (lookup, expected) in stored.look_up_ids(&ids)?.into_iter().zip(expected_ranges) {
-            let found = lookup.get_value().or_else(|| later.get(&lookup.get_id()).copied());
+        for (lookup, expected) in self.stored.look_up_ids(&ids)?.into_iter().zip(expected_ranges) {
+            let found = lookup.get_value().or_else(|| self.later.get(&lookup.get_id()).copied());
             if !found.is_some_and(|sequence| expected.contains(&sequence)) {
                 let (debtor, id) = (lookup.get_id().0, TransferId::from_u128(lookup.get_id().1));
                 let reason = format!("transfer {id} of debtor {debtor} is absent or misplaced");
@@ -55,16 +59,29 @@ impl<'a> ClaimedIndex<'a> {
 }
 
 impl TransferIndex for ClaimedIndex<'_> {
-    type Error = Infallible;
+    type Error = StorageError;
 
     fn insert_if_absent(
         &mut self,
         debtor: AccountId,
         id: TransferId,
+        keys: &[Instruction],
         sequence: u64,
-    ) -> Result<bool, Infallible> {
+    ) -> Result<bool, StorageError> {
         let id = (debtor.0, id.as_u128());
-        let is_new = self.new_ids.get((sequence - self.first_sequence) as usize) == Some(&id);
+        let next_ids = self.new_ids.iter().skip((sequence - self.first_sequence) as usize);
+        let mut next_ids = next_ids.take(1 + MAX_GROUP_KEYS);
+        // A key that gets one of the next entries has no earlier one.
+        for key in keys.iter().map(|key| (debtor.0, key.id.as_u128())) {
+            if !next_ids.clone().any(|next| *next == key)
+                && let Some(found) =
+                    self.stored.get(key.0, key.1)?.or(self.later.get(&key).copied())
+                && found < sequence
+            {
+                return Ok(false);
+            }
+        }
+        let is_new = next_ids.next() == Some(&id);
         if !is_new {
             self.repeats.push((id, sequence));
         }

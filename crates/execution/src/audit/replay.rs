@@ -5,7 +5,10 @@ use pelham_types::{Entry, OPERATOR, Outcome};
 
 use super::{Audit, AuditError, AuditState, height::VerifiedHeight, index::ClaimedIndex, require};
 use crate::{
-    executed_block::iter_bundles, reads::MAX_CERTIFICATE_DISTANCE, recent_batches::RecentBatches,
+    StoreError,
+    executed_block::{iter_batches, iter_bundles},
+    reads::MAX_CERTIFICATE_DISTANCE,
+    recent_batches::RecentBatches,
 };
 
 impl Audit {
@@ -22,15 +25,6 @@ impl Audit {
             state.included_batches.extend(source.logged_batches.get(&batch.id));
         }
         let (new_ids, first_sequence) = (verified.list_new_ids(), state.ledger.get_entry_count());
-        let mut index = ClaimedIndex::new(&new_ids, first_sequence);
-        let Ok(execution) =
-            state.ledger.execute_block(&record.to_full_block(), iter_bundles(batches), &mut index);
-        let configuration_height = state.ledger.get_configuration().height;
-        for batch in record.batches.iter().filter(|batch| batch.is_skipped) {
-            let may_skip = state.recent_batches.may_skip(&batch.id, configuration_height);
-            require(may_skip, height, "a new batch was skipped")?;
-        }
-        require(execution.header == summary.header, height, "the header differs from the replay")?;
         if height <= source.checkpoint.get_executed_height() {
             state.id_digest.add_ids(&source.index, &new_ids, first_sequence);
         } else {
@@ -39,7 +33,17 @@ impl Audit {
                 entries.all(|(id, sequence)| self.later_ids.insert(*id, sequence).is_none());
             require(are_new, height, "a transfer ID has two entries")?;
         }
-        index.check_claims(&source.index, &self.later_ids)?;
+        let mut index = ClaimedIndex::new(&source.index, &self.later_ids, &new_ids, first_sequence);
+        let execution = (state.ledger)
+            .execute_block(&record.to_full_block(), iter_batches(batches), &mut index)
+            .map_err(StoreError::from)?;
+        let configuration_height = state.ledger.get_configuration().height;
+        for batch in record.batches.iter().filter(|batch| batch.is_skipped) {
+            let may_skip = state.recent_batches.may_skip(&batch.id, configuration_height);
+            require(may_skip, height, "a new batch was skipped")?;
+        }
+        require(execution.header == summary.header, height, "the header differs from the replay")?;
+        index.check_claims()?;
         state
             .recent_batches
             .record_block(height, RecentBatches::from_execution(batches, &execution));
@@ -126,10 +130,11 @@ impl Audit {
         report.entry_count += entries.len() as u64;
         for entry in entries.iter().filter(|entry| entry.outcome == Outcome::Settled) {
             report.settled_count += 1;
-            if entry.debtor == OPERATOR
-                && let Some((index, _)) = configuration.find_currency(entry.instruction.currency)
-            {
-                report.totals[index].1 += i128::from(entry.instruction.amount);
+            // Only the operator's postings may leave a sum other than zero.
+            for posting in entry.get_postings().filter(|_| entry.debtor == OPERATOR) {
+                if let Some((index, _)) = configuration.find_currency(posting.currency) {
+                    report.totals[index].1 += i128::from(posting.amount);
+                }
             }
         }
         let balances = ledger.get_balances();

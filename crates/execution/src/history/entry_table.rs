@@ -1,8 +1,11 @@
 //! A height's entries with their Merkle proofs, which precede its record.
 //!
-//! The table has groups of 32 entries, each after the proof of its range. Offsets follow from the
-//! header's entry count, so any entry is proved by one read of about 2.5 KB. A group needs no
-//! checksum, because it is checked against `outcomes_root`.
+//! The table has groups of 32 entries, each after the proof of its range. It ends with the length of
+//! the groups from each one on, and [`INDEXED_TAG`]. So any entry is proved by two small reads. A group
+//! needs no checksum, because it is checked against `outcomes_root`.
+//!
+//! Releases 0.2.0 to 0.6.0 wrote no such index. Their entries have one length, and their proofs are
+//! padded to one length.
 
 use std::{
     io,
@@ -10,7 +13,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_crypto::merkle::{PartialTree, RangeProof, hash_leaves};
+use pelham_crypto::merkle::{PartialTree, RangeProof};
 use pelham_ledger::Execution;
 use pelham_storage::File;
 use pelham_types::{AccountActivity, AccountId, Digest, Entry, EntryRange, Header, wire};
@@ -18,12 +21,19 @@ use pelham_types::{AccountActivity, AccountId, Digest, Entry, EntryRange, Header
 use super::BlockSummary;
 
 pub const GROUP_ENTRIES: u32 = 32;
+/// Bounds the read that a corrupt index causes. A proof has fewer than 32 digests.
+const MAX_GROUP_BYTES: usize =
+    GROUP_ENTRIES as usize * (Entry::MAX_ENCODED_BYTES + size_of::<Digest>());
 
-/// The offsets in the table of one block.
-#[derive(Clone, Copy, Debug)]
-struct TableLayout {
-    entry_count: u32,
-    /// The space for each group's proof, which is padded with zeros.
+/// The last byte of a table with an index. Any other table ends with an outcome, whose code is lower.
+const INDEXED_TAG: u8 = u8::MAX;
+
+/// The location of consecutive groups.
+struct GroupExtent {
+    /// The number of bytes from their start to the end of the table.
+    start_distance: u64,
+    length: u64,
+    /// The length to which each proof is padded with zeros.
     proof_bytes: usize,
 }
 
@@ -40,31 +50,65 @@ pub struct EntryGroups {
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct AccountGroups(Vec<u8>);
 
-impl TableLayout {
-    fn new(header: &Header) -> Self {
-        let level_count = header.entry_count.div_ceil(GROUP_ENTRIES).next_power_of_two().ilog2();
-        let proof_bytes = size_of::<u32>() + level_count as usize * size_of::<Digest>();
-        Self { entry_count: header.entry_count, proof_bytes }
+impl GroupExtent {
+    /// Locates `groups` in the table that ends at `table_end` and has `entry_count` entries. Returns
+    /// `None` if the bytes there are no table.
+    fn read(
+        records: &impl File,
+        table_end: u64,
+        entry_count: u32,
+        groups: Range<u32>,
+    ) -> io::Result<Option<Self>> {
+        let group_count = entry_count.div_ceil(GROUP_ENTRIES);
+        let count_index_bytes = |first_group| u64::from(group_count - first_group) * 4 + 1;
+        let Some(offset) = table_end.checked_sub(count_index_bytes(groups.start)) else {
+            return Ok(None);
+        };
+        let mut index = vec![0; (table_end - offset) as usize];
+        records.read_exact_at(&mut index, offset)?;
+        if index.last() != Some(&INDEXED_TAG) {
+            return Ok(Some(Self::compute_unindexed(entry_count, groups)));
+        }
+        let get_length = |group: usize| {
+            index.as_chunks().0.get(group).map_or(0, |bytes| u64::from(u32::from_le_bytes(*bytes)))
+        };
+        let max_length = groups.len() * MAX_GROUP_BYTES;
+        let length = get_length(0).checked_sub(get_length(groups.len()));
+        let start_distance = get_length(0) + count_index_bytes(0);
+        let length = length.filter(|length| *length <= max_length as u64);
+        Ok(length.map(|length| Self { start_distance, length, proof_bytes: 0 }))
     }
 
-    /// Returns the length of the groups that hold the first `entry_count` entries.
-    fn count_bytes(self, entry_count: u32) -> u64 {
-        let group_count = u64::from(entry_count.div_ceil(GROUP_ENTRIES));
-        let stored_count = (group_count * u64::from(GROUP_ENTRIES)).min(self.entry_count.into());
-        group_count * self.proof_bytes as u64 + stored_count * Entry::ENCODED_BYTES as u64
+    fn compute_unindexed(entry_count: u32, groups: Range<u32>) -> Self {
+        let group_count = entry_count.div_ceil(GROUP_ENTRIES);
+        let level_count = group_count.next_power_of_two().ilog2();
+        let proof_bytes = size_of::<u32>() + level_count as usize * size_of::<Digest>();
+        let compute_offset = |group: u32| {
+            let earlier_count =
+                (u64::from(group) * u64::from(GROUP_ENTRIES)).min(entry_count.into());
+            u64::from(group) * proof_bytes as u64 + earlier_count * Entry::LEGACY_LEAF_BYTES as u64
+        };
+        let [start, end, table_length] =
+            [groups.start, groups.end, group_count].map(compute_offset);
+        Self { start_distance: table_length - start, length: end - start, proof_bytes }
     }
 }
 
-/// Appends the table of `execution` to `buffer`.
+/// Appends the table of `execution` to `buffer`. A block without entries has none.
 pub fn append_table(buffer: &mut Vec<u8>, execution: &Execution) {
-    let layout = TableLayout::new(&execution.header);
+    let mut offsets = Vec::new();
     for (index, entries) in execution.entries.chunks(GROUP_ENTRIES as usize).enumerate() {
-        let (start, proof_end) =
-            (index * GROUP_ENTRIES as usize, buffer.len() + layout.proof_bytes);
+        let start = index * GROUP_ENTRIES as usize;
+        offsets.push(buffer.len());
         wire::append_value(buffer, &execution.tree.prove_range(start..start + entries.len()));
-        buffer.resize(proof_end, 0);
-        entries.iter().for_each(|entry| buffer.extend_from_slice(&entry.encode_leaf()));
+        entries.iter().for_each(|entry| wire::append_value(buffer, entry));
     }
+    let end = buffer.len();
+    for offset in &offsets {
+        let length = u32::try_from(end - offset).expect("a block's entries take less than 4 GiB");
+        buffer.extend(length.to_le_bytes());
+    }
+    buffer.extend(offsets.first().map(|_| INDEXED_TAG));
 }
 
 impl EntryGroups {
@@ -75,34 +119,43 @@ impl EntryGroups {
         positions: RangeInclusive<u32>,
     ) -> io::Result<Option<Self>> {
         let BlockSummary { header, totals, record_length, .. } = summary;
-        let layout = TableLayout::new(header);
-        let length = layout.count_bytes(header.entry_count) + u64::from(*record_length);
-        let Some(table_offset) = totals.record_bytes.checked_sub(length) else { return Ok(None) };
-        let first_position = positions.start() / GROUP_ENTRIES * GROUP_ENTRIES;
-        let [start, end] = [first_position, positions.end() + 1].map(|x| layout.count_bytes(x));
-        let mut bytes = vec![0; (end - start) as usize];
-        records.read_exact_at(&mut bytes, table_offset + start)?;
-        Ok(Self::decode(header, first_position, &bytes))
+        let groups = positions.start() / GROUP_ENTRIES..positions.end() / GROUP_ENTRIES + 1;
+        let table_end = totals.record_bytes.saturating_sub((*record_length).into());
+        let extent = GroupExtent::read(records, table_end, header.entry_count, groups.clone())?;
+        let Some(extent) = extent.filter(|extent| extent.start_distance <= table_end) else {
+            return Ok(None);
+        };
+        let mut bytes = vec![0; extent.length as usize];
+        records.read_exact_at(&mut bytes, table_end - extent.start_distance)?;
+        Ok(Self::decode(header, groups, extent.proof_bytes, &bytes))
     }
 
-    /// Decodes the groups from `first_position` on. Returns `None` unless they match `header`.
-    fn decode(header: &Header, first_position: u32, bytes: &[u8]) -> Option<Self> {
-        let layout = TableLayout::new(header);
-        let mut groups = Self { first_position, entries: Vec::new(), trees: Vec::new() };
-        for group in bytes.chunks(layout.count_bytes(GROUP_ENTRIES) as usize) {
-            let (mut proof, leaves) = group.split_at_checked(layout.proof_bytes)?;
-            let tree = PartialTree::new(
-                &RangeProof::deserialize(&mut proof).ok()?,
-                header.entry_count as usize,
-                first_position as usize + groups.entries.len(),
-                &hash_leaves(leaves, Entry::ENCODED_BYTES),
-            );
-            groups.trees.push(tree.filter(|tree| tree.get_root() == header.outcomes_root)?);
-            for leaf in leaves.chunks(Entry::ENCODED_BYTES) {
-                groups.entries.push(borsh::from_slice(leaf).ok()?);
+    /// Returns `None` unless `bytes` are exactly `groups` of the block of `header`.
+    fn decode(
+        header: &Header,
+        groups: Range<u32>,
+        proof_bytes: usize,
+        mut bytes: &[u8],
+    ) -> Option<Self> {
+        let (mut entries, mut trees) = (Vec::new(), Vec::new());
+        for position in groups.clone().map(|group| group * GROUP_ENTRIES) {
+            let after_padding = bytes.get(proof_bytes..)?;
+            let proof = RangeProof::deserialize(&mut bytes).ok()?;
+            bytes = std::cmp::min_by_key(bytes, after_padding, |rest| rest.len());
+            let start = entries.len();
+            for _ in 0..GROUP_ENTRIES.min(header.entry_count - position) {
+                entries.push(Entry::deserialize(&mut bytes).ok()?);
             }
+            let leaves = Entry::hash_leaves(&entries[start..]);
+            let tree =
+                PartialTree::new(&proof, header.entry_count as usize, position as usize, &leaves);
+            trees.push(tree.filter(|tree| tree.get_root() == header.outcomes_root)?);
         }
-        Some(groups)
+        bytes.is_empty().then_some(Self {
+            first_position: groups.start * GROUP_ENTRIES,
+            entries,
+            trees,
+        })
     }
 
     /// Iterates over each entry's position and the entry.

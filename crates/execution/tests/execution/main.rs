@@ -6,6 +6,7 @@ mod audit;
 mod certificate_gaps;
 mod configuration;
 mod damage;
+mod groups;
 mod known_issues;
 mod old_entries;
 mod old_ids;

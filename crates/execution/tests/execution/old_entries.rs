@@ -78,7 +78,7 @@ fn damaged_entry_table_is_an_error_and_never_a_wrong_receipt() {
     let file = disk.open_file("store.history.records", Access::Buffered).unwrap();
     let mut bytes = vec![0; file.get_length().unwrap() as usize];
     file.read_exact_at(&mut bytes, 0).unwrap();
-    let leaf = chain.get_block(1).entries[40].encode_leaf();
+    let leaf = pelham_types::wire::to_bytes(&chain.get_block(1).entries[40]);
     let offset = bytes.windows(leaf.len()).position(|window| window == leaf).unwrap();
     assert!(disk.corrupt_byte("store.history.records", offset as u64 + 25));
     assert!(validator.store.read_account_page(RARE_ACCOUNT, 1, || false).is_err());

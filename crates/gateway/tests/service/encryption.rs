@@ -181,8 +181,15 @@ fn certify_false_envelope(fixture: &Fixture, header: &[u8]) {
     let recipients = fixture.network.genesis_configuration.get_recipients();
     let lengths = (vec![32 + header.len() as u8], Some(recipients));
     let (network, instructions) = (&fixture.network, vec![instruction]);
-    let bundle =
-        Bundle::sign_encrypted(network, DEBTOR, &key, u64::MAX, instructions, lengths, &envelope);
+    let bundle = Bundle::sign_encrypted(
+        network,
+        DEBTOR,
+        &key,
+        (0, u64::MAX),
+        instructions,
+        lengths,
+        &envelope,
+    );
     let chunks = network.erasure_code.encode(&envelope);
     fixture.certify_block(vec![TestBundle { bundle, chunks, payloads: envelope }]);
 }

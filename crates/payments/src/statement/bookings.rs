@@ -92,7 +92,7 @@ impl BookingWriter<'_> {
         // A certified entry keeps the other entries of its block in memory.
         let header = entry.get_header();
         if self.queue.last().is_none_or(|last| last.get_header().height != header.height) {
-            self.queued_bytes += header.entry_count as usize * pelham_types::Entry::ENCODED_BYTES;
+            self.queued_bytes += header.entry_count as usize * pelham_types::Entry::LEAF_BYTES;
         }
         self.queued_bytes += entry.get_entry().instruction.payload_length as usize;
         self.queue.push(entry);

@@ -60,15 +60,26 @@ impl IdIndex {
         lookup: &IdLookup,
         value: u64,
     ) -> Result<bool> {
-        let IdLookup { key, id, first_unsearched_flush, .. } = *lookup;
-        let is_new = lookup.get_value().is_none()
-            && !staged.contains_key(&key)
-            && !earlier.iter().any(|earlier| earlier.contains_key(&key))
-            && self.probe_entries(&key, id, first_unsearched_flush)?.is_none();
+        let is_new = self.is_absent(staged, earlier, lookup)?;
         if is_new {
-            staged.push_entry(Entry { key, value }, id);
+            staged.push_entry(Entry { key: lookup.key, value }, lookup.id);
         }
         Ok(is_new)
+    }
+
+    /// Returns what [`Self::stage_if_absent`] would, and adds nothing.
+    #[inline]
+    pub fn is_absent(
+        &mut self,
+        staged: &StagedEntries,
+        earlier: &[&StagedEntries],
+        lookup: &IdLookup,
+    ) -> Result<bool> {
+        let IdLookup { key, id, first_unsearched_flush, .. } = *lookup;
+        Ok(lookup.get_value().is_none()
+            && !staged.contains_key(&key)
+            && !earlier.iter().any(|earlier| earlier.contains_key(&key))
+            && self.probe_entries(&key, id, first_unsearched_flush)?.is_none())
     }
 
     /// Hints that `lookup` is staged soon, so that cache misses overlap.

@@ -162,26 +162,52 @@ fn each_invalid_operation_names_its_reason() {
 }
 
 #[test]
-fn only_a_funding_marker_needs_no_approval() {
+fn approvals_cover_every_field_but_the_nonce() {
     let network = create_network();
     let proposed = propose_funding(&network.id, &[1, 2]);
-    let has_authority = |proposed: &ProposedAction, marker, block_version| {
-        let (bundle, _) =
-            proposed.sign_marked_bundle(&network, OPERATOR, &create_key(0), Some(marker));
+    let (bundle, _) = proposed.sign_bundle(&network, OPERATOR, &create_key(0));
+    let has_authority = |instructions: &[Instruction]| {
+        let bundle = Bundle { instructions: instructions.to_vec(), ..bundle.clone() };
+        let configuration = &network.genesis_configuration;
+        configuration.check_authority(&network.id, &bundle, BlockVersion::CURRENT).is_ok()
+    };
+    let funding = bundle.instructions[0];
+    assert!(has_authority(&[Instruction { nonce: std::num::NonZeroU64::new(7), ..funding }]));
+    let other_id = derive_transfer_id("pending proposal");
+    assert!(!has_authority(&[Instruction { amount: 5, ..funding }]));
+    assert!(!has_authority(&[Instruction { kind: pelham_types::Kind::Notice, ..funding }]));
+    assert!(!has_authority(&[funding, Instruction::new_key(other_id, funding.id)]));
+    assert!(!has_authority(&[Instruction::new_marker(other_id, [0; 16]), funding]));
+}
+
+#[test]
+fn only_a_legacy_funding_marker_needs_no_approval() {
+    let network = create_network();
+    let (mut bundle, _) =
+        propose_funding(&network.id, &[]).sign_bundle(&network, OPERATOR, &create_key(0));
+    let funding = bundle.instructions[0].to_legacy();
+    let message = pelham_types::Approval::hash_content(&network.id, 5000, &[funding], false);
+    let sign_approval = |key: SigningKey| pelham_types::Approval {
+        key: key.get_public_key(),
+        signature: key.sign(&message),
+    };
+    bundle.authority.as_mut().unwrap().approvals = [1, 2].map(create_key).map(sign_approval).into();
+    let has_authority = |marker, block_version| {
+        let bundle =
+            Bundle { instructions: vec![marker, funding], submitted_at_ms: None, ..bundle.clone() };
         network.genesis_configuration.check_authority(&network.id, &bundle, block_version).is_ok()
     };
-    let marker = proposed.generate_marker().unwrap();
-    assert_ne!(Some(marker), proposed.generate_marker());
-    assert!(has_authority(&proposed, marker, BlockVersion::V3));
-    assert!(!has_authority(&proposed, marker, BlockVersion::V2));
-    assert!(!has_authority(&propose_funding(&network.id, &[1]), marker, BlockVersion::V3));
+    let id = "4b9e27d3-61fa-8c05-8000-000000000001".parse().unwrap();
+    let marker = Instruction::new(id, OPERATOR, funding.currency, 0, &[]).to_legacy();
+    assert!(has_authority(marker, BlockVersion::V3));
+    assert!(!has_authority(marker, BlockVersion::V2));
     for altered in [
         Instruction { id: derive_transfer_id("pending proposal"), ..marker },
         Instruction { creditor: AccountId(1), ..marker },
         Instruction { amount: 5, ..marker },
-        Instruction { currency: Instruction::GUARD_CURRENCY, ..marker },
+        Instruction { currency: Instruction::NO_CURRENCY, ..marker },
         Instruction { payload_length: 1, ..marker },
     ] {
-        assert!(!has_authority(&proposed, altered, BlockVersion::V3), "{altered:?}");
+        assert!(!has_authority(altered, BlockVersion::V3), "{altered:?}");
     }
 }

@@ -3,4 +3,5 @@
 mod authority;
 mod committee;
 mod genesis;
+mod instructions;
 mod operations;

@@ -41,8 +41,11 @@ impl Tallies {
                 let Submission { debtor, id, creditor, currency, amount, payload_bytes, .. } =
                     workload.get_submission(index);
                 let (payload_length, payload_hash) = (payload_bytes, Digest::ZERO);
-                let instruction =
-                    Instruction { id, creditor, currency, amount, payload_length, payload_hash };
+                let instruction = Instruction {
+                    payload_length,
+                    payload_hash,
+                    ..Instruction::new(id, creditor, currency, amount, &[])
+                };
                 if !is_junk(debtor, amount, honest_count) {
                     tallies.add_entry(cursor, debtor, &instruction, outcome);
                 }

@@ -1,0 +1,26 @@
+//! Changes of the configuration.
+
+use std::sync::Arc;
+
+use pelham_types::{AccountId, Operation, OperationContext, Outcome};
+
+use super::BlockContext;
+
+impl<Index> BlockContext<'_, Index> {
+    pub(super) fn apply_operation(&mut self, debtor: AccountId, operation: &Operation) -> Outcome {
+        let context = OperationContext {
+            network_id: self.network_id,
+            height: self.block.round,
+            block_digest: self.block.digest,
+            block_version: self.block_version,
+            debtor,
+            has_balance: &|member| self.balances.has_balance(member),
+        };
+        let Ok(next) = self.configuration.apply_operation(operation, &context) else {
+            return Outcome::InvalidOperation;
+        };
+        Arc::make_mut(self.balances).extend_to(&next);
+        *self.configuration = Arc::new(next);
+        Outcome::Applied
+    }
+}

@@ -1,0 +1,151 @@
+//! An executed instruction: its meaning, its postings and its Merkle leaf.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_crypto::{Digest, hash_bytes, merkle::hash_leaves};
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, CurrencyCode, Instruction, Kind, OPERATOR, Outcome};
+
+/// Leaves are hashed in chunks of this size, whose buffer stays in the L1 cache.
+const CHUNK_LEAF_COUNT: usize = 128;
+/// Starts the end of a leaf that holds a hash. No kind has this code.
+const HASHED_FIELDS_CODE: u8 = u8::MAX;
+
+/// One leaf of a block's outcome tree. Repeats of a transfer ID have no entry.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Entry {
+    /// The member, or the operator, who signed the instruction.
+    pub debtor: AccountId,
+    /// The instruction.
+    pub instruction: Instruction,
+    /// The outcome.
+    pub outcome: Outcome,
+}
+
+/// What an entry is to its readers, whichever release wrote it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// A transfer, a return or funding, with any outcome.
+    Payment,
+    /// A message to the creditor that moves no money.
+    Notice,
+    /// A key or a slot, or any record of a release before 0.7.0.
+    Key,
+    /// An id that its debtor has used up without paying.
+    Close,
+    /// A value that a member has published.
+    Marker,
+    /// A change of the configuration or of an account, or an answer to a deferred payment.
+    Operation,
+}
+
+/// One change of one balance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Posting {
+    /// The member.
+    pub account: AccountId,
+    /// The currency.
+    pub currency: CurrencyCode,
+    /// Minor units: positive for a credit, and negative for a debit.
+    pub amount: i64,
+}
+
+impl Entry {
+    /// The length of the leaf of a [`Kind::Legacy`] entry, which starts every other leaf.
+    pub const LEGACY_LEAF_BYTES: usize = 68;
+    /// The length of any other leaf: the most that two BLAKE3 blocks hold after the leaf prefix.
+    pub const LEAF_BYTES: usize = 127;
+    /// The length of the longest encoding.
+    pub const MAX_ENCODED_BYTES: usize = Instruction::MAX_ENCODED_BYTES + 3;
+
+    /// Returns what the entry is.
+    pub fn get_role(&self) -> Role {
+        match self.instruction.kind {
+            Kind::Legacy => self.infer_legacy_role(),
+            Kind::Notice => Role::Notice,
+            Kind::Key { .. } | Kind::Slot { .. } => Role::Key,
+            Kind::Close { .. } => Role::Close,
+            Kind::Marker { .. } => Role::Marker,
+            kind if kind.is_payment() || kind == Kind::Completion => Role::Payment,
+            _ => Role::Operation,
+        }
+    }
+
+    /// Iterates over the changes of booked balances, the debit first. The operator has no balance.
+    pub fn get_postings(&self) -> impl Iterator<Item = Posting> + use<> {
+        let Instruction { creditor, currency, amount, .. } = self.instruction;
+        let is_settled = self.outcome == Outcome::Settled;
+        let debit = (is_settled && self.debtor != OPERATOR).then(|| Posting {
+            account: self.debtor,
+            currency,
+            amount: amount.saturating_neg(),
+        });
+        debit.into_iter().chain(is_settled.then_some(Posting {
+            account: creditor,
+            currency,
+            amount,
+        }))
+    }
+
+    /// Returns the outcome's name in reports, which is the same for every release: `delivered` for a
+    /// delivered notice, and `expired` for a resolved id.
+    pub fn get_outcome_name(&self) -> &'static str {
+        match (self.instruction.kind, self.get_role()) {
+            (Kind::Legacy, Role::Notice) => Outcome::Delivered.get_name(),
+            _ if self.outcome == Outcome::Closed => Outcome::Expired.get_name(),
+            _ => self.outcome.get_name(),
+        }
+    }
+
+    /// Returns whether `account` is the debtor or the creditor.
+    pub fn has_party(&self, account: AccountId) -> bool {
+        self.debtor == account || self.instruction.creditor == account
+    }
+
+    /// Appends the content of the Merkle leaf to `buffer`.
+    ///
+    /// After the fields of a legacy entry comes the Borsh encoding of the kind, the fingerprint, the
+    /// reference hashes and the nonce or 0, or its hash if that does not fit. Zeros pad the leaf.
+    pub fn append_leaf(&self, buffer: &mut Vec<u8>) {
+        let Instruction { payload_hash, kind, fingerprint, reference_hashes, nonce, .. } =
+            &self.instruction;
+        let end = buffer.len() + Self::LEAF_BYTES;
+        buffer.extend(self.instruction.encode_context(self.debtor));
+        crate::wire::append_value(buffer, &(payload_hash, self.outcome));
+        // Only JSON can give a legacy instruction further fields. Its leaf is in no block.
+        if self.instruction.get_flags() == 0 {
+            return;
+        }
+        let fields_start = buffer.len();
+        let fields = (kind, fingerprint, reference_hashes, nonce.map_or(0, u64::from));
+        crate::wire::append_value(buffer, &fields);
+        if buffer.len() > end {
+            let digest = hash_bytes(&buffer[fields_start..]);
+            buffer.truncate(fields_start);
+            crate::wire::append_value(buffer, &(HASHED_FIELDS_CODE, digest));
+        }
+        buffer.resize(end, 0);
+    }
+
+    /// Returns the hash of each entry's Merkle leaf, using SIMD.
+    pub fn hash_leaves(entries: &[Self]) -> Vec<Digest> {
+        let mut digests = Vec::with_capacity(entries.len());
+        let mut leaves = Vec::with_capacity(entries.len().min(CHUNK_LEAF_COUNT) * Self::LEAF_BYTES);
+        let is_short = |entry: &Self| entry.instruction.get_flags() == 0;
+        let runs = entries.chunk_by(|first, second| is_short(first) == is_short(second));
+        for chunk in runs.flat_map(|run| run.chunks(CHUNK_LEAF_COUNT)) {
+            leaves.clear();
+            chunk.iter().for_each(|entry| entry.append_leaf(&mut leaves));
+            digests.extend(hash_leaves(&leaves, leaves.len() / chunk.len()));
+        }
+        digests
+    }
+
+    /// Returns the Merkle leaf's hash.
+    pub fn hash_leaf(&self) -> Digest {
+        Self::hash_leaves(std::slice::from_ref(self))[0]
+    }
+}
