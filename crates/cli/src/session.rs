@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{anyhow, ensure};
 use pelham_client::{Client, ClientOptions, KeyLoader, ReadError, ReadOptions};
-use pelham_config::{ClientConfig, load_network, load_secret};
+use pelham_config::{ClientConfig, CsvConfig, load_network, load_secret};
 use pelham_payments::{HeightTracker, Settler};
 use pelham_types::{
     AccountId, CertifiedConfiguration, ClientKeys, Configuration, Currency, CurrencyCode, Height,
@@ -60,6 +60,7 @@ pub struct Session {
     pub keys: ClientKeys,
     pub output: Output,
     pub options: ClientOptions,
+    pub csv: CsvConfig,
     /// Why no certified configuration could be read. `configuration` is then that of the genesis,
     /// on which nothing is sent or refused.
     outage: Option<ReadError>,
@@ -73,6 +74,7 @@ struct ClientFiles {
     keys: ClientKeys,
     key_file: PathBuf,
     options: ClientOptions,
+    csv: CsvConfig,
 }
 
 impl ReadArguments {
@@ -134,7 +136,7 @@ impl ClientArguments {
     }
 
     fn load_files(&self) -> anyhow::Result<ClientFiles> {
-        let ClientConfig { genesis_file, key_file, .. } = ClientConfig::load(&self.config)?;
+        let ClientConfig { genesis_file, key_file, csv, .. } = ClientConfig::load(&self.config)?;
         let (network, keys) = (load_network(&genesis_file)?, load_secret(&key_file)?);
         let path = key_file.clone();
         let key_loader = Some(KeyLoader::new(move || load_secret(&path).ok()));
@@ -142,7 +144,7 @@ impl ClientArguments {
         if let Some(timeout) = self.timeout.map(Duration::from_secs) {
             (options.receipt_timeout, options.read_timeout) = (timeout, timeout);
         }
-        Ok(ClientFiles { network, keys, key_file, options })
+        Ok(ClientFiles { network, keys, key_file, options, csv })
     }
 
     async fn open_session_through(
@@ -181,6 +183,7 @@ impl ClientArguments {
             client,
             output: self.output,
             options: files.options,
+            csv: files.csv,
             outage: None,
             start_delay: Duration::ZERO,
         }

@@ -21,6 +21,27 @@ pub struct ClientConfig {
     pub genesis_file: PathBuf,
     /// The member's client key, or the operator's key.
     pub key_file: PathBuf,
+    /// How `pelham submit` reads CSV files.
+    #[serde(default, skip_serializing_if = "CsvConfig::is_default")]
+    pub csv: CsvConfig,
+}
+
+/// The table `[csv]`, whose settings apply to every file of the member.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CsvConfig {
+    /// Accepts ids that a spreadsheet may have rewritten, like `--intact-ids`.
+    pub intact_ids: bool,
+    /// The columns that have no effect, like `--ignore-column`.
+    pub ignored_columns: Vec<String>,
+    /// The columns that the creditor receives, like `--payload-column`.
+    pub payload_columns: Vec<String>,
+}
+
+impl CsvConfig {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// What a client needs to connect and sign.
@@ -38,7 +59,8 @@ impl ClientConfig {
     /// Builds a configuration. Relative paths are relative to the file that it is saved to.
     pub fn new(genesis_file: impl Into<PathBuf>, key_file: impl Into<PathBuf>) -> Self {
         let (genesis_file, key_file) = (genesis_file.into(), key_file.into());
-        Self { format_version: version::FORMAT_VERSION, genesis_file, key_file }
+        let csv = CsvConfig::default();
+        Self { format_version: version::FORMAT_VERSION, genesis_file, key_file, csv }
     }
 
     /// Reads the file at `path` and resolves its relative paths.

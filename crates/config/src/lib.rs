@@ -22,7 +22,7 @@ mod secret;
 mod validator;
 mod version;
 
-pub use client::{ClientConfig, ClientCredentials};
+pub use client::{ClientConfig, ClientCredentials, CsvConfig};
 pub use error::ConfigError;
 pub use evidence::encode_evidence;
 pub use file::{

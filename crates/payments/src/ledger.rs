@@ -208,10 +208,7 @@ impl<'a> Ledger<'a> {
         self.run_until_deadline(async {
             loop {
                 match self.client.has_entry(id).await {
-                    Ok(has_entry) => {
-                        self.submission.record_answer();
-                        return Ok(has_entry);
-                    }
+                    Ok(has_entry) => return Ok(has_entry),
                     Err(_) => sleep(RETRY_DELAY).await,
                 }
             }
@@ -393,7 +390,7 @@ impl<'a> Ledger<'a> {
             }
         };
         let result = self.submission.run_until_deadline(Box::pin(read)).await;
-        result.and_then(Result::ok).inspect(|_| self.submission.record_answer()).ok_or_else(|| {
+        result.and_then(Result::ok).ok_or_else(|| {
             self.read_permits.close();
             Unavailable
         })

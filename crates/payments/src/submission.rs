@@ -14,11 +14,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{
-    Stream, StreamExt,
-    future::{join, join_all},
-    stream,
-};
+use futures_util::{StreamExt, future::join, stream};
 use pelham_client::{
     CertifiedEntry, Client, Cursor, MarkerSet, PendingTransfer, ReadError, Transfer, TransferResult,
 };
@@ -33,8 +29,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     HeightTracker,
     identity::{Registry, derive_reuse_id, follow_records, replace_aliased_ids},
-    ledger::{Ledger, Unavailable},
-    payment_file::{UnlistedSpellings, add_guards, wait_unless_blocked},
+    ledger::Ledger,
     settlement::accept_closed_id,
     stall::StallMonitor,
 };
@@ -45,9 +40,6 @@ const HEIGHT_MAX_AGE: Duration = Duration::from_millis(100);
 const HEIGHT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The most conflicts of one submission whose originals are read at a time.
 const MAX_CONCURRENT_CONFLICTS: usize = 512;
-
-/// A transfer id, its transfer unless that was not sent, and the ids of its spelling guards.
-pub(crate) type StartedTransfer = (TransferId, Option<PendingTransfer>, Vec<TransferId>);
 
 /// Begins the submissions of one process. Clones share everything.
 #[derive(Clone)]
@@ -82,8 +74,6 @@ pub struct Submission {
     /// The member's registered elements, read at the first conflict.
     elements: OnceCell<Vec<IdElement>>,
     pub(crate) read_cost: AtomicU64,
-    /// The time of the last successful read of a [`Ledger`], or of the submission's start.
-    answered_at: parking_lot::Mutex<Instant>,
 }
 
 impl Settler {
@@ -159,7 +149,6 @@ impl Settler {
             foreign_cursors: Default::default(),
             elements: OnceCell::new(),
             read_cost: AtomicU64::new(0),
-            answered_at: Instant::now().into(),
         }
     }
 
@@ -212,15 +201,6 @@ impl Submission {
         self.read_cost.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn record_answer(&self) {
-        *self.answered_at.lock() = Instant::now();
-    }
-
-    /// Returns the time since the last successful read, or since the submission's start.
-    pub(crate) fn get_time_since_answer(&self) -> Duration {
-        self.answered_at.lock().elapsed()
-    }
-
     /// Starts the timeout again, for a file that takes longer than one timeout but makes progress.
     pub(crate) fn restart_timeout(&self) {
         *self.deadline.lock() = Instant::now() + self.settler.timeout;
@@ -256,71 +236,21 @@ impl Submission {
         if self.resolve_ids(&mut transfers).await.is_none() {
             return vec![TransferResult::Unknown; transfers.len()];
         }
-        let (mut results, mut blocked) = (Vec::with_capacity(transfers.len()), Vec::new());
-        let is_member = self.get_client().get_member() != OPERATOR;
         let start_transfers = async {
             let mut pending_transfers = Vec::with_capacity(transfers.len());
-            let mut retries = Vec::with_capacity(transfers.len());
             for transfer in transfers {
-                let values = (transfer.creditor, transfer.currency, transfer.amount);
-                let reference = transfer.get_reference().filter(|_| is_member);
-                let spellings = UnlistedSpellings::from_reference(reference, values);
-                let guard_ids = spellings.get_guard_ids();
-                let unguarded = (!guard_ids.is_empty()).then(|| Box::new(transfer.clone()));
-                let id = transfer.id;
-                let pending = self.start_transfer(add_guards(transfer, guard_ids)).await;
-                pending_transfers.push((id, pending, guard_ids.to_vec()));
-                retries.push((spellings, unguarded));
+                pending_transfers.push(self.start_transfer(transfer).await);
             }
-            (pending_transfers, retries)
+            pending_transfers
         };
-        let (pending_transfers, retries) = self.watch_sending(start_transfers).await;
         let ledger = &Ledger::new(self);
-        let mut first_results = self.stream_results(ledger, pending_transfers);
-        for (spellings, unguarded) in retries {
-            let result = first_results.next().await.expect("each transfer has a result");
-            if let (None, Some(transfer)) = (&result, unguarded) {
-                blocked.push((results.len(), spellings, *transfer));
-            }
-            results.push(result.unwrap_or(TransferResult::Unknown));
-        }
-        if !blocked.is_empty() {
-            let retries = blocked.into_iter().map(|(index, spellings, transfer)| async move {
-                (index, self.settle_unguarded(ledger, &spellings, transfer).await)
-            });
-            for (index, result) in join_all(Vec::from_iter(retries)).await {
-                results[index] = result.unwrap_or(TransferResult::Unknown);
-            }
-        }
-        results
-    }
-
-    /// Yields the result of each of `transfers` in order, or `None` if one of its guard ids was in use.
-    fn stream_results<'a>(
-        &'a self,
-        ledger: &'a Ledger<'a>,
-        transfers: Vec<StartedTransfer>,
-    ) -> impl Stream<Item = Option<TransferResult>> + Unpin + 'a {
-        let results = stream::iter(transfers).then(move |(id, pending, guard_ids)| async move {
-            wait_unless_blocked(self, id, pending, &guard_ids).await
-        });
-        let resolve_result = move |result: Option<TransferResult>| async move {
-            Some(self.resolve_conflict(ledger, result?).await)
-        };
-        results.map(resolve_result).buffered(MAX_CONCURRENT_CONFLICTS).boxed()
-    }
-
-    /// Sends `transfer` again after the guard id of one of its `spellings` was in use.
-    async fn settle_unguarded(
-        &self,
-        ledger: &Ledger<'_>,
-        spellings: &UnlistedSpellings,
-        transfer: Transfer,
-    ) -> Result<TransferResult, Unavailable> {
-        if !ledger.wait_for_presence(transfer.id).await? {
-            spellings.write_records(ledger, transfer.id).await?;
-        }
-        Ok(self.resolve_conflict(ledger, ledger.settle_transfer(transfer).await).await)
+        stream::iter(self.watch_sending(start_transfers).await)
+            .then(|pending| self.wait_for_entry(pending))
+            .map(|result| self.resolve_conflict(ledger, result))
+            .buffered(MAX_CONCURRENT_CONFLICTS)
+            .boxed()
+            .collect()
+            .await
     }
 
     /// Replaces each id that is an alias of an ISO 20022 transaction with the same values. After

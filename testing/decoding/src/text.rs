@@ -9,7 +9,7 @@ use pelham_connector::http::{parse_batch, parse_transfer};
 use pelham_iso20022::BankReferences;
 use pelham_payments::{
     message::PreparedMessage,
-    payment_file::{CheckOptions, PaymentFile},
+    payment_file::{CheckOptions, DeclaredColumns, PaymentFile},
 };
 use pelham_types::{
     AccountId, Configuration, CurrencyCode, Entry, FaultBounds, Instruction, Outcome,
@@ -94,16 +94,15 @@ pub static TEXT_PARSERS: [TextParser; 7] = [
         name: "payment file",
         samples: &[
             include_str!("../../../examples/messages/payments.csv"),
-            "Payments\nid,creditor,amount,currency,payload,note\n1,1,\"1,250.50\",EUR,\"a\nb\",c\n",
+            "Payments\nid,creditor,amount,currency,payload,note\nA-1,1,\"1,250.50\",EUR,\"a\nb\",c\n",
         ],
         fragments: CSV_FRAGMENTS,
         parse: |input| {
+            let mut columns = DeclaredColumns::default();
+            columns.declare_columns(&["a".into()], &["note".into()]).expect("the names are valid");
             let options = CheckOptions {
-                configuration: &CONFIGURATION,
-                signer: SIGNER,
-                decimal_mark: None,
-                has_intact_ids: false,
-                ignored_columns: &[],
+                declared_columns: &columns,
+                ..CheckOptions::new(&CONFIGURATION, SIGNER)
             };
             PaymentFile::check(Cursor::new(input.to_vec()), &options).is_ok()
         },

@@ -1,7 +1,6 @@
 //! A copy pays nothing, and gets the status of its own original. Member 0 pays member 1.
 
-use pelham_client::{Transfer, TransferResult};
-use pelham_types::{AccountId, CurrencyCode};
+use pelham_types::CurrencyCode;
 
 use crate::{
     PACS008,
@@ -15,12 +14,6 @@ use crate::{
 };
 
 pub const EUR: CurrencyCode = CurrencyCode(*b"EUR");
-
-pub fn send_transfer(cluster: &TestCluster, transfer: Transfer) -> TransferResult {
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        cluster.cluster.create_client(AccountId(0)).unwrap().transfer(transfer).await.unwrap()
-    })
-}
 
 #[test]
 fn a_copy_without_optional_references_gets_the_status_of_the_original() {

@@ -36,15 +36,16 @@ pub fn read_file(cluster: &TestCluster, name: &str) -> String {
 fn files_settle_once_however_often_they_are_submitted() {
     let cluster = TestCluster::start();
     let payments = format!("{PAYMENTS}=1+1,1,2000000,GBP\n");
-    let invalid = format!("{HEADER}X,1,5,EUR\nY,1,1.000,EUR\n");
+    let invalid = format!("{HEADER}X-1,1,5,EUR\nY-1,1,1.000,EUR\n");
     let files = [("a.csv", &*payments), ("b.xml", PACS008), ("c.xml", "<"), ("d.csv", &invalid)];
     write_files(&cluster, &files);
-    let refused = cluster.run_as(0, "submit a.csv d.csv");
+    let refused = cluster.run_as(0, "submit a.csv d.csv --intact-ids");
     refused.expect_error(2, "line 3: amount \"1.000\" is ambiguous");
     assert!(!cluster.get_path("a.outcomes.csv").exists());
 
     let [first, second] = [(); 2].map(|()| {
-        let report = cluster.run_as(0, "submit a.csv b.xml c.xml --json").expect_json(1);
+        let report =
+            cluster.run_as(0, "submit a.csv b.xml c.xml --json --intact-ids").expect_json(1);
         assert_eq!((&report["settled_count"], &report["rejected_count"]), (&json!(4), &json!(2)));
         read_file(&cluster, "a.outcomes.csv")
     });
@@ -63,7 +64,7 @@ fn files_settle_once_however_often_they_are_submitted() {
     assert_eq!(list_texts(&read_file(&cluster, "c.pacs002.xml"), "Rsn/Cd"), ["FF01"]);
     cluster.run_as(0, "submit a.outcomes.csv").expect_error(2, "submit the original file");
 
-    write_files(&cluster, &[("e.csv", &format!("{HEADER}INV-2027-001,1,7,EUR\nZ,1,1,EUR\n"))]);
+    write_files(&cluster, &[("e.csv", &format!("{HEADER}INV-2027-001,1,7,EUR\nZ-1,1,1,EUR\n"))]);
     cluster.run_as(0, "submit e.csv --output-directory out").expect_exit(1);
     let outcomes = read_file(&cluster, "out/e.outcomes.csv");
     assert_eq!(select_columns(&outcomes, "outcome"), ["conflict", "settled"]);

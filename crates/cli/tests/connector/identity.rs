@@ -157,7 +157,7 @@ fn every_stated_reference_must_be_that_of_the_original() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
     write_files(&cluster, &[("a.csv", &format!("{HEADER}1001,1,10,EUR\n1002,1,10,EUR\n"))]);
-    cluster.run_as(0, "submit a.csv").expect_exit(0);
+    cluster.run_as(0, "submit a.csv --intact-ids").expect_exit(0);
     let build_query = |items| name_original(PACS028, items);
     assert_statuses(
         &debtor,

@@ -42,7 +42,6 @@ fn a_signal_exits_with_3_and_leaves_complete_outputs() {
                 ("c.csv", &format!("{HEADER}-1,1,5,EUR\n-2,1,5,EUR\n-3,1,5,EUR\n")),
             ],
         );
-        // Without `--intact-ids`, lookups would precede the first report.
         let arguments =
             format!("submit {first}.xml {second}.xml c.csv --intact-ids --timeout 3600");
         let mut command = cluster.build_client_command(0, &arguments);

@@ -4,6 +4,7 @@
 
 mod back_office;
 mod copies;
+mod csv_rules;
 mod exceptions;
 mod files;
 mod finality;
@@ -20,7 +21,6 @@ mod read_costs;
 mod refusals;
 mod rejections;
 mod repeats;
-mod respelling;
 mod slow_link;
 mod spellings;
 mod statements;

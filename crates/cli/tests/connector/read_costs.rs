@@ -12,11 +12,11 @@ use pelham_types::AccountId;
 
 use crate::{
     copies::EUR,
+    csv_rules::submit_rows,
     exceptions::PACS004,
     identity::name_original,
     list_texts,
     messages::{build_message, combine_messages},
-    respelling::submit_row,
     support::{TIMEOUT, TestCluster},
 };
 
@@ -91,9 +91,9 @@ fn returns_that_name_only_locations_read_each_block_once() {
     assert!(cost < 128, "{cost}");
 }
 
-fn submit_rows(cluster: &TestCluster, row_count: usize, amount: u32, exit_code: i32) {
+fn submit_numbered_rows(cluster: &TestCluster, row_count: usize, amount: u32, exit_code: i32) {
     let rows = Vec::from_iter((0..row_count).map(|index| format!("PAY-{index},1,{amount}")));
-    submit_row(cluster, &rows.join(",EUR\n"), "--intact-ids").expect_exit(exit_code);
+    submit_rows(cluster, &(rows.join(",EUR\n") + ",EUR\n"), "").expect_exit(exit_code);
 }
 
 /// A look-up of an absent id takes at least 10 ms, so sequential ones exceed `TIMEOUT`.
@@ -102,7 +102,7 @@ fn the_conflicts_of_a_batch_are_resolved_concurrently() {
     const TRANSFER_COUNT: usize = 10_000;
     let cluster = TestCluster::start();
     cluster.run_as(0, "register UETR").expect_exit(0);
-    submit_rows(&cluster, TRANSFER_COUNT, 1, 0);
+    submit_numbered_rows(&cluster, TRANSFER_COUNT, 1, 0);
     let results = tokio::runtime::Runtime::new().unwrap().block_on(async {
         let settler = Settler::new(cluster.cluster.create_client(AccountId(0)).unwrap(), TIMEOUT);
         let transfers = (0..TRANSFER_COUNT).map(|index| {

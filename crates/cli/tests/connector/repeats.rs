@@ -15,7 +15,7 @@ fn an_id_that_two_inputs_share_is_refused() {
     let opening_balances =
         cluster.run_as(0, "balance --all --json").expect_json(0)["members"].take();
     let (first, second) =
-        (format!("{HEADER}A,1,5,EUR\n"), format!("{HEADER}B,1,5,EUR\nA,1,5,EUR\n"));
+        (format!("{HEADER}A-1,1,5,EUR\n"), format!("{HEADER}B-1,1,5,EUR\nA-1,1,5,EUR\n"));
     let with_uetr = format!("{HEADER}{UETR},1,125.50,EUR\n");
     write_files(&cluster, &[("a.csv", &first), ("b.csv", &second), ("c.csv", &with_uetr)]);
     write_files(&cluster, &[("d.xml", PACS008), ("e.xml", PACS008)]);
@@ -37,10 +37,10 @@ fn an_id_that_two_inputs_share_is_refused() {
 #[test]
 fn a_later_submission_is_reported_as_already_settled_with_its_time() {
     let cluster = TestCluster::start();
-    let rows = "id,creditor,amount,currency,ValueDate\nA,1,5,EUR,today\n";
+    let rows = "id,creditor,amount,currency,ValueDate\nA-1,1,5,EUR,today\n";
     write_files(
         &cluster,
-        &[("a.csv", rows), ("b.csv", &format!("{rows}B,1,5,EUR\n")), ("c.xml", PACS008)],
+        &[("a.csv", rows), ("b.csv", &format!("{rows}B-1,1,5,EUR\n")), ("c.xml", PACS008)],
     );
     cluster.run_as(0, "submit a.csv c.xml").expect_error(2, "--ignore-column");
     let first =
@@ -59,12 +59,13 @@ fn a_later_submission_is_reported_as_already_settled_with_its_time() {
     let detail = format!("already settled at {time}; this submission moved no money");
     let outcomes = select_columns(&read_file(&cluster, "b.outcomes.csv"), "outcome detail");
     assert_eq!(outcomes, [format!("settled {detail}"), "settled ".into()]);
-    let text = cluster.run_as(0, "transfer --to 1 --amount 5 --currency EUR --id A").expect_exit(0);
+    let text =
+        cluster.run_as(0, "transfer --to 1 --amount 5 --currency EUR --id A-1").expect_exit(0);
     assert!(text.stdout.starts_with("already settled"), "{text:?}");
 
     let connector = TestConnector::start(&cluster, 0, "");
     let transfers =
-        ["A", "C"].map(|id| json!({"id": id, "creditor": 1, "amount": "5", "currency": "EUR"}));
+        ["A-1", "C"].map(|id| json!({"id": id, "creditor": 1, "amount": "5", "currency": "EUR"}));
     let submit_batch = || -> Value {
         connector.post_body("/v1/batches", json!({"transfers": transfers})).expect_json(200)["results"].take()
     };
@@ -121,38 +122,5 @@ fn the_receipt_of_a_resolved_payment_proves_its_payload() {
     for name in ["a.json", "b.json"] {
         let arguments = format!("verify {name} --genesis cluster/genesis.json --payload invoice");
         cluster.run_command(&arguments).expect_exit(0);
-    }
-}
-
-#[test]
-fn a_paid_file_is_recognized_after_its_ids_were_respelled() {
-    let cluster = TestCluster::start();
-    let submit = |ids: &str, options: &str| {
-        let rows: String = ids.split(' ').map(|id| format!("{id},1,5,EUR\n")).collect();
-        write_files(&cluster, &[("a.csv", &format!("{HEADER}{rows}"))]);
-        cluster.run_as(0, &format!("submit a.csv {options}"))
-    };
-    submit("1001 1002 1003 0042 INV-1", "").expect_exit(0);
-    submit("1001 1002 1003 2001 2002 2003 42", "")
-        .expect_error(2, "line 8: the same payment settled with the id \"0042\"");
-    submit("inv-1", "").expect_error(2, "with the id \"INV-1\"");
-    submit("42", "--intact-ids").expect_exit(0);
-    submit("42 43", "").expect_exit(0);
-}
-
-#[test]
-fn an_id_that_the_first_release_paid_with_white_space_is_recognized() {
-    let cluster = TestCluster::start();
-    let rows: String = (1..=9).map(|index| format!("{index}X,1,5,EUR\n")).collect();
-    for (paid_id, text) in [
-        ("INV-1 ", format!("{HEADER}{rows}INV-1 ,1,5,EUR\n")),
-        ("\tINV-2", format!("{HEADER}{rows}\tINV-2,1,5,EUR\n")),
-        ("INV-3\r", format!("{HEADER}INV-3,1,5,EUR\n")),
-        ("INV-4 ", format!("{HEADER}INV-4,1,5,EUR\n")),
-    ] {
-        let id = pelham_types::derive_transfer_id(paid_id);
-        cluster.run_as(0, &format!("transfer --to 1 --amount 5 --currency EUR --id {id}"));
-        write_files(&cluster, &[("a.csv", &text)]);
-        cluster.run_as(0, "submit a.csv").expect_error(2, &format!("with the id {paid_id:?}"));
     }
 }

@@ -3,12 +3,8 @@
 use std::{
     io::{self, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use pelham_config::{load_genesis, save_genesis};
@@ -17,7 +13,6 @@ use serde_json::json;
 use crate::{
     files::write_files,
     process::TestConnector,
-    respelling::submit_row,
     support::{TestCluster, wait_until},
 };
 
@@ -26,13 +21,12 @@ const CHUNK_BYTES: usize = 512;
 const CHUNK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns the address of a proxy to `address` that limits the responses of each connection.
-fn start_slow_proxy(address: String, response_bytes: Arc<AtomicUsize>) -> String {
+fn start_slow_proxy(address: String) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let proxy_address = listener.local_addr().unwrap().to_string();
     thread::spawn(move || {
         for client in listener.incoming().flatten() {
             let Ok(server) = TcpStream::connect(&address) else { continue };
-            let response_bytes = Arc::clone(&response_bytes);
             thread::spawn(move || {
                 thread::scope(|scope| {
                     scope.spawn(|| {
@@ -43,7 +37,6 @@ fn start_slow_proxy(address: String, response_bytes: Arc<AtomicUsize>) -> String
                     while let Ok(length @ 1..) = (&server).read(&mut chunk)
                         && (&client).write_all(&chunk[..length]).is_ok()
                     {
-                        response_bytes.fetch_add(length, Ordering::Relaxed);
                         thread::sleep(CHUNK_INTERVAL * length as u32 / CHUNK_BYTES as u32);
                     }
                     client.shutdown(Shutdown::Both).ok();
@@ -54,17 +47,13 @@ fn start_slow_proxy(address: String, response_bytes: Arc<AtomicUsize>) -> String
     proxy_address
 }
 
-/// Returns the counter of the response bytes that all proxies have forwarded.
-fn install_slow_proxies(cluster: &TestCluster) -> Arc<AtomicUsize> {
-    let response_bytes = Arc::default();
+fn install_slow_proxies(cluster: &TestCluster) {
     let path = cluster.get_path("cluster/genesis.json");
     let mut genesis = load_genesis(&path).unwrap();
     for member in &mut genesis.members {
-        member.service_address =
-            start_slow_proxy(member.service_address.clone(), Arc::clone(&response_bytes));
+        member.service_address = start_slow_proxy(member.service_address.clone());
     }
     save_genesis(&path, &genesis).unwrap();
-    response_bytes
 }
 
 #[test]
@@ -120,35 +109,6 @@ fn entries_that_take_longer_than_the_read_timeout_arrive() {
     };
     // A handshake or a small read can time out on a busy machine.
     assert_eq!(paths.map(|path| (0..3).any(|_| has_entries(&path))), [true; 2]);
-}
-
-/// The rows need about 180,000 look-ups.
-#[test]
-fn a_spelling_check_that_takes_longer_than_the_timeout_reaches_the_last_row() {
-    let cluster = TestCluster::start();
-    submit_row(&cluster, "02000,1,5", "").expect_exit(0);
-    install_slow_proxies(&cluster);
-    let rows = String::from_iter((1..2000).map(|id| format!("{id},1,5,EUR\n")));
-    submit_row(&cluster, &format!("{rows}2000,1,5"), "--timeout 10").expect_error(2, "\"02000\"");
-}
-
-#[test]
-fn an_outage_during_the_spelling_check_ends_submit_after_one_timeout() {
-    let mut cluster = TestCluster::start();
-    let response_bytes = install_slow_proxies(&cluster);
-    let validators = std::mem::take(&mut cluster.validators);
-    let rows = String::from_iter((1..2000).map(|id| format!("{id},1,5,EUR\n"))) + "2000,1,5";
-    thread::scope(|scope| {
-        let submit = scope.spawn(|| submit_row(&cluster, &rows, "--timeout 20"));
-        wait_until("the batches exceed their minimal size", || {
-            (response_bytes.load(Ordering::Relaxed) > 150_000).then_some(())
-        });
-        drop(validators);
-        let stopped_at = Instant::now();
-        submit.join().unwrap().expect_exit(3);
-        let elapsed = stopped_at.elapsed();
-        assert!(elapsed < Duration::from_secs(32), "submit ended {elapsed:?} after the validators");
-    });
 }
 
 #[test]

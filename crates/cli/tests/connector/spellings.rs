@@ -175,7 +175,7 @@ fn submit_payment(
             writer.write_record(["id", "creditor", "amount", "currency"]).unwrap();
             writer.write_record([id, *creditor, amount, currency]).unwrap();
             drop(writer);
-            parse_output(cluster.run_as(0, "submit a.csv --json"))?;
+            parse_output(cluster.run_as(0, "submit a.csv --json --intact-ids"))?;
             select_columns(&read_file(cluster, "a.outcomes.csv"), "transfer_id").pop()
         }
         Interface::Xml => {

@@ -50,7 +50,7 @@ fn a_new_member_and_a_new_currency_work_in_every_interface() {
     );
     let message = PACS009.replace("USD", "CHF").replace("900000002", "7000");
     assert!(!connector.post_body("/v1/iso20022", message).expect_text(200).contains("RJCT"));
-    fs::write(test.get_path("file.csv"), "id,creditor,amount,currency\nrow,BKABZZ00,0.25,CHF\n")
+    fs::write(test.get_path("file.csv"), "id,creditor,amount,currency\nROW-1,BKABZZ00,0.25,CHF\n")
         .unwrap();
     test.run_json("new", "submit file.csv", 0);
     test.run_json("new", "transfer --to 2 --amount 0.50 --currency CHF --receipt receipt.json", 0);
@@ -112,7 +112,7 @@ fn a_rate_limit_holds_at_every_gateway_until_it_is_lifted() {
     let test = TestCluster::start();
     test.apply_change("member limit --member 0 --transfers-per-second 1");
     // A bundle passes whole, and paying for it takes minutes.
-    let rows: String = (0..10_000).map(|index| format!("row-{index},1,0.01,EUR\n")).collect();
+    let rows: String = (0..10_000).map(|index| format!("ROW-{index},1,0.01,EUR\n")).collect();
     fs::write(test.get_path("file.csv"), format!("id,creditor,amount,currency\n{rows}")).unwrap();
     let submission = ChildProcess::spawn(test.build_client_command(0, "submit file.csv")).unwrap();
     wait_until("60 transfers have settled", || {

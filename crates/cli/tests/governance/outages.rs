@@ -47,7 +47,7 @@ fn commands_that_start_in_an_outage_wait_for_the_certified_configuration() {
     test.add_francs();
     test.create_client_directory("new", "member keygen --name New --clearing-id 000000003");
     test.apply_change("member add --member new/account.json");
-    fs::write(test.get_path("a.csv"), "id,creditor,amount,currency\nA,3,250.00,EUR\n").unwrap();
+    fs::write(test.get_path("a.csv"), "id,creditor,amount,currency\nA-1,3,250.00,EUR\n").unwrap();
     test.signal_validators(Signal::STOP);
     let commands = ["submit a.csv", "balance", "transfer --to 1 --amount 1 --currency CHF"];
     let processes = commands.map(|arguments| {
@@ -69,7 +69,7 @@ fn a_settled_payment_in_an_added_currency_is_never_rejected_in_an_outage() {
     test.add_francs();
     let message = PACS008.replace("EUR", "CHF");
     fs::write(test.get_path("a.xml"), &message).unwrap();
-    fs::write(test.get_path("b.csv"), "id,creditor,amount,currency\nB,1,5,CHF\n").unwrap();
+    fs::write(test.get_path("b.csv"), "id,creditor,amount,currency\nB-1,1,5,CHF\n").unwrap();
     test.run_as(0, "submit a.xml b.csv").expect_exit(0);
     test.signal_validators(Signal::STOP);
     for arguments in [

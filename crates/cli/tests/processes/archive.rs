@@ -254,7 +254,7 @@ fn outage_delays_neither_a_snapshot_nor_the_new_ids_beside_an_archived_one() {
     cluster.test.kill_validators(0..6);
     cluster.test.start_validators(0..6);
 
-    let ids = (0..49).map(|index| format!("new-{index}")).chain([early[0].0.id.to_string()]);
+    let ids = (0..49).map(|index| format!("NEW-{index}")).chain([early[0].0.id.to_string()]);
     let rows = String::from_iter(ids.map(|id| format!("{id},1,0.01,EUR\n")));
     fs::write(cluster.test.get_path("rows.csv"), format!("id,creditor,amount,currency\n{rows}"))
         .unwrap();

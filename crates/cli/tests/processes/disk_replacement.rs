@@ -22,7 +22,7 @@ fn every_payload_survives_replacing_each_disk_as_soon_as_the_last_is_ready() {
     let file = format!("id,creditor,currency,amount,payload\n{}", String::from_iter(rows));
     fs::write(test.get_path("payments.csv"), file).unwrap();
     // The debtor has no funds. Rejected transfers keep their payloads too.
-    test.run_as(0, "submit payments.csv").expect_exit(1);
+    test.run_as(0, "submit payments.csv --intact-ids").expect_exit(1);
 
     for index in 0..6 {
         test.kill_validators([index]);

@@ -496,7 +496,7 @@ fn network_restart_continues_from_a_snapshot_if_lost_history_is_accepted() {
     test.run_as(2, "migrate").expect_exit(0);
     test.run_as(3, "register UETR").expect_exit(0);
     // After either command, or 1,024 transfers in one process, a member's payments no longer read block 1.
-    let rows = String::from_iter((0..1024).map(|index| format!("row-{index},1,1,EUR\n")));
+    let rows = String::from_iter((0..1024).map(|index| format!("ROW-{index},1,1,EUR\n")));
     fs::write(test.get_path("rows.csv"), format!("id,creditor,amount,currency\n{rows}")).unwrap();
     test.run_as(0, "submit rows.csv").expect_exit(0);
     let test = restart_from_snapshot(test);
@@ -514,7 +514,7 @@ fn payments_of_a_network_without_old_releases_settle_after_lost_history() {
     settle_transfer(&test, "after");
     let message = include_str!("../../../../examples/messages/pacs008.xml");
     for (name, content) in
-        [("rows.csv", "id,creditor,amount,currency\nrow-1,1,1,EUR\n"), ("message.xml", message)]
+        [("rows.csv", "id,creditor,amount,currency\nROW-1,1,1,EUR\n"), ("message.xml", message)]
     {
         fs::write(test.get_path(name), content).unwrap();
         test.run_as(0, &format!("submit {name} --timeout 80")).expect_exit(0);
@@ -525,7 +525,7 @@ fn payments_of_a_network_without_old_releases_settle_after_lost_history() {
 fn network_restart_continues_from_the_snapshot_of_one_surviving_disk() {
     let mut test = TestCluster::start();
     // After 1,024 transfers in one process, the member's payments no longer read block 1.
-    let rows = String::from_iter((0..1024).map(|index| format!("row-{index},1,1,EUR\n")));
+    let rows = String::from_iter((0..1024).map(|index| format!("ROW-{index},1,1,EUR\n")));
     fs::write(test.get_path("rows.csv"), format!("id,creditor,amount,currency\n{rows}")).unwrap();
     test.run_as(0, "submit rows.csv").expect_exit(0);
     let mut ids = (0..).map(|index| format!("filler-{index}"));

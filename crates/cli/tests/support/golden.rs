@@ -113,7 +113,10 @@ impl GoldenCluster {
             assert_eq!(retry["outcome"], receipt["entry"]["outcome"]);
             self.assert_payload(reference, debtor, creditor, creditor);
         }
-        test.run_as(0, "submit cluster/inputs/payments.csv cluster/inputs/pacs008.xml")
-            .expect_exit(0);
+        test.run_as(
+            0,
+            "submit cluster/inputs/payments.csv cluster/inputs/pacs008.xml --intact-ids",
+        )
+        .expect_exit(0);
     }
 }

@@ -14,14 +14,13 @@ use futures_util::future::try_join_all;
 use pelham_client::CertifiedEntry;
 use pelham_iso20022::{camt053::Booking, derive_custom_id};
 use pelham_types::{
-    BATCH_WINDOW_ROUNDS, Outcome, TransferId,
+    BATCH_WINDOW_ROUNDS, TransferId,
     record_ids::{REFERENCES_MIGRATION_NAME, derive_migration_marker_id},
 };
 
 use super::{
     Identity, Record, fetch_record, finish_upgrade,
-    history::{MIN_MESSAGE_BYTES, is_message, list_messages},
-    record::get_values,
+    history::{MIN_MESSAGE_BYTES, list_messages},
     scan::{ScanEnd, scan_entries},
     search::derive_second_content_id,
 };
@@ -29,14 +28,11 @@ use crate::{
     Settler,
     ledger::{Ledger, Unavailable},
     message::index_released_return,
-    payment_file::UnlistedSpellings,
 };
 
 /// A kind of record that earlier releases omitted.
 #[derive(Clone, Copy)]
 pub(crate) enum Migration {
-    /// The spelling guards of ids that a CSV row's look-ups miss.
-    Spellings,
     /// The records of the `UETR` and `TxId` of 0.2.0, and the copy ids of a `TxId` that 0.3.0 reused.
     References,
     /// The content ids, for which 0.3.0 also counted the transactions with other values.
@@ -46,10 +42,10 @@ pub(crate) enum Migration {
 }
 
 impl Migration {
-    pub(super) const COUNT: usize = 4;
+    pub(super) const COUNT: usize = 3;
 
     fn get_name(self) -> &'static str {
-        ["spellings", REFERENCES_MIGRATION_NAME, "contents", "returns"][self as usize]
+        [REFERENCES_MIGRATION_NAME, "contents", "returns"][self as usize]
     }
 
     fn derive_marker_id(self) -> TransferId {
@@ -97,7 +93,6 @@ impl Migration {
     ) -> Result<ControlFlow<()>, Unavailable> {
         let read_messages = || list_messages(ledger, &entries);
         match self {
-            Self::Spellings => record_spellings(ledger, &entries).await?,
             Self::References => record_references(ledger, read_messages().await?).await?,
             Self::Contents => record_contents(ledger, read_messages().await?).await?,
             Self::Returns => record_returns(ledger, &entries).await?,
@@ -112,7 +107,6 @@ impl Settler {
     pub async fn migrate_member(&self) -> Option<()> {
         self.repeat_while_scanning(async |ledger| {
             finish_upgrade(ledger).await?;
-            Migration::Spellings.finish_migration(ledger).await?;
             Migration::References.finish_migration(ledger).await?;
             let elements =
                 ledger.get_registry().list_elements(ledger, ledger.get_member(), None).await?;
@@ -144,31 +138,6 @@ impl Settler {
 /// Returns the id of the marker that precedes the records of every migration.
 pub(super) fn derive_start_id() -> TransferId {
     derive_custom_id("pelham/migration/start", &())
-}
-
-async fn record_spellings(
-    ledger: &Ledger<'_>,
-    entries: &[CertifiedEntry],
-) -> Result<(), Unavailable> {
-    let may_have_text = |entry: &&CertifiedEntry| {
-        let instruction = entry.get_entry().instruction;
-        entry.get_outcome() == Outcome::Settled
-            && (instruction.id.get_version() == Some(uuid::Version::Sha1)
-                || instruction.payload_length >= MIN_MESSAGE_BYTES)
-    };
-    let writes = entries.iter().filter(may_have_text).map(|entry| async move {
-        let Some(booking) = ledger.fetch_booking(entry).await? else { return Ok(()) };
-        let (references, instruction) = (&booking.references, &booking.entry.instruction);
-        let (id, values) = (instruction.id, get_values(instruction));
-        let spellings = match references.reference.as_deref() {
-            None if is_message(&booking) => {
-                UnlistedSpellings::from_message(&references.to_references(), id, values)
-            }
-            reference => UnlistedSpellings::from_reference(reference, values),
-        };
-        spellings.write_records(ledger, id).await
-    });
-    try_join_all(Vec::from_iter(writes)).await.map(drop)
 }
 
 async fn record_returns(

@@ -29,7 +29,7 @@ pub(crate) use self::{
     alias::{Claim, replace_aliased_ids},
     history::History,
     migration::Migration,
-    record::{Record, Values, fetch_record, follow_records, get_values},
+    record::{Record, fetch_record, follow_records},
     registry::{Registration, Registry},
     search::{Identity, MAX_ATTEMPT_COUNT, derive_reuse_id, has_unreadable_references, is_reused},
     upgrade::finish_upgrade,

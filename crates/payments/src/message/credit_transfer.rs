@@ -1,6 +1,6 @@
 //! Settles one transaction of a pacs.008 or pacs.009, or finds the outcome of its earlier submission.
 
-use futures_util::future::try_join3;
+use futures_util::future::{try_join, try_join3};
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_iso20022::{
     IdElement, Payment, Reason, Rejection, format_ledger_reference,
@@ -15,7 +15,6 @@ use crate::{
         finish_upgrade, follow_records, has_unreadable_references,
     },
     ledger::{Ledger, Unavailable},
-    payment_file::UnlistedSpellings,
 };
 
 const LOST_KEY_DETAIL: &str = "its original may have settled: an earlier transaction has one of its \
@@ -52,7 +51,6 @@ impl PreparedTransaction {
             }
         }
         let guarded = identity.guard_transfer(transfer.clone(), None);
-        let guarded = self.list_spellings(&guarded).guard_transfer(ledger, guarded).await?;
         let holder = match ledger.settle_transfer(guarded).await {
             TransferResult::Conflict(entry) => Some(entry),
             TransferResult::Certified(entry) if entry.get_entry().is_closed_id() => None,
@@ -209,10 +207,10 @@ impl PreparedTransaction {
                 continue;
             }
             let transfer = identity.guard_transfer(transfer.clone(), Some(&search));
-            let (id, spellings) = (transfer.id, self.list_spellings(&transfer));
+            let id = transfer.id;
             let reuse = identity.record_reuse(ledger, &search);
             let markers = identity.mark_shared_contents(ledger, &search);
-            if !try_join3(reuse, spellings.write_records(ledger, id), markers).await?.0 {
+            if !try_join(reuse, markers).await?.0 {
                 continue;
             }
             match ledger.settle_transfer(transfer).await {
@@ -445,11 +443,6 @@ impl PreparedTransaction {
         );
         let status = Status::Rejected(Rejection::new(Reason::MissingElement, detail));
         TransactionStatus { transfer_id: None, ..self.build_status(status) }
-    }
-
-    fn list_spellings(&self, transfer: &Transfer) -> UnlistedSpellings {
-        let values = (transfer.creditor, transfer.currency, transfer.amount);
-        UnlistedSpellings::from_message(&self.transaction.references, transfer.id, values)
     }
 
     fn build_identity(&self, id: TransferId, payment: &Payment) -> Identity {

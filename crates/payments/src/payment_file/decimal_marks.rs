@@ -35,6 +35,15 @@ impl MarkUsage {
         }
     }
 
+    /// Returns the decimal mark of the recorded amounts, if they have exactly one.
+    pub(super) fn get_decimal_mark(&self) -> Option<DecimalMark> {
+        match self.as_decimal_mark {
+            [Some(_), None] => Some(DecimalMark::Point),
+            [None, Some(_)] => Some(DecimalMark::Comma),
+            _ => None,
+        }
+    }
+
     pub(super) fn report_conflicts(self, delimiter: u8, problems: &mut Problems) {
         if let (b';', [None, None], Some((line, amount))) =
             (delimiter, self.as_decimal_mark, self.zero_group)

@@ -4,26 +4,18 @@
 //! what is sent is exactly what was checked, the input may be a pipe, and memory does not grow with
 //! the row count.
 
-mod canonical_id;
-mod date_serial;
-mod dates;
+mod columns;
 mod decimal_marks;
-mod id_damage;
-mod ignored_columns;
-mod lookup_window;
+mod id;
 mod record;
-mod respelling;
 mod row;
-mod settled_transfers;
-mod spelling_guard;
 mod structure;
 mod submission;
 mod table;
 #[cfg(test)]
 mod tests;
-mod titles;
 mod total_rows;
-mod unlisted_spelling;
+mod truncation;
 
 use std::{
     collections::BTreeMap,
@@ -34,17 +26,14 @@ use std::{
 pub use pelham_types::input::DecimalMark;
 use pelham_types::{AccountId, Configuration, TransferId};
 
-pub use self::submission::has_final_outcome;
+pub use self::{columns::DeclaredColumns, submission::has_final_outcome};
 use self::{
+    columns::{Column, ColumnUsage},
     decimal_marks::MarkUsage,
-    ignored_columns::ColumnCheck,
+    record::Record,
     row::CheckedRow,
-    table::{Row, Table},
+    table::{Header, Row, Table},
     total_rows::TotalCheck,
-};
-pub(crate) use self::{
-    spelling_guard::{add_guards, wait_unless_blocked},
-    unlisted_spelling::UnlistedSpellings,
 };
 use crate::{
     PaymentTotals, find_duplicates,
@@ -64,34 +53,43 @@ pub struct CheckOptions<'a> {
     pub signer: AccountId,
     /// Without it, an amount that depends on the decimal mark is an error.
     pub decimal_mark: Option<DecimalMark>,
-    /// Accepts ids that look rewritten by a spreadsheet, such as `202701070000012000`.
+    /// Accepts ids that a spreadsheet may have rewritten, such as `42`.
     pub has_intact_ids: bool,
-    /// The columns that have no effect, whatever they hold.
-    pub ignored_columns: &'a [String],
+    /// The usage of each column that is not standard.
+    pub declared_columns: &'a DeclaredColumns,
 }
 
 /// A file in which every row is a valid payment with its own id.
 pub struct PaymentFile {
     rows: Spool<CheckedRow>,
-    ignored_columns: Vec<String>,
-    has_intact_ids: bool,
+    columns: Vec<Column>,
 }
 
 /// A file that cannot be submitted.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum FileError {
-    #[error("no header row has the columns {0}; start the file with id,creditor,amount,currency")]
+    #[error(
+        "no header row has the columns {0}; start the file with id,creditor,amount,currency, \
+         and save it as \"CSV UTF-8\""
+    )]
     MissingColumns(String),
     #[error("the header has more than one {0} column; rename the others")]
-    RepeatedColumn(&'static str),
+    RepeatedColumn(String),
+    #[error("the column name {0:?} is not UTF-8; save the file as \"CSV UTF-8\"")]
+    HeaderEncoding(String),
     #[error("the column transfer_id marks an outcomes file or statement; submit the original file")]
     OutputFile,
     #[error(
-        "every row would be paid now, but these columns may say otherwise: {0}; remove the rows \
-         that are not due, and pass --ignore-column NAME for each column"
+        "the columns {0:?} are not declared; for each, pass --payload-column NAME to send it to the \
+         creditor, or --ignore-column NAME to pay every row whatever it holds, or list it under \
+         [csv] in client.toml"
     )]
-    UnreadConditions(String),
+    Undeclared(Vec<String>),
+    #[error("the standard column {0} is always read, so it cannot be declared")]
+    DeclaredStandardColumn(String),
+    #[error("the column {0:?} is declared both as ignored and as part of the payload")]
+    ConflictingDeclarations(String),
     #[error("line {line}: the row has an unclosed double quote or exceeds 1 MiB")]
     UnterminatedRow { line: u64 },
     #[error("line {line}: the row has more than 1024 fields")]
@@ -107,32 +105,30 @@ pub enum FileError {
 pub struct Problems {
     listed: BTreeMap<u64, String>,
     count: u64,
+    has_ambiguous_id: bool,
+}
+
+impl<'a> CheckOptions<'a> {
+    /// Returns the default options for a file of `signer`.
+    pub fn new(configuration: &'a Configuration, signer: AccountId) -> Self {
+        let declared_columns = DeclaredColumns::EMPTY;
+        Self { configuration, signer, decimal_mark: None, has_intact_ids: false, declared_columns }
+    }
 }
 
 impl PaymentFile {
     /// Reads and checks all of `input`.
     pub fn check(input: impl Read + 'static, options: &CheckOptions) -> Result<Self, FileError> {
         let mut problems = Problems::default();
-        let today = jiff::tz::Offset::UTC.to_datetime(jiff::Timestamp::now()).date();
-        let mut table = Table::open(input, |record, header, is_title| {
-            let payment_lines =
-                structure::find_preamble_payments(record, header, options.configuration);
-            if is_title
-                && payment_lines.is_empty()
-                && let Err(message) =
-                    titles::check_title(&String::from_utf8_lossy(&record.source), today)
-            {
-                problems.add_problem(record.line, message);
-            }
-            for line in payment_lines {
-                let message = "the row looks like a payment, but is not below the header; move it there or delete it";
+        let mut table = Table::open(input, options.declared_columns, |record, header| {
+            for line in structure::find_preamble_payments(record, header, options.configuration) {
+                let message = "the row looks like a payment, but is not below the header; move it \
+                               there or delete it";
                 problems.add_problem(line, message.into());
             }
         })?;
-        let file = check_rows(&mut table, options, today, &mut problems)?;
-        if !options.has_intact_ids {
-            id_damage::find_damaged_ids(&file.rows, today, &mut problems)?;
-        }
+        let rows = check_rows(&mut table, options, &mut problems)?;
+        let file = Self { rows, columns: table.header.columns };
         find_duplicates(
             file.get_row_count(),
             || file.iter_ids(),
@@ -142,20 +138,6 @@ impl PaymentFile {
                 problems.add_problem(line, message);
             },
         )?;
-        if problems.count == 0 && !options.has_intact_ids {
-            let id_count = file.iter_guard_ids().count() as u64;
-            find_duplicates(
-                id_count,
-                || file.iter_guard_ids(),
-                |_, first_line, line| {
-                    let message = format!(
-                        "the row repeats line {first_line} with another spelling of its id; delete it, \
-                     or pass --intact-ids if it is another payment"
-                    );
-                    problems.add_problem(line, message);
-                },
-            )?;
-        }
         if problems.count > 0 { Err(FileError::InvalidRows(problems)) } else { Ok(file) }
     }
 
@@ -164,21 +146,19 @@ impl PaymentFile {
         self.rows.iter_records().map(|row| row.map(|row| (row.payment.id, row.line)))
     }
 
-    /// Returns the ids that each payment shares with its respelled copies, and its line. A file with
-    /// intact ids has none.
-    pub fn iter_guard_ids(&self) -> impl Iterator<Item = io::Result<(TransferId, u64)>> {
-        self.rows.iter_records().take_while(|_| !self.has_intact_ids).flat_map(|row| match row {
-            Ok(row) => {
-                let ids = spelling_guard::list_guard_ids(&row);
-                Vec::from_iter(ids.into_iter().map(|id| Ok((id, row.line))))
-            }
-            Err(error) => vec![Err(error)],
-        })
+    /// Returns the names of the columns that have no effect on the payments.
+    pub fn list_ignored_columns(&self) -> Vec<String> {
+        self.list_labels(ColumnUsage::Ignored)
     }
 
-    /// Returns the names of the columns that have no effect on the payments.
-    pub fn get_ignored_columns(&self) -> &[String] {
-        &self.ignored_columns
+    /// Returns the names of the declared columns that the creditors receive.
+    pub fn list_payload_columns(&self) -> Vec<String> {
+        self.list_labels(ColumnUsage::Payload)
+    }
+
+    fn list_labels(&self, usage: ColumnUsage) -> Vec<String> {
+        let columns = self.columns.iter().filter(|column| column.usage == usage);
+        columns.map(|column| column.label.clone()).collect()
     }
 
     /// Returns the control totals.
@@ -196,24 +176,18 @@ impl PaymentFile {
 fn check_rows(
     table: &mut Table,
     options: &CheckOptions,
-    today: jiff::civil::Date,
     problems: &mut Problems,
-) -> Result<PaymentFile, FileError> {
-    let columns = table.list_ignored_columns();
-    let mut column_check = ColumnCheck::new(&columns, options.ignored_columns, today);
-    let mut total_check = TotalCheck::default();
-    let (mut writer, mut marks) = (SpoolWriter::create()?, MarkUsage::default());
+) -> Result<Spool<CheckedRow>, FileError> {
+    let (mut marks, mut totals) = (MarkUsage::default(), TotalCheck::default());
+    let mut writer = SpoolWriter::create()?;
     while let Some(record) = table.read_record()? {
-        let row = Row { header: &table.header, fields: &record.fields };
-        let result = structure::check_structure(&record, &table.header, options)
-            .and_then(|()| row::check_row(record.line, row, options));
-        match result {
-            Ok(checked) => {
-                let amount = row.get_value("amount").unwrap_or_default();
-                marks.add_amount(record.line, amount, checked.payment.currency);
-                total_check.add_row(&checked, row.get_value("creditor").unwrap_or_default());
-                column_check.check_fields(record.line, &record.fields);
-                writer.append_record(&checked)?;
+        match check_record(&record, &table.header, options, &mut marks, &mut totals) {
+            Ok(row) if options.has_intact_ids || id::is_unambiguous(&row.reference) => {
+                writer.append_record(&row)?;
+            }
+            Ok(row) => {
+                problems.has_ambiguous_id = true;
+                problems.add_problem(row.line, format!("id {:?} is ambiguous", row.reference));
             }
             Err(message) => problems.add_problem(record.line, message),
         }
@@ -221,24 +195,36 @@ fn check_rows(
     if options.decimal_mark.is_none() {
         marks.report_conflicts(table.header.delimiter, problems);
     }
-    if !options.has_intact_ids {
-        total_check.report_totals(problems);
+    totals.check_first_row(problems);
+    Ok(writer.finish_writing()?)
+}
+
+fn check_record(
+    record: &Record,
+    header: &Header,
+    options: &CheckOptions,
+    marks: &mut MarkUsage,
+    totals: &mut TotalCheck,
+) -> Result<CheckedRow, String> {
+    let row = Row { header, fields: &record.fields };
+    let checked = structure::check_structure(record, header, options)
+        .and_then(|()| row::check_row(record.line, row, options))
+        .map_err(|message| match record.lacks_line_end {
+            true => format!("{message} (the row has no line end, so the file may be truncated)"),
+            false => message,
+        })?;
+    if record.lacks_line_end {
+        let decimal_mark = options.decimal_mark.or(marks.get_decimal_mark());
+        truncation::check_last_row(row, &checked, options, decimal_mark)?;
     }
-    if problems.count == 0 {
-        column_check.into_result()?;
-    }
-    let ignored_columns = columns.into_iter().map(|(_, name)| name).collect();
-    Ok(PaymentFile {
-        rows: writer.finish_writing()?,
-        ignored_columns,
-        has_intact_ids: options.has_intact_ids,
-    })
+    totals.check_row(&checked, row.get_value("creditor")?)?;
+    marks.add_amount(record.line, row.get_value("amount")?, checked.payment.currency);
+    Ok(checked)
 }
 
 impl Problems {
     fn add_problem(&mut self, line: u64, message: String) {
-        self.count += 1;
-        self.listed.insert(line, shorten_message(message));
+        self.count += u64::from(self.listed.insert(line, shorten_message(message)).is_none());
         if self.listed.len() > MAX_LISTED_PROBLEMS {
             self.listed.pop_last();
         }
@@ -251,9 +237,20 @@ impl fmt::Display for Problems {
         for (line, message) in &self.listed {
             write!(formatter, "\n  line {line}: {message}")?;
         }
-        match self.count - self.listed.len() as u64 {
-            0 => Ok(()),
-            omitted_count => write!(formatter, "\n  and {omitted_count} more"),
+        let omitted_count = self.count - self.listed.len() as u64;
+        if omitted_count > 0 {
+            write!(formatter, "\n  and {omitted_count} more")?;
         }
+        // No remedy may change an id: in a file that is partly paid, that row would pay again.
+        if self.has_ambiguous_id {
+            formatter.write_str(
+                "\nA spreadsheet rewrites ids, such as 0042 to 42, and a rewritten id pays again. So \
+                 only a hyphenated UUID or an upper-case id such as INV-2027-001 is accepted by \
+                 default. If these ids are exactly those of the source system, pass --intact-ids or \
+                 set intact_ids = true under [csv] in client.toml. Do not edit the id of a row that \
+                 may have been submitted.",
+            )?;
+        }
+        Ok(())
     }
 }

@@ -20,6 +20,8 @@ pub(super) struct Record {
     pub(super) fields: Vec<Field>,
     /// The record as the file has it, without its line end.
     pub(super) source: Vec<u8>,
+    /// Whether the input ends in this record, without a line end.
+    pub(super) lacks_line_end: bool,
 }
 
 #[derive(Clone, Default)]
@@ -50,7 +52,7 @@ struct LineEndReader {
 
 impl RecordReader {
     pub(super) fn new(delimiter: u8, input: impl Read + 'static) -> Self {
-        let input = Box::new(input.chain(&b"\n"[..]));
+        let input = Box::new(input);
         let input = BufReader::new(LineEndReader { input, is_after_carriage_return: false });
         let parser =
             ReaderBuilder::new().delimiter(delimiter).terminator(Terminator::Any(b'\n')).build();
@@ -66,10 +68,12 @@ impl RecordReader {
             if input.is_empty() && record.source.is_empty() {
                 return Ok(None);
             }
-            // The input ends with a line feed, so a complete record ends before the input does.
-            if input.is_empty() || record.source.len() > MAX_RECORD_BYTES {
+            // Only an open quote keeps the line feed below from ending the record.
+            if record.lacks_line_end || record.source.len() > MAX_RECORD_BYTES {
                 return Err(FileError::UnterminatedRow { line: record.line });
             }
+            record.lacks_line_end = input.is_empty();
+            let input = if record.lacks_line_end { b"\n" } else { input };
             let (result, input_length, output_length) = self.parser.read_field(input, &mut buffer);
             let mut consumed = &input[..input_length];
             while let (true, [b'\n', rest @ ..]) = (record.source.is_empty(), consumed) {

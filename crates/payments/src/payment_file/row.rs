@@ -1,5 +1,7 @@
 //! The checks of one row's values.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_client::Transfer;
 use pelham_iso20022::Payment;
@@ -8,8 +10,8 @@ use pelham_types::{
     input::{Notation, parse_deadline, parse_member, parse_transfer_id},
 };
 
-use super::{CheckOptions, table::Row};
-use crate::{identity::Values, settlement::build_transfer};
+use super::{CheckOptions, columns::ColumnUsage, table::Row};
+use crate::settlement::build_transfer;
 
 /// A row that passed its checks.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -17,18 +19,12 @@ pub(super) struct CheckedRow {
     pub(super) line: u64,
     /// The `id` column.
     pub(super) reference: String,
-    /// The same with its surrounding white space, if it has any.
-    pub(super) padded_reference: Option<String>,
     pub(super) payment: Payment,
     pub(super) payload: Vec<u8>,
     pub(super) deadline_ms: Option<u64>,
 }
 
 impl CheckedRow {
-    pub(super) fn get_values(&self) -> Values {
-        (self.payment.creditor, self.payment.currency.code, self.payment.amount)
-    }
-
     pub(super) fn to_transfer(&self) -> Transfer {
         build_transfer(self.payment, self.payload.clone().into(), self.deadline_ms)
             .with_reference(&self.reference)
@@ -37,20 +33,32 @@ impl CheckedRow {
 
 /// Returns the row on `line` with its payment, or its first problem and the fix.
 pub(super) fn check_row(line: u64, row: Row, options: &CheckOptions) -> Result<CheckedRow, String> {
-    let (payment, payload) = (parse_payment(row, options)?, row.get_value("payload")?);
+    let (payment, payload) = (parse_payment(row, options)?, build_payload(row)?);
     if payload.len() > MAX_PAYLOAD_BYTES {
         return Err(format!("payload has {} bytes; the limit is 65536", payload.len()));
     }
-    let (reference, padded) = (row.get_value("id")?, row.get_padded_value("id")?);
     let deadline = Some(row.get_value("deadline")?).filter(|text| !text.is_empty());
     Ok(CheckedRow {
         line,
-        reference: reference.into(),
-        padded_reference: (padded != reference).then(|| padded.into()),
+        reference: row.get_value("id")?.into(),
         payment,
         payload: payload.into(),
         deadline_ms: deadline.map(parse_deadline).transpose().map_err(|error| error.to_string())?,
     })
+}
+
+/// Returns the `payload` column. If the file has declared payload columns, returns a JSON object of
+/// those and `payload`, sorted by name. A retry must have the same bytes, so this is a stored format.
+fn build_payload(row: Row) -> Result<String, String> {
+    let columns = &row.header.columns;
+    if !columns.iter().any(|column| column.usage == ColumnUsage::Payload) {
+        return row.get_value("payload").map(String::from);
+    }
+    let values = (columns.iter())
+        .filter(|column| column.usage == ColumnUsage::Payload || column.name == "payload")
+        .map(|column| Ok((&column.name, row.get_value(&column.name)?)))
+        .collect::<Result<BTreeMap<_, _>, String>>()?;
+    serde_json::to_string(&values).map_err(|error| error.to_string())
 }
 
 pub(super) fn parse_payment(row: Row, options: &CheckOptions) -> Result<Payment, String> {

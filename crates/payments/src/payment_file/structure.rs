@@ -10,6 +10,7 @@ use pelham_types::{
 
 use super::{
     CheckOptions,
+    columns::ColumnUsage,
     record::{Field, MAX_FIELD_COUNT, Quoting, Record},
     row::parse_payment,
     table::{DELIMITERS, Header, Row},
@@ -19,7 +20,7 @@ use super::{
 const MAX_AMOUNT_FIELD_COUNT: usize = 10;
 
 /// What people put before a row to disable it.
-pub(super) const COMMENT_MARKS: [&str; 4] = ["#", "//", "--", ";"];
+const COMMENT_MARKS: [&str; 4] = ["#", "//", "--", ";"];
 
 /// Returns the lines of `record`, which is the header or above it, that look like payments.
 pub(super) fn find_preamble_payments(
@@ -98,21 +99,27 @@ fn check_quoting(
     }
 }
 
-/// Refuses a row with more fields than the header, unless the surplus can only be padding.
+/// Refuses a value that is in no column, and surplus fields that a split amount may have caused.
 fn check_width(Row { header, fields }: Row) -> Result<(), String> {
-    let named_count = header.count_named_columns();
+    let fix =
+        format!("put values that contain {:?} in double quotes", char::from(header.delimiter));
+    let surplus = fields.get(header.columns.len()..).unwrap_or_default();
     let after_amount = header.find_column("amount").and_then(|index| fields.get(index + 1));
-    let may_be_shifted =
-        fields.len() > header.names.len() && after_amount.is_some_and(starts_with_digit);
-    if may_be_shifted || !fields.iter().skip(named_count).all(Field::is_blank) {
+    let may_be_shifted = !surplus.is_empty() && after_amount.is_some_and(starts_with_digit);
+    if may_be_shifted || !surplus.iter().all(Field::is_blank) {
+        let (field_count, column_count) = (fields.len(), header.columns.len());
         return Err(format!(
-            "the row has {} fields, but the header names {named_count}; put values that contain \
-             {:?} in double quotes",
-            fields.len(),
-            char::from(header.delimiter)
+            "the row has {field_count} fields, but the header has {column_count}; {fix}"
         ));
     }
-    Ok(())
+    let mut cells = header.columns.iter().zip(fields);
+    match cells.find(|(column, field)| column.usage == ColumnUsage::Padding && !field.is_blank()) {
+        Some((column, _)) => Err(format!(
+            "{0} has a value but no name; {fix}, or pass --ignore-column {0:?}",
+            column.label
+        )),
+        None => Ok(()),
+    }
 }
 
 /// Returns the amount field joined with those after it, if the row is another payment that way. A

@@ -6,23 +6,15 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use pelham_client::{CertifiedEntry, TransferResult};
+use pelham_client::{PendingTransfer, TransferResult};
 use pelham_iso20022::format_time;
 
-use super::{
-    PaymentFile,
-    row::CheckedRow,
-    spelling_guard::{
-        add_guards, describe_other_spelling, list_guard_ids, settle_blocked_row,
-        wait_unless_blocked,
-    },
-};
+use super::{PaymentFile, row::CheckedRow};
 use crate::{
     OutcomeCounts, Submission,
     ledger::Ledger,
     settlement::{explain_result, get_result_name, get_status},
     spreadsheet::escape_formula,
-    submission::StartedTransfer,
 };
 
 /// The most rows that await their outcomes: one second of the ledger's rated throughput.
@@ -42,9 +34,6 @@ const HEADER: [&str; 11] = [
     "time",
     "detail",
 ];
-
-/// A row's result, or the entry of the other spelling for which the ledger refused it.
-type RowResult = Result<TransferResult, CertifiedEntry>;
 
 struct OutcomeWriter<W: Write, F> {
     writer: csv::Writer<W>,
@@ -81,52 +70,20 @@ impl PaymentFile {
             if window.is_empty() {
                 break;
             }
-            let (chunk, mut results) = (read_chunk(&mut rows)?, Vec::new());
-            // Conflicts are resolved in sequence, because `restart_timeout` extends no pending read.
-            for (id, pending, guard_ids) in window.drain(..chunk.len()) {
-                let result = match wait_unless_blocked(&submission, id, pending, &guard_ids).await {
-                    Some(conflict @ TransferResult::Conflict(_)) => {
-                        Some(submission.resolve_conflict(&Ledger::new(&submission), conflict).await)
-                    }
-                    result => result,
-                };
-                is_sending &= !matches!(result, Some(TransferResult::Unknown));
-                if is_sending {
-                    submission.restart_timeout();
-                }
-                results.push(result);
-            }
-            let results = self.settle_blocked_rows(&submission, &chunk, results).await;
+            let chunk = read_chunk(&mut rows)?;
+            let pending = window.drain(..chunk.len());
+            let results = wait_for_results(&submission, pending, is_sending).await;
             for (row, result) in chunk.iter().zip(results) {
-                is_sending &= !matches!(result, Ok(TransferResult::Unknown));
-                let is_repeat =
-                    result.as_ref().is_ok_and(|item| submission.is_already_settled(item));
-                output.write_outcome(row, result, is_repeat)?;
+                is_sending &= !matches!(result, TransferResult::Unknown);
+                output.write_outcome(row, &result, submission.is_already_settled(&result))?;
             }
             if is_sending {
                 submission.restart_timeout();
             }
         }
-        rows.try_for_each(|row| output.write_outcome(&row?, Ok(TransferResult::Unknown), false))?;
+        rows.try_for_each(|row| output.write_outcome(&row?, &TransferResult::Unknown, false))?;
         output.writer.flush()?;
         Ok(output.counts)
-    }
-
-    /// Completes `results`, in which a row whose guard id was in use has none.
-    async fn settle_blocked_rows(
-        &self,
-        submission: &Submission,
-        rows: &[CheckedRow],
-        results: Vec<Option<TransferResult>>,
-    ) -> Vec<RowResult> {
-        let ledger = &Ledger::new(submission);
-        let results = rows.iter().zip(results).map(async |(row, result)| match result {
-            Some(result) => Ok(result),
-            None => Box::pin(settle_blocked_row(submission, ledger, row, self.has_intact_ids))
-                .await
-                .unwrap_or(Ok(TransferResult::Unknown)),
-        });
-        join_all(results).await
     }
 }
 
@@ -147,36 +104,49 @@ fn read_chunk(
 async fn start_rows(
     submission: &Submission,
     rows: Vec<CheckedRow>,
-    window: &mut VecDeque<StartedTransfer>,
+    window: &mut VecDeque<Option<PendingTransfer>>,
 ) -> bool {
     let mut transfers = Vec::from_iter(rows.iter().map(CheckedRow::to_transfer));
     let mut is_sending = submission.resolve_ids(&mut transfers).await.is_some();
-    for (row, transfer) in rows.into_iter().zip(transfers) {
-        let (id, guard_ids) = (transfer.id, list_guard_ids(&row));
-        let transfer = add_guards(transfer, &guard_ids);
+    for transfer in transfers {
         let pending = if is_sending { submission.start_transfer(transfer).await } else { None };
         is_sending = pending.is_some();
         if is_sending {
             submission.restart_timeout();
         }
-        window.push_back((id, pending, guard_ids));
+        window.push_back(pending);
     }
     is_sending
+}
+
+/// Resolves conflicts concurrently. While `is_sending`, each result restarts the timeout.
+async fn wait_for_results(
+    submission: &Submission,
+    transfers: impl Iterator<Item = Option<PendingTransfer>>,
+    mut is_sending: bool,
+) -> Vec<TransferResult> {
+    let mut results = Vec::new();
+    for pending in transfers {
+        let result = submission.wait_for_entry(pending).await;
+        is_sending &= !matches!(result, TransferResult::Unknown);
+        if is_sending {
+            submission.restart_timeout();
+        }
+        results.push(result);
+    }
+    let ledger = &Ledger::new(submission);
+    join_all(results.into_iter().map(|result| submission.resolve_conflict(ledger, result))).await
 }
 
 impl<W: Write, F: FnMut()> OutcomeWriter<W, F> {
     fn write_outcome(
         &mut self,
         row: &CheckedRow,
-        result: RowResult,
+        result: &TransferResult,
         is_already_settled: bool,
     ) -> io::Result<()> {
         let CheckedRow { line, reference, payment, .. } = row;
-        let detail = match &result {
-            Ok(result) => explain_result(result, is_already_settled).unwrap_or_default(),
-            Err(entry) => describe_other_spelling(reference, entry, None),
-        };
-        let result = &result.unwrap_or_else(TransferResult::Conflict);
+        let detail = explain_result(result, is_already_settled).unwrap_or_default();
         let [height, position, time] = match result {
             TransferResult::Certified(entry) => {
                 let (cursor, time_ms) = (entry.get_cursor(), entry.get_header().time_ms);

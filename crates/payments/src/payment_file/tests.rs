@@ -1,42 +1,43 @@
 use std::{io::Cursor, sync::LazyLock};
 
 use pelham_iso20022::Payment;
-use pelham_types::{FaultBounds, development::DevelopmentNetwork};
+use pelham_types::{FaultBounds, derive_transfer_id, development::DevelopmentNetwork};
 
 use super::*;
 
 const HEADER: &str = "id,creditor,amount,currency\n";
+const UUID: &str = "f75270bc-95b9-5d43-9db8-398fb8267a24";
 
 static CONFIGURATION: LazyLock<Configuration> = LazyLock::new(|| {
-    let bounds = FaultBounds::from_validator_count(6).unwrap();
+    let bounds = FaultBounds::from_validator_count(13).unwrap();
     let mut configuration = Configuration::from_genesis(
         &DevelopmentNetwork::generate(bounds, &mut rand::rng()).genesis,
     );
     configuration.members[5].clearing_id = Some("000000004".into());
+    configuration.members[2].bic = Some("BKABZZ00LON".into());
+    configuration.members[7].bic = Some("BKACZZ00".into());
     configuration
 });
 
-fn check_bytes(bytes: impl Into<Vec<u8>>) -> Result<PaymentFile, FileError> {
-    let options = CheckOptions {
-        configuration: &CONFIGURATION,
-        signer: AccountId(0),
-        decimal_mark: None,
-        has_intact_ids: false,
-        ignored_columns: &["note".into(), "VALUE DATE".into()],
-    };
-    PaymentFile::check(Cursor::new(bytes.into()), &options)
+/// Ignores the columns `note`, `a`, `b` and `c`, and sends `Name` and `Empfänger` as the payload.
+fn check_bytes(bytes: impl Into<Vec<u8>>, has_intact_ids: bool) -> Result<Vec<CheckedRow>, String> {
+    let mut columns = DeclaredColumns::default();
+    let ignored = ["note", "a", "b", "c"].map(String::from);
+    columns.declare_columns(&ignored, &["Name", "Empf\u{e4}nger"].map(String::from)).unwrap();
+    let defaults = CheckOptions::new(&CONFIGURATION, AccountId(0));
+    let options = CheckOptions { has_intact_ids, declared_columns: &columns, ..defaults };
+    let file =
+        PaymentFile::check(Cursor::new(bytes.into()), &options).map_err(|x| x.to_string())?;
+    Ok(file.rows.iter_records().map(Result::unwrap).collect())
 }
 
+/// Accepts any id, like [`get_error`].
 fn list_payments(bytes: impl Into<Vec<u8>>) -> Vec<Payment> {
-    check_bytes(bytes).unwrap().rows.iter_records().map(|row| row.unwrap().payment).collect()
-}
-
-fn get_today() -> jiff::civil::Date {
-    jiff::Timestamp::now().to_zoned(jiff::tz::TimeZone::UTC).date()
+    check_bytes(bytes, true).unwrap().iter().map(|row| row.payment).collect()
 }
 
 fn get_error(bytes: impl Into<Vec<u8>>) -> String {
-    check_bytes(bytes).err().expect("the file is invalid").to_string()
+    check_bytes(bytes, true).unwrap_err()
 }
 
 #[test]
@@ -78,7 +79,7 @@ fn an_invalid_row_names_its_line_and_value() {
         ("B,1,1.2345,EUR", "line 5: amount \"1.2345\" has more than the 2 decimal digits"),
         ("B,1,0,EUR", "line 5: the amount is 0"),
         ("B,1,1,CHF", "line 5: currency CHF is not settled"),
-        ("B,9,1,EUR", "line 5: creditor \"9\" is not a member"),
+        ("B,13,1,EUR", "line 5: creditor \"13\" is not a member"),
         ("B,0,1,EUR", "line 5: the creditor is member 0"),
         ("B,4,1,EUR", "line 5: creditor \"4\" may be the clearing id 000000004"),
         ("1.23457E+11,1,1,EUR", "line 5: id \"1.23457E+11\" has lost digits"),
@@ -150,93 +151,6 @@ fn an_amount_that_a_comma_may_have_split_is_refused_at_any_row_width() {
 }
 
 #[test]
-fn no_payment_row_is_dropped() {
-    const NOTE_HEADER: &str = "id,creditor,amount,currency,note\n";
-    for (text, expected) in [
-        (format!("A,1,5,EUR\n{HEADER}B,1,5,EUR\n"), "line 1: the row looks like a payment"),
-        (format!("Title\nA,NOBANK00,5,EUR\n{HEADER}"), "line 2: the row looks like a payment"),
-        (format!("EUR;5,50;BKABZZ00;A\n{HEADER}"), "line 1: the row looks like a payment"),
-        (format!("\"Title\n{HEADER}A,1,5,EUR\"\n{HEADER}"), "line 3: the row looks like"),
-        ("id,creditor,amount,currency,\"note\nA,1,5,EUR,x\"\n".into(), "line 2: the row looks"),
-        (format!("{NOTE_HEADER}A,1,5,EUR,\"x\nB,1,5,EUR,y\nC,1,5,EUR,12\"\n"), "on line 3"),
-        (format!("{NOTE_HEADER}A,1,5,EUR,\"x\nB,1,5,EUR,\"y\"\n"), "on line 3"),
-        (format!("note,{HEADER}\"x,A,1,5,EUR\ny\",B,1,5,EUR\n"), "on line 3"),
-        (format!("{HEADER}A,1,\"12\"5,EUR\n"), "field 3 has text after its closing quote"),
-    ] {
-        let message = get_error(text);
-        assert!(message.contains(expected), "{message:?} lacks {expected:?}");
-    }
-    let titles = "Payments,January,2027\nTotal,,10.00,EUR\nDebtor,0\n";
-    let text =
-        format!("{titles}{NOTE_HEADER}A,1,5,EUR,\"a, \"\"b\"\"\n5 EUR\" \nB,1,5,EUR,12\" pipe");
-    assert_eq!(list_payments(text).len(), 2);
-}
-
-#[test]
-fn a_title_with_a_future_date_stops_the_file() {
-    let format_file = |date| format!("Payments\nvalue date: {date}\n{HEADER}B,1,5,EUR\n");
-    let message = get_error(format_file("2099-06-30"));
-    assert!(
-        message.contains("line 2: ") && message.contains("future date 2099-06-30"),
-        "{message}"
-    );
-    assert_eq!(list_payments(format_file("2020-06-30")).len(), 1);
-}
-
-#[test]
-fn ids_that_a_spreadsheet_rewrote_are_refused() {
-    for id in
-        ["202701070000012000", "1234567890123450", "4711.0", "\"1,234,567\"", "02-Jan", "Mar-27"]
-    {
-        let text = format!("{HEADER}{id},1,5,EUR\n202701070000012346,1,5,EUR\n");
-        assert!(get_error(text.clone()).contains("by a spreadsheet"), "{id}");
-        let options = CheckOptions {
-            ignored_columns: &[],
-            configuration: &CONFIGURATION,
-            signer: AccountId(0),
-            decimal_mark: None,
-            has_intact_ids: true,
-        };
-        assert!(PaymentFile::check(Cursor::new(text), &options).is_ok());
-    }
-    let ids = (2_027_010_700_000_000_u64..).take(30).map(|id| id.to_string());
-    let others = ["202701070000012345", "100000000000000", "0000001234567890000", "2027.001"];
-    let rows: String = ids.chain(others.map(String::from)).map(|id| id + ",1,5,EUR\n").collect();
-    assert_eq!(list_payments(format!("{HEADER}{rows}")).len(), 34);
-}
-
-#[test]
-fn grouped_yen_are_accepted_unless_the_file_contradicts_the_grouping() {
-    let rows = "A,BKABZZ00FRA,\"4,500\",JPY\nB,1,\"12,000\",JPY\nC,1,1.50,EUR\n";
-    let payments = list_payments(format!("{HEADER}{rows}"));
-    let values: Vec<_> = payments.iter().map(|item| (item.creditor.0, item.amount)).collect();
-    assert_eq!(values, [(1, 4500), (1, 12_000), (1, 150)]);
-    for rows in ["A,1,\"500,000\",JPY\nB,1,\"1250,500\",EUR\n", "A,1,4.500,JPY\nB,1,1.50,EUR\n"] {
-        assert!(get_error(format!("{HEADER}{rows}")).contains("decimal mark on line 3"), "{rows}");
-    }
-}
-
-#[test]
-fn ignored_columns_are_listed() {
-    let file = check_bytes("id,Value Date,,creditor,amount,currency,payload,\nA,x,,1,5,EUR\n");
-    assert_eq!(file.unwrap().get_ignored_columns(), ["Value Date", "column 3"]);
-}
-
-#[test]
-fn the_operator_cannot_sign_a_file() {
-    let signer = pelham_types::OPERATOR;
-    let options = CheckOptions {
-        ignored_columns: &[],
-        configuration: &CONFIGURATION,
-        signer,
-        decimal_mark: None,
-        has_intact_ids: false,
-    };
-    let result = PaymentFile::check(Cursor::new(format!("{HEADER}A,1,5,EUR\n")), &options);
-    assert!(result.err().unwrap().to_string().contains("the debtor is the operator"));
-}
-
-#[test]
 fn a_split_amount_is_refused_whatever_label_or_sign_follows_it() {
     for values in [
         "EUR,1,250.50-",
@@ -264,6 +178,29 @@ fn a_split_amount_is_refused_whatever_label_or_sign_follows_it() {
 }
 
 #[test]
+fn no_payment_row_is_dropped() {
+    const NOTE_HEADER: &str = "id,creditor,amount,currency,note\n";
+    for (text, expected) in [
+        (format!("A,1,5,EUR\n{HEADER}B,1,5,EUR\n"), "line 1: the row looks like a payment"),
+        (format!("Title\nA,NOBANK00,5,EUR\n{HEADER}"), "line 2: the row looks like a payment"),
+        (format!("EUR;5,50;BKABZZ00;A\n{HEADER}"), "line 1: the row looks like a payment"),
+        (format!("\"Title\n{HEADER}A,1,5,EUR\"\n{HEADER}"), "line 3: the row looks like"),
+        ("id,creditor,amount,currency,\"note\nA,1,5,EUR,x\"\n".into(), "EUR,x\"] are not"),
+        (format!("{NOTE_HEADER}A,1,5,EUR,\"x\nB,1,5,EUR,y\nC,1,5,EUR,12\"\n"), "on line 3"),
+        (format!("{NOTE_HEADER}A,1,5,EUR,\"x\nB,1,5,EUR,\"y\"\n"), "on line 3"),
+        (format!("note,{HEADER}\"x,A,1,5,EUR\ny\",B,1,5,EUR\n"), "on line 3"),
+        (format!("{HEADER}A,1,\"12\"5,EUR\n"), "field 3 has text after its closing quote"),
+    ] {
+        let message = get_error(text);
+        assert!(message.contains(expected), "{message:?} lacks {expected:?}");
+    }
+    let titles = "Payments,January,2027\nTotal,,10.00,EUR\nDebtor,0\n";
+    let text =
+        format!("{titles}{NOTE_HEADER}A,1,5,EUR,\"a, \"\"b\"\"\n5 EUR\" \nB,1,5,EUR,12\" pipe");
+    assert_eq!(list_payments(text).len(), 2);
+}
+
+#[test]
 fn an_invalid_payment_above_the_header_is_not_a_title() {
     for row in [",1,5,EUR", "A,1,,EUR", "A,NOBANK00,5.00,CHF"] {
         let message = get_error(format!("{row}\n{HEADER}B,1,5,EUR\n"));
@@ -275,45 +212,13 @@ fn an_invalid_payment_above_the_header_is_not_a_title() {
 }
 
 #[test]
-fn ids_that_a_spreadsheet_rewrote_are_refused_in_any_locale() {
-    for id in [
-        "202.701.070.000.012.000",
-        "202 701 070 000 012 000",
-        "202'701'070'000'012'000",
-        "-202701070000012000",
-        "+202701070000012000",
-        "02. Jan",
-        "02-jan",
-        "Jan 27",
-        "2-Jan-27",
-        "1/2/2027",
-        "01.02.2027",
-        "01/05/27",
-        "06.01.27",
-        "5-1-2027",
-        "03. Mrz",
-        "gen-27",
-        "1/5/2027 10:00",
-        "<NA>",
-        "\"#NV\"",
-        "\"#SPILL!\"",
-        "Err:502",
-    ] {
-        assert!(get_error(format!("{HEADER}{id},1,5,EUR\n")).contains("by a spreadsheet"), "{id}");
-    }
-    for id in [
-        "123.456.789",
-        "2027-01-07",
-        "2027/01/15",
-        "17/345/2027",
-        "JAN-0001",
-        "Jan-27-rent",
-        "1-2",
-        "12-ABC",
-        "OUT-1",
-        "GEN-01",
-    ] {
-        assert_eq!(list_payments(format!("{HEADER}{id},1,5,EUR\n")).len(), 1, "{id}");
+fn grouped_yen_are_accepted_unless_the_file_contradicts_the_grouping() {
+    let rows = "A,BKABZZ00FRA,\"4,500\",JPY\nB,1,\"12,000\",JPY\nC,1,1.50,EUR\n";
+    let payments = list_payments(format!("{HEADER}{rows}"));
+    let values: Vec<_> = payments.iter().map(|item| (item.creditor.0, item.amount)).collect();
+    assert_eq!(values, [(1, 4500), (1, 12_000), (1, 150)]);
+    for rows in ["A,1,\"500,000\",JPY\nB,1,\"1250,500\",EUR\n", "A,1,4.500,JPY\nB,1,1.50,EUR\n"] {
+        assert!(get_error(format!("{HEADER}{rows}")).contains("decimal mark on line 3"), "{rows}");
     }
 }
 
@@ -331,115 +236,160 @@ fn a_comma_before_three_zeros_is_ambiguous_in_a_file_with_semicolons() {
 }
 
 #[test]
-fn an_unread_column_that_may_hold_a_condition_stops_the_file() {
-    let build_file = |name: &str, value: &str| {
-        format!("id,creditor,amount,currency,{name},memo\nA,1,5,EUR,\nB,1,5,EUR,{value}\n")
+fn the_operator_cannot_sign_a_file() {
+    let options = CheckOptions::new(&CONFIGURATION, pelham_types::OPERATOR);
+    let result = PaymentFile::check(Cursor::new(format!("{HEADER}A-1,1,5,EUR\n")), &options);
+    assert!(result.err().unwrap().to_string().contains("the debtor is the operator"));
+}
+
+#[test]
+fn any_id_but_a_uuid_or_a_text_id_needs_intact_ids() {
+    let check_id = |id: &str, has_intact_ids| {
+        let rows = check_bytes(format!("{HEADER}\"{id}\",1,5,EUR\n"), has_intact_ids)?;
+        Ok::<_, String>(rows[0].payment.id)
     };
-    for (name, value) in [
-        ("value_date", "2027-06-30"),
-        ("ExecutionDate", "46568"),
-        ("Status", "7"),
-        ("on hold", "x"),
-        ("Fälligkeit", "morgen"),
-        ("päivä", "30.06.2027"),
-        ("x", "T+2"),
-        ("CdtDbtInd", "CRDT"),
-        ("状態", "取消"),
-        ("approved_by", ""),
-    ] {
-        let message = get_error(build_file(name, value));
-        assert!(message.contains(&format!("otherwise: {name:?};")), "{message}");
-    }
-    for (name, value) in [
-        ("remark", "20270630"),
-        ("remark", "20990318"),
-        ("remark", &format!("pay on {}0207", get_today().year() + 1)),
-        ("remark", "20270207T100000Z"),
-        ("remark", "20270207 1000"),
-        ("remark", "07-Feb 10h"),
-        ("remark", "30.06.2099"),
-        ("remark", "6/30/2027 10:00"),
-        ("remark", "2027-06-30T10:00:00Z"),
-        ("remark", "Cancelled by customer 7"),
-        ("remark", "do not pay"),
-        ("remark", "do not pay yet"),
-        ("remark", "Don't send before 9"),
-        ("remark", "30.06.28"),
-        ("remark", "6/30/28"),
-        ("remark", "30-06-2028"),
-        ("remark", "30 June 2028"),
-        ("remark", &format!("pay on 30.06.{}", get_today().year() + 1)),
-        ("", "x"),
-    ] {
-        let message = get_error(build_file(name, value));
-        assert!(message.contains(&format!("({value:?} on line 3)")), "{message}");
-    }
-    for (name, value) in [
-        ("", ""),
-        ("Value Date", "2027-06-30"),
-        ("account holder", "No Limits Ltd"),
-        ("mandate", "M-1"),
-        ("cost center", "20271399"),
-        ("description", "rent until 2026-06-30"),
-        ("description", "rent June 2099"),
-        ("account", "20-10-99 12345678"),
-        ("invoice", "INV-20990115"),
-    ] {
-        assert_eq!(list_payments(build_file(name, value)).len(), 2);
-    }
-}
-
-#[test]
-fn the_error_for_an_ambiguous_note_names_the_date() {
-    let date = get_today() + jiff::Span::new().days(30);
-    for prefix in ["pay at", "Fee of €", "a note that is longer than its quotation in the error,"]
+    for id in ["INV-2027-001", "R-1", "RENT-A", "Q1_2027/7", "JAN-2027", UUID, &UUID.to_uppercase()]
     {
-        let note = format!("{prefix} {}", date.strftime("%d.%m."));
-        let message = get_error(format!("remark,{HEADER}\"{note}\",A-1,1,5,EUR\n"));
-        let expected = format!("a number or the upcoming date {};", date.strftime("%-d %B"));
-        assert!(message.contains(&expected) && message.contains("--ignore-column"), "{message}");
-        assert_eq!(list_payments(format!("note,{HEADER}\"{note}\",A-1,1,5,EUR\n")).len(), 1);
+        assert_eq!(check_id(id, false), Ok(derive_transfer_id(id)));
+    }
+    let rewritten = "42|0042|43100|46388.5|4711.0|1,234|202701070000012000|2017-12-31|01/05/27|1-1|\
+                     Jan-27|02-JAN|03. Mrz|TRUE|-CHF 1.00|#NV|Err:502|<NA>|inv-1|INV1|INV-|INV--1";
+    for id in rewritten.split('|').chain([UUID.replace('-', "").as_str()]) {
+        let message = check_id(id, false).unwrap_err();
+        assert!(message.contains(&format!("line 2: id {id:?} is ambiguous")), "{message}");
+        assert!(message.contains("--intact-ids") && message.contains("Do not edit the id"));
+        assert_eq!(check_id(id, true), Ok(derive_transfer_id(id)));
     }
 }
 
 #[test]
-fn a_total_or_a_comment_is_no_payment() {
+fn every_further_column_must_be_declared_and_no_note_is_read() {
+    for note in ["", "rent", "wait for CFO", "pay on Mar-10 10:00", "loan of 10 March 2012"] {
+        let build_file =
+            |names| format!("{note}\nid,creditor,amount,currency,{names}\nA-1,1,5,EUR,{note}\n");
+        let message = get_error(build_file("Remark,IBAN"));
+        assert!(message.contains(r#"["Remark", "IBAN"] are not declared"#), "{message}");
+        assert_eq!(check_bytes(build_file(" NOTE ,note"), false).unwrap()[0].payload, b"");
+    }
+    assert!(get_error(format!(",{HEADER}0,A,1,5,EUR\n")).contains("--ignore-column \"column 1\""));
+    assert_eq!(list_payments(format!(",{HEADER},A,1,5,EUR\n")).len(), 1);
+    assert!(get_error([b"Empf\xe4nger,", HEADER.as_bytes()].concat()).contains("not UTF-8"));
+    assert!(get_error(format!("name,NAME,{HEADER}")).contains("more than one name"));
+}
+
+#[test]
+fn a_declaration_overrides_an_earlier_one_and_is_unambiguous() {
+    let mut columns = DeclaredColumns::default();
+    let mut declare_columns = |ignored: &str, payload: &str| {
+        columns.declare_columns(&[ignored.into()], &[payload.into()]).map_err(|x| x.to_string())
+    };
+    assert!(declare_columns("iban", "IBAN").unwrap_err().contains("both as ignored"));
+    assert!(declare_columns("Deadline", "iban").unwrap_err().contains("standard column"));
+    declare_columns("column 1", "iban").and(declare_columns("IBAN", "name")).unwrap();
+    let defaults = CheckOptions::new(&CONFIGURATION, AccountId(0));
+    let input = Cursor::new(format!(",Name,iban,{HEADER}0,Bob,DE89,A-1,1,5,EUR\n"));
+    let file = PaymentFile::check(input, &CheckOptions { declared_columns: &columns, ..defaults });
+    assert_eq!(file.as_ref().unwrap().list_ignored_columns(), ["column 1", "iban"]);
+    assert_eq!(file.unwrap().list_payload_columns(), ["Name"]);
+}
+
+#[test]
+fn the_payload_has_the_declared_columns_in_a_fixed_format() {
+    let expected = "{\"empf\u{e4}nger\":\"\",\"name\":\"Zo\u{eb} \\\"Z\\\"\\nLtd\"}";
+    for (names, values, expected) in [
+        ("Name,Empf\u{e4}nger", "\"Zo\u{eb} \"\"Z\"\"\nLtd\",", expected),
+        ("EMPFA\u{308}NGER,note, name", ",x,\" Zo\u{eb} \"\"Z\"\"\r\nLtd\"", expected),
+        ("payload,name", "rent,007", r#"{"name":"007","payload":"rent"}"#),
+        ("payload,note", "rent,007", "rent"),
+    ] {
+        let rows = check_bytes(format!("{names},{HEADER}{values},A-1,1,5,EUR\n"), false).unwrap();
+        assert_eq!(String::from_utf8_lossy(&rows[0].payload), expected);
+    }
+    let name = "x".repeat(pelham_types::MAX_PAYLOAD_BYTES);
+    assert!(get_error(format!("name,{HEADER}{name},A,1,5,EUR\n")).contains("the limit is 65536"));
+}
+
+/// Each column is last in turn, with each of its values.
+#[test]
+fn no_prefix_of_a_file_has_a_payment_that_the_file_lacks() {
+    let text_id = format!("{}-2", UUID.to_uppercase());
+    let amounts = "98765.40 1250 12.500,00 12.500.000 1.25050E+03 1'250.50 12.50EUR".split(' ');
+    let columns = [
+        ("id", vec!["ORDER-A418", "\"ORDER-A418\"", UUID, &text_id]),
+        ("creditor", vec!["12", "index:12", "BKABZZ00LON"]),
+        ("amount", amounts.collect()),
+        ("currency", vec!["EUR"]),
+        ("deadline", vec!["2027-01-04T17:00:00+05:30", "2027-01-04T17:00:00Z"]),
+        ("payload", vec!["rent", "\"a\"\"b\nc\""]),
+        ("name", vec!["Bob"]),
+        ("note", vec!["x"]),
+    ];
+    for (last_name, last_values) in &columns {
+        let others = || columns.iter().filter(|column| column.0 != *last_name);
+        let names = String::from_iter(others().map(|column| format!("{};", column.0)));
+        let values = String::from_iter(others().map(|column| format!("{};", column.1[0])));
+        for (value, has_intact_ids) in last_values.iter().flat_map(|x| [(x, false), (x, true)]) {
+            let text = format!("{names}{last_name}\r\n{values}{value}\r\n");
+            let expected = check_bytes(&*text, has_intact_ids).unwrap();
+            for prefix in (0..text.len()).map(|length| &text[..length]) {
+                let rows = check_bytes(prefix, has_intact_ids).unwrap_or_default();
+                assert!(expected.starts_with(&rows), "{prefix:?} gives {rows:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_last_row_without_a_line_end_is_refused_only_if_it_may_be_truncated() {
+    let amount_header = "id,creditor,currency,amount\n";
+    for (text, is_accepted) in [
+        (format!("{HEADER}A-1,1,5,EUR"), true),
+        (format!("{amount_header}A-1,1,EUR,1250.50"), true),
+        (format!("{amount_header}A-1,1,EUR,1250.5"), false),
+        (format!("{amount_header}A-1,1,EUR,5 €"), true),
+        (format!("{amount_header}A-1,1,JPY,\"45\""), true),
+        (format!("{amount_header}A-1,1,JPY,45"), false),
+        (format!("{amount_header}A-1,1,EUR,12.50"), false),
+        (format!("{amount_header}A-0,1,EUR,1.00\nA-1,1,EUR,12.50"), true),
+        (format!("creditor,amount,currency,id\n1,5,EUR,{UUID}"), true),
+        ("creditor,amount,currency,id\n1,5,EUR,A-1".into(), false),
+        ("id,amount,currency,creditor\nA-1,5,EUR,BKADZZ00".into(), true),
+        ("id,amount,currency,creditor\nA-1,5,EUR,1".into(), false),
+        ("id,creditor,currency,amount,note\nA-1,1,EUR,5,ren".into(), true),
+        ("id,creditor,amount,currency,note\nA-1,1,5,EUR".into(), true),
+        ("id,creditor,amount,currency,deadline\nA-1,1,5,EUR".into(), false),
+        ("id,creditor,amount,currency,deadline\nA-1,1,5,EUR,2027-01-04T17:00+01:00".into(), true),
+        (format!("{HEADER}A-1,1,5,E"), false),
+    ] {
+        match check_bytes(&*text, false) {
+            Ok(_) => assert!(is_accepted, "{text}"),
+            Err(message) => assert!(!is_accepted && message.contains("truncated"), "{message}"),
+        }
+    }
+}
+
+#[test]
+fn a_total_or_a_comment_is_no_payment_with_any_options() {
     let rows = "INV-1,BKABZZ00,100,EUR\nINV-2,BKACZZ00,250.50,EUR\n";
     for (text, expected) in [
         (format!("{rows}Total,2,350.50,EUR\n"), "line 4: the row looks like a total"),
-        (format!("{rows}Total,2,999,EUR\n"), "line 4: the row looks like a total"),
-        (format!("{rows}9,2,350.50,EUR\n"), "line 4: the row looks like a total"),
-        (
-            format!("{rows}Razem,BKABZZ00,350.50,EUR\nINV-3,1,5,EUR\n"),
-            "line 4: the row looks like a total",
-        ),
+        (format!("{rows}GRAND-TOTAL,2,999,EUR\n"), "line 4: the row looks like a total"),
+        (format!("{rows}RUN-9,2,350.50,EUR\n"), "line 4: the row looks like a total"),
+        (format!("{rows}Razem,BKABZZ00,350.50,EUR\n"), "line 4: the row looks like a total"),
         (format!("H,2,350.50,EUR\n{rows}"), "line 2: the row looks like a total"),
+        ("A-1,1,5,EUR\nTOTAL-2027-01,1,5,EUR\n".into(), "line 3: the row looks like a total"),
+        (format!("{rows},,350.50,\n"), "line 4: id is empty"),
         (format!("{rows}# INV-4,1,5,EUR\n"), "line 4: the row looks commented out"),
-        (format!("{rows}//INV-4,1,5,EUR\n"), "line 4: the row looks commented out"),
-        (format!("{rows}\"#INV-4\",1,5,EUR\n"), "line 4: id \"#INV-4\" looks commented out"),
+        (format!("{rows}// INV-4,1,5,EUR\n"), "line 4: the row looks commented out"),
     ] {
-        let message = get_error(format!("{HEADER}{text}"));
-        assert!(message.contains(expected), "{message:?} lacks {expected:?}");
+        for has_intact_ids in [false, true] {
+            let message = check_bytes(format!("{HEADER}{text}"), has_intact_ids).unwrap_err();
+            assert!(message.contains(expected), "{message:?} lacks {expected:?}");
+        }
     }
-    assert!(get_error(format!("{HEADER}A-1,1,5,EUR\nTotal 2027-01,1,5,EUR\n")).contains("total"));
     assert_eq!(list_payments(format!("{HEADER}TOTAL-1,1,5,EUR\nTOTAL-2,1,5,EUR\n")).len(), 2);
     assert!(get_error(format!("note,{HEADER}#rent,A,1,5,EUR\n")).contains("commented out"));
     for row in ["INV-3,BKABZZ00,350.50,EUR", "TOTAL-7,BKABZZ00,5,EUR", "rent,2,5,EUR"] {
         assert_eq!(list_payments(format!("{HEADER}{rows}{row}\n")).len(), 3, "{row}");
     }
-}
-
-#[test]
-fn a_date_serial_is_refused_unless_the_file_has_other_numbers_of_five_digits() {
-    let serial = (get_today() - jiff::civil::date(1899, 12, 30)).get_days();
-    let text = format!("{HEADER}{serial},1,5,EUR\n{},1,5,EUR\n", serial + 1);
-    assert!(get_error(text.clone()).contains("line 3: id"));
-    assert_eq!(list_payments(text + "12345,1,5,EUR\n").len(), 3);
-}
-
-#[test]
-fn a_row_that_repeats_another_with_a_respelled_id_is_refused() {
-    let message = get_error(format!("{HEADER}0042,1,5,EUR\n42,1,5,EUR\n"));
-    assert!(message.contains("line 3: the row repeats line 2 with another spelling"), "{message}");
-    assert_eq!(list_payments(format!("{HEADER}0042,1,5,EUR\n42,1,6,EUR\n")).len(), 2);
 }

@@ -1,5 +1,5 @@
-//! Refuses a control total among the payments, such as `Total,3,425.50,EUR`, whose count is also a
-//! member's index.
+//! Refuses a control total that is also a valid payment, such as `GRAND-TOTAL,3,425.50,EUR`, whose
+//! row count is a member's index. No option disables this check.
 //!
 //! A payment may be the sum of others by chance, so a total must also differ from them in form.
 
@@ -7,44 +7,20 @@ use std::collections::BTreeMap;
 
 use pelham_types::CurrencyCode;
 
-use super::{Problems, id_damage::is_digits, row::CheckedRow};
+use super::{Problems, row::CheckedRow};
 
-const TOTAL_WORDS: [&str; 14] = [
-    "total",
-    "totals",
-    "subtotal",
-    "sum",
-    "summe",
-    "zwischensumme",
-    "gesamt",
-    "gesamtsumme",
-    "totale",
-    "totaal",
-    "somme",
-    "suma",
-    "trailer",
-    "checksum",
-];
+const TOTAL_WORDS: &str = "total totals subtotal sum summe zwischensumme gesamt gesamtsumme totale \
+                           totaal somme suma trailer checksum";
 
 /// Compares each row with those above it, and the first with those below it.
 #[derive(Default)]
 pub(super) struct TotalCheck {
-    first_row: Option<RowSummary>,
+    first_row: Option<(u64, CurrencyCode, RowGroup)>,
     /// The rows after the first, by currency.
     groups: BTreeMap<CurrencyCode, RowGroup>,
-    lines: Vec<u64>,
 }
 
-#[derive(Clone, Copy)]
-struct RowSummary {
-    line: u64,
-    currency: CurrencyCode,
-    amount: i64,
-    has_digit_in_id: bool,
-    has_total_word: bool,
-    has_numeric_creditor: bool,
-}
-
+/// The sum of one or more rows, and the properties that any of them has.
 #[derive(Clone, Copy, Default)]
 struct RowGroup {
     sum: i128,
@@ -55,57 +31,61 @@ struct RowGroup {
 }
 
 impl TotalCheck {
-    /// Records the valid `row`, whose `creditor` column has this text.
-    pub(super) fn add_row(&mut self, row: &CheckedRow, creditor: &str) {
-        let id = row.reference.to_lowercase();
+    /// Checks the valid `row`, whose `creditor` column has this text.
+    pub(super) fn check_row(&mut self, row: &CheckedRow, creditor: &str) -> Result<(), String> {
+        let (id, currency) = (row.reference.to_lowercase(), row.payment.currency.code);
         let mut words = id.split(|character: char| !character.is_alphabetic());
-        let row = RowSummary {
-            line: row.line,
-            currency: row.payment.currency.code,
-            amount: row.payment.amount,
-            has_digit_in_id: id.contains(|character: char| character.is_ascii_digit()),
-            has_total_word: words.any(|word| TOTAL_WORDS.contains(&word)),
-            has_numeric_creditor: is_digits(creditor),
+        let own = RowGroup {
+            sum: row.payment.amount.into(),
+            row_count: 1,
+            has_id_without_digit: !id.bytes().any(|byte| byte.is_ascii_digit()),
+            has_total_word: words.any(|word| TOTAL_WORDS.split(' ').any(|known| known == word)),
+            has_numeric_creditor: creditor.bytes().all(|byte| byte.is_ascii_digit()),
         };
-        let mut above = self.groups.get(&row.currency).copied().unwrap_or_default();
-        if let Some(first) = self.first_row.filter(|first| first.currency == row.currency) {
-            above.add_row(&first);
+        let group = self.groups.entry(currency).or_default();
+        let first = self.first_row.filter(|first| first.1 == currency).map(|first| first.2);
+        let above = group.merge_with(first.unwrap_or_default());
+        if (own.has_total_word && own.has_id_without_digit) || own.is_total_of(above) {
+            return Err(describe_total());
         }
-        if (row.has_total_word && !row.has_digit_in_id) || above.has_total(&row) {
-            self.lines.push(row.line);
-        } else if self.first_row.is_none() {
-            self.first_row = Some(row);
-        } else {
-            self.groups.entry(row.currency).or_default().add_row(&row);
+        match self.first_row {
+            None => self.first_row = Some((row.line, currency, own)),
+            Some(_) => *group = group.merge_with(own),
         }
+        Ok(())
     }
 
-    pub(super) fn report_totals(self, problems: &mut Problems) {
-        let first_row = self
-            .first_row
-            .filter(|row| self.groups.get(&row.currency).is_some_and(|below| below.has_total(row)));
-        for line in first_row.map(|row| row.line).into_iter().chain(self.lines) {
-            let message = "the row looks like a total of other rows; delete it, or pass \
-                           --intact-ids if it is a payment";
-            problems.add_problem(line, message.into());
+    pub(super) fn check_first_row(self, problems: &mut Problems) {
+        if let Some((line, currency, first)) = self.first_row
+            && first.is_total_of(self.groups[&currency])
+        {
+            problems.add_problem(line, describe_total());
         }
     }
 }
 
 impl RowGroup {
-    fn add_row(&mut self, row: &RowSummary) {
-        self.sum += i128::from(row.amount);
-        self.row_count += 1;
-        self.has_total_word |= row.has_total_word;
-        self.has_id_without_digit |= !row.has_digit_in_id;
-        self.has_numeric_creditor |= row.has_numeric_creditor;
+    fn merge_with(self, other: Self) -> Self {
+        Self {
+            sum: self.sum + other.sum,
+            row_count: self.row_count + other.row_count,
+            has_id_without_digit: self.has_id_without_digit || other.has_id_without_digit,
+            has_total_word: self.has_total_word || other.has_total_word,
+            has_numeric_creditor: self.has_numeric_creditor || other.has_numeric_creditor,
+        }
     }
 
-    fn has_total(&self, row: &RowSummary) -> bool {
-        let has_other_form = (!row.has_digit_in_id && !self.has_id_without_digit)
-            || (row.has_numeric_creditor && !self.has_numeric_creditor);
-        self.sum == i128::from(row.amount)
-            && ((row.has_total_word && !self.has_total_word)
-                || (has_other_form && self.row_count >= 2))
+    fn is_total_of(self, others: Self) -> bool {
+        let has_other_form = (self.has_id_without_digit && !others.has_id_without_digit)
+            || (self.has_numeric_creditor && !others.has_numeric_creditor);
+        self.sum == others.sum
+            && ((self.has_total_word && !others.has_total_word)
+                || (has_other_form && others.row_count >= 2))
     }
+}
+
+fn describe_total() -> String {
+    "the row looks like a total of other rows; delete it, and if it is a payment, send it with \
+     `pelham transfer` under the same id"
+        .into()
 }

@@ -5,7 +5,6 @@ use std::{
     ffi::OsStr,
     fs::File,
     io::{self, BufRead, BufReader, Read},
-    iter,
     path::{Path, PathBuf},
 };
 
@@ -94,14 +93,6 @@ impl Input {
             _ => self.iter_ids(),
         }
     }
-
-    /// Like [`Self::iter_ids`], for the ids that a CSV payment shares with its respelled copies.
-    fn iter_guard_ids(&self) -> IdIterator<'_> {
-        match &self.content {
-            Content::Table(file) => Box::new(file.iter_guard_ids().map(add_line)),
-            Content::Message(_) => Box::new(iter::empty()),
-        }
-    }
 }
 
 type IdIterator<'a> = Box<dyn Iterator<Item = io::Result<(TransferId, Option<u64>)>> + 'a>;
@@ -123,16 +114,7 @@ pub fn check_unique_ids(inputs: &[Input]) -> anyhow::Result<()> {
     if inputs.len() < 2 {
         return Ok(());
     }
-    refuse_repeated_id(inputs, Input::iter_ids)?;
-    if let Some(Repeat { first_location, location, .. }) =
-        find_repeat(inputs, Input::iter_guard_ids)?
-    {
-        bail!(
-            "{location} repeats {first_location} with another spelling of its id; remove the copy, \
-             or pass --intact-ids if it is another payment"
-        );
-    }
-    Ok(())
+    refuse_repeated_id(inputs, Input::iter_ids)
 }
 
 /// Like [`check_unique_ids`] for the ids that follow from the member's registered elements. Returns

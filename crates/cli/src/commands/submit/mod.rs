@@ -11,7 +11,7 @@ use futures_util::{StreamExt, stream};
 use pelham_payments::{
     OutcomeCounts, Settler, Submission,
     message::{count_statuses, render_report},
-    payment_file::{CheckOptions, DecimalMark, PaymentFile},
+    payment_file::{CheckOptions, DecimalMark, DeclaredColumns, PaymentFile},
 };
 
 use self::{
@@ -43,10 +43,14 @@ pub struct Arguments {
     /// The decimal mark of CSV amounts, `point` or `comma`. Needed for amounts such as 1.000.
     #[arg(long, value_name = "MARK")]
     decimal_mark: Option<DecimalMark>,
-    /// Accept CSV ids that look rewritten by a spreadsheet, such as 202701070000012000.
+    /// Accept any CSV id, such as 0042, not only a UUID or one like INV-2027-001. An id that a
+    /// spreadsheet has rewritten then pays again.
     #[arg(long)]
     intact_ids: bool,
-    /// Pay every row, whatever this CSV column holds. Needed for any unread column but a name or a note.
+    /// Send this CSV column to the creditor, in a JSON payload. Repeat it for each column.
+    #[arg(long, value_name = "NAME")]
+    payload_column: Vec<String>,
+    /// Pay every row, whatever this CSV column holds. Repeat it for each column.
     #[arg(long, value_name = "NAME")]
     ignore_column: Vec<String>,
     /// Check the files and print their totals, but send nothing.
@@ -59,13 +63,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         true => arguments.client.open_session().await?.require_member()?,
         false => arguments.client.open_member_session().await?,
     };
-    let (configuration, signer) = (session.get_configuration(), session.member);
+    let mut columns = DeclaredColumns::default();
+    columns
+        .declare_columns(&session.csv.ignored_columns, &session.csv.payload_columns)
+        .with_context(|| format!("invalid [csv] in {}", arguments.client.config.display()))?;
+    columns.declare_columns(&arguments.ignore_column, &arguments.payload_column)?;
     let options = CheckOptions {
-        configuration,
-        signer,
         decimal_mark: arguments.decimal_mark,
-        has_intact_ids: arguments.intact_ids,
-        ignored_columns: &arguments.ignore_column,
+        has_intact_ids: arguments.intact_ids || session.csv.intact_ids,
+        declared_columns: &columns,
+        ..CheckOptions::new(session.get_configuration(), session.member)
     };
     let directory = arguments.output_directory.as_deref();
     let inputs = (arguments.paths.iter())
@@ -91,22 +98,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     if !input::check_registered_ids(&settler, &inputs).await.context("nothing was sent")? {
         settler.cancel_submissions();
     }
-    if !arguments.intact_ids {
-        check_earlier_spellings(&settler, &inputs).await?;
-    }
     settle_and_report(&settler, &inputs, session.output).await
 }
 
 /// Gets the final outcome of each transaction of the message at `path`, without paying.
 pub async fn resolve_message(session: &Session, path: &Path) -> anyhow::Result<Exit> {
-    let (configuration, signer) = (session.get_configuration(), session.member);
-    let options = CheckOptions {
-        configuration,
-        signer,
-        decimal_mark: None,
-        has_intact_ids: true,
-        ignored_columns: &[],
-    };
+    let options = CheckOptions::new(session.get_configuration(), session.member);
     let mut inputs = [Input::read(path, None, &options)
         .map_err(|error| session.qualify_refusal(error))
         .with_context(|| format!("cannot use {}", path.display()))?];
@@ -130,22 +127,6 @@ async fn settle_and_report(
             "payments may have settled; run the same command again to learn their outcomes";
         Exit::Unknown.wrap_error(error.context(context))
     })
-}
-
-/// If the ledger does not answer, cancels the submissions, so that every outcome is unknown.
-async fn check_earlier_spellings(settler: &Settler, inputs: &[Input]) -> anyhow::Result<()> {
-    for input in inputs {
-        let Content::Table(file) = &input.content else { continue };
-        match file.check_earlier_spellings(settler).await {
-            Some(result) => result
-                .with_context(|| format!("nothing was sent because of {}", input.path.display()))?,
-            None => {
-                settler.cancel_submissions();
-                break;
-            }
-        }
-    }
-    Ok(())
 }
 
 /// Keeps the order of the inputs, except that consecutive messages are settled concurrently.

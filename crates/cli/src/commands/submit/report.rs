@@ -32,6 +32,9 @@ pub struct FileReport {
     /// The columns of a CSV file that have no effect.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     ignored_columns: Vec<String>,
+    /// The declared columns of a CSV file that the creditors receive.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    payload_columns: Vec<String>,
     /// A message's statuses. A CSV file's are only in its outcomes file, because there may be many.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     transactions: Vec<TransactionReport>,
@@ -74,11 +77,11 @@ impl Report {
 impl FileReport {
     pub fn from_counts(input: &Input, counts: OutcomeCounts) -> Self {
         let (path, output_file) = (input.path.clone(), Some(input.output_path.clone()));
-        let ignored_columns = match &input.content {
-            Content::Table(file) => file.get_ignored_columns().to_vec(),
-            Content::Message(_) => Vec::new(),
+        let (ignored_columns, payload_columns) = match &input.content {
+            Content::Table(file) => (file.list_ignored_columns(), file.list_payload_columns()),
+            Content::Message(_) => Default::default(),
         };
-        Self { path, output_file, counts, ignored_columns, ..Self::default() }
+        Self { path, output_file, counts, ignored_columns, payload_columns, ..Self::default() }
     }
 
     pub fn from_statuses(input: &Input, report: &StatusReport) -> Self {
@@ -159,6 +162,9 @@ impl fmt::Display for FileReport {
         }
         if !self.ignored_columns.is_empty() {
             writeln!(formatter, "  ignored columns: {:?}", self.ignored_columns)?;
+        }
+        if !self.payload_columns.is_empty() {
+            writeln!(formatter, "  payload columns: {:?}", self.payload_columns)?;
         }
         for TransactionReport { id, status, reason, detail, .. } in &self.transactions {
             let id = id.map(|id| id.to_string());

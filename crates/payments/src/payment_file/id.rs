@@ -1,0 +1,27 @@
+//! The ids that a CSV file may have.
+//!
+//! A spreadsheet rewrites what it reads as a number, a date or a Boolean, and the result would be a
+//! new payment. No such result is a UUID or a text id. See `journal/csv-rules.md`.
+
+use pelham_types::TransferId;
+
+/// Returns whether `id` cannot be a spreadsheet's output for another id.
+pub(super) fn is_unambiguous(id: &str) -> bool {
+    is_uuid(id) || is_text_id(id)
+}
+
+/// Accepts only the hyphenated form, because 32 digits are also a number.
+pub(super) fn is_uuid(id: &str) -> bool {
+    id.len() == uuid::fmt::Hyphenated::LENGTH && TransferId::try_parse(id).is_ok()
+}
+
+/// Returns whether `id` matches `[A-Z][A-Z0-9]*([-_/][A-Z0-9]+)+`.
+pub(super) fn is_text_id(id: &str) -> bool {
+    const SEPARATORS: [char; 3] = ['-', '_', '/'];
+    let is_segment = |segment: &str| {
+        !segment.is_empty() && segment.bytes().all(|byte| matches!(byte, b'A'..=b'Z' | b'0'..=b'9'))
+    };
+    id.starts_with(|first: char| first.is_ascii_uppercase())
+        && id.contains(SEPARATORS)
+        && id.split(SEPARATORS).all(is_segment)
+}
