@@ -54,6 +54,13 @@ pub const RELEASE_0_5: Release = Release {
     network_id: "d63ebaf6bc8b1e3bf61b0cf26871e7f35ed811468d76ed5dba6ce747c001212a",
 };
 
+/// Commit 4436a9e.
+pub const RELEASE_0_6: Release = Release {
+    version: "0.6.0",
+    archive_name: "network.tar.xz",
+    network_id: "23cc29f04a75890e0d46945cfcc800533bf977ecc1e42a0578e16ef2d201eb6a",
+};
+
 impl Release {
     /// Returns the path of the golden file `name`, which must not be modified.
     pub fn get_path(self, name: &str) -> PathBuf {
@@ -83,6 +90,14 @@ impl Release {
             let text = text.replace("file:///golden", &format!("file://{}", directory.display()));
             fs::write(path, text).expect("cannot write validator.toml");
         }
+    }
+
+    /// Extracts the ledger that paid every form of request into the existing `directory`.
+    ///
+    /// # Panics
+    /// If `tar` fails.
+    pub fn extract_payments_into(self, directory: &Path) {
+        extract_archive(&self.get_path("payments.tar.xz"), directory);
     }
 }
 

@@ -2,12 +2,17 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
 
+#[allow(dead_code, reason = "this program uses a part of the module")]
+#[path = "../connector/process.rs"]
+mod connector_process;
 mod network_restart;
 mod release_0_1;
 mod release_0_2;
 mod release_0_3;
 mod release_0_4;
 mod release_0_5;
+mod release_0_6;
+mod repeated_requests;
 #[path = "../support/mod.rs"]
 mod support;
 

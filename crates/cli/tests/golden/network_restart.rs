@@ -104,3 +104,8 @@ fn restart_of_release_0_4_finishes_with_unconfirmed_history() {
 fn restart_of_release_0_5_finishes() {
     check_continued_incident("0.5.0", 3, [Value::Null, Value::Null]);
 }
+
+#[test]
+fn restart_of_release_0_6_finishes() {
+    check_continued_incident("0.6.0", 3, [Value::Null, Value::Null]);
+}

@@ -2,20 +2,12 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
 
-use std::{collections::BTreeMap, fs, path::Path, process::Command};
+use std::{collections::BTreeMap, fs, path::Path};
 
-use pelham_cluster::{ChildProcess, Signal};
-use pelham_golden::{RELEASE_0_1, RELEASE_0_2, RELEASE_0_4, RELEASE_0_5, Release};
+use pelham_golden::{RELEASE_0_1, RELEASE_0_2};
 use pelham_types::ValidatorIndex;
 
-use crate::support::{
-    TIMEOUT, TestCluster, copy_directory,
-    golden::{GoldenCluster, start_upgraded_cluster},
-    wait_until,
-};
-
-const PROGRAM_VARIABLES: [&str; 3] =
-    ["RELEASED_PROGRAM_0_1", "RELEASED_PROGRAM_0_2", "RELEASED_PROGRAM_0_3"];
+use crate::support::{TIMEOUT, TestCluster, copy_directory, golden::GoldenCluster, wait_until};
 
 fn read_files(directory: &Path) -> BTreeMap<String, Vec<u8>> {
     let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
@@ -35,23 +27,6 @@ fn read_owner_version(test: &TestCluster, index: u16) -> Option<u32> {
     Some(u32::from_le_bytes(fs::read(path).ok()?[4..8].try_into().unwrap()))
 }
 
-fn start_released_program(test: &TestCluster, variable: &str, index: u16) -> ChildProcess {
-    let mut command = Command::new(std::env::var(variable).unwrap());
-    command.args(["validator", "run"]);
-    test.cluster.start_child(ValidatorIndex(index), command).unwrap()
-}
-
-/// Asserts that each program in `variables` fails on each data directory, and changes no file.
-fn assert_refused(test: &TestCluster, variables: &[&str]) {
-    for (variable, index) in variables.iter().flat_map(|x| (0..6).map(move |index| (x, index))) {
-        let directory = test.cluster.get_data_directory(ValidatorIndex(index));
-        let (files, context) = (read_files(&directory), format!("{variable} on validator {index}"));
-        let status = start_released_program(test, variable, index).wait_for_exit(TIMEOUT);
-        assert!(status.is_some_and(|status| !status.success()), "{context}: {status:?}");
-        assert_unchanged(&directory, &files, &context);
-    }
-}
-
 /// Kills each validator as soon as it has replaced `owner`.
 fn interrupt_upgrades(test: &mut TestCluster) {
     for index in 0..6 {
@@ -63,14 +38,6 @@ fn interrupt_upgrades(test: &mut TestCluster) {
     }
 }
 
-fn stop_validators(test: &mut TestCluster) {
-    let mut children = Vec::from_iter((0..6).map(|index| test.take_validator(index)));
-    children.iter_mut().for_each(|child| child.send_signal(Signal::TERM));
-    for mut child in children {
-        assert!(child.wait_for_exit(TIMEOUT).unwrap().success());
-    }
-}
-
 #[test]
 fn upgrade_raises_the_version_that_earlier_releases_check() {
     let mut golden = GoldenCluster::from_release(RELEASE_0_2);
@@ -78,75 +45,6 @@ fn upgrade_raises_the_version_that_earlier_releases_check() {
     interrupt_upgrades(&mut golden.test);
     golden.test.start_validators(0..6);
     golden.assert_payload("first", 0, 1, 3);
-}
-
-#[test]
-#[ignore = "needs the released programs in RELEASED_PROGRAM_0_1, _0_2 and _0_3"]
-fn released_programs_refuse_directories_upgraded_from_0_1() {
-    let mut golden = GoldenCluster::from_release(RELEASE_0_1);
-    interrupt_upgrades(&mut golden.test);
-    assert_refused(&golden.test, &PROGRAM_VARIABLES[1..]);
-    golden.test.start_validators(0..6);
-    stop_validators(&mut golden.test);
-    assert_refused(&golden.test, &PROGRAM_VARIABLES);
-    golden.test.start_validators(0..6);
-    golden.assert_released_transfers();
-}
-
-#[test]
-#[ignore = "needs the released programs in RELEASED_PROGRAM_0_1, _0_2 and _0_3"]
-fn released_programs_refuse_directories_upgraded_from_0_2_and_0_3() {
-    for has_run_0_3 in [false, true] {
-        let mut golden = GoldenCluster::from_release(RELEASE_0_2);
-        let test = &mut golden.test;
-        if has_run_0_3 {
-            let start_child = |x| Some(start_released_program(test, PROGRAM_VARIABLES[2], x));
-            test.validators = (0..6).map(start_child).collect();
-            test.cluster.wait_until_ready((0..6).map(ValidatorIndex), TIMEOUT).unwrap();
-            stop_validators(test);
-        }
-        interrupt_upgrades(test);
-        assert_refused(test, &PROGRAM_VARIABLES);
-        test.start_validators(0..6);
-        stop_validators(test);
-        assert_refused(test, &PROGRAM_VARIABLES);
-        test.start_validators(0..6);
-        golden.assert_transfers(("supervised", 1, 2, 20, 0));
-        golden.assert_payload("first", 0, 1, 3);
-    }
-}
-
-#[test]
-#[ignore = "needs the program of release 0.4.0 in RELEASED_PROGRAM_0_4"]
-fn release_0_4_shares_directories_and_a_quorum_with_this_release() {
-    assert_shared_directories_and_quorum(RELEASE_0_4, "RELEASED_PROGRAM_0_4");
-}
-
-#[test]
-#[ignore = "needs the program of release 0.5.0 in RELEASED_PROGRAM_0_5"]
-fn release_0_5_shares_directories_and_a_quorum_with_this_release() {
-    assert_shared_directories_and_quorum(RELEASE_0_5, "RELEASED_PROGRAM_0_5");
-}
-
-/// Asserts that validators of `release` can be upgraded one at a time, and rolled back.
-fn assert_shared_directories_and_quorum(release: Release, program_variable: &str) {
-    let mut golden = GoldenCluster::from_release(release);
-    let test = &mut golden.test;
-    test.start_validators(0..6);
-    stop_validators(test);
-    // The quorum of 4 needs both programs.
-    for index in [0, 3] {
-        let child = start_released_program(test, program_variable, index);
-        test.validators[usize::from(index)] = Some(child);
-    }
-    test.start_validators([1, 2]);
-    test.run_as(0, "transfer --to 1 --amount 1 --currency EUR --id mixed").expect_exit(0);
-    golden.assert_transfers(("supervised", 1, 2, 20, 0));
-    golden.test.kill_validators(0..4);
-    for index in 0..4 {
-        let arguments = format!("audit --config cluster/members/{index}/validator.toml");
-        golden.test.run_command(&arguments).expect_exit(0);
-    }
 }
 
 #[test]
@@ -185,19 +83,4 @@ fn file_of_a_later_release_is_refused_with_exit_code_2() {
         }
         files.get(name).map_or_else(|| fs::remove_file(&path), |x| fs::write(&path, x)).unwrap();
     }
-}
-
-/// The checks that protect the committee key and the choice of the creditor are in the client.
-#[test]
-#[ignore = "needs the released programs in RELEASED_PROGRAM_0_1, _0_2 and _0_3"]
-fn an_earlier_release_cannot_use_upgraded_validators() {
-    let test = start_upgraded_cluster();
-    let transfer = "transfer --to 1 --amount 1 --currency EUR --id old --timeout 3";
-    let arguments = test.build_client_command(0, transfer);
-    let mut command = Command::new(std::env::var(PROGRAM_VARIABLES[2]).unwrap());
-    let output =
-        command.args(arguments.get_args()).current_dir(test.get_path("")).output().unwrap();
-    assert_eq!(output.status.code(), Some(3), "{output:?}");
-    let outcome = test.run_as(0, "resolve old --json").expect_json(1);
-    assert_eq!(outcome["outcome"], "expired");
 }

@@ -1,0 +1,175 @@
+//! No request that an earlier release answered moves money again. `testing/golden/README.md` describes
+//! the ledgers.
+
+use std::{fs, thread};
+
+use pelham_config::{load_secret, save_secret};
+use pelham_golden::{
+    RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4, RELEASE_0_5, RELEASE_0_6, Release,
+};
+use pelham_types::ClientKeys;
+use serde_json::Value;
+
+use crate::{
+    connector_process::TestConnector,
+    support::{TestCluster, golden::GoldenCluster},
+};
+
+/// The registrations of the ledgers since 0.3.0, as a member and the arguments of `pelham register`.
+const REGISTRATIONS: [(u16, &str); 6] = [
+    (0, "UETR"),
+    (2, "TxId"),
+    (3, "EndToEndId"),
+    (4, "UETR"),
+    (5, "UETR --message-type pacs.008"),
+    (5, "TxId --message-type pacs.009"),
+];
+
+/// Extracts the ledger of `release`, and deletes the retired key of member 4.
+pub fn extract_payments(release: Release) -> GoldenCluster {
+    let golden = GoldenCluster::from_extractor(|path| release.extract_payments_into(path));
+    let key_file = golden.test.get_path("cluster/members/4/client.key");
+    let keys: ClientKeys = load_secret(&key_file).unwrap();
+    save_secret(&key_file, &ClientKeys::from(keys.get_current().clone())).unwrap();
+    golden
+}
+
+pub fn register_elements(test: &TestCluster) {
+    for (member, arguments) in REGISTRATIONS {
+        test.run_as(member, &format!("register {arguments}")).expect_exit(0);
+    }
+}
+
+pub fn read_text(test: &TestCluster, name: &str) -> String {
+    fs::read_to_string(test.get_path(name)).unwrap()
+}
+
+/// Asserts that each balance is the one that the release left.
+#[track_caller]
+pub fn assert_released_balances(test: &TestCluster) {
+    for member in 0..6 {
+        let released = read_text(test, &format!("cluster/balances/{member}.json"));
+        let released: Value = serde_json::from_str(&released).unwrap();
+        let actual = test.run_as(member, "balance --json").expect_json(0);
+        assert_eq!(actual["balances"], released["balances"], "member {member}");
+    }
+}
+
+/// Returns the status, the reason codes and the location of each transaction in the pacs.002 `xml`.
+pub fn summarize_report(xml: &str) -> String {
+    let document = roxmltree::Document::parse(xml).unwrap();
+    let names = ["TxSts", "Cd", "Prtry", "ClrSysRef"];
+    let elements = document.descendants().filter(|node| names.contains(&node.tag_name().name()));
+    Vec::from_iter(elements.filter_map(|node| node.text())).join(" ")
+}
+
+/// Returns the id, the outcome and the location of each row in the outcomes file `csv`.
+fn summarize_rows(csv: &str) -> String {
+    let mut rows = csv.lines().map(|line| Vec::from_iter(line.split(',')));
+    let header = rows.next().unwrap();
+    let indexes = ["transfer_id", "outcome", "height", "position"]
+        .map(|name| header.iter().position(|column| *column == name).unwrap());
+    Vec::from_iter(rows.flat_map(|row| indexes.map(|index| row[index]))).join(" ")
+}
+
+/// Returns the id, the outcome and the location of each result in the batch response `json`.
+fn summarize_batch(json: &str) -> String {
+    let response: Value = serde_json::from_str(json).unwrap();
+    let summarize_result = |result: &Value| {
+        ["id", "outcome", "height", "position"].map(|name| result["transfer"][name].to_string())
+    };
+    Vec::from_iter(response["results"].as_array().unwrap().iter().flat_map(summarize_result))
+        .join(" ")
+}
+
+/// Sends `member`'s request `file_name` again. Returns the release's answer and today's, or `None`
+/// for a message that the release could not parse, and so never answered.
+fn repeat_request(test: &TestCluster, member: u16, file_name: &str) -> Option<[String; 2]> {
+    let (stem, extension) = file_name.split_once('.').unwrap();
+    let path = format!("cluster/requests/{file_name}");
+    let (suffix, summarize_answer): (_, fn(&str) -> String) = match extension {
+        "xml" => ("pacs002.xml", summarize_report),
+        "csv" => ("outcomes.csv", summarize_rows),
+        _ => ("json", summarize_batch),
+    };
+    let released = summarize_answer(&read_text(test, &format!("cluster/answers/{stem}.{suffix}")));
+    if released.contains("FF01") {
+        return None;
+    }
+    let answer = if extension == "json" {
+        let connector = TestConnector::start(test, member, "");
+        connector.post_body("/v1/batches", read_text(test, &path)).expect_text(200)
+    } else {
+        let result = test.run_as(member, &format!("submit {path} --intact-ids"));
+        assert!(matches!(result.exit_code, Some(0 | 1)), "{file_name}: {result:#?}");
+        read_text(test, &format!("cluster/requests/{stem}.{suffix}"))
+    };
+    Some([released, summarize_answer(&answer)])
+}
+
+/// Sends every request again, and asserts that no balance changes. Each answer must be the released
+/// one, except for `changed_answers`: file names with the new answer, in which `LOCATION` stands for
+/// the released location.
+pub fn assert_repeats_pay_nothing(test: &TestCluster, changed_answers: &[(&str, &str)]) {
+    let requests = read_text(test, "cluster/requests.txt");
+    let repeat_requests_of = |member: u16| {
+        let prefix = format!("{member} ");
+        let file_names = requests.lines().filter_map(|line| line.strip_prefix(&prefix));
+        Vec::from_iter(file_names.filter_map(|file_name| {
+            let [released, actual] = repeat_request(test, member, file_name)?;
+            let location = released.rsplit(' ').next().unwrap();
+            let changed = changed_answers.iter().find(|item| item.0 == file_name);
+            let expected =
+                changed.map_or(released.clone(), |item| item.1.replace("LOCATION", location));
+            (actual != expected).then(|| format!("{file_name}: {actual}; expected {expected}"))
+        }))
+    };
+    let mismatches = thread::scope(|scope| {
+        let threads = [0, 1, 2, 3, 4, 5].map(|x| scope.spawn(move || repeat_requests_of(x)));
+        threads.map(|thread| thread.join().unwrap()).concat()
+    });
+    assert_released_balances(test);
+    assert!(mismatches.is_empty(), "{mismatches:#?}");
+}
+
+fn check_release(release: Release, needs_registration: bool, changed_answers: &[(&str, &str)]) {
+    let mut golden = extract_payments(release);
+    let test = &mut golden.test;
+    test.start_validators(0..6);
+    if needs_registration {
+        register_elements(test);
+    }
+    assert_repeats_pay_nothing(test, changed_answers);
+    test.kill_validators(0..6);
+    test.run_command("audit --config cluster/members/0/validator.toml").expect_exit(0);
+}
+
+#[test]
+fn no_request_of_release_0_1_pays_again() {
+    check_release(RELEASE_0_1, true, &[]);
+}
+
+#[test]
+fn no_request_of_release_0_2_pays_again() {
+    check_release(RELEASE_0_2, true, &[]);
+}
+
+#[test]
+fn no_request_of_release_0_3_pays_again() {
+    check_release(RELEASE_0_3, false, &[]);
+}
+
+#[test]
+fn no_request_of_release_0_4_pays_again() {
+    check_release(RELEASE_0_4, false, &[]);
+}
+
+#[test]
+fn no_request_of_release_0_5_pays_again() {
+    check_release(RELEASE_0_5, false, &[]);
+}
+
+#[test]
+fn no_request_of_release_0_6_pays_again() {
+    check_release(RELEASE_0_6, false, &[]);
+}
