@@ -146,6 +146,10 @@ struct PlanArguments {
     /// Accept f = 0, with which one Byzantine validator can fork the ledger.
     #[arg(long)]
     allow_no_byzantine: bool,
+    /// UETR, TxId or EndToEndId: the element that identifies the pacs.008 and pacs.009 payments of all
+    /// these members, for ever [default: each member runs `pelham register`]
+    #[arg(long, value_name = "ELEMENT")]
+    id_element: Option<pelham_types::IdElement>,
     /// The members' cards. Their order assigns the member indexes.
     #[arg(required = true)]
     cards: Vec<PathBuf>,
@@ -215,6 +219,7 @@ fn create_plan(arguments: PlanArguments) -> Result<Report, CeremonyError> {
         operator_key: other_keys.remove(0),
         operator_policy: OperatorPolicy { other_keys, threshold },
         excludes_old_releases: true,
+        version_2: Some(crate::plan::Version2Fields { id_element: arguments.id_element }),
         members: cards.collect::<Result<_, _>>()?,
     })?;
     policy::check_plan(&plan.content)?;

@@ -7,7 +7,7 @@ use pelham_crypto::signature::{PublicKey, VerifyingKey};
 use pelham_crypto::threshold::{Certificate, CommitteeKey, ShareKey};
 use pelham_crypto::{Digest, hash_value};
 use pelham_types::{
-    Currency, FaultBounds, Genesis, Member, OperatorPolicy, Timing, ValidatorIndex,
+    Currency, FaultBounds, Genesis, IdElement, Member, OperatorPolicy, Timing, ValidatorIndex,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,17 @@ pub struct Plan {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub excludes_old_releases: bool,
+    /// Absent in a plan of a release before 0.7.0, whose genesis has version 1.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version_2: Option<Version2Fields>,
+}
+
+/// The fields that version 2 of the genesis adds.
+#[derive(Clone, Copy, Debug, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Version2Fields {
+    pub id_element: Option<IdElement>,
 }
 
 /// The public result of the key generation.
@@ -59,7 +70,7 @@ impl Plan {
 
     pub fn build_genesis(&self, keys: &CommitteeKeys, election_seed: Certificate) -> Genesis {
         Genesis {
-            format_version: Genesis::FORMAT_VERSION,
+            format_version: if self.version_2.is_some() { Genesis::FORMAT_VERSION } else { 1 },
             name: self.name.clone(),
             is_development: false,
             byzantine_count: self.byzantine_count,
@@ -73,6 +84,7 @@ impl Plan {
             members: self.build_members(&keys.share_keys),
             operator_policy: self.operator_policy.clone(),
             excludes_old_releases: self.excludes_old_releases,
+            id_element: self.version_2.and_then(|fields| fields.id_element),
         }
     }
 }
@@ -88,7 +100,11 @@ impl CheckedPlan {
         for key in content.operator_policy.other_keys.iter().chain([&content.operator_key]) {
             VerifyingKey::new(key)?;
         }
-        Ok(Self { hash: hash_value("pelham/ceremony/plan/v1", &content), content, bounds })
+        let hash = match content.version_2 {
+            None => hash_value("pelham/ceremony/plan/v1", &content),
+            Some(fields) => hash_value("pelham/ceremony/plan/v2", &(fields, &content)),
+        };
+        Ok(Self { hash, content, bounds })
     }
 
     /// Fails if more than f + k members are excluded, which could leave fewer than a quorum.

@@ -41,6 +41,7 @@ impl Cluster {
             member.service_address.clone_from(&endpoints.service_address);
         }
         genesis.timing = options.timing;
+        genesis.id_element = options.id_element;
         genesis.max_batch_weight = options.max_batch_weight;
         genesis.currencies = options.currencies.clone().unwrap_or(genesis.currencies);
         let cluster = Self::new(directory, Arc::new(Network::new(genesis)?), reservations)?;

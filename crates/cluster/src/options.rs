@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use pelham_types::{Bundle, Currency, FaultBounds, Genesis, Timing};
+use pelham_types::{Bundle, Currency, FaultBounds, Genesis, IdElement, Timing};
 
 use crate::{Addresses, ClusterError};
 
@@ -19,6 +19,8 @@ pub struct ClusterOptions {
     pub bounds: FaultBounds,
     /// The currencies; EUR, USD, GBP and JPY if `None`.
     pub currencies: Option<Vec<Currency>>,
+    /// The element that every member has registered; `UETR` by default.
+    pub id_element: Option<IdElement>,
     /// Where the validators listen.
     pub addresses: Addresses,
     /// The pace of the protocol.
@@ -43,6 +45,7 @@ impl ClusterOptions {
         Ok(Self {
             bounds: FaultBounds::from_validator_count(validator_count)?,
             currencies: None,
+            id_element: Some(IdElement::Uetr),
             addresses: Addresses::Loopback,
             timing: Timing {
                 round_trip_ms: 1,
@@ -63,6 +66,7 @@ impl ClusterOptions {
     /// Returns the defaults for one validator on each of `hosts`.
     pub fn for_hosts(hosts: Vec<String>, round_trip_ms: u64) -> Result<Self, ClusterError> {
         Ok(Self {
+            id_element: Some(IdElement::Uetr),
             bounds: FaultBounds::from_validator_count(hosts.len())?,
             currencies: None,
             addresses: Addresses::Hosts { hosts, base_port: 7400 },

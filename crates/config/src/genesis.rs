@@ -4,12 +4,12 @@ use std::{path::Path, sync::Arc};
 
 use pelham_types::{Genesis, Network};
 
-use crate::{ConfigError, PUBLIC_MODE, check_json_version, file, write_atomically};
+use crate::{ConfigError, PUBLIC_MODE, check_json_version_up_to, file, write_atomically};
 
 /// Parses a genesis file without checking it.
 pub fn load_genesis(path: &Path) -> Result<Genesis, ConfigError> {
     let text = file::read_text(path)?;
-    check_json_version(path, text.as_bytes())?;
+    check_json_version_up_to(path, text.as_bytes(), Genesis::FORMAT_VERSION)?;
     serde_json::from_str(&text).map_err(|error| ConfigError::Malformed {
         path: path.into(),
         kind: "genesis",

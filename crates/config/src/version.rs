@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use crate::ConfigError;
 
-/// The version of the genesis, configuration and evidence formats, and of most key files.
+/// The version of the configuration and evidence formats, and of most key files.
 pub(crate) const FORMAT_VERSION: u32 = 1;
 /// Version 2 adds fields to a validator's key file.
 pub(crate) const MAX_KEY_FORMAT_VERSION: u32 = 2;

@@ -1,7 +1,6 @@
 //! The message types that a member can submit.
 
-/// The names of the types whose transactions are credit transfers.
-pub const CREDIT_TRANSFER_TYPES: [&str; 2] = ["pacs.008", "pacs.009"];
+pub use pelham_types::CREDIT_TRANSFER_TYPES;
 
 /// A message type, without its version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

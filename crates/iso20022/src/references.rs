@@ -1,6 +1,6 @@
 //! A transaction's identifiers, and the transfer id that follows from them.
 
-pub use pelham_types::record_ids::derive_custom_id;
+pub use pelham_types::{IdElement, record_ids::derive_custom_id};
 use pelham_types::{TransferId, derive_transfer_id, input::parse_transfer_id};
 use roxmltree::Node;
 
@@ -17,34 +17,6 @@ pub struct References {
     pub transaction_id: Option<String>,
     /// `UETR`.
     pub uetr: Option<String>,
-}
-
-/// An element of `PmtId` from which a transfer id can follow, in the order of precedence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[allow(missing_docs, reason = "the names document the variants")]
-pub enum IdElement {
-    Uetr,
-    TransactionId,
-    EndToEndId,
-}
-
-impl IdElement {
-    /// All elements, in the order of precedence.
-    pub const ALL: [Self; 3] = [Self::Uetr, Self::TransactionId, Self::EndToEndId];
-
-    /// Returns the element's XML name.
-    pub fn get_name(self) -> &'static str {
-        ["UETR", "TxId", "EndToEndId"][self as usize]
-    }
-}
-
-impl std::str::FromStr for IdElement {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let element = Self::ALL.into_iter().find(|item| item.get_name().eq_ignore_ascii_case(text));
-        element.ok_or("expected UETR, TxId or EndToEndId")
-    }
 }
 
 impl References {

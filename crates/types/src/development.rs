@@ -8,8 +8,8 @@ use pelham_crypto::{
 use rand::CryptoRng;
 
 use crate::{
-    Currency, CurrencyCode, FaultBounds, Genesis, Member, OperatorPolicy, Timing, ValidatorIndex,
-    ValidatorKeys,
+    Currency, CurrencyCode, FaultBounds, Genesis, IdElement, Member, OperatorPolicy, Timing,
+    ValidatorIndex, ValidatorKeys,
 };
 
 /// A genesis and all of its secret keys.
@@ -25,7 +25,7 @@ pub struct DevelopmentNetwork {
 }
 
 impl DevelopmentNetwork {
-    /// Generates a network that settles EUR, USD, GBP and JPY.
+    /// Generates a network that settles EUR, USD, GBP and JPY, and whose members have registered `UETR`.
     pub fn generate(bounds: FaultBounds, rng: &mut impl CryptoRng) -> Self {
         let (committee_key, share_keys, shares) =
             deal_for_development(rng, bounds.validator_count, bounds.quorum);
@@ -67,6 +67,7 @@ impl DevelopmentNetwork {
             members,
             operator_policy: OperatorPolicy::default(),
             excludes_old_releases: true,
+            id_element: Some(IdElement::Uetr),
         };
         Self { genesis, validator_keys, client_keys, operator_key }
     }

@@ -10,8 +10,8 @@ use pelham_crypto::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, Currency, CurrencyCode, MAX_OPERATOR_KEYS, MemberSet, Timing, ValidatorIndex,
-    ValidatorIndexes,
+    Bundle, Currency, CurrencyCode, IdElement, MAX_OPERATOR_KEYS, MemberSet, Timing,
+    ValidatorIndex, ValidatorIndexes,
 };
 
 /// Everything that the members agree on before the first round.
@@ -21,7 +21,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    /// Must be [`Genesis::FORMAT_VERSION`].
+    /// [`Genesis::FORMAT_VERSION`], or 1 if a release before 0.7.0 planned the network.
     pub format_version: u32,
     /// The network's display name.
     pub name: String,
@@ -53,6 +53,11 @@ pub struct Genesis {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub excludes_old_releases: bool,
+    /// The element that each of `members` has registered for both credit transfer types. Version 1
+    /// has none.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id_element: Option<IdElement>,
 }
 
 /// Which operator keys must approve funding and changes.
@@ -112,8 +117,12 @@ pub struct FaultBounds {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum GenesisError {
-    #[error("genesis format_version is {0}, but this program reads version 1; upgrade it")]
+    #[error("genesis format_version is {0}, but this program reads versions 1 and 2; upgrade it")]
     UnsupportedVersion(u32),
+    #[error(
+        "id_element needs format_version 2; on this network, each member runs `pelham register`"
+    )]
+    UnsupportedIdElement,
     #[error("the member count is {0}; it must be between 3 and 256")]
     MemberCount(usize),
     #[error(
@@ -234,15 +243,23 @@ impl Member {
 }
 
 impl Genesis {
-    /// The only format version so far.
-    pub const FORMAT_VERSION: u32 = 1;
+    /// The version of a new network. Releases before 0.7.0 refuse it.
+    pub const FORMAT_VERSION: u32 = 2;
     /// The default for `max_batch_weight`: about 2,000 transfers of 2 KB. Each flooding author can make
     /// every validator receive this much a round, so it is no larger than peak load needs.
     pub const DEFAULT_MAX_BATCH_WEIGHT: u32 = 4096;
 
     /// Returns the network id.
     pub fn compute_network_id(&self) -> Digest {
-        hash_value("pelham/genesis", self)
+        match self.may_have_legacy_entries() {
+            true => hash_value("pelham/genesis", self),
+            false => hash_value("pelham/genesis", &(self, self.id_element)),
+        }
+    }
+
+    /// Returns whether a release before 0.7.0 may have written entries.
+    pub fn may_have_legacy_entries(&self) -> bool {
+        self.format_version == 1
     }
 
     /// Returns the message that `election_seed` signs.
@@ -262,8 +279,11 @@ impl Genesis {
 
     /// Checks everything that needs no cryptography, and returns the fault bounds.
     pub fn check_structure(&self) -> Result<FaultBounds, GenesisError> {
-        if self.format_version != Self::FORMAT_VERSION {
+        if !(1..=Self::FORMAT_VERSION).contains(&self.format_version) {
             return Err(GenesisError::UnsupportedVersion(self.format_version));
+        }
+        if self.may_have_legacy_entries() && self.id_element.is_some() {
+            return Err(GenesisError::UnsupportedIdElement);
         }
         let (byzantine_count, silenced_count) = (self.byzantine_count, self.silenced_count);
         let members = &self.members;

@@ -8,11 +8,11 @@ use pelham_crypto::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, AccountStatus, Activation, Currency, Instruction, Kind, OPERATOR, Timing,
-    TransferId, ValidatorAddresses, ValidatorSetChange,
+    AccountId, AccountStatus, Activation, Currency, IdElement, IdElements, Instruction, Kind,
+    OPERATOR, Timing, TransferId, ValidatorAddresses, ValidatorSetChange,
 };
 
-/// One change. A member signs `RotateKey` itself, and the operators approve all others.
+/// One change. A member signs `RotateKey` and `RegisterIdElements` itself, and the operators approve all others.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[allow(missing_docs, reason = "the variants document their fields")]
@@ -58,6 +58,10 @@ pub enum Operation {
         revoked: Vec<PublicKey>,
         threshold: Option<u8>,
     },
+    /// Opens a new account that has `id_element` for both credit transfer types.
+    AddRegisteredMember { identity: MemberIdentity, key: PublicKey, id_element: IdElement },
+    /// Gives the signing member these elements for the message types for which it has none.
+    RegisterIdElements(IdElements),
 }
 
 /// The names of a bank.
@@ -89,7 +93,17 @@ impl Operation {
 
     /// Returns whether a bundle of `debtor` may carry this operation.
     pub fn is_allowed_for(&self, debtor: AccountId) -> bool {
-        matches!(self, Self::RotateKey { .. }) == (debtor != OPERATOR)
+        matches!(self, Self::RotateKey { .. } | Self::RegisterIdElements(_)) == (debtor != OPERATOR)
+    }
+
+    /// Returns the names and the key of the member that this operation adds, if it adds one.
+    pub fn get_added_member(&self) -> Option<(&MemberIdentity, &PublicKey)> {
+        match self {
+            Self::AddMember { identity, key } | Self::AddRegisteredMember { identity, key, .. } => {
+                Some((identity, key))
+            }
+            _ => None,
+        }
     }
 
     /// Returns the operation's digest, which is the payload of its instruction.

@@ -41,6 +41,9 @@ enum Action {
         /// The number of validators of a new cluster [default: 6].
         #[arg(long, value_name = "N")]
         validators: Option<usize>,
+        /// Do not register UETR for the members of a new cluster, so that each can run `pelham register`.
+        #[arg(long)]
+        unregistered: bool,
     },
     /// Stop all validators. The ledger stays in the directory.
     Stop(Location),
@@ -79,8 +82,8 @@ struct StopReport {
 
 pub async fn run(Arguments { action, output }: Arguments) -> anyhow::Result<Exit> {
     let cluster = match action {
-        Action::Start { location, validators } => {
-            let cluster = open_or_create(&location.directory, validators)?;
+        Action::Start { location, validators, unregistered } => {
+            let cluster = open_or_create(&location.directory, validators, unregistered)?;
             start_validators(&cluster).await.map_err(|error| Exit::Rejected.wrap_error(error))?;
             cluster
         }
@@ -103,10 +106,16 @@ pub fn build_validator_command() -> anyhow::Result<Command> {
     Ok(command)
 }
 
-fn open_or_create(directory: &Path, validator_count: Option<usize>) -> anyhow::Result<Cluster> {
+fn open_or_create(
+    directory: &Path,
+    validator_count: Option<usize>,
+    is_unregistered: bool,
+) -> anyhow::Result<Cluster> {
     let cluster = match Cluster::open(directory) {
         Err(ClusterError::NotACluster(_)) => {
-            let options = ClusterOptions::new(validator_count.unwrap_or(DEFAULT_VALIDATOR_COUNT))?;
+            let mut options =
+                ClusterOptions::new(validator_count.unwrap_or(DEFAULT_VALIDATOR_COUNT))?;
+            options.id_element.take_if(|_| is_unregistered);
             Cluster::create(directory, &options)?
         }
         opened => opened?,

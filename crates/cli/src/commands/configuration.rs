@@ -69,6 +69,8 @@ impl fmt::Display for Report<'_> {
             details.extend(
                 account.max_transfers_per_second.map(|rate| format!("at most {rate} transfers/s")),
             );
+            details
+                .extend((!account.id_elements.is_empty()).then(|| account.id_elements.to_string()));
             details.push(
                 account
                     .keys

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use pelham_ceremony::{AccountCard, Report};
 use pelham_crypto::signature::PublicKey;
 use pelham_types::{
-    AccountId, AccountStatus, Instruction, MemberIdentity, OPERATOR, Operation, Outcome,
+    AccountId, AccountStatus, IdElement, Instruction, MemberIdentity, OPERATOR, Operation, Outcome,
 };
 
 use crate::{exit::Exit, output::Output, proposal::OperatorArguments, session::Session};
@@ -29,6 +29,10 @@ pub enum Action {
         /// The bank's card: account.json from `member keygen`, or member.json from `ceremony keygen`.
         #[arg(long, value_name = "CARD")]
         member: PathBuf,
+        /// UETR, TxId or EndToEndId: the element that identifies the new bank's pacs.008 and pacs.009
+        /// payments, for ever [default: the bank runs `pelham register`].
+        #[arg(long, value_name = "ELEMENT")]
+        id_element: Option<IdElement>,
         #[command(flatten)]
         operator: OperatorArguments,
     },
@@ -107,12 +111,16 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
             let card_file = AccountCard::create(&directory, identity)?;
             output.print_value(&Report::CardCreated { card_file }).map(|()| Exit::Success)
         }
-        Action::Add { member, operator } => {
+        Action::Add { member, id_element, operator } => {
             let AccountCard { identity, client_key: key } = AccountCard::load(&member).context(
                 "--member must be the card that the bank's `pelham member keygen` wrote",
             )?;
             let session = operator.client.open_operator_session().await?;
-            operator.run_operation(&session, Operation::AddMember { identity, key }).await
+            let operation = match id_element {
+                Some(id_element) => Operation::AddRegisteredMember { identity, key, id_element },
+                None => Operation::AddMember { identity, key },
+            };
+            operator.run_operation(&session, operation).await
         }
         Action::Remove(target) => target.set_status(AccountStatus::Removed).await,
         Action::Resume(target) => target.set_status(AccountStatus::Active).await,

@@ -44,6 +44,12 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
         Operation::ReplaceKey { member, key: Some(key) } => {
             format!("give control of {} to the key {key}", name(member))
         }
+        Operation::RegisterIdElements(id_elements) => format!("identify {id_elements}"),
+        Operation::AddRegisteredMember { identity, key, id_element } => format!(
+            "add the member {}, key {key}, whose messages are identified by {}",
+            describe_identity(identity)?,
+            id_element.get_name()
+        ),
         Operation::AddMember { identity, key } => {
             let names = describe_identity(identity)?;
             let Some(member) = configuration.find_reopened_account(identity) else {

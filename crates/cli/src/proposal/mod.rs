@@ -274,8 +274,8 @@ pub async fn submit_action(
         TransferResult::Conflict(_) => (report.outcome, exit) = ("conflict", Exit::Rejected),
         TransferResult::NoCreditorKey | TransferResult::Unknown => {}
     }
-    if let (Operation::AddMember { key, .. }, Exit::Success, Some(min_height)) =
-        (operation, exit, report.height)
+    if let (Some((_, key)), Exit::Success, Some(min_height)) =
+        (operation.get_added_member(), exit, report.height)
         && let Ok(certified) =
             session.client.fetch_configuration(ReadOptions { validator: None, min_height }).await
     {

@@ -8,8 +8,8 @@ use pelham_crypto::{
 
 use super::{Account, AccountStatus, Configuration, KeyRecord};
 use crate::{
-    AccountId, BlockId, BlockVersion, CommitteeError, GenesisError, Height, MemberIdentity,
-    Operation,
+    AccountId, BlockId, BlockVersion, CommitteeError, GenesisError, Height, IdElements,
+    MemberIdentity, Operation,
     genesis::{check_currencies, check_operators, check_range, check_timing},
     input::{find_member_by_bic, find_member_by_clearing_id},
 };
@@ -62,6 +62,10 @@ pub enum OperationError {
     InvalidPossession,
     #[error("the member has had {MAX_SELF_ROTATED_KEYS} keys; only the operators can replace it")]
     TooManyRotations,
+    #[error("member {0} has an id element for each of these message types, and it never changes")]
+    AlreadyRegistered(AccountId),
+    #[error("the removed account of member {0} keeps its id elements; omit --id-element")]
+    ReopenedAccount(AccountId),
     #[error("{0} is not a current operator key")]
     UnknownOperatorKey(PublicKey),
     #[error("it would require {0} of {0} operator keys, so that none is spare")]
@@ -99,7 +103,23 @@ impl Configuration {
                 next.replace_key(context.debtor, Some(*key))?;
             }
             Operation::ReplaceKey { member, key } => next.replace_key(*member, *key)?,
-            Operation::AddMember { identity, key } => next.add_member(identity, *key)?,
+            Operation::AddMember { identity, key } => _ = next.add_member(identity, *key)?,
+            Operation::AddRegisteredMember { identity, key, id_element } => {
+                // The account may have a registration of an earlier release, which is not visible here.
+                if let Some(member) = self.find_reopened_account(identity) {
+                    return Err(OperationError::ReopenedAccount(member));
+                }
+                next.add_member(identity, *key)?.id_elements =
+                    IdElements::from_fn(|_| Some(*id_element));
+            }
+            &Operation::RegisterIdElements(id_elements) => {
+                let account = next.get_open_account(context.debtor)?;
+                let merged = account.id_elements.merge_missing(id_elements);
+                // A member must not be able to produce configurations without a limit.
+                if std::mem::replace(&mut account.id_elements, merged) == merged {
+                    return Err(OperationError::AlreadyRegistered(context.debtor));
+                }
+            }
             Operation::RenameMember { member, identity } => {
                 next.rename_member(*member, identity)?
             }
@@ -183,6 +203,7 @@ impl Configuration {
     fn check_size(&self, operation: &Operation) -> Result {
         let (balance_count, max_bytes) = match operation {
             Operation::AddMember { .. }
+            | Operation::AddRegisteredMember { .. }
             | Operation::RenameMember { .. }
             | Operation::ChangeNames { .. }
             | Operation::AddCurrency(_) => {
@@ -248,7 +269,7 @@ impl Configuration {
             .find(|member| self.members[usize::from(*member)].status == AccountStatus::Removed)
     }
 
-    fn add_member(&mut self, identity: &MemberIdentity, key: PublicKey) -> Result {
+    fn add_member(&mut self, identity: &MemberIdentity, key: PublicKey) -> Result<&mut Account> {
         let removed = self.find_reopened_account(identity);
         let member = removed.unwrap_or(AccountId(self.members.len() as u16));
         if removed.is_none() {
@@ -257,7 +278,8 @@ impl Configuration {
         }
         self.members[usize::from(member)].status = AccountStatus::Active;
         self.rename_member(member, identity)?;
-        self.replace_key(member, Some(key))
+        self.replace_key(member, Some(key))?;
+        self.get_open_account(member)
     }
 
     /// An identifier never moves to another account.

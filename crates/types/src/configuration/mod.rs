@@ -6,6 +6,7 @@
 
 mod certified;
 mod changes;
+mod encoding;
 mod key_history;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,12 +19,12 @@ pub use self::{
     key_history::{KeyHistory, KeyRecord},
 };
 use crate::{
-    AccountId, ClientKeys, CommitteeState, Currency, CurrencyCode, Entry, Genesis, Height, Member,
-    OPERATOR, Outcome, Timing,
+    AccountId, ClientKeys, CommitteeState, Currency, CurrencyCode, Entry, Genesis, Height,
+    IdElements, Member, OPERATOR, Outcome, Timing,
 };
 
-/// The changeable part of a network's definition.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+/// The changeable part of a network's definition. `encoding.rs` explains how to add a field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Configuration {
     /// The network's display name.
@@ -67,6 +68,11 @@ pub struct Account {
     pub max_transfers_per_second: Option<u32>,
     /// The client keys, of which at most the last is current.
     pub keys: KeyHistory,
+    /// The elements from which the ids of its ISO 20022 payments follow. A registration by a release
+    /// before 0.7.0 is an entry of the member instead.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "IdElements::is_empty")]
+    pub id_elements: IdElements,
 }
 
 /// Which payments an account takes part in. The operator can fund and defund a suspended account.
@@ -94,6 +100,7 @@ impl Configuration {
             bic: member.bic.clone(),
             clearing_id: member.clearing_id.clone(),
             keys: KeyHistory::from_genesis_keys([member.client_key]),
+            id_elements: IdElements::from_fn(|_| genesis.id_element),
             ..Account::new(member.name.clone())
         };
         Self {
@@ -203,6 +210,7 @@ impl Account {
             status: AccountStatus::Active,
             max_transfers_per_second: None,
             keys: KeyHistory::default(),
+            id_elements: IdElements::default(),
         }
     }
 

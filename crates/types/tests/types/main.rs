@@ -5,3 +5,4 @@ mod committee;
 mod genesis;
 mod instructions;
 mod operations;
+mod registration;
