@@ -5,6 +5,7 @@
 mod back_office;
 mod copies;
 mod csv_rules;
+mod event_stream;
 mod exceptions;
 mod files;
 mod finality;

@@ -23,6 +23,7 @@ use pelham_iso20022::{BankReferences, format_ledger_reference};
 use pelham_payments::{extract_references, remove_false_returns};
 use pelham_types::{Configuration, Entry, Outcome, client_protocol::Cursor};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
@@ -167,7 +168,7 @@ pub(super) async fn list_transfers(
     get, path = "/v1/stream", tag = "stream",
     params(StreamQuery, ("Last-Event-ID" = Option<String>, Header, description = "Overrides cursor")),
     responses(
-        (status = 200, description = "One event for each transfer; its id is the next cursor",
+        (status = 200, description = "One message event for each transfer; its id is the next cursor. With cursor=latest, a start event precedes them",
             body = StreamItem, content_type = "text/event-stream"),
         (status = 429, description = "Too many open streams", body = ApiError),
         (status = 503, description = "No validator answered for cursor=latest", body = ApiError),
@@ -191,7 +192,10 @@ pub(super) async fn stream_transfers(
         result => (result?, CursorStatus::Valid),
     };
     let reader = PageReader { cursor_status, ..PageReader::new(service, query, from) };
-    let first_event = reader.format_cursor_event();
+    let first_event = match reader.query.is_from_latest() {
+        true => reader.format_start_event(),
+        false => reader.format_cursor_event(),
+    };
     let jobs = stream::unfold((reader, permit), async |(mut reader, permit)| {
         if reader.cursor_status == CursorStatus::Invalid {
             return None;
@@ -208,7 +212,7 @@ pub(super) async fn stream_transfers(
 /// Returns the query's cursor, which must be in the ledger.
 async fn find_start(service: &Service, query: &StreamQuery) -> Result<Cursor, ApiError> {
     let heights = service.settler.get_heights();
-    if query.cursor.as_deref() == Some("latest") {
+    if query.is_from_latest() {
         return Ok(Cursor { height: heights.read_header(0).await?.height + 1, position: 0 });
     }
     let cursor = query.parse_cursor()?;
@@ -217,6 +221,10 @@ async fn find_start(service: &Service, query: &StreamQuery) -> Result<Cursor, Ap
 }
 
 impl StreamQuery {
+    fn is_from_latest(&self) -> bool {
+        self.cursor.as_deref() == Some("latest")
+    }
+
     fn needs_payloads(&self) -> bool {
         self.payloads || self.references != Some(false)
     }
@@ -345,6 +353,13 @@ impl PageReader {
     /// An event without data keeps the connection alive and advances the caller's cursor.
     fn format_cursor_event(&self) -> Vec<u8> {
         format!("id: {}\n\n", self.format_cursor()).into()
+    }
+
+    /// Some event sources ignore the id of an event without data. They would reconnect with `latest`,
+    /// and skip the transfers in between.
+    fn format_start_event(&self) -> Vec<u8> {
+        let cursor = self.format_cursor();
+        format!("id: {cursor}\nevent: start\ndata: {}\n\n", json!({"next_cursor": cursor})).into()
     }
 }
 
