@@ -3,7 +3,7 @@
 //! Only direct children of the transaction count, so the parties of a cover payment's underlying
 //! transfer are never used.
 
-use std::fmt;
+use std::{fmt, ops::RangeInclusive};
 
 use pelham_types::{
     AccountId, Configuration,
@@ -19,26 +19,36 @@ use crate::{
     reason::reject_malformed,
 };
 
-/// The lengths of member ids in national clearing systems, by `ClrSysId/Cd`.
-const MEMBER_ID_LENGTHS: [(&str, usize); 18] = [
-    ("ATBLZ", 5),
-    ("AUBSB", 6),
-    ("CACPA", 9),
-    ("CHSIC", 6),
-    ("CNAPS", 12),
-    ("DEBLZ", 8),
-    ("GBDSC", 6),
-    ("GRBIC", 7),
-    ("HKNCC", 3),
-    ("IENCC", 6),
-    ("INFSC", 11),
-    ("ITNCC", 10),
-    ("JPZGN", 7),
-    ("NZNCC", 6),
-    ("PLKNR", 8),
-    ("USABA", 9),
-    ("USPID", 4),
-    ("ZANCC", 6),
+/// The national clearing systems and the lengths of their member ids. Each code starts with its
+/// country's.
+const NATIONAL_SYSTEMS: [(&str, RangeInclusive<usize>); 27] = [
+    ("ATBLZ", 5..=5),
+    ("AUBSB", 6..=6),
+    ("CACPA", 9..=9),
+    ("CHBCC", 3..=5),
+    ("CHSIC", 6..=6),
+    ("CNAPS", 12..=12),
+    ("DEBLZ", 8..=8),
+    ("ESNCC", 8..=9),
+    ("GBDSC", 6..=6),
+    ("GRBIC", 7..=7),
+    ("HKNCC", 3..=3),
+    ("IENCC", 6..=6),
+    ("INFSC", 11..=11),
+    ("ITNCC", 10..=10),
+    ("JPZGN", 7..=7),
+    ("KRBOK", 7..=7),
+    ("NZNCC", 6..=6),
+    ("PLKNR", 8..=8),
+    ("PTNCC", 8..=8),
+    ("RUCBC", 9..=9),
+    ("SESBA", 4..=4),
+    ("SGIBG", 3..=7),
+    ("THCBC", 3..=3),
+    ("TWNCC", 7..=7),
+    ("USABA", 9..=9),
+    ("USPID", 4..=4),
+    ("ZANCC", 6..=6),
 ];
 /// The user-assigned country code in the BICs of a development network.
 const UNASSIGNED_COUNTRY: &str = "ZZ";
@@ -59,7 +69,7 @@ pub(crate) struct Institution {
 pub(crate) struct Agents {
     /// The first is the debtor, and the others must agree with it.
     senders: Vec<Institution>,
-    /// All must be the creditor.
+    /// All must be the creditor, except a `To` that addresses the network.
     receivers: Vec<Institution>,
     /// The banks from the first debtor to the last creditor. Empty if there is an `InstdAgt`.
     chain: Vec<Institution>,
@@ -161,17 +171,18 @@ impl Agents {
         signer: AccountId,
     ) -> Result<impl Fn(&Institution) -> Result<Option<AccountId>, Rejection>, Rejection> {
         for sender in &self.senders {
-            if sender.find_member(configuration, sender.clearing_system.as_deref())? != Some(signer)
-            {
+            let member =
+                sender.find_member(configuration, signer, sender.clearing_system.as_deref())?;
+            if member != Some(signer) {
                 let detail = format!("the debtor bank {sender} is not the signing member {signer}");
                 return Err(Rejection::new(Reason::Forbidden, detail));
             }
         }
-        // The configuration names no clearing system, but the debtor's own id is in the members' system.
-        let member_system = (self.senders.iter())
+        // The configuration names no clearing system, but the debtor's own id is in the debtor's system.
+        let signer_system = (self.senders.iter())
             .filter(|sender| sender.find_by_clearing_id(configuration) == Some(signer))
             .find_map(|sender| sender.clearing_system.as_deref());
-        Ok(move |agent: &Institution| agent.find_member(configuration, member_system))
+        Ok(move |agent: &Institution| agent.find_member(configuration, signer, signer_system))
     }
 
     /// Checks that `signer` is the debtor, and returns the creditor.
@@ -182,7 +193,16 @@ impl Agents {
     ) -> Result<AccountId, Rejection> {
         let find_member = self.check_senders(configuration, signer)?;
         let next_agent = self.find_next_agent(|agent| find_member(agent) == Ok(Some(signer)))?;
-        let mut receivers = next_agent.into_iter().chain(&self.receivers);
+        // `To` is the transport's address, which is the network's in many schemes.
+        let has_instructed_agent = self.receivers.iter().any(|agent| agent.role != "To");
+        let is_network = |agent: &Institution| {
+            let has_network_name = agent.clearing_id.as_ref() == Some(&configuration.network_name);
+            agent.role == "To"
+                && (has_instructed_agent || has_network_name)
+                && find_member(agent) == Ok(None)
+        };
+        let receivers = self.receivers.iter().filter(|agent| !is_network(agent));
+        let mut receivers = next_agent.into_iter().chain(receivers);
         let first = receivers.next().expect("without an InstdAgt, the chain is not empty");
         let creditor = find_member(first)?.ok_or_else(|| {
             let detail = format!("the creditor bank {first} is not a member");
@@ -293,10 +313,11 @@ impl Institution {
     fn find_member(
         &self,
         configuration: &Configuration,
-        member_system: Option<&str>,
+        signer: AccountId,
+        signer_system: Option<&str>,
     ) -> Result<Option<AccountId>, Rejection> {
         let by_clearing_id = (self.find_by_clearing_id(configuration))
-            .filter(|&member| self.is_member_system(configuration, member, member_system));
+            .filter(|&member| self.is_member_system(configuration, member, signer, signer_system));
         let Some(bic) = &self.bic else { return Ok(by_clearing_id) };
         match (find_member_by_bic(configuration, bic), by_clearing_id) {
             (Some(first), Some(second)) if first != second => {
@@ -318,22 +339,30 @@ impl Institution {
         &self,
         configuration: &Configuration,
         member: AccountId,
-        member_system: Option<&str>,
+        signer: AccountId,
+        signer_system: Option<&str>,
     ) -> bool {
         let (Some(system), Some(id)) = (&self.clearing_system, &self.clearing_id) else {
             return true;
         };
-        let bic = configuration.members[usize::from(member)].bic.as_deref();
-        let country = bic.and_then(|bic| bic.get(4..6)).filter(|code| *code != UNASSIGNED_COUNTRY);
-        let is_domestic = country.map(|country| system.starts_with(&country.to_ascii_uppercase()));
-        let is_debtor_system = member_system.map(|known| known == system);
-        match MEMBER_ID_LENGTHS.iter().find(|(code, _)| code == system) {
-            Some((_, length)) => {
-                id.len() == *length && is_domestic.or(is_debtor_system).unwrap_or(true)
-            }
-            None => *system == configuration.network_name || is_debtor_system == Some(true),
+        let country = find_country(configuration, member);
+        let is_signer_system = signer_system.map(|known| known == system);
+        if let Some((_, lengths)) = NATIONAL_SYSTEMS.iter().find(|(code, _)| code == system) {
+            let is_domestic = country.map(|country| system.starts_with(&country));
+            return lengths.contains(&id.len()) && is_domestic.or(is_signer_system).unwrap_or(true);
         }
+        // An unknown system may be national too, so only a BIC is valid beyond the signer's country.
+        let is_foreign = country.is_some() && country != find_country(configuration, signer);
+        let is_bic = find_member_by_bic(configuration, id) == Some(member);
+        *system == configuration.network_name
+            || (is_signer_system == Some(true) && (is_bic || !is_foreign))
     }
+}
+
+/// Returns the country code in the BIC of `member`.
+fn find_country(configuration: &Configuration, member: AccountId) -> Option<String> {
+    let bic = configuration.members.get(usize::from(member))?.bic.as_ref()?;
+    Some(bic.get(4..6)?.to_ascii_uppercase()).filter(|code| code != UNASSIGNED_COUNTRY)
 }
 
 impl fmt::Display for Institution {

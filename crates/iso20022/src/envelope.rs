@@ -27,6 +27,8 @@ const MESSAGE_ELEMENTS: [&str; 11] = [
 /// Parts of the names of elements that quote a message, or that cancel, return or report on one.
 const QUOTATION_NAME_PARTS: [&str; 10] =
     ["SplmtryData", "Envlp", "Orgnl", "Undrlyg", "Cxl", "Rtr", "Rvsl", "Rjct", "StsR", "Invstgtn"];
+/// The children of an application header that can prevent or delay a payment.
+const HEADER_RESTRICTIONS: [&str; 3] = ["CpyDplct", "BizSvc", "BizPrcgDt"];
 
 /// The parts of a document.
 pub(crate) struct Envelope<'a, 'input> {
@@ -37,7 +39,7 @@ pub(crate) struct Envelope<'a, 'input> {
     pub body: Node<'a, 'input>,
     /// `GrpHdr` or `Assgnmt`.
     pub group_header: Node<'a, 'input>,
-    /// `AppHdr`.
+    /// `AppHdr`, or the element that has its children.
     pub application_header: Option<Node<'a, 'input>>,
 }
 
@@ -55,7 +57,7 @@ impl<'a, 'input> Envelope<'a, 'input> {
             return Err(MessageError::SeveralMessages);
         }
         let application_header =
-            iter_outside(envelope.body).find(|node| get_name(*node) == "AppHdr");
+            iter_outside(envelope.body).find(|node| is_application_header(*node));
         Ok(Self { application_header, ..envelope })
     }
 
@@ -144,11 +146,14 @@ impl<'a, 'input> Envelope<'a, 'input> {
             let is_standard_envelope = name == "BizMsgEnvlp" && get_name(child) == "Doc";
             return is_other_type
                 || has_other_body
+                || is_application_header(element)
                 || (!is_standard_envelope
                     && QUOTATION_NAME_PARTS.iter().any(|part| name.contains(part)));
         }
-        if name == "AppHdr" {
-            return Some(element) != self.application_header;
+        if is_application_header(element) {
+            // A header quotes related ones in `Rltd`.
+            let is_related = name == "Rltd" && element.parent() == self.application_header;
+            return Some(element) != self.application_header && !is_related;
         }
         let is_beside_body = element.parent() == self.body.parent()
             && element.parent().is_some_and(|parent| get_name(parent) == "Document");
@@ -179,6 +184,15 @@ pub fn scan_identity(bytes: &[u8]) -> (Option<String>, Option<String>) {
         }
     }
     (None, name)
+}
+
+/// An envelope may give the header its own name, as nvlp.001 does with `Hdr`. Any element with a
+/// restriction counts, so that none is ignored.
+fn is_application_header(element: Node) -> bool {
+    let has_child = |name| iter_children(element, name).next().is_some();
+    get_name(element) == "AppHdr"
+        || (get_name(element) == "Hdr" && has_child("BizMsgIdr"))
+        || HEADER_RESTRICTIONS.into_iter().any(has_child)
 }
 
 /// Iterates over the document's elements that are not `body` or inside it.

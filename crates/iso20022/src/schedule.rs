@@ -1,14 +1,16 @@
 //! The period in which a transaction may settle.
 //!
 //! The ledger settles at once and queues nothing, so a transaction outside its period is refused.
-//! A value without a UTC offset has that of `CreDtTm`, or else is in UTC. The period depends only on
-//! the message, so a deadline that has passed never reopens.
+//! A value without a UTC offset has that of `CreDtTm`, or else is in UTC. Only `CLSTm` has a time
+//! zone of its own. The period depends only on the message, so a deadline that has passed never reopens.
+
+use std::sync::LazyLock;
 
 use jiff::{
     Timestamp,
     civil::{Date, Time},
     fmt::temporal::Pieces,
-    tz::Offset,
+    tz::TimeZone,
 };
 use roxmltree::Node;
 
@@ -24,11 +26,15 @@ const DEADLINE_PATHS: [&str; 5] = [
     "SttlmTmReq/TillTm",
     "SttlmTmReq/CLSTm",
 ];
+/// The zone of `CLSTm`, with summer time. The rule is explicit, so that all machines agree.
+static CENTRAL_EUROPEAN_TIME: LazyLock<TimeZone> =
+    LazyLock::new(|| TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").expect("the rule is valid"));
 
 /// The dates and times that restrict a message or a transaction.
 #[derive(Clone, Debug)]
 pub(crate) struct Schedule {
-    default_offset: Offset,
+    /// The zone of a value that has none. It is unknown if `CreDtTm` is malformed.
+    default_zone: Result<TimeZone, Rejection>,
     /// `IntrBkSttlmDt`. Times of day refer to it, or else to the next two fields.
     settlement_date: Option<Date>,
     /// The date of `BizPrcgDt`.
@@ -57,25 +63,25 @@ struct Limit {
     time: Time,
     /// Whether the time is `24:00:00`.
     is_end_of_day: bool,
-    offset: Option<Offset>,
+    zone: Option<TimeZone>,
 }
 
 impl Schedule {
     /// Reads the restrictions of the group header and the application header.
     pub fn parse_group(envelope: &Envelope) -> Result<Self, Rejection> {
-        let created_at = Limit::parse(envelope.group_header, "CreDtTm").ok().flatten();
-        let default_offset =
-            created_at.as_ref().and_then(|limit| limit.offset).unwrap_or(Offset::UTC);
+        let created_at = Limit::parse(envelope.group_header, "CreDtTm");
+        let get_zone = |limit: Option<Limit>| limit.and_then(|it| it.zone).unwrap_or(TimeZone::UTC);
+        let default_zone = created_at.clone().map(get_zone);
         let processing_time = (envelope.application_header)
             .map_or(Ok(None), |header| Limit::parse(header, "BizPrcgDt"))?;
         let processing_date = processing_time.as_ref().and_then(|limit| limit.date);
         // Only the date of `BizPrcgDt` is an instruction.
         let starts =
             Vec::from_iter(processing_time.map(|limit| Limit { time: Time::midnight(), ..limit }));
-        let created_at =
-            created_at.and_then(|limit| Some(limit.to_timestamp(limit.date?, default_offset)));
+        let created_at = (created_at.ok().flatten())
+            .and_then(|limit| Some(limit.to_timestamp(limit.date?, default_zone.as_ref().ok()?)));
         let (settlement_date, deadlines) = (None, Vec::new());
-        Self { default_offset, settlement_date, processing_date, created_at, starts, deadlines }
+        Self { default_zone, settlement_date, processing_date, created_at, starts, deadlines }
             .add_limits(envelope.group_header)
     }
 
@@ -112,14 +118,18 @@ impl Schedule {
 
     /// Returns Unix milliseconds, saturated to the range of `u64`.
     fn resolve_limit(&self, limit: &Limit) -> Result<u64, Rejection> {
-        let offset = limit.offset.unwrap_or(self.default_offset);
-        let creation_date = self.created_at.map(|time| offset.to_datetime(time).date());
+        let is_date_only = limit.date.is_some() && limit.time == Time::midnight();
+        let zone = match limit.zone.as_ref().map_or(self.default_zone.as_ref(), Ok) {
+            Err(_) if is_date_only => TimeZone::UTC,
+            zone => zone.map_err(Rejection::clone)?.clone(),
+        };
+        let creation_date = self.created_at.map(|time| zone.to_datetime(time).date());
         let date = limit.date.or(self.settlement_date).or(self.processing_date).or(creation_date);
         let date = date.ok_or_else(|| {
             let description = &limit.description;
             reject_malformed(format!("{description} has no date; add IntrBkSttlmDt or CreDtTm"))
         })?;
-        Ok(limit.to_timestamp(date, self.default_offset).as_millisecond().max(0) as u64)
+        Ok(limit.to_timestamp(date, &zone).as_millisecond().max(0) as u64)
     }
 }
 
@@ -145,11 +155,11 @@ impl Period {
 }
 
 impl Limit {
-    /// Saturates at [`Timestamp::MAX`].
-    fn to_timestamp(&self, date: Date, default_offset: Offset) -> Timestamp {
+    /// Saturates at [`Timestamp::MAX`]. A time that a clock change skips or repeats is the earlier
+    /// instant, which is the safe one for a deadline.
+    fn to_timestamp(&self, date: Date, zone: &TimeZone) -> Timestamp {
         let date = if self.is_end_of_day { date.tomorrow().unwrap_or(Date::MAX) } else { date };
-        let offset = self.offset.unwrap_or(default_offset);
-        offset.to_timestamp(date.to_datetime(self.time)).unwrap_or(Timestamp::MAX)
+        zone.to_ambiguous_timestamp(date.to_datetime(self.time)).earlier().unwrap_or(Timestamp::MAX)
     }
 
     fn parse(element: Node, path: &str) -> Result<Option<Self>, Rejection> {
@@ -166,15 +176,15 @@ impl Limit {
         };
         let is_end_of_day = date_time.contains("T24:00:00");
         let date_time = date_time.replace("T24:00:00", "T00:00:00");
-        let pieces = Pieces::parse(&date_time).ok();
+        // XML has no annotation such as `[Europe/Berlin]`, which would be parsed and ignored.
+        let pieces = Pieces::parse(&date_time).ok().filter(|_| !date_time.contains('['));
         let (time, pieces) =
             pieces.and_then(|pieces| Some((pieces.time()?, pieces))).ok_or_else(|| {
                 reject_malformed(format!("{description} is malformed; write it like {example}"))
             })?;
-        // By definition, `CLSTm` is in Central European Time.
-        let offset =
-            pieces.to_numeric_offset().or(path.ends_with("CLSTm").then_some(Offset::constant(1)));
+        let zone = (pieces.to_numeric_offset().map(TimeZone::fixed))
+            .or_else(|| path.ends_with("CLSTm").then(|| CENTRAL_EUROPEAN_TIME.clone()));
         let date = has_date.then(|| pieces.date());
-        Ok(Some(Self { description, date, time, is_end_of_day, offset }))
+        Ok(Some(Self { description, date, time, is_end_of_day, zone }))
     }
 }

@@ -20,7 +20,7 @@ const HOUR_MS: u64 = 3_600_000;
 /// The result of the unchanged [`PACS008`]: the creditor, the minor units and the currency.
 const PAID: &str = "1 12550 EUR";
 
-/// Member 4 is a Canadian bank.
+/// Member 4 is a Canadian bank. The others have BICs without a country.
 static CONFIGURATION: LazyLock<Configuration> = LazyLock::new(|| {
     let bounds = FaultBounds::from_validator_count(6).unwrap();
     let mut configuration = Configuration::from_genesis(
@@ -195,6 +195,82 @@ fn a_clearing_id_names_a_member_only_in_its_own_system() {
 }
 
 #[test]
+fn a_clearing_id_of_the_debtors_system_names_no_member_in_another_country() {
+    let mut configuration = CONFIGURATION.clone();
+    for (index, bic, id) in [
+        (0, "EXAAESMM", "91110001"),
+        (1, "EXABDEFF", "92220002"),
+        (2, "EXACCHZZ", "93330"),
+        (3, "EXADESMM", "94440004"),
+    ] {
+        let member = &mut configuration.members[index];
+        (member.bic, member.clearing_id) = (Some(bic.into()), Some(id.into()));
+    }
+    for (debtor_system, creditor_system, id, expected) in [
+        ("ESNCC", "ESNCC", "92220002", Err("CNOR")),
+        ("ESNCC", "ESNCC", "94440004", Ok(3)),
+        ("ESNCC", "DEBLZ", "92220002", Ok(1)),
+        ("ESNCC", "CHBCC", "93330", Ok(2)),
+        ("OTHER", "OTHER", "92220002", Err("CNOR")),
+        ("OTHER", "OTHER", "94440004", Ok(3)),
+        ("OTHER", "OTHER", "EXABDEFF", Ok(1)),
+        ("ESNCC", "development", "92220002", Ok(1)),
+    ] {
+        let text = edit_text(PACS008, CREDITOR, &format_member_id(creditor_system, id));
+        let debtor = format_member_id(debtor_system, "91110001");
+        let text = edit_text(&text, "<BICFI>BKAAZZ00</BICFI>", &debtor);
+        let transaction = &Message::parse(text.as_bytes()).unwrap().transactions[0];
+        let payment = transaction.resolve_payment(&configuration, AccountId(0));
+        let actual = payment.map(|it| it.creditor.0).map_err(|it| it.reason.get_code());
+        assert_eq!(actual, expected, "{creditor_system} {id}");
+    }
+}
+
+#[test]
+fn the_application_header_may_address_the_network() {
+    let address_message = |receiver: &str, in_transaction: &str| {
+        let header =
+            format!("<AppHdr><To><FIId><FinInstnId>{receiver}</FinInstnId></FIId></To></AppHdr>");
+        wrap_message(&header, &add_elements("", in_transaction), "")
+    };
+    let instructed = format_agent("InstdAgt", "BKABZZ00");
+    let network = "<ClrSysMmbId><MmbId>development</MmbId></ClrSysMmbId>";
+    assert_results([
+        (address_message(network, &instructed), PAID),
+        (address_message(network, ""), PAID),
+        (address_message(&format_member_id("USABA", "011000015"), &instructed), PAID),
+        (address_message("<BICFI>NONEUS33</BICFI>", &instructed), PAID),
+        (address_message("<BICFI>NONEUS33</BICFI>", ""), "AGNT"),
+        (address_message("<BICFI>BKACZZ00</BICFI>", &instructed), "AGNT"),
+        (address_message(network, &format_agent("InstdAgt", "NONEUS33")), "CNOR"),
+    ]);
+}
+
+#[test]
+fn the_application_header_applies_under_any_name() {
+    let wrap_header = |name: &str, content: &str| {
+        let start = format!("<BizMsgEnvlp><{name}>{content}</{name}><Doc>");
+        wrap_message(&start, PACS008, "</Doc></BizMsgEnvlp>")
+    };
+    let (id, copy) = ("<BizMsgIdr>H-1</BizMsgIdr>", "<CpyDplct>COPY</CpyDplct>");
+    let sender = format!("<Fr>{}</Fr>{id}", format_agent("FIId", "BKACZZ00"));
+    assert_results([
+        (wrap_header("Hdr", id), PAID),
+        (wrap_header("Hdr", "<Queue>7</Queue>"), PAID),
+        (wrap_header("Hdr", &format!("{id}<Rltd>{copy}</Rltd>")), PAID),
+        (wrap_header("Hdr", copy), "AG03"),
+        (wrap_header("Hdr", &format!("<AppHdr>{copy}</AppHdr>")), "AG03"),
+        (wrap_header("Hdr", &sender), "AG01"),
+        (wrap_header("Header", copy), "AG03"),
+        (wrap_header("Header", "<BizSvc>swift.cbprplus.adv.02</BizSvc>"), "AG03"),
+        (wrap_header("Header", "<BizPrcgDt>2027-01-05T00:00:00Z</BizPrcgDt>"), "DT01"),
+        (wrap_header("Hdr", &format!("<AppHdr/>{copy}")), "FF01"),
+        (wrap_message("<AppHdr/>", PACS008, &format!("<Trailer>{copy}</Trailer>")), "FF01"),
+        (wrap_message(copy, PACS008, ""), "FF01"),
+    ]);
+}
+
+#[test]
 fn the_next_agent_is_paid_and_contradicting_agents_are_refused() {
     let [first, second] = [("IntrmyAgt1", "BKACZZ00"), ("IntrmyAgt2", "BKADZZ00")]
         .map(|(role, bic)| format_agent(role, bic));
@@ -268,6 +344,45 @@ fn a_transaction_outside_its_period_is_refused() {
             add_elements("<XpryDtTm>2028-01-01T00:00:00Z</XpryDtTm>", &time("RjctTm", text));
         assert_eq!(check_message(&message).unwrap().1, Some(NOW_MS + hour_count * HOUR_MS));
     }
+}
+
+#[test]
+fn cls_time_follows_central_european_summer_time() {
+    for (created_at, date, time, expected) in [
+        ("2027-01-04T09:15:00Z", "2027-02-01", "12:00:00", "2027-02-01T11:00:00Z"),
+        ("2027-01-04T09:15:00Z", "2027-07-01", "12:00:00", "2027-07-01T10:00:00Z"),
+        ("2027-01-04T09:15:00Z", "2027-07-01", "12:00:00+01:00", "2027-07-01T11:00:00Z"),
+        ("2027-01-04T09:15:00Z", "2027-03-27", "24:00:00", "2027-03-27T23:00:00Z"),
+        ("2027-01-04T09:15:00Z", "2027-03-28", "02:30:00", "2027-03-28T00:30:00Z"),
+        ("2027-01-04T09:15:00Z", "2027-10-31", "02:30:00", "2027-10-31T00:30:00Z"),
+        ("2027-01-04T09:15:00Z", "2027-10-31", "03:00:00", "2027-10-31T02:00:00Z"),
+        ("2027-07-01T22:30:00Z", "", "12:00:00", "2027-07-02T10:00:00Z"),
+    ] {
+        let request = format!("<SttlmTmReq><CLSTm>{time}</CLSTm></SttlmTmReq>");
+        let text = add_elements(&format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt>"), &request);
+        let text = edit_text(&text, "2027-01-04T09:15:00Z", created_at);
+        let transaction = &Message::parse(text.as_bytes()).unwrap().transactions[0];
+        let payment = transaction.resolve_payment(&CONFIGURATION, AccountId(0)).unwrap();
+        let deadline_ms =
+            transaction.check_conditions(&payment, AccountId(0), transaction.get_start_ms());
+        let expected_ms = expected.parse::<jiff::Timestamp>().unwrap().as_millisecond() as u64;
+        assert_eq!(deadline_ms, Ok(Some(expected_ms)), "{date} {time}");
+    }
+}
+
+#[test]
+fn a_local_time_whose_zone_is_unreadable_is_refused() {
+    let build_message = |created_at, deadline| {
+        let request = format!("<SttlmTmReq><RjctTm>{deadline}</RjctTm></SttlmTmReq>");
+        let text = add_elements("<IntrBkSttlmDt>2027-01-04</IntrBkSttlmDt>", &request);
+        edit_text(&text, "2027-01-04T09:15:00Z", created_at)
+    };
+    assert_results([
+        (build_message("2027-01-04T09:15:00Z", "20:30:00[Europe/Berlin]"), "FF01"),
+        (build_message("2027-01-04T09:15:00[Europe/Berlin]", "20:30:00"), "FF01"),
+        (build_message("2027-01-04T09:15:00 CET", "20:30:00"), "FF01"),
+        (build_message("2027-01-04T09:15:00 CET", "20:30:00Z"), PAID),
+    ]);
 }
 
 #[test]
