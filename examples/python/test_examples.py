@@ -107,7 +107,7 @@ class ExamplesTest(unittest.TestCase):
             verify_payload(replace_value(receipt, "payload_opening", None), b"pay Alice")
 
     def test_every_position_of_an_unbalanced_tree_verifies(self) -> None:
-        references = [f"row-{index}" for index in range(5)]
+        references = [f"ROW-{index}" for index in range(5)]
         payments = self.directory / "payments.csv"
         rows = "".join(f"{reference},1,1,EUR\n" for reference in references)
         payments.write_text("id,creditor,amount,currency\n" + rows)
@@ -123,6 +123,9 @@ class ExamplesTest(unittest.TestCase):
         for path, value, message in [
             ("entry.instruction.amount_minor_units", "201", "outcomes_root"),
             ("entry.outcome", "expired", "outcomes_root"),
+            ("entry.instruction.kind", "notice", "outcomes_root"),
+            ("entry.instruction.nonce", "7", "outcomes_root"),
+            ("entry.instruction.fingerprint", {"key_index": 0, "mac": "00" * 14}, "outcomes_root"),
             ("position", 1000, "position"),
             ("proof.header.time_ms", 0, "certificate|chain"),
             ("proof.later_headers", [receipt["proof"]["header"]], "chain"),
@@ -148,9 +151,11 @@ class ExamplesTest(unittest.TestCase):
             (amount, '"amount_minor_units": "1_00"', 1),
             ('"position"', f'"payload_opening": {opening}, "position"', 1),
             ('"creditor": 1', '"creditor": true', 1),
-            ('"format_version": 1', '"format_version": 2', 0),
-            ('"format_version": 1', '"format_version": 3', 2),
-            ('"format_version": 1', '"format_version": 1, "operation": {"set_timing": 1}', 1),
+            ('"kind": "transfer"', '"kind": "legacy"', 1),
+            ('"kind": "transfer"', '"kind": {"transfer": null}', 1),
+            ('"kind": "transfer"', '"kind": "completion"', 2),
+            ('"format_version": 3', '"format_version": 4', 2),
+            ('"format_version": 3', '"format_version": 3, "operation": {"set_timing": 1}', 1),
         ]:
             with self.subTest(replacement):
                 self.assertIn(original, text)
@@ -172,7 +177,7 @@ class ExamplesTest(unittest.TestCase):
         for malformed_genesis in [path, config]:
             run_command(*verify, malformed_genesis, expected_exit_code=2)
         changed_genesis = self.directory / "changed-genesis.json"
-        for name, value in [("format_version", 2), ("members", []), ("committee_key", "00" * 96)]:
+        for name, value in [("format_version", 3), ("members", []), ("committee_key", "00" * 96)]:
             changed_genesis.write_text(json.dumps({**self.load_json("genesis.json"), name: value}))
             run_command(*verify, changed_genesis, expected_exit_code=2)
 

@@ -37,8 +37,37 @@ OUTCOMES = (
     "creditor_removed",
     "applied",
     "invalid_operation",
+    "recorded",
+    "delivered",
+    "closed",
+    "duplicate",
+    "excess_return",
+    "reserved",
+    "queued",
+    "rejected",
+    "cancelled",
+    "linked_failed",
+    "limit_exceeded",
+    "creditor_signed_off",
 )
-
+# Each variant in the order of its code, with the name of its only field if it has one.
+KINDS = {
+    "legacy": None,
+    "transfer": None,
+    "return": "original_id",
+    "notice": None,
+    "operation": None,
+    "marker": "value",
+    "key": "payment_id",
+    "slot": "payment_id",
+    "close": "reason",
+}
+CLOSE_REASONS = {"resolved": None, "duplicate": "related_id", "excess_return": None}
+REFERENCE_NAMES = ("message_id", "end_to_end_id", "transaction_id", "uetr")
+LATEST_FORMAT_VERSION = 3
+LEAF_BYTES = 127
+OPERATOR = 65535
+NO_PAYMENT_EXIT_CODE = 4
 
 # The types of each object's fields. A tuple lists alternatives, and None permits an absent field.
 HEADER_SCHEMA = {
@@ -57,6 +86,10 @@ INSTRUCTION_SCHEMA = {
     "amount_minor_units": str,
     "payload_length": int,
     "payload_hash": str,
+    "kind": (object, None),
+    "fingerprint": ({"key_index": int, "mac": str}, None),
+    "reference_hashes": (dict.fromkeys(REFERENCE_NAMES, int), None),
+    "nonce": (str, None),
 }
 RECEIPT_SCHEMA = {
     "format_version": int,
@@ -91,7 +124,7 @@ def load_genesis(path: Path) -> JsonObject:
     """Raises UnverifiableError for a malformed file, which says nothing about the receipt."""
     try:
         genesis = load_document(path)
-        require_condition(genesis["format_version"] == 1, "format_version is not 1")
+        require_condition(genesis["format_version"] in (1, 2), "format_version is not 1 or 2")
         min_member_count = 3 * genesis["byzantine_count"] + 2 * genesis["silenced_count"] + 1
         require_condition(len(genesis["members"]) >= min_member_count, "members is too short")
         compute_network_id(genesis)
@@ -151,28 +184,89 @@ def compute_network_id(genesis: JsonObject) -> bytes:
     if policy and policy["other_keys"]:
         data += struct.pack("<I", len(policy["other_keys"]))
         data += b"".join(map(decode_hex, policy["other_keys"])) + bytes([policy["threshold"]])
+    if genesis["format_version"] == 2:
+        element = genesis.get("id_element")
+        data += bytes([1, ("UETR", "TxId", "EndToEndId").index(element)] if element else [0])
     return blake3(data).digest()
+
+
+def decode_uuid(text: str) -> bytes:
+    value = uuid.UUID(text)
+    require_condition(str(value) == text.lower(), f"{text!r} is no standard UUID")
+    return value.bytes
+
+
+def decode_integer(text: str) -> int:
+    require_condition(str(int(text)) == text, f"{text!r} is no plain integer")
+    return int(text)
+
+
+def encode_variant(value: str | JsonObject, variants: dict[str, str | None]) -> bytes:
+    """Encodes a kind or a close reason, which is a name, or an object with one name as its key."""
+    [(name, fields)] = [(value, None)] if isinstance(value, str) else value.items()
+    if variants is KINDS and name not in KINDS:
+        raise UnverifiableError(f"this program does not know the kind {name!r}")
+    code, field_name = bytes([list(variants).index(name)]), variants[name]
+    if field_name is None:
+        require_condition(isinstance(value, str), f"{name} has no fields")
+        return code
+    if not isinstance(fields, dict) or list(fields) != [field_name]:
+        raise ValueError(f"{name} must have exactly the field {field_name}")
+    if field_name == "reason":
+        return code + encode_variant(fields[field_name], CLOSE_REASONS)
+    if field_name == "value":
+        return code + decode_hex(fields[field_name], 16)
+    return code + decode_uuid(fields[field_name])
+
+
+def encode_added_fields(instruction: JsonObject) -> bytes:
+    """Returns what follows the first 68 bytes of a leaf, without padding."""
+    data = encode_variant(instruction.get("kind", "legacy"), KINDS)
+    if fingerprint := instruction.get("fingerprint"):
+        data += struct.pack("<BH", 1, fingerprint["key_index"]) + decode_hex(fingerprint["mac"], 14)
+    else:
+        data += b"\x00"
+    hashes, nonce = instruction.get("reference_hashes") or {}, instruction.get("nonce")
+    data += struct.pack("<4I", *(hashes.get(name, 0) for name in REFERENCE_NAMES))
+    require_condition(nonce != "0", "nonce is 0")
+    return data + struct.pack("<Q", 0 if nonce is None else decode_integer(nonce))
 
 
 def encode_entry(entry: JsonObject) -> bytes:
     instruction = entry["instruction"]
     currency = instruction["currency"].encode("ascii")
     require_condition(len(currency) == 3, "the currency does not have 3 letters")
-    transfer_id, amount = uuid.UUID(instruction["id"]), int(instruction["amount_minor_units"])
-    require_condition(str(transfer_id) == instruction["id"].lower(), "id is no standard UUID")
-    is_plain = str(amount) == instruction["amount_minor_units"]
-    require_condition(is_plain, "amount_minor_units is no plain integer")
-    return struct.pack(
+    leaf = struct.pack(
         "<H16sH3sqI32sB",
         entry["debtor"],
-        transfer_id.bytes,
+        decode_uuid(instruction["id"]),
         instruction["creditor"],
         currency,
-        amount,
+        decode_integer(instruction["amount_minor_units"]),
         instruction["payload_length"],
         decode_hex(instruction["payload_hash"]),
         OUTCOMES.index(entry["outcome"]),
     )
+    added_fields = encode_added_fields(instruction)
+    return (leaf + added_fields).ljust(LEAF_BYTES, b"\x00") if any(added_fields) else leaf
+
+
+def explain_missing_payment(entry: JsonObject) -> str | None:
+    """Returns why a verified `entry` is no payment's final outcome, notice or change, if so."""
+    instruction, outcome = entry["instruction"], entry["outcome"]
+    if outcome in ("reserved", "queued"):
+        return f"the payment is only {outcome}"
+    is_legacy = instruction.get("kind", "legacy") == "legacy"
+    is_change = outcome in ("applied", "invalid_operation")
+    is_legacy_record = (
+        is_legacy
+        and not is_change
+        and instruction["amount_minor_units"] == "0"
+        and (instruction["creditor"] == OPERATOR or outcome == "expired")
+    )
+    if is_legacy_record or outcome in ("recorded", "closed", "duplicate", "excess_return"):
+        return "the entry only uses up an id"
+    return None
 
 
 def hash_tree_input(kind: str, data: bytes) -> bytes:
@@ -227,10 +321,12 @@ def verify_certificate(committee_key: str, message: bytes, certificate: str) -> 
 def verify_receipt(genesis: JsonObject, receipt: JsonObject) -> None:
     """Raises an exception unless the network of `genesis` certified the receipt's entry."""
     version = receipt["format_version"]
-    if type(version) is int and version > 2:
-        raise UnverifiableError(f"format_version is {version}, but this program reads up to 2")
+    if type(version) is int and version > LATEST_FORMAT_VERSION:
+        raise UnverifiableError(
+            f"format_version is {version}, but this program reads up to {LATEST_FORMAT_VERSION}"
+        )
     check_schema(receipt, RECEIPT_SCHEMA, "the receipt")
-    require_condition(version in (1, 2), "format_version is not 1 or 2")
+    require_condition(version >= 1, "format_version is below 1")
     for text in (receipt.get("payload_opening") or {}).values():
         decode_hex(text)
     proof = receipt["proof"]
@@ -289,6 +385,9 @@ def main() -> int:
     except MALFORMED_INPUT_ERRORS as error:
         print(f"invalid: {error}")
         return 1
+    if reason := explain_missing_payment(receipt["entry"]):
+        print(f"no payment: {reason}: {json.dumps(receipt['entry'])}")
+        return NO_PAYMENT_EXIT_CODE
     print(f"valid: {json.dumps(receipt['entry'])}")
     return 0
 

@@ -13,6 +13,8 @@ pub enum Exit {
     Usage = 2,
     /// No certified answer arrived. A transfer may still settle.
     Unknown = 3,
+    /// The receipt is certified, but of a key, a close, a marker or a payment that is still open.
+    NoPayment = 4,
 }
 
 /// An error with an exit code other than [`Exit::Usage`].

@@ -24,10 +24,12 @@ pub(crate) async fn submit_action(
     endpoint: &Endpoint,
     reader: &Arc<Reader>,
     action: &ProposedAction,
-    nonce: Option<NonZeroU64>,
+    nonce: NonZeroU64,
+    submission_time: impl Future<Output = u64>,
 ) -> TransferResult {
     let id = action.to_instruction().id;
     let wait_for_entry = async {
+        let submission = (submission_time.await, nonce);
         let (mut attempts, mut hedge_timer) = (FuturesUnordered::new(), interval(HEDGE_INTERVAL));
         let mut gateways = endpoint.validator_order.iter().copied().cycle();
         let mut lookup = pin!(wait_for_lookup(reader, id));
@@ -36,12 +38,13 @@ pub(crate) async fn submit_action(
                 entry = &mut lookup => return entry,
                 Some(result) = attempts.next() => if let Some(entry) = result { return entry },
                 _ = hedge_timer.tick() => attempts.extend(
-                    gateways.next().map(|gateway| send_bundle(endpoint, gateway, action, nonce, id)),
+                    gateways.next().map(|gateway| send_bundle(endpoint, gateway, action, submission, id)),
                 ),
             }
         }
     };
-    match timeout(endpoint.options.receipt_timeout, wait_for_entry).await {
+    let result = timeout(endpoint.options.receipt_timeout, wait_for_entry).await;
+    match result.map(|entry| entry.with_nonce(Some(nonce))) {
         Ok(entry) if action.matches_instruction(&entry.get_entry().instruction) => {
             TransferResult::Certified(entry)
         }
@@ -66,15 +69,20 @@ async fn send_bundle(
     endpoint: &Endpoint,
     gateway: ValidatorIndex,
     action: &ProposedAction,
-    nonce: Option<NonZeroU64>,
+    (submitted_at_ms, nonce): (u64, NonZeroU64),
     id: TransferId,
 ) -> Option<CertifiedEntry> {
     let exchange = async {
         let (mut reader, mut writer) = endpoint.connect(gateway).await.ok()?;
         // The key may have been replaced since an earlier attempt.
         let key = &endpoint.get_credentials().key;
-        let (bundle, payloads) =
-            action.sign_bundle_with_nonce(&endpoint.network, endpoint.member, key, nonce);
+        let (bundle, payloads) = action.sign_submission(
+            &endpoint.network,
+            endpoint.member,
+            key,
+            submitted_at_ms,
+            Some(nonce),
+        );
         let request = ClientRequest::Submit { bundle, payloads: payloads.into() };
         writer.write_message(&wire::encode_message(&(0u64, request))).await.ok()?;
         loop {
@@ -87,10 +95,8 @@ async fn send_bundle(
     };
     let entries = timeout(ATTEMPT_TIMEOUT, exchange).await.ok()??;
     endpoint.verify_header(&entries.proof).await.ok()?;
-    entries.ranges.into_iter().take(1).find_map(|range| {
-        let range = ProvedRange::new(&entries.proof, range).ok()?;
-        range
-            .select_entries(|entry| (entry.debtor, entry.instruction.id) == (endpoint.member, id))
-            .next()
-    })
+    let range = ProvedRange::new(&entries.proof, entries.ranges.into_iter().next()?).ok()?;
+    range
+        .select_entries(|entry| (entry.debtor, entry.instruction.id) == (endpoint.member, id))
+        .next()
 }

@@ -4,18 +4,22 @@ use std::{slice, sync::Arc, time::Duration};
 
 use pelham_crypto::signature::PublicKey;
 use pelham_types::{
-    AccountId, Bundle, CertifiedBalances, CertifiedConfiguration, ClientKeys, Configuration,
-    HeaderProof, Height, Network, ProposedAction, Receipt, TransferId,
+    AccountId, Bundle, CertifiedBalances, CertifiedConfiguration, ClientKeys, CloseReason,
+    Configuration, FIRST_RULE_VERSION, HeaderProof, Height, Network, ProposedAction, Receipt,
+    TransferId,
 };
-use tokio::sync::oneshot;
+use tokio::{
+    sync::{OnceCell, oneshot},
+    time::sleep,
+};
 
 use crate::{
-    CertifiedBlock, CertifiedEntry, HeaderCache, KeyError, KeyLoader, Lookup, PayloadResult,
-    PendingTransfer, ReadError, ReadOptions, ResultHandler, Statistics, StreamOptions, SubmitError,
-    Transfer, TransferContent, TransferResult, TransferStream, action,
+    CertifiedBlock, CertifiedEntry, HeaderCache, KeyError, KeyLoader, Lookup, MarkerSet,
+    PayloadResult, PendingTransfer, ReadError, ReadOptions, ResultHandler, Statistics,
+    StreamOptions, SubmitError, Transfer, TransferContent, TransferResult, TransferStream, action,
     endpoint::Endpoint,
     read::Reader,
-    submission::{MarkerSet, Responder, Submitter, agrees_with_local_clock},
+    submission::{Responder, Submitter, agrees_with_local_clock},
 };
 
 /// A client's limits and timeouts.
@@ -52,6 +56,8 @@ pub struct Client {
     pub(crate) endpoint: Arc<Endpoint>,
     submitter: Arc<Submitter>,
     pub(crate) reader: Arc<Reader>,
+    /// The height of a certified header with the rules of this release.
+    current_rules_height: Arc<OnceCell<Height>>,
 }
 
 impl Default for ClientOptions {
@@ -96,7 +102,7 @@ impl Client {
         let endpoint = Arc::new(Endpoint::new(network, member, keys, options)?);
         let reader = Reader::start(Arc::clone(&endpoint), owner);
         let submitter = Arc::new(Submitter::start(&endpoint, &reader));
-        Ok(Self { endpoint, submitter, reader })
+        Ok(Self { endpoint, submitter, reader, current_rules_height: Arc::default() })
     }
 
     /// Returns the network.
@@ -145,18 +151,20 @@ impl Client {
 
     /// Submits funding or a change with its approvals, and waits for its result. An action with
     /// too few approvals gets no entry, so its result is [`TransferResult::Unknown`].
+    /// [`CertifiedEntry::is_own`] tells whether this call made the entry.
     pub async fn submit_action(&self, action: &ProposedAction) -> TransferResult {
-        action::submit_action(&self.endpoint, &self.reader, action, None).await
+        self.submit_marked_action(action, &MarkerSet::default()).await
     }
 
-    /// Like [`Self::submit_action`], but funding gets a marker, which is added to `markers` for
-    /// [`Self::is_own_entry`]. A change gets none.
+    /// Like [`Self::submit_action`], with the nonce `markers` for [`Self::is_own_entry`].
     pub async fn submit_marked_action(
         &self,
         action: &ProposedAction,
-        _markers: &MarkerSet,
+        markers: &MarkerSet,
     ) -> TransferResult {
-        action::submit_action(&self.endpoint, &self.reader, action, None).await
+        let submission_time = self.submitter.read_submission_time_ms(action.expires_at_ms);
+        action::submit_action(&self.endpoint, &self.reader, action, markers.0, submission_time)
+            .await
     }
 
     /// Returns the member whose transfers this client signs.
@@ -179,8 +187,8 @@ impl Client {
         }
         if self.endpoint.has_withheld_transfer() {
             return Some(
-                "a transfer has the TxId and the values of a message of release 0.2.0; run \
-                 `pelham migrate`, and submit it again",
+                "a release before 0.4.0 created this network; run `pelham migrate` once, and submit \
+                 the transfer again",
             );
         }
         self.endpoint.has_archive_refusal().then_some(
@@ -227,13 +235,10 @@ impl Client {
         self.transfer(Transfer { expires_at_ms: Some(0), ..transfer }).await
     }
 
-    /// Like [`Self::expire_transfer`] for a caller that has only the ID. Returns `None` if no
-    /// certificate arrived within `receipt_timeout`. A new entry has the amount 0, so a later
-    /// submission of the real transfer gets [`TransferResult::Conflict`] with that entry.
+    /// Like [`Self::expire_transfer`] for a caller that has only the ID. A new entry has the outcome
+    /// `Closed`. Returns `None` if no certificate arrived within `receipt_timeout`.
     pub async fn expire_id(&self, id: TransferId) -> Result<Option<CertifiedEntry>, SubmitError> {
-        let currency = self.endpoint.network.genesis.currencies[0].code;
-        let placeholder = Transfer::new(self.endpoint.member, currency, 0).with_id(id);
-        Ok(match self.expire_transfer(placeholder).await? {
+        Ok(match self.transfer(Transfer::new_close(id, CloseReason::Resolved)).await? {
             TransferResult::Certified(entry) | TransferResult::Conflict(entry) => Some(entry),
             TransferResult::NoCreditorKey | TransferResult::Unknown => None,
         })
@@ -247,27 +252,59 @@ impl Client {
         Ok(PendingTransfer(receiver))
     }
 
-    /// Like [`Self::submit`], for a caller that needs [`Self::is_own_entry`]. Each bundle with such
-    /// transfers gets one further entry, a record with a random id, which is added to `markers`.
-    /// The caller must itself rule out that `transfer` repeats a message of release 0.2.0.
+    /// Like [`Self::submit`], with `markers` as the transfer's [nonce](Transfer::with_nonce).
     pub async fn submit_marked(
         &self,
         transfer: Transfer,
         markers: &MarkerSet,
     ) -> Result<PendingTransfer, SubmitError> {
-        let (sender, receiver) = oneshot::channel();
-        self.submitter.submit(transfer, Responder::MarkedFuture(sender, markers.clone())).await?;
-        Ok(PendingTransfer(receiver))
+        self.submit(Transfer { nonce: Some(markers.0), ..transfer }).await
     }
 
-    /// Returns whether a transfer's `entry` was made by a call of [`Self::submit_marked`] with
-    /// `markers`, and not by another submission. Normally only a repeat needs a read.
+    /// Returns whether a call of [`Self::submit_marked`] with `markers` made `entry`. It never fails.
     pub async fn is_own_entry(
         &self,
         entry: &CertifiedEntry,
         markers: &MarkerSet,
     ) -> Result<bool, ReadError> {
-        markers.has_preceding_marker(&self.reader, entry).await
+        Ok(entry.get_entry().instruction.nonce == Some(markers.0))
+    }
+
+    /// Returns the result that `transfer` would get from `entry`, without submitting anything. It is
+    /// a conflict unless `entry` is the member's entry under the transfer's id.
+    pub async fn compare_entry(
+        &self,
+        transfer: &Transfer,
+        entry: CertifiedEntry,
+    ) -> TransferResult {
+        let certified = entry.get_entry();
+        if (certified.debtor, certified.instruction.id) != (self.get_member(), transfer.id) {
+            return TransferResult::Conflict(entry);
+        }
+        self.submitter.compare_entry(transfer.clone(), entry).await
+    }
+
+    /// Waits until a block with the rules of this release is certified, and returns such a height.
+    /// No bundle of an earlier release executes from then on, and every later read reflects it.
+    pub async fn wait_for_current_rules(&self) -> Result<Height, ReadError> {
+        const POLL_INTERVAL: Duration = Duration::from_millis(100);
+        let poll_rules = || async {
+            loop {
+                let certified = self.fetch_configuration(ReadOptions::default()).await?;
+                if certified.state_proof.state.get_rule_version() >= FIRST_RULE_VERSION {
+                    return Ok(certified.proof.header.height);
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let (timeout, cause) = (
+            self.endpoint.options.read_timeout,
+            "the validators have certified no block of release 0.7.0 or later",
+        );
+        let result =
+            tokio::time::timeout(timeout, self.current_rules_height.get_or_try_init(poll_rules))
+                .await;
+        result.map_err(|_| ReadError::Timeout { timeout, cause: cause.into() })?.copied()
     }
 
     /// Like [`Self::submit`], but fails with [`SubmitError::Overloaded`] instead of waiting.

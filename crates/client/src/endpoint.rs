@@ -107,7 +107,7 @@ impl Endpoint {
         self.transfer_withheld_at.send_replace(Some(tokio::time::Instant::now()));
     }
 
-    /// Returns whether a transfer was withheld because of an alias within the last `receipt_timeout`.
+    /// Returns whether a transfer was withheld before a migration within the last `receipt_timeout`.
     pub fn has_withheld_transfer(&self) -> bool {
         self.transfer_withheld_at
             .borrow()

@@ -19,8 +19,16 @@ pub enum SubmitError {
     PayloadTooLarge(usize),
     #[error("the currency code is not three upper-case letters")]
     MalformedCurrency,
-    #[error("a guard exceeds its limits, has its transfer's id, or is submitted as a transfer")]
-    InvalidGuard,
+    #[error(
+        "the transfer's fields do not fit its kind, or its keys and slot are more than 2, repeat an \
+         id or follow neither a payment nor a close"
+    )]
+    InvalidGroup,
+    #[error(
+        "a release before 0.4.0 created this network, so the transfer could repeat an earlier \
+         ISO 20022 message; run `pelham migrate` once, and submit it again"
+    )]
+    NotMigrated,
     #[error("the client's key is revoked, or its tokio runtime has shut down")]
     Stopped,
 }

@@ -25,6 +25,7 @@
 //! | module | job |
 //! | --- | --- |
 //! | `submission` | backpressure, bundling, and the connections to gateways |
+//! | `matching`, `fingerprint` | the result that follows from an entry, without I/O |
 //! | `routing` | the choice of gateways and hedging, as a state machine without I/O |
 //! | `read` | verified reads with failover, and the stream of transfers |
 //! | `key_follower` | the choice of the member's own key |
@@ -40,8 +41,10 @@ mod credentials;
 mod encryption;
 mod endpoint;
 mod error;
+mod fingerprint;
 mod header_cache;
 mod key_follower;
+mod matching;
 mod proof;
 mod read;
 #[doc(hidden)]
@@ -52,7 +55,9 @@ mod transfer;
 pub use client::{Client, ClientOptions};
 pub use credentials::KeyLoader;
 pub use error::{KeyError, ReadError, SubmitError};
+pub use fingerprint::FingerprintKeys;
 pub use header_cache::HeaderCache;
+pub use matching::Step;
 pub use pelham_types::client_protocol::{Cursor, PayloadResult};
 pub use proof::CertifiedEntry;
 pub use read::{
@@ -60,5 +65,6 @@ pub use read::{
     TransferStream,
 };
 pub use routing::Statistics;
-pub use submission::MarkerSet;
-pub use transfer::{Guard, PendingTransfer, Reference, ResultHandler, Transfer, TransferResult};
+pub use transfer::{
+    Guard, MarkerSet, PendingTransfer, Reference, ResultHandler, Slot, Transfer, TransferResult,
+};

@@ -1,6 +1,6 @@
 //! Verified entries.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, num::NonZeroU64, sync::Arc};
 
 use pelham_crypto::{envelope::PayloadOpening, merkle::PartialTree};
 use pelham_types::{
@@ -16,6 +16,8 @@ pub struct CertifiedEntry {
     index: usize,
     /// Known for the result of a submission.
     opening: Option<PayloadOpening>,
+    is_own: bool,
+    is_content_unverified: bool,
 }
 
 /// Consecutive entries whose Merkle proof matches the header in `proof`.
@@ -43,13 +45,28 @@ impl ProvedRange {
         self: &Arc<Self>,
         is_selected: impl Fn(&Entry) -> bool,
     ) -> impl Iterator<Item = CertifiedEntry> {
-        (0..self.entries.len())
-            .filter(move |&index| is_selected(&self.entries[index]))
-            .map(|index| CertifiedEntry { range: Arc::clone(self), index, opening: None })
+        (0..self.entries.len()).filter(move |&index| is_selected(&self.entries[index])).map(
+            |index| CertifiedEntry {
+                range: Arc::clone(self),
+                index,
+                opening: None,
+                is_own: false,
+                is_content_unverified: false,
+            },
+        )
     }
 }
 
 impl CertifiedEntry {
+    /// Checks `range` against the header, but not the certificate. For ledgers in tests.
+    #[doc(hidden)]
+    pub fn from_unverified_range(
+        proof: &HeaderProof,
+        range: EntryRange,
+    ) -> Result<Vec<Self>, ProofError> {
+        Ok(ProvedRange::new(proof, range)?.select_entries(|_| true).collect())
+    }
+
     /// Returns the debtor, the instruction and the outcome.
     pub fn get_entry(&self) -> &Entry {
         &self.range.entries[self.index]
@@ -69,6 +86,27 @@ impl CertifiedEntry {
     /// Returns the header of the entry's block.
     pub fn get_header(&self) -> &Header {
         &self.range.proof.header
+    }
+
+    /// Returns whether this is the result of a submission whose [nonce](crate::Transfer::with_nonce)
+    /// it has, so that no other submission made it.
+    pub fn is_own(&self) -> bool {
+        self.is_own
+    }
+
+    /// Returns whether this is the result of a retry whose content could not be compared, because the
+    /// key that sent the entry is lost. Its values and references are equal.
+    pub fn is_content_unverified(&self) -> bool {
+        self.is_content_unverified
+    }
+
+    pub(crate) fn with_nonce(self, nonce: Option<NonZeroU64>) -> Self {
+        let is_own = nonce.is_some() && nonce == self.get_entry().instruction.nonce;
+        Self { is_own, is_content_unverified: false, ..self }
+    }
+
+    pub(crate) fn with_unverified_content(self) -> Self {
+        Self { is_content_unverified: true, ..self }
     }
 
     pub(crate) fn has_opening(&self) -> bool {

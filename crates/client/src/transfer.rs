@@ -1,6 +1,7 @@
 //! A transfer to submit, and the ways to receive its result.
 
 use std::{
+    num::NonZeroU64,
     pin::Pin,
     task::{Context, Poll},
 };
@@ -8,16 +9,18 @@ use std::{
 use bytes::Bytes;
 use pelham_crypto::{Digest, envelope::MAX_HEADER_BYTES};
 use pelham_types::{
-    AccountId, CurrencyCode, Instruction, TransferId, derive_transfer_id, normalize_reference,
+    AccountId, CloseReason, CurrencyCode, Instruction, Kind, MAX_GROUP_KEYS, MAX_PAYLOAD_BYTES,
+    ReferenceHashes, TransferId, derive_transfer_id, normalize_reference,
 };
 use tokio::sync::oneshot;
 
-use crate::CertifiedEntry;
+use crate::{CertifiedEntry, SubmitError};
 
 /// The longest reference that is sent with a transfer.
 const MAX_REFERENCE_BYTES: usize = 140;
 
-/// A payment from the client's member. The operator's transfers fund or defund the creditor.
+/// A payment from the client's member, or another request under an id. With its keys it is one
+/// atomic group. The operator's transfers fund or defund the creditor.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transfer {
     /// Identifies the transfer among the debtor's. The first outcome of an id is final.
@@ -32,30 +35,62 @@ pub struct Transfer {
     pub payload: Bytes,
     /// Set by [`Transfer::with_reference`], and ignored once `id` differs.
     pub reference: Option<Reference>,
-    /// Ledger time, in Unix milliseconds, after which the transfer is rejected as expired. The default is
+    /// The Unix time in milliseconds after which the transfer is rejected as expired. The default is
     /// [`ClientOptions::expiry`](crate::ClientOptions::expiry) after submission. To share a bundle,
     /// a transfer may expire earlier by up to 1/64 of its remaining lifetime, but never later.
     pub expires_at_ms: Option<u64>,
-    /// Up to [`Guard::MAX_COUNT`] further ids that the same commit uses up.
+    /// `Transfer`, `Return`, `Notice`, `Marker` or `Close`.
+    pub kind: Kind,
+    /// Further ids that a payment uses up if it settles. If one is in use, the client closes `id` as
+    /// a duplicate. Together with `slot`, at most [`MAX_GROUP_KEYS`].
+    pub keys: Vec<TransferId>,
+    /// The position of a return among those of its original.
+    pub slot: Option<Slot>,
+    /// What tells a retry from a conflict, besides the values. The default is the payload.
+    pub content_digest: Option<Digest>,
+    /// The public hashes of an ISO 20022 transaction's references.
+    pub reference_hashes: ReferenceHashes,
+    /// Tells this submission's entry from that of another one. It adds 8 bytes to the instruction.
+    pub nonce: Option<NonZeroU64>,
+    /// Set by [`Transfer::into_close`].
+    pub close_reason: Option<CloseReason>,
+    /// Sent as `keys`.
+    #[doc(hidden)]
     pub guards: Vec<Guard>,
 }
 
-/// A second id of a transfer, which gets an entry that moves no money. If another instruction has it,
-/// the transfer gets no entry, and its result is a [`TransferResult::Conflict`] with that instruction.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Guard {
+/// A key with a public amount. If another payment has it, the transfer gets no entry and keeps its
+/// id, and the result is a [`TransferResult::Conflict`] with the slot's entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slot {
     /// Differs from the transfer's other ids.
     pub id: TransferId,
-    /// Up to [`Guard::MAX_PAYLOAD_BYTES`] for the debtor itself. An equal guard counts as a retry, so
-    /// this must name the transfer.
+    /// In minor units of the transfer's currency. It moves no money.
+    pub amount: i64,
+}
+
+/// A key, in the form of release 0.6.0.
+#[doc(hidden)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Guard {
+    pub id: TransferId,
     pub payload: Bytes,
 }
 
+#[doc(hidden)]
 impl Guard {
-    /// The most guards of one transfer.
     pub const MAX_COUNT: usize = 3;
-    /// The largest payload of a guard.
     pub const MAX_PAYLOAD_BYTES: usize = 128;
+}
+
+/// The nonce of [`Client::submit_marked`](crate::Client::submit_marked). The default is random.
+#[derive(Clone, Debug)]
+pub struct MarkerSet(pub(crate) NonZeroU64);
+
+impl Default for MarkerSet {
+    fn default() -> Self {
+        Self(rand::random())
+    }
 }
 
 /// A text in Unicode NFC, and the id that is derived from it.
@@ -68,9 +103,10 @@ pub struct Reference {
 /// What the client learned about a transfer.
 #[derive(Clone, Debug)]
 pub enum TransferResult {
-    /// The transfer's final outcome: settled or rejected. A retry gets the original entry.
+    /// The transfer's final outcome: settled, rejected or closed. A retry gets the original entry.
     Certified(CertifiedEntry),
-    /// The id already belongs to this other instruction. The submitted one changed nothing.
+    /// The id belongs to this other instruction, or is closed as a duplicate because one of the
+    /// transfer's keys is in use. Nothing was paid. See also [`Slot`].
     Conflict(CertifiedEntry),
     /// The creditor's key is revoked, so it could never read the payload or the reference. Nothing
     /// was paid and the id is unused: submit the transfer again once the creditor has a new key.
@@ -104,8 +140,80 @@ impl Transfer {
             payload: Bytes::new(),
             reference: None,
             expires_at_ms: None,
+            kind: Kind::Transfer,
+            keys: Vec::new(),
+            slot: None,
+            content_digest: None,
+            reference_hashes: ReferenceHashes::default(),
+            nonce: None,
+            close_reason: None,
             guards: Vec::new(),
         }
+    }
+
+    /// Returns a notice, which carries `payload` to `creditor` and moves no money.
+    pub fn new_notice(id: TransferId, creditor: AccountId, payload: impl Into<Bytes>) -> Self {
+        let notice = Self::new(creditor, Instruction::NO_CURRENCY, 0).with_kind(Kind::Notice);
+        notice.with_id(id).with_payload(payload)
+    }
+
+    /// Returns a marker, which publishes `value` under `id`.
+    pub fn new_marker(id: TransferId, value: [u8; 16]) -> Self {
+        Self::from_kind(id, Kind::Marker { value })
+    }
+
+    /// Returns a close, which uses up `id` without paying. Any payment under `id` is a conflict.
+    pub fn new_close(id: TransferId, reason: CloseReason) -> Self {
+        Self::from_kind(id, Kind::Close { reason })
+    }
+
+    fn from_kind(id: TransferId, kind: Kind) -> Self {
+        let Instruction { creditor, currency, amount, .. } = Instruction::from_kind(id, kind);
+        Self::new(creditor, currency, amount).with_id(id).with_kind(kind)
+    }
+
+    /// Replaces the kind.
+    pub fn with_kind(self, kind: Kind) -> Self {
+        Self { kind, ..self }
+    }
+
+    /// Adds those of `ids` that the group does not have yet.
+    pub fn with_keys(mut self, ids: impl IntoIterator<Item = TransferId>) -> Self {
+        for id in ids {
+            if self.iter_ids().all(|known| known != id) {
+                self.keys.push(id);
+            }
+        }
+        self
+    }
+
+    /// Replaces the slot.
+    pub fn with_slot(self, id: TransferId, amount: i64) -> Self {
+        Self { slot: Some(Slot { id, amount }), ..self }
+    }
+
+    /// Makes `digest`, and not the payload, tell a retry from a conflict.
+    pub fn with_content_digest(self, digest: Digest) -> Self {
+        Self { content_digest: Some(digest), ..self }
+    }
+
+    /// Replaces the hashes of the references.
+    pub fn with_reference_hashes(self, reference_hashes: ReferenceHashes) -> Self {
+        Self { reference_hashes, ..self }
+    }
+
+    /// Adds a random nonce, for [`CertifiedEntry::is_own`]. Clones keep it.
+    pub fn with_nonce(self) -> Self {
+        Self { nonce: Some(rand::random()), ..self }
+    }
+
+    /// Returns the request that never pays, but gets this transfer's result if its id has an entry.
+    /// Only a resolution keeps the keys, so that it ends as a duplicate if one is in use.
+    pub fn into_close(mut self, reason: CloseReason) -> Self {
+        if reason != CloseReason::Resolved {
+            self.keys.clear();
+        }
+        Self { close_reason: Some(reason), slot: None, guards: Vec::new(), ..self }
     }
 
     /// Replaces the id.
@@ -131,27 +239,73 @@ impl Transfer {
         Self { payload: payload.into(), ..self }
     }
 
+    /// Returns the payload that the ledger gets. A close has none.
+    pub fn get_sent_payload(&self) -> &[u8] {
+        if self.close_reason.is_some() { &[] } else { &self.payload }
+    }
+
     /// Returns whether the transfer has anything to encrypt.
     pub(crate) fn has_content(&self) -> bool {
-        !self.payload.is_empty() || self.get_reference().is_some()
+        self.close_reason.is_none() && (!self.payload.is_empty() || self.get_reference().is_some())
     }
 
-    /// Returns an upper bound on the length of the stored payloads, the guards' included.
+    /// Returns an upper bound on the length of the stored payload.
     pub(crate) fn get_max_stored_bytes(&self) -> usize {
-        self.guards.len() * (Guard::MAX_PAYLOAD_BYTES + MAX_HEADER_BYTES)
-            + self.payload.len()
-            + MAX_HEADER_BYTES
-            + self.get_reference().map_or(0, str::len)
+        self.payload.len() + MAX_HEADER_BYTES + self.get_reference().map_or(0, str::len)
     }
 
+    /// Iterates over the ids of the group, its own first.
+    pub(crate) fn iter_ids(&self) -> impl Iterator<Item = TransferId> {
+        [self.id].into_iter().chain(self.iter_keys().map(|key| key.id))
+    }
+
+    pub(crate) fn iter_keys(&self) -> impl Iterator<Item = Instruction> {
+        let guard_ids = self.guards.iter().map(|guard| &guard.id).take(MAX_GROUP_KEYS);
+        let keys = self.keys.iter().chain(guard_ids).map(|id| Instruction::new_key(*id, self.id));
+        let build_slot = |x: Slot| Instruction::new_slot(x.id, self.id, self.currency, x.amount);
+        keys.chain(self.slot.map(build_slot))
+    }
+
+    /// Returns the first instruction of the group, without its fingerprint.
     pub(crate) fn to_instruction(&self, payload_hash: Digest) -> Instruction {
-        let Self { id, creditor, currency, amount, .. } = *self;
-        let payload_length = self.payload.len() as u32;
+        let Self { id, creditor, currency, amount, kind, reference_hashes, nonce, .. } = *self;
+        if let Some(reason) = self.close_reason {
+            return Instruction { nonce, ..Instruction::new_close(id, reason) };
+        }
+        let (payload_length, fingerprint) = (self.payload.len() as u32, None);
         Instruction {
+            id,
+            creditor,
+            currency,
+            amount,
             payload_length,
             payload_hash,
-            ..Instruction::new(id, creditor, currency, amount, &[])
+            kind,
+            fingerprint,
+            reference_hashes,
+            nonce,
         }
+    }
+
+    /// Refuses a transfer that would invalidate its bundle, or that the ledger would skip for ever.
+    pub(crate) fn check_structure(&self) -> Result<(), SubmitError> {
+        if self.payload.len() > MAX_PAYLOAD_BYTES {
+            return Err(SubmitError::PayloadTooLarge(self.payload.len()));
+        }
+        if !self.currency.is_well_formed() {
+            return Err(SubmitError::MalformedCurrency);
+        }
+        let is_supported = matches!(
+            self.kind,
+            Kind::Transfer
+                | Kind::Return { .. }
+                | Kind::Notice
+                | Kind::Marker { .. }
+                | Kind::Close { .. }
+        );
+        let (first, keys) = (self.to_instruction(Digest::ZERO), Vec::from_iter(self.iter_keys()));
+        let is_valid = is_supported && first.check_group(&keys).is_ok();
+        is_valid.then_some(()).ok_or(SubmitError::InvalidGroup)
     }
 }
 

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use pelham_types::{AccountId, Digest, FaultBounds, Round, Timing};
+use pelham_types::{AccountId, Bundle, Digest, FaultBounds, Round, Timing};
 
 use crate::{
     TokenBucket,
@@ -44,9 +44,11 @@ pub struct DefaultLimit {
     certified_cost: f64,
 }
 
-/// Returns the cost of a bundle of `weight` with `transfer_count` transfers.
-pub fn compute_bundle_cost(weight: u32, transfer_count: usize) -> u64 {
-    u64::from(weight).max(MIN_COST_PER_TRANSFER * transfer_count as u64)
+/// Returns the cost of `bundle`: its weight without its keys, but at least a minimum for each group.
+pub fn compute_bundle_cost(bundle: &Bundle) -> u64 {
+    let group_count = bundle.iter_groups().count() as u64;
+    let key_count = bundle.instructions.len() as u64 - group_count;
+    (u64::from(bundle.get_weight()) - key_count).max(MIN_COST_PER_TRANSFER * group_count)
 }
 
 impl DefaultLimit {

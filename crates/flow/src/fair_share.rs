@@ -30,6 +30,16 @@ struct Debtor {
     rate_limit: Option<(u32, TokenBucket)>,
 }
 
+/// The fractions of an executed bundle's groups. The others are closes, notices and markers, which
+/// need no funds: they earn no credit, so a flood of them is as limited as junk, and lose none.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct BundleEffect {
+    /// Those that have moved or reserved money.
+    pub settled_fraction: f64,
+    /// Those that were rejected or skipped.
+    pub rejected_fraction: f64,
+}
+
 /// The usage, share and credit of each debtor.
 #[derive(Default)]
 pub struct DebtorShares {
@@ -159,7 +169,7 @@ impl DebtorShares {
         &mut self,
         debtor: AccountId,
         weight: u32,
-        settled_fraction: f64,
+        BundleEffect { settled_fraction, rejected_fraction }: BundleEffect,
         copy_count: usize,
     ) {
         let initial_credit = INITIAL_CREDIT_WEIGHT / self.gateway_count;
@@ -169,7 +179,7 @@ impl DebtorShares {
         *used_credit = if settled_fraction > 0.0 {
             (*used_credit - amount * settled_fraction).max((1.0 - CREDIT_FACTOR) * initial_credit)
         } else {
-            (*used_credit + amount).min(initial_credit.max(*used_credit))
+            (*used_credit + amount * rejected_fraction).min(initial_credit.max(*used_credit))
         };
     }
 
@@ -261,7 +271,9 @@ mod tests {
                 let is_admitted = shares.is_admitted(now_us, BANK);
                 if is_admitted {
                     shares.charge_credit(BANK, 200.0);
-                    shares.return_credit(BANK, 200, settled_fraction, 1);
+                    let rejected_fraction = 1.0 - settled_fraction;
+                    let effect = BundleEffect { settled_fraction, rejected_fraction };
+                    shares.return_credit(BANK, 200, effect, 1);
                 }
                 is_admitted
             };

@@ -20,7 +20,7 @@ mod token_bucket;
 pub use author_limit::AuthorLimit;
 pub use default_limit::{DefaultLimit, compute_bundle_cost};
 pub use download_window::{DownloadWindow, SendMark};
-pub use fair_share::DebtorShares;
+pub use fair_share::{BundleEffect, DebtorShares};
 pub use hedged_fetch::{HedgedFetch, Redundancy};
 pub use peer_ranking::{PeerRanking, Verdict};
 pub use saturation::{ConnectionId, Progress, SaturationDetector};

@@ -17,7 +17,7 @@ pub struct GatewayMetrics {
     pub awaited_bundle_count: u64,
     /// Bundles queued for dissemination.
     pub accepted_bundle_count: u64,
-    /// Transfers in those bundles.
+    /// Transfers in those bundles, without their keys.
     pub accepted_transfer_count: u64,
     /// Submitted bundles that needed no dissemination, because they were executed or queued.
     pub repeated_bundle_count: u64,

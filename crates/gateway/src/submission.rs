@@ -30,7 +30,7 @@ impl Gateway {
         payloads: Bytes,
     ) {
         self.wait_for_budget(&requester).await;
-        let transfer_count = bundle.instructions.len() as u64;
+        let transfer_count = bundle.iter_groups().count() as u64;
         let receive_cost =
             Duration::from_nanos(SUBMISSION_BUDGET.byte_cost_ns * payloads.len() as u64);
         let key = self.network.genesis_configuration.get_signing_key(&bundle);

@@ -93,7 +93,9 @@ pub enum BundleError {
     MalformedCurrency,
     #[error("an instruction's fields do not fit its kind, or its kind does not fit the bundle")]
     MalformedKind,
-    #[error("the keys of {0} must follow a payment, name it, have distinct ids and be at most 2")]
+    #[error(
+        "the keys of {0} must follow a payment or a close, name it, have distinct ids and be at most 2"
+    )]
     MalformedGroup(TransferId),
     #[error("the bundle's approvals or operation do not fit its debtor and instructions")]
     MalformedAuthority,

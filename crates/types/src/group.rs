@@ -18,28 +18,34 @@ impl Bundle {
             return is_valid.then_some(()).ok_or(BundleError::MalformedKind);
         }
         for (first, keys) in self.iter_groups().filter_map(<[_]>::split_first) {
-            if !has_valid_fields(first)
-                || (first.kind == Kind::Operation) != self.get_operation().is_some()
-            {
+            if (first.kind == Kind::Operation) != self.get_operation().is_some() {
                 return Err(BundleError::MalformedKind);
             }
-            let is_valid_key = |(index, key): (usize, &Instruction)| {
-                let expected = match key.kind {
-                    Kind::Slot { .. } => {
-                        Instruction::new_slot(key.id, first.id, first.currency, first.amount)
-                    }
-                    _ => Instruction::new_key(key.id, first.id),
-                };
-                *key == expected
-                    && first.kind.is_payment()
-                    && key.id != first.id
-                    && keys[..index].iter().all(|earlier| earlier.id != key.id)
-            };
-            if keys.len() > MAX_GROUP_KEYS || !keys.iter().enumerate().all(is_valid_key) {
-                return Err(BundleError::MalformedGroup(first.id));
-            }
+            first.check_group(keys)?;
         }
         Ok(())
+    }
+}
+
+impl Instruction {
+    /// Checks that this instruction and `keys` are a valid group.
+    pub fn check_group(&self, keys: &[Self]) -> Result<(), BundleError> {
+        if !has_valid_fields(self) {
+            return Err(BundleError::MalformedKind);
+        }
+        let is_valid_key = |(index, key): (usize, &Self)| {
+            let expected = match key.kind {
+                Kind::Slot { .. } => Self::new_slot(key.id, self.id, self.currency, key.amount),
+                _ => Self::new_key(key.id, self.id),
+            };
+            // A close never takes its keys, but is skipped if one is in use.
+            *key == expected
+                && (self.kind.is_payment() || matches!(self.kind, Kind::Close { .. }))
+                && key.id != self.id
+                && keys[..index].iter().all(|earlier| earlier.id != key.id)
+        };
+        let is_valid = keys.len() <= MAX_GROUP_KEYS && keys.iter().enumerate().all(is_valid_key);
+        is_valid.then_some(()).ok_or(BundleError::MalformedGroup(self.id))
     }
 }
 

@@ -45,7 +45,7 @@ pub enum Kind {
     },
     /// A further id of the payment `payment_id`, which it follows in their group.
     Key { payment_id: TransferId },
-    /// A key that repeats its payment's currency and amount, and posts nothing.
+    /// A key with an amount in its payment's currency, which it does not post.
     Slot { payment_id: TransferId },
     /// Uses up the id without paying. It never expires.
     Close { reason: CloseReason },

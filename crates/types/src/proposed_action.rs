@@ -114,15 +114,16 @@ impl ProposedAction {
         debtor: AccountId,
         key: &SigningKey,
     ) -> (Bundle, Vec<u8>) {
-        self.sign_bundle_with_nonce(network, debtor, key, None)
+        self.sign_submission(network, debtor, key, 0, None)
     }
 
-    /// Like [`Self::sign_bundle`], with an [`Instruction::nonce`].
-    pub fn sign_bundle_with_nonce(
+    /// Like [`Self::sign_bundle`], with a submission time and an [`Instruction::nonce`].
+    pub fn sign_submission(
         &self,
         network: &Network,
         debtor: AccountId,
         key: &SigningKey,
+        submitted_at_ms: u64,
         nonce: Option<NonZeroU64>,
     ) -> (Bundle, Vec<u8>) {
         let operation = match &self.action {
@@ -134,6 +135,7 @@ impl ProposedAction {
         let mut bundle =
             Bundle::sign(network, debtor, key, self.expires_at_ms, instructions, &payloads);
         let approvals = self.approvals.clone();
+        bundle.submitted_at_ms = Some(submitted_at_ms);
         bundle.authority =
             Some(Box::new(Authority { key: key.get_public_key(), approvals, operation }));
         bundle.signature = key.sign(&bundle.compute_digest(&network.id));

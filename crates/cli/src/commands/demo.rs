@@ -187,7 +187,7 @@ fn generate_transfer(network: &Network, debtor: AccountId) -> Transfer {
 /// Verifies the receipt as `pelham verify` does, and checks that another amount fails.
 fn check_receipt(network: &Network, entry: &CertifiedEntry) -> anyhow::Result<TransferView> {
     let mut receipt = entry.to_receipt();
-    let verified = verify_receipt(network, &serde_json::to_vec(&receipt)?, None)?;
+    let (verified, _) = verify_receipt(network, &serde_json::to_vec(&receipt)?, None)?;
     receipt.entry.instruction.amount += 1;
     ensure!(receipt.verify(network).is_err(), "a receipt with an altered amount was accepted");
     Ok(verified)

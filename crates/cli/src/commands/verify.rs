@@ -3,7 +3,7 @@
 use std::{fmt, mem, path::PathBuf};
 
 use anyhow::{Context, ensure};
-use pelham_types::{Network, Receipt};
+use pelham_types::{Entry, Network, Receipt, Role};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -38,11 +38,28 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<Exit> {
     pelham_config::check_json_version_up_to(&arguments.receipt, &content, Receipt::FORMAT_VERSION)?;
     let payload = arguments.payload.as_deref().map(files::read_payload).transpose()?;
     let verdict = match verify_receipt(&network, &content, payload.as_deref()) {
-        Ok(transfer) => Verdict { valid: true, transfer: Some(transfer), reason: None },
+        Ok((transfer, entry)) => Verdict {
+            valid: true,
+            transfer: Some(transfer),
+            reason: explain_missing_payment(&entry),
+        },
         Err(error) => Verdict { valid: false, transfer: None, reason: Some(format!("{error:#}")) },
     };
     arguments.output.print_value(&verdict)?;
-    Ok(Exit::from_success(verdict.valid))
+    Ok(match verdict {
+        Verdict { valid: false, .. } => Exit::Rejected,
+        Verdict { reason: Some(_), .. } => Exit::NoPayment,
+        Verdict { .. } => Exit::Success,
+    })
+}
+
+/// Returns why `entry` is no payment's final outcome, notice or change, if so.
+fn explain_missing_payment(entry: &Entry) -> Option<String> {
+    match entry.get_role() {
+        Role::Key | Role::Close | Role::Marker => Some("the entry only uses up an id".into()),
+        _ if entry.outcome.is_final() => None,
+        _ => Some(format!("the payment is only {}", entry.outcome.get_name())),
+    }
 }
 
 /// Verifies the JSON receipt in `content`, and that it commits to `payload`.
@@ -50,7 +67,7 @@ pub fn verify_receipt(
     network: &Network,
     content: &[u8],
     payload: Option<&[u8]>,
-) -> anyhow::Result<TransferView> {
+) -> anyhow::Result<(TransferView, Entry)> {
     let receipt: Receipt = serde_json::from_slice(content).context("the file is not a receipt")?;
     ensure!(
         has_expected_types(&serde_json::from_slice(content)?, &serde_json::to_value(&receipt)?),
@@ -65,7 +82,7 @@ pub fn verify_receipt(
             None => "; if it was encrypted, get a receipt with a payload_opening from either party",
         }
     );
-    Ok(TransferView::from_receipt(&network.genesis_configuration, &receipt))
+    Ok((TransferView::from_receipt(&network.genesis_configuration, &receipt), receipt.entry))
 }
 
 /// Compares the JSON types of the values that both have. Serde also reads a struct from an array,
@@ -85,9 +102,12 @@ fn has_expected_types(actual: &Value, expected: &Value) -> bool {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.transfer {
-            Some(transfer) => write!(formatter, "valid receipt\n{transfer}"),
-            None => write!(formatter, "invalid receipt: {}", self.reason.as_deref().unwrap_or("")),
+        match (&self.transfer, &self.reason) {
+            (Some(transfer), None) => write!(formatter, "valid receipt\n{transfer}"),
+            (Some(transfer), Some(reason)) => write!(formatter, "no payment: {reason}\n{transfer}"),
+            (None, _) => {
+                write!(formatter, "invalid receipt: {}", self.reason.as_deref().unwrap_or(""))
+            }
         }
     }
 }

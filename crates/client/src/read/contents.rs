@@ -138,7 +138,7 @@ impl Reader {
 
     /// Reads the keys again. A rotation saves its key first, so they then have every key that the
     /// member still owns. Fails if they lack the current key: they are then an outdated copy.
-    async fn reload_keys(&self) -> Result<(), ReadError> {
+    pub async fn reload_keys(&self) -> Result<(), ReadError> {
         let (endpoint, deadline) = (&self.endpoint, self.get_deadline());
         let configuration = endpoint.get_configuration();
         while !endpoint.reload_keys() {

@@ -143,6 +143,8 @@ impl<'a> Fetch<'a> {
         }
         let (deadline, peers, reader) = (self.deadline, self.peers, self.reader);
         let (is_part, is_page, pinned) = (self.part.is_some(), self.is_page_request(), self.pinned);
+        let is_entry_read =
+            matches!(self.request, ClientRequest::Lookup { .. } | ClientRequest::Payloads { .. });
         let is_receiving = || match pinned {
             Some(validator) => reader.connections.is_receiving(validator),
             None => reader.connections.is_any_receiving(),
@@ -160,6 +162,11 @@ impl<'a> Fetch<'a> {
         let read = async {
             loop {
                 let (validator, response, tracker) = self.next_response(missing_count).await;
+                if is_entry_read
+                    && matches!(response, Ok(ServerMessage::Refused(Refusal::ArchiveUnavailable)))
+                {
+                    reader.endpoint.record_archive_refusal();
+                }
                 let result = judge_response(validator, response, &verify).await;
                 let verdict = result.as_ref().map_or_else(|error| error.0, |_| Verdict::Complete);
                 tracker.record_verdict(verdict);

@@ -14,13 +14,12 @@ use std::{
 use pelham_types::Bundle;
 use tokio::{
     sync::{Semaphore, mpsc},
+    task::spawn_blocking,
     time::{Instant, sleep_until, timeout_at},
 };
 
 use super::{
-    Caller, SharedState,
-    alias_check::{AliasCheck, MAX_CHECKED_TRANSFERS},
-    get_reserved_bytes,
+    Caller, SharedState, get_reserved_bytes, ledger_clock::SubmissionClock,
     pending_bundle::PendingBundle,
 };
 use crate::{Transfer, endpoint::Endpoint, routing::BundleId};
@@ -32,7 +31,7 @@ const LIFETIME_LOSS_DIVISOR: u64 = 64;
 pub(super) async fn run_bundler(
     endpoint: Arc<Endpoint>,
     shared: Arc<SharedState>,
-    alias_check: AliasCheck,
+    submission_clock: Arc<SubmissionClock>,
     mut transfers: mpsc::UnboundedReceiver<(Transfer, Caller)>,
     bundles: mpsc::Sender<PendingBundle>,
 ) {
@@ -53,64 +52,77 @@ pub(super) async fn run_bundler(
         }
         let interval = Duration::from_millis(shared.bundle_interval_ms.load(Ordering::Relaxed));
         next_bundle_at = Instant::now() + interval;
-        let item_limit =
-            if alias_check.needs_read(&first) { MAX_CHECKED_TRANSFERS } else { usize::MAX };
         let others = (0..transfers.len()).map_while(|_| transfers.try_recv().ok());
-        let items = Vec::from_iter(iter::once(first).chain(others).take(item_limit));
-        let items = alias_check.filter_transfers(items, &shared).await;
+        let items = Vec::from_iter(iter::once(first).chain(others));
         let now_ms = clock.borrow().get_time_ms();
-        let marker_count =
-            usize::from(items.iter().any(|(_, caller)| caller.get_markers().is_some()));
-        let max_count = max_transfers.min(Bundle::MAX_INSTRUCTIONS - marker_count);
-        for group in split_into_groups(items, max_count, now_ms) {
-            let Ok(worker) = Arc::clone(&workers).acquire_owned().await else { return };
+        for items in split_into_bundles(items, max_transfers, now_ms) {
             let Ok(slot) = bundles.clone().reserve_owned().await else { return };
             let (endpoint, shared, id) = (Arc::clone(&endpoint), Arc::clone(&shared), next_id);
             next_id += 1;
-            let expires_at_ms = (group[0].0.expires_at_ms)
+            let expires_at_ms = (items[0].0.expires_at_ms)
                 .unwrap_or_else(|| clock.borrow().get_time_ms().saturating_add(lifetime_ms));
-            tokio::task::spawn_blocking(move || {
-                match PendingBundle::sign(&endpoint, id, group, expires_at_ms) {
+            let deadline = items.iter().map(|item| item.1.deadline).max().unwrap_or(next_bundle_at);
+            // Without a submission time, the callers get `Unknown`.
+            let sign_bundle = move |submitted_at_ms: Option<u64>| {
+                let result = match submitted_at_ms {
+                    Some(time_ms) => {
+                        PendingBundle::sign(&endpoint, id, items, (time_ms, expires_at_ms))
+                    }
+                    None => Err(items.iter().map(|x| get_reserved_bytes(x.0.payload.len())).sum()),
+                };
+                match result {
                     Ok(bundle) => drop(slot.send(bundle)),
                     Err(reserved_bytes) => shared.free_bytes.add_permits(reserved_bytes),
                 }
-                drop(worker);
+            };
+            let time_ms = clock.borrow().find_submission_time_ms(expires_at_ms);
+            if time_ms.is_some() {
+                let Ok(worker) = Arc::clone(&workers).acquire_owned().await else { return };
+                spawn_blocking(move || (sign_bundle(time_ms), drop(worker)));
+                continue;
+            }
+            // Other bundles do not wait for the validators' clocks.
+            let submission_clock = Arc::clone(&submission_clock);
+            tokio::spawn(async move {
+                let read = timeout_at(deadline, submission_clock.read_time_ms(expires_at_ms)).await;
+                spawn_blocking(move || sign_bundle(read.ok()));
             });
         }
     }
 }
 
-/// Splits `items` into the fewest groups that each make a valid bundle, whose expiry time is that of
-/// its first transfer. Transfers with equal expiry times keep their order.
-fn split_into_groups<T>(
+/// Splits `items` into the fewest valid bundles, each with the expiry time of its first transfer.
+/// Transfers with equal expiry times keep their order, and no group is split.
+fn split_into_bundles<T>(
     mut items: Vec<(Transfer, T)>,
     max_transfers: usize,
     now_ms: u64,
 ) -> Vec<Vec<(Transfer, T)>> {
-    let mut groups: Vec<Vec<(Transfer, T)>> = Vec::new();
+    let mut bundles: Vec<Vec<(Transfer, T)>> = Vec::new();
     let (mut payload_bytes, mut instruction_count) = (0, 0);
     items.sort_by_key(|item| item.0.expires_at_ms);
     for item in items {
-        instruction_count += 1 + item.0.guards.len();
-        payload_bytes += item.0.get_max_stored_bytes();
+        let (id_count, stored_bytes) = (item.0.iter_ids().count(), item.0.get_max_stored_bytes());
+        instruction_count += id_count;
+        payload_bytes += stored_bytes;
         let earliest_expiry_ms = (item.0.expires_at_ms)
             .map(|time_ms| time_ms - time_ms.saturating_sub(now_ms) / LIFETIME_LOSS_DIVISOR);
-        match groups.last_mut() {
-            Some(group)
-                if instruction_count <= max_transfers
+        match bundles.last_mut() {
+            Some(bundle)
+                if bundle.len() < max_transfers
+                    && instruction_count <= Bundle::MAX_INSTRUCTIONS
                     && payload_bytes <= Bundle::MAX_TOTAL_PAYLOAD_BYTES
-                    && group[0].0.expires_at_ms >= earliest_expiry_ms =>
+                    && bundle[0].0.expires_at_ms >= earliest_expiry_ms =>
             {
-                group.push(item);
+                bundle.push(item);
             }
             _ => {
-                instruction_count = 1 + item.0.guards.len();
-                payload_bytes = item.0.get_max_stored_bytes();
-                groups.push(vec![item]);
+                (instruction_count, payload_bytes) = (id_count, stored_bytes);
+                bundles.push(vec![item]);
             }
         }
     }
-    groups
+    bundles
 }
 
 #[cfg(test)]
@@ -119,19 +131,21 @@ mod tests {
 
     use super::*;
 
-    fn get_group_lengths(transfers: Vec<Transfer>) -> Vec<usize> {
+    fn get_bundle_lengths(transfers: Vec<Transfer>) -> Vec<usize> {
         let items = transfers.into_iter().map(|transfer| (transfer, ())).collect();
-        split_into_groups(items, Bundle::MAX_INSTRUCTIONS, 1000).iter().map(Vec::len).collect()
+        split_into_bundles(items, Bundle::MAX_INSTRUCTIONS, 1000).iter().map(Vec::len).collect()
     }
 
     #[test]
-    fn groups_respect_count_size_and_expiry() {
+    fn bundles_respect_count_size_and_expiry() {
         let small = Transfer::new(AccountId(1), CurrencyCode(*b"EUR"), 1);
         let large = small.clone().with_payload(vec![0; MAX_PAYLOAD_BYTES]);
         let expiring = [Some(7400), None, Some(5), Some(7300), None, Some(7402), Some(6), Some(5)]
             .map(|expires_at_ms| Transfer { expires_at_ms, ..small.clone() });
-        assert_eq!(get_group_lengths(vec![small.clone(); 600]), [256, 256, 88]);
-        assert_eq!(get_group_lengths(vec![large; 17]), [7, 7, 3]);
-        assert_eq!(get_group_lengths(expiring.into()), [2, 2, 1, 2, 1]);
+        assert_eq!(get_bundle_lengths(vec![small.clone(); 600]), [256, 256, 88]);
+        let keyed = small.clone().with_keys([1, 2].map(pelham_types::TransferId::from_u128));
+        assert_eq!(get_bundle_lengths(vec![keyed; 100]), [85, 15]);
+        assert_eq!(get_bundle_lengths(vec![large; 17]), [7, 7, 3]);
+        assert_eq!(get_bundle_lengths(expiring.into()), [2, 2, 1, 2, 1]);
     }
 }

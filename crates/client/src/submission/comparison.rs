@@ -1,28 +1,25 @@
-//! Tells a retry from a conflict when the two instructions differ only in the payload's hash.
+//! The comparisons of a transfer with its entry that need a read or the key file.
 //!
-//! Encryption is deterministic, so that happens to a retry only after a change of the keys or of
-//! the reference. The original payload is then read, and the hashes of the plaintexts decide.
+//! A fingerprint normally decides at once. What remains is an entry without one, a fingerprint under
+//! a key that the client has not loaded, and the receipt's opening after a change of the envelope.
 
 use std::sync::Arc;
 
-use pelham_crypto::{Digest, hash_bytes};
-use pelham_types::client_protocol::Refusal;
 use tokio::{sync::Semaphore, time::timeout_at};
 
 use super::{Caller, get_reserved_bytes};
 use crate::{
-    CertifiedEntry, PayloadResult, ReadError, ReadOptions, TransferResult, endpoint::Endpoint,
+    CertifiedEntry, ReadError, ReadOptions, Step, Transfer, TransferResult, endpoint::Endpoint,
     read::Reader,
 };
 
-/// The most reads in flight. Each covers the transfers of one bundle.
+/// The most reads of payloads in flight. Each covers the transfers of one bundle.
 const MAX_CONCURRENT_READS: usize = 4;
 
-/// A submitted transfer whose values and payload length equal those of its id's entry.
+/// A submitted transfer, and the entry under its id.
 pub(super) struct Comparison {
-    pub original: CertifiedEntry,
-    /// Of the submitted payload.
-    pub plaintext_hash: Digest,
+    pub transfer: Transfer,
+    pub entry: CertifiedEntry,
     pub caller: Caller,
 }
 
@@ -34,7 +31,14 @@ pub(super) struct Comparator {
 
 impl Comparison {
     pub fn get_reserved_bytes(&self) -> usize {
-        get_reserved_bytes(self.original.get_entry().instruction.payload_length as usize)
+        get_reserved_bytes(self.transfer.payload.len())
+    }
+
+    /// Returns whether the submitter's receipt lacks the opening that proves its payload.
+    pub fn lacks_opening(transfer: &Transfer, entry: &CertifiedEntry) -> bool {
+        transfer.content_digest.is_none()
+            && entry.get_entry().instruction.fingerprint.is_some()
+            && !entry.has_opening()
     }
 }
 
@@ -43,37 +47,77 @@ impl Comparator {
         Self { endpoint, reader, read_permits: Semaphore::new(MAX_CONCURRENT_READS) }
     }
 
-    /// Answers each caller. One whose original payload cannot be read in time gets `Unknown`.
-    pub async fn answer_callers(&self, comparisons: Vec<Comparison>) {
+    /// Answers each caller. One whose comparison does not finish in time gets `Unknown`.
+    pub async fn answer_callers(&self, mut comparisons: Vec<Comparison>) {
         let Some(deadline) = comparisons.iter().map(|x| x.caller.deadline).min() else { return };
-        let originals: Vec<_> = comparisons.iter().map(|x| x.original.clone()).collect();
-        let read_originals = async {
-            let _permit = self.read_permits.acquire().await;
-            loop {
-                match self.reader.get_opened_payloads(&originals, ReadOptions::default()).await {
-                    Err(ReadError::Timeout { cause, .. }) => {
-                        if cause.contains(&Refusal::ArchiveUnavailable.to_string()) {
-                            self.endpoint.record_archive_refusal();
-                        }
-                    }
-                    result => return result,
+        let compare_entries = async {
+            while let Err(ReadError::Timeout { .. }) = self.try_answer(&mut comparisons).await {}
+        };
+        timeout_at(deadline, compare_entries).await.ok();
+    }
+
+    /// Answers and removes as many of `comparisons` as it can before a read fails.
+    async fn try_answer(&self, comparisons: &mut Vec<Comparison>) -> Result<(), ReadError> {
+        let steps = self.compare_fingerprints(comparisons).await?;
+        let mut unread = Vec::new();
+        for (mut comparison, step) in comparisons.drain(..).zip(steps) {
+            match step {
+                Step::Finish(TransferResult::Certified(entry))
+                    if Comparison::lacks_opening(&comparison.transfer, &entry)
+                        && !entry.is_content_unverified() =>
+                {
+                    // The result stands if the read of the opening fails.
+                    comparison.caller.fallback =
+                        Some(TransferResult::Certified(entry.clone()).into());
+                    unread.push(Comparison { entry, ..comparison });
+                }
+                Step::Finish(result) => comparison.caller.send_result(result),
+                Step::ReadPayload(entry) => unread.push(Comparison { entry, ..comparison }),
+                Step::Resubmit(_) => {
+                    unreachable!("a comparison has the entry of the transfer's id")
                 }
             }
-        };
-        let Ok(Ok(payloads)) = timeout_at(deadline, read_originals).await else { return };
-        for (comparison, (payload, opening)) in comparisons.into_iter().zip(payloads) {
-            let Comparison { original, plaintext_hash, mut caller } = comparison;
-            caller.send_result(match payload {
-                PayloadResult::Available(bytes) if hash_bytes(&bytes) == plaintext_hash => {
-                    TransferResult::Certified(original.with_opening(opening))
-                }
-                PayloadResult::MissingKey => {
-                    let id = original.get_entry().instruction.id;
-                    tracing::warn!(%id, "cannot compare a retry: the key file lacks a retired key");
-                    TransferResult::Unknown
-                }
-                _ => TransferResult::Conflict(original),
-            });
         }
+        *comparisons = unread;
+        if comparisons.is_empty() {
+            return Ok(());
+        }
+        let entries = Vec::from_iter(comparisons.iter().map(|x| x.entry.clone()));
+        let _permit = self.read_permits.acquire().await;
+        let payloads = self.reader.get_opened_payloads(&entries, ReadOptions::default()).await;
+        let payloads =
+            payloads.inspect_err(|_| comparisons.retain(|x| x.caller.fallback.is_none()))?;
+        for (mut comparison, (payload, opening)) in comparisons.drain(..).zip(payloads) {
+            let entry = comparison.entry.with_opening(opening);
+            let result = match comparison.caller.fallback {
+                Some(_) => TransferResult::Certified(entry),
+                None => comparison.transfer.handle_payload(entry, &payload),
+            };
+            comparison.caller.send_result(result);
+        }
+        Ok(())
+    }
+
+    /// A key counts as lost only once the configuration and the key file have been read again.
+    async fn compare_fingerprints(&self, items: &[Comparison]) -> Result<Vec<Step>, ReadError> {
+        let list_steps = || {
+            let configuration = self.endpoint.get_configuration();
+            let keys = self.endpoint.get_credentials().derive_fingerprint_keys(&configuration)?;
+            Some(Vec::from_iter(
+                items.iter().map(|x| x.transfer.handle_entry(x.entry.clone(), &keys)),
+            ))
+        };
+        let lacks_key = |step: &Step| matches!(step, Step::Finish(TransferResult::Certified(x)) if x.is_content_unverified());
+        if let Some(steps) = list_steps().filter(|steps| !steps.iter().any(lacks_key)) {
+            return Ok(steps);
+        }
+        let height = items.iter().map(|x| x.entry.get_header().height).max().unwrap_or(0);
+        if !self.reader.refresh_keys(height).await {
+            let (timeout, cause) =
+                (self.endpoint.options.read_timeout, "the configuration cannot be read");
+            return Err(ReadError::Timeout { timeout, cause: cause.into() });
+        }
+        self.reader.reload_keys().await?;
+        list_steps().ok_or(ReadError::KeyRefused)
     }
 }

@@ -178,11 +178,12 @@ impl Driver {
             (ServerMessage::ArchivedIds(ids), Some(_)) => self.isolate_archived_ids(id, &ids),
             (ServerMessage::PartlyExecuted, Some(bundle)) => {
                 bundle.is_partly_executed = true;
+                let has_new_close = bundle.handle_used_keys();
                 self.resubmit_stale_transfers(id);
-                let Some(bundle) = self.bundles.get_mut(&id) else { return true };
-                let is_replaced = bundle.sign_unanswered(&self.endpoint);
+                let is_replaced = has_new_close
+                    || self.bundles.get(&id).is_none_or(PendingBundle::has_answered_transfer);
                 if is_replaced {
-                    self.router.handle_bundle(now_ms, id, bundle.weight);
+                    self.sign_unanswered(id);
                 }
                 return is_replaced;
             }
@@ -200,7 +201,6 @@ impl Driver {
     /// Moves the other transfers of bundle `id` to new bundles. The gateway's claim has no proof,
     /// so `archived_ids` are still submitted, and a bundle that is not yet late stays as it is.
     fn isolate_archived_ids(&mut self, id: BundleId, archived_ids: &[TransferId]) {
-        let now_ms = self.get_time_ms();
         let Some(bundle) = self.bundles.get_mut(&id) else { return };
         self.endpoint.record_archive_refusal();
         if bundle.created_at.elapsed() < MIN_SPLIT_AGE
@@ -209,14 +209,22 @@ impl Driver {
             return;
         }
         let archived_ids = BTreeSet::from_iter(archived_ids);
-        let transfers =
-            bundle.take_transfers(|instruction| !archived_ids.contains(&instruction.id));
+        let transfers = bundle.take_transfers_without(|id| archived_ids.contains(id));
         if !transfers.is_empty() {
             self.read_tasks.spawn(self.stale_key_handler.clone().handle_transfers(transfers));
-            if !bundle.is_answered() && bundle.sign_unanswered(&self.endpoint) {
-                self.router.handle_bundle(now_ms, id, bundle.weight);
-            }
+            self.sign_unanswered(id);
         }
+    }
+
+    /// Replaces bundle `id` with one of its unanswered groups, or removes it if it has none.
+    fn sign_unanswered(&mut self, id: BundleId) {
+        let now_ms = self.get_time_ms();
+        if let Some(bundle) = self.bundles.get_mut(&id).filter(|bundle| !bundle.is_answered()) {
+            let earliest_ms = self.shared.ledger_clock.borrow().get_earliest_time_ms();
+            bundle.sign_unanswered(&self.endpoint, earliest_ms);
+            self.router.handle_bundle(now_ms, id, bundle.weight);
+        }
+        self.remove_if_answered(id);
     }
 
     /// Passes the transfers of bundle `id` that the ledger skips to the [`StaleKeyHandler`].
@@ -247,8 +255,7 @@ impl Driver {
 
     fn record_ledger_time(&mut self, gateway: ValidatorIndex, height: Height, time_ms: u64) {
         self.shared.ledger_clock.send_modify(|clock| {
-            clock.record_height(height);
-            clock.record_time(gateway, time_ms);
+            clock.record_header(gateway, height, time_ms);
             self.router.set_min_gateway_count(clock.get_required_gateway_count());
         });
     }

@@ -7,15 +7,13 @@
 //! gateway, and delivers the results that the links have verified. While the router reports an
 //! overload, new transfers wait or are refused before any work is spent on them.
 
-mod alias_check;
 mod bundler;
 mod comparison;
 mod driver;
-mod guards;
 mod key_refresh;
 mod ledger_clock;
 mod link;
-mod marker;
+mod migration;
 mod pending_bundle;
 mod stale_keys;
 
@@ -28,21 +26,23 @@ use std::{
 };
 
 use futures_util::{FutureExt, future::select};
-use pelham_types::{Digest, Height, MAX_PAYLOAD_BYTES};
+use pelham_types::{Height, MAX_PAYLOAD_BYTES};
 use tokio::{
+    runtime::Handle,
     sync::{Notify, Semaphore, SemaphorePermit, mpsc, oneshot, watch},
     time::{Instant, sleep, timeout_at},
 };
 
 pub(crate) use self::ledger_clock::agrees_with_local_clock;
-pub use self::marker::MarkerSet;
 use self::{
-    alias_check::AliasCheck, comparison::Comparator, ledger_clock::LedgerClock,
+    comparison::{Comparator, Comparison},
+    ledger_clock::{LedgerClock, SubmissionClock},
+    migration::MigrationCheck,
     stale_keys::StaleKeyHandler,
 };
 use crate::{
-    Guard, ResultHandler, Statistics, SubmitError, Transfer, TransferResult, endpoint::Endpoint,
-    read::Reader,
+    CertifiedEntry, PendingTransfer, ResultHandler, Statistics, SubmitError, Transfer,
+    TransferResult, endpoint::Endpoint, read::Reader,
 };
 
 /// The memory that a transfer is charged beyond its payload.
@@ -57,16 +57,15 @@ const MAX_RECEIPT_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
 /// The destination of a transfer's result.
 pub(crate) enum Responder {
     Future(oneshot::Sender<TransferResult>),
-    /// Also collects a marker of each bundle that holds the transfer.
-    MarkedFuture(oneshot::Sender<TransferResult>, MarkerSet),
     Handler(u64, Arc<dyn ResultHandler>),
 }
 
-/// A caller that waits for a transfer's result. Dropping it delivers `Unknown`.
+/// A caller that waits for a transfer's result. Dropping it delivers `fallback`, or `Unknown`.
 struct Caller {
     responder: Option<Responder>,
     /// The time at which `receipt_timeout` ends.
     deadline: Instant,
+    fallback: Option<Box<TransferResult>>,
 }
 
 /// The entry point of the submission tasks, which end after it is dropped.
@@ -75,6 +74,11 @@ pub(crate) struct Submitter {
     /// Bounded by `SharedState::free_bytes`.
     transfers: mpsc::UnboundedSender<(Transfer, Caller)>,
     receipt_timeout: Duration,
+    comparator: Arc<Comparator>,
+    migration_check: Arc<MigrationCheck>,
+    submission_clock: Arc<SubmissionClock>,
+    /// [`Self::try_submit`] may be called from any thread.
+    runtime: Handle,
 }
 
 struct SharedState {
@@ -101,13 +105,15 @@ impl SharedState {
 }
 
 impl Caller {
+    fn new(responder: Responder, deadline: Instant) -> Self {
+        Self { responder: Some(responder), deadline, fallback: None }
+    }
+
     /// Delivers `result`, unless the caller already has one.
     fn send_result(&mut self, result: TransferResult) {
         match self.responder.take() {
             // The caller may have dropped the future.
-            Some(Responder::Future(sender) | Responder::MarkedFuture(sender, _)) => {
-                drop(sender.send(result))
-            }
+            Some(Responder::Future(sender)) => drop(sender.send(result)),
             Some(Responder::Handler(tag, handler)) => handler.handle_result(tag, result),
             None => {}
         }
@@ -115,14 +121,7 @@ impl Caller {
 
     /// Moves the duty to answer into the returned caller.
     fn take_caller(&mut self) -> Self {
-        Self { responder: self.responder.take(), deadline: self.deadline }
-    }
-
-    fn get_markers(&self) -> Option<&MarkerSet> {
-        match &self.responder {
-            Some(Responder::MarkedFuture(_, markers)) => Some(markers),
-            _ => None,
-        }
+        Self { responder: self.responder.take(), deadline: self.deadline, fallback: None }
     }
 
     fn is_waiting(&self) -> bool {
@@ -132,7 +131,8 @@ impl Caller {
 
 impl Drop for Caller {
     fn drop(&mut self) {
-        self.send_result(TransferResult::Unknown);
+        let result = self.fallback.take().map_or(TransferResult::Unknown, |result| *result);
+        self.send_result(result);
     }
 }
 
@@ -154,11 +154,14 @@ impl Submitter {
         });
         let (transfers, transfer_receiver) = mpsc::unbounded_channel();
         let (bundles, bundle_receiver) = mpsc::channel(BUNDLE_QUEUE_LENGTH);
-        let alias_check = AliasCheck::new(Arc::clone(endpoint), Arc::clone(reader));
+        let comparator = Arc::new(Comparator::new(Arc::clone(endpoint), Arc::clone(reader)));
+        let migration_check = MigrationCheck::new(Arc::clone(endpoint), Arc::clone(reader)).into();
+        let submission_clock =
+            Arc::new(SubmissionClock::new(Arc::clone(reader), shared.ledger_clock.clone()));
         let bundler = bundler::run_bundler(
             endpoint.clone(),
             shared.clone(),
-            alias_check,
+            Arc::clone(&submission_clock),
             transfer_receiver,
             bundles,
         );
@@ -170,7 +173,7 @@ impl Submitter {
             StaleKeyHandler {
                 endpoint: endpoint.clone(),
                 reader: reader.clone(),
-                comparator: Arc::new(Comparator::new(Arc::clone(endpoint), reader.clone())),
+                comparator: Arc::clone(&comparator),
                 transfers: transfers.downgrade(),
             },
             bundle_receiver,
@@ -180,7 +183,15 @@ impl Submitter {
             async move { watched.wait_until_revoked().then(|()| sleep(REVOCATION_DELAY)).await };
         tokio::spawn(select(Box::pin(driver), Box::pin(revocation)).map(drop));
         let receipt_timeout = endpoint.options.receipt_timeout.min(MAX_RECEIPT_TIMEOUT);
-        Self { shared, transfers, receipt_timeout }
+        Self {
+            shared,
+            transfers,
+            receipt_timeout,
+            comparator,
+            migration_check,
+            submission_clock,
+            runtime: Handle::current(),
+        }
     }
 
     pub async fn submit(
@@ -190,6 +201,11 @@ impl Submitter {
     ) -> Result<(), SubmitError> {
         let deadline = Instant::now() + self.receipt_timeout;
         let reserved_bytes = check_transfer(&transfer)?;
+        // If the marker cannot be read in time, `queue_transfer` gives `Unknown`.
+        if self.migration_check.is_required(&transfer) {
+            let check = self.migration_check.check_marker(self.get_result_height());
+            timeout_at(deadline, Box::pin(check)).await.unwrap_or(Ok(()))?;
+        }
         let reserve_bytes = async {
             drop(self.shared.is_overloaded.subscribe().wait_for(|x| !x).await);
             self.shared.free_bytes.acquire_many(reserved_bytes).await
@@ -216,6 +232,19 @@ impl Submitter {
         self.shared.ledger_clock.borrow().get_time_ms()
     }
 
+    /// See [`SubmissionClock::read_time_ms`].
+    pub async fn read_submission_time_ms(&self, expires_at_ms: u64) -> u64 {
+        self.submission_clock.read_time_ms(expires_at_ms).await
+    }
+
+    /// Returns the result of `transfer` from the `entry` under its id.
+    pub async fn compare_entry(&self, transfer: Transfer, entry: CertifiedEntry) -> TransferResult {
+        let (sender, receiver) = oneshot::channel();
+        let caller = Caller::new(Responder::Future(sender), Instant::now() + self.receipt_timeout);
+        self.comparator.answer_callers(vec![Comparison { transfer, entry, caller }]).await;
+        PendingTransfer(receiver).await
+    }
+
     pub fn get_statistics(&self) -> Statistics {
         *self.shared.statistics.borrow()
     }
@@ -232,8 +261,10 @@ impl Submitter {
         deadline: Instant,
     ) -> Result<(), SubmitError> {
         let permit = permit.ok_or(SubmitError::Overloaded)?;
-        let caller = Caller { responder: Some(responder), deadline };
-        if let Err(mut error) = self.transfers.send((transfer, caller)) {
+        let caller = Caller::new(responder, deadline);
+        if self.migration_check.is_required(&transfer) {
+            self.queue_after_migration_check(transfer, caller);
+        } else if let Err(mut error) = self.transfers.send((transfer, caller)) {
             // The error is the caller's only result.
             error.0.1.responder = None;
             return Err(SubmitError::Stopped);
@@ -242,24 +273,24 @@ impl Submitter {
         permit.forget();
         Ok(())
     }
+
+    /// Queues `transfer`, whose bytes are reserved, if the member has migrated. Otherwise the caller
+    /// gets `Unknown`.
+    fn queue_after_migration_check(&self, transfer: Transfer, caller: Caller) {
+        let (shared, transfers) = (Arc::clone(&self.shared), self.transfers.clone());
+        let (check, height) = (Arc::clone(&self.migration_check), self.get_result_height());
+        self.runtime.spawn(async move {
+            match timeout_at(caller.deadline, check.check_marker(height)).await {
+                Ok(Ok(())) => drop(transfers.send((transfer, caller))),
+                _ => shared.free_bytes.add_permits(get_reserved_bytes(transfer.payload.len())),
+            }
+        });
+    }
 }
 
 /// Refuses a transfer that would invalidate its bundle, and returns the bytes to reserve for it.
 fn check_transfer(transfer: &Transfer) -> Result<u32, SubmitError> {
-    if transfer.payload.len() > MAX_PAYLOAD_BYTES {
-        return Err(SubmitError::PayloadTooLarge(transfer.payload.len()));
-    }
-    if !transfer.currency.is_well_formed() {
-        return Err(SubmitError::MalformedCurrency);
-    }
-    let is_valid =
-        |guard: &Guard| guard.id != transfer.id && guard.payload.len() <= Guard::MAX_PAYLOAD_BYTES;
-    if transfer.guards.len() > Guard::MAX_COUNT
-        || !transfer.guards.iter().all(is_valid)
-        || transfer.to_instruction(Digest::ZERO).is_guard()
-    {
-        return Err(SubmitError::InvalidGuard);
-    }
+    transfer.check_structure()?;
     Ok(get_reserved_bytes(transfer.payload.len()) as u32)
 }
 

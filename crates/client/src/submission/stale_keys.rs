@@ -17,9 +17,10 @@ use super::{
     Caller,
     comparison::{Comparator, Comparison},
     get_reserved_bytes,
-    pending_bundle::SentTransfer,
 };
 use crate::{Lookup, ReadOptions, Transfer, TransferResult, endpoint::Endpoint, read::Reader};
+
+type Unsent = (Transfer, Caller);
 
 #[derive(Clone)]
 pub(super) struct StaleKeyHandler {
@@ -32,32 +33,32 @@ pub(super) struct StaleKeyHandler {
 
 impl StaleKeyHandler {
     /// Queues or answers each of `transfers`. Returns the reserved bytes of those that it did not queue.
-    pub async fn handle_transfers(self, mut transfers: Vec<SentTransfer>) -> usize {
+    pub async fn handle_transfers(self, mut transfers: Vec<Unsent>) -> usize {
         let expired_bytes = self.wait_for_supervisor_key(&mut transfers).await;
         expired_bytes + self.queue_or_refuse(transfers).await
     }
 
     /// Drops the `transfers` whose deadlines pass meanwhile, and returns their reserved bytes.
-    async fn wait_for_supervisor_key(&self, transfers: &mut Vec<SentTransfer>) -> usize {
+    async fn wait_for_supervisor_key(&self, transfers: &mut Vec<Unsent>) -> usize {
         let mut expired_bytes = 0;
-        while transfers.iter().any(|sent| sent.transfer.has_content())
-            && let Some(deadline) = transfers.iter().map(|sent| sent.caller.deadline).min()
+        while transfers.iter().any(|(transfer, _)| transfer.has_content())
+            && let Some(deadline) = transfers.iter().map(|(_, caller)| caller.deadline).min()
         {
             let wait = self.endpoint.wait_for_configuration(|x| !x.lacks_supervisor_key());
             if timeout_at(deadline, wait).await.is_ok() {
                 break;
             }
             let now = Instant::now();
-            for sent in transfers.extract_if(.., |sent| sent.caller.deadline <= now) {
-                expired_bytes += get_reserved_bytes(sent.transfer.payload.len());
+            for (transfer, _) in transfers.extract_if(.., |(_, caller)| caller.deadline <= now) {
+                expired_bytes += get_reserved_bytes(transfer.payload.len());
             }
         }
         expired_bytes
     }
 
-    async fn queue_or_refuse(self, mut transfers: Vec<SentTransfer>) -> usize {
+    async fn queue_or_refuse(self, mut transfers: Vec<Unsent>) -> usize {
         self.queue_encryptable(&mut transfers);
-        let Some(deadline) = transfers.iter().map(|sent| sent.caller.deadline).min() else {
+        let Some(deadline) = transfers.iter().map(|(_, caller)| caller.deadline).min() else {
             return 0;
         };
         // The creditor may have a key that no gateway has announced yet.
@@ -65,7 +66,7 @@ impl StaleKeyHandler {
         let certified = timeout_at(deadline, read).await;
         let height = self.queue_encryptable(&mut transfers);
         let reserved_bytes =
-            transfers.iter().map(|sent| get_reserved_bytes(sent.transfer.payload.len())).sum();
+            transfers.iter().map(|(transfer, _)| get_reserved_bytes(transfer.payload.len())).sum();
         if let Ok(Ok(_)) = certified
             && self.transfers.strong_count() > 0
         {
@@ -79,26 +80,30 @@ impl StaleKeyHandler {
 
     /// Moves those of `transfers` whose creditors have keys to the bundler. Returns the height of
     /// the configuration in which the other creditors have none.
-    fn queue_encryptable(&self, transfers: &mut Vec<SentTransfer>) -> Height {
+    fn queue_encryptable(&self, transfers: &mut Vec<Unsent>) -> Height {
         let configuration = self.endpoint.get_configuration();
         if let Some(queue) = self.transfers.upgrade() {
-            let has_key = |sent: &mut SentTransfer| {
-                !configuration.lacks_encryption_key(sent.transfer.creditor)
+            let has_key = |(transfer, _): &mut Unsent| {
+                !transfer.has_content() || !configuration.lacks_encryption_key(transfer.creditor)
             };
             for sent in transfers.extract_if(.., has_key) {
                 // A dropped caller gets `Unknown`.
-                drop(queue.send((sent.transfer, sent.caller)));
+                drop(queue.send(sent));
             }
         }
         configuration.height
     }
 
     /// Answers the caller with the entry of its id, or with a refusal if there is none up to `height`.
-    async fn refuse_if_absent(&self, mut sent: SentTransfer, height: Height) -> Option<Comparison> {
-        match self.reader.lookup_own_transfer(sent.transfer.id, height).await.ok()? {
-            Lookup::Found(entry) => sent.answer_caller(entry),
+    async fn refuse_if_absent(
+        &self,
+        (transfer, mut caller): Unsent,
+        height: Height,
+    ) -> Option<Comparison> {
+        match self.reader.lookup_own_transfer(transfer.id, height).await.ok()? {
+            Lookup::Found(entry) => Some(Comparison { transfer, entry, caller }),
             Lookup::Absent { .. } => {
-                sent.caller.send_result(TransferResult::NoCreditorKey);
+                caller.send_result(TransferResult::NoCreditorKey);
                 None
             }
         }

@@ -168,6 +168,10 @@ impl<R: Recipient> GatewayState<R> {
             let reason = format!("the bundle's debtor is {debtor}, but member {member} sent it");
             return Err(Refusal::Invalid(reason));
         }
+        if bundle.is_legacy() {
+            let reason = "the bundle has the format of a release before 0.7.0; upgrade the client";
+            return Err(Refusal::Invalid(reason.into()));
+        }
         bundle.check_structure().map_err(refuse_bundle)?;
         self.check_ready()?;
         let configuration = self.store.get_configuration();
@@ -234,8 +238,8 @@ impl<R: Recipient> GatewayState<R> {
             }
             let relative_usage = self.get_relative_usage(quota_id);
             self.sink.submit_bundle(Arc::clone(&encoded), checked_height, relative_usage)?;
-            self.lock_default_limit(now_ms)
-                .record_queued(quota_id, compute_bundle_cost(weight, ids.len()));
+            let cost = compute_bundle_cost(&encoded.bundle);
+            self.lock_default_limit(now_ms).record_queued(quota_id, cost);
             let copy =
                 QueuedCopy { queued_at_ms: now_ms, quota_id, weight, is_sealed_first: false };
             self.waiters.lock().record_queuing(&digest, copy);
@@ -309,12 +313,12 @@ impl<R: Recipient> GatewayState<R> {
                 && let Some(key) = configuration.get_current_signing_key(bundle)
             {
                 let debtor = get_quota_id(&configuration, bundle.debtor, &key);
-                let transfer_count = bundle.instructions.len() as u64;
+                let transfer_count = bundle.iter_groups().count() as u64;
                 // A Byzantine author can give a new batch any round that a block may still include.
                 let weight =
                     if age_rounds <= BATCH_WINDOW_ROUNDS { bundle.get_weight() } else { 0 };
                 if age_rounds <= MAX_CHARGED_AGE_ROUNDS {
-                    let cost = compute_bundle_cost(weight, bundle.instructions.len());
+                    let cost = compute_bundle_cost(bundle);
                     self.lock_default_limit(now_ms).record_stored(debtor, *digest, cost);
                     debtors.record_stored(1000 * now_ms, debtor, weight, transfer_count);
                 } else {

@@ -1,15 +1,16 @@
 //! The receipts of a newly certified block, and of ids that earlier blocks hold.
 //!
-//! A bundle whose ids are all new has consecutive entries, so one range proof from the block in
-//! memory answers it. A bundle with repeated ids is answered through the ID index, because the
-//! original entries may be in any earlier blocks.
+//! A bundle whose groups all executed has consecutive entries, so one range proof from the block in
+//! memory answers it. A bundle with a skipped group is answered through the ID index, because the
+//! entries that have its ids may be in any earlier blocks.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use pelham_execution::{ExecutedBlock, ExecutedBundle, StoreError};
+use pelham_flow::BundleEffect;
 use pelham_storage::StorageError;
 use pelham_types::{
-    AccountId, HeaderProof, Height, Outcome, TransferId,
+    AccountId, Entry, HeaderProof, Height, Outcome, TransferId,
     client_protocol::{BlockEntries, Refusal, ServerMessage},
 };
 
@@ -43,9 +44,28 @@ impl FoundEntries {
     }
 }
 
-fn count_settled(block: &ExecutedBlock, ExecutedBundle { positions, .. }: &ExecutedBundle) -> u32 {
+/// Iterates over the first entry of each group of `bundle` that was not skipped.
+fn iter_group_entries<'a>(
+    block: &'a ExecutedBlock,
+    ExecutedBundle { positions, .. }: &ExecutedBundle,
+) -> impl Iterator<Item = &'a Entry> + use<'a> {
     let entries = &block.entries[positions.start as usize..positions.end as usize];
-    entries.iter().filter(|entry| entry.outcome == Outcome::Settled).count() as u32
+    entries.iter().filter(|entry| !entry.instruction.kind.is_key())
+}
+
+fn measure_effect(block: &ExecutedBlock, bundle: &ExecutedBundle) -> BundleEffect {
+    use Outcome::{Closed, Delivered, Duplicate, ExcessReturn, Recorded};
+    let (mut settled_count, mut rejected_count) = (0, bundle.group_count);
+    for entry in iter_group_entries(block, bundle) {
+        let is_settled = entry.get_postings().next().is_some() || !entry.outcome.is_final();
+        let is_accepted =
+            matches!(entry.outcome, Closed | Delivered | Duplicate | ExcessReturn | Recorded);
+        settled_count += u32::from(is_settled);
+        rejected_count -= u32::from(is_settled || is_accepted);
+    }
+    let [settled_fraction, rejected_fraction] = [settled_count, rejected_count]
+        .map(|x| f64::from(x) / f64::from(bundle.group_count.max(1)));
+    BundleEffect { settled_fraction, rejected_fraction }
 }
 
 impl<R: Recipient> GatewayState<R> {
@@ -54,9 +74,9 @@ impl<R: Recipient> GatewayState<R> {
     pub fn record_block(&self, block: &ExecutedBlock) -> bool {
         let mut debtors = self.debtors.lock();
         for bundle in &block.bundles {
-            let weight = bundle.get_weight() * count_settled(block, bundle)
-                / bundle.instruction_count.max(1);
-            debtors.record_settled(bundle.debtor, weight);
+            let weight =
+                f64::from(bundle.get_weight()) * measure_effect(block, bundle).settled_fraction;
+            debtors.record_settled(bundle.debtor, weight as u32);
         }
         drop(debtors);
         let mut limit = self.default_limit.lock();
@@ -72,13 +92,13 @@ impl<R: Recipient> GatewayState<R> {
         let (block, proof) = self.read_block(height)?;
         let mut report = BlockReport { repeats: Vec::new(), latencies_ms: Vec::new() };
         // The first copy of a bundle removes its waiters.
-        for bundle @ ExecutedBundle { positions, instruction_count, .. } in &block.bundles {
+        for bundle @ ExecutedBundle { positions, group_count, .. } in &block.bundles {
             let Some(awaited) = self.waiters.lock().remove_bundle(&bundle.digest) else { continue };
             if let Some(copy) = awaited.queued {
                 report.latencies_ms.push(now_ms.saturating_sub(copy.queued_at_ms));
                 self.return_credit(&block, bundle, copy);
             }
-            if positions.len() < *instruction_count as usize {
+            if iter_group_entries(&block, bundle).count() < *group_count as usize {
                 report.repeats.extend(awaited.waiters);
                 continue;
             }
@@ -95,10 +115,9 @@ impl<R: Recipient> GatewayState<R> {
     fn return_credit(&self, block: &ExecutedBlock, first: &ExecutedBundle, copy: QueuedCopy) {
         let is_own = first.address.batch.name.author == self.own_index;
         if (is_own || copy.is_sealed_first) && !first.positions.is_empty() {
-            let fraction =
-                f64::from(count_settled(block, first)) / f64::from(first.instruction_count);
+            let effect = measure_effect(block, first);
             let copy_count = block.bundles.iter().filter(|x| x.digest == first.digest).count();
-            self.debtors.lock().return_credit(copy.quota_id, copy.weight, fraction, copy_count);
+            self.debtors.lock().return_credit(copy.quota_id, copy.weight, effect, copy_count);
         }
     }
 

@@ -1,16 +1,17 @@
-//! Admission charges a bundle to the key that has signed it, and to no other.
+//! What admission charges for a bundle, and that it charges only the key that has signed it.
 
 use std::sync::Arc;
 
 use pelham_crypto::signature::SigningKey;
 use pelham_execution::{
     StoreConfig,
-    testing::{TestChain, TestValidator},
+    testing::{EUR, TestChain, TestValidator},
 };
 use pelham_faultfs::MemoryFileSystem;
 use pelham_gateway::{GatewayState, Recipient};
 use pelham_types::{
-    AccountId, Batch, BatchName, EncodedBundle, HashedBatch, OPERATOR, Operation, ValidatorIndex,
+    AccountId, Batch, BatchName, Bundle, CloseReason, EncodedBundle, HashedBatch, Instruction,
+    OPERATOR, Operation, TransferId, ValidatorIndex,
     client_protocol::{Refusal, ServerMessage},
 };
 
@@ -153,4 +154,67 @@ fn batch_of_an_old_round_counts_as_usage_while_a_block_may_include_it() {
         state.record_stored_batch(0, &HashedBatch::new(&chain.network.id, batch.into()));
         assert_eq!(state.get_relative_usage(MEMBER) > 0, is_counted, "{round}");
     }
+}
+
+/// Returns a bundle of `payment_count` payments, each with `key_count` keys.
+fn generate_keyed_bundle(chain: &mut TestChain, payment_count: usize, key_count: usize) -> Bundle {
+    let add_keys = |payment: Instruction| {
+        let keys =
+            (0..key_count).map(move |_| Instruction::new_key(TransferId::now_v7(), payment.id));
+        [payment].into_iter().chain(keys)
+    };
+    let payments = chain.generate_bundle(MEMBER, payment_count, 0).bundle.instructions;
+    chain.sign_bundle(MEMBER, payments.into_iter().flat_map(add_keys).collect(), Vec::new()).bundle
+}
+
+#[test]
+fn rate_limits_count_payments_and_not_their_keys() {
+    let limit = Operation::SetRateLimit { member: MEMBER, max_transfers_per_second: Some(100) };
+    let (mut chain, _, state) = create_gateway_after(limit);
+    for (round, is_admitted) in [(1, true), (2, false)] {
+        let bundle = generate_keyed_bundle(&mut chain, 80, 2);
+        let name = BatchName { round, author: ValidatorIndex(3) };
+        let batch = Batch { name, bundles: vec![bundle.clone()] };
+        state.record_stored_batch(0, &HashedBatch::new(&chain.network.id, batch.into()));
+        assert_eq!(state.check_submission(0, MEMBER, &bundle).is_ok(), is_admitted);
+    }
+    for (payment_count, expected_cost) in [(80, 240), (1, 17)] {
+        let bundles =
+            [0, 2].map(|key_count| generate_keyed_bundle(&mut chain, payment_count, key_count));
+        assert_eq!(bundles.map(|x| pelham_flow::compute_bundle_cost(&x)), [expected_cost; 2]);
+    }
+}
+
+/// Returns how many bundles of `build_instruction` the gateway admits and executes at one instant.
+fn count_admitted_bundles(build_instruction: fn(TransferId) -> Instruction) -> usize {
+    const MAX_BUNDLE_COUNT: usize = 200;
+    let operation = Operation::SetRateLimit { member: MEMBER, max_transfers_per_second: Some(1) };
+    let (mut chain, mut validator, state) = create_gateway_after(operation);
+    let funding = Instruction::new(TransferId::now_v7(), MEMBER, EUR, 1 << 40, &[]);
+    chain.add_block(vec![vec![chain.sign_bundle(OPERATOR, vec![funding], Vec::new())]]);
+    let execute_bundle = |_: &usize| {
+        let instructions =
+            Vec::from_iter((0..256).map(|_| build_instruction(TransferId::now_v7())));
+        let sent = chain.sign_bundle(MEMBER, instructions, Vec::new());
+        if state.check_submission(0, MEMBER, &sent.bundle).is_err() {
+            return false;
+        }
+        let (bundle, digest) = (sent.bundle.clone(), sent.bundle.compute_digest(&chain.network.id));
+        let encode = |x| Ok(EncodedBundle::new(&chain.network, x, &[]).unwrap().into());
+        state.admit_bundle(0, &Stub, (bundle, digest), encode).unwrap();
+        let filler = chain.generate_bundle(AccountId(3), 1, 0);
+        chain.add_block(vec![vec![filler], vec![sent]]);
+        validator.catch_up(&chain, true).unwrap();
+        state.answer_block(0, chain.get_height()).unwrap();
+        true
+    };
+    (0..MAX_BUNDLE_COUNT).take_while(execute_bundle).count()
+}
+
+/// The initial credit pays for 81 full bundles.
+#[test]
+fn closes_neither_earn_credit_nor_count_as_rejections() {
+    assert_eq!(count_admitted_bundles(|id| Instruction::new(id, AccountId(3), EUR, 1, &[])), 200);
+    assert_eq!(count_admitted_bundles(|id| Instruction::new_close(id, CloseReason::Resolved)), 81);
+    assert_eq!(count_admitted_bundles(|id| Instruction::new(id, AccountId(3), EUR, 0, &[])), 17);
 }

@@ -158,8 +158,8 @@ async fn expiring_an_id_returns_its_original_entry_or_prevents_settlement() {
     assert_eq!(get_entry(client.transfer(unsent.clone()).await).outcome, Outcome::Expired);
 
     let id = TransferId::now_v7();
-    assert_eq!(client.expire_id(id).await.unwrap().unwrap().get_outcome(), Outcome::Expired);
-    assert!(matches!(client.transfer(unsent.with_id(id)).await, Ok(TransferResult::Conflict(_))));
+    assert_eq!(client.expire_id(id).await.unwrap().unwrap().get_outcome(), Outcome::Closed);
+    assert_eq!(get_entry(client.transfer(unsent.with_id(id)).await).outcome, Outcome::Closed);
 }
 
 /// Moves the ledger's time `lead_ms` ahead of the local clock, and certifies a block.

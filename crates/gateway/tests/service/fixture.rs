@@ -7,6 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use pelham_client::{Client, ClientOptions};
+use pelham_crypto::signature::SigningKey;
 use pelham_execution::{
     StoreConfig,
     testing::{TestBundle, TestChain, TestValidator},
@@ -19,7 +20,7 @@ use pelham_tls::{
     stream::{Connection, Listener, MessageReader, MessageWriter, connect},
 };
 use pelham_types::{
-    AccountId, BatchId, Digest, EncodedBundle, Height, Network, ValidatorIndex,
+    AccountId, BatchId, Bundle, Digest, EncodedBundle, Height, Network, ValidatorIndex,
     client_protocol::{BlockEntries, ClientRequest, MAX_MESSAGE_BYTES, Refusal, ServerMessage},
     wire,
 };
@@ -88,7 +89,9 @@ impl Fixture {
         let chain = TestChain::new(6, 1);
         let mut genesis = chain.keys.genesis.clone();
         let client_keys = genesis.members.iter().map(|member| member.client_key.0);
-        let keys: Vec<_> = client_keys.chain([genesis.members[0].validator_key.0]).collect();
+        let rotated_key = SigningKey::from_bytes(&[7; 32]).get_public_key().0;
+        let other_keys = [genesis.members[0].validator_key.0, rotated_key];
+        let keys: Vec<_> = client_keys.chain(other_keys).collect();
         let get_identity = |index: usize| {
             Identity::new(&chain.keys.validator_keys[index].identity.to_bytes(), chain.network.id.0)
         };
@@ -230,9 +233,13 @@ impl Fixture {
     async fn accept_connections(self: Arc<Self>, index: ValidatorIndex, mut listener: Listener) {
         loop {
             let (member, connection) = listener.accept().await;
+            let member = self.find_rotated_member(member).unwrap_or(member);
             let (fixture, member) = (Arc::clone(&self), ValidatorIndex::from_position(member));
             tokio::spawn(async move {
                 let is_peer = usize::from(member) == fixture.network.bounds.validator_count;
+                if usize::from(member) > fixture.network.bounds.validator_count {
+                    return;
+                }
                 let is_mutated = index == DISHONEST_VALIDATOR
                     || (index != HONEST_VALIDATOR && *fixture.mutates_majority.lock());
                 match index {
@@ -257,6 +264,14 @@ impl Fixture {
                 }
             });
         }
+    }
+
+    /// Returns the owner of the listeners' last key, which tests give to any member.
+    fn find_rotated_member(&self, key_index: usize) -> Option<usize> {
+        let configuration = self.validator.lock().store.get_configuration();
+        let (owner, _) =
+            configuration.find_key(&SigningKey::from_bytes(&[7; 32]).get_public_key())?;
+        (key_index > self.network.bounds.validator_count).then_some(owner.into())
     }
 
     fn take_injected_outcomes(&self, request: &[u8]) -> Vec<Vec<u8>> {
@@ -324,6 +339,14 @@ impl RawClient {
         self.send_request(request).await;
         self.read_message().await
     }
+}
+
+/// Returns a member's `bundle` in the format of release 0.6.0.
+pub fn convert_to_legacy(fixture: &Fixture, mut bundle: Bundle) -> Bundle {
+    bundle.submitted_at_ms = None;
+    bundle.instructions.iter_mut().for_each(|instruction| *instruction = instruction.to_legacy());
+    let key = &fixture.chain.lock().keys.client_keys[usize::from(bundle.debtor)];
+    Bundle { signature: key.sign(&bundle.compute_digest(&fixture.network.id)), ..bundle }
 }
 
 /// Polls until `condition` holds, and panics after [`TIMEOUT`].

@@ -4,14 +4,14 @@ use std::time::{Duration, Instant};
 
 use pelham_execution::testing::{TestBundle, TestChain};
 use pelham_types::{
-    AccountId, Instruction,
+    AccountId, Instruction, TransferId,
     client_protocol::{
         ClientRequest, Cursor, HEARTBEAT_INTERVAL, MAX_PAGE_ENTRIES, Refusal, ServerMessage,
     },
 };
 use tokio::time::timeout;
 
-use crate::fixture::{Fixture, RawClient, wait_until};
+use crate::fixture::{Fixture, RawClient, convert_to_legacy, wait_until};
 
 fn build_submit(bundle: &TestBundle) -> ClientRequest {
     ClientRequest::Submit {
@@ -86,6 +86,27 @@ async fn bundle_with_one_certified_id_is_answered_and_not_queued() {
     assert_eq!(read_outcomes(&fixture, &mut client).await.1, [old[1]]);
     assert_eq!(client.read_message().await, ServerMessage::PartlyExecuted);
     assert!(fixture.sink.bundles.lock().is_empty());
+}
+
+#[tokio::test]
+async fn only_a_skipped_group_is_answered_from_the_index() {
+    let fixture = Fixture::start().await;
+    let payments = fixture.chain.lock().generate_bundle(AccountId(2), 4, 0).bundle.instructions;
+    let add_key =
+        |index: usize, id| vec![payments[index], Instruction::new_key(id, payments[index].id)];
+    let mut client = fixture.connect_raw(AccountId(2)).await;
+    // The debtor has no funds, so the key gets no entry.
+    let rejected = add_key(0, TransferId::nil());
+    let with_skipped = [vec![payments[1]], add_key(2, payments[1].id)].concat();
+    for (instructions, expected) in [(rejected, payments[0]), (with_skipped, payments[1])] {
+        let bundle = fixture.chain.lock().sign_bundle(AccountId(2), instructions, Vec::new());
+        client.send_request(build_submit(&bundle)).await;
+        wait_until(|| fixture.sink.bundles.lock().len() == 1).await;
+        fixture.certify_queued_bundles();
+        assert_eq!(read_outcomes(&fixture, &mut client).await.1, [expected]);
+    }
+    assert_eq!(client.read_message().await, ServerMessage::PartlyExecuted);
+    assert_eq!(fixture.gateway.get_metrics().accepted_transfer_count, 3);
 }
 
 #[tokio::test]
@@ -166,6 +187,14 @@ async fn invalid_bundles_never_reach_the_sink() {
         (alter_bundle(|x| x.bundle.instructions[0].amount += 1), "signature"),
         (alter_bundle(|x| x.bundle.expires_at_ms -= 1), "signature"),
         (alter_bundle(|x| x.bundle.instructions.clear()), "0 instructions"),
+        (alter_bundle(|x| x.bundle.submitted_at_ms = Some(1)), "signature"),
+        (
+            TestBundle {
+                bundle: convert_to_legacy(&fixture, valid.bundle.clone()),
+                ..valid.clone()
+            },
+            "upgrade the client",
+        ),
         (alter_bundle(|x| x.payloads[0] ^= 1), "payloads do not match"),
         (alter_bundle(|x| x.payloads.push(0)), "payloads do not match"),
     ];

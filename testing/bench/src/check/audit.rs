@@ -3,8 +3,8 @@
 use std::{collections::HashSet, iter::Peekable, vec};
 
 use pelham_types::{
-    AccountId, CertifiedBalances, CurrencyCode, Digest, Entry, Header, Height, OPERATOR, Outcome,
-    TransferId, client_protocol::Cursor,
+    AccountId, CertifiedBalances, CurrencyCode, Digest, Entry, Header, Height, Kind, OPERATOR,
+    Outcome, TransferId, client_protocol::Cursor,
 };
 
 use super::{Tallies, Violations, is_junk, model::LedgerModel};
@@ -28,7 +28,7 @@ pub struct AuditSetup<'a> {
     pub answers: &'a [Answer],
     /// Whether no other machine has submitted transfers, so that any other entry is forged.
     pub is_only_source: bool,
-    /// Whether connectors add registrations and guards, which move no money.
+    /// Whether connectors add markers and keys, which move no money.
     pub has_connectors: bool,
     /// The height of each operation that the benchmark has applied.
     pub operation_heights: Vec<Height>,
@@ -133,7 +133,8 @@ impl<'a> Audit<'a> {
         let is_submitted = if *debtor == OPERATOR {
             self.remove_funding(entry)
         } else if is_junk(*debtor, instruction.amount, self.setup.honest_count)
-            || (self.setup.has_connectors && instruction.is_alias())
+            || (self.setup.has_connectors
+                && matches!(instruction.kind, Kind::Key { .. } | Kind::Marker { .. }))
         {
             true
         } else {

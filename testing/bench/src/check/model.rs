@@ -1,6 +1,8 @@
 //! An independent model of the ledger. It shares no code with the validators' execution.
 
-use pelham_types::{AccountId, CurrencyCode, Entry, Instruction, OPERATOR, Outcome, TransferId};
+use pelham_types::{
+    AccountId, CurrencyCode, Entry, Instruction, Kind, OPERATOR, Outcome, TransferId,
+};
 
 pub struct LedgerModel {
     currencies: Vec<CurrencyCode>,
@@ -8,12 +10,14 @@ pub struct LedgerModel {
     balances: Vec<Vec<i64>>,
     /// Every applied id, by debtor. The last list is the operator's.
     ids: Vec<Vec<TransferId>>,
+    /// The debtor and the id of the payment whose keys may follow, if the last one settled.
+    last_settled: Option<(AccountId, TransferId)>,
 }
 
 impl LedgerModel {
     pub fn new(member_count: usize, currencies: Vec<CurrencyCode>) -> Self {
         let balances = vec![vec![0; currencies.len()]; member_count];
-        Self { currencies, balances, ids: vec![Vec::new(); member_count + 1] }
+        Self { currencies, balances, ids: vec![Vec::new(); member_count + 1], last_settled: None }
     }
 
     pub fn get_balances(&self) -> &[Vec<i64>] {
@@ -27,6 +31,18 @@ impl LedgerModel {
         let Entry { debtor, instruction, outcome } = entry;
         let list_index = usize::from(*debtor).min(self.balances.len());
         self.ids[list_index].push(instruction.id);
+        let last_settled = self.last_settled.take();
+        let require_outcome = |expected| (*outcome == expected).then_some(()).ok_or(vec![expected]);
+        match instruction.kind {
+            Kind::Transfer => {}
+            Kind::Key { payment_id } if last_settled == Some((*debtor, payment_id)) => {
+                self.last_settled = last_settled;
+                return require_outcome(Outcome::Recorded);
+            }
+            Kind::Marker { .. } => return require_outcome(Outcome::Recorded),
+            // The benchmark sends no other kind, and no other key has an entry.
+            _ => return Err(Vec::new()),
+        }
         if *outcome == Outcome::Expired && may_be_expired {
             return Ok(());
         }
@@ -40,7 +56,8 @@ impl LedgerModel {
                 self.balances[usize::from(*debtor)][currency] -= instruction.amount;
             }
         }
-        if *outcome == Outcome::Settled { Ok(()) } else { Err(vec![Outcome::Settled]) }
+        self.last_settled = Some((*debtor, instruction.id));
+        require_outcome(Outcome::Settled)
     }
 
     /// Returns the transfer IDs that were applied more than once.
@@ -119,6 +136,28 @@ mod tests {
             let opposite = if expected == Settled { InsufficientFunds } else { Settled };
             assert!(apply(opposite).unwrap_err().contains(&expected));
             assert!(apply(Expired).is_err());
+        }
+    }
+
+    #[test]
+    fn a_key_moves_nothing_and_follows_only_its_own_settled_payment() {
+        let (eur, [id, key_id]) = (CurrencyCode(*b"EUR"), [1, 2].map(TransferId::from_u128));
+        for (amount, payment_id, key_outcome, is_valid) in [
+            (100, id, Recorded, true),
+            (101, id, Recorded, false),
+            (100, key_id, Recorded, false),
+            (100, id, Settled, false),
+        ] {
+            let (mut model, debtor) = (LedgerModel::new(2, vec![eur]), AccountId(0));
+            model.balances[0][0] = 100;
+            let instruction = Instruction::new(id, AccountId(1), eur, amount, &[]);
+            let outcome = if amount > 100 { InsufficientFunds } else { Settled };
+            model.apply_entry(&Entry { debtor, instruction, outcome }, false).unwrap();
+            let (balances, instruction) =
+                (model.balances.clone(), Instruction::new_key(key_id, payment_id));
+            let result =
+                model.apply_entry(&Entry { debtor, instruction, outcome: key_outcome }, false);
+            assert_eq!((result.is_ok(), model.balances), (is_valid, balances));
         }
     }
 }

@@ -1,11 +1,9 @@
 //! Which of several submissions of one transfer has made its entry.
 
-use pelham_client::{
-    CertifiedEntry, Client, Guard, Lookup, MarkerSet, PendingTransfer, Transfer, TransferResult,
-};
+use pelham_client::{CertifiedEntry, Client, MarkerSet, PendingTransfer, Transfer, TransferResult};
 use pelham_crypto::signature::SigningKey;
 use pelham_execution::testing::EUR;
-use pelham_types::{AccountId, Bundle, Operation, TransferId, client_protocol::ServerMessage};
+use pelham_types::{AccountId, Bundle, Operation};
 
 use crate::{
     client_submission::advance_ledger_time,
@@ -28,7 +26,9 @@ async fn submit_transfers(client: &Client, transfers: &[Transfer]) -> Vec<bool> 
         submitted.push((client.submit_marked(transfer.clone(), &markers).await.unwrap(), markers));
     }
     for (pending, markers) in submitted {
-        verdicts.push(client.is_own_entry(&wait_for_entry(pending).await, &markers).await.unwrap());
+        let entry = wait_for_entry(pending).await;
+        assert_eq!(client.is_own_entry(&entry, &markers).await, Ok(entry.is_own()));
+        verdicts.push(entry.is_own());
     }
     verdicts
 }
@@ -85,7 +85,7 @@ async fn a_bundle_with_stale_keys_does_not_own_the_entry_of_a_later_one_in_its_b
 }
 
 #[tokio::test]
-async fn a_transfer_is_signed_again_if_only_its_marker_executes_under_a_brief_supervisor() {
+async fn a_transfer_is_signed_again_if_it_is_skipped_under_a_brief_supervisor() {
     let fixture = Fixture::start().await;
     advance_ledger_time(&fixture, 0);
     let (client, transfers) = (fixture.create_client(AccountId(2)), generate_transfers(1));
@@ -108,56 +108,15 @@ async fn of_two_submissions_in_one_bundle_only_the_first_owns_the_entry() {
     assert_eq!(verdicts, [true, true, false, false]);
 }
 
-fn add_guard(transfer: Transfer, id: TransferId) -> Transfer {
-    Transfer { guards: vec![Guard { id, payload: "record".into() }], ..transfer }
-}
-
-/// Like [`submit_transfers`], after `skipped`, whose guard has the id of the bundle's first transfer.
-async fn submit_after_skipped_transfer(skipped: Transfer, transfers: &[Transfer]) -> Vec<bool> {
-    let fixture = Fixture::start().await;
-    advance_ledger_time(&fixture, 0);
-    fixture.start_certifying();
-    let (client, holder) = (fixture.create_client(AccountId(2)), generate_transfers(1).remove(0));
-    drop(client.submit(holder.clone()).await.unwrap());
-    let skipped = client.submit(add_guard(skipped, holder.id)).await.unwrap();
-    let verdicts = submit_transfers(&client, transfers).await;
-    assert!(!matches!(skipped.await, TransferResult::Unknown));
-    verdicts
-}
-
 #[tokio::test]
 async fn only_the_first_copy_owns_the_entry_after_a_skipped_transfer_with_its_id() {
-    let copies = vec![generate_transfers(1).remove(0); 2];
-    let skipped = copies[0].clone().with_payload("another invoice");
-    assert_eq!(submit_after_skipped_transfer(skipped, &copies).await, [true, false]);
-}
-
-#[tokio::test]
-async fn a_guard_does_not_block_an_equal_instruction_without_that_guard() {
-    let transfers = generate_transfers(1);
-    assert_eq!(submit_after_skipped_transfer(transfers[0].clone(), &transfers).await, [true]);
-}
-
-/// The gateway proves the first guard's conflict at once, so the client signs the rest again.
-#[tokio::test]
-async fn a_blocked_transfer_is_not_signed_again_with_an_equal_instruction() {
-    let fixture = Fixture::start().await;
-    advance_ledger_time(&fixture, 0);
-    fixture.start_certifying();
-    let (client, holders) = (fixture.create_client(AccountId(2)), generate_transfers(2));
-    assert_eq!(submit_transfers(&client, &holders[..1]).await, [true]);
-    drop(client.submit(holders[1].clone()).await.unwrap());
-    let (transfer, mut submitted) = (generate_transfers(1).remove(0), Vec::new());
-    for holder in &holders {
-        submitted.push(client.submit(add_guard(transfer.clone(), holder.id)).await.unwrap());
-    }
-    for (pending, holder) in submitted.into_iter().zip(holders) {
-        let result = pending.await;
-        let TransferResult::Conflict(entry) = result else { panic!("{result:?}") };
-        assert_eq!(entry.get_entry().instruction.id, holder.id);
-    }
-    let lookup = client.lookup_transfer(AccountId(2), transfer.id, Default::default()).await;
-    assert!(matches!(lookup, Ok(Lookup::Absent { .. })), "{lookup:?}");
+    let fixture = Fixture::start_with_blocks().await;
+    let (client, transfers) = (fixture.create_client(AccountId(2)), generate_transfers(2));
+    drop(client.submit(transfers[0].clone()).await.unwrap());
+    let skipped = transfers[1].clone().with_nonce().with_keys([transfers[0].id]);
+    let skipped = client.submit(skipped).await.unwrap();
+    assert_eq!(submit_transfers(&client, &vec![transfers[1].clone(); 2]).await, [true, false]);
+    assert!(!wait_for_entry(skipped).await.is_own());
 }
 
 #[tokio::test]
@@ -170,35 +129,10 @@ async fn full_and_partly_repeated_bundles_attribute_each_entry() {
     assert_eq!(submit_transfers(&client, &transfers).await, expected);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_gateway_that_omits_the_marker_cannot_make_a_payment_look_like_a_repeat() {
-    let fixture = Fixture::start_with_blocks().await;
-    let store = fixture.validator.lock().store.clone();
-    fixture.set_mutation(move |message| match message {
-        ServerMessage::Outcomes(entries) => {
-            let block = store.get_block(entries.proof.header.height).unwrap().unwrap();
-            entries.ranges = vec![block.prove_range(1..2)];
-        }
-        ServerMessage::Lookup { receipt, .. } => *receipt = None,
-        ServerMessage::Presence { has_entry, .. } => has_entry.fill(false),
-        _ => {}
-    });
-    let client = fixture.create_client(AccountId(0));
-    assert_eq!(submit_transfers(&client, &generate_transfers(1)).await, [true]);
-}
-
-/// After a key rotation, a transfer that is signed again conflicts with its own first guard.
 #[tokio::test]
-async fn a_submission_owns_the_entry_of_its_guard() {
-    let fixture = Fixture::start().await;
-    advance_ledger_time(&fixture, 0);
-    fixture.start_certifying();
-    let (client, markers) = (fixture.create_client(AccountId(2)), MarkerSet::default());
-    let guard = Guard { id: TransferId::now_v7(), payload: "record".into() };
-    let transfer = Transfer { guards: vec![guard.clone()], ..generate_transfers(1).remove(0) };
-    wait_for_entry(client.submit_marked(transfer, &markers).await.unwrap()).await;
-    let lookup = client.lookup_transfer(AccountId(2), guard.id, Default::default()).await;
-    let Ok(Lookup::Found(entry)) = lookup else { panic!("{lookup:?}") };
-    assert!(client.is_own_entry(&entry, &markers).await.unwrap());
-    assert!(!client.is_own_entry(&entry, &MarkerSet::default()).await.unwrap());
+async fn a_transfer_without_a_nonce_never_owns_its_entry() {
+    let fixture = Fixture::start_with_blocks().await;
+    let client = fixture.create_client(AccountId(2));
+    let entry = wait_for_entry(client.submit(generate_transfers(1).remove(0)).await.unwrap()).await;
+    assert!(!entry.is_own());
 }
