@@ -47,6 +47,23 @@ fn a_rewritten_id_stops_the_whole_file() {
 }
 
 #[test]
+fn a_copy_whose_id_has_another_letter_case_pays_only_after_a_rejection() {
+    let cluster = TestCluster::start();
+    let submit_row = |row: &str, options| {
+        submit_rows(&cluster, &format!("{row}\n"), options);
+        select_columns(&read_file(&cluster, "a.outcomes.csv"), "outcome").concat()
+    };
+    assert_eq!(submit_row("inv-1,1,5,EUR", "--intact-ids"), "settled");
+    assert_eq!(submit_row("INV-1,1,5,EUR", ""), "conflict");
+    assert_eq!(submit_row("Inv-1,1,6,EUR", "--intact-ids"), "settled");
+    assert_eq!(submit_row("inv-1,1,5,EUR", "--intact-ids"), "settled");
+
+    assert_eq!(submit_row("inv-2,1,1000000,EUR", "--intact-ids"), "insufficient_funds");
+    cluster.run_as(1, "transfer --to 0 --amount 11 --currency EUR").expect_exit(0);
+    assert_eq!(submit_row("INV-2,1,1000000,EUR", ""), "settled");
+}
+
+#[test]
 fn a_file_of_conflicts_gets_all_its_outcomes() {
     const ROW_COUNT: usize = 2500;
     let cluster = TestCluster::start();

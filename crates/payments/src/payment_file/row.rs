@@ -10,7 +10,7 @@ use pelham_types::{
     input::{Notation, parse_deadline, parse_member, parse_transfer_id},
 };
 
-use super::{CheckOptions, columns::ColumnUsage, table::Row};
+use super::{CheckOptions, columns::ColumnUsage, id::derive_key, table::Row};
 use crate::settlement::build_transfer;
 
 /// A row that passed its checks.
@@ -28,6 +28,7 @@ impl CheckedRow {
     pub(super) fn to_transfer(&self) -> Transfer {
         build_transfer(self.payment, self.payload.clone().into(), self.deadline_ms)
             .with_reference(&self.reference)
+            .with_keys(derive_key(&self.reference, &self.payment))
     }
 }
 
@@ -64,7 +65,9 @@ fn build_payload(row: Row) -> Result<String, String> {
 pub(super) fn parse_payment(row: Row, options: &CheckOptions) -> Result<Payment, String> {
     let &CheckOptions { configuration, signer, decimal_mark, .. } = options;
     let get_required_value = |name| match row.get_value(name)? {
-        "" => Err(format!("{name} is empty; fill it in, or delete the row if it is no payment")),
+        "" => Err(format!(
+            "{name} is empty; fill it in, or delete the row if it is a total or a note"
+        )),
         value => Ok(value),
     };
     let find_member = |column, text| {

@@ -262,6 +262,22 @@ fn any_id_but_a_uuid_or_a_text_id_needs_intact_ids() {
     }
 }
 
+/// The expected keys are the ids of guards that release 0.6.0 wrote.
+#[test]
+fn a_text_id_in_any_letter_case_has_the_released_key() {
+    for (id, expected) in [
+        ("inv-1", &["9bcf0ff3-b65b-84e0-a496-88f603bf2ba3"][..]),
+        ("INV-1", &["9bcf0ff3-b65b-84e0-a496-88f603bf2ba3"]),
+        ("INV-2", &["96702284-8f17-868e-a915-040faab036f5"]),
+        ("0042", &[]),
+        (UUID, &[]),
+    ] {
+        let rows = check_bytes(format!("{HEADER}{id},1,5,EUR\n"), true).unwrap();
+        let keys = Vec::from_iter(rows[0].to_transfer().keys.iter().map(TransferId::to_string));
+        assert_eq!(keys, expected, "{id}");
+    }
+}
+
 #[test]
 fn every_further_column_must_be_declared_and_no_note_is_read() {
     for note in ["", "rent", "wait for CFO", "pay on Mar-10 10:00", "loan of 10 March 2012"] {
