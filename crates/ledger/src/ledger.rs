@@ -6,11 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::merkle::MerkleTree;
 use pelham_types::{
     Batch, BlockId, BlockVersion, Configuration, Digest, Entry, FullBlock, Header, Height,
-    LedgerState, Network, Outcome, RuleVersion, StateProof,
+    LedgerState, Network, Outcome, RuleVersion, StateProof, get_latest_rule_version,
 };
 
 use crate::{
-    Balances, IdChain, LATEST_RULE_VERSION, RuleState, StateAccumulator, TransferIndex,
+    Balances, IdChain, RuleState, StateAccumulator, TransferIndex,
     rules::{BlockContext, BlockResults},
 };
 
@@ -48,7 +48,8 @@ pub enum UpgradeRequired {
     BlockVersion { height: Height },
     #[error(
         "upgrade required: height {height} has rule version {rule_version}, and this program has \
-         the versions up to {LATEST_RULE_VERSION}"
+         the versions up to {}",
+        get_latest_rule_version()
     )]
     RuleVersion { height: Height, rule_version: RuleVersion },
 }
@@ -242,12 +243,14 @@ impl Ledger {
         let height = block.block.round;
         let version = block.block.find_version(&block.batches);
         let version = version.ok_or(UpgradeRequired::BlockVersion { height })?;
-        match (&self.format, version) {
-            (&StateFormat::Rules(RuleState { rule_version, .. }), _) => {
-                return match rule_version {
-                    ..=LATEST_RULE_VERSION => Ok(BlockVersion::V4),
-                    _ => Err(UpgradeRequired::RuleVersion { height, rule_version }),
-                };
+        let rule_version = self.configuration.rule_version;
+        if rule_version > get_latest_rule_version() {
+            return Err(UpgradeRequired::RuleVersion { height, rule_version });
+        }
+        match (&mut self.format, version) {
+            (StateFormat::Rules(state), _) => {
+                state.rule_version = rule_version;
+                return Ok(BlockVersion::V4);
             }
             (_, BlockVersion::V1) => {}
             (_, BlockVersion::V2 | BlockVersion::V3) => self.format = StateFormat::State,

@@ -30,4 +30,4 @@ pub use balances::Balances;
 pub use id_chain::IdChain;
 pub use index::{MemoryIndex, TransferIndex};
 pub use ledger::{Execution, ExecutionError, Ledger, UpgradeRequired};
-pub use rules::{LATEST_RULE_VERSION, RuleState};
+pub use rules::RuleState;

@@ -8,10 +8,14 @@ use futures_util::{
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use pelham_crypto::{hash_value, signature::SigningKey, threshold::SecretShare};
+use pelham_crypto::{
+    hash_value,
+    signature::{Signature, SigningKey},
+    threshold::SecretShare,
+};
 use pelham_types::{
-    Activation, CommitteeProof, Digest, Epoch, MemberSet, Network, ValidatorIndex, ValidatorInfo,
-    ValidatorSet, frame::Relayed,
+    Activation, CommitteeProof, Digest, Epoch, MemberSet, Network, RuleActivation, RuleVersion,
+    ValidatorIndex, ValidatorInfo, ValidatorSet, frame::Relayed,
 };
 
 use crate::{
@@ -81,6 +85,33 @@ impl CommitteeClient {
         let sender = self.create_sender(&session, Some(proof));
         let coordinator = Coordinator::new(&session, &sender, step_timeout);
         coordinator.find_share_holders(activation, self.nonce).await
+    }
+
+    /// Returns the valid signatures of those validators that confirm `rule_version` within `timeout`,
+    /// in ascending order.
+    pub async fn collect_readiness(
+        &self,
+        validator_set: &ValidatorSet,
+        rule_version: RuleVersion,
+        timeout: Duration,
+    ) -> Vec<(ValidatorIndex, Signature)> {
+        let request = &Request::ConfirmRules(rule_version);
+        let ask_validator = async |validator: (ValidatorIndex, _)| {
+            (validator.0, self.wait_for_response(validator_set, validator, request).await)
+        };
+        let mut responses =
+            FuturesUnordered::from_iter(validator_set.iter_validators().map(ask_validator));
+        let message = RuleActivation::hash_readiness(&self.network.id, rule_version);
+        let (mut timer, mut confirmations) = (self.transport.start_timer(timeout), Vec::new());
+        while let Some(Some((index, response))) = run_until(&mut timer, responses.next()).await {
+            if let Response::RulesConfirmed(signature) = response
+                && validator_set.verify_signature(index, &message, &signature)
+            {
+                confirmations.push((index, signature));
+            }
+        }
+        confirmations.sort_by_key(|(index, _)| *index);
+        confirmations
     }
 
     fn open_resharing(&self, proof: &CommitteeProof) -> Option<Session> {
@@ -235,7 +266,7 @@ impl StepSender for SessionSender<'_> {
             Response::Refused(reason) => {
                 tracing::warn!(index = index.0, ?reason, "a validator refused a step")
             }
-            Response::Epoch(_) | Response::Relayed(_) => {}
+            Response::Epoch(_) | Response::Relayed(_) | Response::RulesConfirmed(_) => {}
         }
         None
     }

@@ -8,7 +8,7 @@ use pelham_crypto::{
     signature::Signature,
     threshold::{ShareKey, SignatureShare},
 };
-use pelham_types::{CommitteeProof, MemberSet, ValidatorIndex, frame::Relayed, wire};
+use pelham_types::{CommitteeProof, MemberSet, RuleVersion, ValidatorIndex, frame::Relayed, wire};
 
 /// A recipient's encryption key for one dealer in one session.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -103,6 +103,8 @@ pub enum Request {
     Recover(u32, Step),
     /// A [`Self::Reshare`] to pass on over the mesh.
     Relay(Relayed),
+    /// Asks the validator to state that it can execute this rule version.
+    ConfirmRules(RuleVersion),
 }
 
 impl Request {
@@ -123,4 +125,6 @@ pub enum Response {
     Refused(String),
     /// Answers [`Request::Relay`] with the recipient's envelope.
     Relayed(Vec<u8>),
+    /// Answers [`Request::ConfirmRules`] with the signature for the activation.
+    RulesConfirmed(Signature),
 }

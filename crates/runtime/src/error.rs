@@ -51,9 +51,13 @@ pub enum RuntimeError {
 }
 
 impl RuntimeError {
-    /// Returns whether a file of the data directory has the format of a later release.
+    /// Returns whether a file of the data directory, or the next block, needs a later release.
     pub fn is_unsupported_version(&self) -> bool {
         let error = match self {
+            Self::Store(StoreError::UpgradeRequired(_))
+            | Self::Validator(ValidatorError::Store(StoreError::UpgradeRequired(_))) => {
+                return true;
+            }
             Self::Storage(error)
             | Self::Store(StoreError::Storage(error))
             | Self::Membership(pelham_resharing::MembershipError::Storage(error)) => error,

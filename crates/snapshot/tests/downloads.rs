@@ -498,6 +498,8 @@ fn simulate_slow_backfill(
     }
 
     let mut chain = TestChain::new(validator_count, 1);
+    // The scenarios are sized for 65 bytes an instruction. Version 4 omits an empty payload's hash.
+    chain.block_version = BlockVersion::V3;
     for _ in 0..block_count {
         let bundles = (0..4).map(|_| chain.generate_bundle(AccountId(1), 256, 0)).collect();
         chain.add_block(vec![bundles]);

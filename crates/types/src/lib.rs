@@ -37,6 +37,7 @@ mod proposed_action;
 mod receipt;
 mod recipients;
 pub mod record_ids;
+mod rule_version;
 mod state;
 mod statement;
 mod tally;
@@ -78,10 +79,12 @@ pub use pelham_crypto::{Digest, ValidatorIndex, ValidatorIndexes};
 pub use proposed_action::{Action, ProposedAction};
 pub use receipt::{EntryRange, ProofError, Receipt};
 pub use recipients::Recipients;
-pub use state::{
-    AccountActivity, CertifiedBalances, FIRST_RULE_VERSION, LedgerState, RuleCommitment,
-    RuleVersion, StateProof,
+#[cfg(feature = "later-release")]
+pub use rule_version::simulate_later_release;
+pub use rule_version::{
+    FIRST_RULE_VERSION, RuleActivation, RuleActivationError, RuleVersion, get_latest_rule_version,
 };
+pub use state::{AccountActivity, CertifiedBalances, LedgerState, RuleCommitment, StateProof};
 pub use statement::{CastVote, Evidence, SignedVotes, Statement};
 pub use tally::Tally;
 pub use timing::{MAX_CLOCK_SKEW_MS, MAX_STEP_US, Timing, TimingPolicy};

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, AccountStatus, Activation, Currency, IdElement, IdElements, Instruction, Kind,
-    OPERATOR, Timing, TransferId, ValidatorAddresses, ValidatorSetChange,
+    OPERATOR, RuleActivation, Timing, TransferId, ValidatorAddresses, ValidatorSetChange,
 };
 
 /// One change. A member signs `RotateKey` and `RegisterIdElements` itself, and the operators approve all others.
@@ -62,6 +62,14 @@ pub enum Operation {
     AddRegisteredMember { identity: MemberIdentity, key: PublicKey, id_element: IdElement },
     /// Gives the signing member these elements for the message types for which it has none.
     RegisterIdElements(IdElements),
+    /// Raises the rule version, from the block after this operation's.
+    ActivateRules(RuleActivation),
+    /// An operation that a later rule version defines. This program can store it and ACK its batch.
+    Extension {
+        code: u8,
+        #[serde(with = "hex")]
+        fields: Vec<u8>,
+    },
 }
 
 /// The names of a bank.
@@ -93,7 +101,11 @@ impl Operation {
 
     /// Returns whether a bundle of `debtor` may carry this operation.
     pub fn is_allowed_for(&self, debtor: AccountId) -> bool {
-        matches!(self, Self::RotateKey { .. } | Self::RegisterIdElements(_)) == (debtor != OPERATOR)
+        match self {
+            Self::RotateKey { .. } | Self::RegisterIdElements(_) => debtor != OPERATOR,
+            Self::Extension { .. } => true,
+            _ => debtor == OPERATOR,
+        }
     }
 
     /// Returns the names and the key of the member that this operation adds, if it adds one.

@@ -13,7 +13,10 @@ use pelham_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Configuration, Header, HeaderProof, Height, Network, ProofError, wire};
+use crate::{
+    AccountId, Configuration, FIRST_RULE_VERSION, Header, HeaderProof, Height, Network, ProofError,
+    RuleVersion, wire,
+};
 
 /// The start of the state's leaf. A client of 0.1.0 reads it as a member's balances in its up to 256 currencies.
 const STATE_LEAF_PADDING: [i64; 256] = [0; 256];
@@ -36,12 +39,6 @@ pub struct LedgerState {
     /// Absent before the first block of version 4.
     pub rules: Option<RuleCommitment>,
 }
-
-/// The number of a set of ledger rules. Versions 1 to 3 were the blocks' own.
-pub type RuleVersion = u32;
-
-/// The rule version that the first block of version 4 activates.
-pub const FIRST_RULE_VERSION: RuleVersion = 4;
 
 /// What a header says about the state that only rule versions from 4 have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

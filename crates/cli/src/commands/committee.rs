@@ -109,7 +109,7 @@ async fn set_addresses(
     let boundary = session.get_configuration().committee.epoch.boundaries.last();
     ensure!(
         boundary.is_none_or(|block| block.round < height)
-            || operation.as_ref().is_ok_and(|it| instruction == it.to_instruction(instruction.id)),
+            || operation.as_ref().is_ok_and(|it| it.matches_instruction(&instruction)),
         "--id has the outcome {} at height {height}, but the committee has changed since, so it is \
          unknown whether that action was this move; nothing was submitted; check `pelham committee show`",
         entry.get_outcome().get_name()

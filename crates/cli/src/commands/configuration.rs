@@ -46,6 +46,7 @@ impl fmt::Display for Report<'_> {
         )?;
         let codes = Vec::from_iter(configuration.currencies.iter().map(|x| x.code.to_string()));
         writeln!(formatter, "currencies: {}", codes.join(" "))?;
+        writeln!(formatter, "rule version: {}", configuration.rule_version)?;
         if let Some(timing) = configuration.timing {
             writeln!(
                 formatter,

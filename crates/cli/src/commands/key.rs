@@ -58,7 +58,7 @@ async fn rotate_key(arguments: &OperatorArguments) -> anyhow::Result<Exit> {
             keys.iter().flat_map(|new| keys.iter().map(move |old| (old.get_public_key(), new)));
         let mut rotations =
             pairs.map(|(old_key, new_key)| build_rotation(&session, old_key, new_key));
-        return match rotations.find(|it| it.to_instruction(instruction.id) == *instruction) {
+        return match rotations.find(|it| it.matches_instruction(instruction)) {
             Some(rotation) => arguments.run_operation(&session, rotation).await,
             None => {
                 arguments.report_earlier_entry(&session, &entry, "rotate the key".into(), false)

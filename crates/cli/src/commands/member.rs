@@ -195,7 +195,7 @@ impl NameArguments {
                     let identity =
                         MemberIdentity { name: name.clone(), bic: bic.clone(), clearing_id };
                     let operation = Operation::RenameMember { member, identity };
-                    if operation.to_instruction(instruction.id) == *instruction {
+                    if operation.matches_instruction(instruction) {
                         return Some(operation);
                     }
                 }
@@ -214,7 +214,7 @@ impl Target {
         if let Some(entry) = self.operator.find_earlier_entry(&session).await?
             && let instruction = entry.get_entry().instruction
             && instruction.creditor == OPERATOR
-            && instruction != operation.to_instruction(instruction.id)
+            && !operation.matches_instruction(&instruction)
         {
             if let Some(released) = names.find_released_rename(&session, member, &instruction) {
                 return self.operator.run_operation(&session, released).await;

@@ -20,6 +20,7 @@ mod network;
 mod network_restart;
 mod register;
 mod resolve;
+mod rules;
 mod share_check;
 mod statement;
 mod submit;
@@ -90,6 +91,9 @@ pub enum Command {
     /// Change the pace of the protocol.
     #[command(subcommand)]
     Timing(network::TimingAction),
+    /// Activate the ledger rules of a new release.
+    #[command(subcommand)]
+    Rules(rules::Action),
     /// Change the member that can read all payloads.
     #[command(subcommand)]
     Supervisor(network::SupervisorAction),
@@ -129,6 +133,7 @@ impl Command {
             Self::Currency(action) => block_on(network::add_currency(action)),
             Self::Operator(action) => block_on(network::change_operators(action)),
             Self::Timing(action) => block_on(network::set_timing(action)),
+            Self::Rules(action) => block_on(rules::run(action)),
             Self::Supervisor(action) => block_on(network::set_supervisor(action)),
             Self::Approve(arguments) => block_on(approve::run(arguments)),
             Self::Audit(arguments) => audit::run(arguments),

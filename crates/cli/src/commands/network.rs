@@ -111,7 +111,7 @@ pub async fn set_timing(action: TimingAction) -> anyhow::Result<Exit> {
     // A repeat keeps the tick of its first run, whose entry has only the operation's digest.
     let earlier = operator.find_earlier_entry(&session).await?.map(|it| it.get_entry().instruction);
     let earlier_tick_ms = earlier.and_then(|it| {
-        (1..=Timing::MAX_TICK_MS).find(|&ms| it == build_operation(ms).to_instruction(it.id))
+        (1..=Timing::MAX_TICK_MS).find(|&ms| build_operation(ms).matches_instruction(&it))
     });
     let tick_ms = tick_ms.or(earlier_tick_ms).unwrap_or(current.tick_ms);
     operator.run_operation(&session, build_operation(tick_ms)).await

@@ -146,6 +146,15 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
                 describe_addresses(addresses)
             )
         }
+        Operation::ActivateRules(activation) => format!(
+            "activate rule version {}, for which validators {:?} are ready and {:?} are waived",
+            activation.rule_version,
+            Vec::from_iter(activation.confirmations.iter().map(|(index, _)| index.0)),
+            Vec::from_iter(activation.waived.iter().map(|index| index.0)),
+        ),
+        Operation::Extension { code, .. } => {
+            anyhow::bail!("upgrade required: this program has no operation with the code {code}")
+        }
         Operation::SetTiming(timing) => format!(
             "set a round trip of {} ms and a tick of {} ms, from each validator's next start",
             timing.round_trip_ms, timing.tick_ms

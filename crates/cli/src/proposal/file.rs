@@ -241,7 +241,7 @@ async fn has_replacement_entry(
     let block = session.client.get_block(record.added_height, ReadOptions::default()).await;
     Ok(block.map_err(convert_read_error)?.entries.iter().map(|it| it.get_entry()).any(|entry| {
         (entry.debtor, entry.outcome) == (OPERATOR, Outcome::Applied)
-            && entry.instruction == operation.to_instruction(entry.instruction.id)
+            && operation.matches_instruction(&entry.instruction)
     }))
 }
 

@@ -117,7 +117,7 @@ impl OperatorArguments {
     ) -> anyhow::Result<bool> {
         let instruction =
             self.find_earlier_entry(session).await?.map(|it| it.get_entry().instruction);
-        Ok(instruction.is_some_and(|it| it == operation.to_instruction(it.id)))
+        Ok(instruction.is_some_and(|it| operation.matches_instruction(&it)))
     }
 
     /// Prints the outcome of `entry`, whose operation has `description` but cannot be rebuilt, or a
@@ -317,7 +317,7 @@ fn accept_encrypted_reference(proposed: &ProposedAction, result: TransferResult)
     let (original, own) = (entry.get_entry().instruction, proposed.to_instruction());
     // `payload_length` excludes the reference, which changes only `payload_hash`.
     if own.payload_length == 0
-        && own == (Instruction { payload_hash: own.payload_hash, ..original })
+        && proposed.matches_instruction(&Instruction { payload_hash: own.payload_hash, ..original })
     {
         TransferResult::Certified(entry)
     } else {

@@ -17,6 +17,7 @@ mod members;
 mod operators;
 mod outages;
 mod proposals;
+mod rule_version;
 mod shared_names;
 mod skipped_epoch;
 mod stale_validators;

@@ -19,13 +19,10 @@ use pelham_types::{
 pub use self::time::LedgerClock;
 use crate::{Balances, TransferIndex};
 
-/// The highest rule version that this program can execute.
-pub const LATEST_RULE_VERSION: RuleVersion = FIRST_RULE_VERSION;
-
 /// The state that only rule versions from 4 have. Headers commit to all of it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RuleState {
-    /// The rules that execute blocks.
+    /// The rules that executed the last block.
     pub rule_version: RuleVersion,
     /// The source of ledger time.
     pub clock: LedgerClock,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use pelham_crypto::signature::PublicKey;
-use pelham_types::CommitteeProof;
+use pelham_types::{CommitteeProof, RuleActivation, RuleVersion, get_latest_rule_version};
 use pelham_validator::record_unused_share;
 
 use super::Membership;
@@ -36,11 +36,20 @@ impl Membership {
             Request::Recover(number, step) => self.take_recovery_step(requester.key, number, step),
             _ if !requester.is_operator => Err("the requester is not an operator".into()),
             Request::Reshare(proof, step) => self.take_resharing_step(requester.key, proof, step),
+            Request::ConfirmRules(rule_version) => self.confirm_rules(rule_version),
             Request::Relay(request) => return self.forward_request(request, responder),
         };
         if let Some(response) = result.unwrap_or_else(|reason| Some(Response::Refused(reason))) {
             responder(response);
         }
+    }
+
+    fn confirm_rules(&self, rule_version: RuleVersion) -> RequestResult {
+        if rule_version > get_latest_rule_version() {
+            return Err(format!("its latest rule version is {}", get_latest_rule_version()));
+        }
+        let message = RuleActivation::hash_readiness(&self.get_network().id, rule_version);
+        Ok(Some(Response::RulesConfirmed(self.identity.lock().sign(&message))))
     }
 
     fn answer_proof(&self, presented: Option<Arc<CommitteeProof>>) -> RequestResult {

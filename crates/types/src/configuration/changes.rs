@@ -9,7 +9,7 @@ use pelham_crypto::{
 use super::{Account, AccountStatus, Configuration, KeyRecord};
 use crate::{
     AccountId, BlockId, BlockVersion, CommitteeError, GenesisError, Height, IdElements,
-    MemberIdentity, Operation,
+    MemberIdentity, Operation, RuleActivationError,
     genesis::{check_currencies, check_operators, check_range, check_timing},
     input::{find_member_by_bic, find_member_by_clearing_id},
 };
@@ -79,6 +79,10 @@ pub enum OperationError {
     InvalidValue(#[from] GenesisError),
     #[error(transparent)]
     Committee(#[from] CommitteeError),
+    #[error(transparent)]
+    Rules(#[from] RuleActivationError),
+    #[error("the active rules have no operation with the code {0}")]
+    UnknownOperation(u8),
 }
 
 type Result<T = ()> = std::result::Result<T, OperationError>;
@@ -187,6 +191,18 @@ impl Configuration {
                 } else {
                     next.committee.plan = None;
                 }
+            }
+            Operation::ActivateRules(activation) => {
+                let validator_set = &self.committee.epoch.validator_set;
+                activation.check_readiness(
+                    &context.network_id,
+                    self.rule_version,
+                    validator_set,
+                )?;
+                next.rule_version = activation.rule_version;
+            }
+            &Operation::Extension { code, .. } => {
+                return Err(OperationError::UnknownOperation(code));
             }
             &Operation::SetTiming(timing) => {
                 check_timing(timing)?;

@@ -11,7 +11,7 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::Configuration;
-use crate::{AccountId, IdElements};
+use crate::{AccountId, FIRST_RULE_VERSION, IdElements, RuleVersion};
 
 /// Precedes an encoding with extensions. Any other starts with the length of the network's name.
 const EXTENDED_PREFIX: [u8; 4] = u32::MAX.to_le_bytes();
@@ -20,6 +20,7 @@ const EXTENDED_PREFIX: [u8; 4] = u32::MAX.to_le_bytes();
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 enum Extension {
     IdElements(Vec<(AccountId, IdElements)>),
+    RuleVersion(RuleVersion),
 }
 
 impl Configuration {
@@ -27,13 +28,18 @@ impl Configuration {
     fn list_extensions(&self) -> Vec<Extension> {
         let id_elements = self.iter_accounts().map(|(id, account)| (id, account.id_elements));
         let id_elements = Vec::from_iter(id_elements.filter(|item| !item.1.is_empty()));
-        let extensions = [(!id_elements.is_empty()).then_some(Extension::IdElements(id_elements))];
+        let extensions = [
+            (!id_elements.is_empty()).then_some(Extension::IdElements(id_elements)),
+            (self.rule_version != FIRST_RULE_VERSION)
+                .then_some(Extension::RuleVersion(self.rule_version)),
+        ];
         extensions.into_iter().flatten().collect()
     }
 
     /// Returns `None` if `extension` names an unknown account.
     fn apply_extension(&mut self, extension: &Extension) -> Option<()> {
         match extension {
+            Extension::RuleVersion(rule_version) => self.rule_version = *rule_version,
             Extension::IdElements(items) => {
                 for &(member, id_elements) in items {
                     self.members.get_mut(usize::from(member))?.id_elements = id_elements;
@@ -54,6 +60,7 @@ impl Configuration {
             supervisor: BorshDeserialize::deserialize_reader(reader)?,
             timing: BorshDeserialize::deserialize_reader(reader)?,
             committee: BorshDeserialize::deserialize_reader(reader)?,
+            rule_version: FIRST_RULE_VERSION,
         })
     }
 }
@@ -75,6 +82,7 @@ impl BorshSerialize for Configuration {
             supervisor,
             timing,
             committee,
+            rule_version: _,
         } = self;
         (network_name, height, currencies, members, operator_keys).serialize(writer)?;
         (operator_threshold, supervisor, timing, committee).serialize(writer)

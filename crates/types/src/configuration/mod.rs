@@ -19,8 +19,8 @@ pub use self::{
     key_history::{KeyHistory, KeyRecord},
 };
 use crate::{
-    AccountId, ClientKeys, CommitteeState, Currency, CurrencyCode, Entry, Genesis, Height,
-    IdElements, Member, OPERATOR, Outcome, Timing,
+    AccountId, ClientKeys, CommitteeState, Currency, CurrencyCode, Entry, FIRST_RULE_VERSION,
+    Genesis, Height, IdElements, Member, OPERATOR, Outcome, RuleVersion, Timing,
 };
 
 /// The changeable part of a network's definition. `encoding.rs` explains how to add a field.
@@ -46,6 +46,8 @@ pub struct Configuration {
     pub timing: Option<Timing>,
     /// The validators.
     pub committee: CommitteeState,
+    /// The rules of the next block, unless that precedes the first block of version 4.
+    pub rule_version: RuleVersion,
 }
 
 /// One member bank.
@@ -113,6 +115,7 @@ impl Configuration {
             supervisor: None,
             timing: None,
             committee: CommitteeState::from_genesis(genesis),
+            rule_version: FIRST_RULE_VERSION,
         }
     }
 

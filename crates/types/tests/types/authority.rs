@@ -174,7 +174,7 @@ fn approvals_cover_every_field_but_the_nonce() {
     let funding = bundle.instructions[0];
     assert!(has_authority(&[Instruction { nonce: std::num::NonZeroU64::new(7), ..funding }]));
     let other_id = derive_transfer_id("pending proposal");
-    assert!(!has_authority(&[Instruction { amount: 5, ..funding }]));
+    assert!(!has_authority(&[Instruction { amount: funding.amount + 1, ..funding }]));
     assert!(!has_authority(&[Instruction { kind: pelham_types::Kind::Notice, ..funding }]));
     assert!(!has_authority(&[funding, Instruction::new_key(other_id, funding.id)]));
     assert!(!has_authority(&[Instruction::new_marker(other_id, [0; 16]), funding]));

@@ -6,3 +6,4 @@ mod genesis;
 mod instructions;
 mod operations;
 mod registration;
+mod rule_version;
