@@ -1,5 +1,7 @@
 # A restore after a reboot, without `--recover`
 
+Superseded by [the abstention](abstention-after-reboot.md), which closes it while the network runs without that validator.
+
 **Known since** [the restart rules](restart-rules.md) were written. A model tester reproduced a second vote, but no fork within the fault bounds. It is open, because no fix exists under the liveness promises.
 
 **How it shows.** A data directory is restored from a backup, the machine has rebooted, and the operator omits `--recover`. If none of the q peers that answer has a statement from after the backup,

@@ -132,7 +132,7 @@ pub struct Output {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
-    /// It is asking its peers whether its disk is current, and signs nothing.
+    /// It is asking its peers whether its disk is current, or abstains, and signs nothing.
     #[default]
     Asking,
     /// Its disk was old or empty. It signs nothing until it has caught up.

@@ -10,12 +10,18 @@
 //! At least f + 1 of them are among the q that answered, so R >= r - 2. That argument needs the
 //! answering logs to be current, so a recovering validator counts only confirmed ones.
 //!
+//! Without a current mirror, the answers can miss a restore: the lost statements may have reached
+//! no honest peer. So such a validator also *abstains* up to R + 2. The network may need its
+//! votes to get there, as after a common power loss. It therefore asks again when a round times out,
+//! and signs on the evidence above if q - 1 peers still have no later notarization. Those include
+//! an honest member of any quorum of other validators, so a cut-off does not end the abstention.
+//!
 //! Queries and answers are idempotent, and may be lost, repeated or reordered.
 
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_types::{Height, MemberSet, Round, ValidatorIndex};
+use pelham_types::{Height, MemberSet, Round, TimingPolicy, ValidatorIndex};
 
 use crate::mirror::MirrorCheck;
 
@@ -23,6 +29,8 @@ use crate::mirror::MirrorCheck;
 const QUERY_INTERVAL_US: u64 = 250_000;
 /// A validator that has lost its log may have signed this many rounds above R.
 pub(crate) const BOUND_MARGIN_ROUNDS: Round = 2;
+/// The stall timeouts that a round may take, beyond an idle one, before an abstainer asks again.
+const ABSTENTION_STALL_COUNT: u64 = 3;
 
 /// The operator's statement about the data directory, for one start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,26 +66,33 @@ pub(crate) struct RestartState {
     pub first_signing_round: Round,
     /// Whether a network restart has shown that the validator had signed nothing in a later epoch.
     pub is_epoch_confirmed: bool,
+    /// The bound of the last completed abstention, or 0. It is logged with a notarization that has
+    /// reached it, so it only keeps a later start from sending finalize votes and ACKs up to it.
+    pub abstained_round: Round,
 }
 
 /// The flags in the first byte of a [`RestartState`]. Releases up to 0.3.0 wrote only the first.
 const HAS_CAUSE_FLAG: u8 = 1;
 const EPOCH_CONFIRMED_FLAG: u8 = 2;
+const HAS_ABSTAINED_FLAG: u8 = 4;
 
 impl BorshSerialize for RestartState {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let has_abstained = self.abstained_round > 0;
         let flags = (u8::from(self.recovery_cause.is_some()) * HAS_CAUSE_FLAG)
-            | (u8::from(self.is_epoch_confirmed) * EPOCH_CONFIRMED_FLAG);
+            | (u8::from(self.is_epoch_confirmed) * EPOCH_CONFIRMED_FLAG)
+            | (u8::from(has_abstained) * HAS_ABSTAINED_FLAG);
         flags.serialize(writer)?;
         self.recovery_cause.iter().try_for_each(|cause| cause.serialize(writer))?;
-        self.first_signing_round.serialize(writer)
+        self.first_signing_round.serialize(writer)?;
+        if has_abstained { self.abstained_round.serialize(writer) } else { Ok(()) }
     }
 }
 
 impl BorshDeserialize for RestartState {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let flags = u8::deserialize_reader(reader)?;
-        if flags & !(HAS_CAUSE_FLAG | EPOCH_CONFIRMED_FLAG) != 0 {
+        if flags & !(HAS_CAUSE_FLAG | EPOCH_CONFIRMED_FLAG | HAS_ABSTAINED_FLAG) != 0 {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let cause =
@@ -86,14 +101,22 @@ impl BorshDeserialize for RestartState {
             recovery_cause: cause.transpose()?,
             first_signing_round: Round::deserialize_reader(reader)?,
             is_epoch_confirmed: flags & EPOCH_CONFIRMED_FLAG != 0,
+            abstained_round: match flags & HAS_ABSTAINED_FLAG {
+                0 => 0,
+                _ => Round::deserialize_reader(reader)?,
+            },
         })
     }
 }
 
 impl RestartState {
     /// The state of a log that key set-up created.
-    pub const FIRST: Self =
-        Self { recovery_cause: None, first_signing_round: 1, is_epoch_confirmed: false };
+    pub const FIRST: Self = Self {
+        recovery_cause: None,
+        first_signing_round: 1,
+        is_epoch_confirmed: false,
+        abstained_round: 0,
+    };
     /// The state of any other new log.
     pub const LOST: Self =
         Self { recovery_cause: Some(RecoveryCause::IncompleteLog), ..Self::FIRST };
@@ -101,6 +124,7 @@ impl RestartState {
     /// Leaves the epoch that ended at `boundary_round`. A recovery whose bound is past that round may
     /// have begun after the handover, so it does not cover what the lost log signed in a later epoch.
     pub fn leave_epoch(&mut self, boundary_round: Round) {
+        self.abstained_round = self.abstained_round.min(boundary_round);
         let is_epoch_confirmed = std::mem::take(&mut self.is_epoch_confirmed);
         if self.first_signing_round > boundary_round + 1 {
             self.first_signing_round = boundary_round + 1;
@@ -108,6 +132,11 @@ impl RestartState {
                 self.mark_incomplete();
             }
         }
+    }
+
+    /// Returns the first round in which no earlier log of this validator can have signed.
+    pub fn get_first_open_round(&self) -> Round {
+        self.first_signing_round.max(self.abstained_round + 1)
     }
 
     /// Records proof that the log is not current.
@@ -133,6 +162,8 @@ pub struct RestartStatus {
     pub has_own_evidence: bool,
     /// The number of answers that it still needs.
     pub missing_answer_count: usize,
+    /// The round up to which it abstains, while it does.
+    pub abstention_bound: Option<Round>,
 }
 
 impl fmt::Display for RestartStatus {
@@ -140,6 +171,12 @@ impl fmt::Display for RestartStatus {
         let count = self.missing_answer_count;
         let answers = (count > 0).then(|| {
             format!("{count} more validators that are not recovering must answer the restart query")
+        });
+        let abstention = self.abstention_bound.map(|bound| {
+            format!(
+                "without a current mirror it abstains until round {bound} is notarized, or its \
+                 peers confirm that the rounds have stopped"
+            )
         });
         let remedy = match self.recovery_cause {
             Some(RecoveryCause::Requested) => Some(
@@ -153,7 +190,7 @@ impl fmt::Display for RestartStatus {
             Some(RecoveryCause::NetworkRestart { .. }) => {
                 Some("`pelham validator restart-network` has not finished on this data directory")
             }
-            None if count == 0 => None,
+            None if count == 0 || abstention.is_some() => None,
             None if self.is_attested => Some("the validator was started with --attest-current"),
             None if self.has_own_evidence => None,
             None => Some(
@@ -161,7 +198,8 @@ impl fmt::Display for RestartStatus {
                  this validator's own answer",
             ),
         };
-        let clauses: Vec<_> = answers.as_deref().into_iter().chain(remedy).collect();
+        let clauses: Vec<_> =
+            [abstention.as_deref(), answers.as_deref(), remedy].into_iter().flatten().collect();
         formatter.write_str(&clauses.join("; "))
     }
 }
@@ -170,6 +208,15 @@ impl fmt::Display for RestartStatus {
 enum Stage {
     Asking,
     Recovering,
+    /// The rounds advance without this validator, or have not yet timed out.
+    Abstaining {
+        notarized_round: Round,
+        timeout_at_us: u64,
+    },
+    /// The round after `notarized_round` has timed out, and the peers are asked whether it has ended.
+    ConfirmingStall {
+        notarized_round: Round,
+    },
     Signing,
 }
 
@@ -178,12 +225,15 @@ pub(crate) struct StartConditions {
     pub logged_state: RestartState,
     /// The round that the log's highest notarization opens.
     pub logged_round: Round,
+    /// Whether the log has a frame of this validator.
+    pub has_signed: bool,
     pub mode: StartMode,
     pub mirror_check: MirrorCheck,
 }
 
 /// What the restart protocol reads.
 pub(crate) struct Progress {
+    pub now_us: u64,
     pub notarized_round: Round,
     /// The executed height, if execution is close to the highest known finalization.
     pub current_height: Option<Height>,
@@ -199,6 +249,10 @@ pub(crate) struct Restart {
     /// Whether the operator has attested the log, and nothing has refuted that.
     is_attested: bool,
     is_mirror_current: bool,
+    has_signed: bool,
+    /// Whether this start has had q answers without a newer statement.
+    has_passed_check: bool,
+    abstention_timeout_us: u64,
     answered: MemberSet,
     /// The members of `answered` whose own logs are confirmed to be current.
     confirmed: MemberSet,
@@ -231,7 +285,12 @@ impl StartConditions {
 }
 
 impl Restart {
-    pub fn new(quorum: usize, nonce: u128, conditions: &StartConditions) -> Self {
+    pub fn new(
+        quorum: usize,
+        nonce: u128,
+        timing: &TimingPolicy,
+        conditions: &StartConditions,
+    ) -> Self {
         let state = conditions.compute_state();
         Self {
             quorum,
@@ -242,6 +301,9 @@ impl Restart {
             is_attested: conditions.mode == StartMode::AttestCurrent
                 && state.recovery_cause.is_none(),
             is_mirror_current: conditions.mirror_check == MirrorCheck::LogIsCurrent,
+            has_signed: conditions.has_signed,
+            has_passed_check: false,
+            abstention_timeout_us: timing.idle_round_us + ABSTENTION_STALL_COUNT * timing.stall_us,
             answered: MemberSet::default(),
             confirmed: MemberSet::default(),
             next_query_us: 0,
@@ -249,16 +311,28 @@ impl Restart {
         }
     }
 
-    /// Asks the new committee, unless the validator signs and its log is known to be complete.
+    /// Asks the new committee, unless the validator signs and its log is known to be complete. Like
+    /// a recovery, an abstention that ended past `boundary_round` does not cover the new epoch.
     pub fn enter_epoch(&mut self, quorum: usize, nonce: u128, boundary_round: Round) {
+        let is_abstention_void =
+            self.has_passed_check && self.state.abstained_round > boundary_round;
         self.state.leave_epoch(boundary_round);
         self.logged_state.leave_epoch(boundary_round);
         self.is_attested &= !self.is_recovering();
         self.answered_round = self.answered_round.min(boundary_round);
-        if !self.is_signing() || self.is_recovering() {
-            (self.stage, self.quorum, self.nonce) = (Stage::Asking, quorum, nonce);
-            (self.answered, self.confirmed, self.next_query_us) = Default::default();
+        if !self.is_signing() || self.is_recovering() || is_abstention_void {
+            self.quorum = quorum;
+            self.start_query(Stage::Asking, nonce);
         }
+    }
+
+    fn start_query(&mut self, stage: Stage, nonce: u128) {
+        (self.stage, self.nonce) = (stage, nonce);
+        (self.answered, self.confirmed, self.next_query_us) = Default::default();
+    }
+
+    fn is_querying(&self) -> bool {
+        matches!(self.stage, Stage::Asking | Stage::ConfirmingStall { .. })
     }
 
     /// Records that the validator has missed a whole epoch, in which another key may have held its
@@ -296,18 +370,26 @@ impl Restart {
     }
 
     fn count_missing_answers(&self) -> usize {
-        let count = self.get_counted_peers().len() + usize::from(self.has_own_evidence());
-        self.quorum.saturating_sub(count)
+        let is_counted =
+            self.has_own_evidence() || (self.has_passed_check && !self.is_recovering());
+        self.quorum.saturating_sub(self.get_counted_peers().len() + usize::from(is_counted))
     }
 
     pub fn get_status(&self) -> RestartStatus {
-        let is_asking = self.stage == Stage::Asking;
+        let is_abstaining =
+            matches!(self.stage, Stage::Abstaining { .. } | Stage::ConfirmingStall { .. });
         RestartStatus {
             recovery_cause: self.state.recovery_cause,
             is_attested: self.is_attested,
             has_own_evidence: self.has_own_evidence(),
-            missing_answer_count: if is_asking { self.count_missing_answers() } else { 0 },
+            missing_answer_count: if self.is_querying() { self.count_missing_answers() } else { 0 },
+            abstention_bound: is_abstaining.then(|| self.get_bound()),
         }
+    }
+
+    /// Returns the last round in which a lost log can have signed.
+    fn get_bound(&self) -> Round {
+        self.answered_round + BOUND_MARGIN_ROUNDS
     }
 
     /// Returns R, once q validators have answered.
@@ -317,7 +399,7 @@ impl Restart {
 
     /// Returns the nonce while answers are needed.
     pub fn get_query_nonce(&self) -> Option<u128> {
-        (self.stage == Stage::Asking).then_some(self.nonce)
+        self.is_querying().then_some(self.nonce)
     }
 
     /// Returns the nonce and those of `peers` to ask again, if a repetition is due.
@@ -345,30 +427,84 @@ impl Restart {
         }
         if has_newer_statement {
             self.state.mark_incomplete();
-            self.is_attested = false;
+            (self.stage, self.is_attested) = (Stage::Asking, false);
         }
     }
 
     /// Advances the stage. Returns the first signing round at the moment when signing begins.
     pub fn advance_stage(&mut self, progress: &Progress) -> Option<Round> {
+        let was_signing = self.is_signing();
         if self.stage == Stage::Asking && self.count_missing_answers() == 0 {
-            self.answered_round = progress.notarized_round;
-            self.stage = Stage::Recovering;
-            if self.is_recovering() {
-                let bound = self.answered_round + BOUND_MARGIN_ROUNDS;
-                let first_round = self.state.first_signing_round.max(bound + 1);
-                self.state.first_signing_round = first_round;
-                self.state.is_epoch_confirmed = false;
-                tracing::warn!(first_round, "the log is not current; catching up before signing");
+            self.finish_check(progress);
+        }
+        match self.stage {
+            Stage::Recovering => self.advance_recovery(progress),
+            Stage::Abstaining { .. } | Stage::ConfirmingStall { .. } => {
+                self.advance_abstention(progress)
             }
+            Stage::Asking | Stage::Signing => {}
         }
-        let has_caught_up = progress.notarized_round + 1 >= self.state.first_signing_round
-            && progress.current_height.is_some_and(|height| height >= self.answered_round);
-        if self.stage != Stage::Recovering || (self.is_recovering() && !has_caught_up) {
-            return None;
+        (self.is_signing() && !was_signing).then(|| self.state.get_first_open_round())
+    }
+
+    fn finish_check(&mut self, progress: &Progress) {
+        self.answered_round = progress.notarized_round;
+        // No validator of a new network has a mirror, so all of them would wait for the timeout.
+        let is_network_new = self.answered_round == 0 && !self.has_signed;
+        if self.is_recovering() {
+            let first_round = self.state.first_signing_round.max(self.get_bound() + 1);
+            (self.state.first_signing_round, self.state.is_epoch_confirmed) = (first_round, false);
+            tracing::warn!(first_round, "the log is not current; catching up before signing");
+            self.stage = Stage::Recovering;
+        } else if self.is_mirror_current || is_network_new {
+            self.stage = Stage::Signing;
+        } else {
+            self.has_passed_check = true;
+            self.start_abstention_timeout(progress);
         }
-        (self.stage, self.state.recovery_cause) = (Stage::Signing, None);
-        Some(self.state.first_signing_round)
+    }
+
+    fn advance_recovery(&mut self, progress: &Progress) {
+        if progress.notarized_round + 1 >= self.state.first_signing_round
+            && progress.current_height.is_some_and(|height| height >= self.answered_round)
+        {
+            (self.stage, self.state.recovery_cause) = (Stage::Signing, None);
+        }
+    }
+
+    fn start_abstention_timeout(&mut self, &Progress { now_us, notarized_round, .. }: &Progress) {
+        let timeout_at_us = now_us + self.abstention_timeout_us;
+        self.stage = Stage::Abstaining { notarized_round, timeout_at_us };
+    }
+
+    fn advance_abstention(&mut self, progress: &Progress) {
+        match self.stage {
+            _ if progress.notarized_round >= self.get_bound() => {
+                (self.stage, self.state.abstained_round) = (Stage::Signing, self.get_bound());
+            }
+            Stage::Abstaining { notarized_round, .. }
+            | Stage::ConfirmingStall { notarized_round }
+                if progress.notarized_round > notarized_round =>
+            {
+                self.start_abstention_timeout(progress);
+            }
+            Stage::Abstaining { notarized_round, timeout_at_us }
+                if progress.now_us >= timeout_at_us =>
+            {
+                self.start_query(
+                    Stage::ConfirmingStall { notarized_round },
+                    self.nonce.wrapping_add(1),
+                );
+            }
+            Stage::ConfirmingStall { notarized_round } if self.count_missing_answers() == 0 => {
+                tracing::info!(
+                    notarized_round,
+                    "the rounds have stopped; signing without a mirror"
+                );
+                self.stage = Stage::Signing;
+            }
+            _ => {}
+        }
     }
 
     /// Returns whether the state changed since the last call, and must be logged.
@@ -386,7 +522,8 @@ mod tests {
     use StartMode::{AttestCurrent, Normal, Recover};
 
     const QUORUM: usize = 4;
-    const PROGRESS: Progress = Progress { notarized_round: 9, current_height: Some(9) };
+    const PROGRESS: Progress = Progress { now_us: 0, notarized_round: 9, current_height: Some(9) };
+    const HOUR_US: u64 = 3_600_000_000;
 
     fn start_check(
         logged_state: RestartState,
@@ -396,15 +533,96 @@ mod tests {
         Restart::new(
             QUORUM,
             7,
-            &StartConditions { logged_state, logged_round: 10, mode, mirror_check },
+            &TimingPolicy::new(pelham_types::Timing::from_round_trip(30)),
+            &StartConditions {
+                logged_state,
+                logged_round: 10,
+                has_signed: true,
+                mode,
+                mirror_check,
+            },
         )
+    }
+
+    fn add_answers(restart: &mut Restart, peers: std::ops::RangeInclusive<u16>) {
+        peers.for_each(|peer| restart.add_answer(ValidatorIndex(peer), true, false));
+    }
+
+    /// Returns a validator without a mirror whose check has passed with R = 9.
+    fn start_abstention() -> Restart {
+        let mut restart = start_check(RestartState::FIRST, Normal, NoEvidence);
+        add_answers(&mut restart, 1..=4);
+        assert_eq!(restart.advance_stage(&PROGRESS), None);
+        restart
+    }
+
+    fn advance_to(restart: &mut Restart, now_us: u64, notarized_round: Round) -> Option<Round> {
+        restart.advance_stage(&Progress { now_us, notarized_round, ..PROGRESS })
+    }
+
+    #[test]
+    fn abstention_is_logged_only_once_its_bound_is_notarized_and_then_binds_later_starts() {
+        let mut restart = start_abstention();
+        assert_eq!(advance_to(&mut restart, 1, 10), None);
+        assert_eq!(restart.get_status().abstention_bound, Some(11));
+        assert!(!restart.is_recovering() && !restart.is_log_confirmed());
+        assert!(!restart.take_state_change());
+        assert_eq!(advance_to(&mut restart, 2, 11), Some(12));
+        assert!(restart.take_state_change());
+        assert_eq!(
+            restart.get_state(),
+            RestartState { abstained_round: 11, ..RestartState::FIRST }
+        );
+
+        let mut restart = start_check(restart.get_state(), Normal, LogIsCurrent);
+        add_answers(&mut restart, 1..=3);
+        assert_eq!(advance_to(&mut restart, 0, 11), Some(12));
+    }
+
+    #[test]
+    fn abstention_ends_early_only_if_peers_confirm_the_stall_after_the_timeout() {
+        let mut restart = start_abstention();
+        for (now_us, notarized_round, expected) in [(HOUR_US, 9, None), (3 * HOUR_US, 10, Some(1))]
+        {
+            let old_nonce = restart.nonce;
+            assert_eq!(advance_to(&mut restart, now_us, notarized_round), None);
+            assert!(!restart.is_answer_expected(ValidatorIndex(1), old_nonce));
+            add_answers(&mut restart, 1..=2);
+            assert_eq!(advance_to(&mut restart, now_us + HOUR_US, notarized_round), None);
+            add_answers(&mut restart, 3..=3);
+            assert_eq!(advance_to(&mut restart, now_us + HOUR_US, 10), expected);
+        }
+        assert!(!restart.take_state_change());
+    }
+
+    #[test]
+    fn newer_statement_during_an_abstention_starts_a_recovery() {
+        let mut restart = start_abstention();
+        assert_eq!(advance_to(&mut restart, HOUR_US, 9), None);
+        (1..=3).for_each(|peer| restart.add_answer(ValidatorIndex(peer), true, peer == 3));
+        assert_eq!(advance_to(&mut restart, HOUR_US, 11), None);
+        let status = restart.get_status();
+        assert_eq!((status.recovery_cause, status.missing_answer_count), (Some(IncompleteLog), 1));
+    }
+
+    #[test]
+    fn abstention_past_the_boundary_is_repeated_in_the_next_epoch() {
+        for (boundary_round, is_signing_expected) in [(11, true), (10, false)] {
+            let mut restart = start_abstention();
+            assert_eq!(advance_to(&mut restart, 0, 11), Some(12));
+            assert!(restart.take_state_change());
+            restart.enter_epoch(QUORUM, 8, boundary_round);
+            assert_eq!(restart.is_signing(), is_signing_expected);
+            assert_eq!(restart.get_state().abstained_round, boundary_round);
+            assert!(!restart.is_recovering());
+        }
     }
 
     fn build_state(
         recovery_cause: Option<RecoveryCause>,
         first_signing_round: Round,
     ) -> RestartState {
-        RestartState { recovery_cause, first_signing_round, is_epoch_confirmed: false }
+        RestartState { recovery_cause, first_signing_round, ..RestartState::FIRST }
     }
 
     #[test]
@@ -412,7 +630,11 @@ mod tests {
         for cause in [None, Some(RecoveryCause::NetworkRestart { is_log_intact: true })] {
             let state = build_state(cause, 7);
             assert_eq!(borsh::to_vec(&state).unwrap(), borsh::to_vec(&(cause, 7u64)).unwrap());
-            for state in [state, RestartState { is_epoch_confirmed: true, ..state }] {
+            for state in [
+                state,
+                RestartState { is_epoch_confirmed: true, ..state },
+                RestartState { abstained_round: 9, ..state },
+            ] {
                 let bytes = borsh::to_vec(&state).unwrap();
                 assert_eq!(borsh::from_slice::<RestartState>(&bytes).unwrap(), state);
             }
@@ -471,7 +693,11 @@ mod tests {
         assert_eq!(restart.advance_stage(&PROGRESS), None);
         assert!(!restart.take_state_change());
         restart.add_answer(ValidatorIndex(3), false, false);
-        assert_eq!(restart.advance_stage(&PROGRESS), Some(10));
+        assert_eq!(restart.advance_stage(&PROGRESS), None);
+        assert_eq!(advance_to(&mut restart, HOUR_US, 9), None);
+        assert!(!restart.take_state_change());
+        add_answers(&mut restart, 1..=3);
+        assert_eq!(advance_to(&mut restart, HOUR_US, 9), Some(10));
         assert!(restart.take_state_change());
         assert_eq!(restart.get_state(), build_state(None, 10));
     }

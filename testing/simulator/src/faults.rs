@@ -54,6 +54,9 @@ pub enum Fault {
     /// Stops the process, restores its backup and starts it, without a reboot. `--recover` is passed
     /// only if the sequence mirror cannot expose the restore.
     RestoreDirectory(ValidatorIndex),
+    /// Reboots the machine and restores its backup, without `--recover`. No peer may have a later
+    /// statement. The validator must still sign in no round in which the lost log did.
+    RestoreUndetectably(ValidatorIndex),
     /// Restores the disk and the memory to the backup, and passes `--recover`.
     RollBackMachine(ValidatorIndex),
     /// Stops the process, and passes `--recover` on its unchanged disk.

@@ -26,6 +26,8 @@ pub enum PlantedBug {
     IgnoredStatements,
     /// Start-up creates a first log on an empty disk, and ignores statements.
     FirstLogAtStartup,
+    /// A backup includes the mirror, so a restored validator does not abstain.
+    MirrorInBackup,
     /// Catch-up stops for good after a few requests.
     SingleCatchUp,
     /// A restart answer never counts, so a restarted validator can never vote.

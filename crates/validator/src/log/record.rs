@@ -80,7 +80,7 @@ impl Summary<RestartStateV1> {
         let restart = RestartState {
             recovery_cause: restart.is_recovering.then_some(cause),
             first_signing_round: restart.first_signing_round,
-            is_epoch_confirmed: false,
+            ..RestartState::FIRST
         };
         Summary { round, notarization, restart, sequence, statements }
     }

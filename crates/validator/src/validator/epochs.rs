@@ -94,7 +94,7 @@ impl Validator {
         self.log_epoch_start();
         self.adopt_proof();
         if self.restart.is_signing() {
-            self.start_signing(self.restart.get_state().first_signing_round);
+            self.start_signing(self.restart.get_state().get_first_open_round());
         }
         for (peer, message) in messages {
             self.handle_message(now_us, peer, message);

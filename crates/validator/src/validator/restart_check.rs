@@ -10,9 +10,10 @@ use super::{MAX_READY_LAG_BLOCKS, Validator};
 use crate::{outbox::Outbox, restart::Progress};
 
 impl Validator {
-    pub(super) fn advance_restart(&mut self) {
+    pub(super) fn advance_restart(&mut self, now_us: u64) {
         let is_current = self.get_execution_lag() <= MAX_READY_LAG_BLOCKS;
         let progress = Progress {
+            now_us,
             notarized_round: self.consensus.get_round() - 1,
             current_height: is_current.then_some(self.execution.executed_height),
         };

@@ -137,8 +137,7 @@ fn sent_batch_closes_its_round_even_if_power_loss_drops_its_record() {
         assert!(messages.iter().any(is_vote));
         assert_eq!(messages.iter().any(is_batch), is_batch_expected);
         scenario.disk.lose_power(1);
-        scenario.reopen_validator();
-        scenario.answer_restart_query();
+        scenario.resume_after_reboot();
     }
 }
 
@@ -151,8 +150,7 @@ fn batch_that_is_sealed_after_the_vote_is_sent_and_closes_its_round() {
         scenario.queue_bundle();
         assert_eq!(scenario.poll_for_ms(1000).iter().any(is_batch), is_batch_expected);
         scenario.disk.lose_power(1);
-        scenario.reopen_validator();
-        scenario.answer_restart_query();
+        scenario.resume_after_reboot();
     }
 }
 

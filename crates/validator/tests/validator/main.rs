@@ -16,7 +16,7 @@ use pelham_types::{
     frame::{Message, RestartAnswer},
 };
 use pelham_validator::{
-    InProcessMirror, Input, Links, LogJob, Node, Now, Settings, StartMode, Validator,
+    InProcessMirror, Input, Links, LogJob, MirrorMemory, Node, Now, Settings, StartMode, Validator,
     ValidatorSetup, WorkerJob, create_first_log,
 };
 use rand::SeedableRng;
@@ -29,6 +29,7 @@ struct Scenario {
     validator: Validator,
     dealt: DevelopmentNetwork,
     disk: Arc<MemoryFileSystem>,
+    mirror: Arc<dyn MirrorMemory>,
     log_jobs: Vec<LogJob>,
     /// If set, worker jobs wait here. Otherwise they run after their poll.
     held_worker_jobs: Option<Vec<WorkerJob>>,
@@ -63,6 +64,7 @@ impl Scenario {
         let disk = MemoryFileSystem::new(0);
         create_first_log(disk.clone(), network.id, index).unwrap();
         let setup = create_setup(&network, &dealt.validator_keys[usize::from(index)], disk.clone());
+        let mirror = setup.mirror.clone();
         let (validator, ..) = Validator::open(setup).unwrap();
         let now = Now { monotonic_us: 0, unix_ms: 0 };
         let mut scenario = Self {
@@ -70,6 +72,7 @@ impl Scenario {
             validator,
             dealt,
             disk,
+            mirror,
             log_jobs: Vec::new(),
             held_worker_jobs: None,
             now,
@@ -86,12 +89,27 @@ impl Scenario {
         scenario
     }
 
-    /// Restarts validator 0 on its disk, without running its pending jobs.
+    /// Like [`Self::restart_process`], after a reboot.
     fn reopen_validator(&mut self) -> Arc<Store> {
+        self.mirror = Arc::new(InProcessMirror::default());
+        self.restart_process()
+    }
+
+    /// Restarts validator 0 on its disk, without running its pending jobs.
+    fn restart_process(&mut self) -> Arc<Store> {
         let setup = create_setup(&self.network, &self.dealt.validator_keys[0], self.disk.clone());
+        let setup = ValidatorSetup { mirror: self.mirror.clone(), ..setup };
         let (validator, store, _) = Validator::open(setup).unwrap();
         (self.validator, self.log_jobs) = (validator, Vec::new());
         store
+    }
+
+    /// Reopens validator 0, answers its restart query, and confirms that the round has stalled.
+    fn resume_after_reboot(&mut self) {
+        self.reopen_validator();
+        self.answer_restart_query();
+        self.poll_for_ms(3000);
+        self.answer_restart_query();
     }
 
     fn answer_restart_query(&mut self) {
@@ -109,10 +127,11 @@ impl Scenario {
             ..Links::default()
         };
         self.validator.handle_input(self.now, Input::Links(links));
-        let nonce = self.poll_messages().into_iter().find_map(|message| match message {
-            Message::RestartQuery(nonce) => Some(nonce),
-            _ => None,
-        });
+        let nonce =
+            (0..1000).flat_map(|_| self.poll_messages()).find_map(|message| match message {
+                Message::RestartQuery(nonce) => Some(nonce),
+                _ => None,
+            });
         let notarization = Notarization::from_network_id(self.network.id);
         let answer = RestartAnswer {
             nonces: vec![nonce.unwrap()],

@@ -1,7 +1,7 @@
 //! Restart answers while consensus is stalled.
 
 use pelham_types::{
-    BlockId, Digest, Notarization, Statement, TimingPolicy, ValidatorIndex,
+    BlockId, Digest, Notarization, Round, Statement, TimingPolicy, ValidatorIndex,
     frame::{ConsensusMessage, Message},
 };
 
@@ -9,6 +9,20 @@ use crate::{POLL_INTERVAL_US, Scenario};
 
 const ASKER: ValidatorIndex = ValidatorIndex(1);
 const STATEMENT_SENDER: ValidatorIndex = ValidatorIndex(5);
+
+impl Scenario {
+    fn receive_notarization(&mut self, round: Round) {
+        let Self { network, dealt, .. } = &self;
+        let block = BlockId { round, digest: Digest([1; 32]) };
+        let message = block.get_vote_message(&network.epoch_id);
+        let shares = Vec::from_iter(
+            dealt.validator_keys.iter().map(|it| (it.index, it.share.sign(&message))),
+        );
+        let certificate = network.committee.combine_shares(&message, &shares).unwrap();
+        let notarization = ConsensusMessage::Notarization(Notarization { block, certificate });
+        self.receive_message(ASKER, Message::Consensus(notarization));
+    }
+}
 
 #[test]
 fn queries_get_one_answer_per_flush_interval_whether_or_not_statements_arrive() {
@@ -60,15 +74,9 @@ fn recovered_validator_passes_a_lost_statement_from_above_the_current_round() {
     scenario.reopen_validator();
     let Scenario { network, dealt, .. } = &scenario;
     let lost = Statement::sign(&network.epoch_id, &dealt.validator_keys[0].identity, 50 << 20, &[]);
-    let block = BlockId { round: 2, digest: Digest([1; 32]) };
-    let message = block.get_vote_message(&network.epoch_id);
-    let shares =
-        Vec::from_iter(dealt.validator_keys.iter().map(|it| (it.index, it.share.sign(&message))));
-    let certificate = network.committee.combine_shares(&message, &shares).unwrap();
     scenario.answer_with_statement(Some(lost));
     scenario.poll_messages();
-    let notarization = ConsensusMessage::Notarization(Notarization { block, certificate });
-    scenario.receive_message(ASKER, Message::Consensus(notarization));
+    scenario.receive_notarization(2);
     let sequence = scenario.poll_for_ms(3000).into_iter().find_map(|message| match message {
         Message::Statement(signed) => Some(signed.statement.sequence),
         _ => None,
@@ -76,26 +84,25 @@ fn recovered_validator_passes_a_lost_statement_from_above_the_current_round() {
     assert!(sequence.unwrap() > lost.sequence);
 }
 
-/// The second validator has the disk of the first from before its proposal, no mirror, and only peers
-/// that never got that proposal. See `journal/silent-restore.md`.
 #[test]
-#[should_panic(expected = "signs again in round 1")]
-fn known_issue_disk_restored_after_a_reboot_signs_again() {
-    let [original, restored] = [0, 1000].map(|unix_ms| {
-        let mut scenario = Scenario::create_signing(ValidatorIndex(0));
-        scenario.now.unix_ms = unix_ms;
-        scenario.poll_for_ms(3000).into_iter().find_map(|message| match message {
-            Message::Consensus(ConsensusMessage::Proposal(proposal)) => {
-                Some(proposal.block.clone())
-            }
+fn rebooted_validator_signs_only_past_its_bound_even_after_another_restart() {
+    let list_signed_rounds = |messages: Vec<Message>| {
+        let get_round = |message| match message {
+            Message::Consensus(ConsensusMessage::Finalize(block)) => Some(block.round),
+            Message::Consensus(message) => message.get_proposal_round(),
             _ => None,
-        })
-    });
-    let original = original.unwrap();
-    assert!(
-        restored.is_none_or(|block| block.round != original.round || block == original),
-        "the restored validator signs again in round 1, for another block"
-    );
+        };
+        Vec::from_iter(messages.into_iter().filter_map(get_round))
+    };
+    let mut scenario = Scenario::create_stalled();
+    scenario.reopen_validator();
+    scenario.answer_restart_query();
+    assert!(list_signed_rounds(scenario.poll_for_ms(60_000)).is_empty());
+    scenario.receive_notarization(2);
+    assert_eq!(list_signed_rounds(scenario.poll_for_ms(3000)), [3]);
+    scenario.restart_process();
+    scenario.answer_restart_query();
+    assert_eq!(list_signed_rounds(scenario.poll_for_ms(3000)), [3]);
 }
 
 /// The validator has rebooted, and only q - 1 peers run. See `journal/silent-restore.md`.

@@ -49,6 +49,12 @@ impl Simulation {
         machine.is_recovery_expected &= status.phase != Phase::Recovering;
         let mut messages =
             output.transmissions.iter().flat_map(|transmission| &transmission.shared);
+        for round in messages.clone().filter_map(get_signed_round) {
+            if Some(round) <= machine.lost_round {
+                return Err(Violation::SignedInLostRound(index, round));
+            }
+            machine.signed_round = machine.signed_round.max(round);
+        }
         if matches!(status.phase, Phase::CatchingUp | Phase::Ready) {
             (machine.is_log_current, machine.is_mirror_expected) = (true, true);
         }
@@ -138,6 +144,16 @@ impl Simulation {
                 self.schedule_event(self.now_us + delay_us, Event::Fault(fault));
             }
         }
+    }
+}
+
+/// Returns the round of a proposal, a vote, a finalize vote or an ACK.
+fn get_signed_round(message: &Message) -> Option<Round> {
+    match message {
+        Message::Consensus(ConsensusMessage::Finalize(block)) => Some(block.round),
+        Message::Consensus(message) => message.get_proposal_round(),
+        Message::Availability(AvailabilityMessage::Acks { round, .. }) => Some(*round),
+        _ => None,
     }
 }
 

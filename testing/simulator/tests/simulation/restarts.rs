@@ -1,7 +1,9 @@
 //! Which restart schedules of six validators (f = 1, q = 4) need an operator, and for what.
 
 use pelham_adversary::Strategy;
-use pelham_simulator::{Family, Fault, Impairment, Intervention, Scenario, Simulation, Violation};
+use pelham_simulator::{
+    Family, Fault, Impairment, Intervention, PlantedBug, Scenario, Simulation, Violation,
+};
 use pelham_types::{MemberSet, ValidatorIndex};
 
 use crate::{SECOND_US, run_scenario};
@@ -40,6 +42,66 @@ fn each_schedule_needs_exactly_the_documented_intervention() {
     for (strategy, faults, expected) in cases {
         let report = run_scenario(build_scenario(strategy, faults.clone()));
         assert_eq!(report.interventions, Vec::from_iter(expected), "{strategy:?}, {faults:?}");
+    }
+}
+
+/// Validator 0 signs while none of its packets arrive, and is restored to a backup from that time.
+/// `restart_delay_us` later its process is restarted, with the mirror that it has written by then.
+fn build_undetectable_restore(seed: u64, restart_delay_us: u64) -> Scenario {
+    let mut scenario = Scenario::new(seed, 6, 3 * SECOND_US).unwrap();
+    let (index, none) = (ValidatorIndex(0), MemberSet::default());
+    let (restored, restore_at_us) = (MemberSet::from_iter([index]), SECOND_US + seed * 7000);
+    scenario.strategy = [None, Some(Strategy::Lie)][seed as usize % 2];
+    scenario.faults = vec![
+        (500_000, Fault::Partition(restored, scenario.get_members(), true)),
+        (800_000, Fault::Snapshot(index)),
+        (restore_at_us, Fault::RestoreUndetectably(index)),
+        (restore_at_us, Fault::Partition(none, none, true)),
+        (restore_at_us, Fault::Start(restored)),
+        (restore_at_us + restart_delay_us, Fault::Kill(restored)),
+        (restore_at_us + restart_delay_us, Fault::Start(restored)),
+    ];
+    scenario
+}
+
+#[test]
+fn undetectably_restored_disk_signs_in_no_round_of_its_lost_log() {
+    for seed in 0..20 {
+        let report = run_scenario(build_undetectable_restore(seed, 50_000 * (seed + 1)));
+        assert_eq!(report.interventions, [], "seed {seed}");
+    }
+}
+
+#[test]
+fn restored_disk_that_does_not_abstain_is_caught() {
+    let is_caught = |seed| {
+        let planted_bug = Some(PlantedBug::MirrorInBackup);
+        let scenario = Scenario { planted_bug, ..build_undetectable_restore(seed, SECOND_US) };
+        matches!(Simulation::new(scenario).run(), Err(Violation::SignedInLostRound(..)))
+    };
+    assert!((0..20).any(is_caught));
+}
+
+/// The liars answer every query at once and claim a current log. They fall silent at the reboot or
+/// within the following rounds, so that the abstainers' votes are needed.
+#[test]
+fn f_liars_cannot_keep_rebooted_validators_abstaining() {
+    for validator_count in [6, 13] {
+        let base = Scenario::new(0, validator_count, 2 * SECOND_US).unwrap();
+        let liars = base.get_corruptible();
+        for rebooted_count in 1..=validator_count - liars.len() {
+            let rebooted: MemberSet = ValidatorIndex::iter_first(rebooted_count).collect();
+            for silence_delay_us in [None, Some(60_000), Some(120_000)] {
+                let faults = [Fault::LosePower(rebooted), Fault::Start(rebooted)];
+                let mut faults = Vec::from(faults.map(|fault| (SECOND_US, fault)));
+                faults.extend(silence_delay_us.map(|delay_us| {
+                    (SECOND_US + delay_us, Fault::Partition(liars, base.get_members(), true))
+                }));
+                let (seed, strategy) = (rebooted_count as u64, Some(Strategy::Lie));
+                let report = run_scenario(Scenario { seed, strategy, faults, ..base.clone() });
+                assert_eq!(report.interventions, [], "{rebooted_count} of {validator_count}");
+            }
+        }
     }
 }
 
