@@ -1,4 +1,6 @@
-# A failed start forgets the damage that its moves have found (open)
+# A failed start forgets the damage that its moves have found
+
+Its open cases are closed by [verified moves](verified-moves.md).
 
 **Found by** a model tester, by reading, and shown by another with SIGTERM during the moves. Release 0.5.0 has the bug.
 

@@ -1,5 +1,7 @@
 # Damage to a history segment moved to the archive unnoticed
 
+Its open cases are closed by [verified moves](verified-moves.md).
+
 **Found by** a model, as a limit of the [history scan](unscanned-history.md). The objects got valid checksums, so only a read, a pass or an audit found the damage, and `disk_loss_margin` was too high.
 
 **Cause.** Before a move the archiver verified a log segment's records, but only a history segment's length.

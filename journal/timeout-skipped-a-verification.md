@@ -1,5 +1,7 @@
 # One archive timeout skipped the verification before a move
 
+Its open cases are closed by [verified moves](verified-moves.md).
+
 **Found by** a model tester (`slow_archive_skips_verification`), as a gap of an [earlier fix](history-damage-before-move.md). One read of an archived summary took 4 s, and a damaged records segment moved unreported.
 
 **Cause.** After a timeout the backend refuses reads for 500 ms, so the next heights failed too, and nothing repeated them. A failure in the binary search for the segment's heights could skip some without a warning.

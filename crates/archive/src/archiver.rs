@@ -8,16 +8,18 @@ use pelham_execution::{
     find_history_damage,
 };
 use pelham_storage::{
-    Access, ArchiveFailure, FileSystem, IoContext, Log, PAGE_BYTES, Result, SegmentedFile, Series,
-    StorageError,
+    Access, ArchiveFailure, File, FileSystem, IoContext, Log, PAGE_BYTES, Result, SegmentedFile,
+    Series, StorageError,
 };
 
 use crate::{
     ArchivedFileSystem,
     backend::{create_damage_error, read_new_object},
+    catalog::Damage,
     concurrency::map_concurrently,
     generations::LogGeneration,
     object::{PART_BYTES, SegmentObjects, count_parts},
+    pinned_file::PinnedFile,
 };
 
 const RESERVE_NAME: &str = "archive.reserve";
@@ -51,6 +53,10 @@ pub fn reserve_space(file_system: &ArchivedFileSystem) -> Result<()> {
     file.write_all_at(&Vec::from_iter(bytes.take(RESERVE_BYTES)), 0).for_file(RESERVE_NAME)
 }
 
+fn is_log(series: &Series) -> bool {
+    *series == Series::from_log_name(&series.name)
+}
+
 fn measure_files(local: &dyn FileSystem) -> Result<FileSizes> {
     let mut sizes = FileSizes::new();
     let names = local.list_files().for_file("the data directory")?;
@@ -80,8 +86,6 @@ pub struct Archiver {
     max_upload_count: u32,
     /// By series name, the generations that the catalog does not have yet.
     new_generations: BTreeMap<String, u64>,
-    /// What [`Self::report_damage`] has not reported yet.
-    damage_errors: Vec<StorageError>,
 }
 
 impl Archiver {
@@ -92,7 +96,6 @@ impl Archiver {
             target_bytes: max_hot_bytes / 4 * 3,
             max_upload_count: 1,
             new_generations: BTreeMap::new(),
-            damage_errors: Vec::new(),
         }
     }
 
@@ -126,12 +129,6 @@ impl Archiver {
         self.file_system.append_missing_generations()
     }
 
-    /// Reports to `store` the damaged and missing segments that the moves have found. One that a
-    /// pass has covered is reported again, because only its first damaged record is known.
-    pub fn report_damage(&mut self, store: &Store) {
-        self.damage_errors.drain(..).for_each(|error| store.damage.report_error(&error));
-    }
-
     /// Brings back one archived segment of the ID chain. Returns whether any was archived.
     fn recall_id_segment(&self, store: &Store) -> Result<bool> {
         let (catalog, series) =
@@ -151,8 +148,8 @@ impl Archiver {
     pub fn move_segment(&mut self, store: &Store) -> std::result::Result<bool, StoreError> {
         let (sizes, catalog) =
             (measure_files(&*self.file_system.local)?, self.file_system.get_catalog());
-        // This replaces a damaged copy. On a full disk the next move does.
-        _ = self.file_system.save_catalog();
+        // This also replaces a damaged copy of the catalog. On a full disk a move must come first.
+        _ = self.file_system.report_damage(store);
         let is_move_due = sizes.values().sum::<u64>() > self.target_bytes
             || sizes.keys().any(|name| catalog.find_segment(name).is_some());
         if is_move_due && self.free_store_space(store)? {
@@ -164,7 +161,7 @@ impl Archiver {
     /// Calls [`Self::free_space`] for the open `store`.
     pub fn free_store_space(&mut self, store: &Store) -> std::result::Result<bool, StoreError> {
         let result = self.free_space(&store.count_sealed_segments()?);
-        self.report_damage(store);
+        _ = self.file_system.report_damage(store);
         if !matches!(result, Ok(false)) {
             store.close_segments();
         }
@@ -224,7 +221,8 @@ impl Archiver {
         }
         let objects = self.file_system.locate_segment(entry, index);
         self.check_archive()?;
-        self.upload_segment(&objects, false)?;
+        let (_, damage) = self.verify_and_upload(&objects)?;
+        self.file_system.update_catalog(|catalog| catalog.unreported_damage.extend(damage));
         self.remove_local_files(&[objects.file_name])?;
         Ok(true)
     }
@@ -238,19 +236,12 @@ impl Archiver {
             entry.map_or_else(|| file_system.generate_salt(), |entry| entry.get_generation(index))
         });
         let upload_segment = |index| {
-            let objects = SegmentObjects::new(file_system.owner, series, generation, index);
-            let damage = self.find_damage(series, index)?;
-            match file_system.local.open_file(&objects.file_name, Access::Buffered) {
-                // The segment is listed without objects, so that the later ones can move.
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok((0, damage)),
-                _ => match self.upload_segment(&objects, damage.is_some()) {
-                    // Only the upload reads the pages of restored heights.
-                    Err(error) if error.get_unreadable_file() == Some(&objects.file_name) => {
-                        Ok((self.upload_segment(&objects, true)?, Some(error)))
-                    }
-                    result => Ok((result?, damage)),
-                },
-            }
+            self.verify_and_upload(&SegmentObjects::new(
+                file_system.owner,
+                series,
+                generation,
+                index,
+            ))
         };
         let uploads = map_concurrently(indexes, upload_segment).inspect_err(|error| {
             if matches!(error, StorageError::Archive(ArchiveFailure::Damaged { .. })) {
@@ -269,36 +260,75 @@ impl Archiver {
             })?;
         }
         for (length_bytes, damage) in uploads {
-            self.damage_errors.extend(damage);
-            file_system.add_segment(series, generation, length_bytes);
+            file_system.update_catalog(|catalog| {
+                catalog.push_segment(series, generation, length_bytes);
+                catalog.unreported_damage.extend(damage);
+            });
         }
         self.new_generations.remove(&series.name);
         Ok(())
     }
 
-    /// Returns the error that shows a local segment to be damaged or missing, if it is. It moves
-    /// all the same, because its other records may hold the only copies of some chunks.
-    fn find_damage(&self, series: &Series, index: u32) -> Result<Option<StorageError>> {
-        let (local, name) = (self.file_system.local.clone(), &series.name);
-        let is_log = *series == Series::from_log_name(name);
-        let result = match is_log {
-            true => Log::verify_segment(local, name, index),
-            false => SegmentedFile::verify_segment(local, name, index),
+    /// Uploads a segment, and returns its length. It also returns its damage, unless the uploaded
+    /// bytes have passed the verification. A damaged segment moves all the same, because its other
+    /// records may hold the only copies of some chunks.
+    fn verify_and_upload(&self, objects: &SegmentObjects) -> Result<(u64, Option<Damage>)> {
+        let name = &objects.file_name;
+        let describe_damage = |error: StorageError| match error.get_unreadable_file() {
+            Some(file_name) => Damage { file_name: file_name.into(), reason: error.to_string() },
+            None => {
+                let reason = format!("{name} has moved to the archive unverified: {error}");
+                Damage { file_name: name.clone(), reason }
+            }
+        };
+        let access = if is_log(&objects.series) { Access::Direct } else { Access::Buffered };
+        let file = match self.file_system.local.open_file(name, access).for_file(name) {
+            // A missing segment is listed without objects, so that the later ones can move.
+            Err(error @ StorageError::Damaged { .. }) => {
+                return Ok((0, Some(describe_damage(error))));
+            }
+            result => result?,
+        };
+        let pinned = Arc::new(PinnedFile::new(file.clone()).for_file(name)?);
+        let view = self.file_system.create_verification_view(name, pinned.clone());
+        let error = match self.verify_segment(view, objects)? {
+            Some(error) => error,
+            None => match self.upload_segment(objects, &*pinned, false) {
+                Err(error) if error.get_unreadable_file() == Some(name) => error,
+                result => return Ok((result?, None)),
+            },
+        };
+        Ok((self.upload_segment(objects, &*file, true)?, Some(describe_damage(error))))
+    }
+
+    /// Returns the error with which the verification of a local segment of `view` has failed, if it
+    /// has. After the outer error the segment must not move.
+    fn verify_segment(
+        &self,
+        view: Arc<dyn FileSystem>,
+        objects: &SegmentObjects,
+    ) -> Result<Option<StorageError>> {
+        let SegmentObjects { series, index, file_name, .. } = objects;
+        let result = match is_log(series) {
+            true => Log::verify_segment(view.clone(), &series.name, *index),
+            false => SegmentedFile::verify_segment(view.clone(), &series.name, *index),
         };
         match result {
-            Err(error) if error.get_unreadable_file() == Some(&series.get_file_name(index)) => {
-                Ok(Some(error))
-            }
-            Ok(()) if !is_log => self.verify_history_segment(name, index),
+            Err(error) if error.get_unreadable_file() == Some(file_name) => Ok(Some(error)),
+            Ok(()) if !is_log(series) => self.verify_heights(view, &series.name, *index),
             result => result.map(|()| None),
         }
     }
 
     /// Calls [`find_history_damage`], and repeats it after a failed read of the archive. The attempts
     /// are limited, because segments must move even if an object stays unreadable.
-    fn verify_history_segment(&self, name: &str, index: u32) -> Result<Option<StorageError>> {
-        // The attempts share the cached blocks of `view`.
-        let (view, mut attempt_count) = (self.file_system.create_isolated_view(), 0);
+    fn verify_heights(
+        &self,
+        view: Arc<dyn FileSystem>,
+        name: &str,
+        index: u32,
+    ) -> Result<Option<StorageError>> {
+        let mut attempt_count = 0;
         loop {
             attempt_count += 1;
             match find_history_damage(view.clone(), name, index) {
@@ -307,25 +337,20 @@ impl Archiver {
                 {
                     self.file_system.reader.get_backend()?.wait_for_retry();
                 }
-                Err(error) => {
-                    tracing::warn!(
-                        "cannot verify all of segment {index} of {name} before its move: {error}"
-                    );
-                    return Ok(None);
-                }
-                result => return result,
+                result => return Ok(result.unwrap_or_else(Some)),
             }
         }
     }
 
-    /// Writes and verifies every part, and returns the segment's length. If `is_damaged`, zeros
+    /// Writes and compares every part of `file`, and returns its length. If `is_damaged`, zeros
     /// replace the pages that the disk cannot read.
-    fn upload_segment(&self, objects: &SegmentObjects, is_damaged: bool) -> Result<u64> {
+    fn upload_segment(
+        &self,
+        objects: &SegmentObjects,
+        file: &dyn File,
+        is_damaged: bool,
+    ) -> Result<u64> {
         let (name, backend) = (&objects.file_name, self.file_system.reader.get_backend()?);
-        // The page cache may hide damage from `find_damage`, so the upload must read the same copy.
-        let is_log = objects.series == Series::from_log_name(&objects.series.name);
-        let access = if is_log { Access::Direct } else { Access::Buffered };
-        let file = self.file_system.local.open_file(name, access).for_file(name)?;
         let (length_bytes, mut result) = (file.get_length().for_file(name)?, Ok(()));
         for part in 0..count_parts(length_bytes) {
             let mut data = vec![0; (length_bytes - part * PART_BYTES).min(PART_BYTES) as usize];

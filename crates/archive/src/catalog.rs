@@ -1,15 +1,26 @@
 //! The list of archived segments. It grows only when a series changes its generation.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_storage::{FileSystem, Result, Series, state_file};
+use pelham_storage::{FileSystem, Result, Series, StorageError, state_file};
 
 /// Two copies, because the catalog cannot be rebuilt. The first is written first.
 const FILE_NAMES: [&str; 2] = ["archive.catalog", "archive.catalog.copy"];
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 has appended `unreported_damage`.
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Catalog {
     pub entries: Vec<CatalogEntry>,
+    /// What the moves have found, until the store's damage report durably has it.
+    pub unreported_damage: Vec<Damage>,
+}
+
+/// Why a segment has moved without passing its verification.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Damage {
+    /// The unreadable file, or else the segment.
+    pub file_name: String,
+    pub reason: String,
 }
 
 /// The archived prefix of one series.
@@ -33,8 +44,7 @@ impl CatalogEntry {
 impl Catalog {
     /// Returns the catalog, and whether both files hold it.
     pub fn read_files(file_system: &dyn FileSystem) -> Result<(Self, bool)> {
-        let read_file = |name| state_file::read_value::<Self>(file_system, name, FORMAT_VERSION);
-        match FILE_NAMES.map(read_file) {
+        match FILE_NAMES.map(|name| Self::read_file(file_system, name)) {
             [Ok(None), Ok(None)] => Ok((Self::default(), true)),
             [Ok(Some(catalog)), copy] => {
                 let is_saved = copy.is_ok_and(|copy| copy.as_ref() == Some(&catalog));
@@ -45,6 +55,16 @@ impl Catalog {
                 Ok((copy, false))
             }
             [Err(error), _] | [_, Err(error)] => Err(error),
+        }
+    }
+
+    fn read_file(file_system: &dyn FileSystem, name: &str) -> Result<Option<Self>> {
+        match state_file::read_value(file_system, name, FORMAT_VERSION) {
+            Err(StorageError::UnsupportedVersion { found: 1, .. }) => {
+                let entries = state_file::read_value(file_system, name, 1)?;
+                Ok(entries.map(|entries| Self { entries, unreported_damage: Vec::new() }))
+            }
+            result => result,
         }
     }
 

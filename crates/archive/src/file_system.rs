@@ -9,12 +9,13 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
+use pelham_execution::Store;
 use pelham_storage::{Access, File, FileSystem, IoContext, ReadOnlyFileSystem, Result, Series};
 
 use crate::{
     ArchiveBackend, ArchiveOwner,
     archived_file::{ArchivedFile, BlockReader},
-    catalog::{Catalog, CatalogEntry},
+    catalog::{Catalog, CatalogEntry, Damage},
     object::SegmentObjects,
 };
 
@@ -31,6 +32,8 @@ pub struct ArchivedFileSystem {
     /// Whether the files hold `catalog`. The lock also serializes updates.
     is_catalog_saved: Mutex<bool>,
     is_following: AtomicBool,
+    /// In the view of a verification: the name of the segment, and the handle that its upload reads.
+    pinned_segment: Option<(String, Arc<dyn File>)>,
 }
 
 impl ArchivedFileSystem {
@@ -49,6 +52,7 @@ impl ArchivedFileSystem {
             catalog,
             is_catalog_saved: Mutex::new(is_saved),
             is_following: AtomicBool::new(false),
+            pinned_segment: None,
         };
         file_system.forget_ended_series().for_file("archive.catalog")?;
         Ok(Arc::new(file_system))
@@ -64,8 +68,29 @@ impl ArchivedFileSystem {
         self.get_catalog().entries.iter().map(|entry| entry.archived_bytes).sum()
     }
 
-    /// Returns a view for reads that neither use nor change this one's cache and read-ahead.
-    pub(crate) fn create_isolated_view(&self) -> Arc<dyn FileSystem> {
+    /// Durably reports to `store` the damage that the moves have found. A segment that a pass has
+    /// covered is reported again, because only its first damaged record is known.
+    pub fn report_damage(&self, store: &Store) -> Result<()> {
+        let catalog = self.get_catalog();
+        for Damage { file_name, reason } in &catalog.unreported_damage {
+            store.damage.report_file(file_name, reason);
+        }
+        if !catalog.unreported_damage.is_empty() {
+            store.damage.save_report()?;
+            self.update_catalog(|updated| {
+                updated.unreported_damage.retain(|it| !catalog.unreported_damage.contains(it));
+            });
+        }
+        self.save_catalog()
+    }
+
+    /// Returns a view in which `name` is `file`, and whose reads neither use nor change this one's
+    /// cache and read-ahead.
+    pub(crate) fn create_verification_view(
+        &self,
+        name: &str,
+        file: Arc<dyn File>,
+    ) -> Arc<dyn FileSystem> {
         Arc::new(ReadOnlyFileSystem::new(Arc::new(Self {
             local: self.local.clone(),
             reader: Arc::new(self.reader.create_isolated_reader()),
@@ -73,6 +98,7 @@ impl ArchivedFileSystem {
             catalog: self.catalog.clone(),
             is_catalog_saved: Mutex::new(true),
             is_following: AtomicBool::new(false),
+            pinned_segment: Some((name.into(), file)),
         })))
     }
 
@@ -84,10 +110,10 @@ impl ArchivedFileSystem {
         SegmentObjects::new(self.owner, &entry.series, entry.get_generation(index), index)
     }
 
-    /// Lists the next segment of `series` in memory. Its objects must have been verified.
-    pub(crate) fn add_segment(&self, series: &Series, generation: u64, length_bytes: u64) {
+    /// Changes the catalog in memory. [`Self::save_catalog`] makes that durable.
+    pub(crate) fn update_catalog(&self, update: impl FnOnce(&mut Catalog)) {
         let mut is_saved = self.is_catalog_saved.lock();
-        Arc::make_mut(&mut self.catalog.write()).push_segment(series, generation, length_bytes);
+        update(Arc::make_mut(&mut self.catalog.write()));
         *is_saved = false;
     }
 
@@ -103,10 +129,7 @@ impl ArchivedFileSystem {
     /// Durably removes `series`, whose segments must all be local, from the catalog.
     pub(crate) fn forget_series(&self, series: &Series) -> Result<()> {
         self.local.sync_directory().for_file(&series.name)?;
-        let mut is_saved = self.is_catalog_saved.lock();
-        Arc::make_mut(&mut self.catalog.write()).entries.retain(|entry| entry.series != *series);
-        *is_saved = false;
-        drop(is_saved);
+        self.update_catalog(|catalog| catalog.entries.retain(|entry| entry.series != *series));
         self.save_catalog()
     }
 
@@ -135,6 +158,9 @@ impl FileSystem for ArchivedFileSystem {
     }
 
     fn open_file(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        if let Some((_, file)) = self.pinned_segment.as_ref().filter(|pinned| pinned.0 == name) {
+            return Ok(file.clone());
+        }
         // The catalog lists a segment before its file is removed, so this order cannot miss it.
         match self.local.open_file(name, access) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {

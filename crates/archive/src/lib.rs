@@ -3,9 +3,10 @@
 //! [`ArchivedFileSystem`] wraps the data directory. It opens an archived segment like a local one,
 //! so the log and the store need not know where a segment is. [`Archiver`] moves one in four steps:
 //!
-//! 1. It writes the segment as objects that did not exist before.
+//! 1. It verifies the segment, and writes the same bytes as objects that did not exist before.
 //! 2. It reads each object back, and compares every byte.
-//! 3. It makes the catalog, which is in the data directory, durably list the segment.
+//! 3. It makes the catalog, which is in the data directory, durably list the segment. The
+//!    same write records its damage, unless the verification has passed.
 //! 4. It removes the local file.
 //!
 //! A crash between any two steps leaves a complete copy that the catalog or the directory names.
@@ -31,6 +32,7 @@ mod file_system;
 mod generations;
 mod object;
 mod object_timeout;
+mod pinned_file;
 mod read_ahead;
 mod read_limiter;
 mod remote;

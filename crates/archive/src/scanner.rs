@@ -90,6 +90,8 @@ impl Scanner {
     /// Probes every segment without a rate limit, oldest first, until `is_timed_out`, and records the
     /// results in the store. Fails like [`Self::run_step`].
     pub fn probe_segments(&mut self, is_timed_out: impl Fn() -> bool) -> Result<(), StoreError> {
+        // The report takes effect in memory, even if it cannot be saved.
+        _ = self.file_system.report_damage(&self.store);
         let entries = self.list_entries();
         let segment_count = entries.iter().map(|entry| entry.segment_count).max().unwrap_or(0);
         let mut result = Ok(());

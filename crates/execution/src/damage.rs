@@ -118,7 +118,7 @@ impl DamageReport {
 
     /// Records that the file `name` is damaged or missing. After a failed write, the next
     /// [`Self::save_report`] makes that durable.
-    pub(crate) fn report_file(&self, name: &str, cause: &dyn std::fmt::Display) {
+    pub fn report_file(&self, name: &str, cause: &dyn std::fmt::Display) {
         let mut report = self.report.lock();
         let (is_new, remedy) = if name.starts_with(INDEX_NAME) {
             let was_damaged = std::mem::replace(&mut report.is_index_damaged, true);
@@ -142,7 +142,7 @@ impl DamageReport {
     }
 
     /// Makes the report durable, unless it is.
-    pub(crate) fn save_report(&self) -> Result<()> {
+    pub fn save_report(&self) -> Result<()> {
         let mut saved_bytes = self.saved_bytes.lock();
         let bytes = pelham_types::wire::to_bytes(&*self.report.lock());
         if bytes != *saved_bytes {

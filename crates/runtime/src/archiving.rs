@@ -268,7 +268,8 @@ impl ArchiveLoop {
         // An archive may be added once the disk is full. There this fails, and segments must still move.
         _ = reserve_space(&self.file_system);
         let Some(archiver) = &mut self.archiver else { return Ok(false) };
-        archiver.report_damage(store);
+        // On a full disk a move must come first.
+        _ = self.file_system.report_damage(store);
         if is_check_due {
             archiver.check_archive()?;
         }

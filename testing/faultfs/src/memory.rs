@@ -74,6 +74,13 @@ impl MemoryFileSystem {
         files.get(name).and_then(invert_byte).is_some()
     }
 
+    /// Like [`Self::corrupt_byte`], once `read_count` reads have returned that byte.
+    pub fn corrupt_byte_after_reads(&self, name: &str, offset: u64, read_count: u64) -> bool {
+        let files = self.disk.files.lock();
+        let file = files.get(name).filter(|file| offset < file.bytes.lock().len() as u64);
+        file.map(|file| *file.pending_corruption.lock() = Some((offset, read_count))).is_some()
+    }
+
     /// Makes reads of the durable byte at `offset` of the file `name` fail with `EIO`, until it is
     /// overwritten. Returns false if there is no such byte.
     pub fn fail_reads_at(&self, name: &str, offset: u64) -> bool {

@@ -26,6 +26,8 @@ pub(crate) struct MemoryFile {
     pub are_partial_writes_failing: Mutex<bool>,
     /// The offset whose next read fails with a timeout.
     pub timeout_offset: Mutex<Option<u64>>,
+    /// An offset, and the number of its reads after which its byte is inverted.
+    pub pending_corruption: Mutex<Option<(u64, u64)>>,
 }
 
 impl MemoryDisk {
@@ -87,6 +89,12 @@ impl File for MemoryFile {
         }
         if self.timeout_offset.lock().take_if(|x| range.contains(&(*x as usize))).is_some() {
             return Err(io::ErrorKind::TimedOut.into());
+        }
+        let mut corruption = self.pending_corruption.lock();
+        match corruption.take_if(|(offset, _)| range.contains(&(*offset as usize))) {
+            Some((offset, 0)) => self.bytes.lock()[offset as usize] ^= u8::MAX,
+            Some((offset, read_count)) => *corruption = Some((offset, read_count - 1)),
+            None => {}
         }
         buffer.copy_from_slice(self.bytes.lock().get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -342,10 +342,8 @@ fn damage_at_either_end_of_any_history_segment_is_found_before_its_move() {
     }
 }
 
-/// See `journal/failed-start-forgot-moved-damage.md`.
 #[test]
-#[should_panic(expected = "the damage is not reported")]
-fn known_issue_failed_start_forgets_the_damage_that_an_offline_move_has_found() {
+fn damage_that_an_offline_move_has_found_survives_a_failed_start() {
     const NAME: &str = "store.history.records";
     let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
     let mut process = Process::open(&disk, backend.clone()).unwrap();
@@ -355,6 +353,8 @@ fn known_issue_failed_start_forgets_the_damage_that_an_offline_move_has_found() 
     drop(validator);
     assert!(disk.corrupt_byte(NAME, 1000));
     while archiver.free_space(&sealed_counts).unwrap() {}
-    let process = Process::open(&disk, backend.clone()).unwrap();
+    disk.lose_power(1);
+    let mut process = Process::open(&disk, backend.clone()).unwrap();
+    process.move_segments().unwrap();
     assert!(process.validator.store.has_unrestored_data(), "the damage is not reported");
 }

@@ -321,9 +321,10 @@ fn move_reports_damaged_records_whichever_read_of_a_summary_fails_once() {
                 read_count += u32::from(is_summary);
                 is_summary && read_count == failing_read_number
             });
-            let Process { mut archiver, validator, .. } = Process::open(&disk, backend).unwrap();
+            let Process { mut archiver, validator, file_system } =
+                Process::open(&disk, backend).unwrap();
             archiver.move_sealed_segments(records, 1..2).unwrap();
-            archiver.report_damage(&validator.store);
+            file_system.report_damage(&validator.store).unwrap();
             assert!(validator.store.has_unrestored_data(), "read {failing_read_number} has failed");
         }
     }
