@@ -164,6 +164,16 @@ impl fmt::Display for Verdict {
         for (name, count) in resumed.into_iter().chain(counts) {
             writeln!(formatter, "{name:<18}{count:>24}")?;
         }
-        totals.iter().try_for_each(|(code, total)| writeln!(formatter, "total {code}{total:>33}"))
+        for (code, total) in totals {
+            writeln!(formatter, "total {code}{total:>33}")?;
+        }
+        match report.possibly_erased_certificate_count {
+            0 => Ok(()),
+            count => writeln!(
+                formatter,
+                "unknown: whether {count} heights that a release up to 0.3.0 stored never had their \
+                 own certificate, or it was erased"
+            ),
+        }
     }
 }

@@ -69,7 +69,7 @@ impl VerifiedHeight {
         let stored = history.read_intact_certificate(height)?;
         // The copies of heights that never had a certificate would compensate for it in the count.
         if stored.is_none()
-            && !(is_copy || verified.record.has_certificate_slot)
+            && verified.is_absence_unmarked()
             && height > history.get_base_height()
             && source.damage.are_counted_certificates_reported()
         {
@@ -119,6 +119,11 @@ impl VerifiedHeight {
             self.batches.push(Arc::new(batch));
         }
         Ok(())
+    }
+
+    /// Returns whether an absent certificate of this height cannot be told from an erased one.
+    pub fn is_absence_unmarked(&self) -> bool {
+        !(self.is_copy || self.record.has_certificate_slot)
     }
 
     /// Returns the IDs of the instructions that have a stored outcome.

@@ -42,6 +42,10 @@ pub struct AuditReport {
     pub certified_height: Height,
     /// The number of verified certificates.
     pub certificate_count: u64,
+    /// The number of heights that have neither a certificate nor a mark of its absence, which
+    /// releases up to 0.3.0 did not write. Each may have had a certificate that is now erased.
+    #[borsh(skip)]
+    pub possibly_erased_certificate_count: u64,
     /// The number of batches.
     pub batch_count: u64,
     /// The number of verified bundle signatures.
@@ -254,7 +258,7 @@ impl Audit {
                 self.threads.install(|| read_window(&self.source, heights.iter().copied()));
             for (height, verified) in window {
                 let verified = verified.map_err(|error| self.describe_error(height, error))?;
-                self.state.record_holdings(&self.source, height, verified.holdings);
+                self.state.record_holdings(&self.source, height, &verified);
             }
         }
         self.check_heights(self.get_checkpoint_height(), |state| {

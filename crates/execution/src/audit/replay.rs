@@ -67,7 +67,7 @@ impl Audit {
         let is_excused =
             *is_copy && !holdings.has_certificate && evidence.is_counted(source, height);
         evidence.uncertified_copy_count += u64::from(is_excused);
-        state.record_holdings(source, height, *holdings);
+        state.record_holdings(source, height, verified);
         self.check_totals(&execution.entries)?;
         self.check_record(verified, &execution)
     }

@@ -7,11 +7,16 @@ use pelham_ledger::Ledger;
 use pelham_storage::{EntrySetDigest, LogLocation, LogPosition, StorageError, state_file};
 use pelham_types::{BatchId, Height};
 
-use super::{AuditReport, height::Holdings, source::Source};
+use super::{
+    AuditReport,
+    height::{Holdings, VerifiedHeight},
+    source::Source,
+};
 use crate::{history::MAX_CERTIFICATE_LAG_HEIGHTS, recent_batches::RecentBatches};
 
-/// Version 2 has appended the incomplete batches, and version 4 the [`RecordEvidence`].
-const FORMAT_VERSION: u32 = 4;
+/// Version 2 has appended the incomplete batches, version 4 the [`RecordEvidence`], and version 5
+/// the `possibly_erased_certificate_count`.
+const FORMAT_VERSION: u32 = 5;
 /// Bounds the state to about 25 MB. An audit that meets more cannot be resumed beyond them.
 const MAX_INCOMPLETE_HEIGHTS: usize = 1_000_000;
 
@@ -79,8 +84,13 @@ impl AuditState {
 
     /// Returns the content of a state file.
     pub fn encode(&self) -> Vec<u8> {
-        let bytes =
-            pelham_types::wire::to_bytes(&(self, &self.recent_batches.incomplete, self.evidence));
+        let count = self.report.possibly_erased_certificate_count;
+        let bytes = pelham_types::wire::to_bytes(&(
+            self,
+            &self.recent_batches.incomplete,
+            self.evidence,
+            count,
+        ));
         state_file::encode_contents(FORMAT_VERSION, &bytes)
     }
 
@@ -104,6 +114,13 @@ impl AuditState {
                 4.. => state.evidence = BorshDeserialize::deserialize(&mut bytes)?,
                 _ => {}
             }
+            let first_slot_height = state.evidence.and_then(|evidence| evidence.first_slot_height);
+            state.report.possibly_erased_certificate_count = match (version, first_slot_height) {
+                (5.., _) => u64::deserialize(&mut bytes)?,
+                (_, Some(1)) => 0,
+                // The earlier audit has not recorded which absences were marked.
+                _ => state.report.executed_height.saturating_sub(state.report.certificate_count),
+            };
             borsh::from_slice::<()>(bytes).map(|()| state)
         };
         let state =
@@ -120,10 +137,21 @@ impl AuditState {
         self.incomplete_heights.len() < MAX_INCOMPLETE_HEIGHTS
     }
 
-    /// Counts the `holdings` of `height`, in place of those that an earlier audit found.
-    pub(super) fn record_holdings(&mut self, source: &Source, height: Height, holdings: Holdings) {
-        let (report, earlier) =
-            (&mut self.report, self.incomplete_heights.remove(&height).unwrap_or_default());
+    /// Counts the holdings of `height`, in place of those that an earlier audit found.
+    pub(super) fn record_holdings(
+        &mut self,
+        source: &Source,
+        height: Height,
+        verified: &VerifiedHeight,
+    ) {
+        let (report, holdings) = (&mut self.report, verified.holdings);
+        let earlier = self.incomplete_heights.remove(&height);
+        if verified.is_absence_unmarked() {
+            let count = &mut report.possibly_erased_certificate_count;
+            *count += u64::from(!holdings.has_certificate);
+            *count -= u64::from(earlier.is_some_and(|earlier| !earlier.has_certificate));
+        }
+        let earlier = earlier.unwrap_or_default();
         report.chunk_count = report.chunk_count + holdings.chunk_count - earlier.chunk_count;
         report.unrepaired_batch_count += holdings.unrepaired_batch_count;
         report.unrepaired_batch_count -= earlier.unrepaired_batch_count;

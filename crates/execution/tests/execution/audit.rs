@@ -11,7 +11,7 @@ use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::{Access, FileSystem, IdIndex};
 use pelham_types::{AccountId, CertifiedHeader, HashedBatch, ValidatorIndex};
 
-use crate::{OWN_INDEX, build_chain, execute_chain, open_validator};
+use crate::{OWN_INDEX, build_chain, execute_chain, open_validator, upgrade::copy_directory};
 
 fn run_audit(disk: Arc<MemoryFileSystem>, chain: &TestChain) -> Result<AuditReport, AuditError> {
     audit_directory(disk, chain.network.clone(), OWN_INDEX)
@@ -61,6 +61,39 @@ fn a_correct_directory_passes() {
     );
     assert!(total > 0 && report.settled_count < report.entry_count);
     assert_eq!(report.chunk_count, report.bundle_count);
+}
+
+#[test]
+fn an_erased_certificate_of_release_0_1_is_counted_as_unknown_also_after_a_resumption() {
+    let directory = pelham_golden::RELEASE_0_1.extract_network();
+    let network = pelham_config::load_network(&directory.path().join("genesis.json")).unwrap();
+    let disk = copy_directory(&directory.path().join("members/0/data"));
+    let open_audit = || Audit::open(disk.clone(), network.clone(), ValidatorIndex(0)).unwrap();
+    let intact = open_audit().run(|_, _| ()).unwrap();
+    let file = disk.open_file("store.history.certificates", Access::Buffered).unwrap();
+    file.write_all_at(&[0; 56 * 3], 56).unwrap();
+    let mut state = None;
+    let erased =
+        open_audit().run(|_, new| state = new.map(AuditState::encode).or(state.take())).unwrap();
+    let erased_count = intact.certificate_count - erased.certificate_count;
+    let expected_count = intact.possibly_erased_certificate_count + erased_count;
+    assert!(erased_count > 0, "heights 1 to 3 had no certificate");
+    assert_eq!(erased.possibly_erased_certificate_count, expected_count);
+    let mut audit = open_audit();
+    assert!(audit.resume(AuditState::decode("state", &state.unwrap()).unwrap()).unwrap());
+    assert_eq!(audit.run(|_, _| ()).unwrap().possibly_erased_certificate_count, expected_count);
+}
+
+#[test]
+fn a_marked_absence_of_a_certificate_is_not_counted_as_unknown() {
+    let chain = build_chain(21);
+    let (disk, mut validator) = execute_chain(&chain.copy_prefix(20, 1), true);
+    let task = validator.log_block(chain.get_block(21), true).unwrap();
+    validator.run_task(task).unwrap();
+    validator.write_checkpoint().unwrap();
+    let report = run_audit(disk, &chain).unwrap();
+    assert!(report.certificate_count < report.executed_height);
+    assert_eq!(report.possibly_erased_certificate_count, 0);
 }
 
 #[test]

@@ -123,9 +123,10 @@ fn a_resumed_audit_accepts_a_skip_across_its_height_with_either_state_version() 
     let backup = disk.take_snapshot();
     validator.write_checkpoint().unwrap();
     let state = encode_audit_state(disk.clone(), &chain);
-    let bytes = state_file::decode_contents("state", 4, &state).unwrap();
-    // Version 4 has appended an `Option` of six 8-byte values, of which one is optional.
-    let bytes = &bytes[..bytes.len() - 50];
+    let bytes = state_file::decode_contents("state", 5, &state).unwrap();
+    // Version 4 has appended an `Option` of six 8-byte values, of which one is optional, and
+    // version 5 a `u64`.
+    let bytes = &bytes[..bytes.len() - 50 - 8];
     let incomplete = wire::to_bytes(&vec![(chain.get_block(1).batches[0].0.id, 1u64)]);
     let old_state = state_file::encode_contents(1, bytes.strip_suffix(&incomplete[..]).unwrap());
     drop(validator);
