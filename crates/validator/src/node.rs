@@ -13,7 +13,7 @@ use pelham_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{LogJob, RestartStatus, ValidatorError, WorkerJob};
+use crate::{LogJob, RestartStatus, ValidatorError, WorkerJob, validator::Stall};
 
 /// Matches a bulk response with its request.
 pub type RequestId = u64;
@@ -174,6 +174,10 @@ pub struct Status {
     pub executed_height: Height,
     /// The highest height whose certificate this validator has seen.
     pub certified_height: Height,
+    /// The work that makes no progress, if any.
+    pub stall: Option<Stall>,
+    /// The peers that report such work.
+    pub stalled_peers: MemberSet,
     /// The highest round in which each validator has sent a proposal or a vote.
     pub peer_rounds: Vec<Round>,
     /// The peers that were heard in the last 2 s.

@@ -25,6 +25,8 @@ pub(super) enum PeerState {
     Voting,
     /// It is reachable, and its latest proposal or vote is for an old round.
     Behind,
+    /// It votes, but its batch log or its executor makes no progress, so it settles nothing.
+    Stalled,
     /// It is reachable, and has not proposed or voted since its start. A validator is also not
     /// voting while its clock is slow, and this one while its packets do not arrive.
     NotVoting,
@@ -117,8 +119,10 @@ impl PeerStates {
             let state = match status.phase {
                 Phase::Asking | Phase::Recovering if peer == own_index => PeerState::NotVoting,
                 _ if peer == own_index && (self.is_unheard || is_slow) => PeerState::NotVoting,
+                _ if peer == own_index && status.stall.is_some() => PeerState::Stalled,
                 _ if peer == own_index => PeerState::Voting,
                 _ if !status.links.contains(peer) => PeerState::Unreachable,
+                _ if status.stalled_peers.contains(peer) => PeerState::Stalled,
                 _ if round == 0 || restarted.contains(peer) || is_slow => PeerState::NotVoting,
                 // In a halted network, an intact peer may be one round below this validator.
                 _ if round < self.required_round.saturating_sub(1) => PeerState::Behind,
@@ -151,6 +155,21 @@ mod tests {
         let mut peers = PeerStates::new(6, Instant::now());
         peers.update_states(Instant::now(), ValidatorIndex(0), &status, &RestartedPeers::new(6));
         assert_eq!(peers.count_validators(PeerState::Voting), 4);
+    }
+
+    #[test]
+    fn stalled_peers_do_not_count_as_voting() {
+        let status = Status {
+            phase: Phase::Ready,
+            peer_rounds: vec![9; 6],
+            links: (1..6).map(ValidatorIndex).collect(),
+            stalled_peers: (4..6).map(ValidatorIndex).collect(),
+            ..Status::default()
+        };
+        let mut peers = PeerStates::new(6, Instant::now());
+        peers.update_states(Instant::now(), ValidatorIndex(0), &status, &RestartedPeers::new(6));
+        let states = [PeerState::Voting, PeerState::Stalled];
+        assert_eq!(states.map(|state| peers.count_validators(state)), [4, 2]);
     }
 
     #[test]

@@ -113,6 +113,43 @@ fn pending_batch_sync_delays_the_ack_but_not_the_vote() {
 }
 
 #[test]
+fn sync_that_takes_over_ten_seconds_is_reported_to_the_peers_until_it_ends() {
+    let mut scenario = Scenario::create_stalled();
+    scenario.receive_batch();
+    assert!(!scenario.poll_for_ms(9000).contains(&Message::Stalled));
+    assert_eq!(scenario.validator.get_status().stall, None);
+    assert!(scenario.poll_for_ms(2000).contains(&Message::Stalled));
+    assert!(scenario.validator.get_status().stall.is_some_and(|stall| stall.is_hung));
+    scenario.run_log_jobs();
+    assert!(!scenario.poll_for_ms(2000).contains(&Message::Stalled));
+    assert_eq!(scenario.validator.get_status().stall, None);
+}
+
+#[test]
+fn block_that_the_executor_does_not_finish_in_ten_seconds_is_reported_to_the_peers() {
+    let mut scenario = Scenario::create_stalled();
+    scenario.receive_proposals();
+    let block = scenario.poll_for_ms(1000).iter().find_map(Message::get_cast_vote).unwrap().block;
+    scenario.receive_notarization(block);
+    for peer in ValidatorIndex::iter_range(1..6) {
+        scenario.receive_message(peer, Message::Consensus(ConsensusMessage::Finalize(block)));
+    }
+    assert!(!scenario.poll_for_ms(9000).contains(&Message::Stalled));
+    assert!(scenario.poll_for_ms(2000).contains(&Message::Stalled));
+    assert!(scenario.validator.get_status().stall.is_some_and(|stall| !stall.is_hung));
+}
+
+#[test]
+fn peer_counts_as_stalled_only_while_it_repeats_its_report() {
+    let mut scenario = Scenario::create_stalled();
+    scenario.receive_message(AUTHOR, Message::Stalled);
+    for is_stalled in [true, false] {
+        scenario.poll_for_ms(2000);
+        assert_eq!(scenario.validator.get_status().stalled_peers.contains(AUTHOR), is_stalled);
+    }
+}
+
+#[test]
 fn pending_verification_delays_the_sync_but_not_the_vote() {
     let mut scenario = Scenario::create_stalled();
     scenario.held_worker_jobs = Some(Vec::new());

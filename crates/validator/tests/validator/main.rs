@@ -10,10 +10,10 @@ use std::sync::Arc;
 use pelham_execution::Store;
 use pelham_faultfs::MemoryFileSystem;
 use pelham_types::{
-    FaultBounds, Network, Notarization, Statement, ValidatorCryptography, ValidatorIndex,
+    BlockId, FaultBounds, Network, Notarization, Statement, ValidatorCryptography, ValidatorIndex,
     ValidatorKeys,
     development::DevelopmentNetwork,
-    frame::{Message, RestartAnswer},
+    frame::{ConsensusMessage, Message, RestartAnswer},
 };
 use pelham_validator::{
     InProcessMirror, Input, Links, LogJob, MirrorMemory, Node, Now, Settings, StartMode, Validator,
@@ -145,6 +145,15 @@ impl Scenario {
                 Message::RestartAnswer(Box::new(answer.clone())),
             );
         }
+    }
+
+    fn receive_notarization(&mut self, block: BlockId) {
+        let message = block.get_vote_message(&self.network.epoch_id);
+        let keys = self.dealt.validator_keys.iter();
+        let shares = Vec::from_iter(keys.map(|it| (it.index, it.share.sign(&message))));
+        let certificate = self.network.committee.combine_shares(&message, &shares).unwrap();
+        let notarization = ConsensusMessage::Notarization(Notarization { block, certificate });
+        self.receive_message(ValidatorIndex(1), Message::Consensus(notarization));
     }
 
     fn receive_message(&mut self, peer: ValidatorIndex, message: Message) {

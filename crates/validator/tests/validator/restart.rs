@@ -1,28 +1,15 @@
 //! Restart answers while consensus is stalled.
 
 use pelham_types::{
-    BlockId, Digest, Notarization, Round, Statement, TimingPolicy, ValidatorIndex,
+    BlockId, Digest, Statement, TimingPolicy, ValidatorIndex,
     frame::{ConsensusMessage, Message},
 };
 
 use crate::{POLL_INTERVAL_US, Scenario};
 
 const ASKER: ValidatorIndex = ValidatorIndex(1);
+const BLOCK_2: BlockId = BlockId { round: 2, digest: Digest([1; 32]) };
 const STATEMENT_SENDER: ValidatorIndex = ValidatorIndex(5);
-
-impl Scenario {
-    fn receive_notarization(&mut self, round: Round) {
-        let Self { network, dealt, .. } = &self;
-        let block = BlockId { round, digest: Digest([1; 32]) };
-        let message = block.get_vote_message(&network.epoch_id);
-        let shares = Vec::from_iter(
-            dealt.validator_keys.iter().map(|it| (it.index, it.share.sign(&message))),
-        );
-        let certificate = network.committee.combine_shares(&message, &shares).unwrap();
-        let notarization = ConsensusMessage::Notarization(Notarization { block, certificate });
-        self.receive_message(ASKER, Message::Consensus(notarization));
-    }
-}
 
 #[test]
 fn queries_get_one_answer_per_flush_interval_whether_or_not_statements_arrive() {
@@ -76,7 +63,7 @@ fn recovered_validator_passes_a_lost_statement_from_above_the_current_round() {
     let lost = Statement::sign(&network.epoch_id, &dealt.validator_keys[0].identity, 50 << 20, &[]);
     scenario.answer_with_statement(Some(lost));
     scenario.poll_messages();
-    scenario.receive_notarization(2);
+    scenario.receive_notarization(BLOCK_2);
     let sequence = scenario.poll_for_ms(3000).into_iter().find_map(|message| match message {
         Message::Statement(signed) => Some(signed.statement.sequence),
         _ => None,
@@ -98,7 +85,7 @@ fn rebooted_validator_signs_only_past_its_bound_even_after_another_restart() {
     scenario.reopen_validator();
     scenario.answer_restart_query();
     assert!(list_signed_rounds(scenario.poll_for_ms(60_000)).is_empty());
-    scenario.receive_notarization(2);
+    scenario.receive_notarization(BLOCK_2);
     assert_eq!(list_signed_rounds(scenario.poll_for_ms(3000)), [3]);
     scenario.restart_process();
     scenario.answer_restart_query();

@@ -13,6 +13,7 @@ const CHART_HEIGHT = 20;
 const PEER_STATES = {
   voting: ["ok", "voting"],
   behind: ["warning", "behind"],
+  stalled: ["warning", "up, but its disk or executor has stalled"],
   not_voting: ["warning", "up, but not voting"],
   unreachable: ["error", "unreachable"],
 };
