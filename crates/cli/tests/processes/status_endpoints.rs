@@ -103,6 +103,28 @@ fn metrics_and_status_count_transfers_and_name_no_proposer() {
 }
 
 #[test]
+fn metrics_omit_the_totals_of_the_ledger_until_a_start_has_caught_up() {
+    let mut test = TestCluster::start();
+    let fetch_metric = |test: &TestCluster, name: &str| {
+        parse_metrics(&test.fetch_page(0, "/metrics")?.1).get(name).copied()
+    };
+    let count = wait_until("the opening balances are executed", || {
+        fetch_metric(&test, "pelham_transfers_total").filter(|count| *count > 0.0)
+    });
+    test.kill_validators(0..6);
+    fs::remove_dir_all(test.cluster.get_data_directory(ValidatorIndex(0))).unwrap();
+    test.spawn_validator(0, &[]);
+    wait_until("the metrics are served", || fetch_metric(&test, "pelham_ready"));
+    for name in ["pelham_transfers_total", "pelham_certified_height", "pelham_disk_loss_margin"] {
+        assert_eq!(fetch_metric(&test, name), None, "{name}");
+    }
+    (1..6).for_each(|index| test.spawn_validator(index, &[]));
+    let first_count =
+        wait_until("the total returns", || fetch_metric(&test, "pelham_transfers_total"));
+    assert!(first_count >= count, "{first_count} < {count}");
+}
+
+#[test]
 fn json_log_has_one_object_per_line() {
     let mut test = TestCluster::create();
     let path = test.cluster.get_validator_config_file(ValidatorIndex(0));

@@ -1,4 +1,7 @@
 //! The `/metrics` document, in the Prometheus text format 0.0.4.
+//!
+//! It omits a value that is not known yet. A total of the ledger is not known before the validator
+//! has caught up: a scraper would take a lower one for a reset, and the catch-up for new transfers.
 
 use std::fmt::{self, Display, Write};
 
@@ -6,7 +9,7 @@ use pelham_gateway::LatencyHistogram;
 
 use super::{
     peers::PeerState,
-    report::{PHASE_NAMES, PeerReport, Report, Settlement},
+    report::{PHASE_NAMES, PeerReport, Report, STARTING, Settlement},
 };
 
 /// A metric's name without the prefix `pelham_`, its help text and its value.
@@ -37,25 +40,62 @@ pub(super) fn encode_metrics(report: &Report) -> String {
 
 impl Report {
     fn list_gauges(&self) -> Vec<Metric<u64>> {
-        let is_stopped = self.settlement == Settlement::Stopped;
-        vec![
+        let mut gauges = vec![
             ("ready", "Whether /readyz succeeds", self.is_ready.into()),
-            ("settlement_stopped", "Whether payments do not settle", is_stopped.into()),
             ("uptime_seconds", "The time since start-up", self.uptime_ms / 1000),
-            ("round", "The current round", self.round),
-            ("finalized_height", "The highest finalized height", self.finalized_height),
-            ("executed_height", "The highest executed height", self.executed_height),
-            (
+            ("quorum", "The number of validators that a certificate needs", self.quorum as u64),
+        ];
+        if self.storage.disk_size_bytes > 0 {
+            gauges.extend(self.list_disk_gauges());
+        }
+        if self.phase != STARTING {
+            gauges.extend(self.list_core_gauges());
+        }
+        if self.has_caught_up {
+            gauges.push((
                 "configuration_height",
                 "The height of the last change to the configuration",
                 self.configuration_height,
+            ));
+        }
+        gauges
+    }
+
+    fn list_disk_gauges(&self) -> Vec<Metric<u64>> {
+        vec![
+            (
+                "hot_bytes",
+                "The data directory's size without the transfer IDs",
+                self.storage.hot_bytes,
             ),
+            ("max_hot_bytes", "The limit on that size, or 0", self.storage.max_hot_bytes),
+            ("archived_bytes", "Bytes that have moved to the archive", self.storage.archived_bytes),
+            (
+                "archive_failing",
+                "Whether the latest move or check of the archive failed",
+                self.storage.archive_error.is_some().into(),
+            ),
+            (
+                "disk_free_bytes",
+                "Free space on the data directory's disk",
+                self.storage.disk_free_bytes,
+            ),
+            ("disk_size_bytes", "The size of that disk", self.storage.disk_size_bytes),
+        ]
+    }
+
+    fn list_core_gauges(&self) -> Vec<Metric<u64>> {
+        let is_stopped = self.settlement == Settlement::Stopped;
+        vec![
+            ("settlement_stopped", "Whether payments do not settle", is_stopped.into()),
+            ("round", "The current round", self.round),
+            ("finalized_height", "The highest finalized height", self.finalized_height),
+            ("executed_height", "The highest executed height", self.executed_height),
             (
                 "certified_height",
                 "The highest executed and certified height",
                 self.certified_height,
             ),
-            ("quorum", "The number of validators that a certificate needs", self.quorum as u64),
             (
                 "voting_validators",
                 "Validators that vote, this one included",
@@ -80,28 +120,10 @@ impl Report {
                 self.disk_loss_margin as u64,
             ),
             (
-                "hot_bytes",
-                "The data directory's size without the transfer IDs",
-                self.storage.hot_bytes,
-            ),
-            ("max_hot_bytes", "The limit on that size, or 0", self.storage.max_hot_bytes),
-            ("archived_bytes", "Bytes that have moved to the archive", self.storage.archived_bytes),
-            (
-                "archive_failing",
-                "Whether the latest move or check of the archive failed",
-                self.storage.archive_error.is_some().into(),
-            ),
-            (
                 "lost_segments",
                 "Archived segments that are missing or unreadable, and not yet replaced",
                 self.storage.lost_segment_count,
             ),
-            (
-                "disk_free_bytes",
-                "Free space on the data directory's disk",
-                self.storage.disk_free_bytes,
-            ),
-            ("disk_size_bytes", "The size of that disk", self.storage.disk_size_bytes),
             (
                 "id_filter_bytes",
                 "The memory of the ID index's filters",
@@ -114,13 +136,19 @@ impl Report {
     }
 
     fn list_counters(&self) -> Vec<Metric<u64>> {
+        let transfer_count = (
+            "transfers_total",
+            "IDs in the executed ledger, with any outcome",
+            self.executed_transfer_count,
+        );
+        let ledger_counter = self.has_caught_up.then_some(transfer_count);
+        ledger_counter.into_iter().chain(self.list_process_counters()).collect()
+    }
+
+    /// Returns the counters that start at 0 with the process.
+    fn list_process_counters(&self) -> Vec<Metric<u64>> {
         let (core, gateway) = (&self.counters, &self.gateway);
         vec![
-            (
-                "transfers_total",
-                "IDs in the executed ledger, with any outcome",
-                self.executed_transfer_count,
-            ),
             (
                 "settled_transfers_total",
                 "Settled transfers executed since start-up",
@@ -195,7 +223,7 @@ impl Encoder {
             }
         }
         self.write_latency(&report.gateway.latency)?;
-        self.write_peers(report)
+        if report.phase == STARTING { Ok(()) } else { self.write_peers(report) }
     }
 
     fn write_peers(&mut self, report: &Report) -> fmt::Result {

@@ -15,7 +15,7 @@ use crate::archiving::StorageReport;
 /// victims keeps below the quorum while payments settle.
 const FRESH_CERTIFICATE_AGE: Duration = Duration::from_secs(2);
 /// The phase before the core has replayed its log.
-const STARTING: &str = "starting";
+pub(super) const STARTING: &str = "starting";
 pub(super) const PHASE_NAMES: [&str; 5] =
     [STARTING, "asking", "recovering", "catching_up", "ready"];
 
@@ -44,6 +44,8 @@ pub(super) struct Report {
     pub uptime_ms: u64,
     pub phase: &'static str,
     pub is_ready: bool,
+    #[serde(skip)]
+    pub has_caught_up: bool,
     pub unready_reason: Option<String>,
     pub settlement: Settlement,
     /// False just after a start or a pause, when a peer that seems to have failed may be intact.
@@ -122,6 +124,7 @@ impl SharedStatus {
             uptime_ms: self.started_at.elapsed().as_millis() as u64,
             phase: snapshot.as_ref().map_or(STARTING, |_| get_phase_name(status.phase)),
             is_ready: unready_reason.is_none(),
+            has_caught_up: snapshot.as_ref().is_some_and(|snapshot| snapshot.has_caught_up),
             unready_reason,
             settlement: snapshot
                 .as_ref()
