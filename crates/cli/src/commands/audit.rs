@@ -96,8 +96,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let detail = match result {
         Ok(report) => Detail::Passed { totals: format_totals(&report), verified: report },
         Err(
-            error @ (AuditError::NoLedger
-            | AuditError::Threads(_)
+            error @ (AuditError::Threads(_)
             | AuditError::Store(
                 StoreError::WrongNetwork { .. }
                 | StoreError::WrongValidator { .. }
@@ -114,7 +113,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             error @ (ArchiveFailure::Unavailable(_) | ArchiveFailure::TimedOut(_)),
         )))) => return Err(Exit::Unknown.wrap_error(error)),
         Err(
-            error @ (AuditError::Incomplete(_)
+            error @ (AuditError::NoLedger
+            | AuditError::Incomplete(_)
             | AuditError::CertificateGap(_)
             | AuditError::NoCheckpoint
             | AuditError::Unstable),

@@ -121,6 +121,10 @@ fn audit_accepts_a_running_or_stopped_validator_resumes_and_detects_damage() {
     }
     assert!(damaged_count > 0, "no file holds the amount");
     assert_eq!(test.run_command(audit).expect_json(1)["valid"], false);
+
+    let directory = test.cluster.get_data_directory(ValidatorIndex(0));
+    fs::remove_dir_all(&directory).and_then(|()| fs::create_dir(&directory)).unwrap();
+    test.run_command(audit).expect_error(3, "run the validator until it is ready");
 }
 
 #[test]

@@ -72,7 +72,9 @@ pub struct AuditReport {
 pub enum AuditError {
     #[error(transparent)]
     Store(#[from] StoreError),
-    #[error("the data directory holds no executed block")]
+    #[error(
+        "the data directory holds no executed block; run the validator until it is ready, and repeat the audit"
+    )]
     NoLedger,
     #[error(
         "the data directory has neither store.ids.manifest nor a readable store.checkpoint: they are \
