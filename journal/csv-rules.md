@@ -43,7 +43,8 @@ The payload is a JSON object with sorted lower-case names. The file's own order,
 ## Truncation
 
 Requiring a final line end is the simplest rule, but it refuses what editors and `"\n".join` write. So only the last column that is read decides. I first took an amount with all its decimal digits for complete.
-It is not: `12.50` is a prefix of `12.500,00`, and `1.25` of `1.25050E+03`. Nor does a closing quote end free text, where it may be half of `""`. A test cuts files at every byte, with each column last.
+It is not: `12.50` is a prefix of `12.500,00`, and `1.25` of `1.25050E+03`. I then took the decimal mark from earlier rows, until the test below got a second row: a file may mix marks.
+Earlier rows now count only in a comma-delimited file, where an unquoted amount has no comma, and `12.500.000` is refused beside a decimal point. Nor does a closing quote end free text, where it may be half of `""`. A test cuts files at every byte, with each column last.
 
 ## What stays a heuristic
 

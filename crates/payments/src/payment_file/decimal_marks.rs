@@ -1,6 +1,6 @@
-//! Refuses `4,500` JPY as a grouped number in a file whose other amounts have a decimal comma, and
-//! `4.500` JPY where they have a decimal point. Semicolons are the delimiter of locales with a decimal
-//! comma, whose databases export 450 JPY as `450,000`, so that needs an amount with a decimal point.
+//! Refuses a grouped whole amount, such as `4.500` JPY or `12.500.000`, whose separator is another
+//! row's decimal mark. Semicolons are the delimiter of locales with a decimal comma, whose databases
+//! export 450 JPY as `450,000`, so that needs an amount with a decimal point.
 
 use pelham_types::{
     Currency,
@@ -24,9 +24,15 @@ impl MarkUsage {
         if !amount.contains(['.', ',']) {
             return;
         }
-        if let Some(mark) = detect_decimal_mark(amount, currency) {
-            self.as_decimal_mark[usize::from(mark == DecimalMark::Comma)].get_or_insert(line);
-        } else if currency.exponent == 0 {
+        let is_grouped_whole = match detect_decimal_mark(amount, currency) {
+            Some(mark) => {
+                let index = usize::from(mark == DecimalMark::Comma);
+                self.as_decimal_mark[index].get_or_insert(line);
+                !amount.contains(['.', ','][index])
+            }
+            None => currency.exponent == 0,
+        };
+        if is_grouped_whole {
             let usage = &mut self.as_assumed_separator[usize::from(amount.contains(','))];
             usage.get_or_insert_with(|| (line, amount.into()));
             if amount.contains(",000") {
@@ -35,13 +41,10 @@ impl MarkUsage {
         }
     }
 
-    /// Returns the decimal mark of the recorded amounts, if they have exactly one.
-    pub(super) fn get_decimal_mark(&self) -> Option<DecimalMark> {
-        match self.as_decimal_mark {
-            [Some(_), None] => Some(DecimalMark::Point),
-            [None, Some(_)] => Some(DecimalMark::Comma),
-            _ => None,
-        }
+    /// Returns the decimal mark of any further unquoted amount, if the recorded ones determine it.
+    /// A file may mix marks, unless the comma is its `delimiter`.
+    pub(super) fn get_decimal_mark(&self, delimiter: u8) -> Option<DecimalMark> {
+        self.as_decimal_mark[0].filter(|_| delimiter == b',').map(|_| DecimalMark::Point)
     }
 
     pub(super) fn report_conflicts(self, delimiter: u8, problems: &mut Problems) {

@@ -214,7 +214,7 @@ fn check_record(
             false => message,
         })?;
     if record.lacks_line_end {
-        let decimal_mark = options.decimal_mark.or(marks.get_decimal_mark());
+        let decimal_mark = options.decimal_mark.or(marks.get_decimal_mark(header.delimiter));
         truncation::check_last_row(row, &checked, options, decimal_mark)?;
     }
     totals.check_row(&checked, row.get_value("creditor")?)?;

@@ -217,7 +217,11 @@ fn grouped_yen_are_accepted_unless_the_file_contradicts_the_grouping() {
     let payments = list_payments(format!("{HEADER}{rows}"));
     let values: Vec<_> = payments.iter().map(|item| (item.creditor.0, item.amount)).collect();
     assert_eq!(values, [(1, 4500), (1, 12_000), (1, 150)]);
-    for rows in ["A,1,\"500,000\",JPY\nB,1,\"1250,500\",EUR\n", "A,1,4.500,JPY\nB,1,1.50,EUR\n"] {
+    for rows in [
+        "A,1,12.500.000,EUR\nB,1,1.50,EUR\n",
+        "A,1,\"500,000\",JPY\nB,1,\"1250,500\",EUR\n",
+        "A,1,4.500,JPY\nB,1,1.50,EUR\n",
+    ] {
         assert!(get_error(format!("{HEADER}{rows}")).contains("decimal mark on line 3"), "{rows}");
     }
 }
@@ -325,11 +329,12 @@ fn the_payload_has_the_declared_columns_in_a_fixed_format() {
     assert!(get_error(format!("name,{HEADER}{name},A,1,5,EUR\n")).contains("the limit is 65536"));
 }
 
-/// Each column is last in turn, with each of its values.
+/// Each column is last in turn, with each of its values. The first row establishes a decimal point.
 #[test]
 fn no_prefix_of_a_file_has_a_payment_that_the_file_lacks() {
     let text_id = format!("{}-2", UUID.to_uppercase());
-    let amounts = "98765.40 1250 12.500,00 12.500.000 1.25050E+03 1'250.50 12.50EUR".split(' ');
+    let amounts =
+        "98765.40 1250 12,500.00 12.500,00 12.500.000 1.25050E+03 1'250.50 12.50EUR".split(' ');
     let columns = [
         ("id", vec!["ORDER-A418", "\"ORDER-A418\"", UUID, &text_id]),
         ("creditor", vec!["12", "index:12", "BKABZZ00LON"]),
@@ -340,19 +345,25 @@ fn no_prefix_of_a_file_has_a_payment_that_the_file_lacks() {
         ("name", vec!["Bob"]),
         ("note", vec!["x"]),
     ];
-    for (last_name, last_values) in &columns {
+    let mut file_count = 0;
+    for ((last_name, last_values), delimiter) in columns.iter().flat_map(|x| [(x, ";"), (x, ",")]) {
         let others = || columns.iter().filter(|column| column.0 != *last_name);
-        let names = String::from_iter(others().map(|column| format!("{};", column.0)));
-        let values = String::from_iter(others().map(|column| format!("{};", column.1[0])));
+        let names = String::from_iter(others().map(|column| format!("{}{delimiter}", column.0)));
+        let values =
+            String::from_iter(others().map(|column| format!("{}{delimiter}", column.1[0])));
+        let first_row = format!("{values}{}", last_values[0]).replace("A418", "FIRST");
         for (value, has_intact_ids) in last_values.iter().flat_map(|x| [(x, false), (x, true)]) {
-            let text = format!("{names}{last_name}\r\n{values}{value}\r\n");
-            let expected = check_bytes(&*text, has_intact_ids).unwrap();
+            let text = format!("{names}{last_name}\r\n{first_row}\r\n{values}{value}\r\n");
+            let Ok(expected) = check_bytes(&*text, has_intact_ids) else { continue };
             for prefix in (0..text.len()).map(|length| &text[..length]) {
                 let rows = check_bytes(prefix, has_intact_ids).unwrap_or_default();
                 assert!(expected.starts_with(&rows), "{prefix:?} gives {rows:?}");
             }
+            file_count += 1;
         }
     }
+    // Two amounts have a delimiter, and `12.500.000` contradicts the first row.
+    assert_eq!(file_count, 80);
 }
 
 #[test]
