@@ -6,6 +6,7 @@ import json
 import os
 import subprocess
 import sys
+import tarfile
 import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -16,7 +17,14 @@ from unittest import mock
 from urllib.error import HTTPError
 
 from settle_payment import settle_payment
-from verify_receipt import JsonObject, compute_network_id, verify_payload, verify_receipt
+from verify_receipt import (
+    JsonObject,
+    compute_network_id,
+    encode_entry,
+    explain_missing_payment,
+    verify_payload,
+    verify_receipt,
+)
 
 PELHAM_PROGRAM = os.environ.get("PELHAM_PROGRAM", "pelham")
 EXAMPLES_DIRECTORY = Path(__file__).parent
@@ -181,6 +189,16 @@ class ExamplesTest(unittest.TestCase):
             changed_genesis.write_text(json.dumps({**self.load_json("genesis.json"), name: value}))
             run_command(*verify, changed_genesis, expected_exit_code=2)
 
+    def test_neither_verifier_takes_a_close_for_a_payment(self) -> None:
+        path, config = self.directory / "close.json", self.directory / "members/0/client.toml"
+        resolve = (PELHAM_PROGRAM, "resolve", "UNSENT-1", "--transfer-id", "--config", config)
+        run_command(*resolve, "--receipt", path, expected_exit_code=1)
+        arguments = (path, "--genesis", self.directory / "genesis.json")
+        script = EXAMPLES_DIRECTORY / "verify_receipt.py"
+        for verifier in [(PELHAM_PROGRAM, "verify"), (sys.executable, str(script))]:
+            output = run_command(*verifier, *arguments, expected_exit_code=4)
+            self.assertTrue(output.startswith("no payment: "), output)
+
     def test_only_a_rejection_exits_with_1(self) -> None:
         result = self.settle_payment("unsaved", "1", "--receipt", "/dev/full", exit_code=3)
         self.assertEqual(result["outcome"], "settled")
@@ -193,6 +211,32 @@ class ExamplesTest(unittest.TestCase):
         with mock.patch("urllib.request.urlopen", side_effect=[ConnectionResetError(), refusal]):
             result = settle_payment(self.listening["url"], "token", {})
         self.assertEqual(result.get("outcome"), "unknown")
+
+
+class FormatTest(unittest.TestCase):
+    def test_each_kind_has_the_documented_leaf_and_verdict(self) -> None:
+        """The tests of `pelham verify` read the same file."""
+        for line in (EXAMPLES_DIRECTORY / "leaf_vectors.jsonl").read_text().splitlines():
+            vector = json.loads(line)
+            self.assertEqual(encode_entry(vector["entry"]).hex(), vector["leaf"], line)
+            reason = explain_missing_payment(vector["entry"])
+            self.assertEqual(reason is not None, vector["is_no_payment"], line)
+
+    def test_the_receipts_of_earlier_releases_verify(self) -> None:
+        archives = sorted(EXAMPLES_DIRECTORY.glob("../../testing/golden/files/*/network.tar.*"))
+        self.assertGreaterEqual(len(archives), 6)
+        for path in archives:
+            directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+            with tarfile.open(path) as archive:
+                archive.extractall(directory, filter="data")
+            genesis = json.loads((directory / "genesis.json").read_bytes())
+            receipt = json.loads((directory / "receipts/first.json").read_bytes())
+            for version in (1, 2):
+                verify_receipt(genesis, {**receipt, "format_version": version})
+            with self.assertRaisesRegex(ValueError, "outcomes_root"):
+                verify_receipt(
+                    genesis, replace_value(receipt, "entry.instruction.kind", "transfer")
+                )
 
 
 class CeremonyTest(unittest.TestCase):

@@ -66,7 +66,6 @@ CLOSE_REASONS = {"resolved": None, "duplicate": "related_id", "excess_return": N
 REFERENCE_NAMES = ("message_id", "end_to_end_id", "transaction_id", "uetr")
 LATEST_FORMAT_VERSION = 3
 LEAF_BYTES = 127
-OPERATOR = 65535
 NO_PAYMENT_EXIT_CODE = 4
 
 # The types of each object's fields. A tuple lists alternatives, and None permits an absent field.
@@ -253,18 +252,10 @@ def encode_entry(entry: JsonObject) -> bytes:
 
 def explain_missing_payment(entry: JsonObject) -> str | None:
     """Returns why a verified `entry` is no payment's final outcome, notice or change, if so."""
-    instruction, outcome = entry["instruction"], entry["outcome"]
+    outcome = entry["outcome"]
     if outcome in ("reserved", "queued"):
         return f"the payment is only {outcome}"
-    is_legacy = instruction.get("kind", "legacy") == "legacy"
-    is_change = outcome in ("applied", "invalid_operation")
-    is_legacy_record = (
-        is_legacy
-        and not is_change
-        and instruction["amount_minor_units"] == "0"
-        and (instruction["creditor"] == OPERATOR or outcome == "expired")
-    )
-    if is_legacy_record or outcome in ("recorded", "closed", "duplicate", "excess_return"):
+    if outcome in ("recorded", "closed", "duplicate", "excess_return"):
         return "the entry only uses up an id"
     return None
 

@@ -3,7 +3,7 @@
 use std::{fmt, mem, path::PathBuf};
 
 use anyhow::{Context, ensure};
-use pelham_types::{Entry, Network, Receipt, Role};
+use pelham_types::{Entry, Network, Outcome, Receipt};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -55,10 +55,11 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<Exit> {
 
 /// Returns why `entry` is no payment's final outcome, notice or change, if so.
 fn explain_missing_payment(entry: &Entry) -> Option<String> {
-    match entry.get_role() {
-        Role::Key | Role::Close | Role::Marker => Some("the entry only uses up an id".into()),
-        _ if entry.outcome.is_final() => None,
-        _ => Some(format!("the payment is only {}", entry.outcome.get_name())),
+    use Outcome::{Closed, Duplicate, ExcessReturn, Recorded};
+    match entry.outcome {
+        Recorded | Closed | Duplicate | ExcessReturn => Some("the entry only uses up an id".into()),
+        outcome if outcome.is_final() => None,
+        outcome => Some(format!("the payment is only {}", outcome.get_name())),
     }
 }
 
@@ -108,6 +109,30 @@ impl fmt::Display for Verdict {
             (None, _) => {
                 write!(formatter, "invalid receipt: {}", self.reason.as_deref().unwrap_or(""))
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The Python verifier's tests read the same file.
+    #[test]
+    fn each_kind_has_the_documented_leaf_and_verdict() {
+        #[derive(serde::Deserialize)]
+        struct Vector {
+            entry: Entry,
+            leaf: String,
+            is_no_payment: bool,
+        }
+        let text = include_str!("../../../../examples/python/leaf_vectors.jsonl");
+        for line in text.lines() {
+            let Vector { entry, leaf, is_no_payment } = serde_json::from_str(line).unwrap();
+            let mut bytes = Vec::new();
+            entry.append_leaf(&mut bytes);
+            assert_eq!(String::from_iter(bytes.iter().map(|x| format!("{x:02x}"))), leaf, "{line}");
+            assert_eq!(explain_missing_payment(&entry).is_some(), is_no_payment, "{line}");
         }
     }
 }
