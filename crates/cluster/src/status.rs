@@ -32,8 +32,7 @@ pub struct ValidatorStatus {
 /// A `/status` document and its sender.
 #[derive(Deserialize)]
 struct StatusResponse {
-    /// Releases up to 0.3.0 omit it.
-    process_id: Option<u32>,
+    process_id: u32,
     #[serde(flatten)]
     status: ValidatorStatus,
 }
@@ -48,16 +47,12 @@ impl Cluster {
     /// Returns the status of a validator on this machine, or `None` if it does not answer.
     pub fn fetch_status(&self, index: ValidatorIndex) -> Option<ValidatorStatus> {
         let response = self.request_status(index)?;
-        (!self.is_foreign_response(index, &response)).then_some(response.status)
+        (!self.is_foreign_process(index, response.process_id)).then_some(response.status)
     }
 
     /// Returns whether the validator of another directory answers at the address of `index`.
     pub(crate) fn has_foreign_status(&self, index: ValidatorIndex) -> bool {
-        self.request_status(index).is_some_and(|x| self.is_foreign_response(index, &x))
-    }
-
-    fn is_foreign_response(&self, index: ValidatorIndex, response: &StatusResponse) -> bool {
-        response.process_id.is_some_and(|pid| self.is_foreign_process(index, pid))
+        self.request_status(index).is_some_and(|x| self.is_foreign_process(index, x.process_id))
     }
 
     fn request_status(&self, index: ValidatorIndex) -> Option<StatusResponse> {

@@ -191,7 +191,7 @@ impl StoreFiles {
         if copy.as_ref() != Some(&bytes) {
             write_copy(file_system, &bytes)?;
         }
-        // Release 0.4.0 leaves the marker when it writes the first checkpoint.
+        // A crash within `write_copy` can leave the marker beside a current copy.
         remove_initial_marker(file_system)?;
         Ok(state)
     }
