@@ -1,5 +1,7 @@
 # The checks took 37 minutes
 
+Superseded by `parallel-checks.md`.
+
 `.ci/run` took 2,219 s in a fresh clone of 3037a24, against a target of 35 minutes, and a fourth released program adds a build.
 
 **Wrong guess.** The 200 simulator seeds had taken between 18 and 352 s, and the slow runs all followed 77fd071, which polls more often.

@@ -1,6 +1,12 @@
 //! `pelham demo` and `pelham cluster`, and the lifetime of the processes that they start.
 
-use std::{fs, path::Path};
+#![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
+
+use std::{
+    fs,
+    net::{SocketAddr, TcpListener},
+    path::Path,
+};
 
 use pelham_cluster::{ChildProcess, Cluster, Signal};
 use pelham_runtime::get_mirror_path;
@@ -25,6 +31,15 @@ fn count_mirrors(cluster: &Cluster) -> usize {
     let network = cluster.get_network();
     let indexes = network.bounds.iter_members();
     indexes.filter(|index| get_mirror_path(network.id, *index).exists()).count()
+}
+
+/// Keeps other tests' clusters off the ports of `cluster` while it is stopped. `pelham cluster start`
+/// holds the port below the first validator's only until it exits, and other tests probe it briefly.
+fn reserve_port_block(cluster: &Cluster) -> TcpListener {
+    let mut address: SocketAddr =
+        cluster.get_network().genesis.members[0].mesh_address.parse().unwrap();
+    address.set_port(address.port() - 1);
+    wait_until("the block's first port is free", || TcpListener::bind(address).ok())
 }
 
 #[test]
@@ -82,6 +97,7 @@ fn cluster_keeps_its_ledger_across_stop_and_start() {
     let member = "--config net/members/6/client.toml --json";
     run(&format!("transfer {member} --to 0 --amount 0.01 --currency GBP")).expect_exit(0);
     let cluster = Cluster::open(&directory.path().join("net")).unwrap();
+    let _reservation = reserve_port_block(&cluster);
     assert_eq!(count_mirrors(&cluster), 7);
     assert_eq!(run("cluster stop --directory net --json").expect_json(0)["stopped_count"], 7);
     assert_eq!(count_mirrors(&cluster), 0);
