@@ -10,13 +10,13 @@
         <p:SttlmInf><p:SttlmMtd>CLRG</p:SttlmMtd></p:SttlmInf>
       </p:GrpHdr>
       <p:CdtTrfTxInf>
-        <p:PmtId><p:EndToEndId>TREASURY-1</p:EndToEndId><p:TxId>20270104-0001</p:TxId></p:PmtId>
+        <p:PmtId><p:EndToEndId>TREASURY-1</p:EndToEndId><p:TxId>20270104-0001</p:TxId><p:UETR>5a1e7c90-6b3d-4c2b-9e61-7d0f42a8b301</p:UETR></p:PmtId>
         <p:IntrBkSttlmAmt Ccy="USD">900.25</p:IntrBkSttlmAmt>
         <p:Dbtr><p:FinInstnId><p:BICFI>BKAAZZ00</p:BICFI></p:FinInstnId></p:Dbtr>
         <p:Cdtr><p:FinInstnId><p:ClrSysMmbId><p:MmbId>900000002</p:MmbId></p:ClrSysMmbId></p:FinInstnId></p:Cdtr>
       </p:CdtTrfTxInf>
       <p:CdtTrfTxInf>
-        <p:PmtId><p:EndToEndId>TREASURY-2</p:EndToEndId><p:TxId>20270104-0002</p:TxId></p:PmtId>
+        <p:PmtId><p:EndToEndId>TREASURY-2</p:EndToEndId><p:TxId>20270104-0002</p:TxId><p:UETR>5a1e7c90-6b3d-4c2b-9e61-7d0f42a8b302</p:UETR></p:PmtId>
         <p:IntrBkSttlmAmt Ccy="JPY">70000</p:IntrBkSttlmAmt>
         <p:Dbtr><p:FinInstnId><p:BICFI>BKAAZZ00</p:BICFI></p:FinInstnId></p:Dbtr>
         <p:Cdtr><p:FinInstnId><p:BICFI>BKADZZ00</p:BICFI></p:FinInstnId></p:Cdtr>

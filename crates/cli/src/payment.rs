@@ -7,9 +7,10 @@ use std::{
 
 use anyhow::ensure;
 use pelham_client::{Transfer, TransferResult};
+use pelham_iso20022::pacs002::LOST_KEY_DETAIL;
 use pelham_payments::{
     Submission,
-    settlement::{RECORD_CONFLICT, get_result_name},
+    settlement::{RECORD_CONFLICT, get_result_name, has_outcome, is_already_settled},
 };
 use pelham_types::{
     AccountId, CurrencyCode, Outcome, TransferId,
@@ -20,7 +21,7 @@ use serde::Serialize;
 use crate::{
     exit::Exit,
     files,
-    output::start_spinner,
+    output::{print_note, start_spinner},
     session::{ClientArguments, Session},
     views::TransferView,
 };
@@ -113,11 +114,7 @@ impl PaymentArguments {
         let reference = transfer.get_reference().map(str::to_owned);
         let submission = session.create_settler()?.begin_submission();
         let result = settle_transfer(&submission, transfer).await;
-        reporter.report_payment(
-            &result,
-            submission.is_already_settled(&result),
-            reference.as_deref(),
-        )
+        reporter.report_payment(&result, is_already_settled(&result), reference.as_deref())
     }
 
     /// Returns the reporter for `id`, which saves the receipt in the `--receipt` file.
@@ -169,6 +166,9 @@ impl Reporter<'_> {
             TransferResult::Certified(entry) => {
                 let saved =
                     self.receipt_file.map(|path| files::write_receipt(path, &entry.to_receipt()));
+                if entry.is_content_unverified() {
+                    print_note(format_args!("warning: {LOST_KEY_DETAIL}"));
+                }
                 let transfer = TransferView::from_entry(configuration, entry);
                 output.print_value(&Certified { transfer, already_settled })?;
                 saved.transpose()?;
@@ -177,7 +177,7 @@ impl Reporter<'_> {
                     Outcome::Settled | Outcome::Applied
                 )))
             }
-            TransferResult::Conflict(entry) if entry.get_entry().is_record() => {
+            TransferResult::Conflict(entry) if !has_outcome(entry) => {
                 output.print_value(&Unsettled::RecordConflict { id }).map(|()| Exit::Rejected)
             }
             TransferResult::Conflict(entry) => {
@@ -237,7 +237,7 @@ impl fmt::Display for Unsettled {
                 formatter,
                 "unknown: no certified outcome has arrived, and the transfer may still settle\n\
                  check that a quorum of validators is reachable, and repeat the payment with \
-                 --id {id}, or get a final answer without paying from `pelham resolve {id}`"
+                 --id {id}, or get a final answer without paying from `pelham resolve {id} --transfer-id`"
             ),
         }
     }

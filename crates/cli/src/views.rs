@@ -3,8 +3,9 @@
 use std::fmt;
 
 use pelham_client::CertifiedEntry;
+use pelham_payments::get_linked_id;
 use pelham_types::{
-    AccountId, Configuration, Digest, Entry, Header, Height, OPERATOR, Receipt, TransferId,
+    AccountId, Configuration, Digest, Entry, Header, Height, OPERATOR, Receipt, Role, TransferId,
 };
 use serde::Serialize;
 
@@ -17,6 +18,8 @@ pub struct TransferView {
     amount: String,
     currency: String,
     outcome: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    related_id: Option<TransferId>,
     height: Height,
     position: u32,
     pub time: String,
@@ -26,6 +29,8 @@ pub struct TransferView {
     operation: Option<serde_json::Value>,
     #[serde(skip)]
     parties: String,
+    #[serde(skip)]
+    role: Role,
 }
 
 impl TransferView {
@@ -35,6 +40,7 @@ impl TransferView {
         let amount = configuration
             .find_display_currency(instruction.currency)
             .format_amount(instruction.amount);
+        let role = entry.get_role();
         let [from, to] =
             [debtor, instruction.creditor].map(|party| format_member(configuration, party));
         Self {
@@ -44,13 +50,18 @@ impl TransferView {
             amount,
             currency: instruction.currency.to_string(),
             outcome: entry.get_outcome_name(),
+            related_id: get_linked_id(instruction.kind),
             height: header.height,
             position,
             time: format_time(header.time_ms),
             payload_length: instruction.payload_length,
             payload_hash: instruction.payload_hash,
             operation: None,
-            parties: format!("from {from} to {to}"),
+            parties: match role {
+                Role::Key | Role::Close | Role::Marker => format!("of {from}"),
+                Role::Payment | Role::Notice | Role::Operation => format!("from {from} to {to}"),
+            },
+            role,
         }
     }
 
@@ -71,16 +82,18 @@ impl TransferView {
 impl fmt::Display for TransferView {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { id, amount, currency, parties, outcome, height, position, .. } = self;
-        if let Some(operation) = &self.operation {
-            return write!(
-                formatter,
-                "{outcome}: {operation} {parties}, id {id}, height {height}, position {position}"
-            );
-        }
+        let subject = match (&self.operation, self.role) {
+            (Some(operation), _) => operation.to_string(),
+            (None, Role::Key) => "a key".into(),
+            (None, Role::Close) => "a closed id".into(),
+            (None, Role::Marker) => "a marker".into(),
+            (None, _) => format!("{amount} {currency}"),
+        };
         write!(
             formatter,
-            "{outcome}: {amount} {currency} {parties}, id {id}, height {height}, position {position}"
-        )
+            "{outcome}: {subject} {parties}, id {id}, height {height}, position {position}"
+        )?;
+        self.related_id.map_or(Ok(()), |related_id| write!(formatter, ", related id {related_id}"))
     }
 }
 

@@ -66,5 +66,5 @@ pub use read::{
 };
 pub use routing::Statistics;
 pub use transfer::{
-    Guard, MarkerSet, PendingTransfer, Reference, ResultHandler, Slot, Transfer, TransferResult,
+    MarkerSet, PendingTransfer, Reference, ResultHandler, Slot, Transfer, TransferResult,
 };

@@ -9,8 +9,8 @@ use std::{
 use bytes::Bytes;
 use pelham_crypto::{Digest, envelope::MAX_HEADER_BYTES};
 use pelham_types::{
-    AccountId, CloseReason, CurrencyCode, Instruction, Kind, MAX_GROUP_KEYS, MAX_PAYLOAD_BYTES,
-    ReferenceHashes, TransferId, derive_transfer_id, normalize_reference,
+    AccountId, CloseReason, CurrencyCode, Instruction, Kind, MAX_PAYLOAD_BYTES, ReferenceHashes,
+    TransferId, derive_transfer_id, normalize_reference,
 };
 use tokio::sync::oneshot;
 
@@ -54,9 +54,6 @@ pub struct Transfer {
     pub nonce: Option<NonZeroU64>,
     /// Set by [`Transfer::into_close`].
     pub close_reason: Option<CloseReason>,
-    /// Sent as `keys`.
-    #[doc(hidden)]
-    pub guards: Vec<Guard>,
 }
 
 /// A key with a public amount. If another payment has it, the transfer gets no entry and keeps its
@@ -67,20 +64,6 @@ pub struct Slot {
     pub id: TransferId,
     /// In minor units of the transfer's currency. It moves no money.
     pub amount: i64,
-}
-
-/// A key, in the form of release 0.6.0.
-#[doc(hidden)]
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Guard {
-    pub id: TransferId,
-    pub payload: Bytes,
-}
-
-#[doc(hidden)]
-impl Guard {
-    pub const MAX_COUNT: usize = 3;
-    pub const MAX_PAYLOAD_BYTES: usize = 128;
 }
 
 /// The nonce of [`Client::submit_marked`](crate::Client::submit_marked). The default is random.
@@ -147,7 +130,6 @@ impl Transfer {
             reference_hashes: ReferenceHashes::default(),
             nonce: None,
             close_reason: None,
-            guards: Vec::new(),
         }
     }
 
@@ -213,7 +195,7 @@ impl Transfer {
         if reason != CloseReason::Resolved {
             self.keys.clear();
         }
-        Self { close_reason: Some(reason), slot: None, guards: Vec::new(), ..self }
+        Self { close_reason: Some(reason), slot: None, ..self }
     }
 
     /// Replaces the id.
@@ -260,8 +242,7 @@ impl Transfer {
     }
 
     pub(crate) fn iter_keys(&self) -> impl Iterator<Item = Instruction> {
-        let guard_ids = self.guards.iter().map(|guard| &guard.id).take(MAX_GROUP_KEYS);
-        let keys = self.keys.iter().chain(guard_ids).map(|id| Instruction::new_key(*id, self.id));
+        let keys = self.keys.iter().map(|id| Instruction::new_key(*id, self.id));
         let build_slot = |x: Slot| Instruction::new_slot(x.id, self.id, self.currency, x.amount);
         keys.chain(self.slot.map(build_slot))
     }

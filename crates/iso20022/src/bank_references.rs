@@ -1,7 +1,7 @@
 //! The banks' own references of a ledger entry, for streams and statements.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_types::{AccountId, Entry, OPERATOR, TransferId, input::parse_transfer_id};
+use pelham_types::{AccountId, Entry, Kind, OPERATOR, TransferId, input::parse_transfer_id};
 use roxmltree::Node;
 use serde::{Serialize, Serializer};
 use utoipa::ToSchema;
@@ -61,9 +61,14 @@ impl BankReferences {
         let reference = (reference.or_else(funding_reference))
             .filter(|text| parse_transfer_id(text) == Ok(entry.instruction.id));
         let parsed = Self::parse_message(entry.instruction.id, payload).unwrap_or_default();
-        let original_id = (reference.filter(|_| parsed.is_return()))
-            .and_then(|text| parse_return_reference(text, entry.instruction.creditor))
-            .map(|(id, _)| id.to_string());
+        let original_id = match entry.instruction.kind {
+            Kind::Return { original_id } => Some(original_id),
+            Kind::Legacy if parsed.is_return() => reference
+                .and_then(|text| parse_return_reference(text, entry.instruction.creditor))
+                .map(|(id, _)| id),
+            _ => None,
+        };
+        let original_id = original_id.map(|id| id.to_string());
         Self { reference: reference.map(str::to_owned), original_id, ..parsed }
     }
 
@@ -143,8 +148,8 @@ impl Serialize for BankReferences {
     }
 }
 
-/// Returns the reference whose transfer id the return with `number`, from 1, of a payment has.
-/// This is a stored format.
+/// Returns the reference of the return slot `number`, from 1, of the payment `id` by `debtor`.
+/// Releases before 0.7.0 derived a return's transfer id from it. This is a stored format.
 pub fn format_return_reference(debtor: AccountId, id: TransferId, number: u32) -> String {
     format!("pacs.004/{debtor}/{id}/{number}")
 }

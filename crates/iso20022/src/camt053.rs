@@ -4,8 +4,8 @@ use std::io::{BufWriter, Result, Write};
 
 use pelham_crypto::hash_value;
 use pelham_types::{
-    Account, AccountId, Configuration, Currency, Digest, Entry, Height, OPERATOR, TransferId,
-    client_protocol::Cursor,
+    Account, AccountId, Configuration, Currency, Digest, Entry, Height, OPERATOR, ReferenceHashes,
+    TransferId, client_protocol::Cursor,
 };
 
 use crate::{
@@ -63,8 +63,18 @@ impl Booking {
 
     /// Returns the change of `member`'s balance in minor units.
     pub fn get_balance_change(&self, member: AccountId) -> i64 {
-        let amount = self.entry.instruction.amount;
-        if self.entry.debtor == member { -amount } else { amount }
+        let postings = self.entry.get_postings().filter(|posting| posting.account == member);
+        postings.map(|posting| posting.amount).sum()
+    }
+
+    /// Returns the entry's reference hashes, or else those of the message in its payload.
+    pub(crate) fn get_reference_hashes(&self) -> ReferenceHashes {
+        let Entry { debtor, instruction, .. } = self.entry;
+        if !instruction.reference_hashes.is_empty() {
+            return instruction.reference_hashes;
+        }
+        let message_id = self.references.message_id.as_deref();
+        self.references.to_references().compute_hashes(debtor, instruction.id, message_id)
     }
 }
 

@@ -38,7 +38,9 @@ pub use notice::Notice;
 pub use original::OriginalPayment;
 pub use payment::Payment;
 pub use reason::{Reason, Rejection};
-pub use references::{IdElement, References, derive_custom_id, derive_fallback_id};
+pub use references::{
+    IdElement, References, derive_custom_id, derive_fallback_id, derive_return_id,
+};
 pub use request::Request;
 pub use status_request::{StatusQuery, StatusRequest};
 pub use transaction::Transaction;

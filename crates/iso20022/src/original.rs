@@ -1,7 +1,7 @@
 //! What a return, a status request or a notice states about an earlier payment.
 
 use pelham_types::{
-    Configuration, CurrencyCode, Instruction, TransferId,
+    Configuration, CurrencyCode, Entry, Instruction, TransferId,
     client_protocol::Cursor,
     input::{Notation, is_placeholder, parse_amount},
 };
@@ -112,11 +112,6 @@ impl OriginalPayment {
         if is_identified { Ok(self) } else { Err(reject_malformed(detail)) }
     }
 
-    /// Returns whether the original settlement amount is stated.
-    pub fn states_amount(&self) -> bool {
-        !self.amounts.is_empty()
-    }
-
     /// Returns whether every stated amount is that of `instruction`.
     pub(crate) fn has_amount(
         &self,
@@ -136,39 +131,32 @@ impl OriginalPayment {
     /// Checks that `booking` has every stated reference. A transfer that is no message has only its
     /// id, which each stated element of `PmtId` must then map to.
     pub fn check_references(&self, booking: &Booking) -> Result<(), Rejection> {
-        let (actual, id) = (booking.references.to_references(), booking.entry.instruction.id);
-        let is_equal = |stated: Option<&str>, actual: Option<&str>| {
-            stated.is_none_or(|text| actual.is_some_and(|other| text.eq_ignore_ascii_case(other)))
+        let Entry { debtor, instruction: Instruction { id, reference_hashes, .. }, .. } =
+            booking.entry;
+        let stated = self.references.compute_hashes(debtor, id, self.message_id.as_deref());
+        let actual = booking.get_reference_hashes();
+        let is_message = !reference_hashes.is_empty() || booking.is_identified_by_message();
+        let is_id = |element| {
+            (element == IdElement::Uetr || !is_message)
+                && self.references.derive_id(element) == Some(id)
         };
-        let has_element = |element: &IdElement| {
-            let may_be_id = *element == IdElement::Uetr || !booking.is_identified_by_message();
-            let actual_id = actual.derive_id(*element).or(may_be_id.then_some(id));
-            is_equal(self.references.get_text(*element), actual.get_text(*element))
-                || (actual_id.is_some() && self.references.derive_id(*element) == actual_id)
-        };
-        let name = match IdElement::ALL.into_iter().find(|element| !has_element(element)) {
-            Some(element) => element.get_name(),
-            None if !is_equal(
-                self.message_id.as_deref(),
-                booking.references.message_id.as_deref(),
-            ) =>
-            {
-                "MsgId"
+        let comparisons = [
+            ("UETR", stated.uetr, actual.uetr, Some(IdElement::Uetr)),
+            ("TxId", stated.transaction_id, actual.transaction_id, Some(IdElement::TransactionId)),
+            ("EndToEndId", stated.end_to_end_id, actual.end_to_end_id, Some(IdElement::EndToEndId)),
+            ("MsgId", stated.message_id, actual.message_id, None),
+        ];
+        for (name, stated, actual, element) in comparisons {
+            if stated != 0 && stated != actual && !(actual == 0 && element.is_some_and(is_id)) {
+                let name = format!("Orgnl{name}");
+                return Err(reject_mismatch(Reason::UnknownOriginal, &name, booking));
             }
-            None if actual.instruction_id.is_some()
-                && !is_equal(
-                    self.references.instruction_id.as_deref(),
-                    actual.instruction_id.as_deref(),
-                ) =>
-            {
-                "InstrId"
-            }
-            None => return Ok(()),
-        };
-        Err(reject_mismatch(Reason::UnknownOriginal, &format!("Orgnl{name}"), booking))
+        }
+        Ok(())
     }
 
-    /// Checks the stated message type, amounts and dates against `booking`.
+    /// Checks the stated amounts against `booking`, and the stated `InstrId`, message type and dates
+    /// against those that its payload has.
     pub fn check_values(
         &self,
         configuration: &Configuration,
@@ -185,7 +173,12 @@ impl OriginalPayment {
                 .iter()
                 .any(|stated| dates.iter().all(|date| date.get(..10) != stated.get(..10)))
         });
-        let (reason, name) = if is_other_type {
+        let is_other_instruction = (self.references.instruction_id.as_ref())
+            .zip(actual.instruction_id.as_ref())
+            .is_some_and(|(stated, actual)| !stated.eq_ignore_ascii_case(actual));
+        let (reason, name) = if is_other_instruction {
+            (Reason::UnknownOriginal, "OrgnlInstrId")
+        } else if is_other_type {
             (Reason::UnknownOriginal, "OrgnlMsgNmId")
         } else if !self.has_amount(configuration, &booking.entry.instruction) {
             (Reason::WrongAmount, "the original settlement amount")
@@ -208,7 +201,7 @@ pub(crate) fn find_identifier(element: Node, path: &str) -> Option<String> {
     find_text(element, path).filter(|text| !is_placeholder(text))
 }
 
-pub(crate) fn resolve_amount(
+fn resolve_amount(
     configuration: &Configuration,
     (code, text): &(String, String),
 ) -> Option<(CurrencyCode, i64)> {

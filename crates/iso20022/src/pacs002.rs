@@ -15,6 +15,10 @@ const MAX_DETAIL_LENGTH: usize = 105;
 /// The most `AddtlInf` elements over which one detail is spread.
 const MAX_DETAIL_COUNT: usize = 3;
 
+/// Qualifies the status of a repeat whose content was not compared.
+pub const LOST_KEY_DETAIL: &str =
+    "the key of the earlier payment is lost, so only its references and values were compared";
+
 const STATUS_CODES: [&str; 4] = ["ACSC", "ACTC", "PDNG", "RJCT"];
 
 /// A transaction's status.
@@ -58,6 +62,8 @@ pub struct TransactionStatus {
     pub status: Status,
     /// Whether the status is the outcome of an earlier submission.
     pub is_repeat: bool,
+    /// Whether the key of that submission is lost, so that its content was not compared.
+    pub is_content_unverified: bool,
     /// With a rejection: the other instruction that has the transfer id or another reference.
     pub original: Option<Original>,
     /// Present in the answer to a pacs.028.
@@ -103,7 +109,15 @@ impl Status {
 impl TransactionStatus {
     /// Returns the answer to a first submission.
     pub fn new(references: References, transfer_id: Option<TransferId>, status: Status) -> Self {
-        Self { references, transfer_id, status, is_repeat: false, original: None, inquiry: None }
+        Self {
+            references,
+            transfer_id,
+            status,
+            is_repeat: false,
+            is_content_unverified: false,
+            original: None,
+            inquiry: None,
+        }
     }
 
     /// Returns whether an earlier submission settled the transaction.
@@ -208,7 +222,13 @@ fn write_status(xml: &mut XmlWriter<impl Write>, transaction: &TransactionStatus
     match status {
         Status::Settled { time_ms, .. } => {
             if transaction.is_repeat && inquiry.is_none() {
-                xml.write_text("StsRsnInf/AddtlInf", "already settled; nothing was paid again")?;
+                xml.write_nested("StsRsnInf", |xml| {
+                    write_detail(xml, "already settled; nothing was paid again")?;
+                    write_detail(
+                        xml,
+                        if transaction.is_content_unverified { LOST_KEY_DETAIL } else { "" },
+                    )
+                })?;
             }
             xml.write_text("FctvIntrBkSttlmDt/DtTm", &format_time(*time_ms))?;
         }

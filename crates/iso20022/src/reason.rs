@@ -107,9 +107,8 @@ impl Reason {
             | Outcome::Duplicate
             | Outcome::Applied
             | Outcome::InvalidOperation => Some(Self::ConflictingId),
-            Outcome::BalanceOverflow | Outcome::LimitExceeded | Outcome::ExcessReturn => {
-                Some(Self::AmountTooLarge)
-            }
+            Outcome::BalanceOverflow | Outcome::LimitExceeded => Some(Self::AmountTooLarge),
+            Outcome::ExcessReturn => Some(Self::WrongAmount),
         }
     }
 }

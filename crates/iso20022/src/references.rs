@@ -1,5 +1,7 @@
 //! A transaction's identifiers, and the transfer id that follows from them.
 
+use pelham_crypto::hash_value;
+use pelham_types::{AccountId, ReferenceHashes, input::is_placeholder};
 pub use pelham_types::{IdElement, record_ids::derive_custom_id};
 use pelham_types::{TransferId, derive_transfer_id, input::parse_transfer_id};
 use roxmltree::Node;
@@ -82,6 +84,37 @@ impl References {
         ids.chain(fallback_id.map(|id| (IdElement::EndToEndId, id)))
     }
 
+    /// Returns the keys of the credit transfer `id`: the ids of its other `UETR` and `TxId`.
+    pub fn list_keys(&self, id: TransferId, has_unique_transaction_id: bool) -> Vec<TransferId> {
+        let transaction_id = has_unique_transaction_id.then_some(IdElement::TransactionId);
+        let elements = [IdElement::Uetr].into_iter().chain(transaction_id);
+        let ids = elements.filter_map(|element| self.derive_id(element));
+        let mut keys = Vec::from_iter(ids.filter(|key| *key != id));
+        keys.dedup();
+        keys
+    }
+
+    /// Returns the hashes that the entry `id` of `debtor` has for these references and `message_id`.
+    /// They ignore ASCII letter case and placeholders. This is a stored format.
+    pub fn compute_hashes(
+        &self,
+        debtor: AccountId,
+        id: TransferId,
+        message_id: Option<&str>,
+    ) -> ReferenceHashes {
+        let hash_text = |name: &str, text: Option<&str>| {
+            text.filter(|text| !is_placeholder(text)).map_or(0, |text| {
+                let text_id = derive_transfer_id(&text.to_ascii_lowercase());
+                let digest = hash_value("pelham/reference", &(debtor, id, name, text_id));
+                u32::from_le_bytes(std::array::from_fn(|index| digest.0[index])).max(1)
+            })
+        };
+        let [uetr, transaction_id, end_to_end_id] =
+            IdElement::ALL.map(|element| hash_text(element.get_name(), self.get_text(element)));
+        let message_id = hash_text("MsgId", message_id);
+        ReferenceHashes { message_id, end_to_end_id, transaction_id, uetr }
+    }
+
     /// Returns the present element with the highest precedence, and its text.
     pub fn get_first_element(&self) -> Option<(IdElement, &str)> {
         IdElement::ALL.into_iter().find_map(|element| Some((element, self.get_text(element)?)))
@@ -92,8 +125,13 @@ impl References {
     }
 }
 
-/// Returns the transfer id of a payment whose `EndToEndId` gives `id`, if that records another
-/// payment's `TxId`. This is a stored format.
+/// Returns the transfer id of the return whose `RtrId` is `return_id`. This is a stored format.
+pub fn derive_return_id(return_id: &str) -> TransferId {
+    derive_custom_id("pelham/pacs.004", &derive_transfer_id(return_id))
+}
+
+/// Returns the transfer id that releases before 0.7.0 gave a payment whose `EndToEndId` gives `id`,
+/// if that was another payment's `TxId`.
 pub fn derive_fallback_id(id: TransferId) -> TransferId {
     derive_custom_id("pelham/fallback", &id)
 }

@@ -1,12 +1,13 @@
 //! A pacs.028, which is answered from the ledger and sent to nobody.
 
-use pelham_types::{AccountId, Configuration};
+use pelham_types::{AccountId, Configuration, Entry, TransferId};
 use roxmltree::Node;
 
 use crate::{
     OriginalPayment, References, Rejection,
     agents::{Agents, Institution},
     camt053::Booking,
+    derive_return_id,
     document::find_text,
     envelope::Envelope,
     message_type::MessageType,
@@ -68,36 +69,38 @@ impl StatusQuery {
         self.subject.get_type_name().is_some_and(|name| name == MessageType::Return.get_name())
     }
 
-    /// Returns whether the subject is the return `booking`. `OrgnlTxId` or `OrgnlInstrId` may hold its
-    /// `RtrId`, as in its own status report. The other references are those of the returned `payment`.
+    /// Returns the transfer id of the return whose `RtrId` is in `OrgnlInstrId`, or else in `OrgnlTxId`.
+    pub fn derive_return_id(&self) -> Option<TransferId> {
+        let References { instruction_id, transaction_id, .. } = &self.subject.references;
+        instruction_id.as_deref().or(transaction_id.as_deref()).map(derive_return_id)
+    }
+
+    /// Returns whether the stated `MsgId`, `RtrId` and amount are those of the return `booking`, and
+    /// the other references those of the returned `payment`.
     pub fn matches_return(
         &self,
         configuration: &Configuration,
         booking: &Booking,
         payment: &Booking,
     ) -> bool {
-        let (mut remainder, actual) = (self.subject.clone(), &booking.references);
+        let Entry { debtor, instruction, .. } = booking.entry;
+        let mut remainder = self.subject.clone();
         let References { transaction_id, instruction_id, .. } = &mut remainder.references;
-        let is_equal = |text: &String, other: &Option<String>| {
-            other.as_ref().is_some_and(|other| text.eq_ignore_ascii_case(other))
-        };
-        let return_ids = [transaction_id, &mut *instruction_id]
-            .map(|text| text.take_if(|text| actual.return_id.as_ref() == Some(text)));
-        // Any other `OrgnlInstrId` is the `RtrId` of another return.
-        let has_other_id = instruction_id.as_ref().is_some_and(|text| {
-            !is_equal(text, &payment.references.instruction_id)
-                && !is_equal(text, &actual.instruction_id)
-        });
-        let matches = [
-            remainder.message_id.take().map(|id| Some(id) == actual.message_id),
-            remainder.location.map(|location| location == booking.location),
-            return_ids.iter().flatten().next().map(|_| true),
-        ];
-        matches.contains(&Some(true))
-            && !matches.contains(&Some(false))
-            && !has_other_id
+        for text in [transaction_id, &mut *instruction_id] {
+            text.take_if(|text| {
+                derive_return_id(text) == instruction.id
+                    || booking.references.return_id.as_ref() == Some(text)
+            });
+        }
+        let has_other_return_id =
+            instruction_id.is_some() && *instruction_id != payment.references.instruction_id;
+        let message_id = remainder.message_id.take();
+        let stated =
+            References::default().compute_hashes(debtor, instruction.id, message_id.as_deref());
+        [0, booking.get_reference_hashes().message_id].contains(&stated.message_id)
+            && !has_other_return_id
             && remainder.check_references(payment).is_ok()
-            && self.subject.has_amount(configuration, &booking.entry.instruction)
+            && self.subject.has_amount(configuration, &instruction)
     }
 
     /// Checks that `signer` sends the request. Returns the payment's debtor, and the other party
@@ -118,7 +121,8 @@ impl StatusQuery {
                 || creditor == Some(signer)
                 || (debtor.is_some() && debtor == receiver));
         if !is_incoming {
-            return Ok((signer, receiver));
+            let sender = creditor.filter(|_| self.is_about_return());
+            return Ok((signer, receiver.or(sender)));
         }
         let detail = "neither InstdAgt nor OrgnlTxRef/DbtrAgt names the member that paid";
         let debtor = receiver.or(debtor).ok_or_else(|| reject_malformed(detail))?;

@@ -2,27 +2,26 @@
 
 use std::{ops::Range, sync::Arc};
 
-use pelham_crypto::Digest;
-use pelham_types::{AccountId, Configuration, Instruction, TransferId};
+use pelham_crypto::{Digest, hash_value};
+use pelham_types::{AccountId, Configuration, ReferenceHashes, TransferId};
 use roxmltree::Node;
 
 use crate::{
     CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Payment, Reason, References, Rejection,
     agents::Agents,
-    amounts::{check_instructed_amount, parse_decimal},
+    amounts::check_instructed_amount,
     camt053::format_account_id,
     document::{find_element, find_text, get_currency, get_text, hash_content},
     envelope::Envelope,
     message_type::MessageType,
     method::{check_group_method, check_payment_type},
-    original::resolve_amount,
     reason::reject_malformed,
-    references::derive_custom_id,
+    references::{derive_custom_id, derive_return_id},
     schedule::{Period, Schedule},
 };
 
 /// Elements that may differ between two copies of one transaction. The payment's amount and its
-/// two members are compared by value, and the references by [`Transaction::is_copy_of`].
+/// two members are compared by value, and `UETR` and `TxId` by their hashes.
 const VOLATILE_ELEMENTS: [&str; 10] = [
     "InstrId",
     "UETR",
@@ -125,7 +124,10 @@ impl Transaction {
     ) -> Result<Payment, Rejection> {
         let id = match &self.original {
             None => self.references.get_transfer_id()?,
-            Some(original) => self.derive_return_id(original.as_ref().map_err(Rejection::clone)?),
+            Some(original) => {
+                original.as_ref().map_err(Rejection::clone)?;
+                self.derive_return_id()
+            }
         };
         let amount = require_element(&self.amount, self.group.kind.0.get_amount_names().settled)?;
         let currency = require_element(&self.currency, "Ccy attribute on its settlement amount")?;
@@ -167,19 +169,14 @@ impl Transaction {
     /// Returns the ids that no later transaction of the message may have. They depend on neither
     /// the clock nor the configuration.
     pub fn list_reserved_ids(&self) -> Vec<TransferId> {
-        let own_id = match &self.original {
-            None => self.references.derive_unchecked_id(),
-            Some(_) => self.get_original().map(|original| self.derive_return_id(original)),
+        let references = &self.references;
+        let ids = match self.is_return() {
+            true => [Some(self.derive_return_id()), None],
+            false => {
+                [references.derive_unchecked_id(), references.derive_id(IdElement::TransactionId)]
+            }
         };
-        let ids = own_id.into_iter().chain(self.references.derive_id(IdElement::TransactionId));
-        ids.filter(|_| !self.is_advice()).collect()
-    }
-
-    /// Returns whether the settlement amount and its currency are those of `instruction`.
-    pub fn has_amount(&self, configuration: &Configuration, instruction: &Instruction) -> bool {
-        let stated = self.currency.clone().zip(self.amount.clone());
-        stated.and_then(|stated| resolve_amount(configuration, &stated))
-            == Some((instruction.currency, instruction.amount))
+        ids.into_iter().flatten().filter(|_| !self.is_advice()).collect()
     }
 
     /// Returns whether `member` is a receiver or a bank in the chain, or those are malformed. Releases
@@ -208,50 +205,34 @@ impl Transaction {
         self.group.id.as_deref()
     }
 
-    /// Returns an id that only detects a repeat within one message or command. The transfer id of a
-    /// return depends on the ledger.
-    fn derive_return_id(&self, original: &OriginalPayment) -> TransferId {
-        let References { end_to_end_id, transaction_id, uetr, .. } = &original.references;
-        let receivers = self.agents.iter().flat_map(Agents::get_receivers).flatten();
-        let receivers: Vec<_> = receivers.map(ToString::to_string).collect();
-        let original_key = (end_to_end_id, transaction_id, uetr, original.location, receivers);
-        let return_id = &self.references.transaction_id;
-        let message_id = self.get_message_id().filter(|_| return_id.is_none());
-        derive_custom_id("pelham/return", &(return_id, message_id, original_key))
+    /// Returns the `RtrId` of a return.
+    pub fn get_return_id(&self) -> Option<&str> {
+        self.references.transaction_id.as_deref().filter(|_| self.is_return())
     }
 
-    /// Returns the id that follows from `MsgId`, `EndToEndId`, the currency and the amount, under any
-    /// configuration. The derivation is a stored format.
-    pub fn derive_closure_id(&self) -> TransferId {
-        let currency = self.currency.as_deref().map(|code| code.trim().to_ascii_uppercase());
-        let amount = self.amount.as_deref().and_then(parse_decimal);
-        let key = (&self.group.id, &self.references.end_to_end_id, currency, amount);
-        derive_custom_id("pelham/record/closure", &key)
+    /// Returns the transfer id of a return. It follows from its `RtrId`, or else from its `MsgId` and
+    /// the references that it states. This is a stored format.
+    pub fn derive_return_id(&self) -> TransferId {
+        self.get_return_id().map(derive_return_id).unwrap_or_else(|| {
+            let original = self.get_original().map(|original| {
+                (IdElement::ALL.map(|x| original.references.derive_id(x)), original.location)
+            });
+            derive_custom_id("pelham/pacs.004/message", &(self.get_message_id(), original))
+        })
     }
 
-    /// Returns whether the settlement amount is a well-formed number.
-    pub fn has_decimal_amount(&self) -> bool {
-        self.amount.as_deref().and_then(parse_decimal).is_some()
+    /// Returns the digest of what all copies of the transaction have in common, apart from the amount,
+    /// the two members, the `UETR` and the `TxId`. This is a stored format.
+    pub fn compute_content_digest(&self) -> Digest {
+        let date = self.period.as_ref().ok().and_then(|period| period.settlement_date);
+        let date = date.map(|date| (date.year(), date.month(), date.day()));
+        let content = (self.get_type_name(), &self.group.kind.1, date, self.content_digest);
+        hash_value("pelham/transaction", &content)
     }
 
-    /// Returns whether `other` is this transaction in a regenerated message, provided that both
-    /// have the same amount, currency and members. `is_end_to_end_id_unique` states that the debtor
-    /// has registered `EndToEndId`.
-    pub fn is_copy_of(&self, other: &Self, is_end_to_end_id_unique: bool) -> bool {
-        let compare = |get_reference: fn(&References) -> &Option<String>| {
-            let own = get_reference(&self.references).as_ref()?;
-            Some(own.eq_ignore_ascii_case(get_reference(&other.references).as_ref()?))
-        };
-        let matches = [compare(|ids| &ids.uetr), compare(|ids| &ids.transaction_id)];
-        let get_date = |item: &Self| item.period.as_ref().ok()?.settlement_date;
-        // A customer may use one `EndToEndId` for many payments, so alone it proves nothing.
-        (matches.contains(&Some(true))
-            || self.group.id == other.group.id
-            || is_end_to_end_id_unique)
-            && compare(|ids| &ids.instruction_id) != Some(false)
-            && !matches.contains(&Some(false))
-            && (self.content_digest, &self.group.kind) == (other.content_digest, &other.group.kind)
-            && get_date(self) == get_date(other)
+    /// Returns the reference hashes of the transaction as the instruction `id` of `debtor`.
+    pub fn compute_reference_hashes(&self, debtor: AccountId, id: TransferId) -> ReferenceHashes {
+        self.references.compute_hashes(debtor, id, self.get_message_id())
     }
 }
 

@@ -3,10 +3,11 @@
 use pelham_client::{CertifiedEntry, PayloadResult, TransferContent};
 use pelham_iso20022::{BankReferences, camt053::Booking};
 
-/// Returns the references of `entry`. An unreadable payload has none.
+/// Returns the references of `entry`. An unreadable payload adds none.
 pub fn extract_references(entry: &CertifiedEntry, content: &TransferContent) -> BankReferences {
-    let PayloadResult::Available(payload) = &content.payload else {
-        return BankReferences::default();
+    let payload = match &content.payload {
+        PayloadResult::Available(payload) => &payload[..],
+        PayloadResult::BadEncoding | PayloadResult::MissingKey => &[],
     };
     BankReferences::parse(entry.get_entry(), content.reference.as_deref(), payload)
 }

@@ -13,7 +13,7 @@ use pelham_iso20022::{
 };
 use pelham_types::Configuration;
 
-use crate::{Submission, message::PreparedMessage};
+use crate::{Submission, legacy, message::PreparedMessage};
 
 /// Input is accepted under a configuration that was the newest at most this long ago. It is refused
 /// only under one that was the newest after the input arrived.
@@ -67,6 +67,10 @@ impl Submission {
 
     /// Settles `message`. After an abort, each rejection that a configuration could change is pending.
     pub async fn settle_message(&self, message: &PreparedMessage) -> StatusReport {
+        // Until the migration ends, the absence of an entry does not show that nothing was paid.
+        if message.needs_migration() && legacy::wait_for_migration(self).await.is_err() {
+            self.abort_submission();
+        }
         let mut report = message.settle_transactions(self).await;
         if !self.is_aborted() {
             return report;

@@ -5,12 +5,9 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use pelham_client::{Client, Cursor, ReadError, ReadOptions};
 use pelham_types::{Header, Height, ValidatorIndex};
-use tokio::time::{Instant, timeout};
-
-use crate::MAX_CONFIGURATION_AGE;
+use tokio::time::timeout;
 
 /// The time for which a ledger that certifies new blocks must stay below a height to disprove it. It
 /// covers a height that the caller learned from a validator that is further ahead.
@@ -21,8 +18,7 @@ pub struct HeightTracker {
     client: Client,
     /// The validator whose header suffices to confirm a height.
     validator: Option<ValidatorIndex>,
-    /// With the time at which it was first seen.
-    known_height: Mutex<Option<(Height, Instant)>>,
+    known_height: AtomicU64,
     /// The ledger's time at that height.
     known_time_ms: AtomicU64,
 }
@@ -41,7 +37,7 @@ impl HeightTracker {
 
     /// Returns the highest certified height that has been seen.
     pub fn get_known_height(&self) -> Height {
-        self.known_height.lock().map_or(0, |(height, _)| height)
+        self.known_height.load(Ordering::Relaxed)
     }
 
     pub(crate) fn get_known_time_ms(&self) -> u64 {
@@ -50,15 +46,7 @@ impl HeightTracker {
 
     pub(crate) fn record_header(&self, &Header { height, time_ms, .. }: &Header) {
         self.known_time_ms.fetch_max(time_ms, Ordering::Relaxed);
-        let mut known = self.known_height.lock();
-        if known.is_none_or(|(known_height, _)| known_height < height) {
-            *known = Some((height, Instant::now()));
-        }
-    }
-
-    /// Returns whether the known height has risen within `max_age`.
-    pub(crate) fn is_recent(&self, max_age: Duration) -> bool {
-        self.known_height.lock().is_some_and(|(_, seen_at)| seen_at.elapsed() <= max_age)
+        self.known_height.fetch_max(height, Ordering::Relaxed);
     }
 
     /// Returns the newest certified header, which is at `min_height` or above.
@@ -67,12 +55,6 @@ impl HeightTracker {
         let header = self.client.get_header(None, options).await?.header;
         self.record_header(&header);
         Ok(header)
-    }
-
-    /// Raises the known height in one round trip, if the client has a recent poll.
-    pub(crate) async fn refresh_height(&self) -> Result<(), ReadError> {
-        self.record_header(&self.client.get_recent_header(MAX_CONFIGURATION_AGE).await?.header);
-        Ok(())
     }
 
     /// Fails with [`ReadError::InvalidRequest`] if the ledger has not reached `height`.

@@ -2,11 +2,12 @@
 //!
 //! | module | job |
 //! | --- | --- |
-//! | `identity` | gives each payment one transfer id in all interfaces |
 //! | [`message`] | carries out an ISO 20022 message and builds its pacs.002 |
 //! | [`payment_file`] | checks and settles a CSV file |
-//! | [`settlement`] | results, as all interfaces report them |
-//! | `submission` | sends transfers under a deadline, and recognizes repeats |
+//! | `resolution` | the final outcome of an id, without paying |
+//! | [`settlement`], `links` | results, as all interfaces report them |
+//! | `ledger`, `submission` | what those ask of the ledger, and the answers under a deadline |
+//! | `registration`, `legacy` | members' registered elements, and entries of releases before 0.7.0 |
 //! | [`statement`] | statements between two certified balances |
 //!
 //! Nothing here keeps state between runs. Every transfer's id and payload are functions of the
@@ -19,12 +20,13 @@ mod configuration_check;
 mod content_queue;
 mod duplicates;
 mod heights;
-mod identity;
 mod ledger;
+mod legacy;
+mod links;
 pub mod message;
 pub mod payment_file;
+mod registration;
 mod resolution;
-mod return_check;
 pub mod settlement;
 mod spool;
 mod spreadsheet;
@@ -37,8 +39,9 @@ pub use booking::extract_references;
 pub use configuration_check::MAX_CONFIGURATION_AGE;
 pub use duplicates::find_duplicates;
 pub use heights::HeightTracker;
-pub use resolution::ResolveError;
-pub use return_check::remove_false_returns;
+pub use ledger::{Ledger, Unavailable};
+pub use links::{UNSEARCHABLE_REFERENCES, get_linked_id, lookup_reference};
+pub use resolution::{ResolveError, resolve_id};
 pub use settlement::OutcomeCounts;
 pub use submission::{Settler, Submission};
 pub use totals::PaymentTotals;

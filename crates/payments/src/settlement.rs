@@ -4,12 +4,17 @@ use std::{fmt, iter::Sum};
 
 use bytes::Bytes;
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
-use pelham_iso20022::{Payment, Reason, Rejection, format_time, pacs002::Status};
-use pelham_types::TransferId;
+use pelham_iso20022::{
+    Payment, Reason, References, Rejection, format_time,
+    pacs002::{LOST_KEY_DETAIL, Original, Status, TransactionStatus},
+};
+use pelham_types::{Entry, Outcome, Role, TransferId};
 use serde::Serialize;
 
-/// Explains a conflict with a reference that leads to no single payment.
-pub const RECORD_CONFLICT: &str = "the id is a reference of earlier ISO 20022 transactions, which may have settled; send those again to get their outcomes";
+use crate::message::MAX_RETURN_COUNT;
+
+/// Explains a conflict with an entry that leads to no payment.
+pub const RECORD_CONFLICT: &str = "the id or a reference is in use by an earlier transaction, which may have settled; send that again to get its outcome";
 
 /// The number of transfers with each kind of result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -83,20 +88,27 @@ pub fn build_transfer(payment: Payment, payload: Bytes, deadline_ms: Option<u64>
     Transfer { expires_at_ms: deadline_ms, ..transfer }
 }
 
-/// Turns a conflict with an id that a resolution used up into that rejection: it is no other payment.
-pub fn accept_closed_id(result: TransferResult) -> TransferResult {
-    match result {
-        TransferResult::Conflict(entry) if entry.get_entry().is_closed_id() => {
-            TransferResult::Certified(entry)
-        }
-        result => result,
-    }
+/// Returns whether `result` is the settlement of an earlier submission.
+pub fn is_already_settled(result: &TransferResult) -> bool {
+    matches!(result, TransferResult::Certified(entry)
+        if entry.get_outcome() == Outcome::Settled && !entry.is_own())
+}
+
+/// Returns whether `entry` states an outcome, which a key, a marker and a duplicate only point to.
+pub fn has_outcome(entry: &CertifiedEntry) -> bool {
+    !matches!(entry.get_entry().get_role(), Role::Key | Role::Marker)
+        && entry.get_outcome() != Outcome::Duplicate
 }
 
 /// Returns what a user needs to know about any result but a new settlement.
 pub fn explain_result(result: &TransferResult, is_already_settled: bool) -> Option<String> {
     match get_status(result) {
-        Status::Settled { time_ms, .. } => is_already_settled.then(|| describe_repeat(time_ms)),
+        Status::Settled { time_ms, .. } => is_already_settled.then(|| match result {
+            TransferResult::Certified(entry) if entry.is_content_unverified() => {
+                format!("{}; {LOST_KEY_DETAIL}", describe_repeat(time_ms))
+            }
+            _ => describe_repeat(time_ms),
+        }),
         Status::Delivered { .. } => None,
         Status::Pending => Some(
             "no certified outcome arrived and the transfer may still settle; submit it again with the same id".into(),
@@ -113,8 +125,8 @@ pub fn describe_repeat(time_ms: u64) -> String {
 /// Explains why a look-up of `id`, whose entry is no payment, gives no outcome.
 pub fn describe_record(id: TransferId) -> String {
     format!(
-        "id {id} is no transfer id, but another reference of an ISO 20022 payment, which may have \
-         settled; look that up by the element that its debtor has registered, such as its UETR"
+        "id {id} is no transfer id, but a record that names no payment; a payment with this \
+         reference may have settled, so look that up by the element that its debtor has registered, such as its UETR"
     )
 }
 
@@ -131,7 +143,7 @@ pub fn get_result_name(result: &TransferResult) -> &'static str {
 /// Returns the ISO 20022 status of `result`.
 pub fn get_status(result: &TransferResult) -> Status {
     match result {
-        TransferResult::Certified(entry) if entry.get_entry().is_notice() => {
+        TransferResult::Certified(entry) if is_delivered(entry.get_entry()) => {
             Status::Delivered { location: entry.get_cursor() }
         }
         TransferResult::Certified(entry) => match Reason::from_outcome(entry.get_outcome()) {
@@ -139,17 +151,25 @@ pub fn get_status(result: &TransferResult) -> Status {
                 location: entry.get_cursor(),
                 time_ms: entry.get_header().time_ms,
             },
+            Some(reason) if entry.get_outcome() == Outcome::ExcessReturn => {
+                let detail = format!(
+                    "the return exceeds what is left of its original, or follows one without a RtrId or \
+                     {MAX_RETURN_COUNT} others; a new attempt needs a new RtrId"
+                );
+                Status::Rejected(Rejection::new(reason, detail))
+            }
             Some(reason) => {
                 let detail = format!("{}; a new attempt needs a new id", describe_entry(entry));
                 Status::Rejected(Rejection::new(reason, detail))
             }
         },
-        TransferResult::Conflict(record) if record.get_entry().is_record() => {
+        TransferResult::Conflict(entry) if !has_outcome(entry) => {
             Status::Rejected(Rejection::new(Reason::ConflictingId, RECORD_CONFLICT))
         }
         TransferResult::Conflict(original) => {
             let original = describe_entry(original);
-            let detail = format!("the id was used with other values or payload bytes: {original}");
+            let detail =
+                format!("the id or a reference was used with other values or content: {original}");
             Status::Rejected(Rejection::new(Reason::ConflictingId, detail))
         }
         TransferResult::NoCreditorKey => Status::Rejected(Rejection::new(
@@ -158,6 +178,37 @@ pub fn get_status(result: &TransferResult) -> Status {
         )),
         TransferResult::Unknown => Status::Pending,
     }
+}
+
+/// Returns the answer to the transaction `id` with `references`.
+pub(crate) fn build_status(
+    references: References,
+    id: TransferId,
+    result: &TransferResult,
+) -> TransactionStatus {
+    let status = TransactionStatus::new(references, Some(id), get_status(result));
+    match result {
+        TransferResult::Certified(entry) => TransactionStatus {
+            is_repeat: !entry.is_own(),
+            is_content_unverified: entry.is_content_unverified(),
+            ..status
+        },
+        TransferResult::Conflict(entry) => {
+            TransactionStatus { original: describe_original(entry), ..status }
+        }
+        TransferResult::NoCreditorKey | TransferResult::Unknown => status,
+    }
+}
+
+/// Returns the outcome and the location of `entry`, for the answer to its duplicate.
+pub(crate) fn describe_original(entry: &CertifiedEntry) -> Option<Original> {
+    let (location, reason) = (entry.get_cursor(), Reason::from_outcome(entry.get_outcome()));
+    has_outcome(entry).then_some(Original { location, reason })
+}
+
+/// Returns whether `entry` is a delivered notice of any release.
+pub fn is_delivered(entry: &Entry) -> bool {
+    entry.get_outcome_name() == Outcome::Delivered.get_name()
 }
 
 fn describe_entry(entry: &CertifiedEntry) -> String {

@@ -1,11 +1,7 @@
-//! Submission under a deadline, with the means to tell a repeat from a new payment.
-//!
-//! The ledger answers a repeated transfer with its original entry. An entry at or below a height
-//! that was certified before the submission began cannot come from that submission. For a later
-//! entry, the marker of its bundle decides.
+//! Submissions and reads through the verifying client, under a deadline.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::HashMap,
     mem::take,
     sync::{
         Arc,
@@ -14,84 +10,88 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, future::join, stream};
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
 use pelham_client::{
-    CertifiedEntry, Client, Cursor, MarkerSet, PendingTransfer, ReadError, Transfer, TransferResult,
+    CertifiedEntry, Client, Cursor, Lookup, PendingTransfer, ReadError, ReadOptions, Transfer,
+    TransferContent, TransferResult,
 };
 use pelham_iso20022::IdElement;
-use pelham_types::{Height, OPERATOR, Outcome, TransferId};
+use pelham_types::{AccountId, Configuration, Header, Height, TransferId};
 use tokio::{
-    sync::{Mutex, OnceCell},
-    time::{Instant, sleep, timeout_at},
+    sync::{OnceCell, Semaphore},
+    time::{Instant, sleep, sleep_until},
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    HeightTracker,
-    identity::{Registry, derive_reuse_id, follow_records, replace_aliased_ids},
-    ledger::Ledger,
-    settlement::accept_closed_id,
+    HeightTracker, Ledger, Unavailable,
+    content_queue::ContentQueue,
+    legacy,
+    links::find_conflicting_payment,
+    registration::{self, Registry},
     stall::StallMonitor,
 };
 
-/// A height is used for this long after a read or a result has shown it. Under load, results arrive
-/// more often, so no submission waits for a read.
-const HEIGHT_MAX_AGE: Duration = Duration::from_millis(100);
-const HEIGHT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// The most conflicts of one submission whose originals are read at a time.
+/// The most concurrent look-ups of the member's own ids in one submission. The client combines them.
+const MAX_PENDING_LOOKUPS: usize = 2048;
+/// Any other read counts as this many.
+pub(crate) const READ_WEIGHT: u32 = 16;
+/// The read of a whole block counts as this many.
+const BLOCK_WEIGHT: u32 = 128;
+/// The most conflicts of one list of transfers whose payments are read at a time.
 const MAX_CONCURRENT_CONFLICTS: usize = 512;
+/// The longest wait for the ledger's time to reach a start that the local clock has passed.
+const START_TIMEOUT: Duration = Duration::from_secs(10);
+const TIME_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The debtor and the id of the member's entries in one block, by position.
+type BlockIds = HashMap<u32, (AccountId, TransferId)>;
 
 /// Begins the submissions of one process. Clones share everything.
 #[derive(Clone)]
 pub struct Settler {
     client: Client,
     heights: Arc<HeightTracker>,
-    /// When the last successful read of the height ended. It is locked during a read.
-    height_read_at: Arc<Mutex<Option<Instant>>>,
-    registry: Arc<Registry>,
+    pub(crate) registry: Arc<Registry>,
     stall_monitor: Arc<StallMonitor>,
     timeout: Duration,
     /// The part of `timeout` that the process has spent before its first submission.
-    start_delay: Arc<parking_lot::Mutex<Duration>>,
+    start_delay: Arc<Mutex<Duration>>,
     /// Whether each submission is aborted from its start.
     is_aborted: bool,
     cancellation: CancellationToken,
 }
 
-/// The transfers of one request or file. After its deadline or a cancellation it sends nothing, and
-/// every outstanding result is [`TransferResult::Unknown`].
+/// The transfers and reads of one request or file. After its deadline or a cancellation it sends
+/// nothing, and every outstanding result is [`TransferResult::Unknown`].
 pub struct Submission {
     settler: Settler,
-    deadline: parking_lot::Mutex<Instant>,
+    started_at: Instant,
+    deadline: Mutex<Instant>,
     /// Whether the input was checked against no recent configuration, so that nothing is sent or read.
     is_aborted: AtomicBool,
-    /// Set before anything is sent.
-    start_height: OnceCell<Height>,
-    /// The markers of all attempts at each payment that has no certified result yet.
-    markers: parking_lot::Mutex<HashMap<TransferId, MarkerSet>>,
-    /// The results above `start_height` whose entries an overlapping submission has made.
-    foreign_cursors: parking_lot::Mutex<BTreeSet<Cursor>>,
-    /// The member's registered elements, read at the first conflict.
-    elements: OnceCell<Vec<IdElement>>,
-    pub(crate) read_cost: AtomicU64,
+    /// Closed after a failed read, so that the queued ones do not each wait for their timeout.
+    read_permits: Semaphore,
+    read_cost: AtomicU64,
+    content_queue: ContentQueue,
+    block_ids: Mutex<HashMap<Height, Arc<OnceCell<BlockIds>>>>,
+    /// The newest header that was read. It is locked during such a read, which callers thus share.
+    recent_header: tokio::sync::Mutex<Option<Header>>,
 }
 
 impl Settler {
     /// Gives each submission `timeout` for its results.
     pub fn new(client: Client, timeout: Duration) -> Self {
-        let heights = Arc::new(HeightTracker::new(client.clone()));
-        let (height_read_at, registry, stall_monitor, cancellation) = Default::default();
-        let (start_delay, is_aborted) = Default::default();
         Self {
+            heights: Arc::new(HeightTracker::new(client.clone())),
             client,
-            heights,
-            height_read_at,
-            registry,
-            stall_monitor,
+            registry: Arc::default(),
+            stall_monitor: Arc::default(),
             timeout,
-            start_delay,
-            is_aborted,
-            cancellation,
+            start_delay: Arc::default(),
+            is_aborted: false,
+            cancellation: CancellationToken::new(),
         }
     }
 
@@ -121,58 +121,20 @@ impl Settler {
         self.cancellation.cancel();
     }
 
-    /// Registers `element` for the message type `type_name`, unless the member has an element for it.
-    /// Returns the one in force, or `None` if the ledger gave no answer.
-    pub async fn register_element(&self, type_name: &str, element: IdElement) -> Option<IdElement> {
-        let submission = self.begin_submission();
-        let ledger = Ledger::new(&submission);
-        let registration =
-            self.registry.register_once(&ledger, type_name, || async { Ok(element) });
-        Some(registration.await.ok()?.element)
-    }
-
-    /// Returns the member's element for `type_name`, if any, or `None` if the ledger gave no answer.
-    pub async fn fetch_element(&self, type_name: &str) -> Option<Option<IdElement>> {
-        let submission = self.begin_submission();
-        self.registry.fetch_own_element(&Ledger::new(&submission), type_name).await.ok()
-    }
-
     /// Starts the timeout.
     pub fn begin_submission(&self) -> Submission {
-        let start_delay = take(&mut *self.start_delay.lock());
+        let (started_at, start_delay) = (Instant::now(), take(&mut *self.start_delay.lock()));
         Submission {
             settler: self.clone(),
-            deadline: (Instant::now() + self.timeout.saturating_sub(start_delay)).into(),
+            started_at,
+            deadline: (started_at + self.timeout.saturating_sub(start_delay)).into(),
             is_aborted: self.is_aborted.into(),
-            start_height: OnceCell::new(),
-            markers: Default::default(),
-            foreign_cursors: Default::default(),
-            elements: OnceCell::new(),
+            read_permits: Semaphore::new(MAX_PENDING_LOOKUPS),
             read_cost: AtomicU64::new(0),
+            content_queue: ContentQueue::default(),
+            block_ids: Mutex::default(),
+            recent_header: Default::default(),
         }
-    }
-
-    /// Returns a recent certified height, and waits for as long as none can be read.
-    async fn wait_for_height(&self) -> Height {
-        while !self.heights.is_recent(HEIGHT_MAX_AGE) && !self.refresh_height().await {
-            sleep(HEIGHT_RETRY_DELAY).await;
-        }
-        self.heights.get_known_height()
-    }
-
-    /// Returns whether a read has succeeded. It has a task of its own, so it completes even if the
-    /// caller stops waiting.
-    async fn refresh_height(&self) -> bool {
-        let mut read_at = Arc::clone(&self.height_read_at).lock_owned().await;
-        if read_at.is_some_and(|time| time.elapsed() <= HEIGHT_MAX_AGE) {
-            return true;
-        }
-        let heights = Arc::clone(&self.heights);
-        let read = tokio::spawn(async move {
-            *read_at = heights.refresh_height().await.ok().map(|()| Instant::now());
-            read_at.is_some()
-        });
-        read.await.unwrap_or(false)
     }
 }
 
@@ -182,17 +144,13 @@ impl Submission {
         &self.settler.client
     }
 
-    /// Returns whether `entry` is known to have been made by another submission.
-    pub fn is_repeat(&self, entry: &CertifiedEntry) -> bool {
-        let cursor = entry.get_cursor();
-        self.start_height.get().is_none_or(|start_height| cursor.height <= *start_height)
-            || self.foreign_cursors.lock().contains(&cursor)
+    pub(crate) fn get_registry(&self) -> &Registry {
+        &self.settler.registry
     }
 
-    /// Returns whether `result` is the settlement of an earlier submission.
-    pub fn is_already_settled(&self, result: &TransferResult) -> bool {
-        matches!(result, TransferResult::Certified(entry)
-            if entry.get_outcome() == Outcome::Settled && self.is_repeat(entry))
+    /// Returns the time since the submission began.
+    pub(crate) fn get_age(&self) -> Duration {
+        self.started_at.elapsed()
     }
 
     /// Returns the cost of the reads so far: 1 for a look-up of an own id, 128 for a whole block, and
@@ -201,7 +159,8 @@ impl Submission {
         self.read_cost.load(Ordering::Relaxed)
     }
 
-    /// Starts the timeout again, for a file that takes longer than one timeout but makes progress.
+    /// Starts the timeout again, also for pending waits, for a file that takes longer than one timeout
+    /// but makes progress.
     pub(crate) fn restart_timeout(&self) {
         *self.deadline.lock() = Instant::now() + self.settler.timeout;
     }
@@ -223,50 +182,21 @@ impl Submission {
         }
         // Yields now and then, so that a long run of ready futures does not delay a cancellation.
         tokio::task::consume_budget().await;
-        let deadline = *self.deadline.lock();
+        let wait_for_deadline = async {
+            while let Some(deadline) = self.get_future_deadline() {
+                sleep_until(deadline).await;
+            }
+        };
         tokio::select! {
             biased;
-            output = timeout_at(deadline, future) => output.ok(),
+            output = future => Some(output),
+            () = wait_for_deadline => None,
             () = self.settler.cancellation.cancelled() => None,
         }
     }
 
-    /// Submits all of `transfers`, and returns their results in the same order.
-    pub async fn settle_transfers(&self, mut transfers: Vec<Transfer>) -> Vec<TransferResult> {
-        if self.resolve_ids(&mut transfers).await.is_none() {
-            return vec![TransferResult::Unknown; transfers.len()];
-        }
-        let start_transfers = async {
-            let mut pending_transfers = Vec::with_capacity(transfers.len());
-            for transfer in transfers {
-                pending_transfers.push(self.start_transfer(transfer).await);
-            }
-            pending_transfers
-        };
-        let ledger = &Ledger::new(self);
-        stream::iter(self.watch_sending(start_transfers).await)
-            .then(|pending| self.wait_for_entry(pending))
-            .map(|result| self.resolve_conflict(ledger, result))
-            .buffered(MAX_CONCURRENT_CONFLICTS)
-            .boxed()
-            .collect()
-            .await
-    }
-
-    /// Replaces each id that is an alias of an ISO 20022 transaction with the same values. After
-    /// `None`, the transfers must not be sent.
-    pub(crate) async fn resolve_ids(&self, transfers: &mut [Transfer]) -> Option<()> {
-        if transfers.is_empty() {
-            return Some(());
-        }
-        let ledger = Ledger::new(self);
-        let (result, time) =
-            join(replace_aliased_ids(&ledger, transfers), self.wait_for_ledger_time()).await;
-        time.and(result.ok())
-    }
-
-    pub(crate) fn get_registry(&self) -> &Registry {
-        &self.settler.registry
+    fn get_future_deadline(&self) -> Option<Instant> {
+        Some(*self.deadline.lock()).filter(|deadline| Instant::now() < *deadline)
     }
 
     /// Awaits `sending`, and makes [`Settler::is_stalled`] true if that takes long.
@@ -274,126 +204,176 @@ impl Submission {
         self.settler.stall_monitor.watch_sending(sending).await
     }
 
+    /// Submits all of `transfers`, and returns their results in the same order.
+    pub async fn settle_transfers(&self, transfers: Vec<Transfer>) -> Vec<TransferResult> {
+        let start_transfers = stream::iter(transfers).then(|item| self.start_transfer(item));
+        let pending: Vec<_> = self.watch_sending(start_transfers.collect()).await;
+        let results = stream::iter(pending).map(|item| self.finish_transfer(item));
+        results.buffered(MAX_CONCURRENT_CONFLICTS).boxed().collect().await
+    }
+
     /// Returns `None` if `transfer`, which must be well formed, was not sent.
     pub(crate) async fn start_transfer(&self, transfer: Transfer) -> Option<PendingTransfer> {
-        if self.settler.cancellation.is_cancelled() || Instant::now() >= *self.deadline.lock() {
+        if self.settler.cancellation.is_cancelled() || self.get_future_deadline().is_none() {
             return None;
         }
-        self.run_until_deadline(self.read_start_height()).await?;
-        let client = &self.settler.client;
-        // Nobody asks which submission has made a record.
-        if transfer.creditor == OPERATOR {
-            return self.run_until_deadline(client.submit(transfer)).await?.ok();
-        }
-        let markers = self.markers.lock().entry(transfer.id).or_default().clone();
-        self.run_until_deadline(client.submit_marked(transfer, &markers)).await?.ok()
+        legacy::wait_for_migration(self).await.ok()?;
+        self.run_until_deadline(self.get_client().submit(transfer.with_nonce())).await?.ok()
     }
 
-    /// Returns the time of a recent certified block.
-    pub(crate) async fn wait_for_ledger_time(&self) -> Option<u64> {
-        self.watch_sending(self.run_until_deadline(self.read_start_height())).await?;
-        Some(self.settler.heights.get_known_time_ms())
-    }
-
-    async fn read_start_height(&self) {
-        self.start_height.get_or_init(|| Box::pin(self.settler.wait_for_height())).await;
-    }
-
-    /// Turns a conflict with a record into one with its payment, and a conflict over a reference of
-    /// several payments into one with a record.
-    pub(crate) async fn resolve_conflict(
-        &self,
-        ledger: &Ledger<'_>,
-        result: TransferResult,
-    ) -> TransferResult {
-        match result {
-            TransferResult::Conflict(entry) => {
-                let original = Box::pin(self.find_original(ledger, entry)).await;
-                original.map_or(TransferResult::Unknown, TransferResult::Conflict)
-            }
-            result => result,
-        }
-    }
-
-    async fn find_original(
-        &self,
-        ledger: &Ledger<'_>,
-        holder: CertifiedEntry,
-    ) -> Option<CertifiedEntry> {
-        let read_elements = || self.get_registry().list_elements(ledger, ledger.get_member(), None);
-        // A file with many conflicts would otherwise wait for one read after another.
-        if holder.get_entry().is_record()
-            || !self.elements.get_or_try_init(read_elements).await.ok()?.is_empty()
-        {
-            let reuse_id = derive_reuse_id(holder.get_entry().instruction.id);
-            if let Some(record) = ledger.find_entry(reuse_id, 0).await.ok()? {
-                return Some(record);
-            }
-        }
-        Some(follow_records(ledger, holder.clone()).await.ok()?.unwrap_or(holder))
+    /// Waits for the result of [`Self::start_transfer`]. A conflict holds the other payment.
+    pub(crate) async fn finish_transfer(&self, pending: Option<PendingTransfer>) -> TransferResult {
+        find_conflicting_payment(self, self.wait_for_result(pending).await).await
     }
 
     /// A transfer that was not sent is unknown too, because an earlier attempt may have sent it.
-    pub(crate) async fn wait_for_entry(&self, pending: Option<PendingTransfer>) -> TransferResult {
+    async fn wait_for_result(&self, pending: Option<PendingTransfer>) -> TransferResult {
         let Some(pending) = pending else { return TransferResult::Unknown };
         let result = self.run_until_deadline(tokio::task::unconstrained(pending)).await;
         if let Some(TransferResult::Certified(entry) | TransferResult::Conflict(entry)) = &result {
             self.settler.heights.record_header(entry.get_header());
         }
-        if let Some(TransferResult::Certified(entry)) = &result
-            && self.classify_origin(entry).await.is_none()
-        {
-            return TransferResult::Unknown;
-        }
-        result.map_or(TransferResult::Unknown, accept_closed_id)
+        result.unwrap_or(TransferResult::Unknown)
     }
 
-    /// Makes [`Self::is_repeat`] exact for `entry`. Returns `None` if the ledger gave no answer.
-    async fn classify_origin(&self, entry: &CertifiedEntry) -> Option<()> {
-        let id = entry.get_entry().instruction.id;
-        let markers = self.markers.lock().remove(&id);
-        let Some(markers) = markers.filter(|_| !self.is_repeat(entry)) else { return Some(()) };
-        let Some(is_own) = self.has_own_marker(entry, &markers).await else {
-            // Without `markers`, a later `has_made_entry` would report a repeat.
-            self.markers.lock().insert(id, markers);
-            return None;
-        };
-        if !is_own {
-            self.foreign_cursors.lock().insert(entry.get_cursor());
-        }
-        Some(())
-    }
-
-    /// Returns whether this submission has made `entry`, which a look-up found after a conflict.
-    pub(crate) async fn has_made_entry(&self, entry: &CertifiedEntry) -> Option<bool> {
-        let was_sent = self.markers.lock().contains_key(&entry.get_entry().instruction.id);
-        self.classify_origin(entry).await?;
-        Some(was_sent && !self.is_repeat(entry))
-    }
-
-    /// Forgets the attempts at the transfer `id` if `holder`, with which it conflicts, is not theirs.
-    /// The ledger then skipped them, and their markers may precede another submission's entry.
-    pub(crate) async fn discard_blocked_attempts(
+    /// Repeats a read that times out until the deadline. Boxes its future, so that a transaction that
+    /// makes no read stays small.
+    pub(crate) async fn run_read<T, F: Future<Output = Result<T, ReadError>>>(
         &self,
-        id: TransferId,
-        holder: &CertifiedEntry,
-    ) -> Option<()> {
-        let Some(markers) = self.markers.lock().get(&id).cloned() else { return Some(()) };
-        if self.is_repeat(holder) || !self.has_own_marker(holder, &markers).await? {
-            self.markers.lock().remove(&id);
-        }
-        Some(())
-    }
-
-    async fn has_own_marker(&self, entry: &CertifiedEntry, markers: &MarkerSet) -> Option<bool> {
+        weight: u32,
+        start_read: impl Fn() -> F,
+    ) -> Result<T, Unavailable> {
+        let _permit = self.read_permits.acquire_many(weight).await.map_err(|_| Unavailable)?;
+        self.read_cost.fetch_add(weight.into(), Ordering::Relaxed);
         let read = async {
             loop {
-                match self.settler.client.is_own_entry(entry, markers).await {
+                match start_read().await {
                     Err(ReadError::Timeout { .. }) => {}
-                    result => return result.ok(),
+                    result => return result,
                 }
             }
         };
-        self.run_until_deadline(tokio::task::unconstrained(read)).await?
+        self.run_until_deadline(Box::pin(read)).await.and_then(Result::ok).ok_or_else(|| {
+            self.read_permits.close();
+            Unavailable
+        })
+    }
+
+    async fn fetch_latest_header(&self) -> Result<Header, Unavailable> {
+        self.run_read(READ_WEIGHT, || self.settler.heights.read_header(0)).await
+    }
+
+    /// A certified entry would keep its whole block in memory, so only the ids are kept.
+    async fn read_block_ids(&self, height: Height) -> Result<BlockIds, Unavailable> {
+        let read = || self.get_client().get_block(height, ReadOptions::default());
+        let block = self.run_read(BLOCK_WEIGHT, read).await?;
+        let entries = (0..).zip(block.entries.iter().map(CertifiedEntry::get_entry));
+        let entries = entries.filter(|(_, entry)| entry.has_party(self.get_member()));
+        Ok(entries
+            .map(|(position, entry)| (position, (entry.debtor, entry.instruction.id)))
+            .collect())
+    }
+
+    async fn poll_time(&self, time_ms: u64) -> Result<(), Unavailable> {
+        let mut known = self.recent_header.lock().await;
+        while known.is_none_or(|header| header.time_ms < time_ms) {
+            if known.is_some() {
+                if self.started_at.elapsed() > START_TIMEOUT {
+                    return Err(Unavailable);
+                }
+                sleep(TIME_POLL_INTERVAL).await;
+            }
+            *known = Some(self.watch_sending(self.fetch_latest_header()).await?);
+        }
+        Ok(())
+    }
+}
+
+impl Ledger for Submission {
+    fn get_member(&self) -> AccountId {
+        self.get_client().get_member()
+    }
+
+    fn get_configuration(&self) -> Arc<Configuration> {
+        self.get_client().get_configuration()
+    }
+
+    fn has_unique_transaction_id(&self) -> bool {
+        self.get_registry().unique_transaction_id
+    }
+
+    fn has_legacy_entries(&self) -> bool {
+        self.get_client().get_network().genesis.may_have_legacy_entries()
+    }
+
+    async fn fetch_element(
+        &self,
+        debtor: AccountId,
+        type_name: &str,
+    ) -> Result<Option<IdElement>, Unavailable> {
+        registration::fetch_element(self, debtor, type_name).await
+    }
+
+    async fn submit_transfer(&self, transfer: Transfer) -> TransferResult {
+        // Boxed, so that a transaction is small while it waits for its certificate.
+        let pending = Box::pin(self.watch_sending(self.start_transfer(transfer))).await;
+        self.wait_for_result(pending).await
+    }
+
+    async fn compare_entry(&self, transfer: &Transfer, entry: CertifiedEntry) -> TransferResult {
+        let comparison = Box::pin(self.get_client().compare_entry(transfer, entry));
+        self.run_until_deadline(comparison).await.unwrap_or(TransferResult::Unknown)
+    }
+
+    async fn find_entry(
+        &self,
+        debtor: AccountId,
+        id: TransferId,
+        min_height: Height,
+    ) -> Result<Option<CertifiedEntry>, Unavailable> {
+        let options = ReadOptions { min_height, ..ReadOptions::default() };
+        let weight = if (debtor, min_height) == (self.get_member(), 0) { 1 } else { READ_WEIGHT };
+        let read = || self.get_client().lookup_transfer(debtor, id, options);
+        Ok(match self.run_read(weight, read).await? {
+            Lookup::Found(entry) => Some(entry),
+            Lookup::Absent { .. } => None,
+        })
+    }
+
+    async fn find_entry_at(&self, location: Cursor) -> Result<Option<CertifiedEntry>, Unavailable> {
+        if location.height > self.fetch_recent_header().await?.height
+            && location.height > self.fetch_latest_header().await?.height
+        {
+            return Ok(None);
+        }
+        let cell = Arc::clone(self.block_ids.lock().entry(location.height).or_default());
+        let ids = cell.get_or_try_init(|| self.read_block_ids(location.height)).await?;
+        match ids.get(&location.position) {
+            Some(&(debtor, id)) => self.find_entry(debtor, id, 0).await,
+            None => Ok(None),
+        }
+    }
+
+    async fn read_content(&self, entry: &CertifiedEntry) -> Result<TransferContent, Unavailable> {
+        let read_batch = |entries: Vec<CertifiedEntry>| async move {
+            let read = || self.get_client().get_contents(&entries, ReadOptions::default());
+            self.run_read(READ_WEIGHT, read).await
+        };
+        Box::pin(self.content_queue.read_content(entry, read_batch)).await
+    }
+
+    async fn fetch_recent_header(&self) -> Result<Header, Unavailable> {
+        let mut known = self.recent_header.lock().await;
+        match *known {
+            Some(header) => Ok(header),
+            None => Ok(*known.insert(self.fetch_latest_header().await?)),
+        }
+    }
+
+    async fn wait_until_time(&self, time_ms: u64) -> Result<(), Unavailable> {
+        match self.settler.heights.get_known_time_ms() < time_ms {
+            true => Box::pin(self.poll_time(time_ms)).await,
+            false => Ok(()),
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use anyhow::ensure;
 use pelham_client::TransferResult;
+use pelham_payments::settlement::is_already_settled;
 use pelham_types::{Action, derive_transfer_id};
 
 use crate::{
@@ -62,7 +63,7 @@ pub async fn run(arguments: Arguments, direction: Direction) -> anyhow::Result<E
     }
     payment.create_reporter(&session, id).report_payment(
         &result,
-        submission.is_already_settled(&result),
+        is_already_settled(&result),
         Some(&reference),
     )
 }

@@ -3,8 +3,12 @@
 use std::{fmt, path::PathBuf};
 
 use pelham_client::{CertifiedEntry, Lookup, ReadOptions};
-use pelham_payments::settlement::describe_record;
-use pelham_types::{Height, OPERATOR, Outcome, TransferId, input::parse_transfer_id};
+use pelham_iso20022::derive_return_id;
+use pelham_payments::{
+    UNSEARCHABLE_REFERENCES, lookup_reference,
+    settlement::{describe_record, is_delivered},
+};
+use pelham_types::{Height, OPERATOR, Outcome, Role, TransferId, input::parse_transfer_id};
 use serde::Serialize;
 
 use crate::{
@@ -17,9 +21,12 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The transfer's UUID or reference.
-    #[arg(value_parser = parse_transfer_id)]
-    id: TransferId,
+    /// The transfer's UUID or reference, or the UETR or TxId of a settled message.
+    #[arg(value_parser = parse_transfer_id, required_unless_present = "return_id")]
+    id: Option<TransferId>,
+    /// Look up the return with this RtrId.
+    #[arg(long, value_name = "TEXT", conflicts_with = "id")]
+    return_id: Option<String>,
     #[command(flatten)]
     client: ClientArguments,
     #[command(flatten)]
@@ -40,24 +47,33 @@ pub struct Arguments {
 struct Absent {
     id: TransferId,
     certified_height: Height,
+    message: &'static str,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let (session, id) = (arguments.client.open_read_session(&arguments.read).await?, arguments.id);
+    let id = arguments.id.or(arguments.return_id.as_deref().map(derive_return_id));
+    let id = id.expect("clap requires an id or a RtrId");
+    let session = arguments.client.open_read_session(&arguments.read).await?;
     let debtor = match arguments.debtor.as_deref() {
         None => session.member,
         Some("operator") => OPERATOR,
         Some(text) => session.find_member(text)?,
     };
     let options = arguments.read.to_options();
-    let lookup = session.client.lookup_transfer(debtor, id, options).await;
+    let lookup = lookup_reference(&session.client, debtor, id, options).await;
     let entry = match lookup.map_err(convert_read_error)? {
-        Lookup::Found(entry) if entry.get_entry().is_record() => {
+        Lookup::Found(entry)
+            if matches!(entry.get_entry().get_role(), Role::Key | Role::Marker) =>
+        {
             return Err(Exit::Unknown.wrap_error(anyhow::Error::msg(describe_record(id))));
         }
         Lookup::Found(entry) => entry,
         Lookup::Absent { height } => {
-            session.output.print_value(&Absent { id, certified_height: height })?;
+            session.output.print_value(&Absent {
+                id,
+                certified_height: height,
+                message: UNSEARCHABLE_REFERENCES,
+            })?;
             return Ok(Exit::Unknown);
         }
     };
@@ -71,7 +87,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     }
     session.output.print_value(&TransferView::from_entry(session.get_configuration(), &entry))?;
     let is_success = matches!(entry.get_outcome(), Outcome::Settled | Outcome::Applied);
-    Ok(Exit::from_success(is_success || entry.get_entry().is_notice()))
+    Ok(Exit::from_success(is_success || is_delivered(entry.get_entry())))
 }
 
 /// Returns `entry` with the opening of its payload, or without it after a warning.
@@ -88,13 +104,13 @@ pub(super) async fn add_opening(
 
 impl fmt::Display for Absent {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { id, certified_height } = self;
+        let Self { id, certified_height, message } = self;
         write!(
             formatter,
             "unknown: id {id} has no outcome up to height {certified_height}, but it may still \
              settle, even after its expiry time\nthe debtor gets a final answer from `pelham resolve \
-             {id}`, or for a message from `pelham resolve --message FILE`; for an incoming \
-             transfer, name its sender with --debtor"
+             {id} --transfer-id`, or for a message from `pelham resolve --message FILE`; for an incoming \
+             transfer, name its sender with --debtor\n{message}; for a RtrId, use --return-id"
         )
     }
 }

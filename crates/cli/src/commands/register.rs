@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use anyhow::anyhow;
-use pelham_iso20022::{CREDIT_TRANSFER_TYPES, IdElement};
+use pelham_types::{CREDIT_TRANSFER_TYPES, IdElement, IdElements};
 use serde::Serialize;
 
 use crate::{exit::Exit, session::ClientArguments};
@@ -19,37 +19,33 @@ pub struct Arguments {
     client: ClientArguments,
 }
 
-/// The element's name by message type.
+/// The element by message type.
 #[derive(Serialize)]
-struct Registrations(BTreeMap<&'static str, Option<&'static str>>);
+struct Registrations(BTreeMap<&'static str, Option<IdElement>>);
 
 pub async fn run(Arguments { element, message_type, client }: Arguments) -> anyhow::Result<Exit> {
     let session = client.open_member_session().await?;
-    let (settler, mut names) = (session.create_settler()?, BTreeMap::new());
-    let is_selected = |name: &&str| message_type.as_ref().is_none_or(|selected| selected == name);
-    for type_name in CREDIT_TRANSFER_TYPES.into_iter().filter(is_selected) {
-        let answer = match element {
-            Some(element) => settler.register_element(type_name, element).await.map(Some),
-            None => settler.fetch_element(type_name).await,
-        };
-        let registered = answer.ok_or_else(|| {
+    let is_selected = |name: &str| message_type.as_ref().is_none_or(|selected| selected == name);
+    let requested = IdElements::from_fn(|name| element.filter(|_| is_selected(name)));
+    let registered =
+        session.create_settler()?.register_elements(requested).await.map_err(|_| {
             Exit::Unknown.wrap_error(anyhow!("no certified answer arrived; run the command again"))
         })?;
-        names.insert(type_name, registered.map(IdElement::get_name));
-    }
-    let is_success =
-        element.is_none_or(|item| names.values().all(|name| *name == Some(item.get_name())));
-    session.output.print_value(&Registrations(names))?;
-    match is_success {
+    let selected = registered.iter().filter(|item| is_selected(item.0));
+    session.output.print_value(&Registrations(selected.collect()))?;
+    match requested.merge_missing(registered) == registered {
         true => Ok(Exit::Success),
-        false => Err(Exit::Rejected.wrap_error(anyhow!("another element is registered, for ever"))),
+        false => Err(Exit::Rejected.wrap_error(anyhow!(
+            "another element is registered, for ever; name a type that has none with --message-type"
+        ))),
     }
 }
 
 impl fmt::Display for Registrations {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|(type_name, name)| {
-            writeln!(formatter, "{type_name}: {}", name.unwrap_or("not registered"))
+        self.0.iter().try_for_each(|(type_name, element)| {
+            let name = element.map_or("not registered", IdElement::get_name);
+            writeln!(formatter, "{type_name}: {name}")
         })
     }
 }

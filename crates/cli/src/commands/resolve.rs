@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use pelham_client::{ReadOptions, TransferResult};
+use pelham_payments::resolve_id;
 use pelham_types::{OPERATOR, TransferId, input::parse_transfer_id};
 
 use crate::{
@@ -41,7 +42,7 @@ pub async fn run(
     );
     receipt.as_deref().map(files::check_writable).transpose()?;
     let spinner = start_spinner(format!("waiting for the outcome of {id}"));
-    let result = session.create_settler()?.resolve_id(id, transfer_id).await;
+    let result = resolve_id(&session.create_settler()?.begin_submission(), id, transfer_id).await;
     drop(spinner);
     let mut result = result.map_err(|error| {
         anyhow::anyhow!(

@@ -9,10 +9,9 @@ use std::{fmt, path::PathBuf};
 use anyhow::{anyhow, ensure};
 use pelham_client::{CertifiedEntry, Lookup, MarkerSet, ReadOptions, TransferResult};
 use pelham_config::get_parent_directory;
-use pelham_payments::settlement::accept_closed_id;
 use pelham_types::{
     Action, Height, Instruction, OPERATOR, Operation, OperationContext, Outcome, ProposedAction,
-    Receipt, TransferId, input::parse_transfer_id,
+    Receipt, Role, TransferId, input::parse_transfer_id,
 };
 use serde::Serialize;
 
@@ -296,7 +295,13 @@ async fn submit_and_classify(
     let markers = MarkerSet::default();
     let result = session.client.submit_marked_action(proposed, &markers).await;
     let Action::Fund { .. } = proposed.action else { return (result, false) };
-    let result = accept_closed_id(accept_encrypted_reference(proposed, result));
+    let result = match accept_encrypted_reference(proposed, result) {
+        // A closed id is no other funding.
+        TransferResult::Conflict(entry) if entry.get_entry().get_role() == Role::Close => {
+            TransferResult::Certified(entry)
+        }
+        result => result,
+    };
     match &result {
         TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Settled => {
             if has_outcome {

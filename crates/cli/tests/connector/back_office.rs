@@ -48,9 +48,8 @@ fn both_banks_see_the_references_in_streams_and_statements() {
     let report = post_message(&connectors[1], PACS004);
     let last_id = json!(list_texts(&report, "AcctSvcrRef")[0].parse::<uuid::Uuid>().unwrap());
     let location = list_texts(&report, "ClrSysRef").remove(0);
-    let (height, return_reference) =
-        (location.split_once('-').unwrap().0, format!("pacs.004/0/{UETR}/1"));
-    let of_return = format!("{return_reference} ORDER-4471 RETURN-1 FOCR {UETR}");
+    let height = location.split_once('-').unwrap().0;
+    let of_return = format!("ORDER-4471 RETURN-1 FOCR {UETR}");
     let expected = ["CSV-1", "=CLI", "JSON-1", "ORDER-4471 TX-1", &of_return];
 
     for (member, connector) in (0..).zip(&connectors) {
@@ -78,7 +77,7 @@ fn both_banks_see_the_references_in_streams_and_statements() {
             expected
         );
         let column = select_columns(&csv, "reference").concat();
-        assert_eq!(column, format!("CSV-1'=CLIJSON-1{return_reference}"));
+        assert_eq!(column, "CSV-1'=CLIJSON-1");
         assert_eq!(list_texts(&xml, "Refs/TxId"), ["CSV-1", "=CLI", "JSON-1", "TX-1"]);
         assert_eq!(list_texts(&xml, "Refs/EndToEndId"), ["ORDER-4471"; 2]);
         assert_eq!(list_texts(&xml, "Refs/UETR"), [UETR; 2]);

@@ -1,6 +1,7 @@
 //! A copy pays nothing, and gets the status of its own original. Member 0 pays member 1.
 
 use pelham_types::CurrencyCode;
+use pelham_types::IdElement;
 
 use crate::{
     PACS008,
@@ -17,8 +18,7 @@ pub const EUR: CurrencyCode = CurrencyCode(*b"EUR");
 
 #[test]
 fn a_copy_without_optional_references_gets_the_status_of_the_original() {
-    let cluster = TestCluster::start();
-    cluster.run_as(0, "register EndToEndId").expect_exit(0);
+    let cluster = TestCluster::start_with_element(Some(IdElement::EndToEndId));
     let add_instruction_id =
         |id| build_message(1, "").replace("<PmtId>", &format!("<PmtId><InstrId>{id}</InstrId>"));
     assert_statuses(
@@ -27,7 +27,8 @@ fn a_copy_without_optional_references_gets_the_status_of_the_original() {
             (add_instruction_id("I-1"), "ACSC"),
             (build_message(1, ""), "ACSC"),
             (add_instruction_id("I-1").replace("M-1", "M-2"), "ACSC"),
-            (add_instruction_id("I-2"), "RJCT AM05 ORIGINAL-ACSC"),
+            (add_instruction_id("I-2"), "ACSC"),
+            (add_instruction_id("I-1").replace("Harbor", "Other"), "RJCT AM05 ORIGINAL-ACSC"),
         ],
     );
     assert_payment_count(&cluster, 1);
@@ -59,7 +60,8 @@ fn a_placeholder_is_no_return_id() {
         &TestConnector::start(&cluster, 1, ""),
         [
             (message.replace("RETURN-1", "NOTPROVIDED"), "ACSC"),
-            (message, "RJCT AM05 ORIGINAL-ACSC"),
+            (message.replace("<RtrId>RETURN-1</RtrId>", ""), "RJCT AM05 ORIGINAL-ACSC"),
+            (message, "RJCT AM09"),
         ],
     );
 }

@@ -67,7 +67,6 @@ fn a_copy_whose_id_has_another_letter_case_pays_only_after_a_rejection() {
 fn a_file_of_conflicts_gets_all_its_outcomes() {
     const ROW_COUNT: usize = 2500;
     let cluster = TestCluster::start();
-    cluster.run_as(0, "register UETR").expect_exit(0);
     for (amount, exit_code) in [(1, 0), (2, 1)] {
         let rows = (0..ROW_COUNT).map(|index| format!("PAY-{index},1,{amount},EUR\n"));
         submit_rows(&cluster, &String::from_iter(rows), "").expect_exit(exit_code);

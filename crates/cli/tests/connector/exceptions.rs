@@ -81,7 +81,7 @@ fn a_return_settles_only_against_its_original() {
     assert_statuses(
         &creditor,
         [
-            (PACS004.replace("120.00", "125.51"), "RJCT AM09"),
+            (build_return("R-1", "125.51"), "RJCT AM09"),
             (PACS004.replace("125.50", "125.00"), "RJCT AM09"),
             (PACS004.replace("EUR\">120", "USD\">120"), "RJCT AM09"),
             (add_element("<RtrdInstdAmt Ccy='EUR'>125.50</RtrdInstdAmt>"), "RJCT AM09"),
@@ -126,10 +126,10 @@ fn a_return_settles_only_against_its_original() {
             (PACS004.replace("11:05", "12:00").replace("EXAMPLE-0004", "M-2"), "ACSC"),
             (by_location(PACS004), "RJCT AM05 ORIGINAL-ACSC"),
             (PACS004.replace("120.00", "1"), "RJCT AM05 ORIGINAL-ACSC"),
-            (replace_element(&build_return("R-2", "2"), "RtrId", ""), "ACSC"),
-            (replace_element(&build_return("R-3", "2"), "RtrId", ""), "RJCT AM05"),
-            (build_return("R-3", "2"), "RJCT AM05"),
-            (by_location(&build_return("R-4", "3.51")), "RJCT AM09"),
+            (replace_element(&build_return("R-2", "2"), "RtrId", ""), "RJCT AM05 ORIGINAL-ACSC"),
+            (build_return("R-2", "2"), "ACSC"),
+            (by_location(&build_return("R-3", "3.51")), "RJCT AM09"),
+            (by_location(&build_return("R-3", "3")), "RJCT AM09"),
             (by_location(&build_return("R-4", "3")), "ACSC"),
             (replace_element(&build_return("R-5", "0.50"), "InstdAgt", &original_debtor), "ACSC"),
             (build_return("R-6", "0.01"), "RJCT AM09"),
@@ -214,7 +214,7 @@ fn notices_reach_the_other_bank_once_and_move_no_money() {
         let items = connector.list_transfers("direction=incoming&payloads=true", &last["id"]);
         let notices: Vec<_> = items.iter().filter(|item| item["outcome"] != "settled").collect();
         assert_eq!(notices.len(), 1, "{items:?}");
-        assert_eq!([&notices[0]["outcome"], &notices[0]["amount"]], ["delivered", "0.00"]);
+        assert_eq!([&notices[0]["outcome"], &notices[0]["amount"]], ["delivered", "0"]);
         assert_eq!(notices[0]["payload_base64"], BASE64_STANDARD.encode(message));
     }
     let (_, metrics) = cluster.fetch_page(0, "/metrics").unwrap();
@@ -265,6 +265,7 @@ fn a_status_request_gets_the_certified_outcome_and_absence_is_pending() {
     assert_eq!(list_texts(&answer, "StsId"), ["QUERY-1"]);
 
     let about_return = add_element(&format_agent("InstdAgt", "BKAAZZ00"))
+        .replace("<OrgnlEndToEndId>", "<OrgnlInstrId>RETURN-1</OrgnlInstrId><OrgnlEndToEndId>")
         .replace("EXAMPLE-0008", "EXAMPLE-0004")
         .replace(">pacs.008", ">pacs.004");
     assert_statuses(
@@ -297,9 +298,10 @@ fn a_payment_under_lost_keys_can_be_recalled_and_returned_once() {
         [(PACS028.into(), "ACSC"), (misaddressed, "AGNT"), (CAMT056.into(), "ACTC")],
     );
     assert_statuses(&lose_key(1), [(build_return("R-1", "50"), "ACSC")]);
-    // An earlier return that cannot be read may be this one.
     let creditor = lose_key(1);
-    assert_statuses(&creditor, [(build_return("R-1", "50") + " ", "RJCT AM05")]);
+    let report = post_message(&creditor, &(build_return("R-1", "50") + " "));
+    assert_eq!(summarize_report(&report), "ACSC");
+    assert!(report.contains("already settled") && report.contains("is lost"), "{report}");
     assert_eq!(read_euro_balance(&cluster, &creditor), "999924.50");
 }
 

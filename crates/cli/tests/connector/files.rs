@@ -149,8 +149,7 @@ fn statements_reconcile_for_heights_and_times() {
 #[test]
 fn inputs_are_compared_by_the_registered_element() {
     for (element, prefix) in [("TxId", "TX"), ("EndToEndId", "ORDER")] {
-        let cluster = TestCluster::start();
-        cluster.run_as(0, &format!("register {element}")).expect_exit(0);
+        let cluster = TestCluster::start_with_element(Some(element.parse().unwrap()));
         let [first, second] = [1, 2].map(|index| build_message(index, "TxId UETR"));
         let repeat = second.replace(&format!("{prefix}-2"), &format!("{prefix}-1"));
         let row = format!("{HEADER}{prefix}-1,1,5,EUR\n");
@@ -172,16 +171,7 @@ fn returns_without_a_return_id_are_compared_by_their_message_ids() {
     write_files(&cluster, &[("a.xml", PACS008), ("b.xml", &first), ("c.xml", &second)]);
     cluster.run_as(0, "submit a.xml").expect_exit(0);
     cluster.run_as(1, "submit b.xml ./b.xml").expect_error(2, "repeats the id");
-    assert_eq!(cluster.run_as(1, "submit b.xml c.xml --json").expect_json(0)["settled_count"], 2);
-}
-
-#[test]
-fn an_end_to_end_id_may_be_the_transaction_id_of_another_input() {
-    let cluster = TestCluster::start();
-    cluster.run_as(0, "register EndToEndId").expect_exit(0);
-    let second = build_message(2, "").replace("ORDER-2", "TX-1").replace("125.50", "7");
-    write_files(&cluster, &[("a.xml", &build_message(1, "TxId")), ("b.xml", &second)]);
-    write_files(&cluster, &[("c.xml", &second)]);
-    cluster.run_as(0, "submit b.xml c.xml").expect_error(2, "repeats the id");
-    assert_eq!(cluster.run_as(0, "submit a.xml b.xml --json").expect_json(0)["settled_count"], 2);
+    // A payment takes only one such return.
+    let report = cluster.run_as(1, "submit b.xml c.xml --json").expect_json(1);
+    assert_eq!([&report["settled_count"], &report["rejected_count"]], [1, 1]);
 }

@@ -6,7 +6,7 @@ use crate::{process::TestConnector, support::TestCluster};
 
 #[test]
 fn resolving_an_id_gives_a_final_answer_and_never_pays() {
-    let cluster = TestCluster::start();
+    let cluster = TestCluster::start_with_element(None);
     let connector = TestConnector::start(&cluster, 0, "");
     let pay = |id| {
         cluster.run_as(0, &format!("transfer --to 1 --amount 5 --currency EUR --json --id {id}"))
@@ -30,7 +30,7 @@ fn resolving_an_id_gives_a_final_answer_and_never_pays() {
         cluster.run_as(0, "resolve C --json --receipt r").expect_json(1)["outcome"],
         "expired"
     );
-    cluster.run_command("verify r --genesis cluster/genesis.json").expect_exit(0);
+    cluster.run_command("verify r --genesis cluster/genesis.json").expect_exit(4);
 
     assert_eq!(pay("B").expect_json(1)["outcome"], "expired");
     let late = json!({"id": "C", "creditor": 1, "amount": "5", "currency": "EUR"});

@@ -86,10 +86,7 @@ fn a_transfer_settles_once_and_both_parties_can_read_it() {
     }
     assert_eq!(debtor.get_path("/v1/transfers/absent").expect_json(404)["error"], "not_found");
     let block = other.get_path(&format!("/v1/blocks/{height}")).expect_json(200);
-    // The bundle's marker precedes the transfer.
-    let marker = ["debtor", "creditor", "amount"].map(|name| block["transfers"][0][name].clone());
-    assert_eq!(marker, [serde_json::Value::from(0), 65535.into(), "0.00".into()]);
-    assert_eq!(block["transfers"].as_array().unwrap()[1..], *std::slice::from_ref(transfer));
+    assert_eq!(block["transfers"].as_array().unwrap(), std::slice::from_ref(transfer));
 }
 
 #[test]
@@ -157,7 +154,8 @@ fn messages_get_status_reports_and_reach_their_creditors() {
     assert_eq!(submit(&other_id.replace("125.50", "2000000")), "RJCT AM04");
     assert_eq!(submit(&PACS009.replace("0104-0002", "0104-0001")), "ACSC RJCT AM05");
 
-    let (plain, split) = (PACS009.replace("0104-", "plain-"), PACS009.replace("0104-", "split-"));
+    let [plain, split] = [("plain-", "00000001"), ("split-", "00000002")]
+        .map(|(name, digits)| PACS009.replace("0104-", name).replace("5a1e7c90", digits));
     assert_eq!(submit(&plain.replace("USD", "CHF")), "RJCT ACSC AM03");
     assert_eq!(submit(&split), "ACSC ACSC");
     let read_payload = |id: &str| {

@@ -2,6 +2,7 @@
 
 use std::thread;
 
+use pelham_types::IdElement;
 use pelham_types::OPERATOR;
 use serde_json::json;
 
@@ -46,7 +47,6 @@ pub fn convert_to_pacs009(message: &str) -> String {
 #[test]
 fn a_transaction_takes_one_block_and_one_entry_for_each_unique_reference() {
     let cluster = TestCluster::start();
-    cluster.run_as(0, "register UETR").expect_exit(0);
     let connector = TestConnector::start(&cluster, 0, "");
     let [first, second, third] =
         [(1, "UETR"), (2, "UETR"), (3, "TxId UETR")].map(|(index, names)| {
@@ -59,13 +59,16 @@ fn a_transaction_takes_one_block_and_one_entry_for_each_unique_reference() {
         (height, block["transfers"].as_array().unwrap().len())
     };
     let counts = Vec::from_iter((first + 1..=third).map(count_entries).filter(|item| item.1 > 0));
-    // Each bundle also has a marker.
-    assert_eq!(counts, [(second, 2), (third, 3)]);
+    assert_eq!(counts, [(second, 1), (third, 2)]);
 }
 
 #[test]
 fn a_registered_element_is_permanent_and_gives_the_transfer_id() {
-    let cluster = TestCluster::start();
+    let cluster = TestCluster::start_with_element(None);
+    assert_statuses(
+        &TestConnector::start(&cluster, 0, ""),
+        [(build_message(1, "TxId UETR"), "RJCT CH21")],
+    );
     cluster.run_as(0, "register txid --message-type pacs.008").expect_exit(0);
     let expected = json!({"pacs.008": "TxId", "pacs.009": null});
     assert_eq!(cluster.run_as(0, "register --json").expect_json(0), expected);
@@ -76,7 +79,7 @@ fn a_registered_element_is_permanent_and_gives_the_transfer_id() {
         [
             (build_message(1, "UETR"), "RJCT CH21"),
             (build_message(1, "TxId UETR"), "ACSC"),
-            (build_message(1, "UETR"), "ACSC"),
+            (build_message(1, "UETR"), "RJCT CH21 ORIGINAL-ACSC"),
             (build_message(1, "TxId UETR").replace("TX-1", "TX-9"), "RJCT AM05 ORIGINAL-ACSC"),
         ],
     );
@@ -86,8 +89,7 @@ fn a_registered_element_is_permanent_and_gives_the_transfer_id() {
 
 #[test]
 fn a_transaction_id_without_a_uetr_pays_once_even_if_it_is_not_the_registered_element() {
-    let cluster = TestCluster::start();
-    cluster.run_as(0, "register EndToEndId").expect_exit(0);
+    let cluster = TestCluster::start_with_element(Some(IdElement::EndToEndId));
     let amended = build_message(2, "TxId").replace("TX-2", "TX-1").replace("125.50", "126");
     assert_statuses(
         &TestConnector::start(&cluster, 0, ""),
@@ -101,30 +103,32 @@ fn resolving_a_reference_never_contradicts_its_message() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
     let resolve = |path: &str| debtor.post_body(&format!("/v1/transfers/{path}"), "");
-    for id in ["TX-1", "ORDER-2"] {
-        assert_eq!(resolve(&format!("{id}/resolve")).expect_json(200)["outcome"], "expired");
-    }
+    assert_eq!(resolve("TX-1/resolve?transfer_id=true").expect_json(200)["outcome"], "expired");
     assert_statuses(
         &debtor,
         [
-            (build_message(1, "TxId UETR"), "RJCT AB03"),
-            (build_message(1, "UETR"), "RJCT AB03"),
-            (build_message(2, "UETR"), "RJCT AB03"),
+            (build_message(1, "TxId UETR"), "RJCT AM05 ORIGINAL-RJCT-AB03"),
+            (build_message(1, "UETR"), "RJCT AM05 ORIGINAL-RJCT-AB03"),
             (build_message(3, "TxId UETR"), "ACSC"),
         ],
     );
-    for id in ["TX-3", "ORDER-3", "M-3", "TX-4"] {
+    for id in ["ORDER-3", "M-3", "TX-4"] {
         assert_eq!(resolve(&format!("{id}/resolve")).expect_json(409)["error"], "ambiguous_id");
         cluster.run_as(0, &format!("resolve {id}")).expect_error(2, "--message");
-        cluster.run_as(1, &format!("lookup {id} --debtor 0")).expect_exit(3);
-        creditor.get_path(&format!("/v1/transfers/{id}?debtor=0")).expect_json(404);
+        let lookup = cluster.run_as(1, &format!("lookup {id} --debtor 0")).expect_exit(3);
+        let response = creditor.get_path(&format!("/v1/transfers/{id}?debtor=0")).expect_text(404);
+        assert!(
+            [lookup.stdout, response].iter().all(|text| text.contains("cannot search by MsgId"))
+        );
     }
-    assert!(resolve("TX-3/resolve?transfer_id=true").expect_text(409).contains("00000003-"));
+    for path in ["TX-3/resolve", "TX-3/resolve?transfer_id=true"] {
+        assert!(resolve(path).expect_text(409).contains("00000003-"));
+    }
     cluster.run_as(0, "resolve ORDER-3 --transfer-id").expect_exit(1);
     assert_statuses(
         &debtor,
         [
-            (name_original(PACS028, "TxId=TX-3"), "PDNG"),
+            (name_original(PACS028, "TxId=TX-3"), "ACSC"),
             (name_original(PACS028, "EndToEndId=ORDER-3"), "PDNG"),
             (build_message(4, "TxId UETR"), "ACSC"),
         ],
@@ -167,14 +171,15 @@ fn every_stated_reference_must_be_that_of_the_original() {
             (build_query("pacs.008=M-1 TxId=1001"), "PDNG"),
             (build_query("EndToEndId=1001 TxId=TX-9"), "PDNG"),
             (build_query("pacs.008=NOTPROVIDED TxId=1001"), "ACSC"),
-            (
-                build_message(1, "TxId UETR").replace("ORDER-1", "1001").replace("TX-1", "1002"),
-                "ACSC",
-            ),
+            (build_message(1, "TxId UETR").replace("ORDER-1", "1001"), "ACSC"),
         ],
     );
-    let build_return = |items: &str| name_original(PACS004, items).replace("120.00", "10");
-    for items in ["EndToEndId=1001", "TxId=1002", "pacs.008=M-1 EndToEndId=1001 TxId=1002"] {
+    let build_return = |items: &str| {
+        name_original(PACS004, items)
+            .replace("120.00", "10")
+            .replace("RETURN-1", &items[items.len() - 6..])
+    };
+    for items in ["EndToEndId=1001", "pacs.008=M-1 EndToEndId=1001"] {
         let report = post_message(&creditor, &build_return(items));
         assert_eq!(summarize_report(&report), "RJCT CH21", "{items}");
         assert!(report.contains("OrgnlUETR"), "{report}");
@@ -185,7 +190,7 @@ fn every_stated_reference_must_be_that_of_the_original() {
         [
             (build_return(&format!("pacs.008=M-2 UETR={uetr}")), "RJCT AG09"),
             (build_return(&format!("TxId=1001 UETR={uetr}")), "RJCT AG09"),
-            (build_return(&format!("pacs.008=M-1 TxId=1002 UETR={uetr}")), "ACSC"),
+            (build_return(&format!("pacs.008=M-1 TxId=TX-1 UETR={uetr}")), "ACSC"),
             (build_return("TxId=1001"), "ACSC"),
             (build_return("TxId=1002 Amount=10"), "ACSC"),
         ],
@@ -193,8 +198,7 @@ fn every_stated_reference_must_be_that_of_the_original() {
 }
 
 #[test]
-fn each_mix_of_absent_right_and_wrong_parts_matches_only_by_the_location_or_the_registered_element()
-{
+fn each_mix_of_absent_right_and_wrong_parts_matches_only_by_the_location_or_a_key() {
     let cluster = TestCluster::start();
     let connector = TestConnector::start(&cluster, 0, "");
     let [own, other] = [1, 2].map(|index| {
@@ -215,7 +219,7 @@ fn each_mix_of_absent_right_and_wrong_parts_matches_only_by_the_location_or_the_
         let items = Vec::from_iter(items).join(" ");
         let expected = match digits[..] {
             [_, 0, 0, 0, 0, _] => "FF01",
-            [_, _, _, 0, 0, _] => "PDNG",
+            [_, _, 0, 0, 0, _] => "PDNG",
             _ if digits.contains(&1) && digits.contains(&2) => "PDNG",
             _ => "ACSC",
         };
@@ -226,7 +230,7 @@ fn each_mix_of_absent_right_and_wrong_parts_matches_only_by_the_location_or_the_
 
 #[test]
 fn a_status_request_finds_the_return_of_a_payment_without_a_uetr() {
-    let cluster = TestCluster::start();
+    let cluster = TestCluster::start_with_element(Some(IdElement::TransactionId));
     let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
     assert_statuses(&debtor, [(build_message(1, "TxId"), "ACSC")]);
     let report = post_message(&creditor, &name_original(PACS004, "EndToEndId=ORDER-1 TxId=TX-1"));
@@ -236,8 +240,8 @@ fn a_status_request_finds_the_return_of_a_payment_without_a_uetr() {
     assert_statuses(
         &creditor,
         [
-            (build_query("EXAMPLE-0004 EndToEndId=ORDER-1"), "ACSC"),
-            (build_query("EXAMPLE-0004 EndToEndId=ORDER-1 TxId=TX-1"), "ACSC"),
+            (build_query("EXAMPLE-0004 EndToEndId=ORDER-1"), "PDNG"),
+            (build_query("EXAMPLE-0004 EndToEndId=ORDER-1 TxId=TX-1"), "PDNG"),
             (build_query("EXAMPLE-0004 InstrId=RETURN-1 EndToEndId=ORDER-1 TxId=RETURN-1"), "ACSC"),
             (build_query("NOTPROVIDED InstrId=RETURN-1 TxId=TX-1"), "ACSC"),
             (build_query("NOTPROVIDED TxId=RETURN-1"), "ACSC"),
@@ -304,7 +308,6 @@ fn a_closed_statement_keeps_its_bytes_when_the_configuration_changes() {
 fn a_transfer_that_races_a_message_with_its_id_as_transaction_id_pays_once() {
     let cluster = TestCluster::start();
     let connectors = [(); 2].map(|()| TestConnector::start(&cluster, 0, ""));
-    cluster.run_as(0, "register UETR").expect_exit(0);
     for index in 0..16 {
         let message = build_message(index, "TxId UETR");
         let body = json!({"id": format!("TX-{index}"), "creditor": 1, "amount": "125.50", "currency": "EUR"});
@@ -319,4 +322,32 @@ fn a_transfer_that_races_a_message_with_its_id_as_transaction_id_pays_once() {
         );
     }
     assert_payment_count(&cluster, 16);
+}
+
+#[test]
+fn a_lookup_finds_a_payment_by_its_key_and_a_return_by_its_return_id() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    let duplicate = build_message(2, "TxId UETR").replace("TX-2", "TX-1");
+    let uetr = list_texts(&duplicate, "UETR").remove(0);
+    assert_statuses(
+        &debtor,
+        [(build_message(1, "TxId UETR"), "ACSC"), (duplicate, "RJCT AM05 ORIGINAL-ACSC")],
+    );
+    assert_statuses(&creditor, [(name_original(PACS004, "TxId=TX-1"), "ACSC")]);
+    for (arguments, path, amount) in [
+        ("TX-1 --debtor 0", "TX-1?debtor=0", "125.50"),
+        ("--return-id RETURN-1", "RETURN-1?return_id=true", "120.00"),
+    ] {
+        let command = cluster.run_as(1, &format!("lookup {arguments} --json")).expect_json(0);
+        let response = creditor.get_path(&format!("/v1/transfers/{path}")).expect_json(200);
+        assert_eq!([&command["amount"], &response["amount"]], [amount; 2]);
+    }
+    let closed = cluster.run_as(0, &format!("lookup {uetr} --json")).expect_json(1);
+    assert_eq!(closed["outcome"], "duplicate");
+    assert_eq!(closed["related_id"], pelham_types::derive_transfer_id("TX-1").to_string());
+    assert_statuses(
+        &debtor,
+        [(name_original(PACS028, &format!("UETR={uetr}")), "RJCT AM05 ORIGINAL-ACSC")],
+    );
 }

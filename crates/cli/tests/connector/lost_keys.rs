@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use pelham_types::IdElement;
 use pelham_types::OPERATOR;
 
 use crate::{
@@ -27,7 +28,6 @@ pub fn replace_lost_key(cluster: &TestCluster, member: u16) -> TestConnector {
 #[test]
 fn each_transaction_is_final_after_a_lost_key() {
     let cluster = TestCluster::start();
-    cluster.run_as(0, "register UETR").expect_exit(0);
     let messages = [PACS008.into(), build_message(1, "TxId UETR")];
     let connector = TestConnector::start(&cluster, 0, "");
     let locations =
@@ -45,18 +45,22 @@ fn each_transaction_is_final_after_a_lost_key() {
         &connector,
         [
             (PACS008.replace("125.50", "125.51"), "RJCT AM05 ORIGINAL-ACSC"),
-            (with_used_id.clone(), "RJCT AM05"),
-            (with_used_id, "RJCT AM05"),
+            (with_used_id.clone(), "RJCT AM05 ORIGINAL-ACSC"),
+            (with_used_id, "RJCT AM05 ORIGINAL-ACSC"),
             (build_message(3, "TxId UETR"), "ACSC"),
-            (CAMT056.into(), "AM05"),
+            (CAMT056.into(), "ACTC"),
         ],
     );
     let arguments = "transfer --id TX-1 --to 1 --amount 125.50 --currency EUR --json";
     assert_eq!(cluster.run_as(0, arguments).expect_json(1)["outcome"], "conflict");
-    cluster.run_as(0, "resolve TX-1").expect_error(2, "a reference of messages");
+    assert_eq!(cluster.run_as(0, "resolve TX-1 --json").expect_json(1)["outcome"], "conflict");
     assert_statuses(
         &replace_lost_key(&cluster, 1),
-        [(build_return("R-1", "30"), "RJCT AM05"), (build_return("R-2", "20"), "RJCT AM05")],
+        [
+            (build_return("R-1", "30"), "ACSC"),
+            (build_return("R-2", "95.51"), "RJCT AM09"),
+            (build_return("R-3", "95.50"), "ACSC"),
+        ],
     );
     assert_payment_count(&cluster, 3);
 }
@@ -77,9 +81,7 @@ fn a_large_message_gets_its_outcomes_after_a_rotation() {
 
 #[test]
 fn a_return_with_both_references_finds_the_payment_whose_id_is_its_transaction_id() {
-    let cluster = TestCluster::start();
-    cluster.run_as(0, "register TxId").expect_exit(0);
-    // The spellings of a numeric `TxId` add guards between the record of the `UETR` and the payment.
+    let cluster = TestCluster::start_with_element(Some(IdElement::TransactionId));
     let payments = (0..3).map(|x| build_message(x, "TxId UETR").replace("TX-1", "00001001"));
     assert_statuses(
         &TestConnector::start(&cluster, 0, ""),
@@ -87,13 +89,18 @@ fn a_return_with_both_references_finds_the_payment_whose_id_is_its_transaction_i
     );
     let format_items =
         |index: u32| format!("EndToEndId=ORDER-1 TxId=00001001 UETR={index:08}{}", &UETR[8..]);
-    let query = format!("pacs.004=EXAMPLE-0004 {} InstdAgt=BKAAZZ00", format_items(1));
+    let query =
+        format!("pacs.004=EXAMPLE-0004 InstrId=RETURN-1 {} InstdAgt=BKAAZZ00", format_items(1));
     assert_statuses(
         &replace_lost_key(&cluster, 1),
         [
-            (name_original(PACS004, &format_items(0)), "PDNG"),
-            (name_original(PACS004, &format_items(2)), "PDNG"),
-            (name_original(PACS004, &format!("TxId=TX-2 UETR=00000002{}", &UETR[8..])), "ACSC"),
+            (name_original(PACS004, &format_items(0)), "RJCT AG09"),
+            (name_original(PACS004, &format_items(2)), "RJCT AG09"),
+            (
+                name_original(PACS004, &format!("TxId=TX-2 UETR=00000002{}", &UETR[8..]))
+                    .replace("RETURN-1", "RETURN-2"),
+                "ACSC",
+            ),
             (name_original(PACS004, &format_items(1)), "ACSC"),
             (name_original(PACS004, &format_items(1)), "ACSC"),
             (name_original(PACS028, &query), "ACSC"),

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use pelham_types::IdElement;
 use serde_json::json;
 
 use crate::{
@@ -78,14 +79,15 @@ fn a_payment_settles_once_whichever_references_each_copy_has() {
     for (index, [first, second]) in list_reference_pairs() {
         let original = post_message(&connector, &build_message(index, first));
         let repeat = submit_message(&cluster, &build_message(index, second));
-        if !second.split_whitespace().any(|name| first.contains(name)) {
-            assert_eq!(summarize_report(&repeat), "RJCT CH21");
+        if !second.contains("UETR") {
+            let has_common_key = second == "TxId" && first.contains("TxId");
+            let expected = if has_common_key { "RJCT CH21 ORIGINAL-ACSC" } else { "RJCT CH21" };
+            assert_eq!(summarize_report(&repeat), expected);
             continue;
         }
         assert_eq!(summarize_report(&repeat), "ACSC", "{first:?}, then {second:?}");
         assert!(!original.contains("already settled"));
-        // Identical bytes are recognized by their height, which a lagging validator may not have.
-        assert!(first == second || repeat.contains("already settled"));
+        assert!(repeat.contains("already settled"));
         for path in ["ClrSysRef", "AcctSvcrRef"] {
             assert_eq!(list_texts(&repeat, path), list_texts(&original, path));
         }
@@ -98,9 +100,8 @@ fn a_payment_settles_once_whichever_references_each_copy_has() {
 
 #[test]
 fn copies_that_race_through_two_connectors_settle_once() {
-    let cluster = TestCluster::start();
+    let cluster = TestCluster::start_with_element(Some(IdElement::EndToEndId));
     let connectors = [(); 2].map(|()| TestConnector::start(&cluster, 0, ""));
-    cluster.run_as(0, "register EndToEndId").expect_exit(0);
     thread::scope(|scope| {
         for (index, pair) in list_reference_pairs() {
             for (connector, names) in connectors.iter().zip(pair) {
@@ -166,13 +167,13 @@ fn combined_lookups_find_each_transaction_id_that_a_file_has_paid() {
 }
 
 #[test]
-fn two_copies_in_one_command_count_as_one_new_payment() {
+fn two_copies_in_one_command_pay_once() {
     let cluster = TestCluster::start();
-    for (name, references) in [("a.xml", "TxId"), ("b.xml", "TxId UETR")] {
+    for (name, references) in [("a.xml", "TxId other-UETR"), ("b.xml", "TxId UETR")] {
         fs::write(cluster.get_path(name), build_message(1, references)).unwrap();
     }
-    let report = cluster.run_as(0, "submit a.xml b.xml --json").expect_json(0);
-    assert_eq!(report["already_settled_count"], 1, "{report}");
+    let report = cluster.run_as(0, "submit a.xml b.xml --json").expect_json(1);
+    assert_eq!([&report["settled_count"], &report["rejected_count"]], [1, 1], "{report}");
     assert_payment_count(&cluster, 1);
 }
 
@@ -198,7 +199,7 @@ fn a_regenerated_message_gets_the_outcome_of_the_original() {
         (cover, "RJCT AG03"),
         (add_header("<MsgDefIdr>camt.056.001.08</MsgDefIdr>"), "FF01"),
         (PACS008.replace("Harbor", "Other"), "RJCT AM05 ORIGINAL-ACSC"),
-        (PACS008.replace("BKABZZ00", "NONEZZ00"), "RJCT CNOR ORIGINAL-ACSC"),
+        (PACS008.replace("BKABZZ00", "NONEZZ00"), "RJCT AM05 ORIGINAL-ACSC"),
         (overdraft.clone(), "RJCT AM04"),
         (overdraft.replace("09:15", "10:30"), "RJCT AM04"),
         (overdraft.replace("2000000", "20"), "RJCT AM05 ORIGINAL-RJCT-AM04"),

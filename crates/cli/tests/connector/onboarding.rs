@@ -32,7 +32,7 @@ fn run_ceremony(scratch: &TestCluster) {
     let cards: String = (0..BICS.len()).map(|index| format!(" bank{index}/member.json")).collect();
     let command = format!(
         "ceremony plan --json --exchange exchange --name Test --currency EUR:2 --round-trip-ms 1 \
-         --operator operator/operator.json --operator second/operator.json {cards}"
+         --id-element UETR --operator operator/operator.json --operator second/operator.json {cards}"
     );
     scratch.run_command(&command).expect_error(2, "--allow-no-spare-key");
     let plan = scratch.run_command(&format!("{command} --allow-no-spare-key")).expect_json(0);

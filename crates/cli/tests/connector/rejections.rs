@@ -23,14 +23,6 @@ pub fn resolve_message(connector: &TestConnector, message: &str) -> String {
     summarize_report(&connector.post_body("/v1/iso20022/resolve", message).text)
 }
 
-/// Resolves the return `message`, and asserts the AG09 which states that it never settles.
-#[track_caller]
-pub fn assert_return_closure(connector: &TestConnector, message: &str) {
-    let report = connector.post_body("/v1/iso20022/resolve", message).text;
-    assert_eq!(summarize_report(&report), "RJCT AG09", "{report}");
-    assert!(report.contains("never settles"), "AddtlInf does not state the closure: {report}");
-}
-
 fn add_element(message: &str, element: &str) -> String {
     message.replace("<ChrgBr>", &format!("{element}<ChrgBr>"))
 }
@@ -112,23 +104,22 @@ fn resolving_an_invalid_transaction_never_contradicts_a_corrected_copy() {
         cluster.run_as(0, &format!("transfer --id {id} --to 1 --amount 125.50 --currency EUR"))
     };
     pay("TX-2").expect_exit(0);
-    assert_eq!(resolve_message(&debtor, &misaddress(2)), "RJCT AM05");
+    assert_eq!(resolve_message(&debtor, &misaddress(2)), "RJCT AM05 ORIGINAL-ACSC");
     assert_eq!(resolve_message(&debtor, &misaddress(3)), "RJCT AB03");
-    pay("TX-3").expect_exit(1);
+    // A close takes no key.
     assert_statuses(&debtor, [(build_message(4, "TxId UETR").replace("TX-4", "TX-3"), "ACSC")]);
+    pay("TX-3").expect_exit(1);
 
     let corrected = build_return("R-1", "10");
-    let invalid = [
-        (corrected.replace("BKAAZZ00", "NONEZZ00"), "RJCT CNOR"),
-        (replace_element(&corrected, "OrgnlUETR", ""), "RJCT CH21"),
-        (corrected.replace("EXAMPLE-0008", "OTHER"), "RJCT AG09"),
-    ];
-    for _ in 0..2 {
-        for (message, expected) in &invalid {
-            assert_eq!(resolve_message(&creditor, message), *expected);
-        }
-        assert_statuses(&creditor, [(corrected.clone(), "ACSC")]);
+    assert_statuses(&creditor, [(corrected.clone(), "ACSC")]);
+    for message in [
+        corrected.replace("BKAAZZ00", "NONEZZ00"),
+        replace_element(&corrected, "OrgnlUETR", ""),
+        corrected.replace("EXAMPLE-0008", "OTHER"),
+    ] {
+        assert_eq!(resolve_message(&creditor, &message), "RJCT AM05 ORIGINAL-ACSC");
     }
+    assert_eq!(resolve_message(&creditor, &corrected), "ACSC");
 }
 
 #[test]
@@ -136,24 +127,10 @@ fn a_return_that_is_resolved_before_its_original_never_pays() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
     let resolved = build_return("R-1", "10");
-    assert_return_closure(&creditor, &resolved);
-    assert_statuses(
-        &creditor,
-        [(resolved.clone(), "RJCT AG09"), (build_return("R-2", "20"), "RJCT AG09")],
-    );
+    assert_eq!(resolve_message(&creditor, &resolved), "RJCT AB03");
+    assert_statuses(&creditor, [(build_return("R-2", "20"), "RJCT AG09")]);
     assert_statuses(&debtor, [(PACS008.into(), "ACSC")]);
-    assert_statuses(
-        &creditor,
-        [
-            (replace_element(&resolved, "RtrId", ""), "RJCT AB03"),
-            (build_return("R-2", "20"), "ACSC"),
-        ],
-    );
-    assert!(post_message(&creditor, &resolved).contains("AB03"));
-    // This names the original wrongly, so it cannot tell that the same return has settled.
-    let mismatched = build_return("R-2", "20").replace("ORDER-4471", "ORDER-9");
-    assert_eq!(resolve_message(&creditor, &mismatched), "RJCT AG09");
-    assert_statuses(&creditor, [(build_return("R-2", "20"), "ACSC")]);
+    assert_statuses(&creditor, [(resolved, "RJCT AB03"), (build_return("R-2", "20"), "ACSC")]);
     let balances = creditor.get_path("/v1/balances?member=0").expect_json(200);
     assert_eq!(balances["balances"]["EUR"], "999894.50");
 }
@@ -162,7 +139,6 @@ fn a_return_that_is_resolved_before_its_original_never_pays() {
 #[ignore = "needs faketime on PATH"]
 fn a_wrong_clock_neither_pays_before_a_start_nor_rejects_what_can_settle() {
     let cluster = TestCluster::start();
-    cluster.run_as(0, "register UETR").expect_exit(0);
     let submit = |clock_offset: &str, message: String| {
         write_files(&cluster, &[("a.xml", &message)]);
         let submit = cluster.build_client_command(0, "submit a.xml");
@@ -188,7 +164,8 @@ fn a_wrong_clock_neither_pays_before_a_start_nor_rejects_what_can_settle() {
 
 #[test]
 fn a_creditor_cannot_resolve_the_uetr_of_an_incoming_payment() {
-    let cluster = TestCluster::start();
+    let cluster = TestCluster::start_with_element(None);
+    cluster.run_as(0, "register UETR").expect_exit(0);
     assert_statuses(&TestConnector::start(&cluster, 0, ""), [(PACS008.into(), "ACSC")]);
     cluster.run_as(1, &format!("resolve {UETR}")).expect_error(2, "--debtor 0");
     cluster.run_as(1, &format!("resolve 00000001{}", &UETR[8..])).expect_exit(1);

@@ -6,6 +6,7 @@
 
 use std::{cell::Cell, fs};
 
+use pelham_types::IdElement;
 use pelham_types::{TransferId, derive_transfer_id};
 use proptest::{
     prelude::*,
@@ -196,9 +197,8 @@ fn submit_payment(
 
 #[test]
 fn the_same_payment_has_one_id_and_settles_once_on_every_interface() {
-    let cluster = TestCluster::start();
+    let cluster = TestCluster::start_with_element(Some(IdElement::TransactionId));
     let connector = TestConnector::start(&cluster, 0, "");
-    cluster.run_as(0, "register TxId").expect_exit(0);
     let totals = [("EUR", 100, Cell::new(0)), ("JPY", 1, Cell::new(0))];
     // The ledger keeps a case's id, so a failure cannot be shrunk by running it again.
     let config =

@@ -16,7 +16,7 @@ use crate::{
 };
 
 #[test]
-fn only_a_return_within_its_original_is_shown_as_one() {
+fn a_transfer_under_the_id_of_a_slot_is_not_shown_as_a_return() {
     let cluster = TestCluster::start();
     let debtor = TestConnector::start(&cluster, 0, "");
     assert_statuses(&debtor, [(PACS008.into(), "ACSC")]);

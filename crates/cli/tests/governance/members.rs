@@ -98,7 +98,10 @@ fn a_failed_bank_is_suspended_defunded_removed_and_readmitted() {
     let funding =
         test.run_json("cluster/operator", "fund --member 3 --amount 1 --currency EUR --id late", 1);
     assert_eq!(funding["outcome"], "creditor_removed");
-    let message = PACS009.replace("20270104-", "20270105-").replace("EXAMPLE", "SECOND");
+    let message = PACS009
+        .replace("20270104-", "20270105-")
+        .replace("5a1e7c90", "5a1e7c91")
+        .replace("EXAMPLE", "SECOND");
     assert!(connector.post_body("/v1/iso20022", message).text.contains("<Cd>AC04</Cd>"));
 
     test.create_client_directory("successor", "member keygen --name Successor --bic BKADZZ00");

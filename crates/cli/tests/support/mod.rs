@@ -44,15 +44,14 @@ pub struct CommandResult {
 impl TestCluster {
     /// Creates the files, and starts no validator.
     pub fn create() -> Self {
-        Self::create_with_bounds(FaultBounds::from_validator_count(6).unwrap())
+        Self::create_with_options(&ClusterOptions::new(6).unwrap())
     }
 
-    fn create_with_bounds(bounds: FaultBounds) -> Self {
+    fn create_with_options(options: &ClusterOptions) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let options = ClusterOptions { bounds, ..ClusterOptions::new(6).unwrap() };
-        let cluster = Cluster::create(&directory.path().join("cluster"), &options).unwrap();
+        let cluster = Cluster::create(&directory.path().join("cluster"), options).unwrap();
         Self {
-            validators: (0..bounds.validator_count).map(|_| None).collect(),
+            validators: (0..options.bounds.validator_count).map(|_| None).collect(),
             cluster,
             environment: Vec::new(),
             directory,
@@ -70,8 +69,17 @@ impl TestCluster {
     }
 
     pub fn start_with_bounds(bounds: FaultBounds) -> Self {
-        let mut test = Self::create_with_bounds(bounds);
-        test.start_validators(0..bounds.validator_count as u16);
+        Self::start_with_options(&ClusterOptions { bounds, ..ClusterOptions::new(6).unwrap() })
+    }
+
+    /// Like [`Self::start`], with `id_element` as every member's registration.
+    pub fn start_with_element(id_element: Option<pelham_types::IdElement>) -> Self {
+        Self::start_with_options(&ClusterOptions { id_element, ..ClusterOptions::new(6).unwrap() })
+    }
+
+    fn start_with_options(options: &ClusterOptions) -> Self {
+        let mut test = Self::create_with_options(options);
+        test.start_validators(0..options.bounds.validator_count as u16);
         let runtime = tokio::runtime::Runtime::new().unwrap();
         runtime.block_on(test.cluster.fund_members(OPENING_BALANCE)).unwrap();
         test

@@ -5,7 +5,7 @@
 
 use futures_util::future::try_join_all;
 use pelham_types::{
-    AccountId, Entry, Height, Outcome,
+    AccountId, Entry, Height, Role,
     client_protocol::{
         AccountPage, BlockEntries, ClientRequest, Cursor, MAX_PAGE_BLOCKS, ServerMessage,
     },
@@ -55,13 +55,11 @@ impl AccountPageQuery {
     }
 
     fn is_selected(&self, member: AccountId, entry: &Entry) -> bool {
-        // The operator is also the creditor of its own markers.
-        let is_own_marker = entry.debtor == member
-            && entry.instruction.is_alias()
-            && entry.outcome == Outcome::UnknownCreditor;
-        let is_incoming = entry.instruction.creditor == member && !is_own_marker;
-        let is_outgoing =
-            entry.debtor == member && (self.include_records || !entry.instruction.is_alias());
+        // The operator is the creditor of every key and marker, also of its own.
+        let is_record = matches!(entry.get_role(), Role::Key | Role::Marker);
+        let is_incoming = entry.instruction.creditor == member && !is_record;
+        let is_transfer = !is_record && entry.get_role() != Role::Operation;
+        let is_outgoing = entry.debtor == member && (self.include_records || is_transfer);
         is_incoming || (self.include_outgoing && is_outgoing)
     }
 

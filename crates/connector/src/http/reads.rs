@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use axum::{Json, extract::State, http::StatusCode};
 use bytes::Bytes;
 use pelham_client::{CertifiedEntry, Lookup, ReadOptions};
-use pelham_iso20022::format_time;
-use pelham_payments::settlement::describe_record;
+use pelham_iso20022::{derive_return_id, format_time};
+use pelham_payments::{UNSEARCHABLE_REFERENCES, lookup_reference, settlement::describe_record};
 use pelham_types::{
-    AccountId, Configuration, Digest, Header, HeaderProof, OPERATOR, Receipt,
+    AccountId, Configuration, Digest, Header, HeaderProof, OPERATOR, Receipt, Role,
     input::{MemberError, parse_member},
 };
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,9 @@ pub(super) struct LookupQuery {
     /// The paying member, or `operator`. The default is the connector's member.
     #[param(value_type = Option<String>)]
     debtor: Option<MemberName>,
+    /// States that `id` is the `RtrId` of a return.
+    #[serde(default)]
+    return_id: bool,
     /// Answer from this certified height or a later one.
     #[serde(default)]
     min_height: u64,
@@ -365,21 +368,22 @@ async fn find_entry(
     reference: &str,
     query: &LookupQuery,
 ) -> Result<CertifiedEntry, ApiError> {
-    let id = parse_path_id(reference)?;
+    let id = if query.return_id { derive_return_id(reference) } else { parse_path_id(reference)? };
     let debtor = resolve_member(service, query.debtor.as_ref(), "debtor").await?;
     service.settler.get_heights().check_height(query.min_height).await?;
     let options = ReadOptions { min_height: query.min_height, ..ReadOptions::default() };
-    match service.client.lookup_transfer(debtor, id, options).await? {
-        Lookup::Found(entry) if entry.get_entry().is_record() => {
+    match lookup_reference(&service.client, debtor, id, options).await? {
+        Lookup::Found(entry)
+            if matches!(entry.get_entry().get_role(), Role::Key | Role::Marker) =>
+        {
             Err(ApiError::from_absence(describe_record(id)))
         }
         Lookup::Found(entry) => Ok(entry),
         Lookup::Absent { height } => {
             let message = format!(
                 "debtor {debtor} has no transfer {id} up to height {height}, but it may still \
-                 settle, even after its expiry time; the debtor gets a final answer from POST \
-                 /v1/transfers/{id}/resolve, or for a message from POST /v1/iso20022/resolve; for \
-                 an incoming transfer, add ?debtor=MEMBER"
+                 settle; the debtor gets a final answer by resolving it; add ?debtor=MEMBER for an \
+                 incoming transfer, or ?return_id=true for a RtrId; {UNSEARCHABLE_REFERENCES}"
             );
             Err(ApiError::from_absence(message))
         }

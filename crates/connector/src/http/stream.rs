@@ -16,12 +16,10 @@ use axum::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 use futures_util::{StreamExt, future::ready, stream};
 use parking_lot::Mutex;
-use pelham_client::{
-    ReadError, ReadOptions, StreamOptions, StreamedTransfer, TransferContent, TransferStream,
-};
+use pelham_client::{ReadError, StreamOptions, StreamedTransfer, TransferContent, TransferStream};
 use pelham_iso20022::{BankReferences, format_ledger_reference};
-use pelham_payments::{extract_references, remove_false_returns};
-use pelham_types::{Configuration, Entry, Outcome, client_protocol::Cursor};
+use pelham_payments::{extract_references, settlement::is_delivered};
+use pelham_types::{Configuration, Entry, client_protocol::Cursor};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::time::Instant;
@@ -266,7 +264,7 @@ impl PageReader {
         let StreamQuery { rejected, direction, .. } = query;
         let member = service.client.get_member();
         stream.set_filter(move |entry: &Entry| {
-            (entry.outcome == Outcome::Settled || entry.is_notice() || rejected)
+            (rejected || entry.get_postings().next().is_some() || is_delivered(entry))
                 && (direction != Direction::Outgoing || entry.debtor == member)
         });
         if direction == Direction::Outgoing {
@@ -312,10 +310,6 @@ impl PageReader {
             page_bytes <= max_bytes
         };
         let count = self.transfers.iter().take_while(is_fitting).count();
-        if self.query.references != Some(false) {
-            let page = &mut self.transfers.make_contiguous()[..count];
-            remove_false_returns(&self.service.client, page, ReadOptions::default()).await?;
-        }
         Ok(self.transfers.drain(..count).collect())
     }
 

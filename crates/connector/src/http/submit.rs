@@ -26,9 +26,9 @@ use super::{
     views::ResultView,
 };
 use pelham_payments::{
-    Submission,
     message::{PreparedMessage, render_report},
-    settlement::get_status,
+    resolve_id,
+    settlement::{get_status, is_already_settled},
 };
 
 #[derive(Serialize, ToSchema)]
@@ -83,7 +83,7 @@ pub(super) async fn submit_transfer(
 ) -> Result<(StatusCode, Json<ResultView>), ApiError> {
     let parse_body: BodyParser =
         |configuration, debtor, body| Ok(vec![parse_transfer(configuration, debtor, body)?]);
-    let (submission, results) = settle_request(&service, record, request, parse_body).await?;
+    let results = settle_request(&service, record, request, parse_body).await?;
     let (id, result) = (results[0].0, &results[0].1);
     let status = match result {
         TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Settled => {
@@ -94,7 +94,7 @@ pub(super) async fn submit_transfer(
         TransferResult::NoCreditorKey => StatusCode::LOCKED,
         TransferResult::Unknown => StatusCode::GATEWAY_TIMEOUT,
     };
-    let is_repeat = submission.is_already_settled(result);
+    let is_repeat = is_already_settled(result);
     Ok((status, Json(ResultView::new(&service.client, id, result, is_repeat, query.receipt))))
 }
 
@@ -112,9 +112,9 @@ pub(super) async fn submit_batch(
     Extension(record): Extension<Arc<RequestRecord>>,
     request: Request,
 ) -> Result<Json<BatchResponse>, ApiError> {
-    let (submission, results) = settle_request(&service, record, request, parse_batch).await?;
+    let results = settle_request(&service, record, request, parse_batch).await?;
     let results = results.iter().map(|&(id, ref result)| {
-        let is_repeat = submission.is_already_settled(result);
+        let is_repeat = is_already_settled(result);
         ResultView::new(&service.client, id, result, is_repeat, query.receipt)
     });
     Ok(Json(BatchResponse { results: results.collect() }))
@@ -206,7 +206,7 @@ async fn answer_message(
     params(("id" = String, Path, description = "A UUID or reference"), ResolveQuery),
     responses(
         (status = 200, description = "The final outcome, settled or not", body = ResultView),
-        (status = 409, description = "The id may be a message's other reference", body = ApiError),
+        (status = 409, description = "The id may be a message's other reference. If it is a key or a duplicate, the body is the result `conflict`", body = ApiError),
         (status = 429, description = "Overloaded; this request sent nothing", body = ApiError),
         (status = 504, description = "Outcome unknown; send it again", body = ResultView),
     )
@@ -217,15 +217,19 @@ pub(super) async fn resolve_transfer(
     Query(query): Query<ResolveQuery>,
 ) -> Result<(StatusCode, Json<ResultView>), ApiError> {
     let (id, _permit) = (parse_path_id(&id)?, service.admission.reserve_one_transfer()?);
-    let mut result = service.settler.resolve_id(id, query.transfer_id).await.map_err(|error| {
+    let submission = service.settler.begin_submission();
+    let mut result = resolve_id(&submission, id, query.transfer_id).await.map_err(|error| {
         let fix = "POST a message to /v1/iso20022/resolve, or resolve a transfer id with ?transfer_id=true";
         ApiError::new(StatusCode::CONFLICT, "ambiguous_id", format!("{error}; {fix}"))
     })?;
     if let (TransferResult::Certified(entry), true) = (&mut result, query.receipt) {
         *entry = add_opening(&service, entry, Instant::now() + service.read_timeout).await;
     }
-    let is_final = !matches!(result, TransferResult::Unknown);
-    let status = if is_final { StatusCode::OK } else { StatusCode::GATEWAY_TIMEOUT };
+    let status = match result {
+        TransferResult::Certified(_) => StatusCode::OK,
+        TransferResult::Conflict(_) => StatusCode::CONFLICT,
+        TransferResult::NoCreditorKey | TransferResult::Unknown => StatusCode::GATEWAY_TIMEOUT,
+    };
     Ok((status, Json(ResultView::new(&service.client, id, &result, false, query.receipt))))
 }
 
@@ -239,7 +243,7 @@ async fn settle_request(
     record: Arc<RequestRecord>,
     request: Request,
     parse_body: BodyParser,
-) -> Result<(Submission, Vec<(TransferId, TransferResult)>), ApiError> {
+) -> Result<Vec<(TransferId, TransferResult)>, ApiError> {
     let (body, permit) = service.admission.read_body(request).await?;
     let (service, member) = (Arc::clone(service), service.client.get_member());
     let check = move |configuration: &Configuration| parse_body(configuration, member, &body);
@@ -253,7 +257,7 @@ async fn settle_request(
     let transfers = checked.as_deref().unwrap_or_default();
     let permits = service.admission.reserve_transfers(transfers, permit)?;
     if checked.as_ref().is_ok_and(Vec::is_empty) {
-        return Ok((service.settler.begin_submission(), Vec::new()));
+        return Ok(Vec::new());
     }
     let settlement = run_detached(permits, async move {
         let submission = service.settler.begin_submission();
@@ -269,10 +273,9 @@ async fn settle_request(
             Err(error) => return Err(ApiError::from_invalid_request(error.message)),
         };
         let first_id = results.first().map(|(id, _)| id.to_string());
-        let statuses =
-            results.iter().map(|(_, item)| (get_status(item), submission.is_already_settled(item)));
+        let statuses = results.iter().map(|(_, item)| (get_status(item), is_already_settled(item)));
         record.record_statuses(first_id.unwrap_or_default(), statuses);
-        Ok((submission, results))
+        Ok(results)
     });
     settlement.await
 }

@@ -6,7 +6,10 @@ use pelham_types::{Configuration, Digest, Entry, Receipt, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use pelham_payments::settlement::{explain_result, get_result_name};
+use pelham_payments::{
+    get_linked_id,
+    settlement::{explain_result, get_result_name, has_outcome},
+};
 
 /// A transfer whose outcome the connector has verified against a certificate.
 #[derive(Serialize, ToSchema)]
@@ -27,6 +30,10 @@ pub(super) struct TransferView {
     /// `settled`, `delivered` for a camt.056 or camt.029, or a rejection such as `insufficient_funds`.
     #[schema(example = "settled")]
     outcome: &'static str,
+    /// For a key, its payment's id. For a `duplicate`, the id that another payment had used.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<uuid::Uuid>)]
+    related_id: Option<TransferId>,
     height: u64,
     /// The index within the block.
     position: u32,
@@ -76,6 +83,7 @@ impl TransferView {
             amount,
             currency: instruction.currency.to_string(),
             outcome: entry.get_outcome_name(),
+            related_id: get_linked_id(instruction.kind),
             height: certified.get_cursor().height,
             position: certified.get_cursor().position,
             time: format_time(certified.get_header().time_ms),
@@ -97,7 +105,7 @@ impl ResultView {
             TransferResult::Certified(entry) | TransferResult::Conflict(entry) => Some(entry),
             TransferResult::NoCreditorKey | TransferResult::Unknown => None,
         }
-        .filter(|entry| !entry.get_entry().is_record());
+        .filter(|entry| has_outcome(entry));
         let cause =
             client.explain_unknown_outcome().filter(|_| matches!(result, TransferResult::Unknown));
         let add_cause = |message| match cause {

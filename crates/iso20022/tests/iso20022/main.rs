@@ -4,3 +4,4 @@ mod chains;
 mod messages;
 mod reports;
 mod rules;
+mod stored_formats;

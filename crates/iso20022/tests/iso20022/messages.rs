@@ -33,7 +33,8 @@ fn resolve_edited(old: &str, new: &str) -> Result<Payment, Rejection> {
 
 #[test]
 fn samples_resolve_to_their_values() {
-    let payments = [resolve_payments(PACS008), resolve_payments(PACS009)].concat();
+    let without_uetrs = PACS009.replace("p:UETR", "p:ClrSysRef");
+    let payments = [resolve_payments(PACS008), resolve_payments(&without_uetrs)].concat();
     let values: Vec<_> = (payments.into_iter().map(Result::unwrap))
         .map(|item| format!("{} {} {} {}", item.id, item.creditor, item.amount, item.currency.code))
         .collect();

@@ -3,13 +3,10 @@
 //! Each transaction of a credit transfer or a return is one transfer, and is accepted or rejected
 //! by itself. Its creditor receives the message without the other transactions.
 
-mod credit_transfer;
 mod notice;
-mod original;
 mod prepare;
-mod return_closure;
-mod return_index;
 mod returns;
+mod selection;
 mod status_query;
 mod transaction;
 
@@ -19,7 +16,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::join_all, stream};
 use pelham_client::Transfer;
 use pelham_iso20022::{
     IdElement, Reason, Rejection, Request,
@@ -34,15 +31,12 @@ use self::{
     status_query::PreparedQuery,
     transaction::PreparedTransaction,
 };
-pub(crate) use self::{
-    return_index::index_released_return,
-    returns::{MAX_RETURN_COUNT, iter_return_references},
-};
-use crate::{
-    OutcomeCounts, PaymentTotals, Submission,
-    identity::Registration,
-    ledger::{Ledger, Unavailable},
-};
+pub(crate) use self::{returns::MAX_RETURN_COUNT, selection::list_elements};
+use crate::{Ledger, OutcomeCounts, PaymentTotals, Unavailable};
+
+/// Reads are admitted in FIFO order, so without this limit no return of a large message would finish
+/// before nearly all of its reads.
+const MAX_CONCURRENT_RETURNS: usize = 1024;
 
 /// A checked message, with the payment or the rejection of each transaction.
 #[derive(Default)]
@@ -104,9 +98,11 @@ impl PreparedMessage {
     }
 
     /// Makes [`Self::settle_transactions`] pay nothing: each transaction gets its earlier outcome, or
-    /// else expires for ever. A message that has no such transactions is rejected.
+    /// else its id is closed. A message that has no such transactions is rejected.
     pub fn expire_transactions(&mut self) {
-        self.transactions.iter_mut().for_each(PreparedTransaction::expire_order);
+        if self.rejection.is_none() {
+            self.transactions.iter_mut().for_each(PreparedTransaction::convert_to_resolution);
+        }
         if self.notice.take().is_some() || !std::mem::take(&mut self.queries).is_empty() {
             let detail = "only a pacs.008, pacs.009 or pacs.004 can be resolved";
             self.rejection = Some(Rejection::new(Reason::Malformed, detail));
@@ -115,102 +111,88 @@ impl PreparedMessage {
 
     /// Returns the control totals of the transactions that passed the checks.
     pub fn compute_totals(&self) -> PaymentTotals {
-        let valid = self.transactions.iter().filter(|item| item.order.is_ok());
-        valid.filter_map(|item| item.payment).collect()
+        self.iter_valid_transactions().filter_map(|item| item.payment).collect()
     }
 
     /// Returns the transfers of the transactions that passed the checks, for admission control.
     /// Submitting them directly would bypass the detection of duplicates.
     pub fn list_transfers(&self) -> Vec<Transfer> {
-        let payments = self.transactions.iter().filter_map(PreparedTransaction::to_transfer);
+        let payments = self.iter_valid_transactions().filter_map(|x| x.to_unchecked_transfer());
         payments.chain(self.notice.iter().map(|notice| notice.transfer.clone())).collect()
     }
 
-    /// Returns the ids of [`Self::list_transfers`], except those that follow from an `EndToEndId`. That
-    /// may be another payment's `TxId`.
-    pub fn list_stated_ids(&self) -> Vec<TransferId> {
-        let is_stated = |item: &&PreparedTransaction| {
-            let first = item.transaction.references.get_first_element();
-            item.transaction.is_return() || first.is_some_and(|x| x.0 != IdElement::EndToEndId)
-        };
-        let payments = self.transactions.iter().filter(is_stated).filter_map(|x| x.to_transfer());
-        payments.map(|x| x.id).chain(self.notice.iter().map(|notice| notice.transfer.id)).collect()
+    /// Returns the ids of [`Self::list_transfers`], if `element` is the one that their debtor has
+    /// registered for [`Self::get_credit_transfer_type`].
+    pub fn derive_ids(&self, element: Option<IdElement>) -> HashSet<TransferId> {
+        let ids = self.iter_valid_transactions().filter_map(|item| item.derive_id(element));
+        ids.chain(self.notice.iter().map(|notice| notice.transfer.id)).collect()
     }
 
-    /// Returns the message type, such as `pacs.008`, if a credit transfer passed the checks.
+    /// Returns the message type, if it is pacs.008 or pacs.009.
     pub fn get_credit_transfer_type(&self) -> Option<&'static str> {
-        self.iter_credit_transfers().next().map(|item| item.transaction.get_type_name())
+        let first = &self.transactions.first()?.transaction;
+        (!first.is_return()).then(|| first.get_type_name())
     }
 
-    /// Returns the transfer ids of the valid credit transfers if their debtor has registered `element`.
-    pub fn derive_ids(&self, element: IdElement) -> HashSet<TransferId> {
-        let references = self.iter_credit_transfers().map(|item| &item.transaction.references);
-        references.filter_map(|item| item.derive_id(element)).collect()
+    pub(crate) fn needs_migration(&self) -> bool {
+        !self.transactions.is_empty()
     }
 
-    /// Iterates over the credit transfers that passed the checks.
-    fn iter_credit_transfers(&self) -> impl Iterator<Item = &PreparedTransaction> {
-        self.transactions.iter().filter(|item| item.order.is_ok() && !item.transaction.is_return())
+    fn iter_valid_transactions(&self) -> impl Iterator<Item = &PreparedTransaction> {
+        self.transactions.iter().filter(|item| item.validity.is_ok())
     }
 
     /// Returns the report before anything is sent, in which each valid transaction is pending.
     pub fn build_local_report(&self) -> StatusReport {
-        self.build_report(self.transactions.iter().map(|item| item.get_local_status()).collect())
+        self.build_report(
+            self.transactions.iter().map(|item| item.get_local_status(None)).collect(),
+        )
     }
 
     /// Pays each valid transaction, or delivers the notice, at most once, and waits for the outcomes.
     /// A status request only reads them.
-    pub async fn settle_transactions(&self, submission: &Submission) -> StatusReport {
-        let (ledger, accepts_copy) = (Ledger::new(submission), self.rejection.is_none());
+    pub async fn settle_transactions(&self, ledger: &impl Ledger) -> StatusReport {
         if let Some(notice) = &self.notice {
-            let status = Box::pin(notice.deliver_once(&ledger)).await;
-            return StatusReport {
-                statuses: status.map(|status| vec![status]),
-                ..self.build_local_report()
-            };
+            let statuses = Box::pin(notice.deliver_once(ledger)).await.map(|status| vec![status]);
+            return StatusReport { statuses, ..self.build_local_report() };
         }
         if !self.queries.is_empty() {
-            let pending = self.queries.iter().map(|query| query.fetch_status(&ledger));
-            return self.build_report(join_all(pending).await);
+            let pending = self.queries.iter().map(|query| query.fetch_status(ledger));
+            return self.build_report(join_all(Vec::from_iter(pending)).await);
         }
-        let registration = self.register_element(&ledger).await;
-        let pending = self
-            .transactions
-            .iter()
-            .map(|item| item.settle_once(&ledger, registration, accepts_copy));
-        let mut statuses = join_all(pending).await;
-        let mut settled_ids = HashSet::new();
-        for item in &mut statuses {
-            if matches!(item.status, Status::Settled { .. })
-                && !settled_ids.insert(item.transfer_id)
-            {
-                item.status = Status::Rejected(reject_repeat());
+        // This release sends no transaction of a refused message, but an earlier one may have.
+        if self.rejection.is_some() && !ledger.has_legacy_entries() {
+            return self.build_local_report();
+        }
+        let (element, max_concurrent_count) = match self.get_credit_transfer_type() {
+            Some(name) => (ledger.fetch_element(ledger.get_member(), name).await, usize::MAX),
+            None => (Ok(None), MAX_CONCURRENT_RETURNS),
+        };
+        let mut used_ids = HashSet::new();
+        let pending = Vec::from_iter(self.transactions.iter().map(|item| {
+            let id = element.ok().and_then(|element| item.derive_id(element));
+            let is_repeated =
+                id.is_some_and(|id| !item.transaction.is_advice() && !used_ids.insert(id));
+            async move {
+                match element {
+                    Err(Unavailable) => item.build_status(None, Status::Pending),
+                    Ok(_) if is_repeated => {
+                        let rejection = item.validity.clone().err().unwrap_or_else(reject_repeat);
+                        item.build_status(id, Status::Rejected(rejection))
+                    }
+                    Ok(element) => item.settle_once(ledger, element).await,
+                }
             }
-        }
-        self.build_report(statuses)
-    }
-
-    /// Returns the member's registration, if the message has a valid credit transfer. The first with
-    /// a `UETR` or a `TxId` makes it.
-    async fn register_element(
-        &self,
-        ledger: &Ledger<'_>,
-    ) -> Result<Option<Registration>, Unavailable> {
-        let first = self.iter_credit_transfers().min_by_key(|item| {
-            let references = &item.transaction.references;
-            references.uetr.is_none() && references.transaction_id.is_none()
-        });
-        match first {
-            Some(first) => first.register_element(ledger).await,
-            None => Ok(None),
-        }
+        }));
+        self.build_report(stream::iter(pending).buffered(max_concurrent_count).collect().await)
     }
 
     /// A refused message is rejected as a whole only if none of it has, or may have, an outcome.
     fn build_report(&self, statuses: Vec<TransactionStatus>) -> StatusReport {
-        let whole_rejection = self.rejection.clone().filter(|rejection| {
-            let status = Status::Rejected(rejection.clone());
-            statuses.iter().all(|item| item.status == status)
+        let whole_rejection = self.rejection.clone().filter(|_| {
+            statuses
+                .iter()
+                .all(|item| matches!(item.status, Status::Rejected(_)) && !item.is_repeat)
         });
         StatusReport {
             original_id: self.id.clone(),

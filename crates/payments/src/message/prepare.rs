@@ -1,16 +1,12 @@
 //! The checks of a message's transactions that need no network.
 
-use std::{
-    collections::{HashMap, HashSet},
-    hash::Hash,
-};
+use std::collections::HashSet;
 
 use bytes::Bytes;
-use pelham_crypto::hash_bytes;
-use pelham_iso20022::{Message, MessageError, Payment, Reason, Rejection, Transaction};
+use pelham_iso20022::{Message, MessageError, Reason, Rejection, Transaction};
 use pelham_types::{AccountId, Configuration, MAX_PAYLOAD_BYTES, TransferId};
 
-use super::transaction::{Order, PreparedTransaction};
+use super::transaction::PreparedTransaction;
 
 /// Splitting repeats the envelope in every payload, so their total needs its own limit.
 const MAX_TOTAL_PAYLOAD_BYTES: usize = 32 * 1024 * 1024;
@@ -24,82 +20,32 @@ pub(super) fn prepare_transactions(
 ) -> Result<Vec<PreparedTransaction>, MessageError> {
     let payments = message.transactions.iter().map(|x| x.resolve_payment(configuration, signer));
     let payments = Vec::from_iter(payments);
-    let payloads = build_payloads(message, bytes, Message::extract_transaction)?;
-    let mut full_payloads = build_full_payloads(message, bytes, &payments).into_iter();
-    let (whole_hash, shared_ids) = (hash_bytes(bytes), find_shared_ids(message));
-    let (mut used_ids, mut reference_counts, mut repeat_counts) = Default::default();
-    let transactions = message.transactions.iter().zip(payments).zip(payloads);
-    let transactions = transactions.map(|((transaction, payment), mut payload)| {
-        let references = &transaction.references;
-        let mut payload_hashes =
-            Vec::from_iter(payload.as_deref().map(|x| (x.len(), hash_bytes(x))));
-        let unsplit_payload = (references.derive_unchecked_id())
-            .filter(|id| payload.is_ok() && !shared_ids.contains(id))
-            .map(|id| (id, (bytes.len(), whole_hash)));
-        if let Some(full_payload) = full_payloads.next() {
-            payload_hashes.extend(full_payload.as_deref().map(|x| (x.len(), hash_bytes(x))));
-            payload = full_payload;
-        }
-        // Whatever else refuses a transaction now, the same bytes may pass that check later.
-        let reservation = reserve_ids(&mut used_ids, transaction);
-        let mut early_payload = None;
-        let order = message.rejection.clone().map_or(payment.clone(), Err).and_then(|payment| {
-            reservation?;
-            let conditions = transaction.check_conditions(&payment, signer, now_ms);
-            if conditions.as_ref().is_err_and(|rejection| rejection.reason == Reason::InvalidDate)
-                && transaction.get_start_ms() > now_ms
-            {
-                early_payload = payload.clone().ok();
-            }
-            Ok(Order { deadline_ms: conditions?, payload: payload? })
-        });
-        let (payment, end_to_end_id) = (payment.ok(), &references.end_to_end_id);
-        let values = (payment.filter(|_| !transaction.is_advice()))
-            .map(|payment| (payment.creditor, payment.currency.code, payment.amount));
-        PreparedTransaction {
-            transaction: transaction.clone(),
-            payment,
-            order,
-            early_payload,
-            is_resolution: false,
-            payload_hashes,
-            unsplit_payload,
-            reference_index: count_key(&mut reference_counts, end_to_end_id),
-            repeat_index: values.map_or(0, |x| count_key(&mut repeat_counts, (end_to_end_id, x))),
-            repeat_count: 1,
-        }
-    });
-    let mut transactions = Vec::from_iter(transactions);
-    for (prepared, transaction) in transactions.iter_mut().zip(&message.transactions) {
-        if let Some(Payment { creditor, currency, amount, .. }) = prepared.payment {
-            let key = (&transaction.references.end_to_end_id, (creditor, currency.code, amount));
-            prepared.repeat_count = repeat_counts.get(&key).copied().unwrap_or(1);
-        }
-    }
-    Ok(transactions)
-}
-
-/// Counts `key`, and returns the number of its earlier occurrences.
-fn count_key<K: Hash + Eq>(counts: &mut HashMap<K, u32>, key: K) -> u32 {
-    let count = counts.entry(key).or_default();
-    std::mem::replace(count, *count + 1)
-}
-
-/// Returns the payloads of a message whose transactions name one creditor in several ways, if they
-/// are longer than those for several creditors. Earlier releases sent the shorter ones.
-fn build_full_payloads(
-    message: &Message,
-    bytes: &Bytes,
-    payments: &[Result<Payment, Rejection>],
-) -> Vec<Result<Bytes, Rejection>> {
     let has_one_creditor = payments
         .windows(2)
         .all(|pair| matches!(pair, [Ok(left), Ok(right)] if left.creditor == right.creditor));
-    if !has_one_creditor || message.extract_transaction(0) == message.extract_for_sole_creditor(0) {
-        return Vec::new();
-    }
-    build_payloads(message, bytes, Message::extract_for_sole_creditor)
-        .unwrap_or_else(|error| vec![Err(error.into()); payments.len()])
+    let payloads = match has_one_creditor {
+        true => build_payloads(message, bytes, Message::extract_for_sole_creditor)?,
+        false => build_payloads(message, bytes, Message::extract_transaction)?,
+    };
+    let mut used_ids = HashSet::new();
+    let transactions = message.transactions.iter().zip(payments).zip(payloads);
+    let transactions = transactions.map(|((transaction, payment), payload)| {
+        // Whatever else refuses a transaction now, the same bytes may pass that check later.
+        let reservation = reserve_ids(&mut used_ids, transaction);
+        let validity = message.rejection.clone().map_or(payment.clone(), Err).and_then(|payment| {
+            reservation?;
+            let deadline_ms = transaction.check_conditions(&payment, signer, now_ms)?;
+            payload.as_ref().map(|_| deadline_ms).map_err(Rejection::clone)
+        });
+        PreparedTransaction {
+            transaction: transaction.clone(),
+            payment: payment.ok(),
+            payload: payload.unwrap_or_default(),
+            validity,
+            is_resolution: false,
+        }
+    });
+    Ok(transactions.collect())
 }
 
 /// Returns, for each transaction, the message without the others.
@@ -131,13 +77,6 @@ fn check_payload_length(length: usize) -> Result<(), Rejection> {
         return Err(Rejection::new(Reason::Malformed, detail));
     }
     Ok(())
-}
-
-/// Returns the ids of several transactions. The whole message's hash does not tell those apart.
-fn find_shared_ids(message: &Message) -> HashSet<TransferId> {
-    let mut seen_ids = HashSet::new();
-    let ids = message.transactions.iter().filter_map(|item| item.references.derive_unchecked_id());
-    ids.filter(|id| !seen_ids.insert(*id)).collect()
 }
 
 /// The ledger would take a repeated transaction for a retry, and both would be ACSC.

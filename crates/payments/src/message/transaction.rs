@@ -1,18 +1,22 @@
-//! What the transactions of credit transfers and of returns share: times, copies and statuses.
+//! The answer to one transaction of a pacs.008, pacs.009 or pacs.004.
+//!
+//! Its id follows from its bytes and its debtor's registration, and its final answer from the entry
+//! under that id. Its other references can refuse it, but never supply its status.
 
 use bytes::Bytes;
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
-use pelham_crypto::{Digest, hash_bytes};
 use pelham_iso20022::{
-    IdElement, Message, Payment, Reason, Rejection, Transaction, derive_fallback_id,
-    pacs002::{Original, Status, TransactionStatus},
+    IdElement, Payment, Reason, Rejection, Transaction,
+    pacs002::{Status, TransactionStatus},
 };
-use pelham_types::{Height, Instruction, TransferId};
+use pelham_types::{CloseReason, Height, Instruction, Kind, Outcome, Role, TransferId};
 
 use crate::{
-    identity::Registration,
-    ledger::{Ledger, Unavailable},
-    settlement::{build_transfer, get_status},
+    Ledger, Unavailable,
+    legacy::{self, Comparison},
+    links::follow_links,
+    registration::reject_unregistered,
+    settlement::{build_status, build_transfer, describe_original},
 };
 
 /// A transaction and the result of its checks.
@@ -20,140 +24,148 @@ pub(super) struct PreparedTransaction {
     pub transaction: Transaction,
     /// Present if the transaction describes a payment, even one that may not be made.
     pub payment: Option<Payment>,
-    pub order: Result<Order, Rejection>,
-    /// The payload of a transaction that is refused only because its start is in the future.
-    pub early_payload: Option<Bytes>,
-    /// Whether the transaction is to get a final outcome without paying.
-    pub is_resolution: bool,
-    /// The lengths and hashes of the plaintexts that prove an entry to be this transaction. Empty
-    /// if the payload is too large.
-    pub payload_hashes: Vec<(usize, Digest)>,
-    /// The id under which release 0.1.0 sent the whole message, and that message's length and hash.
-    pub unsplit_payload: Option<(TransferId, (usize, Digest))>,
-    /// The number of earlier transactions in the message with this `EndToEndId`.
-    pub reference_index: u32,
-    /// The number of those that are no advices and have this creditor, currency and amount.
-    pub repeat_index: u32,
-    /// Like `repeat_index`, but also counts this transaction and the later ones.
-    pub repeat_count: u32,
-}
-
-/// How an entry relates to a transaction.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Similarity {
-    Different,
-    /// The same payment, perhaps with other references.
-    Copy,
-    /// The same payment with the same references, apart from its message's `CreDtTm` or formatting.
-    Identical,
-}
-
-/// What a valid transaction sends.
-pub(super) struct Order {
+    /// The message without its other transactions. Empty if that is too large.
     pub payload: Bytes,
-    /// The Unix time after which the ledger must not settle it.
-    pub deadline_ms: Option<u64>,
+    /// The Unix time after which it must not settle, or why it may not be sent.
+    pub validity: Result<Option<u64>, Rejection>,
+    /// Whether its id is to be closed instead of paid.
+    pub is_resolution: bool,
 }
 
 impl PreparedTransaction {
-    /// Returns the transfer under the transaction's own id, if it is valid.
-    pub fn to_transfer(&self) -> Option<Transfer> {
-        let (payment, order) = self.payment.zip(self.order.as_ref().ok())?;
-        Some(build_transfer(payment, order.payload.clone(), order.deadline_ms))
+    /// Makes the transaction close its id, if it is valid or if time or a configuration can make it so.
+    pub fn convert_to_resolution(&mut self) {
+        use Reason::{InvalidDate, UnknownCreditor, UnknownCurrency};
+        self.is_resolution = !self.transaction.is_advice()
+            && matches!(
+                self.get_reason(),
+                None | Some(InvalidDate | UnknownCreditor | UnknownCurrency)
+            );
     }
 
-    /// Makes the transaction expire instead of paying, even if its start is in the future.
-    pub fn expire_order(&mut self) {
-        self.is_resolution = true;
-        let payload = self.order.as_ref().ok().map(|order| order.payload.clone());
-        if let Some(payload) = payload.or(self.early_payload.take()) {
-            self.order = Ok(Order { payload, deadline_ms: Some(0) });
+    fn get_reason(&self) -> Option<Reason> {
+        self.validity.as_ref().err().map(|rejection| rejection.reason)
+    }
+
+    /// Returns the transfer id, if the debtor has registered `element` for the message type.
+    pub fn derive_id(&self, element: Option<IdElement>) -> Option<TransferId> {
+        match self.transaction.is_return() {
+            true => Some(self.transaction.derive_return_id()),
+            false => self.transaction.references.derive_id(element?),
         }
     }
 
-    /// Returns the reason for which the checks refuse the transaction.
-    pub fn get_reason(&self) -> Option<Reason> {
-        self.order.as_ref().err().map(|rejection| rejection.reason)
-    }
-
-    /// Returns whether this resolves a credit transfer that a new member or currency would make valid.
-    pub fn needs_closing(&self) -> bool {
-        self.is_resolution
-            && !self.transaction.is_advice()
-            && matches!(self.get_reason(), Some(Reason::UnknownCreditor | Reason::UnknownCurrency))
-    }
-
     /// Returns the status without asking the ledger: pending, or the checks' rejection.
-    pub fn get_local_status(&self) -> TransactionStatus {
-        let rejection = self.order.as_ref().err().cloned();
-        self.build_status(rejection.map_or(Status::Pending, Status::Rejected))
+    pub fn get_local_status(&self, id: Option<TransferId>) -> TransactionStatus {
+        let rejection = self.validity.as_ref().err().cloned();
+        self.build_status(id, rejection.map_or(Status::Pending, Status::Rejected))
     }
 
-    /// Pays a valid transaction at most once. An invalid one is never sent, but gets the outcome of
-    /// an earlier submission, which its deadline or an earlier release may have allowed.
-    /// `registration` is the member's for a message with a valid credit transfer.
+    /// Pays a valid transaction at most once. An invalid one is never sent, but gets the answer of its
+    /// id's entry. `element` is the one that the member has registered for the message type.
     pub async fn settle_once(
         &self,
-        ledger: &Ledger<'_>,
-        registration: Result<Option<Registration>, Unavailable>,
-        accepts_copy: bool,
+        ledger: &impl Ledger,
+        element: Option<IdElement>,
     ) -> TransactionStatus {
-        let result = match (self.to_transfer(), self.payment) {
-            _ if self.transaction.is_return() && !accepts_copy => Ok(self.get_local_status()),
-            // Boxed, so that the future of a credit transfer stays small.
-            _ if self.transaction.is_return() => Box::pin(self.settle_return(ledger)).await,
-            (Some(transfer), Some(payment)) => {
-                self.submit_payment(ledger, registration, transfer, &payment).await
+        let id = self.derive_id(element);
+        // Boxed, so that the future of a valid credit transfer stays small.
+        let status = match id {
+            Some(id) if self.transaction.is_return() => {
+                Box::pin(self.settle_return(ledger, id)).await
             }
-            _ if self.needs_closing() => {
-                Box::pin(self.close_unsent(ledger, self.get_local_status())).await
-            }
-            _ => {
-                Box::pin(self.find_earlier_status(ledger, self.get_local_status(), accepts_copy))
-                    .await
-            }
+            Some(id) => self.settle_credit_transfer(ledger, id).await,
+            None => Box::pin(self.refuse(ledger, None, self.reject_missing_element(element))).await,
         };
-        result.unwrap_or_else(|Unavailable| {
-            let element = ledger.get_registry().get_own_element(self.transaction.get_type_name());
-            let transfer_id = element.and_then(|item| self.transaction.references.derive_id(item));
-            TransactionStatus { transfer_id, ..self.build_status(Status::Pending) }
-        })
+        status.unwrap_or_else(|Unavailable| self.build_status(id, Status::Pending))
     }
 
-    /// Reports the `result` of submitting the transaction under `id`.
-    pub async fn report_submitted(
+    async fn settle_credit_transfer(
         &self,
-        ledger: &Ledger<'_>,
+        ledger: &impl Ledger,
         id: TransferId,
-        result: TransferResult,
     ) -> Result<TransactionStatus, Unavailable> {
-        Ok(match result {
-            TransferResult::Conflict(entry) if self.matches_entry(ledger, &entry, true).await? => {
-                self.report_repeat(entry)
+        let keys = self.transaction.references.list_keys(id, ledger.has_unique_transaction_id());
+        let transfer = self.build_transfer(ledger, id).with_keys(keys);
+        let transfer = match &self.validity {
+            _ if self.is_resolution => transfer.into_close(CloseReason::Resolved),
+            Ok(_) => self.wait_for_start(ledger).await.map(|()| transfer)?,
+            Err(rejection) => {
+                return Box::pin(self.refuse(ledger, Some(id), rejection.clone())).await;
             }
-            TransferResult::Certified(entry) if ledger.is_repeat(&entry) => {
-                self.report_repeat(entry)
-            }
-            result => self.report_result(id, &result),
-        })
+        };
+        let result = ledger.submit_transfer(transfer).await;
+        self.report_result(ledger, id, result).await
+    }
+
+    /// Returns the transfer under `id`, without keys. If the transaction describes no payment, the
+    /// transfer has no amount and matches no entry.
+    pub fn build_transfer(&self, ledger: &impl Ledger, id: TransferId) -> Transfer {
+        let member = ledger.get_member();
+        let transfer = self.to_unchecked_transfer();
+        let transfer =
+            transfer.unwrap_or_else(|| Transfer::new(member, Instruction::NO_CURRENCY, 0));
+        // A comparison ignores `original_id`, which the selection supplies before a return is sent.
+        let kind = match self.transaction.is_return() {
+            true => Kind::Return { original_id: TransferId::nil() },
+            false => Kind::Transfer,
+        };
+        (transfer.with_id(id).with_kind(kind))
+            .with_content_digest(self.transaction.compute_content_digest())
+            .with_reference_hashes(self.transaction.compute_reference_hashes(member, id))
+    }
+
+    /// Returns the values, the payload and the deadline, under the id of the first reference.
+    pub fn to_unchecked_transfer(&self) -> Option<Transfer> {
+        let deadline_ms = self.validity.as_ref().ok().copied().flatten();
+        Some(build_transfer(self.payment?, self.payload.clone(), deadline_ms))
     }
 
     /// The ledger enforces no start, so a local clock that is ahead would pay early. While the two
     /// clocks disagree, the transaction is pending.
-    pub async fn confirm_start(&self, ledger: &Ledger<'_>) -> Result<(), Unavailable> {
-        let start_ms = self.transaction.get_start_ms();
-        if ledger.wait_for_time().await? < start_ms && !self.is_resolution {
-            Box::pin(ledger.wait_until_time(start_ms)).await?;
+    pub async fn wait_for_start(&self, ledger: &impl Ledger) -> Result<(), Unavailable> {
+        ledger.wait_until_time(self.transaction.get_start_ms()).await
+    }
+
+    /// Answers a transaction that is not sent: from the entry of its `id`, or else with the rejection
+    /// of its checks or `rejection`, and with the settled payment that has one of its keys.
+    pub async fn refuse(
+        &self,
+        ledger: &impl Ledger,
+        id: Option<TransferId>,
+        rejection: Rejection,
+    ) -> Result<TransactionStatus, Unavailable> {
+        let (member, is_advice) = (ledger.get_member(), self.transaction.is_advice());
+        let rejection = self.validity.clone().err().unwrap_or(rejection);
+        let mut refusal = self.build_status(id, Status::Rejected(rejection));
+        let final_height = self.find_final_height(ledger).await?;
+        if let Some(id) = id
+            && let Some(entry) = ledger.find_entry(member, id, final_height.unwrap_or(0)).await?
+        {
+            let status = self.report_entry(ledger, id, entry).await?;
+            // An advice shares its references with the cover payment, which it does not duplicate.
+            return Ok(if is_advice && !status.is_repeat { refusal } else { status });
         }
-        Ok(())
+        final_height.ok_or(Unavailable)?;
+        if is_advice || self.transaction.is_return() {
+            return Ok(refusal);
+        }
+        let references = &self.transaction.references;
+        for key in references.list_keys(id.unwrap_or_default(), ledger.has_unique_transaction_id())
+        {
+            let Some(entry) = ledger.find_entry(member, key, 0).await? else { continue };
+            let payment = follow_links(ledger, entry).await?;
+            if payment.get_outcome() == Outcome::Settled {
+                refusal.original = describe_original(&payment);
+                break;
+            }
+        }
+        Ok(refusal)
     }
 
     /// Returns the height from which an absence confirms the rejection, or `None` while the ledger's
     /// time contradicts the local clock. Until then another submission can settle.
-    pub async fn find_final_height(
-        &self,
-        ledger: &Ledger<'_>,
-    ) -> Result<Option<Height>, Unavailable> {
+    async fn find_final_height(&self, ledger: &impl Ledger) -> Result<Option<Height>, Unavailable> {
         let (Some(reason @ (Reason::DeadlinePassed | Reason::InvalidDate)), Some(payment)) =
             (self.get_reason(), self.payment)
         else {
@@ -165,153 +177,71 @@ impl PreparedTransaction {
         Ok(result.is_err_and(|rejection| rejection.reason == reason).then_some(header.height))
     }
 
-    /// Returns whether `entry` is this transaction: from the same bytes, or, if `accepts_copy`,
-    /// from a regenerated message.
-    pub async fn matches_entry(
+    /// Answers from `entry`, which a look-up has found under `id`.
+    pub async fn report_entry(
         &self,
-        ledger: &Ledger<'_>,
-        entry: &CertifiedEntry,
-        accepts_copy: bool,
-    ) -> Result<bool, Unavailable> {
-        Ok(self.compare_entry(ledger, entry, accepts_copy).await? != Similarity::Different)
+        ledger: &impl Ledger,
+        id: TransferId,
+        entry: CertifiedEntry,
+    ) -> Result<TransactionStatus, Unavailable> {
+        let result = ledger.compare_entry(&self.build_transfer(ledger, id), entry).await;
+        self.report_result(ledger, id, result).await
     }
 
-    /// Like [`Self::matches_entry`]. If the payload's key is lost, an entry with these values is a
-    /// copy exactly if its id is the transaction's `UETR`, or [`Self::has_same_transaction_id`] holds.
-    pub async fn compare_entry(
+    /// Answers from the `result` of submitting the transaction, or its close, under `id`.
+    pub async fn report_result(
         &self,
-        ledger: &Ledger<'_>,
-        entry: &CertifiedEntry,
-        accepts_copy: bool,
-    ) -> Result<Similarity, Unavailable> {
-        let (instruction, own) = (&entry.get_entry().instruction, &self.transaction);
-        if !self.may_have_values(ledger, instruction) {
-            return Ok(Similarity::Different);
-        }
-        let unsplit = self.unsplit_payload.filter(|item| item.0 == instruction.id);
-        let iter_hashes = || self.payload_hashes.iter().copied().chain(unsplit.map(|item| item.1));
-        let is_own_hash = |hash| iter_hashes().any(|own| own.1 == hash);
-        if is_own_hash(instruction.payload_hash) {
-            return Ok(Similarity::Identical);
-        }
-        let accepts_copy =
-            accepts_copy && self.payment.is_some_and(|payment| payment.has_values(instruction));
-        let length = instruction.payload_length as usize;
-        if !accepts_copy && iter_hashes().all(|own| own.0 != length) {
-            return Ok(Similarity::Different);
-        }
-        let has_id =
-            |element| own.references.iter_ids().any(|item| item == (element, instruction.id));
-        let Some(payload) = ledger.fetch_payload(entry).await? else {
-            let is_copy = accepts_copy
-                && length > 0
-                && (has_id(IdElement::Uetr)
-                    || Box::pin(self.has_same_transaction_id(ledger, entry)).await?);
-            return Ok(if is_copy { Similarity::Copy } else { Similarity::Different });
-        };
-        if is_own_hash(hash_bytes(&payload)) {
-            return Ok(Similarity::Identical);
-        }
-        let is_unique = accepts_copy && has_id(IdElement::EndToEndId) && {
-            let (member, type_name) = (ledger.get_member(), Some(own.get_type_name()));
-            let elements = ledger.get_registry().list_elements(ledger, member, type_name).await?;
-            elements == [IdElement::EndToEndId]
-        };
-        let message = Message::parse(&payload).ok().filter(|_| accepts_copy);
-        let originals = message.map(|message| message.transactions).unwrap_or_default();
-        // An unsplit payload also holds transactions with other entries.
-        let original = originals.iter().find(|original| {
-            (originals.len() == 1
-                || original.references.derive_unchecked_id() == Some(instruction.id))
-                && own.is_copy_of(original, is_unique)
-        });
-        Ok(original.map_or(Similarity::Different, |original| {
-            let is_identical = original.references == own.references
-                && original.get_message_id() == own.get_message_id();
-            if is_identical { Similarity::Identical } else { Similarity::Copy }
-        }))
-    }
-
-    /// Returns whether the unreadable `entry` has this transaction's unique `TxId`. If one type has
-    /// registered `TxId` and the other `EndToEndId`, its id may follow from either.
-    async fn has_same_transaction_id(
-        &self,
-        ledger: &Ledger<'_>,
-        entry: &CertifiedEntry,
-    ) -> Result<bool, Unavailable> {
-        let id = self.transaction.references.derive_id(IdElement::TransactionId);
-        if id != Some(entry.get_entry().instruction.id) {
-            return Ok(false);
-        }
-        let elements =
-            ledger.get_registry().list_elements(ledger, ledger.get_member(), None).await?;
-        let is_ambiguous = elements.contains(&IdElement::TransactionId)
-            && elements.contains(&IdElement::EndToEndId);
-        Ok(!is_ambiguous && self.has_unique_id(ledger, entry).await?)
-    }
-
-    /// Returns whether the id of `entry` follows from a reference that this transaction shares with no
-    /// other payment: its `UETR`, its registered element, or before the registration its first one.
-    pub async fn has_unique_id(
-        &self,
-        ledger: &Ledger<'_>,
-        entry: &CertifiedEntry,
-    ) -> Result<bool, Unavailable> {
-        let (references, registry) = (&self.transaction.references, ledger.get_registry());
-        let id = Some(entry.get_entry().instruction.id);
-        if references.derive_id(IdElement::Uetr) == id {
-            return Ok(true);
-        }
-        let type_name = self.transaction.get_type_name();
-        let element = match registry.get_own_element(type_name) {
-            None => {
-                registry.list_elements(ledger, ledger.get_member(), Some(type_name)).await?.pop()
+        ledger: &impl Ledger,
+        id: TransferId,
+        result: TransferResult,
+    ) -> Result<TransactionStatus, Unavailable> {
+        let (result, comparison) = match result {
+            TransferResult::Conflict(entry) => {
+                Box::pin(self.inspect_conflict(ledger, entry)).await?
             }
-            element => element,
+            result => (result, Comparison::Equal),
         };
-        let registered_id = element.and_then(|element| references.derive_id(element));
-        Ok([registered_id, registered_id.map(derive_fallback_id)].contains(&id)
-            || (references.derive_unchecked_id() == id
-                && !registry.is_after_registration(ledger, entry).await?))
+        let mut status = build_status(self.transaction.references.clone(), id, &result);
+        status.is_content_unverified |= comparison == Comparison::KeyLost;
+        Ok(status)
     }
 
-    /// Any transfer can carry a message as its payload, so equal bytes prove no equal values.
-    fn may_have_values(&self, ledger: &Ledger<'_>, instruction: &Instruction) -> bool {
-        let (configuration, creditor) = (ledger.get_configuration(), instruction.creditor);
-        self.transaction.has_amount(&configuration, instruction)
-            && self.transaction.may_name_member(&configuration, creditor)
-    }
-
-    pub fn report_repeat(&self, entry: CertifiedEntry) -> TransactionStatus {
-        let id = entry.get_entry().instruction.id;
-        TransactionStatus {
-            is_repeat: true,
-            ..self.report_result(id, &TransferResult::Certified(entry))
-        }
-    }
-
-    pub fn report_result(&self, id: TransferId, result: &TransferResult) -> TransactionStatus {
-        let original = match result {
-            TransferResult::Conflict(entry) => describe_original(entry),
-            _ => None,
+    /// A legacy entry has no fingerprint, so its payload decides whether it is this transaction.
+    async fn inspect_conflict(
+        &self,
+        ledger: &impl Ledger,
+        certified: CertifiedEntry,
+    ) -> Result<(TransferResult, Comparison), Unavailable> {
+        let entry = certified.get_entry();
+        let may_match = entry.instruction.kind.is_legacy()
+            && entry.get_role() == Role::Payment
+            && self.payment.is_some_and(|payment| payment.has_values(&entry.instruction));
+        let comparison = match may_match {
+            true => legacy::compare_transaction(ledger, &certified, &self.transaction).await?,
+            false => Comparison::Different,
         };
-        TransactionStatus {
-            transfer_id: Some(id),
-            original,
-            ..self.build_status(get_status(result))
-        }
+        let result = match comparison {
+            Comparison::Different => {
+                TransferResult::Conflict(follow_links(ledger, certified).await?)
+            }
+            Comparison::Equal | Comparison::KeyLost => TransferResult::Certified(certified),
+        };
+        Ok((result, comparison))
     }
 
-    pub fn build_status(&self, status: Status) -> TransactionStatus {
-        let references = self.transaction.references.clone();
-        let transfer_id =
-            references.get_transfer_id().ok().filter(|_| !self.transaction.is_return());
-        TransactionStatus::new(references, transfer_id, status)
+    pub fn build_status(&self, id: Option<TransferId>, status: Status) -> TransactionStatus {
+        TransactionStatus::new(self.transaction.references.clone(), id, status)
     }
-}
 
-/// Returns `None` for a record, which has no outcome.
-pub(super) fn describe_original(entry: &CertifiedEntry) -> Option<Original> {
-    let (location, reason) = (entry.get_cursor(), Reason::from_outcome(entry.get_outcome()));
-    (!entry.get_entry().is_record()).then_some(Original { location, reason })
+    fn reject_missing_element(&self, element: Option<IdElement>) -> Rejection {
+        let type_name = self.transaction.get_type_name();
+        let Some(name) = element.map(IdElement::get_name) else {
+            return reject_unregistered(type_name);
+        };
+        let detail = format!(
+            "{name} is missing, and identifies this member's {type_name}; a copy that has it may \
+             have settled, so send that copy again"
+        );
+        Rejection::new(Reason::MissingElement, detail)
+    }
 }

@@ -5,21 +5,20 @@ use std::{
     io::{self, Write},
 };
 
-use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use pelham_client::{PendingTransfer, TransferResult};
 use pelham_iso20022::format_time;
 
 use super::{PaymentFile, row::CheckedRow};
 use crate::{
     OutcomeCounts, Submission,
-    ledger::Ledger,
-    settlement::{explain_result, get_result_name, get_status},
+    settlement::{explain_result, get_result_name, get_status, is_already_settled},
     spreadsheet::escape_formula,
 };
 
 /// The most rows that await their outcomes: one second of the ledger's rated throughput.
 const WINDOW_ROW_COUNT: usize = 30_000;
-/// The rows whose ids are resolved together.
+/// The rows whose results are awaited together.
 const CHUNK_ROW_COUNT: usize = 1000;
 const HEADER: [&str; 11] = [
     "line",
@@ -75,13 +74,13 @@ impl PaymentFile {
             let results = wait_for_results(&submission, pending, is_sending).await;
             for (row, result) in chunk.iter().zip(results) {
                 is_sending &= !matches!(result, TransferResult::Unknown);
-                output.write_outcome(row, &result, submission.is_already_settled(&result))?;
+                output.write_outcome(row, &result)?;
             }
             if is_sending {
                 submission.restart_timeout();
             }
         }
-        rows.try_for_each(|row| output.write_outcome(&row?, &TransferResult::Unknown, false))?;
+        rows.try_for_each(|row| output.write_outcome(&row?, &TransferResult::Unknown))?;
         output.writer.flush()?;
         Ok(output.counts)
     }
@@ -106,9 +105,8 @@ async fn start_rows(
     rows: Vec<CheckedRow>,
     window: &mut VecDeque<Option<PendingTransfer>>,
 ) -> bool {
-    let mut transfers = Vec::from_iter(rows.iter().map(CheckedRow::to_transfer));
-    let mut is_sending = submission.resolve_ids(&mut transfers).await.is_some();
-    for transfer in transfers {
+    let mut is_sending = true;
+    for transfer in rows.iter().map(CheckedRow::to_transfer) {
         let pending = if is_sending { submission.start_transfer(transfer).await } else { None };
         is_sending = pending.is_some();
         if is_sending {
@@ -125,26 +123,21 @@ async fn wait_for_results(
     transfers: impl Iterator<Item = Option<PendingTransfer>>,
     mut is_sending: bool,
 ) -> Vec<TransferResult> {
-    let mut results = Vec::new();
-    for pending in transfers {
-        let result = submission.wait_for_entry(pending).await;
+    let pending = stream::iter(transfers).map(|pending| submission.finish_transfer(pending));
+    let (mut pending, mut results) = (pending.buffered(CHUNK_ROW_COUNT), Vec::new());
+    while let Some(result) = pending.next().await {
         is_sending &= !matches!(result, TransferResult::Unknown);
         if is_sending {
             submission.restart_timeout();
         }
         results.push(result);
     }
-    let ledger = &Ledger::new(submission);
-    join_all(results.into_iter().map(|result| submission.resolve_conflict(ledger, result))).await
+    results
 }
 
 impl<W: Write, F: FnMut()> OutcomeWriter<W, F> {
-    fn write_outcome(
-        &mut self,
-        row: &CheckedRow,
-        result: &TransferResult,
-        is_already_settled: bool,
-    ) -> io::Result<()> {
+    fn write_outcome(&mut self, row: &CheckedRow, result: &TransferResult) -> io::Result<()> {
+        let is_already_settled = is_already_settled(result);
         let CheckedRow { line, reference, payment, .. } = row;
         let detail = explain_result(result, is_already_settled).unwrap_or_default();
         let [height, position, time] = match result {

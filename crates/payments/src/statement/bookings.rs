@@ -2,13 +2,12 @@
 
 use pelham_client::{CertifiedEntry, Client, PayloadResult, StreamOptions};
 use pelham_iso20022::camt053::Booking;
-use pelham_types::{Height, Outcome, client_protocol::Cursor};
+use pelham_types::{Height, client_protocol::Cursor};
 use tokio::time::Instant;
 
 use super::{StatementError, StatementOptions};
 use crate::{
     booking::build_booking,
-    return_check::remove_false_references,
     spool::{Spool, SpoolWriter},
 };
 
@@ -77,7 +76,7 @@ pub(super) async fn fetch_bookings(
             if height > last_height && is_full(entry_count, first_read_at) {
                 closing = closing.min(height - 1);
             }
-            if height <= closing && entry.get_outcome() == Outcome::Settled {
+            if height <= closing && entry.get_entry().get_postings().next().is_some() {
                 (entry_count, last_height) = (entry_count + 1, height);
                 writer.append_entry(entry).await?;
             }
@@ -107,10 +106,6 @@ impl BookingWriter<'_> {
         if self.options.include_references {
             let read = self.client.get_contents(&self.queue, self.options.read);
             contents = read.await.map_err(StatementError::References)?;
-            let references = contents.iter_mut().map(|content| &mut content.reference);
-            let items = self.queue.iter().zip(references).collect();
-            let check = remove_false_references(self.client, items, self.options.read);
-            check.await.map_err(StatementError::References)?;
             let unreadable = contents.iter().filter(|x| x.payload == PayloadResult::MissingKey);
             self.unreadable_count += unreadable.count() as u64;
         }

@@ -1,7 +1,7 @@
 //! Reading and checking of every input before any is sent.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::HashSet,
     ffi::OsStr,
     fs::File,
     io::{self, BufRead, BufReader, Read},
@@ -9,13 +9,13 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use pelham_iso20022::{IdElement, MAX_MESSAGE_BYTES};
+use pelham_iso20022::MAX_MESSAGE_BYTES;
 use pelham_payments::{
     Settler, find_duplicates,
     message::PreparedMessage,
     payment_file::{CheckOptions, PaymentFile},
 };
-use pelham_types::TransferId;
+use pelham_types::{IdElements, TransferId};
 
 use crate::{files::check_writable, output::start_spinner};
 
@@ -73,24 +73,16 @@ impl Input {
         message.get_credit_transfer_type()
     }
 
-    /// Returns the id of each payment that would be sent, and its line in a CSV file. That of a credit
-    /// transfer follows from its `UETR`, or else its `TxId`.
-    fn iter_ids(&self) -> IdIterator<'_> {
+    /// Returns the id of each payment that would be sent, and its line in a CSV file. `elements` is the
+    /// member's registration.
+    fn iter_ids(&self, elements: IdElements) -> IdIterator<'_> {
         match &self.content {
             Content::Table(file) => Box::new(file.iter_ids().map(add_line)),
             Content::Message(message) => {
-                Box::new(message.list_stated_ids().into_iter().map(|id| Ok((id, None))))
+                let element =
+                    self.get_credit_transfer_type().and_then(|name| elements.get_element(name));
+                Box::new(message.derive_ids(element).into_iter().map(|id| Ok((id, None))))
             }
-        }
-    }
-
-    /// Like [`Self::iter_ids`], with the registered `elements` by message type.
-    fn iter_registered_ids(&self, elements: &HashMap<&str, IdElement>) -> IdIterator<'_> {
-        match (&self.content, self.get_credit_transfer_type().and_then(|x| elements.get(x))) {
-            (Content::Message(message), Some(element)) => {
-                Box::new(message.derive_ids(*element).into_iter().map(|id| Ok((id, None))))
-            }
-            _ => self.iter_ids(),
         }
     }
 }
@@ -109,43 +101,25 @@ fn add_line(item: io::Result<(TransferId, u64)>) -> io::Result<(TransferId, Opti
     item.map(|(id, line)| (id, Some(line)))
 }
 
-/// Refuses a payment that two inputs share. The ledger would settle it once.
-pub fn check_unique_ids(inputs: &[Input]) -> anyhow::Result<()> {
-    if inputs.len() < 2 {
-        return Ok(());
-    }
-    refuse_repeated_id(inputs, Input::iter_ids)
-}
-
-/// Like [`check_unique_ids`] for the ids that follow from the member's registered elements. Returns
-/// false if the ledger gave no answer.
-pub async fn check_registered_ids(settler: &Settler, inputs: &[Input]) -> anyhow::Result<bool> {
+/// Refuses a payment that two inputs share, which the ledger would settle once. Returns false if the
+/// ledger did not tell the member's registered elements.
+pub async fn check_unique_ids(settler: &Settler, inputs: &[Input]) -> anyhow::Result<bool> {
     if inputs.len() < 2 {
         return Ok(true);
     }
-    let mut elements = HashMap::new();
-    for type_name in BTreeSet::from_iter(inputs.iter().filter_map(Input::get_credit_transfer_type))
-    {
-        let Some(element) = settler.fetch_element(type_name).await else { return Ok(false) };
-        elements.extend(element.map(|element| (type_name, element)));
+    let mut elements = IdElements::default();
+    if inputs.iter().any(|input| input.get_credit_transfer_type().is_some()) {
+        let Ok(registered) = settler.fetch_elements().await else { return Ok(false) };
+        elements = registered;
     }
-    if !elements.is_empty() {
-        refuse_repeated_id(inputs, |input| input.iter_registered_ids(&elements))?;
-    }
-    Ok(true)
-}
-
-fn refuse_repeated_id(
-    inputs: &[Input],
-    iter_ids: impl Fn(&Input) -> IdIterator<'_>,
-) -> anyhow::Result<()> {
-    if let Some(Repeat { id, first_location, location, count }) = find_repeat(inputs, iter_ids)? {
+    let repeat = find_repeat(inputs, |input| input.iter_ids(elements))?;
+    if let Some(Repeat { id, first_location, location, count }) = repeat {
         bail!(
             "{location} repeats the id {id} of {first_location} (repeated ids: {count}); give each \
              payment its own id, or remove the copy"
         );
     }
-    Ok(())
+    Ok(true)
 }
 
 fn find_repeat(

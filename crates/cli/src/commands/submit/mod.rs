@@ -82,10 +82,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
                 .with_context(|| format!("nothing was sent because of {}", path.display()))
         })
         .collect::<anyhow::Result<Vec<_>>>()?;
-    input::check_unique_ids(&inputs).context("nothing was sent")?;
     if arguments.check {
         let settler = session.build_settler(session.options.read_timeout);
-        if !input::check_registered_ids(&settler, &inputs).await? {
+        if !input::check_unique_ids(&settler, &inputs).await.context("nothing was sent")? {
             let error =
                 anyhow!("cannot read the member's registered element; run the command again");
             return Err(Exit::Unknown.wrap_error(error));
@@ -93,11 +92,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         let files = inputs.iter().map(FileReport::from_checked).collect::<anyhow::Result<_>>()?;
         return Report::new(files, true).print_report(session.output);
     }
-    input::prepare_outputs(&inputs).context("nothing was sent")?;
     let settler = session.create_settler()?;
-    if !input::check_registered_ids(&settler, &inputs).await.context("nothing was sent")? {
+    if !input::check_unique_ids(&settler, &inputs).await.context("nothing was sent")? {
         settler.cancel_submissions();
     }
+    input::prepare_outputs(&inputs).context("nothing was sent")?;
     settle_and_report(&settler, &inputs, session.output).await
 }
 

@@ -12,7 +12,7 @@ use std::{
 use futures_util::future::{Either, select};
 use pelham_client::{ReadError, StreamOptions, StreamedTransfer, TransferContent};
 use pelham_iso20022::BankReferences;
-use pelham_payments::{HeightTracker, extract_references, remove_false_returns};
+use pelham_payments::{HeightTracker, extract_references};
 use pelham_types::{
     Height,
     client_protocol::{Cursor, PayloadResult},
@@ -159,16 +159,12 @@ async fn queue_transfers(
     while remaining_count > 0 {
         let cursor = stream.get_cursor();
         queue.queue_job(move || Ok(Some(cursor))).await;
-        let mut page = loop {
+        let page = loop {
             match stream.next_page().await {
                 Ok(page) => break page,
                 Err(error) => wait_for_retry(error, queue).await?,
             }
         };
-        let read = arguments.read.to_options();
-        while let Err(error) = remove_false_returns(&session.client, &mut page, read).await {
-            wait_for_retry(error, queue).await?;
-        }
         let configuration = session.client.get_configuration();
         for transfer in page.into_iter().take(remaining_count) {
             let view = TransferView::from_entry(&configuration, &transfer.entry);

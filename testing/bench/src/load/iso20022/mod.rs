@@ -13,9 +13,8 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use pelham_client::{Client, Cursor, Lookup, ReadOptions};
 use pelham_connector::http::{DEFAULT_MAX_PENDING_TRANSFERS, Server, ServerOptions};
-use pelham_iso20022::{CREDIT_TRANSFER_TYPES, IdElement};
 use pelham_payments::Settler;
-use pelham_types::{AccountId, Outcome, TransferId};
+use pelham_types::{AccountId, IdElement, IdElements, Outcome, TransferId};
 use serde::Deserialize;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -70,12 +69,10 @@ impl Connector {
         Ok(Self { client, http, request_permits, _server: task })
     }
 
-    /// Does what `pelham register UETR` does when a bank joins. If that fails, the first message does it.
+    /// Does what `pelham register UETR` does when a bank joins. If that fails, its messages get CH21.
     pub async fn register_element(&self) {
         let settler = Settler::new(self.client.clone(), EXPIRY);
-        for type_name in CREDIT_TRANSFER_TYPES {
-            settler.register_element(type_name, IdElement::Uetr).await;
-        }
+        settler.register_elements(IdElements::from_fn(|_| Some(IdElement::Uetr))).await.ok();
     }
 
     /// Waits until the connector admits one more message.

@@ -1,0 +1,40 @@
+//! Everything that reads the entries of releases 0.1.0 to 0.6.0. A new network runs none of it.
+//!
+//! Those entries have no kind, fingerprint or reference hashes. Their credit transfers have today's
+//! ids, and their records occupy today's keys, with the exceptions that `migration` repairs.
+//! See `journal/cut-over.md`.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `comparison` | compares a transaction with an old entry's payload |
+//! | `returns` | finds a return under the slot id that it had |
+//! | `elements` | reads old registrations |
+//! | `migration` | closes the ids of messages that were paid without a registration |
+
+mod comparison;
+mod elements;
+mod migration;
+mod returns;
+
+use pelham_types::TransferId;
+
+pub(crate) use self::{
+    comparison::{Comparison, compare_transaction},
+    elements::{LegacyElements, find_element},
+    migration::{Migrations, wait_for_end_to_end_ids, wait_for_migration},
+    returns::{OldReturn, find_return},
+};
+use crate::{Submission, Unavailable, submission::READ_WEIGHT};
+
+/// No credit transfer or return is shorter.
+const MIN_MESSAGE_BYTES: u32 = 200;
+
+/// Returns a height after which no legacy entry can follow. All later reads reflect it.
+async fn wait_for_cut_over(submission: &Submission) -> Result<u64, Unavailable> {
+    submission.run_read(READ_WEIGHT, || submission.get_client().wait_for_current_rules()).await
+}
+
+/// Returns whether the member's `id` has an entry. This needs no archive.
+async fn has_entry(submission: &Submission, id: TransferId) -> Result<bool, Unavailable> {
+    submission.run_read(1, || submission.get_client().has_entry(id)).await
+}

@@ -1,0 +1,128 @@
+//! Finds a return of an earlier release. Its id was that of its slot, so its `RtrId` has no entry.
+
+use std::collections::BTreeSet;
+
+use futures_util::future::try_join_all;
+use pelham_client::CertifiedEntry;
+use pelham_iso20022::{Payment, Transaction, format_return_reference};
+use pelham_types::{AccountId, Outcome, Role, TransferId, derive_transfer_id};
+
+use super::comparison::{Content, fetch_content, is_copy};
+use crate::{Ledger, Unavailable, links::follow_links};
+
+/// An old return that stops a new one.
+pub(crate) enum OldReturn {
+    /// It has the same `RtrId` or, if either has none, the same `MsgId`.
+    Same(CertifiedEntry),
+    /// It has the same values, and no readable `RtrId` tells the two apart.
+    Ambiguous(CertifiedEntry),
+}
+
+/// How an old return relates to a transaction, the most conclusive first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Relation {
+    Copy,
+    SameName,
+    Ambiguous,
+}
+
+/// Returns the old return that `transaction`, which describes `payment`, repeats or may repeat.
+pub(crate) async fn find_return(
+    ledger: &impl Ledger,
+    transaction: &Transaction,
+    payment: Option<&Payment>,
+) -> Result<Option<OldReturn>, Unavailable> {
+    if !ledger.has_legacy_entries() {
+        return Ok(None);
+    }
+    let originals = list_named_payments(ledger, transaction).await?;
+    let reads = Vec::from_iter(originals.into_iter().map(|x| list_old_returns(ledger, x)));
+    let mut related = Vec::new();
+    for entry in try_join_all(reads).await?.concat() {
+        let relation = classify_return(ledger, &entry, transaction, payment).await?;
+        related.extend(relation.map(|relation| (relation, entry)));
+    }
+    let closest = (related.into_iter())
+        .min_by_key(|(relation, entry)| (*relation, entry.get_outcome() != Outcome::Settled));
+    Ok(closest.map(|(relation, entry)| match relation {
+        Relation::Copy | Relation::SameName => OldReturn::Same(entry),
+        Relation::Ambiguous => OldReturn::Ambiguous(entry),
+    }))
+}
+
+/// Returns the debtor and the id of each payment that any release may have selected for `transaction`.
+/// Releases differ in the reference that selects, and in the bank of the chain that they pay.
+async fn list_named_payments(
+    ledger: &impl Ledger,
+    transaction: &Transaction,
+) -> Result<BTreeSet<(AccountId, TransferId)>, Unavailable> {
+    let Some(original) = transaction.get_original() else { return Ok(BTreeSet::new()) };
+    let (configuration, mut originals) = (ledger.get_configuration(), BTreeSet::new());
+    for (debtor, _) in configuration.iter_accounts() {
+        if debtor != ledger.get_member() && transaction.may_name_member(&configuration, debtor) {
+            originals.extend(original.references.iter_ids().map(|(_, id)| (debtor, id)));
+        }
+    }
+    // A migration lets a reference select a payment with another id.
+    let find_payment = |(debtor, id)| async move {
+        match ledger.find_entry(debtor, id, 0).await? {
+            Some(entry) => follow_links(ledger, entry).await.map(Some),
+            None => Ok(None),
+        }
+    };
+    let mut entries =
+        try_join_all(Vec::from_iter(originals.iter().copied().map(find_payment))).await?;
+    if let Some(location) = original.location {
+        entries.push(ledger.find_entry_at(location).await?);
+    }
+    // Only a legacy payment can have a legacy return.
+    let entries = entries.iter().flatten().map(CertifiedEntry::get_entry);
+    let payments =
+        entries.filter(|x| x.instruction.kind.is_legacy() && x.get_role() == Role::Payment);
+    Ok(payments.map(|entry| (entry.debtor, entry.instruction.id)).collect())
+}
+
+/// Returns the member's legacy returns of the payment `id` by `debtor`. They precede all new slots.
+async fn list_old_returns(
+    ledger: &impl Ledger,
+    (debtor, id): (AccountId, TransferId),
+) -> Result<Vec<CertifiedEntry>, Unavailable> {
+    let mut entries = Vec::new();
+    for number in 1..=crate::message::MAX_RETURN_COUNT {
+        let slot_id = derive_transfer_id(&format_return_reference(debtor, id, number));
+        match ledger.find_entry(ledger.get_member(), slot_id, 0).await? {
+            Some(entry) if entry.get_entry().instruction.kind.is_legacy() => entries.push(entry),
+            _ => break,
+        }
+    }
+    Ok(entries)
+}
+
+async fn classify_return(
+    ledger: &impl Ledger,
+    entry: &CertifiedEntry,
+    transaction: &Transaction,
+    payment: Option<&Payment>,
+) -> Result<Option<Relation>, Unavailable> {
+    let has_values = payment.is_some_and(|x| x.has_values(&entry.get_entry().instruction));
+    let is_paid = has_values && entry.get_outcome() == Outcome::Settled;
+    let stored = match fetch_content(ledger, entry).await? {
+        Content::Transaction(stored) if stored.is_return() => stored,
+        // A rejection is final too, and a later attempt may have replaced it.
+        Content::KeyLost => return Ok(has_values.then_some(Relation::Ambiguous)),
+        _ => return Ok(is_paid.then_some(Relation::Ambiguous)),
+    };
+    let return_ids = transaction.get_return_id().zip(stored.get_return_id());
+    let has_same_name = match return_ids {
+        // Earlier releases ignored the letter case if the values were equal.
+        Some((own, other)) => own == other || (has_values && own.eq_ignore_ascii_case(other)),
+        None => transaction.get_message_id() == stored.get_message_id(),
+    };
+    Ok(match has_same_name {
+        true if has_values && is_copy(entry.get_entry(), &stored, transaction) => {
+            Some(Relation::Copy)
+        }
+        true => Some(Relation::SameName),
+        false => (is_paid && return_ids.is_none()).then_some(Relation::Ambiguous),
+    })
+}

@@ -1,0 +1,60 @@
+//! The payment behind a key, or behind an id that is closed as a duplicate.
+
+use pelham_client::{CertifiedEntry, Client, Lookup, ReadError, ReadOptions, TransferResult};
+use pelham_types::{AccountId, CloseReason, Entry, Kind, TransferId};
+
+use crate::{Ledger, Unavailable};
+
+/// Each duplicate of a duplicate adds a link. A longer chain is reported without its payment.
+const MAX_LINK_COUNT: usize = 8;
+
+/// Tells a help desk which references a look-up cannot find.
+pub const UNSEARCHABLE_REFERENCES: &str =
+    "a look-up cannot search by MsgId, InstrId, an unregistered EndToEndId or a reusable TxId";
+
+/// Returns the id to which a key, a slot or the close of a duplicate points.
+pub fn get_linked_id(kind: Kind) -> Option<TransferId> {
+    match kind {
+        Kind::Close { reason: CloseReason::Duplicate { related_id } } => Some(related_id),
+        _ => kind.get_keyed_payment_id(),
+    }
+}
+
+/// Returns the entry at the end of the links from `entry`.
+pub(crate) async fn follow_links(
+    ledger: &impl Ledger,
+    mut entry: CertifiedEntry,
+) -> Result<CertifiedEntry, Unavailable> {
+    for _ in 0..MAX_LINK_COUNT {
+        let Entry { debtor, instruction, .. } = *entry.get_entry();
+        let Some(id) = get_linked_id(instruction.kind) else { break };
+        let Some(next) = ledger.find_entry(debtor, id, 0).await? else { break };
+        entry = next;
+    }
+    Ok(entry)
+}
+
+/// Replaces the entry of a conflict with the payment behind it.
+pub(crate) async fn find_conflicting_payment(
+    ledger: &impl Ledger,
+    result: TransferResult,
+) -> TransferResult {
+    let TransferResult::Conflict(entry) = result else { return result };
+    let payment = Box::pin(follow_links(ledger, entry)).await;
+    payment.map_or(TransferResult::Unknown, TransferResult::Conflict)
+}
+
+/// Like [`Client::lookup_transfer`], but returns the payment of which `id` is a key.
+pub async fn lookup_reference(
+    client: &Client,
+    debtor: AccountId,
+    id: TransferId,
+    options: ReadOptions,
+) -> Result<Lookup, ReadError> {
+    let lookup = client.lookup_transfer(debtor, id, options).await?;
+    let Lookup::Found(entry) = &lookup else { return Ok(lookup) };
+    match entry.get_entry().instruction.kind.get_keyed_payment_id() {
+        Some(payment_id) => client.lookup_transfer(debtor, payment_id, options).await,
+        None => Ok(lookup),
+    }
+}

@@ -1,0 +1,152 @@
+//! Selects the payment that a return, a status request or a notice names.
+//!
+//! One stated value selects one entry. Every other stated value is only compared, and must agree.
+
+use std::time::Duration;
+
+use pelham_client::{CertifiedEntry, PayloadResult};
+use pelham_iso20022::{
+    CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Reason, Rejection, camt053::Booking,
+    format_ledger_reference,
+};
+use pelham_types::{AccountId, Role, TransferId};
+
+use crate::{Ledger, Unavailable, booking::build_booking, links::follow_links};
+
+/// The bank may know a payment from a validator that is this far ahead of those that answered.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// The selected value, or why there is none.
+pub(super) type Selection<T> = Result<Result<T, Rejection>, Unavailable>;
+
+/// A search among the payments between the signing member and another one.
+pub(super) struct Search<'a> {
+    pub original: &'a OriginalPayment,
+    pub debtor: AccountId,
+    /// The member other than the signer, if the message names it.
+    pub counterparty: Option<AccountId>,
+}
+
+/// Returns the distinct elements that `debtor` has registered for `type_name`, or else for any type,
+/// in the order of precedence.
+pub(crate) async fn list_elements(
+    ledger: &impl Ledger,
+    debtor: AccountId,
+    type_name: Option<&str>,
+) -> Result<Vec<IdElement>, Unavailable> {
+    let mut elements = Vec::new();
+    for name in CREDIT_TRANSFER_TYPES {
+        if type_name.is_none_or(|stated| stated == name) {
+            elements.extend(ledger.fetch_element(debtor, name).await?);
+        }
+    }
+    elements.sort();
+    elements.dedup();
+    Ok(elements)
+}
+
+impl Search<'_> {
+    /// Returns the payment, settled or not, for a message that is rejected if there is none.
+    pub async fn select_payment(&self, ledger: &impl Ledger) -> Selection<Booking> {
+        let mut selection = self.select_entry(ledger).await?;
+        if selection.as_ref().is_err_and(|rejection| rejection.reason == Reason::UnknownOriginal) {
+            tokio::time::sleep(RETRY_DELAY).await;
+            selection = self.select_entry(ledger).await?;
+        }
+        match selection {
+            // The migration closes today's id of an old message as a duplicate of that message.
+            Ok(entry) => self.check_payment(ledger, &follow_links(ledger, entry).await?).await,
+            Err(rejection) => Ok(Err(rejection)),
+        }
+    }
+
+    /// Returns the entry of the first stated value among the location, the debtor's registered
+    /// elements, the `UETR` and the `TxId`. For a key, that is the entry of its payment.
+    pub async fn select_entry(&self, ledger: &impl Ledger) -> Selection<CertifiedEntry> {
+        let type_name = self.original.get_type_name();
+        let registered = list_elements(ledger, self.debtor, type_name.as_deref()).await?;
+        let selector = (registered.iter().chain(&[IdElement::Uetr, IdElement::TransactionId]))
+            .find_map(|&element| Some((element, self.original.references.derive_id(element)?)));
+        let mut entry = match selector {
+            Some((_, id)) => self.find_by_id(ledger, id).await?,
+            None => None,
+        };
+        if let Some(location) = self.original.location {
+            // The look-up costs far less than the location's block.
+            if entry.as_ref().is_none_or(|entry| entry.get_cursor() != location) {
+                entry = ledger.find_entry_at(location).await?;
+            }
+            let entry = entry.filter(|entry| entry.get_entry().get_role() == Role::Payment);
+            return Ok(entry.ok_or_else(|| {
+                let location = format_ledger_reference(location);
+                let detail = format!("the signing member has no payment at {location}");
+                Rejection::new(Reason::UnknownOriginal, detail)
+            }));
+        }
+        let Some((element, _)) = selector else { return Ok(Err(self.reject_missing(&registered))) };
+        let is_identity = element == IdElement::Uetr || registered.iter().all(|x| *x == element);
+        Ok(match entry.as_ref().map(|entry| entry.get_entry().get_role()) {
+            // A legacy record names no payment, and a message may settle beside a closed reference.
+            Some(Role::Key) => Err(self.reject_missing(&registered)),
+            Some(Role::Close) if !is_identity => Err(self.reject_missing(&registered)),
+            _ => entry.ok_or_else(|| self.reject_absent()),
+        })
+    }
+
+    async fn find_by_id(
+        &self,
+        ledger: &impl Ledger,
+        id: TransferId,
+    ) -> Result<Option<CertifiedEntry>, Unavailable> {
+        let entry = ledger.find_entry(self.debtor, id, 0).await?;
+        match entry.as_ref().and_then(|x| x.get_entry().instruction.kind.get_keyed_payment_id()) {
+            Some(payment_id) => ledger.find_entry(self.debtor, payment_id, 0).await,
+            None => Ok(entry),
+        }
+    }
+
+    /// Checks that `certified` is a payment of the signing member, and has every stated value.
+    pub async fn check_payment(
+        &self,
+        ledger: &impl Ledger,
+        certified: &CertifiedEntry,
+    ) -> Selection<Booking> {
+        let entry = certified.get_entry();
+        if entry.get_role() != Role::Payment || !entry.has_party(ledger.get_member()) {
+            return Ok(Err(self.reject_absent()));
+        }
+        let content = ledger.read_content(certified).await?;
+        let booking = build_booking(certified, Some(&content));
+        // A legacy entry has its references only in its payload.
+        if !(entry.instruction.kind.is_legacy() && content.payload == PayloadResult::MissingKey)
+            && let Err(rejection) = self.original.check_references(&booking)
+        {
+            return Ok(Err(rejection));
+        }
+        if let Some(member) = self.counterparty.filter(|member| !entry.has_party(*member)) {
+            let location = format_ledger_reference(booking.location);
+            let detail = format!("member {member} is no party to the payment at {location}");
+            return Ok(Err(Rejection::new(Reason::IncorrectAgent, detail)));
+        }
+        Ok(self.original.check_values(&ledger.get_configuration(), &booking).map(|()| booking))
+    }
+
+    fn reject_missing(&self, registered: &[IdElement]) -> Rejection {
+        let name = registered.first().map_or("UETR or OrgnlTxId", |element| element.get_name());
+        let detail = format!(
+            "the stated references select no payment of member {}; state Orgnl{name}, or the location",
+            self.debtor
+        );
+        Rejection::new(Reason::MissingElement, detail)
+    }
+
+    fn reject_absent(&self) -> Rejection {
+        let hint = match self.original.references.uetr {
+            Some(_) => "",
+            None => "state OrgnlUETR if the payment has one; ",
+        };
+        let detail =
+            format!("{hint}member {} has no certified payment with these references", self.debtor);
+        Rejection::new(Reason::UnknownOriginal, detail)
+    }
+}
