@@ -1,6 +1,6 @@
 # Instruction kinds and atomic groups
 
-Supersedes the guard of `csv-spelling-guard.md` and `iso20022-duplicates.md`, and the marker entries of the `overlapping` entries.
+Supersedes the guards of `iso20022-duplicates.md` and `guards-of-a-refused-transaction.md`, and the marker entries of `overlapping-submissions.md` and `overlapping-approvals.md`.
 
 ## Problem
 
