@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use pelham_crypto::signature::SigningKey;
 use pelham_execution::{ExecutedBlock, PayloadCommitment};
 use pelham_types::{
-    AccountId, Action, Bundle, EncodedBundle, Instruction, Network, OPERATOR, Operation,
+    AccountId, Action, Bundle, EncodedBundle, Instruction, Network, OPERATOR, Operation, Outcome,
     ProposedAction, TransferId, client_protocol::Cursor,
 };
 use rand::{Rng, seq::IndexedRandom};
@@ -57,6 +57,7 @@ impl Workload {
     }
 
     /// Creates a bundle. Some are fundings, and some repeat or contradict an earlier transfer ID.
+    /// Half of the transfers have a key, which after the first transfer is often in use.
     pub fn create_bundle(&mut self, rng: &mut impl Rng, now_us: u64) {
         let members = 0..self.network.bounds.validator_count as u16;
         let debtor = if rng.random_ratio(1, 4) {
@@ -82,6 +83,9 @@ impl Workload {
                 rng.random_range(1..100),
                 &payload,
             ));
+            let key_id = if index == 0 { !id.as_u128() } else { 4 + id.as_u128() % 8 };
+            let key = Instruction::new_key(TransferId::from_u128(key_id), id);
+            instructions.extend(id.as_u128().is_multiple_of(2).then_some(key));
             payloads.extend(payload);
         }
         let encoded = self.sign_bundle(debtor, instructions, &payloads);
@@ -118,12 +122,16 @@ impl Workload {
         Arc::new(EncodedBundle::new(&self.network, bundle, payloads).expect("the bundle is valid"))
     }
 
-    /// Signs `pending` again without its certified IDs, which no honest gateway disseminates.
+    /// Signs `pending` again without its groups with a certified ID, which no honest gateway disseminates.
     fn remove_certified_ids(&self, pending: &mut PendingBundle) {
         let bundle = &pending.encoded.bundle;
+        let are_open = bundle.iter_groups().flat_map(|group| {
+            std::iter::repeat_n(!has_certified_id(&self.cursors, bundle, group), group.len())
+        });
         let (instructions, payloads): (Vec<Instruction>, Vec<&[u8]>) = (bundle.instructions.iter())
             .zip(bundle.iter_payload_ranges())
-            .filter(|(instruction, _)| !self.cursors.contains_key(&(bundle.debtor, instruction.id)))
+            .zip(are_open)
+            .filter_map(|(item, is_open)| is_open.then_some(item))
             .map(|(instruction, range)| (*instruction, &pending.payloads[range]))
             .unzip();
         if instructions.len() < bundle.instructions.len() {
@@ -162,14 +170,20 @@ impl Workload {
                 return Err(Violation::DuplicateTransfer(entry.debtor, entry.instruction.id));
             }
         }
+        for entry in &block.entries {
+            if let Some(payment_id) = entry.instruction.kind.get_keyed_payment_id() {
+                let payment = self.cursors.get(&(entry.debtor, payment_id));
+                let payment = payment.filter(|cursor| cursor.height == block.header.height);
+                let outcome = payment.map(|cursor| block.entries[cursor.position as usize].outcome);
+                assert_eq!(outcome, Some(Outcome::Settled), "the payment of {entry:?}");
+            }
+        }
         let bundles = block.bundles.iter().filter(|bundle| !bundle.positions.is_empty());
         let located = bundles.filter_map(|bundle| block.locate_payload(bundle.positions.start));
         self.payloads.extend(located.map(|(commitment, _)| commitment));
         let is_certified = |pending: &mut PendingBundle| {
-            let Bundle { debtor, instructions, .. } = &pending.encoded.bundle;
-            instructions
-                .iter()
-                .all(|instruction| self.cursors.contains_key(&(*debtor, instruction.id)))
+            let bundle = &pending.encoded.bundle;
+            bundle.iter_groups().all(|group| has_certified_id(&self.cursors, bundle, group))
         };
         for PendingBundle { encoded, submitted_at_us, .. } in
             self.pending.extract_if(.., is_certified)
@@ -184,4 +198,12 @@ impl Workload {
     pub fn get_pending_count(&self) -> usize {
         self.pending.len()
     }
+}
+
+fn has_certified_id(
+    cursors: &BTreeMap<(AccountId, TransferId), Cursor>,
+    bundle: &Bundle,
+    group: &[Instruction],
+) -> bool {
+    group.iter().any(|instruction| cursors.contains_key(&(bundle.debtor, instruction.id)))
 }
