@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use pelham_client::{
-    CertifiedEntry, Client, Lookup, PendingTransfer, SubmitError, Transfer, TransferResult,
+    CertifiedEntry, Client, Lookup, PendingTransfer, StreamOptions, SubmitError, Transfer,
+    TransferResult,
 };
 use pelham_execution::testing::EUR;
 use pelham_types::{
@@ -236,4 +237,22 @@ async fn a_malformed_group_is_refused_before_it_can_invalidate_a_bundle() {
         assert_eq!(error, SubmitError::InvalidGroup, "{transfer:?}");
     }
     assert_eq!(payment.clone().with_keys([payment.id, key]), payment);
+}
+
+#[tokio::test]
+async fn the_outgoing_stream_has_payments_and_closes_but_no_keys_or_markers() {
+    let (_fixture, client) = start_client().await;
+    let marker = Transfer::new_marker(TransferId::nil(), [0; 16]);
+    let transfers = [build_payment(5, &[1]), marker, build_payment(5, &[1]), build_return(2)];
+    for transfer in &transfers {
+        submit_transfer(&client, transfer).await;
+    }
+    let options = StreamOptions { include_outgoing: true, ..Default::default() };
+    let (mut stream, mut ids) = (client.stream_transfers(options), Vec::new());
+    while !ids.contains(&transfers[3].id) {
+        let page = stream.next_page().await.unwrap();
+        let entries = page.iter().map(|item| item.entry.get_entry());
+        ids.extend(entries.filter(|x| x.debtor == DEBTOR).map(|x| x.instruction.id));
+    }
+    assert_eq!(ids, [0, 2, 3].map(|index| transfers[index].id));
 }
