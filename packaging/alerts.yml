@@ -86,3 +86,17 @@ groups:
         expr: pelham_configuration_height > max_over_time(pelham_configuration_height[1h] offset 10m)
         annotations:
           summary: Members, keys or currencies have changed. Compare `pelham configuration` with the announced changes.
+      - alert: PelhamClockStepped
+        expr: pelham_held_clock_step_seconds != 0
+        annotations:
+          summary: The wall clock has stepped. Correct it within 15 minutes, or the validator follows it.
+      - alert: PelhamClockWrong
+        expr: abs(pelham_clock_offset_seconds) > 10 and pelham_ready == 1
+        for: 1m
+        annotations:
+          summary: The wall clock and ledger time differ by over 10 s.
+      - alert: PelhamLedgerTimeWrong
+        expr: abs(pelham_ledger_time_seconds - timestamp(pelham_ledger_time_seconds)) > 10 and pelham_ready == 1
+        for: 1m
+        annotations:
+          summary: Ledger time and the clock of Prometheus differ by over 10 s.

@@ -180,3 +180,38 @@ tests:
           - exp_labels: {}
             exp_annotations:
               summary: Too few validators hold the chunks of some payloads. The log names the heights. Look for a backup.
+  - interval: 1m
+    input_series:
+      - {series: 'pelham_held_clock_step_seconds', values: 0 0 -60x5}
+    alert_rule_test:
+      - {alertname: PelhamClockStepped, eval_time: 1m}
+      - alertname: PelhamClockStepped
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {}
+            exp_annotations:
+              summary: The wall clock has stepped. Correct it within 15 minutes, or the validator follows it.
+  - interval: 1m
+    input_series:
+      - {series: 'pelham_clock_offset_seconds', values: 3 3 3 -11x5}
+      - {series: 'pelham_ready', values: 1x8}
+    alert_rule_test:
+      - {alertname: PelhamClockWrong, eval_time: 2m}
+      - alertname: PelhamClockWrong
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {}
+            exp_annotations:
+              summary: The wall clock and ledger time differ by over 10 s.
+  - interval: 1m
+    input_series:
+      - {series: 'pelham_ledger_time_seconds', values: 0 58 118 3600+60x5}
+      - {series: 'pelham_ready', values: 1x8}
+    alert_rule_test:
+      - {alertname: PelhamLedgerTimeWrong, eval_time: 2m}
+      - alertname: PelhamLedgerTimeWrong
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {}
+            exp_annotations:
+              summary: Ledger time and the clock of Prometheus differ by over 10 s.

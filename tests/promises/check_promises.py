@@ -58,7 +58,7 @@ BENCH_SCENARIOS = [
     BenchScenario(6, "false-finality", "quorum"),
     BenchScenario(13, None, "holders"),
     BenchScenario(13, "second-block", "none", attacker="rotate"),
-    BenchScenario(13, "postdate", "none", attacker="partial"),
+    BenchScenario(13, "false-clocks", "none", attacker="partial"),
     BenchScenario(9, "gateway-flood", "kill"),
     BenchScenario(13, None, "fewest-holders"),
     BenchScenario(13, "equivocated-batches", "none"),

@@ -21,7 +21,6 @@ Check = Callable[[Record], Iterator[str]]
 LATENCY_LIMIT_S = 2.0
 # A client polls for the newest header at most 1 s before a read, and validators lag by a few steps.
 FRESHNESS_LIMIT_S = 2.0
-MAX_CLOCK_SKEW_MS = 10_000
 # One pairing check takes about a second in Python.
 VERIFIED_RECEIPT_COUNT = 3
 
@@ -152,11 +151,11 @@ def check_monotonic_reads(record: Record) -> Iterator[str]:
 
 
 def check_ledger_time(record: Record) -> Iterator[str]:
-    """Ledger time never decreases, and follows no step of running validators' clocks."""
+    """Ledger time never decreases or passes the true time, whatever running clocks do."""
     times_ms = [block.header["time_ms"] for block in record.blocks]
     if times_ms != sorted(times_ms):
         yield "the ledger's time decreases"
-    if times_ms[-1] > record.finished_unix_ms + MAX_CLOCK_SKEW_MS:
+    if times_ms[-1] > record.finished_unix_ms:
         yield f"the ledger's time is {times_ms[-1]} ms at {record.finished_unix_ms} ms"
 
 

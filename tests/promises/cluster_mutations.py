@@ -118,7 +118,7 @@ def mutate_reads(record: Record) -> Iterator[tuple[Check, str, Record]]:
 
 
 def mutate_times(record: Record) -> Iterator[tuple[Check, str, Record]]:
-    for name, time_ms in [("past time", 1), ("future time", record.finished_unix_ms + 60_000)]:
+    for name, time_ms in [("past time", 1), ("future time", record.finished_unix_ms + 1)]:
         block = Block(record.blocks[-1].header | {"time_ms": time_ms}, [])
         yield checks.check_ledger_time, name, replace(record, blocks=[*record.blocks, block])
     entry = record.list_transfer_entries()[-1]

@@ -368,7 +368,7 @@ class FaultInjector:
         self.record.operation_count += 2
 
     def step_clocks(self) -> None:
-        """Steps the wall clocks of q running validators by hours, in both directions."""
+        """Steps the wall clocks of q running validators by hours, and then resets the time."""
         indexes = self.choose_validators(self.cluster.bounds.quorum)
         offset_file = self.cluster.directory / "clock-offset"
         offset_file.write_text("+0")
@@ -382,6 +382,10 @@ class FaultInjector:
             new_file.replace(offset_file)
             time.sleep(CLOCK_STEP_DURATION_S)
             self.wait_for_progress()
+        result = self.cluster.run_client_command(OPERATOR, "time", "reset")
+        if result.returncode != 0:
+            raise RuntimeError(f"time reset failed: {result}")
+        self.record.operation_count += 1
 
     def kill_connector(self) -> None:
         with self.record_outage(is_quorum_lost=False):

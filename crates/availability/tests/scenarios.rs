@@ -6,13 +6,14 @@ use std::sync::Arc;
 use pelham_availability::{AcceptedBatch, Availability, BundleQueue, QueueChange};
 use pelham_crypto::{erasure::Coding, signature::SigningKey};
 use pelham_types::{
-    AccountId, BatchId, BatchName, Bundle, EncodedBundle, FaultBounds, Instruction, MemberSet,
-    Network, TransferId, ValidatorIndex, development::DevelopmentNetwork,
+    AccountId, BatchId, BatchName, Bundle, ClockReading, EncodedBundle, FaultBounds, Instruction,
+    MemberSet, Network, TransferId, ValidatorIndex, development::DevelopmentNetwork,
     frame::AvailabilityMessage,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
+const CLOCK: ClockReading = ClockReading { unix_ms: 1, reset_height: 0 };
 const AUTHOR: ValidatorIndex = ValidatorIndex(5);
 
 struct Scenario {
@@ -67,7 +68,7 @@ impl Scenario {
         let mut author = Availability::new(self.network.clone(), AUTHOR);
         author.start_signing(1);
         author.advance_round(round);
-        let id = author.seal_batch(round, vec![Arc::new(bundle)]).batch.id;
+        let id = author.seal_batch(round, CLOCK, vec![Arc::new(bundle)]).batch.id;
         (id, author.build_batch_message(round, recipient).unwrap())
     }
 
@@ -458,4 +459,25 @@ fn queue_drops_bundles_that_were_checked_before_the_repeat_window() {
     assert!(queue.has_capacity(AccountId(2), 0));
     assert_eq!(Vec::from_iter(queue.take_batch(u32::MAX).iter().map(|x| x.bundle.debtor.0)), [2]);
     assert!(queue.is_empty());
+}
+
+#[test]
+fn batch_with_only_a_reading_is_acked_and_leaves_the_validator_idle() {
+    let (mut scenario, own_index) = (Scenario::new(), ValidatorIndex(0));
+    let mut author = Availability::new(scenario.network.clone(), AUTHOR);
+    author.start_signing(1);
+    let id = author.seal_batch(1, CLOCK, Vec::new()).batch.id;
+    let message = author.build_batch_message(1, own_index).unwrap();
+    let replies = scenario.receive_message(AUTHOR.0..AUTHOR.0 + 1, &message);
+    assert!(matches!(replies[..], [AvailabilityMessage::Acks { .. }]), "{replies:?}");
+    scenario.receive_message(1..6, &replies[0]);
+    assert!(scenario.availability.iter_available_digests(id.name).eq([id.digest]));
+    assert!(!scenario.availability.has_unsettled_bundles());
+
+    scenario.availability.advance_round(2);
+    let (_, message) = scenario.build_batch(2, scenario.build_bundle(AccountId(1), 1), own_index);
+    scenario.availability.handle_message(AUTHOR, message);
+    assert!(scenario.availability.has_unsettled_bundles(), "the batch awaits its verification");
+    scenario.accept_batches(0, false);
+    assert!(scenario.availability.has_unsettled_bundles());
 }

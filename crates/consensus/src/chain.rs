@@ -264,7 +264,7 @@ mod tests {
         let (mut chain, mut blocks) = (Chain::new(tip), Vec::new());
         let check_size = |chain: &Chain| assert!(chain.bodies.len() + chain.finalized.len() < 4000);
         for _ in 0..BLOCK_COUNT {
-            let block = Arc::new(FullBlock::new(3, tip, Tag([0; 32]), 0, Vec::new()));
+            let block = Arc::new(FullBlock::new(3, tip, Tag([0; 32]), Vec::new()));
             tip = block.block.compute_id();
             chain.set_current_round(tip.round);
             chain.add_full_block(tip, block.clone());

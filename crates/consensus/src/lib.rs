@@ -20,20 +20,17 @@
 //! vote for another block of r, so no other block of r can be notarized.
 //!
 //! No code path tests whether a tag is the validator's own: its proposal is received, ranked,
-//! verified and relayed like any other.
+//! verified and relayed like any other. Nothing here reads a wall clock.
 
 #![forbid(unsafe_code)]
 
 mod chain;
-mod clock;
 mod election;
 mod engine;
 mod shares;
-mod slow_clocks;
 mod voter;
 
 pub use chain::Chain;
-pub use clock::STEP_CONFIRMATION_TIMEOUT_US;
 pub use engine::{Consensus, FINALIZE_WINDOW_ROUNDS, Record, Step, StepContext};
 pub use shares::ShareSet;
 

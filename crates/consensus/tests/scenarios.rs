@@ -10,10 +10,12 @@ use pelham_types::{
     ValidatorIndex,
     frame::{ConsensusMessage, PartialCertificate},
 };
-use support::{Scenario, Sent, TIMEOUTS, UNIX_MS};
+use support::{Scenario, Sent, TIMEOUTS};
 
 const BATCH: BatchId =
     BatchId { name: BatchName { round: 1, author: ValidatorIndex(2) }, digest: Digest([9; 32]) };
+
+const BATCH_OF_ROUND_0: BatchId = BatchId { name: BatchName { round: 0, ..BATCH.name }, ..BATCH };
 
 /// Returns a scenario in which the validator has voted for the lowest tag, and all proposals.
 fn vote_for_lowest_tag() -> (Scenario, Vec<Arc<Proposal>>) {
@@ -32,7 +34,7 @@ fn uncontested_round_is_notarized_and_finalized() {
     scenario.receive_votes(2..3, &proposals[0]);
     let sent = scenario.take_step(1);
     assert_eq!((sent.proposals[0].block.get_parent_id(), sent.finalize_votes), (id, vec![id]));
-    assert_eq!(sent.proposals[0].block.timestamp_ms % 1000, 0);
+    assert_eq!(sent.proposals[0].block.timestamp_ms, 0, "a block reveals no clock");
 
     (0..2).for_each(|peer| scenario.receive_message(peer, ConsensusMessage::Finalize(id)));
     scenario.receive_message(1, ConsensusMessage::Finalize(id));
@@ -119,7 +121,7 @@ fn valid_sum_of_only_f_plus_k_votes_is_no_partial_certificate() {
 fn proposal_and_votes_of_one_peer_do_not_replace_the_verification_of_its_copy() {
     let mut scenario = Scenario::new();
     let mut forged = Proposal::clone(&scenario.build_first_proposal(0));
-    forged.block.timestamp_ms -= 1;
+    forged.block.timestamp_ms += 1;
     let forged = Arc::new(forged);
     scenario.receive_message(0, ConsensusMessage::Proposal(forged.clone()));
     (0..2).for_each(|_| scenario.receive_votes(0..1, &forged));
@@ -181,8 +183,9 @@ fn split_or_stalled_round_adds_the_three_lowest_tags() {
 #[test]
 fn repeated_adoptions_do_not_delay_the_votes_of_a_split_round() {
     let (mut scenario, proposals) = vote_for_lowest_tag();
-    let [first, second] = [1, 2]
-        .map(|age_ms| scenario.build_proposal(0, scenario.get_genesis(), UNIX_MS - age_ms, &[]));
+    let [first, second] = [1, 2].map(|variant_index| {
+        scenario.build_proposal(0, scenario.get_genesis(), variant_index, &[])
+    });
     scenario.receive_votes(0..2, &first);
     assert_eq!(scenario.take_step(TIMEOUTS.step_us).votes, [first]);
     scenario.receive_votes(1..3, &second);
@@ -193,8 +196,8 @@ fn repeated_adoptions_do_not_delay_the_votes_of_a_split_round() {
 #[test]
 fn one_step_adopts_at_most_three_proposals() {
     let (mut scenario, _) = vote_for_lowest_tag();
-    for age_ms in 1..=5 {
-        let variant = scenario.build_proposal(0, scenario.get_genesis(), UNIX_MS - age_ms, &[]);
+    for variant_index in 1..=5 {
+        let variant = scenario.build_proposal(0, scenario.get_genesis(), variant_index, &[]);
         scenario.receive_votes(0..2, &variant);
     }
     assert_eq!([0, 1].map(|elapsed_us| scenario.take_step(elapsed_us).votes.len()), [3, 2]);
@@ -205,15 +208,15 @@ fn invalid_lowest_proposals_are_passed_over() {
     let mut scenario = Scenario::new();
     let mut forged = Proposal::clone(&scenario.build_first_proposal(0));
     forged.ticket_proof = scenario.build_first_proposal(1).ticket_proof.clone();
-    let early = scenario.build_proposal(1, scenario.get_genesis(), UNIX_MS + 10_001, &[]);
+    let unavailable = scenario.build_proposal(1, scenario.get_genesis(), 0, &[BATCH_OF_ROUND_0]);
     scenario.receive_message(0, ConsensusMessage::Proposal(Arc::new(forged)));
-    scenario.receive_message(1, ConsensusMessage::Proposal(early.clone()));
+    scenario.receive_message(1, ConsensusMessage::Proposal(unavailable.clone()));
     let valid = scenario.receive_proposals(2..5);
     assert_eq!(scenario.take_step(0).votes, valid[..1]);
     assert!(scenario.consensus.get_faulty().iter().eq([scenario.peers[0]]));
 
-    scenario.receive_votes(1..3, &early);
-    assert_eq!(scenario.take_step(1).votes, [], "f + 1 votes do not waive the clock check");
+    scenario.receive_votes(1..3, &unavailable);
+    assert_eq!(scenario.take_step(1).votes, [], "f + 1 votes do not replace the batch digests");
 }
 
 #[test]
@@ -234,7 +237,7 @@ fn forged_copy_does_not_displace_an_honest_proposal() {
 fn supported_block_with_unknown_batches_is_fetched_before_the_vote() {
     let mut scenario = Scenario::new();
     let parent = scenario.build_notarization(scenario.build_first_proposal(0).block.compute_id());
-    let proposals = (0..5).map(|peer| scenario.build_proposal(peer, parent, UNIX_MS, &[BATCH]));
+    let proposals = (0..5).map(|peer| scenario.build_proposal(peer, parent, 0, &[BATCH]));
     let proposal = proposals.min_by_key(|proposal| proposal.block.tag.get_rank()).unwrap();
     scenario.receive_votes(0..2, &proposal);
     assert_eq!(scenario.take_step(0).votes, []);
@@ -313,7 +316,7 @@ fn proposal_omits_the_batches_of_its_ancestors() {
     let other = BatchId { name: BatchName { round: 1, author: ValidatorIndex(3) }, ..BATCH };
     scenario.batches.0.extend([BATCH, other].map(|batch| (batch.name, batch.digest)));
     let parent = scenario.build_notarization(scenario.build_first_proposal(0).block.compute_id());
-    scenario.receive_votes(0..4, &scenario.build_proposal(0, parent, UNIX_MS, &[BATCH]));
+    scenario.receive_votes(0..4, &scenario.build_proposal(0, parent, 0, &[BATCH]));
     let sent = scenario.take_step(0);
     assert!(sent.proposals[0].block.iter_batch_names().eq([other.name]));
 }
@@ -371,44 +374,44 @@ fn stall_timeout_starts_only_once_a_quorum_has_voted() {
 }
 
 #[test]
-fn postdated_block_is_adopted_with_a_wider_clock_margin() {
-    let mut scenario = Scenario::new();
-    let postdated = scenario.build_proposal(0, scenario.get_genesis(), UNIX_MS + 5001, &[]);
-    scenario.receive_message(0, ConsensusMessage::Proposal(postdated.clone()));
-    let others = scenario.receive_proposals(1..5);
-    assert_eq!(scenario.take_step(0).votes, others[..1]);
-    scenario.receive_votes(0..2, &postdated);
-    assert_eq!(scenario.take_step(1).votes, [postdated]);
-}
-
-#[test]
-fn backdated_first_block_is_adopted_only_with_more_votes_than_byzantine_and_impaired_ones() {
-    let mut scenario = Scenario::new();
-    let backdated = scenario.build_proposal(0, scenario.get_genesis(), UNIX_MS - 10_001, &[]);
-    scenario.receive_message(0, ConsensusMessage::Proposal(backdated.clone()));
-    let others = scenario.receive_proposals(1..5);
-    assert_eq!(scenario.take_step(0).votes, others[..1]);
-    scenario.receive_votes(0..2, &backdated);
-    assert_eq!(scenario.take_step(1).votes, []);
-    scenario.receive_votes(2..3, &backdated);
-    assert_eq!(scenario.take_step(1).votes, [backdated]);
-}
-
-#[test]
 fn first_round_proposal_stays_valid_while_the_round_waits_for_validators() {
     let mut scenario = Scenario::new();
     let mut proposals = scenario.receive_proposals(0..1);
     assert_eq!(scenario.take_step(0).votes, []);
-    scenario.clock_offset_ms = 60_000;
     proposals.extend(scenario.receive_proposals(1..5));
     assert_eq!(scenario.take_step(60_000_000).votes, proposals[..1]);
+}
+
+#[test]
+fn no_vote_depends_on_a_timestamp() {
+    for timestamp_ms in [1, u64::MAX] {
+        let mut scenario = Scenario::new();
+        let dated = scenario.build_proposal(0, scenario.get_genesis(), timestamp_ms, &[]);
+        scenario.receive_message(0, ConsensusMessage::Proposal(dated.clone()));
+        scenario.receive_proposals(1..5);
+        assert_eq!(scenario.take_step(0).votes, [dated]);
+    }
+}
+
+/// A restarted peer has proposed a second block under a tag that the validator has voted under.
+#[test]
+fn overdue_round_adopts_any_block_with_a_weak_quorum() {
+    let (mut scenario, proposals) = vote_for_lowest_tag();
+    let second = scenario.build_proposal(1, scenario.get_genesis(), 1, &[]);
+    scenario.receive_votes(0..1, &proposals[0]);
+    scenario.receive_votes(1..2, &proposals[1]);
+    scenario.receive_votes(2..3, &proposals[2]);
+    assert!(scenario.take_step(TIMEOUTS.stall_us).votes.contains(&proposals[1]));
+    scenario.receive_votes(3..5, &second);
+    assert!(!scenario.take_step(MAX_STEP_US - 1).votes.contains(&second));
+    assert!(scenario.take_step(1).votes.contains(&second));
 }
 
 #[test]
 fn well_supported_block_gets_a_durable_vote_without_its_digests() {
     let mut scenario = Scenario::new();
     let parent = scenario.build_notarization(BlockId { round: 9, digest: Digest([1; 32]) });
-    let proposal = scenario.build_proposal(0, parent, UNIX_MS, &[BATCH]);
+    let proposal = scenario.build_proposal(0, parent, 0, &[BATCH]);
     scenario.receive_votes(0..3, &proposal);
     assert_eq!(scenario.take_step(0).votes, std::slice::from_ref(&proposal));
 
@@ -416,95 +419,6 @@ fn well_supported_block_gets_a_durable_vote_without_its_digests() {
     scenario.log.pop();
     scenario.restart(1);
     assert_eq!(scenario.take_step(0).votes, [proposal]);
-}
-
-#[test]
-fn wall_clock_step_changes_neither_timestamps_nor_votes() {
-    for clock_offset_ms in [-10_800_000, 10_800_000] {
-        let mut scenario = Scenario::new();
-        scenario.take_step(0);
-        scenario.clock_offset_ms = clock_offset_ms;
-        let future = scenario.build_proposal(0, scenario.get_genesis(), UNIX_MS + 10_800_000, &[]);
-        scenario.receive_message(0, ConsensusMessage::Proposal(future));
-        let proposals = scenario.receive_proposals(1..5);
-        assert_eq!(scenario.take_step(0).votes, proposals[..1]);
-        scenario.receive_votes(1..4, &proposals[0]);
-        assert_eq!(scenario.take_step(0).proposals[0].block.timestamp_ms / 1000, UNIX_MS / 1000);
-    }
-}
-
-/// Returns a split round in which f + k + 1 peers have voted for a block that is three hours ahead.
-fn create_round_with_future_block() -> (Scenario, std::sync::Arc<pelham_types::Proposal>) {
-    let mut scenario = Scenario::new();
-    let future = scenario.build_proposal(0, scenario.get_genesis(), UNIX_MS + 10_800_000, &[]);
-    scenario.take_step(0);
-    scenario.receive_proposals(1..5);
-    scenario.take_step(TIMEOUTS.grace_us);
-    scenario.receive_votes(0..3, &future);
-    (scenario, future)
-}
-
-/// Takes a step every 100 ms and after `duration_us`, as a running validator does, and returns the votes.
-fn run_steps(scenario: &mut Scenario, duration_us: u64) -> Vec<std::sync::Arc<Proposal>> {
-    const INTERVAL_US: u64 = 100_000;
-    let intervals_us = (0..duration_us.div_ceil(INTERVAL_US))
-        .map(|index| INTERVAL_US.min(duration_us - index * INTERVAL_US));
-    intervals_us.flat_map(|interval_us| scenario.take_step(interval_us).votes).collect()
-}
-
-#[test]
-fn pause_does_not_make_a_round_overdue() {
-    let (mut scenario, future) = create_round_with_future_block();
-    assert!(!scenario.take_step(TIMEOUTS.stall_us + 2 * MAX_STEP_US).votes.contains(&future));
-    assert!(!run_steps(&mut scenario, MAX_STEP_US - 1).contains(&future));
-    assert!(scenario.take_step(1).votes.contains(&future));
-}
-
-#[test]
-#[should_panic(expected = "the round never became overdue")]
-fn known_issue_repeated_pauses_keep_a_round_from_becoming_overdue() {
-    let (mut scenario, future) = create_round_with_future_block();
-    let has_voted = (0..10).any(|_| {
-        scenario.take_step(3_000_000).votes.contains(&future)
-            || run_steps(&mut scenario, 7_000_000).contains(&future)
-    });
-    assert!(has_voted, "the round never became overdue");
-}
-
-#[test]
-fn overdue_round_waives_the_clock_check_of_a_well_supported_block() {
-    let (mut scenario, future) = create_round_with_future_block();
-    assert!(!run_steps(&mut scenario, TIMEOUTS.stall_us + MAX_STEP_US - 1).contains(&future));
-    assert!(scenario.take_step(1).votes.contains(&future));
-}
-
-/// The peers are heard, but no vote for a correctly dated block arrives.
-#[test]
-#[should_panic(expected = "a future time was adopted")]
-fn known_issue_long_split_round_admits_the_time_of_more_than_k_fast_clocks() {
-    let (mut scenario, future) = create_round_with_future_block();
-    let votes = run_steps(&mut scenario, TIMEOUTS.stall_us + MAX_STEP_US);
-    assert!(!votes.contains(&future), "a future time was adopted");
-}
-
-#[test]
-#[should_panic(expected = "the timestamp identifies its proposer")]
-fn known_issue_timestamp_identifies_a_proposer_whose_clock_is_ahead() {
-    let mut scenario = Scenario::new();
-    scenario.clock_offset_ms = 4000;
-    scenario.receive_proposals(0..5);
-    let timestamp_ms = scenario.take_step(0).proposals[0].block.timestamp_ms;
-    assert!(timestamp_ms.abs_diff(UNIX_MS) < 1000, "the timestamp identifies its proposer");
-}
-
-#[test]
-fn time_without_a_reachable_quorum_does_not_make_a_round_overdue() {
-    let (mut scenario, future) = create_round_with_future_block();
-    let cut_off = scenario.peers.split_off(2);
-    assert!(!run_steps(&mut scenario, TIMEOUTS.stall_us + 2 * MAX_STEP_US).contains(&future));
-    scenario.peers.extend(cut_off);
-    assert!(!run_steps(&mut scenario, MAX_STEP_US - 1).contains(&future));
-    assert!(scenario.take_step(1).votes.contains(&future));
 }
 
 /// Opens each round after `first_round` up to `last_round`, and returns whether the first vote
@@ -517,7 +431,7 @@ fn has_normal_timeouts(scenario: &mut Scenario, first_round: u64, last_round: u6
     }
     for peer in 0..4 {
         let parent = scenario.consensus.get_notarization();
-        let proposal = scenario.build_proposal(peer, parent, UNIX_MS, &[]);
+        let proposal = scenario.build_proposal(peer, parent, 0, &[]);
         scenario.receive_message(peer, ConsensusMessage::Proposal(proposal));
     }
     !scenario.take_step(TIMEOUTS.grace_us).votes.is_empty()

@@ -1,7 +1,7 @@
 //! A batch's record in the validator's log.
 //!
 //! The record is the Borsh encoding of the tag, the format version, the batch's id and whether it
-//! has chunks, followed by one entry for each bundle. An entry holds the bundle with its digest and
+//! has chunks, followed by the tagged clock reading, if there is one, and one entry for each bundle. An entry holds the bundle with its digest and
 //! this validator's chunk, or refers to an entry of an earlier record that does. Clients send a
 //! bundle to several gateways, so it often arrives in several batches.
 
@@ -11,8 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::{Digest, erasure::Chunk, signature::Signature};
 use pelham_storage::{BoundedCache, Log, LogLocation, LogReader, StorageError};
 use pelham_types::{
-    AccountId, Batch, BatchId, Bundle, BundleLayout, BundlePrefix, HashedBatch, Instruction,
-    wire::append_value,
+    AccountId, Batch, BatchId, Bundle, BundleLayout, BundlePrefix, ClockReading, HashedBatch,
+    Instruction, wire::append_value,
 };
 
 use crate::{ResponseBudget, error::Result};
@@ -22,6 +22,8 @@ pub const LOG_NAME: &str = "log";
 /// The first byte of a batch's record. Other records of the log start with other bytes.
 pub const BATCH_RECORD_TAG: u8 = 0;
 const RECORD_PREFIX: [u8; 2] = [BATCH_RECORD_TAG, 2];
+/// Precedes the clock reading. An entry starts with 0 or 1.
+const CLOCK_TAG: u8 = 2;
 /// Holds about 8,000 bundles, or 6 s at 30,000 transfers a second.
 const SOURCE_CACHE_BYTES: usize = 2 << 20;
 /// An entry is referred to only if its record is at most this many times longer than it.
@@ -48,6 +50,13 @@ pub(crate) struct RecordedBatch {
     pub batch: HashedBatch,
     /// Empty if the batch was fetched without chunks.
     pub chunks: Vec<Chunk>,
+}
+
+/// The part of a record before its entries.
+struct RecordHeader {
+    id: BatchId,
+    has_chunks: bool,
+    clock: Option<ClockReading>,
 }
 
 /// The address of an entry that holds a bundle.
@@ -98,6 +107,7 @@ impl BatchWriter {
         let segment_index = log.get_end_position().get_segment_index();
         let location = log.append_with(|buffer| {
             append_value(buffer, &(RECORD_PREFIX, batch.id, has_chunks));
+            batch.batch.clock.iter().for_each(|clock| append_value(buffer, &(CLOCK_TAG, clock)));
             for (index, (digest, bundle)) in bundles.clone().enumerate() {
                 let source = self.sources.get(digest).filter(|source| {
                     source.signature == bundle.signature
@@ -202,14 +212,20 @@ fn decode_entry(bytes: &mut &[u8]) -> io::Result<Entry> {
     Ok(Entry::Inline(Box::new((digest, bundle, chunk))))
 }
 
-fn decode_header(bytes: &mut &[u8]) -> Option<(BatchId, bool)> {
+fn decode_header(bytes: &mut &[u8]) -> Option<RecordHeader> {
     *bytes = bytes.strip_prefix(&RECORD_PREFIX)?;
-    BorshDeserialize::deserialize(bytes).ok()
+    let (id, has_chunks) = BorshDeserialize::deserialize(bytes).ok()?;
+    let mut clock = None;
+    if let Some(rest) = bytes.strip_prefix(&[CLOCK_TAG]) {
+        *bytes = rest;
+        clock = Some(ClockReading::deserialize(bytes).ok()?);
+    }
+    Some(RecordHeader { id, has_chunks, clock })
 }
 
 /// Returns the batch's id and whether the record has chunks, or `None` for another record type.
 pub fn decode_batch_record_id(mut record: &[u8]) -> Option<(BatchId, bool)> {
-    decode_header(&mut record)
+    decode_header(&mut record).map(|header| (header.id, header.has_chunks))
 }
 
 /// Returns whether the bundles of the batch in `record` are known to have a `data_chunk_count`.
@@ -224,14 +240,13 @@ pub fn has_signed_code(mut record: &[u8]) -> bool {
     is_batch && entries.find_map(get_count).flatten().is_some()
 }
 
-/// Returns the batch's id, whether the record has chunks, and its entries.
-fn decode_record(mut record: &[u8]) -> Option<(BatchId, bool, Vec<Entry>)> {
-    let (id, has_chunks) = decode_header(&mut record)?;
+fn decode_record(mut record: &[u8]) -> Option<(RecordHeader, Vec<Entry>)> {
+    let header = decode_header(&mut record)?;
     let mut entries = Vec::new();
     while !record.is_empty() {
         entries.push(decode_entry(&mut record).ok()?);
     }
-    Some((id, has_chunks, entries))
+    Some((header, entries))
 }
 
 fn iter_source_locations(entries: &[Entry]) -> impl Iterator<Item = LogLocation> {
@@ -250,18 +265,18 @@ pub(crate) fn read_batches(
     let locations: Vec<_> = batches.iter().map(|batch| batch.location).collect();
     let (mut decoded, mut source_locations) = (Vec::new(), Vec::new());
     for (batch, record) in batches.iter().zip(log.read_many(&locations)?) {
-        let record = decode_record(&record).filter(|(id, ..)| *id == batch.id);
-        let (_, has_chunks, entries) = record.ok_or_else(|| batch.create_damage_error())?;
+        let record = decode_record(&record).filter(|(header, _)| header.id == batch.id);
+        let (header, entries) = record.ok_or_else(|| batch.create_damage_error())?;
         let get_cost = |source: LogLocation| source.get_length().max(MIN_REFERENCE_COST_BYTES);
         if !budget.try_spend(iter_source_locations(&entries).map(get_cost).sum()) {
             break;
         }
         source_locations.extend(iter_source_locations(&entries));
-        decoded.push((batch, has_chunks, entries));
+        decoded.push((batch, header, entries));
     }
     let mut sources = log.read_many(&source_locations)?.into_iter();
-    let resolve_batch = |(batch, has_chunks, entries): (&&StoredBatch, _, _)| {
-        let recorded = resolve_entries(batch.id, has_chunks, entries, &mut sources);
+    let resolve_batch = |(batch, header, entries): (&&StoredBatch, _, _)| {
+        let recorded = resolve_entries(header, entries, &mut sources);
         Ok(recorded.ok_or_else(|| batch.create_damage_error())?)
     };
     decoded.into_iter().map(resolve_batch).collect()
@@ -269,15 +284,14 @@ pub(crate) fn read_batches(
 
 /// Takes one record from `sources` for each reference in `entries`.
 fn resolve_entries(
-    id: BatchId,
-    has_chunks: bool,
+    RecordHeader { id, has_chunks, clock }: RecordHeader,
     entries: Vec<Entry>,
     sources: &mut impl Iterator<Item = impl AsRef<[u8]>>,
 ) -> Option<RecordedBatch> {
     let (mut bundle_digests, mut bundles, mut chunks) = (Vec::new(), Vec::new(), Vec::new());
     for mut entry in entries {
         if let Entry::Reference(Reference { entry_index, .. }) = entry {
-            let (.., source_entries) = decode_record(sources.next()?.as_ref())?;
+            let (_, source_entries) = decode_record(sources.next()?.as_ref())?;
             entry = source_entries.into_iter().nth(entry_index as usize)?;
         }
         let Entry::Inline(content) = entry else { return None };
@@ -288,7 +302,7 @@ fn resolve_entries(
             chunks.push(chunk?);
         }
     }
-    let batch = Arc::new(Batch { name: id.name, bundles });
+    let batch = Arc::new(Batch { name: id.name, clock, bundles });
     Some(RecordedBatch { batch: HashedBatch { batch, id, bundle_digests }, chunks })
 }
 
@@ -350,8 +364,10 @@ mod tests {
                 |bundle: &&Bundle| ErasureCode::new(2, 6).encode(&bundle.chunk_root.0).get_chunk(3);
             let chunks: Vec<_> = bundles.iter().filter(|_| has_chunks).map(build_chunk).collect();
             let bundles = bundles.iter().copied().cloned().collect();
-            let batch =
-                Arc::new(Batch { name: BatchName { round, author: ValidatorIndex(0) }, bundles });
+            let clock =
+                (round % 2 == 1).then_some(ClockReading { unix_ms: round, reset_height: 2 });
+            let name = BatchName { round, author: ValidatorIndex(0) };
+            let batch = Arc::new(Batch { name, clock, bundles });
             let hashed = Arc::new(HashedBatch::new(&Digest::ZERO, batch));
             let written = writer.append_batch(&mut log, hashed.clone(), &chunks);
             log.sync().unwrap();
@@ -382,6 +398,11 @@ mod tests {
             let (_, stored) = write_batches(&[source, (&[repeated], has_chunks)]);
             assert_eq!(stored[1].location.get_length() < 100, expected, "{case}");
         }
+    }
+
+    #[test]
+    fn batch_without_bundles_lacks_no_chunk() {
+        assert!(write_batches(&[(&[], false)]).1[0].has_chunks);
     }
 
     #[test]

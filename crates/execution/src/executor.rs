@@ -363,6 +363,7 @@ impl Executor {
         let references = batches.iter().map(build_reference).collect();
         let (header, balances) = (execution.header, ledger.get_balances().clone());
         self.store.publish_configuration(ledger.get_configuration(), &contents);
+        *self.store.ledger_time.lock() = ledger.get_time();
         self.store.progress.lock().unauthorized_bundle_count += execution.unauthorized_bundle_count;
         self.store.snapshot_source.lock().add_ledger(ledger.clone());
         self.state.ledger = ledger;

@@ -13,8 +13,6 @@ pub struct ExecutionProgress {
     pub rejected_count: u64,
     /// The number of bundles whose key or approvals had no authority.
     pub unauthorized_bundle_count: u64,
-    /// The time of the last block, or 0 before the first.
-    pub ledger_time_ms: u64,
 }
 
 impl ExecutionProgress {
@@ -25,6 +23,5 @@ impl ExecutionProgress {
                 outcome => self.rejected_count += u64::from(outcome.is_final()),
             }
         }
-        self.ledger_time_ms = block.header.time_ms;
     }
 }

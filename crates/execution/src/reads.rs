@@ -70,11 +70,6 @@ impl Store {
         Ok(self.read_if_certified(height, read_proof)?.flatten())
     }
 
-    /// Returns the first certified height whose time is at or after `time_ms`.
-    pub fn find_height_by_time(&self, time_ms: u64) -> Result<Option<Height>> {
-        self.detect_damage(|| self.find_first_height(1, |x| x.header.time_ms >= time_ms))
-    }
-
     /// Returns the first certified height at or above `from` that has an entry.
     pub fn find_nonempty_height(&self, from: Height) -> Result<Option<Height>> {
         let from = from.max(1);

@@ -237,6 +237,7 @@ impl HistoryRestorer {
             reserved: 0,
             writer_id: 0,
             has_certificate_slot: false,
+            state_delta: None,
         };
         let record_location = log.append_with(|buffer| wire::append_value(buffer, &record));
         let original_totals = history.read_original_summary(header.height).map(|x| x.totals);

@@ -14,8 +14,8 @@ use pelham_ledger::{IdChain, Ledger, MemoryIndex};
 use pelham_storage::{FileSystem, Log, LogPosition, LogReader, StorageError};
 use pelham_types::{
     AccountId, Action, Batch, BatchId, BatchName, BlockVersion, Bundle, CertifiedHeader,
-    CurrencyCode, Entry, FaultBounds, FullBlock, HashedBatch, Header, Height, Instruction, Network,
-    OPERATOR, Operation, ProposedAction, TransferId, ValidatorIndex,
+    ClockReading, CurrencyCode, Entry, FaultBounds, FullBlock, HashedBatch, Header, Height,
+    Instruction, Network, OPERATOR, Operation, ProposedAction, TransferId, ValidatorIndex,
     development::DevelopmentNetwork,
 };
 use rand::{Rng, SeedableRng};
@@ -60,7 +60,7 @@ pub struct TestBlock {
 
 /// A chain of blocks, executed in memory, and the keys that certify it.
 pub struct TestChain {
-    /// Added to the timestamps of later blocks.
+    /// Added to the time of later blocks. While it is 0, blocks of version 4 have no clock readings.
     pub time_offset_ms: u64,
     /// The version of later blocks, which selects the format of later bundles.
     pub block_version: BlockVersion,
@@ -185,12 +185,21 @@ impl TestChain {
     pub fn add_block_with_repeats(
         &mut self,
         repeated_heights: &[Height],
-        batches: Vec<Vec<TestBundle>>,
+        mut batches: Vec<Vec<TestBundle>>,
     ) {
         let (parent, network) = (self.ledger.get_last_block(), &self.network);
+        let member_count = network.bounds.validator_count;
+        let unix_ms = self.time_offset_ms + (parent.round + 1) * BLOCK_INTERVAL_MS;
+        let is_legacy = self.block_version < BlockVersion::V4;
+        let reading = ClockReading { unix_ms, reset_height: self.ledger.get_time().reset_height };
+        let clock = (!is_legacy && self.time_offset_ms > 0).then_some(reading);
+        if clock.is_some() {
+            batches.resize(member_count, Vec::new());
+        }
         let hash_batch = |(author, bundles): (ValidatorIndex, Vec<TestBundle>)| {
             let name = BatchName { round: parent.round, author };
-            let batch = Batch { name, bundles: bundles.iter().map(|x| x.bundle.clone()).collect() };
+            let batch =
+                Batch { name, clock, bundles: bundles.iter().map(|x| x.bundle.clone()).collect() };
             (Arc::new(HashedBatch::new(&network.id, Arc::new(batch))), bundles)
         };
         let repeats = repeated_heights.iter().flat_map(|x| self.get_block(*x).batches.clone());
@@ -199,11 +208,8 @@ impl TestChain {
         batches.sort_by_key(|(batch, _)| batch.id);
         batches.dedup_by_key(|(batch, _)| batch.id);
         let ids = batches.iter().map(|(batch, _)| batch.id).collect();
-        let (member_count, time_ms) = (
-            network.bounds.validator_count,
-            self.time_offset_ms + (parent.round + 1) * BLOCK_INTERVAL_MS,
-        );
-        let mut block = FullBlock::new(member_count, parent, Tag([0; 32]), time_ms, ids);
+        let mut block = FullBlock::new(member_count, parent, Tag([0; 32]), ids);
+        block.block.timestamp_ms = if is_legacy { unix_ms } else { 0 };
         block.block.batches_digest = self.block_version.hash_batches(&block.batches);
         let block = Arc::new(block);
         let contents = batches.iter().map(|(batch, _)| &*batch.batch);

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::merkle::MerkleTree;
 use pelham_types::{
     Batch, BlockId, BlockVersion, Configuration, Digest, Entry, FullBlock, Header, Height,
-    LedgerState, Network, Outcome, RuleVersion, StateProof, get_latest_rule_version,
+    LedgerState, LedgerTime, Network, Outcome, RuleVersion, StateProof, get_latest_rule_version,
 };
 
 use crate::{
@@ -154,6 +154,14 @@ impl Ledger {
         self.is_state_committed().then(build_state)
     }
 
+    /// Returns the time of the last executed block.
+    pub fn get_time(&self) -> LedgerTime {
+        LedgerTime {
+            time_ms: self.last_header.map_or(0, |header| header.time_ms),
+            reset_height: self.get_rule_state().map_or(0, |state| state.clock.get_reset_height()),
+        }
+    }
+
     /// Returns the current members, currencies and keys.
     pub fn get_configuration(&self) -> &Arc<Configuration> {
         &self.configuration
@@ -203,12 +211,17 @@ impl Ledger {
         let (block, block_id) = (&full_block.block, full_block.block.compute_id());
         assert_eq!(block.get_parent_id(), self.get_last_block(), "blocks must execute in order");
         let block_version = self.select_rules(full_block)?;
-        let parent_time_ms = self.last_header.map_or(0, |header| header.time_ms);
-        let time_ms = match &mut self.format {
-            StateFormat::Rules(state) => {
-                state.clock.advance_time(parent_time_ms, block, batches.clone())
+        let parent_time_ms = self.get_time().time_ms;
+        let mut rule_state = match &mut self.format {
+            StateFormat::Rules(state) => Some(state),
+            _ => None,
+        };
+        let time_ms = match &mut rule_state {
+            Some(state) => {
+                let bounds = self.configuration.committee.epoch.validator_set.get_bounds();
+                state.clock.advance_time(block.round, parent_time_ms, bounds, batches.clone())
             }
-            _ => parent_time_ms.max(block.timestamp_ms),
+            None => parent_time_ms.max(block.timestamp_ms),
         };
         let bundles = batches.flat_map(|batch| &batch.bundles);
         let instruction_count = bundles.clone().map(|bundle| bundle.instructions.len()).sum();
@@ -221,6 +234,7 @@ impl Ledger {
             first_sequence: self.entry_count,
             balances: &mut self.balances,
             configuration: &mut self.configuration,
+            rule_state,
             index,
             results: BlockResults {
                 entries: Vec::with_capacity(instruction_count),

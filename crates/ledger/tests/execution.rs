@@ -8,9 +8,9 @@ use pelham_crypto::{hash_bytes, merkle::MerkleTree, ring::Tag, signature::Signat
 use pelham_ledger::{Execution, ExecutionError, IdChain, Ledger, MemoryIndex, UpgradeRequired};
 use pelham_types::{
     AccountActivity, AccountId, Batch, BatchName, BlockVersion, Bundle, CertifiedBalances,
-    CloseReason, CurrencyCode, Digest, Entry, FaultBounds, FullBlock, Instruction, Kind, Network,
-    OPERATOR, Outcome, Outcome::*, TransferId, ValidatorIndex, development::DevelopmentNetwork,
-    wire,
+    ClockReading, CloseReason, CurrencyCode, Digest, Entry, FaultBounds, FullBlock, Instruction,
+    Kind, Network, OPERATOR, Outcome, Outcome::*, TransferId, ValidatorIndex,
+    development::DevelopmentNetwork, wire,
 };
 use proptest::prelude::*;
 use rand::SeedableRng;
@@ -39,14 +39,23 @@ impl Fixture {
         }
     }
 
-    fn execute_block(&mut self, timestamp_ms: u64, bundles: &[Bundle]) -> Execution {
+    fn execute_block(&mut self, time_ms: u64, bundles: &[Bundle]) -> Execution {
         let parent = self.ledger.get_last_block();
-        let mut block =
-            FullBlock::new(MEMBER_COUNT.into(), parent, Tag([0; 32]), timestamp_ms, vec![]);
+        let mut block = FullBlock::new(MEMBER_COUNT.into(), parent, Tag([0; 32]), vec![]);
+        block.block.timestamp_ms =
+            if self.block_version < BlockVersion::V4 { time_ms } else { u64::MAX };
         block.block.batches_digest = self.block_version.hash_batches(&[]);
-        let name = BatchName { round: parent.round, author: ValidatorIndex(0) };
-        let batch = Batch { name, bundles: bundles.to_vec() };
-        self.ledger.execute_block(&block, [&batch].into_iter(), &mut self.index).unwrap()
+        let clock = Some(ClockReading {
+            unix_ms: time_ms,
+            reset_height: self.ledger.get_time().reset_height,
+        });
+        let build_batch = |author| Batch {
+            name: BatchName { round: parent.round, author },
+            clock,
+            bundles: if author == ValidatorIndex(0) { bundles.to_vec() } else { Vec::new() },
+        };
+        let batches = Vec::from_iter(NETWORK.bounds.iter_members().map(build_batch));
+        self.ledger.execute_block(&block, batches.iter(), &mut self.index).unwrap()
     }
 
     fn get_euro_balances(&self) -> Vec<i64> {
@@ -395,7 +404,7 @@ fn the_first_block_of_version_4_switches_the_rules_for_good() {
 fn a_block_of_an_unknown_version_requires_an_upgrade() {
     let Fixture { mut ledger, mut index, .. } = Fixture::new();
     let mut block =
-        FullBlock::new(MEMBER_COUNT.into(), ledger.get_last_block(), Tag([0; 32]), 0, vec![]);
+        FullBlock::new(MEMBER_COUNT.into(), ledger.get_last_block(), Tag([0; 32]), vec![]);
     block.block.batches_digest = Digest::ZERO;
     let result = ledger.execute_block(&block, [].into_iter(), &mut index);
     let expected = UpgradeRequired::BlockVersion { height: 1 };

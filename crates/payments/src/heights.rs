@@ -1,10 +1,8 @@
 //! What a process knows of the ledger's height, and the checks of heights that callers name.
 
-use std::{
-    sync::atomic::{AtomicU64, Ordering},
-    time::Duration,
-};
+use std::time::{Duration, UNIX_EPOCH};
 
+use parking_lot::Mutex;
 use pelham_client::{Client, Cursor, ReadError, ReadOptions};
 use pelham_types::{Header, Height, ValidatorIndex};
 use tokio::time::timeout;
@@ -18,16 +16,14 @@ pub struct HeightTracker {
     client: Client,
     /// The validator whose header suffices to confirm a height.
     validator: Option<ValidatorIndex>,
-    known_height: AtomicU64,
-    /// The ledger's time at that height.
-    known_time_ms: AtomicU64,
+    /// The height, and its ledger time. A reset lowers that, so it need not be the highest time.
+    known: Mutex<(Height, u64)>,
 }
 
 impl HeightTracker {
     /// Starts at height 0.
     pub fn new(client: Client) -> Self {
-        let (known_height, known_time_ms) = Default::default();
-        Self { client, validator: None, known_height, known_time_ms }
+        Self { client, validator: None, known: Mutex::default() }
     }
 
     /// Asks `validator` first, so that a height which it has is confirmed during an outage too.
@@ -37,16 +33,18 @@ impl HeightTracker {
 
     /// Returns the highest certified height that has been seen.
     pub fn get_known_height(&self) -> Height {
-        self.known_height.load(Ordering::Relaxed)
+        self.known.lock().0
     }
 
+    /// Returns a time that the ledger has reached. A reset may have undone one ahead of the local clock.
     pub(crate) fn get_known_time_ms(&self) -> u64 {
-        self.known_time_ms.load(Ordering::Relaxed)
+        let local_ms = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+        self.known.lock().1.min(local_ms)
     }
 
     pub(crate) fn record_header(&self, &Header { height, time_ms, .. }: &Header) {
-        self.known_time_ms.fetch_max(time_ms, Ordering::Relaxed);
-        self.known_height.fetch_max(height, Ordering::Relaxed);
+        let mut known = self.known.lock();
+        *known = (*known).max((height, time_ms));
     }
 
     /// Returns the newest certified header, which is at `min_height` or above.

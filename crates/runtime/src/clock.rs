@@ -11,7 +11,7 @@ use std::{
 };
 
 use pelham_types::{Digest, ValidatorIndex, wire};
-use pelham_validator::{Now, STEP_CONFIRMATION_TIMEOUT_US};
+use pelham_validator::{Now, STEP_HOLD_TIMEOUT_US};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::mirror::{get_mirror_path, open_memory_file};
@@ -60,7 +60,8 @@ impl Clock {
     }
 
     /// Returns the current Unix time according to the record, if the wall clock is not behind it
-    /// and may have stepped within the confirmation timeout. A step back cannot move ledger time.
+    /// and may have stepped within [`STEP_HOLD_TIMEOUT_US`]. A restart follows a step back, so that it
+    /// corrects a clock that was ahead.
     pub fn read_inherited_time(&self) -> Option<u64> {
         let mut bytes = [0; RECORD_BYTES];
         self.record_file.as_ref()?.read_exact_at(&mut bytes, 0).ok()?;
@@ -69,7 +70,7 @@ impl Clock {
         let age_ms = read_uptime_ms().checked_sub(uptime_ms)?;
         let inherited_ms = unix_ms.saturating_add(age_ms);
         let is_behind = self.read_time().unix_ms + MAX_RECORD_ERROR_MS < inherited_ms;
-        (age_ms < STEP_CONFIRMATION_TIMEOUT_US / 1000 && !is_behind).then_some(inherited_ms)
+        (age_ms < STEP_HOLD_TIMEOUT_US / 1000 && !is_behind).then_some(inherited_ms)
     }
 
     /// Writes `accepted`, a result of [`Self::read_time`], to the record.
@@ -98,7 +99,7 @@ mod tests {
         let accepted = first.read_time();
         first.record_time(accepted);
         let (ahead, behind) = (inherit_with(DAY_MS), inherit_with(-DAY_MS));
-        let old_uptime_ms = read_uptime_ms().wrapping_sub(STEP_CONFIRMATION_TIMEOUT_US / 1000);
+        let old_uptime_ms = read_uptime_ms().wrapping_sub(STEP_HOLD_TIMEOUT_US / 1000);
         let old_record = wire::to_bytes(&(RECORD_VERSION, old_uptime_ms, accepted.unix_ms));
         std::fs::write(&path, old_record).unwrap();
         let with_old_record = inherit_with(DAY_MS);

@@ -184,7 +184,7 @@ fn a_store_executes_from_its_snapshot_and_has_all_history_after_the_backfill() {
         |result: &_| matches!(result, Err(StoreError::Storage(StorageError::NotBackfilled)));
     assert!((1..100).all(|height| fixture.check_height(store, height).iter().all(is_unavailable)));
     (101..=121).flat_map(|height| fixture.check_height(store, height)).for_each(Result::unwrap);
-    assert!(store.find_nonempty_height(1).is_err() && store.find_height_by_time(0).is_err());
+    assert!(store.find_nonempty_height(1).is_err());
     assert!(matches!(fixture.count_unrepaired_batches(&disk), Err(AuditError::Incomplete(_))));
     (0..3).for_each(|_| fixture.repair_chunks(store));
     assert!(store.get_chunk_repair().get_unrepaired_batch_count().unwrap() > 0);

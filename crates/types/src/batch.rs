@@ -1,11 +1,11 @@
 //! The bundles that one validator disseminates in one round.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::{Digest, hash_value};
 
-use crate::{Bundle, Round, ValidatorIndex};
+use crate::{Bundle, ClockReading, Round, ValidatorIndex};
 
 /// A batch may be included only in this many rounds after its own.
 pub const BATCH_WINDOW_ROUNDS: u64 = 32;
@@ -31,17 +31,41 @@ pub struct BatchName {
 pub struct BatchId {
     /// The name.
     pub name: BatchName,
-    /// The digest of the name and the bundles.
+    /// The digest of the name, the clock reading and the bundles.
     pub digest: Digest,
 }
 
 /// A named list of bundles, without their chunks.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch {
     /// The name.
     pub name: BatchName,
-    /// The bundles, in execution order.
+    /// The author's clock. Batches before release 0.7.0 have none.
+    pub clock: Option<ClockReading>,
+    /// The bundles, in execution order. An idle author's batch has none.
     pub bundles: Vec<Bundle>,
+}
+
+/// Marks the encoded round of a batch that has a clock reading. Other batches keep their encoding.
+const CLOCK_FLAG: Round = 1 << 63;
+
+impl BorshSerialize for Batch {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { name, clock, bundles } = self;
+        (clock.map_or(name.round, |_| name.round | CLOCK_FLAG), name.author).serialize(writer)?;
+        clock.iter().try_for_each(|clock| clock.serialize(writer))?;
+        bundles.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Batch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let BatchName { round: flagged_round, author } = BatchName::deserialize_reader(reader)?;
+        let round = flagged_round & !CLOCK_FLAG;
+        let clock = (round != flagged_round).then(|| ClockReading::deserialize_reader(reader));
+        let (name, clock) = (BatchName { round, author }, clock.transpose()?);
+        Ok(Self { name, clock, bundles: Vec::deserialize_reader(reader)? })
+    }
 }
 
 impl Batch {
@@ -68,7 +92,41 @@ impl HashedBatch {
         let bundle_digests: Vec<_> =
             batch.bundles.iter().map(|bundle| bundle.compute_digest(network_id)).collect();
         let signatures: Vec<_> = batch.bundles.iter().map(|bundle| &bundle.signature).collect();
-        let digest = hash_value("pelham/batch", &(batch.name, &bundle_digests, signatures));
+        let content = (batch.name, &bundle_digests, signatures);
+        let digest = match batch.clock {
+            None => hash_value("pelham/batch", &content),
+            Some(clock) => hash_value("pelham/batch-v2", &(clock, content)),
+        };
         Self { id: BatchId { name: batch.name, digest }, batch, bundle_digests }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire;
+
+    const NAME: BatchName = BatchName { round: 5, author: ValidatorIndex(2) };
+
+    fn build_batch(clock: Option<(u64, u64)>) -> Batch {
+        let clock = clock.map(|(unix_ms, reset_height)| ClockReading { unix_ms, reset_height });
+        Batch { name: NAME, clock, bundles: Vec::new() }
+    }
+
+    #[test]
+    fn only_a_batch_with_a_reading_has_the_new_encoding() {
+        let flagged = wire::to_bytes(&(5 | CLOCK_FLAG, 2u16, 9u64, 3u64, 0u32));
+        for (clock, expected) in [(None, wire::to_bytes(&(NAME, 0u32))), (Some((9, 3)), flagged)] {
+            assert_eq!(wire::to_bytes(&build_batch(clock)), expected);
+            assert_eq!(borsh::from_slice::<Batch>(&expected).unwrap(), build_batch(clock));
+        }
+    }
+
+    #[test]
+    fn digest_covers_the_reading() {
+        let digests = [None, Some((0, 0)), Some((1, 0)), Some((0, 1))]
+            .map(|clock| HashedBatch::new(&Digest::ZERO, build_batch(clock).into()).id.digest);
+        assert_eq!(digests[0], hash_value("pelham/batch", &(NAME, 0u32, 0u32)));
+        assert_eq!(std::collections::BTreeSet::from(digests).len(), digests.len());
     }
 }

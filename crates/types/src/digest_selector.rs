@@ -124,7 +124,7 @@ mod tests {
             };
             let batches = Vec::from_iter(choices[..name_count].iter().enumerate().map(build_id));
             let parent = BlockId { round: 20, digest: Digest::ZERO };
-            let FullBlock { block, batches } = FullBlock::new(120, parent, Tag(tag), 0, batches);
+            let FullBlock { block, batches } = FullBlock::new(120, parent, Tag(tag), batches);
             let resolved = block.resolve_batches(|name| list_digests(name, digest_count));
             prop_assert_eq!(resolved.as_ref(), Some(&batches));
 

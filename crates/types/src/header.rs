@@ -29,7 +29,8 @@ pub struct Header {
     pub previous_header: Digest,
     /// The executed block's digest.
     pub block_digest: Digest,
-    /// Unix time: the later of the previous header's time and the block's timestamp.
+    /// Ledger time, in Unix milliseconds. It is 0 in a network's first blocks, and only a
+    /// [reset](crate::Operation::ResetLedgerTime) lowers it.
     pub time_ms: u64,
     /// The number of leaves under `outcomes_root`.
     pub entry_count: u32,

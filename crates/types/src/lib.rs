@@ -41,6 +41,7 @@ mod rule_version;
 mod state;
 mod statement;
 mod tally;
+mod time;
 mod timing;
 mod transfer;
 pub mod wire;
@@ -87,7 +88,8 @@ pub use rule_version::{
 pub use state::{AccountActivity, CertifiedBalances, LedgerState, RuleCommitment, StateProof};
 pub use statement::{CastVote, Evidence, SignedVotes, Statement};
 pub use tally::Tally;
-pub use timing::{MAX_CLOCK_SKEW_MS, MAX_STEP_US, Timing, TimingPolicy};
+pub use time::{ClockReading, LedgerTime};
+pub use timing::{MAX_STEP_US, Timing, TimingPolicy};
 pub use transfer::{TransferId, derive_transfer_id, normalize_reference};
 
 /// A consensus round. The first round is 1; round 0 is the genesis.

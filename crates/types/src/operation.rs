@@ -64,6 +64,9 @@ pub enum Operation {
     RegisterIdElements(IdElements),
     /// Raises the rule version, from the block after this operation's.
     ActivateRules(RuleActivation),
+    /// Discards all clock readings, so that ledger time follows the validators' wall clocks again,
+    /// even to an earlier time.
+    ResetLedgerTime,
     /// An operation that a later rule version defines. This program can store it and ACK its batch.
     Extension {
         code: u8,

@@ -41,12 +41,14 @@ pub struct LedgerState {
 }
 
 /// What a header says about the state that only rule versions from 4 have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RuleCommitment {
     /// The rules that executed the block.
     pub rule_version: RuleVersion,
     /// The digest of that state.
     pub digest: Digest,
+    /// The heights at which a reset has lowered ledger time, in ascending order.
+    pub time_decrease_heights: Vec<Height>,
 }
 
 /// The entries in which an account, while it existed, was the debtor or the creditor.
@@ -87,7 +89,7 @@ impl LedgerState {
 
     /// Returns the version of the rules that executed the block, or 3 for any earlier release's.
     pub fn get_rule_version(&self) -> RuleVersion {
-        self.rules.map_or(FIRST_RULE_VERSION - 1, |rules| rules.rule_version)
+        self.rules.as_ref().map_or(FIRST_RULE_VERSION - 1, |rules| rules.rule_version)
     }
 
     /// Returns the digest that the state's leaf holds.
@@ -110,7 +112,7 @@ impl BorshSerialize for LedgerState {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { entry_count, batch_count, id_digest, configuration_digest, activity, rules } =
             self;
-        let flagged_count = rules.map_or(*entry_count, |_| entry_count | Self::RULES_FLAG);
+        let flagged_count = rules.as_ref().map_or(*entry_count, |_| entry_count | Self::RULES_FLAG);
         let fields = (flagged_count, batch_count, id_digest, configuration_digest, activity);
         BorshSerialize::serialize(&fields, writer)?;
         rules.iter().try_for_each(|rules| rules.serialize(writer))

@@ -5,8 +5,6 @@ use serde::{Deserialize, Serialize};
 
 /// The longest protocol step (an fsync and a one-way trip) under which blocks still finalize.
 pub const MAX_STEP_US: u64 = 10_000_000;
-/// A first vote needs a block timestamp that is at most this far ahead of the voter's clock.
-pub const MAX_CLOCK_SKEW_MS: u64 = 5000;
 
 /// Disks do not get faster with a shorter tick, so the stall timeout has a lower limit.
 const MIN_STALL_US: u64 = 320_000;
@@ -50,6 +48,8 @@ pub struct TimingPolicy {
     pub stall_us: u64,
     /// The least length of a round while there is nothing to settle.
     pub idle_round_us: u64,
+    /// The least time between a validator's batch and its next one without bundles.
+    pub clock_interval_us: u64,
     /// The cap of [`Self::get_extension_us`].
     pub max_extension_us: u64,
     /// The longest time that ACKs, READYs and header shares wait for a consensus step.
@@ -110,6 +110,7 @@ impl TimingPolicy {
             collection_us: tick_us + 3 * round_trip_us / 2,
             stall_us: (8 * step_us).max(MIN_STALL_US),
             idle_round_us: 1_000_000,
+            clock_interval_us: 500_000,
             // One step brings the last validator into the round, and one carries its answer.
             max_extension_us: 2 * MAX_STEP_US,
             flush_interval_us: 5 * step_us,

@@ -27,7 +27,7 @@ pub(crate) mod tests {
     use pelham_availability::Availability;
     use pelham_crypto::signature::SigningKey;
     use pelham_types::{
-        AccountId, Bundle, CurrencyCode, EncodedBundle, FaultBounds, Instruction,
+        AccountId, Bundle, ClockReading, CurrencyCode, EncodedBundle, FaultBounds, Instruction,
         MAX_PAYLOAD_BYTES, TransferId, ValidatorIndex, development::DevelopmentNetwork,
         frame::Message, wire,
     };
@@ -57,7 +57,8 @@ pub(crate) mod tests {
         let encoded = Arc::new(EncodedBundle::new(network, bundle, &payloads).unwrap());
         let mut author = Availability::new(network.clone(), ValidatorIndex(0));
         author.start_signing(1);
-        author.seal_batch(1, vec![encoded; bundle_count as usize]);
+        let clock = ClockReading { unix_ms: 0, reset_height: 0 };
+        author.seal_batch(1, clock, vec![encoded; bundle_count as usize]);
         Message::Availability(author.build_batch_message(1, ValidatorIndex(1)).unwrap())
     }
 

@@ -23,7 +23,7 @@ pub type RequestId = u64;
 pub struct Now {
     /// Time since an arbitrary origin. It drives all timeouts.
     pub monotonic_us: u64,
-    /// Wall-clock time. It is used only for block timestamps.
+    /// Wall-clock time. It is used only for the clock readings in batches.
     pub unix_ms: u64,
 }
 
@@ -120,7 +120,7 @@ pub struct Output {
     pub proposable_batches: Vec<BatchId>,
     /// The current round, for the gateway.
     pub round: Round,
-    /// The Unix time with which the validator dates blocks, for the gateway.
+    /// The validator's clock reading, for the gateway.
     pub unix_ms: Option<u64>,
     /// The bundles that still wait, for [`BundleInbox::replace_replica`](crate::BundleInbox::replace_replica).
     pub bundle_queue: Option<BundleQueue>,
@@ -152,7 +152,7 @@ pub struct Counters {
     pub link_up_count: u64,
     /// Bulk requests for missing blocks, batches and certificates.
     pub fetch_count: u64,
-    /// Batches that this validator authored.
+    /// Batches with bundles that this validator authored.
     pub sealed_batch_count: u64,
 }
 
@@ -184,9 +184,11 @@ pub struct Status {
     pub links: MemberSet,
     /// The peers that have sent an invalid share, ticket, certificate or batch.
     pub faulty: MemberSet,
-    /// The validators, possibly including this one, whose clocks are too slow for them to vote.
-    pub slow_clocks: MemberSet,
-    /// The latest time at which the wall clock had no unconfirmed step.
+    /// The wall clock's lead over the time of the last executed block, or 0 if that has none.
+    pub clock_offset_ms: i64,
+    /// The step of the wall clock that is held back, or 0.
+    pub held_clock_step_ms: i64,
+    /// The latest time at which no step was held back.
     pub accepted_time: Option<Now>,
     /// Totals.
     pub counters: Counters,

@@ -25,6 +25,8 @@ struct EpochPace {
     voted_round: Round,
     /// The highest round that may name this validator's next batch.
     sealable_round: Round,
+    /// From this time on, a batch is sealed even without bundles.
+    clock_due_us: u64,
     /// The highest round with a step that did not wait for the tick.
     early_step_round: Round,
     /// The round of the latest poll, and whether the validator entered it late.
@@ -139,6 +141,14 @@ impl Pace {
                 _ => {}
             }
         }
+    }
+
+    pub fn record_batch(&mut self, now_us: u64) {
+        self.epoch.clock_due_us = now_us + self.timing.clock_interval_us;
+    }
+
+    pub fn is_clock_reading_due(&self, now_us: u64) -> bool {
+        now_us >= self.epoch.clock_due_us
     }
 
     pub fn start_execution_wait(&mut self, now_us: u64) {

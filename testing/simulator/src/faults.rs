@@ -63,6 +63,8 @@ pub enum Fault {
     RequestRecovery(ValidatorIndex),
     /// Sets the clock's offset in milliseconds.
     SkewClock(ValidatorIndex, i64),
+    /// Makes the operator submit a reset of ledger time.
+    ResetLedgerTime,
     /// Drops the validator's packets that are in flight.
     DropPackets(ValidatorIndex),
     /// Sets the microseconds that the executors spend on each block.

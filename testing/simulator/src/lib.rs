@@ -33,7 +33,8 @@ pub use faults::{Fault, Silencing};
 pub use impairment::Impairment;
 pub use planted_bug::PlantedBug;
 pub use report::{
-    BundleTiming, Burst, BurstKind, CertificateStatistics, DownloadStatistics, Intervention, Report,
+    BundleTiming, Burst, BurstKind, CertificateStatistics, DownloadStatistics, Intervention,
+    Report, TimeSample,
 };
 pub use scenario::{ProposerStrike, Scenario};
 pub use simulation::Simulation;

@@ -25,6 +25,8 @@ pub struct Report {
     pub interventions: Vec<Intervention>,
     /// The spacing and spread of certificates.
     pub certificates: CertificateStatistics,
+    /// The ledger time of each height that got its own certificate, from the first that has a time.
+    pub time_samples: Vec<TimeSample>,
     /// The snapshot downloads of validators with empty disks.
     pub snapshots: DownloadStatistics,
     /// The backfills that followed them.
@@ -55,6 +57,17 @@ pub struct CertificateStatistics {
     pub longest_gap: u64,
     /// The most that an honest validator's certified height was behind the highest one.
     pub highest_lag: u64,
+}
+
+/// A header's time, compared with the true time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeSample {
+    /// When a validator first held the header's certificate.
+    pub certified_at_us: u64,
+    /// The true time at that moment, minus the header's.
+    pub lag_ms: i64,
+    /// The number of the block's entries.
+    pub entry_count: u32,
 }
 
 /// What happened to the downloads of one kind.

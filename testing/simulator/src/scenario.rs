@@ -57,9 +57,8 @@ pub struct Scenario {
     pub is_within_threat_model: bool,
     /// Whether a run within the threat model fails if it exceeds the limits on latency.
     pub is_latency_checked: bool,
-    /// The honest validators with a slow clock. They count toward k, and clients avoid them.
-    pub impaired: MemberSet,
-    /// Whether the run fails if a certified header's time differs from the true time.
+    /// Whether ledger time must follow the true time. With at most k wrong clocks, no run may
+    /// have a ledger time ahead of the true time.
     pub is_ledger_time_checked: bool,
     /// Replaces the cap on the extension of timeouts.
     pub max_extension_us: Option<u64>,
@@ -104,7 +103,6 @@ impl Scenario {
             proposer_strike: None,
             is_within_threat_model: false,
             is_latency_checked: true,
-            impaired: MemberSet::default(),
             is_ledger_time_checked: false,
             max_extension_us: None,
             control: None,
@@ -129,6 +127,15 @@ impl Scenario {
             _ => &[],
         });
         cuts.map(|(victim, _)| *victim).collect()
+    }
+
+    /// Returns the validators whose clocks are wrong at any time.
+    pub fn get_wrong_clocks(&self) -> MemberSet {
+        let find_target = |(_, fault): &(_, Fault)| match fault {
+            Fault::SkewClock(index, _) => Some(*index),
+            _ => None,
+        };
+        self.faults.iter().filter_map(find_target).collect()
     }
 
     /// Returns the timeouts of every validator.

@@ -94,6 +94,9 @@ pub enum Command {
     /// Activate the ledger rules of a new release.
     #[command(subcommand)]
     Rules(rules::Action),
+    /// Correct ledger time after wrong clocks have moved it.
+    #[command(subcommand)]
+    Time(network::TimeAction),
     /// Change the member that can read all payloads.
     #[command(subcommand)]
     Supervisor(network::SupervisorAction),
@@ -134,6 +137,7 @@ impl Command {
             Self::Operator(action) => block_on(network::change_operators(action)),
             Self::Timing(action) => block_on(network::set_timing(action)),
             Self::Rules(action) => block_on(rules::run(action)),
+            Self::Time(action) => block_on(network::reset_time(action)),
             Self::Supervisor(action) => block_on(network::set_supervisor(action)),
             Self::Approve(arguments) => block_on(approve::run(arguments)),
             Self::Audit(arguments) => audit::run(arguments),

@@ -1,4 +1,4 @@
-//! `pelham currency`, `operator`, `timing` and `supervisor`: changes to the whole network.
+//! `pelham currency`, `operator`, `timing`, `time` and `supervisor`: changes to the whole network.
 
 use std::path::PathBuf;
 
@@ -61,6 +61,14 @@ pub enum TimingAction {
 }
 
 #[derive(clap::Subcommand)]
+pub enum TimeAction {
+    /// Make ledger time follow the validators' wall clocks at once, even to an earlier time.
+    ///
+    /// Correct those clocks first. No outcome changes.
+    Reset(OperatorArguments),
+}
+
+#[derive(clap::Subcommand)]
 pub enum SupervisorAction {
     /// Make clients encrypt every later payload to this member too.
     Set {
@@ -115,6 +123,11 @@ pub async fn set_timing(action: TimingAction) -> anyhow::Result<Exit> {
     });
     let tick_ms = tick_ms.or(earlier_tick_ms).unwrap_or(current.tick_ms);
     operator.run_operation(&session, build_operation(tick_ms)).await
+}
+
+pub async fn reset_time(TimeAction::Reset(operator): TimeAction) -> anyhow::Result<Exit> {
+    let session = operator.client.open_operator_session().await?;
+    operator.run_operation(&session, Operation::ResetLedgerTime).await
 }
 
 pub async fn set_supervisor(action: SupervisorAction) -> anyhow::Result<Exit> {

@@ -106,6 +106,9 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
         Operation::SetSupervisor { member: None } => {
             "end the supervisor's access to payloads".into()
         }
+        Operation::ResetLedgerTime => {
+            "set ledger time to the validators' wall clocks, even to an earlier time".into()
+        }
         Operation::AddCurrency(currency @ Currency { code, exponent }) => {
             let is_standard = Currency::from_iso_4217(*code) == Some(*currency);
             ensure!(is_standard, "ISO 4217 has no currency {code} with {exponent} decimal digits");

@@ -1,7 +1,7 @@
 //! The poll that establishes the newest height, and the configuration as of that height.
 //!
-//! No certificate can show that a header is the newest, and neither can its time, which a Byzantine
-//! proposer may postdate. So a poll raises the known height to the highest of f + 2k + 1 claims, and
+//! No certificate can show that a header is the newest, and neither can its time, which wrong
+//! clocks can move. So a poll raises the known height to the highest of f + 2k + 1 claims, and
 //! is repeated if that height reveals another committee.
 
 use std::{

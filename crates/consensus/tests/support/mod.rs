@@ -23,7 +23,6 @@ pub static TIMEOUTS: LazyLock<TimingPolicy> = LazyLock::new(|| TimingPolicy {
     step_us: 200,
     ..TimingPolicy::new(Timing::from_round_trip(30))
 });
-pub const UNIX_MS: u64 = 1_800_000_000_123;
 
 #[derive(Default)]
 pub struct AvailableBatches(pub BTreeMap<BatchName, Digest>);
@@ -51,8 +50,6 @@ pub struct Scenario {
     pub now_us: u64,
     pub vote_delay_us: u64,
     pub is_late: bool,
-    /// Added to the wall clock.
-    pub clock_offset_ms: i64,
 }
 
 impl Scenario {
@@ -87,7 +84,6 @@ impl Scenario {
             now_us: 0,
             vote_delay_us: 0,
             is_late: false,
-            clock_offset_ms: 0,
         }
     }
 
@@ -102,6 +98,7 @@ impl Scenario {
         Notarization::from_network_id(self.network.id)
     }
 
+    /// Proposals that differ only in `timestamp_ms` are conflicting blocks under one tag.
     pub fn build_proposal(
         &self,
         peer: usize,
@@ -111,13 +108,13 @@ impl Scenario {
     ) -> Arc<Proposal> {
         let (ticket, key) =
             self.signers[usize::from(self.peers[peer])].create_ticket(parent.block.round + 1);
-        let block =
-            FullBlock::new(6, parent.block, ticket.tag, timestamp_ms, batches.to_vec()).block;
+        let block = FullBlock::new(6, parent.block, ticket.tag, batches.to_vec()).block;
+        let block = pelham_types::Block { timestamp_ms, ..block };
         Arc::new(Proposal::sign(&self.network.id, block, parent.certificate, ticket, &key))
     }
 
     pub fn build_first_proposal(&self, peer: usize) -> Arc<Proposal> {
-        self.build_proposal(peer, self.get_genesis(), UNIX_MS, &[])
+        self.build_proposal(peer, self.get_genesis(), 0, &[])
     }
 
     pub fn build_notarization(&self, block: BlockId) -> Notarization {
@@ -159,7 +156,6 @@ impl Scenario {
         self.now_us += elapsed_us;
         let step = self.consensus.take_step(&StepContext {
             now_us: self.now_us,
-            unix_ms: UNIX_MS.saturating_add_signed(self.clock_offset_ms),
             batches: &self.batches,
             reachable: self.peers.iter().copied().collect::<MemberSet>(),
             unresponsive: MemberSet::default(),

@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::threshold::Certificate;
 use pelham_ledger::Balances;
 use pelham_storage::LogLocation;
-use pelham_types::{BatchId, Block, FullBlock, Header, Height, Outcome, StateProof};
+use pelham_types::{
+    BatchId, Block, FullBlock, Header, Height, Outcome, RuleCommitment, StateProof,
+};
 
 use super::entry_table::AccountGroups;
 use crate::{StoredBatch, slot_file::SlotValue};
@@ -63,6 +65,18 @@ pub struct BlockRecord {
     /// Whether the height's certificate slot was written before the record, so that it is never blank.
     #[borsh(deserialize_with = "deserialize_added_field")]
     pub has_certificate_slot: bool,
+    /// Replaces `state_proof` in a block without entries, such as one with only clock readings.
+    #[borsh(deserialize_with = "deserialize_added_field")]
+    pub state_delta: Option<StateDelta>,
+}
+
+/// The parts of the state that can change without an entry. The others have one item for each account.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub struct StateDelta {
+    /// The height whose record has the other parts.
+    pub base_height: Height,
+    pub batch_count: u64,
+    pub rules: RuleCommitment,
 }
 
 /// Returns the default value at the end of the input, as in a record of an earlier release.

@@ -358,7 +358,7 @@ impl History {
         let height = summary.header.height;
         let read_from = |first_height: Height| {
             let first = self.find_first_summary(first_height..height, has_same_root)?;
-            Ok(self.read_record(first.as_ref().unwrap_or(summary))?.state_proof)
+            self.resolve_state(self.read_record(first.as_ref().unwrap_or(summary))?)
         };
         let first_height = self.get_part(height).base_height + 1;
         match read_from(first_height.max(height - height % STATE_INTERVAL_HEIGHTS))? {
@@ -366,6 +366,15 @@ impl History {
             None => read_from(first_height),
             proof => Ok(proof),
         }
+    }
+
+    /// Returns the state in `record`, with the parts that its delta omits.
+    fn resolve_state(&self, record: BlockRecord) -> Result<Option<StateProof>> {
+        let Some(delta) = record.state_delta else { return Ok(record.state_proof) };
+        let base = self.read_record(&self.read_summary(delta.base_height)?)?.state_proof;
+        let mut proof = base.ok_or_else(|| create_damage_error(RECORDS_NAME, delta.base_height))?;
+        (proof.state.batch_count, proof.state.rules) = (delta.batch_count, Some(delta.rules));
+        Ok(Some(proof))
     }
 
     /// Returns the bytes in `range` of the ID chain's links, which have no checksum of their own.

@@ -3,7 +3,7 @@
 use pelham_crypto::threshold::Certificate;
 use pelham_ledger::{Balances, Execution, IdChain};
 use pelham_storage::{File, IoContext, Result, StorageError};
-use pelham_types::{Block, Digest, Height, Outcome, wire};
+use pelham_types::{Block, Digest, Height, Outcome, StateProof, wire};
 use twox_hash::XxHash3_64;
 
 use super::{
@@ -11,6 +11,7 @@ use super::{
     ID_CHAIN_NAME, MAX_CERTIFICATE_LAG_HEIGHTS, SNAPSHOT_INTERVAL_HEIGHTS, STATE_INTERVAL_HEIGHTS,
     Totals, create_damage_error,
     entry_table::{AccountGroups, append_table},
+    format::StateDelta,
 };
 use crate::DamageReport;
 use crate::checkpoint::SavedState;
@@ -25,6 +26,8 @@ pub struct HistoryWriter {
     totals: Totals,
     /// That of the last record, or zero if there is none.
     balances_root: Digest,
+    /// The last height for which this writer has stored the whole state.
+    state_height: Option<Height>,
     id: u64,
     buffer: Vec<u8>,
 }
@@ -99,12 +102,33 @@ impl HistoryWriter {
         part.summaries.set_slot_count(slot_count)?;
         part.certificates.set_slot_count(slot_count)?;
         part.records.set_length(totals.record_bytes).for_file(part.names.records)?;
-        Ok(Self { totals, balances_root, id: 0, buffer: Vec::new() })
+        Ok(Self { totals, balances_root, state_height: None, id: 0, buffer: Vec::new() })
     }
 
     /// Returns the totals of the last height.
     pub fn get_totals(&self) -> Totals {
         self.totals
+    }
+
+    /// Returns what the record of `execution` holds of the state: all, a delta or nothing.
+    fn encode_state(&mut self, execution: &Execution) -> (Option<StateProof>, Option<StateDelta>) {
+        let Execution { header, state_proof, .. } = execution;
+        let has_same_root = std::mem::replace(&mut self.balances_root, header.balances_root)
+            == header.balances_root;
+        let Some(proof @ StateProof { state, .. }) = state_proof else { return (None, None) };
+        if !header.height.is_multiple_of(STATE_INTERVAL_HEIGHTS) && header.entry_count == 0 {
+            if has_same_root {
+                return (None, None);
+            }
+            if let Some((base_height, rules)) = self.state_height.zip(state.rules.clone()) {
+                return (
+                    None,
+                    Some(StateDelta { base_height, batch_count: state.batch_count, rules }),
+                );
+            }
+        }
+        self.state_height = Some(header.height);
+        (Some(proof.clone()), None)
     }
 
     /// Writes the next height without syncing it. `balances` are those after the block.
@@ -116,6 +140,7 @@ impl HistoryWriter {
         execution: &Execution,
         balances: &Balances,
     ) -> Result<()> {
+        let (state_proof, state_delta) = self.encode_state(execution);
         let (header, totals) = (execution.header, &mut self.totals);
         let (part, base_height) = (history.get_part(header.height), history.get_base_height());
         if header.height > base_height {
@@ -123,8 +148,6 @@ impl HistoryWriter {
             (history.id_chain.write_all_at(&execution.id_chain_bytes, id_chain_offset))
                 .for_file(ID_CHAIN_NAME)?;
         }
-        let has_new_root = std::mem::replace(&mut self.balances_root, header.balances_root)
-            != header.balances_root;
         totals.entry_count += u64::from(header.entry_count);
         totals.batch_count += batches.len() as u64;
         totals.chunkless_batch_count +=
@@ -148,14 +171,12 @@ impl HistoryWriter {
                 .map(BlockRecord::encode_outcome)
                 .collect(),
             balances: is_snapshot.then(|| balances.clone()),
-            state_proof: execution
-                .state_proof
-                .clone()
-                .filter(|_| has_new_root || header.height.is_multiple_of(STATE_INTERVAL_HEIGHTS)),
+            state_proof,
             account_groups: AccountGroups::new(&execution.entries, balances.iter_members().count()),
             reserved: 0,
             writer_id: self.id,
             has_certificate_slot: true,
+            state_delta,
         };
         part.certificates.write_empty_slot(part.get_slot_index(header.height))?;
         self.buffer.clear();

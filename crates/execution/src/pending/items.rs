@@ -153,7 +153,7 @@ mod tests {
         let location = borsh::from_slice(&[1; pelham_storage::LogLocation::ENCODED_BYTES]).unwrap();
         let build_items = |round| {
             let parent = BlockId { round: round - 1, digest: Digest::ZERO };
-            let block = Arc::new(FullBlock::new(3, parent, Tag([0; 32]), 0, Vec::new()));
+            let block = Arc::new(FullBlock::new(3, parent, Tag([0; 32]), Vec::new()));
             let id = BatchId {
                 name: BatchName { round, author: ValidatorIndex(1) },
                 digest: Digest::ZERO,

@@ -7,6 +7,7 @@ mod certificate_gaps;
 mod configuration;
 mod damage;
 mod groups;
+mod idle_heights;
 mod known_issues;
 mod old_entries;
 mod old_ids;

@@ -55,7 +55,7 @@ fn sample_finds_old_ids_at_any_position_and_never_reports_others() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let mut count_detections = |bundles| {
         let name = BatchName { round: 1 + REPEAT_WINDOW_ROUNDS, author: ValidatorIndex(0) };
-        let batch = Batch { name, bundles };
+        let batch = Batch { name, clock: None, bundles };
         (0..800).filter(|_| validator.store.sample_old_ids(&batch, &mut rng).unwrap()).count()
     };
     assert_eq!(count_detections(vec![recent.bundle, new.bundle.clone()]), 0);
@@ -90,7 +90,7 @@ fn known_issue_sample_misses_old_ids_once_the_filters_exceed_their_memory() {
     validator.catch_up(&chain, true).unwrap();
     let name =
         BatchName { round: validator.store.get_executed_height(), author: ValidatorIndex(0) };
-    let batch = Batch { name, bundles: vec![old.bundle] };
+    let batch = Batch { name, clock: None, bundles: vec![old.bundle] };
     let is_found = validator.store.sample_old_ids(&batch, &mut ChaCha8Rng::seed_from_u64(1));
     assert!(is_found.unwrap(), "the sample finds no old ID");
 }

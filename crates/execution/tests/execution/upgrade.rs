@@ -31,7 +31,7 @@ fn prepare_first_block(
     let mut validator =
         TestValidator::open(disk.clone(), network.clone(), ValidatorIndex(0), config)?;
     let parent = validator.executor.get_checkpoint().block;
-    let block = Arc::new(FullBlock::new(6, parent, Tag([0; 32]), 0, Vec::new()));
+    let block = Arc::new(FullBlock::new(6, parent, Tag([0; 32]), Vec::new()));
     validator.run_task(ExecutionTask::Prepare { block, batches: Vec::new() })
 }
 

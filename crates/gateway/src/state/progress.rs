@@ -46,6 +46,8 @@ struct RoundBatches {
     first_digests: BTreeMap<ValidatorIndex, Digest>,
     /// The authors of two stored batches, of which a block includes only one.
     equivocators: MemberSet,
+    /// The authors of stored batches with bundles. No other batch counts as progress.
+    active_authors: MemberSet,
     stored_count: usize,
     available_count: usize,
 }
@@ -124,8 +126,8 @@ impl ProgressTracker {
     pub fn is_idle_except(&self, author: ValidatorIndex, height: Height) -> bool {
         self.rounds
             .range(height + 1..)
-            .flat_map(|(_, x)| x.first_digests.keys())
-            .all(|x| *x == author)
+            .flat_map(|(_, x)| x.active_authors.iter())
+            .all(|x| x == author)
     }
 
     /// Records a bundle in a stored batch of `round`, and returns whether it is the first copy. A
@@ -148,6 +150,10 @@ impl ProgressTracker {
         if *batches.first_digests.entry(id.name.author).or_insert(id.digest) != id.digest {
             batches.equivocators.insert(id.name.author);
         }
+        if digests.is_empty() {
+            return Vec::new();
+        }
+        batches.active_authors.insert(id.name.author);
         batches.stored_count += 1;
         if 2 * batches.stored_count >= previous_count && round > self.stored_round {
             self.stored_round = round;
@@ -222,6 +228,7 @@ mod tests {
     use super::*;
 
     const BUNDLE: Digest = Digest([1; 32]);
+    const OTHER: Digest = Digest([2; 32]);
 
     fn build_id(round: Round, author: ValidatorIndex) -> BatchId {
         BatchId { name: BatchName { round, author }, digest: Digest::ZERO }
@@ -231,7 +238,7 @@ mod tests {
     fn create_tracker() -> ProgressTracker {
         let mut tracker = ProgressTracker::new(Timing::from_round_trip(30));
         ValidatorIndex::iter_first(4)
-            .for_each(|author| _ = tracker.record_stored(0, build_id(10, author), &[]));
+            .for_each(|author| _ = tracker.record_stored(0, build_id(10, author), &[OTHER]));
         tracker
     }
 
@@ -242,11 +249,11 @@ mod tests {
             [274, 275].map(|now_ms| tracker.is_overdue(&BUNDLE, 0, now_ms, 12)),
             [false, true]
         );
-        tracker.record_stored(90, build_id(11, ValidatorIndex(0)), &[]);
+        tracker.record_stored(90, build_id(11, ValidatorIndex(0)), &[OTHER]);
         assert!(!tracker.is_overdue(&BUNDLE, 0, 20_000, 8));
-        tracker.record_stored(100, build_id(11, ValidatorIndex(1)), &[]);
+        tracker.record_stored(100, build_id(11, ValidatorIndex(1)), &[OTHER]);
         assert!(!tracker.is_overdue(&BUNDLE, 0, 20_000, 8));
-        tracker.record_stored(200, build_id(12, ValidatorIndex(0)), &[]);
+        tracker.record_stored(200, build_id(12, ValidatorIndex(0)), &[OTHER]);
         assert_eq!(
             [226, 227].map(|now_ms| tracker.is_overdue(&BUNDLE, 0, now_ms, 8)),
             [false, true]
@@ -294,12 +301,22 @@ mod tests {
     }
 
     #[test]
+    fn batches_without_bundles_are_no_progress() {
+        let mut tracker = create_tracker();
+        for author in ValidatorIndex::iter_first(4) {
+            tracker.record_stored(0, build_id(13, author), &[]);
+        }
+        assert!(tracker.is_idle_except(ValidatorIndex(0), 12));
+        assert!(tracker.is_overdue(&BUNDLE, 0, tracker.get_idle_timeout_ms(), 12));
+    }
+
+    #[test]
     fn old_batches_and_bundles_are_removed() {
         let mut tracker = create_tracker();
         tracker.record_bundle(&BUNDLE, 10);
         for round in 11..=2 * GENERATION_ROUNDS {
             assert!(!tracker.record_bundle(&BUNDLE, round), "round {round}");
-            tracker.record_stored(0, build_id(round, ValidatorIndex(0)), &[]);
+            tracker.record_stored(0, build_id(round, ValidatorIndex(0)), &[OTHER]);
             tracker.record_bundle(&pelham_crypto::hash_value("", &round), round);
         }
         assert!(tracker.get_stage(&BUNDLE).is_none());

@@ -81,6 +81,7 @@ fn only_bundles_under_its_own_key_count_toward_a_members_rate_limit() {
     assert_eq!(state.check_submission(0, member, &foreign), Err(Refusal::NotReady));
     for (bundle, is_admitted) in [(foreign, true), (own.clone(), false)] {
         let batch = Batch {
+            clock: None,
             name: BatchName { round: 1, author: ValidatorIndex(3) },
             bundles: vec![bundle],
         };
@@ -119,7 +120,7 @@ fn batches_that_are_stored_to_catch_up_do_not_count_toward_a_rate_limit() {
     for (round, is_admitted) in [(2, true), (19, false)] {
         let bundle = chain.generate_bundle(MEMBER, 250, 0).bundle;
         let name = BatchName { round, author: ValidatorIndex(3) };
-        let batch = Batch { name, bundles: vec![bundle.clone()] };
+        let batch = Batch { name, clock: None, bundles: vec![bundle.clone()] };
         state.record_stored_batch(0, &HashedBatch::new(&chain.network.id, batch.into()));
         assert_eq!(state.check_submission(0, MEMBER, &bundle).is_ok(), is_admitted, "{round}");
     }
@@ -133,7 +134,7 @@ fn backlog_of_a_stall_does_not_count_as_a_burst() {
     // The member has sent 19 transfers a second during a round of 10 s.
     let bundle = chain.generate_bundle(MEMBER, 190, 0).bundle;
     let name = BatchName { round: 3, author: ValidatorIndex(3) };
-    let batch = Batch { name, bundles: vec![bundle] };
+    let batch = Batch { name, clock: None, bundles: vec![bundle] };
     state.record_round(10_000, 3);
     state.record_stored_batch(10_000, &HashedBatch::new(&chain.network.id, batch.into()));
     let next = chain.generate_bundle(MEMBER, 19, 0).bundle;
@@ -150,7 +151,11 @@ fn batch_of_an_old_round_counts_as_usage_while_a_block_may_include_it() {
         let (mut chain, _, state) = create_gateway_after(limit);
         state.record_round(0, 100);
         let name = BatchName { round, author: ValidatorIndex(3) };
-        let batch = Batch { name, bundles: vec![chain.generate_bundle(MEMBER, 250, 0).bundle] };
+        let batch = Batch {
+            name,
+            clock: None,
+            bundles: vec![chain.generate_bundle(MEMBER, 250, 0).bundle],
+        };
         state.record_stored_batch(0, &HashedBatch::new(&chain.network.id, batch.into()));
         assert_eq!(state.get_relative_usage(MEMBER) > 0, is_counted, "{round}");
     }
@@ -174,7 +179,7 @@ fn rate_limits_count_payments_and_not_their_keys() {
     for (round, is_admitted) in [(1, true), (2, false)] {
         let bundle = generate_keyed_bundle(&mut chain, 80, 2);
         let name = BatchName { round, author: ValidatorIndex(3) };
-        let batch = Batch { name, bundles: vec![bundle.clone()] };
+        let batch = Batch { clock: None, name, bundles: vec![bundle.clone()] };
         state.record_stored_batch(0, &HashedBatch::new(&chain.network.id, batch.into()));
         assert_eq!(state.check_submission(0, MEMBER, &bundle).is_ok(), is_admitted);
     }

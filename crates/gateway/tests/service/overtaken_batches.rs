@@ -45,7 +45,11 @@ fn queue_bundle(fixture: &Fixture) -> (GatewayState<Inbox>, Inbox, Bundle) {
 /// Builds a batch of `round`, whose author has the same number.
 fn build_batch(fixture: &Fixture, round: u16, bundles: Vec<Bundle>) -> HashedBatch {
     let name = BatchName { round: round.into(), author: ValidatorIndex(round) };
-    HashedBatch::new(&fixture.network.id, Batch { name, bundles }.into())
+    HashedBatch::new(&fixture.network.id, Batch { name, clock: None, bundles }.into())
+}
+
+fn build_other_bundle(fixture: &Fixture) -> Bundle {
+    fixture.chain.lock().generate_bundle(pelham_types::OPERATOR, 1, 0).bundle
 }
 
 #[tokio::test]
@@ -54,7 +58,8 @@ async fn primary_reports_its_batch_once_if_later_ones_become_available_before_it
     for (first_available_round, expected) in [(1, vec![]), (2, vec![ServerMessage::Overtaken])] {
         let (state, inbox, bundle) = queue_bundle(&fixture);
         for round in 1..=3 {
-            let batch = build_batch(&fixture, round, vec![bundle.clone(); usize::from(round == 1)]);
+            let bundle = if round == 1 { bundle.clone() } else { build_other_bundle(&fixture) };
+            let batch = build_batch(&fixture, round, vec![bundle]);
             state.record_stored_batch(0, &batch);
             if round >= first_available_round {
                 state.record_proposable_batches(&[batch.id]);
@@ -67,9 +72,14 @@ async fn primary_reports_its_batch_once_if_later_ones_become_available_before_it
 #[tokio::test]
 async fn primary_reports_an_overdue_bundle_once_unless_another_author_waits_too() {
     let fixture = Fixture::start().await;
-    for (author, expected) in [(1, vec![ServerMessage::Overtaken]), (2, vec![])] {
+    for (author, bundle_count, expected) in [
+        (1, 1, vec![ServerMessage::Overtaken]),
+        (2, 1, vec![]),
+        (2, 0, vec![ServerMessage::Overtaken]),
+    ] {
         let (state, inbox, _) = queue_bundle(&fixture);
-        state.record_stored_batch(0, &build_batch(&fixture, author, Vec::new()));
+        let bundles = vec![build_other_bundle(&fixture); bundle_count];
+        state.record_stored_batch(0, &build_batch(&fixture, author, bundles));
         state.poll_overdue(100);
         assert_eq!(*inbox.0.lock(), []);
         [2000, 4000].into_iter().for_each(|now_ms| _ = state.poll_overdue(now_ms));

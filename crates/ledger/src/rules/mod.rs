@@ -39,6 +39,8 @@ pub(crate) struct BlockContext<'a, Index> {
     pub first_sequence: u64,
     pub balances: &'a mut Arc<Balances>,
     pub configuration: &'a mut Arc<Configuration>,
+    /// `None` under the rules of earlier releases.
+    pub rule_state: Option<&'a mut RuleState>,
     pub index: &'a mut Index,
     pub results: BlockResults,
 }
@@ -60,7 +62,8 @@ impl RuleState {
 
     pub(crate) fn compute_commitment(&self) -> RuleCommitment {
         let digest = hash_value("pelham/rule-state", self);
-        RuleCommitment { rule_version: self.rule_version, digest }
+        let time_decrease_heights = self.clock.get_decrease_heights().to_vec();
+        RuleCommitment { rule_version: self.rule_version, digest, time_decrease_heights }
     }
 }
 

@@ -21,6 +21,14 @@ impl<Index> BlockContext<'_, Index> {
         };
         Arc::make_mut(self.balances).extend_to(&next);
         *self.configuration = Arc::new(next);
+        match (&mut self.rule_state, operation) {
+            (Some(state), Operation::ResetLedgerTime) => state.clock.reset_time(self.block.round),
+            // An index may have a new validator, and f and k may be lower.
+            (Some(state), Operation::ActivateCommittee(_)) => {
+                state.clock.discard_readings(self.block.round);
+            }
+            _ => {}
+        }
         Outcome::Applied
     }
 }

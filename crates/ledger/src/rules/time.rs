@@ -1,20 +1,192 @@
-//! Ledger time.
+//! Ledger time: the (f + k + 1)th highest of the validators' latest clock readings, unless an
+//! earlier block's time is higher.
+//!
+//! At least one of the f + k + 1 highest readings is from a correct clock, so ledger time never
+//! passes the correct clocks. They are at least f + k + 1 themselves, so the others cannot hold it back.
+//!
+//! Executing a batch again changes nothing here, so an executor may skip a repeated one.
+
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_types::{Batch, Block};
+use pelham_types::{Batch, FaultBounds, Height, Round, ValidatorIndex};
 
 /// The state from which ledger time follows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LedgerClock {}
+pub struct LedgerClock {
+    /// The round and the Unix time of each validator's latest reading.
+    readings: BTreeMap<ValidatorIndex, (Round, u64)>,
+    /// Readings of earlier rounds are ignored.
+    first_round: Round,
+    /// The height of the last reset, or 0. Readings that name another one are ignored.
+    reset_height: Height,
+    /// Whether the next time that follows from readings may be lower than its parent's.
+    is_reset_pending: bool,
+    /// The heights whose time is lower than their parent's, in ascending order.
+    decrease_heights: Vec<Height>,
+}
 
 impl LedgerClock {
-    /// Returns the time of `block`, whose parent has `parent_time_ms`.
+    /// Returns the height of the last reset, or 0.
+    pub fn get_reset_height(&self) -> Height {
+        self.reset_height
+    }
+
+    pub(crate) fn get_decrease_heights(&self) -> &[Height] {
+        &self.decrease_heights
+    }
+
+    /// Returns the time of the block at `height`, which includes `batches`.
     pub(crate) fn advance_time<'a>(
         &mut self,
+        height: Height,
         parent_time_ms: u64,
-        block: &Block,
-        _batches: impl Iterator<Item = &'a Batch>,
+        bounds: FaultBounds,
+        batches: impl Iterator<Item = &'a Batch>,
     ) -> u64 {
-        parent_time_ms.max(block.timestamp_ms)
+        batches.for_each(|batch| self.add_reading(batch));
+        // With fewer readings, Byzantine validators could choose the first time, and that after a reset.
+        if self.readings.len() < bounds.quorum {
+            return parent_time_ms;
+        }
+        let mut times_ms = Vec::from_iter(self.readings.values().map(|(_, time_ms)| *time_ms));
+        let index = times_ms.len() - bounds.get_unimpaired_quorum();
+        let time_ms = *times_ms.select_nth_unstable(index).1;
+        if std::mem::take(&mut self.is_reset_pending) && time_ms < parent_time_ms {
+            self.decrease_heights.push(height);
+            return time_ms;
+        }
+        time_ms.max(parent_time_ms)
+    }
+
+    /// Lets ledger time start again from the readings that validators take after executing `height`.
+    pub(crate) fn reset_time(&mut self, height: Height) {
+        self.discard_readings(height);
+        (self.reset_height, self.is_reset_pending) = (height, true);
+    }
+
+    /// Discards the readings of all rounds up to `height`, also those that no block has included yet.
+    pub(crate) fn discard_readings(&mut self, height: Height) {
+        self.readings.clear();
+        self.first_round = height + 1;
+    }
+
+    fn add_reading(&mut self, &Batch { name, clock, .. }: &Batch) {
+        if let Some(clock) = clock
+            && clock.reset_height == self.reset_height
+            && name.round >= self.first_round
+            && self.readings.get(&name.author).is_none_or(|(round, _)| *round < name.round)
+        {
+            self.readings.insert(name.author, (name.round, clock.unix_ms));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_types::{BatchName, ClockReading};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Six validators: f = 1, k = 1 and q = 4.
+    #[derive(Clone, Debug, Default, PartialEq)]
+    struct Chain {
+        clock: LedgerClock,
+        height: Height,
+        time_ms: u64,
+    }
+
+    /// Returns the batches of `round` in which validator i reads `times_ms[i]`.
+    fn build_batches(round: Round, reset_height: Height, times_ms: &[u64]) -> Vec<Batch> {
+        let build_batch = |(author, &unix_ms)| Batch {
+            name: BatchName { round, author },
+            clock: Some(ClockReading { unix_ms, reset_height }),
+            bundles: Vec::new(),
+        };
+        ValidatorIndex::enumerate(times_ms).map(build_batch).collect()
+    }
+
+    impl Chain {
+        fn add_block(&mut self, batches: &[Batch]) -> u64 {
+            let bounds = FaultBounds::from_validator_count(6).unwrap();
+            self.height += 1;
+            self.time_ms =
+                self.clock.advance_time(self.height, self.time_ms, bounds, batches.iter());
+            self.time_ms
+        }
+
+        fn add_readings(&mut self, times_ms: &[u64]) -> u64 {
+            self.add_block(&build_batches(self.height, self.clock.reset_height, times_ms))
+        }
+    }
+
+    #[test]
+    fn time_is_the_third_highest_latest_reading_and_never_decreases() {
+        let mut chain = Chain::default();
+        for (times_ms, expected_ms) in [
+            (&[900, 900, 5][..], 0),
+            (&[900, 900, 101, 100], 101),
+            (&[102, 102], 101),
+            // The earlier readings of validators 0 and 1 no longer count.
+            (&[103, 103, 900, 900], 103),
+            (&[1; 6], 103),
+        ] {
+            assert_eq!(chain.add_readings(times_ms), expected_ms, "{times_ms:?}");
+        }
+        assert_eq!(chain.clock.decrease_heights, [0; 0]);
+    }
+
+    #[test]
+    fn reset_ignores_readings_in_flight_and_lowers_the_time_once() {
+        let mut chain = Chain::default();
+        assert_eq!(chain.add_readings(&[900; 6]), 900);
+        chain.clock.reset_time(1);
+        // These authors have not executed the reset, or have named it before it happened.
+        for (round, reset_height) in [(1, 0), (1, 1), (2, 0)] {
+            assert_eq!(chain.add_block(&build_batches(round, reset_height, &[950; 6])), 900);
+        }
+        assert_eq!(chain.add_readings(&[0, 0, 100]), 900, "three readings are no quorum");
+        assert_eq!(chain.add_readings(&[0, 101, 102, 103]), 101);
+        assert_eq!(chain.add_readings(&[50; 6]), 101);
+        assert_eq!(chain.clock.decrease_heights, [6]);
+    }
+
+    #[test]
+    fn discarded_readings_count_no_more() {
+        let mut chain = Chain::default();
+        let old_batches = build_batches(0, 0, &[100, 100, 100, 100, 900, 900]);
+        assert_eq!(chain.add_block(&old_batches), 100);
+        chain.clock.discard_readings(1);
+        chain.add_block(&old_batches);
+        assert_eq!(chain.add_readings(&[900, 900, 101, 101]), 101);
+    }
+
+    proptest! {
+        #[test]
+        fn repeated_batches_change_nothing(
+            steps in prop::collection::vec(
+                (0..4u64, 0..12u64, prop::collection::vec(0..50u64, 0..=6), 0..6u8),
+                1..12,
+            ),
+        ) {
+            let (mut skipping, mut repeating) = (Chain::default(), Chain::default());
+            let mut executed = Vec::new();
+            for (age, reset_height, times_ms, event) in steps {
+                let reset_height = if age % 2 == 0 { skipping.clock.reset_height } else { reset_height };
+                let batches = build_batches(skipping.height.saturating_sub(age), reset_height, &times_ms);
+                executed.extend(batches.iter().cloned());
+                skipping.add_block(&batches);
+                repeating.add_block(&executed);
+                for chain in [&mut skipping, &mut repeating] {
+                    match event {
+                        0 => chain.clock.reset_time(chain.height),
+                        1 => chain.clock.discard_readings(chain.height),
+                        _ => {}
+                    }
+                }
+                prop_assert_eq!(&skipping, &repeating);
+            }
+        }
     }
 }

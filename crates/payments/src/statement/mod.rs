@@ -99,6 +99,12 @@ pub enum StatementError {
     )]
     EndNotReached { height: Height, time_ms: u64 },
     #[error(
+        "ledger time (height {height}, {}) is ahead of the local clock, so the range may not be \
+         complete; check both, or use an earlier time or heights",
+        format_time(*.time_ms)
+    )]
+    LedgerTimeAhead { height: Height, time_ms: u64 },
+    #[error(
         "{currency} does not reconcile: the entries lead to {computed} minor units, but the \
          certified closing balance is {certified}; run `pelham audit` on a validator"
     )]
@@ -237,7 +243,7 @@ async fn fetch_boundary(
 ) -> Result<Boundary, ReadError> {
     let network = client.get_network();
     if height == 0 {
-        let time_ms = client.get_header(Some(1), read).await?.header.time_ms;
+        let time_ms = range::find_first_time_ms(client, read).await?;
         let balances = vec![0; network.genesis.currencies.len()];
         return Ok(Boundary { height, time_ms, header_digest: network.id, balances });
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
-use pelham_client::{Client, ReadOptions};
+use pelham_client::{Client, ReadError, ReadOptions};
 use pelham_types::{Header, Height};
 use tokio::time::{Instant, sleep};
 
@@ -11,6 +11,8 @@ use super::StatementError;
 
 /// How long to wait for a block at or after the end time, so that the current time is a valid end.
 const END_TIMEOUT: Duration = Duration::from_secs(5);
+/// A reset lowers ledger time to clock readings that are at most this old, those of an idle ledger.
+const MAX_RESET_LAG_MS: u64 = 3000;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// One end of a statement.
@@ -55,15 +57,24 @@ pub(super) async fn resolve_range(
         return Err(StatementError::ReversedTimes { start_ms, end_ms });
     }
     let latest = fetch_latest_header(client, (start, end), read).await?;
+    let mut decrease_heights = Vec::new();
+    if iter_times_ms((start, end)).next().is_some() {
+        let options = ReadOptions { min_height: latest.height, ..read };
+        let rules = client.fetch_configuration(options).await?.state_proof.state.rules;
+        decrease_heights.extend(rules.into_iter().flat_map(|rules| rules.time_decrease_heights));
+    }
+    let read_time_ms = |height| read_time_ms(client, height, read);
+    let find_height =
+        |time_ms| find_height_before(time_ms, latest.height, &decrease_heights, read_time_ms);
     let closing = match end {
         None => latest.height,
         Some(Bound::Height(height)) => height,
-        Some(Bound::TimeMs(time_ms)) => find_height_before(client, time_ms, &latest, read).await?,
+        Some(Bound::TimeMs(time_ms)) => find_height(time_ms).await?,
     };
     let opening = match start {
         None => 0,
         Some(Bound::Height(height)) => height.saturating_sub(1),
-        Some(Bound::TimeMs(time_ms)) => find_height_before(client, time_ms, &latest, read).await?,
+        Some(Bound::TimeMs(time_ms)) => find_height(time_ms).await?,
     };
     if opening > closing {
         return Err(StatementError::ReversedRange { first: opening + 1, last: closing });
@@ -91,6 +102,9 @@ async fn fetch_latest_header(
             (Some(Bound::TimeMs(start_ms)), _) if time_ms < start_ms => {
                 StatementError::StartNotReached { height, time_ms }
             }
+            _ if iter_times_ms((start, end)).any(|bound_ms| may_recur(bound_ms, time_ms)) => {
+                StatementError::LedgerTimeAhead { height, time_ms }
+            }
             _ => return Ok(header),
         };
         if is_last_read {
@@ -105,22 +119,93 @@ async fn fetch_latest_header(
     }
 }
 
-/// Returns the last height before `time_ms`, or 0. Block times never decrease, and every header of
-/// the binary search is certified, so a validator cannot shift the result.
-async fn find_height_before(
+fn iter_times_ms((start, end): (Option<Bound>, Option<Bound>)) -> impl Iterator<Item = u64> {
+    start.into_iter().chain(end).filter_map(|bound| match bound {
+        Bound::TimeMs(time_ms) => Some(time_ms),
+        Bound::Height(_) => None,
+    })
+}
+
+/// Returns whether a reset may still return ledger time from `ledger_time_ms` to before `bound_ms`.
+/// The bound would then move to a later height.
+fn may_recur(bound_ms: u64, ledger_time_ms: u64) -> bool {
+    let local_ms = Timestamp::now().as_millisecond().max(0).cast_unsigned();
+    ledger_time_ms > local_ms && bound_ms.saturating_add(MAX_RESET_LAG_MS) > local_ms
+}
+
+async fn read_time_ms(
     client: &Client,
-    time_ms: u64,
-    latest: &Header,
+    height: Height,
     read: ReadOptions,
-) -> Result<Height, StatementError> {
-    let (mut low, mut high) = (0, latest.height);
+) -> Result<u64, ReadError> {
+    Ok(client.get_header(Some(height), read).await?.header.time_ms)
+}
+
+/// Returns the time of the first block that has one. The blocks before q clock readings have none.
+pub(super) async fn find_first_time_ms(
+    client: &Client,
+    read: ReadOptions,
+) -> Result<u64, ReadError> {
+    let mut height = 1;
+    loop {
+        let time_ms =
+            read_time_ms(client, height, ReadOptions { min_height: height, ..read }).await?;
+        if time_ms > 0 {
+            return Ok(time_ms);
+        }
+        height += 1;
+    }
+}
+
+/// Returns the last height up to `last_height` whose time is before `time_ms`, or 0.
+///
+/// The result never decreases as `time_ms` increases, so consecutive periods have each block once.
+/// Times decrease only at `decrease_heights`, and are certified, so no validator can shift the result.
+async fn find_height_before<Read: Future<Output = Result<u64, ReadError>>>(
+    time_ms: u64,
+    last_height: Height,
+    decrease_heights: &[Height],
+    read_time_ms: impl Fn(Height) -> Read,
+) -> Result<Height, ReadError> {
+    let (mut low, mut high) = (0, last_height);
+    for &height in &decrease_heights[..decrease_heights.partition_point(|x| *x <= last_height)] {
+        if read_time_ms(height).await? < time_ms {
+            low = height;
+        }
+    }
+    // Above `low`, no time falls below `time_ms` again once it has reached that.
     while low < high {
         let middle = high - (high - low) / 2;
-        if client.get_header(Some(middle), read).await?.header.time_ms < time_ms {
+        if read_time_ms(middle).await? < time_ms {
             low = middle;
         } else {
             high = middle - 1;
         }
     }
     Ok(low)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn time_bound_is_the_last_block_before_it_also_across_resets() {
+        let times_ms = [0, 10, 20, 90, 91, 92, 93, 94, 30, 40, 80, 81, 82, 50, 60];
+        let read_time_ms = |height: Height| std::future::ready(Ok(times_ms[height as usize - 1]));
+        for (last_height, time_ms) in (1..=15).flat_map(|x| (0..100).map(move |ms| (x, ms))) {
+            let index = times_ms[..last_height as usize].iter().rposition(|ms| *ms < time_ms);
+            let height = find_height_before(time_ms, last_height, &[9, 14], read_time_ms).await;
+            let expected = index.map_or(0, |index| index as Height + 1);
+            assert_eq!(height.unwrap(), expected, "{time_ms} ms up to height {last_height}");
+        }
+    }
+
+    #[test]
+    fn only_a_recent_or_future_bound_waits_for_a_ledger_that_is_ahead() {
+        let (now_ms, hour_ms) = (Timestamp::now().as_millisecond().cast_unsigned(), 3_600_000);
+        assert!(may_recur(now_ms + hour_ms, now_ms + 2 * hour_ms));
+        assert!(!may_recur(now_ms - hour_ms, now_ms + 2 * hour_ms));
+        assert!(!may_recur(now_ms - 1, now_ms));
+    }
 }

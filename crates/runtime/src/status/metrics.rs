@@ -39,6 +39,23 @@ pub(super) fn encode_metrics(report: &Report) -> String {
 }
 
 impl Report {
+    /// The values are in milliseconds.
+    fn list_time_gauges(&self) -> [Metric<i64>; 3] {
+        [
+            (
+                "ledger_time_seconds",
+                "The Unix time of the last executed block",
+                self.ledger_time_ms.cast_signed(),
+            ),
+            ("clock_offset_seconds", "The wall clock minus ledger time", self.clock_offset_ms),
+            (
+                "held_clock_step_seconds",
+                "The step of the wall clock that the validator ignores, or 0",
+                self.held_clock_step_ms,
+            ),
+        ]
+    }
+
     fn list_gauges(&self) -> Vec<Metric<u64>> {
         let mut gauges = vec![
             ("ready", "Whether /readyz succeeds", self.is_ready.into()),
@@ -221,6 +238,10 @@ impl Encoder {
                 self.write_header(name, help, kind)?;
                 self.write_sample(name, &[], value)?;
             }
+        }
+        for (name, help, value_ms) in report.list_time_gauges() {
+            self.write_header(name, help, "gauge")?;
+            self.write_sample(name, &[], value_ms as f64 / 1000.0)?;
         }
         self.write_latency(&report.gateway.latency)?;
         if report.phase == STARTING { Ok(()) } else { self.write_peers(report) }

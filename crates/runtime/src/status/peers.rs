@@ -27,8 +27,8 @@ pub(super) enum PeerState {
     Behind,
     /// It votes, but its batch log or its executor makes no progress, so it settles nothing.
     Stalled,
-    /// It is reachable, and has not proposed or voted since its start. A validator is also not
-    /// voting while its clock is slow, and this one while its packets do not arrive.
+    /// It is reachable, and has not proposed or voted since its start. This validator is also not
+    /// voting while its packets do not arrive.
     NotVoting,
     Unreachable,
 }
@@ -115,15 +115,14 @@ impl PeerStates {
         }
         for (peer, entry) in ValidatorIndex::enumerate(&mut self.states) {
             let round = status.peer_rounds.get(usize::from(peer)).copied().unwrap_or(0);
-            let is_slow = status.slow_clocks.contains(peer);
             let state = match status.phase {
                 Phase::Asking | Phase::Recovering if peer == own_index => PeerState::NotVoting,
-                _ if peer == own_index && (self.is_unheard || is_slow) => PeerState::NotVoting,
+                _ if peer == own_index && self.is_unheard => PeerState::NotVoting,
                 _ if peer == own_index && status.stall.is_some() => PeerState::Stalled,
                 _ if peer == own_index => PeerState::Voting,
                 _ if !status.links.contains(peer) => PeerState::Unreachable,
                 _ if status.stalled_peers.contains(peer) => PeerState::Stalled,
-                _ if round == 0 || restarted.contains(peer) || is_slow => PeerState::NotVoting,
+                _ if round == 0 || restarted.contains(peer) => PeerState::NotVoting,
                 // In a halted network, an intact peer may be one round below this validator.
                 _ if round < self.required_round.saturating_sub(1) => PeerState::Behind,
                 _ => PeerState::Voting,
@@ -142,20 +141,6 @@ impl PeerStates {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn validators_with_slow_clocks_do_not_count_as_voting() {
-        let status = Status {
-            phase: Phase::Ready,
-            peer_rounds: vec![9; 6],
-            links: (1..6).map(ValidatorIndex).collect(),
-            slow_clocks: ValidatorIndex::iter_first(2).collect(),
-            ..Status::default()
-        };
-        let mut peers = PeerStates::new(6, Instant::now());
-        peers.update_states(Instant::now(), ValidatorIndex(0), &status, &RestartedPeers::new(6));
-        assert_eq!(peers.count_validators(PeerState::Voting), 4);
-    }
 
     #[test]
     fn stalled_peers_do_not_count_as_voting() {

@@ -63,6 +63,9 @@ pub(super) struct Report {
     #[serde(skip)]
     pub id_index: pelham_storage::IdIndexStatistics,
     pub ledger_time_ms: u64,
+    /// The wall clock's lead over `ledger_time_ms`, or 0 if that is 0.
+    pub clock_offset_ms: i64,
+    pub held_clock_step_ms: i64,
     pub unrepaired_batch_count: u64,
     pub is_repaired: bool,
     pub lost_batch_count: u64,
@@ -143,7 +146,9 @@ impl SharedStatus {
             unauthorized_bundle_count: progress.unauthorized_bundle_count,
             configuration_height: store.map_or(0, |store| store.get_configuration().height),
             id_index: store.map(|store| store.get_id_index_statistics()).unwrap_or_default(),
-            ledger_time_ms: progress.ledger_time_ms,
+            ledger_time_ms: store.map_or(0, |store| store.get_ledger_time().time_ms),
+            clock_offset_ms: status.clock_offset_ms,
+            held_clock_step_ms: status.held_clock_step_ms,
             unrepaired_batch_count: store
                 .and_then(|store| store.get_chunk_repair().get_unrepaired_batch_count().ok())
                 .unwrap_or(0),

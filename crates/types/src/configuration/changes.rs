@@ -208,6 +208,7 @@ impl Configuration {
                 check_timing(timing)?;
                 next.timing = Some(timing);
             }
+            Operation::ResetLedgerTime => {}
         }
         if context.block_version >= BlockVersion::V3 {
             next.check_size(operation)?;

@@ -39,13 +39,13 @@ pub(crate) struct ExecutionQueue {
     /// The executor's branch of prepared blocks, from the height after `dispatched_height`.
     prepared: VecDeque<BlockId>,
     preparation_counts: BTreeMap<Height, u8>,
-    /// The heights of the blocks without batches, from about `executed_height` on. Ascending.
+    /// The heights of the blocks without bundles, from about `executed_height` on. Ascending.
     empty_heights: VecDeque<Height>,
     pub batch_limit: BatchLimit,
     pub dispatch_limit: DispatchLimit,
     pub dispatched_height: Height,
     pub executed_height: Height,
-    /// The highest queued or executed block that includes a batch.
+    /// The highest queued or executed block that includes a bundle.
     pub last_nonempty_height: Height,
     epoch_number: u32,
     /// Whether the last block of that epoch has been executed, so that all later ones are void.
@@ -110,9 +110,10 @@ impl ExecutionQueue {
         self.store.pending.get_batches(&[id]).iter().all(Option::is_some)
     }
 
-    pub fn push(&mut self, block: Arc<FullBlock>) {
+    /// Queues `block`. It `is_empty` if its batches are known to have no bundles.
+    pub fn push(&mut self, block: Arc<FullBlock>, is_empty: bool) {
         self.empty_heights.retain(|&height| height > self.executed_height);
-        if block.batches.is_empty() {
+        if is_empty {
             self.empty_heights.push_back(block.block.round);
         } else {
             self.last_nonempty_height = block.block.round;
@@ -120,7 +121,7 @@ impl ExecutionQueue {
         self.blocks.push_back(block);
     }
 
-    /// Returns the number of unexecuted blocks that have no batches.
+    /// Returns the number of unexecuted blocks that have no bundles.
     pub fn count_empty_blocks(&self) -> u64 {
         self.empty_heights.iter().filter(|&&height| height > self.executed_height).count() as u64
     }

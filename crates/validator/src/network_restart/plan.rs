@@ -149,7 +149,7 @@ fn find_intact_logs(network: &Network, reports: &Reports) -> MemberSet {
 fn build_empty_blocks(network: &Network, base: BlockId, last_round: Round) -> Vec<Arc<FullBlock>> {
     let (member_count, mut parent) = (network.bounds.validator_count, base);
     let build_block = |_| {
-        let block = FullBlock::new(member_count, parent, Tag([0; 32]), 0, Vec::new());
+        let block = FullBlock::new(member_count, parent, Tag([0; 32]), Vec::new());
         parent = block.block.compute_id();
         Arc::new(block)
     };

@@ -29,7 +29,8 @@ impl Scenario {
     fn receive_batch(&mut self) -> BatchId {
         let mut author = Availability::new(self.network.clone(), AUTHOR);
         author.start_signing(1);
-        let id = author.seal_batch(1, vec![self.build_bundle()]).batch.id;
+        let clock = pelham_types::ClockReading { unix_ms: 1, reset_height: 0 };
+        let id = author.seal_batch(1, clock, vec![self.build_bundle()]).batch.id;
         let message = author.build_batch_message(1, ValidatorIndex(0)).unwrap();
         self.receive_message(AUTHOR, Message::Availability(message));
         id

@@ -23,8 +23,9 @@ impl Behavior for ConflictingData {
         let round = match &mut conflicting {
             Message::Availability(AvailabilityMessage::Batch(batch, chunks)) => {
                 let batch = Arc::make_mut(batch);
-                batch.bundles.push(batch.bundles[0].clone());
-                chunks.push(chunks[0].clone());
+                batch.bundles.extend(batch.bundles.first().cloned());
+                chunks.extend(chunks.first().cloned());
+                batch.clock.iter_mut().for_each(|clock| clock.unix_ms += 1);
                 batch.name.round
             }
             Message::Availability(

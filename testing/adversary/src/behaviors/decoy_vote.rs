@@ -4,7 +4,7 @@
 //! slow honest validators are still in flight.
 
 use pelham_types::{
-    Block,
+    Block, Digest,
     frame::{ConsensusMessage, Message},
 };
 
@@ -21,7 +21,7 @@ impl Behavior for DecoyVote {
         let Message::Consensus(ConsensusMessage::Proposal(original)) = &addressed.message else {
             return vec![addressed];
         };
-        let block = Block { timestamp_ms: u64::MAX, ..original.block.clone() };
+        let block = Block { batches_digest: Digest::ZERO, ..original.block.clone() };
         let decoy = context.coalition.sign_variants(original, [block]).remove(0);
         let messages =
             [ConsensusMessage::Proposal(decoy.clone()), context.coalition.build_vote(decoy)];

@@ -55,7 +55,7 @@ fn send_batch(
     );
     let encoded = Vec::from_iter([Arc::new(junk)].into_iter().chain(bundles));
     let bundles = encoded.iter().map(|encoded| encoded.bundle.clone()).collect();
-    let batch = Arc::new(Batch { name, bundles });
+    let batch = Arc::new(Batch { name, clock: None, bundles });
     for peer in holders.iter() {
         let chunks =
             encoded.iter().map(|encoded| encoded.chunks.get_validator_chunk(peer)).collect();

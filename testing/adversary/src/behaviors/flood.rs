@@ -81,7 +81,7 @@ fn build_junk_batch(coalition: &Coalition, round: Round) -> (Batch, EncodedData)
         (1..network.genesis.max_batch_weight / bundles[0].get_weight()).map(|_| build_bundle()),
     );
     (
-        Batch { name: BatchName { round, author: *own_index }, bundles },
+        Batch { name: BatchName { round, author: *own_index }, clock: None, bundles },
         network.erasure_code.encode(&[]),
     )
 }

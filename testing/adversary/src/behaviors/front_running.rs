@@ -55,7 +55,8 @@ impl Behavior for FrontRunning {
         };
         let bundles = self.bundles.drain(..).take_while(is_within_limit).collect();
         let name = BatchName { round: self.authored_round, author: *own_index };
-        let (batch, chunks) = (Arc::new(Batch { name, bundles }), network.erasure_code.encode(&[]));
+        let (batch, chunks) =
+            (Arc::new(Batch { name, clock: None, bundles }), network.erasure_code.encode(&[]));
         for peer in network.bounds.iter_members().filter(|peer| peer != own_index) {
             let chunks = vec![chunks.get_validator_chunk(peer); batch.bundles.len()];
             let message = Message::Availability(AvailabilityMessage::Batch(batch.clone(), chunks));

@@ -9,7 +9,7 @@ use pelham_types::{
     BATCH_WINDOW_ROUNDS, BatchId, Block, FullBlock, Proposal, Round, ValidatorIndex,
     frame::{ConsensusMessage, Message},
 };
-use rand::{Rng, seq::IndexedRandom};
+use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::{
@@ -23,8 +23,8 @@ use crate::Coalition;
 pub(super) const CONTENDING_TAG_COUNT: usize = 4;
 /// The number of blocks of [`ProposalTactic::Scatter`]. Each costs every member one share.
 const SCATTERED_BLOCK_COUNT: usize = 22;
-/// Just below the 5 s by which a timestamp may be ahead of a voter's clock.
-const POSTDATE_MS: u64 = 4950;
+/// The offset of [`ProposalTactic::Postdate`].
+const POSTDATE_MS: u64 = 3_600_000;
 
 /// What the coalition does with its contending proposals in one round.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,11 +35,11 @@ pub(crate) enum ProposalTactic {
     Equivocate,
     /// Shows many blocks under one tag, and reveals its votes for them one step at a time.
     Scatter,
-    /// Proposes no batches, with a timestamp in the past or in the future.
+    /// Proposes no batches, and therefore no clock readings.
     Empty,
     /// Proposes every settled batch that is still in the inclusion window, and no new one.
     Repeat,
-    /// Proposes with a timestamp 4.95 s ahead, which a voter with a slower clock must reject.
+    /// Proposes with a timestamp an hour ahead, which the ledger must ignore.
     Postdate,
 }
 
@@ -78,8 +78,7 @@ impl ProposalAttack {
     ) -> Vec<AddressedMessage> {
         let (coalition, block) = (context.coalition, &original.block);
         let Plan { tactic, honest, mut rng } = self.draw_plan(coalition, block.round);
-        let shift_time =
-            |offset_ms| Block { timestamp_ms: block.timestamp_ms - offset_ms, ..block.clone() };
+        let build_variant = |timestamp_ms| Block { timestamp_ms, ..block.clone() };
         let blocks = match tactic {
             ProposalTactic::ReleaseLate => {
                 let tick_us = coalition.network.genesis.timing.tick_ms * 1000;
@@ -90,19 +89,13 @@ impl ProposalAttack {
                 context.send_after(delay_us, address_proposal(original, targets.iter().copied()));
                 return Vec::new();
             }
-            ProposalTactic::Equivocate => (0..rng.random_range(2..=4)).map(shift_time).collect(),
+            ProposalTactic::Equivocate => (0..rng.random_range(2..=4)).map(build_variant).collect(),
             ProposalTactic::Scatter => {
-                (0..SCATTERED_BLOCK_COUNT.min(honest.len()) as u64).map(shift_time).collect()
+                (0..SCATTERED_BLOCK_COUNT.min(honest.len()) as u64).map(build_variant).collect()
             }
-            ProposalTactic::Empty => {
-                // 5 s ahead is the limit of validity, so that voters disagree about it.
-                let offset_ms = [-3_600_000, 0, 4000, 5500, 3_600_000].choose(&mut rng);
-                let timestamp_ms =
-                    block.timestamp_ms.saturating_add_signed(*offset_ms.unwrap_or(&0));
-                vec![Block { timestamp_ms, ..replace_batches(coalition, block, Vec::new()) }]
-            }
+            ProposalTactic::Empty => vec![replace_batches(coalition, block, Vec::new())],
             ProposalTactic::Postdate => {
-                vec![Block { timestamp_ms: context.now.unix_ms + POSTDATE_MS, ..block.clone() }]
+                vec![build_variant(context.now.unix_ms + POSTDATE_MS)]
             }
             ProposalTactic::Repeat => {
                 let window = block.round.saturating_sub(BATCH_WINDOW_ROUNDS)..block.round;
@@ -167,8 +160,7 @@ fn address_proposal(
 
 fn replace_batches(coalition: &Coalition, block: &Block, batches: Vec<BatchId>) -> Block {
     let member_count = coalition.network.bounds.validator_count;
-    FullBlock::new(member_count, block.get_parent_id(), block.tag, block.timestamp_ms, batches)
-        .block
+    FullBlock::new(member_count, block.get_parent_id(), block.tag, batches).block
 }
 
 impl Behavior for ProposalAttack {

@@ -1,7 +1,7 @@
 //! Gives a second block f + 1 votes in every round, with the vote of one impaired honest validator.
 //!
-//! An impaired validator counts toward k: its clock is over 5 s behind, or some of its links are
-//! cut. It follows the protocol, and votes for a block other than the one with the lowest tag. The
+//! An impaired validator counts toward k: some of its links are cut.
+//! It follows the protocol, and votes for a block other than the one with the lowest tag. The
 //! coalition adds f votes, so the recipients adopt that block and send no finalize vote.
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -14,21 +14,15 @@ use pelham_types::{
 use super::{AddressedMessage, Behavior, Context};
 use crate::Coalition;
 
-/// A block whose timestamp is this far in the past is from a validator with a slow clock.
-const MIN_CLOCK_LAG_MS: u64 = 6000;
 /// The coalition votes for the honest blocks with about this many lowest tags, except the lowest.
 const CANDIDATE_TAG_COUNT: usize = 8;
-/// Added to the timestamp of a proposal for which no validator may vote.
-const INVALID_OFFSET_MS: u64 = 3_600_000;
 
 #[derive(Default)]
 pub(crate) struct SecondBlock {
     supports_impaired: bool,
     round: Round,
-    /// The honest proposals of `round` by rank, with the sender and whether this member has voted.
-    proposals: BTreeMap<Digest, (Arc<Proposal>, ValidatorIndex, bool)>,
-    /// The validators that have proposed with a timestamp in the past.
-    slow_clocks: MemberSet,
+    /// The honest proposals of `round` by rank, with whether this member has voted.
+    proposals: BTreeMap<Digest, (Arc<Proposal>, bool)>,
 }
 
 impl SecondBlock {
@@ -55,21 +49,16 @@ impl Behavior for SecondBlock {
             self.proposals.clear();
         }
         let rank = proposal.block.tag.get_rank();
-        self.proposals.entry(rank).or_insert((proposal.clone(), peer, false));
+        self.proposals.entry(rank).or_insert((proposal.clone(), false));
     }
 
     fn prepare_poll(&mut self, context: &mut Context) {
         let coalition = context.coalition;
-        for (index, (proposal, sender, has_voted)) in self.proposals.values_mut().enumerate() {
+        for (index, (proposal, has_voted)) in self.proposals.values_mut().enumerate() {
             let block = &proposal.block;
-            let has_slow_clock = block.timestamp_ms + MIN_CLOCK_LAG_MS < context.now.unix_ms;
-            if has_slow_clock {
-                self.slow_clocks.insert(*sender);
-            }
             let is_candidate = !coalition.partially_cut.is_empty()
                 && coalition.has_low_rank(block, CANDIDATE_TAG_COUNT);
-            if index > 0 && (has_slow_clock || is_candidate) && !std::mem::replace(has_voted, true)
-            {
+            if index > 0 && is_candidate && !std::mem::replace(has_voted, true) {
                 let message = Message::Consensus(coalition.build_vote(proposal.clone()));
                 context.send_after(
                     0,
@@ -86,15 +75,14 @@ impl Behavior for SecondBlock {
         addressed: AddressedMessage,
     ) -> Vec<AddressedMessage> {
         let coalition = context.coalition;
-        let impaired = coalition.partially_cut.iter().chain(self.slow_clocks.iter()).collect();
-        let recipients = addressed.recipients.intersect(&impaired);
+        let recipients = addressed.recipients.intersect(&coalition.partially_cut);
         let message = match &addressed.message {
             _ if recipients.is_empty() || !self.supports_impaired => None,
             Message::Consensus(ConsensusMessage::Proposal(proposal)) => {
                 let mut proposal = proposal.clone();
                 if coalition.has_low_rank(&proposal.block, 2 * CANDIDATE_TAG_COUNT) {
-                    let timestamp_ms = proposal.block.timestamp_ms + INVALID_OFFSET_MS;
-                    let block = Block { timestamp_ms, ..proposal.block.clone() };
+                    // No validator may vote for this block.
+                    let block = Block { batches_digest: Digest::ZERO, ..proposal.block.clone() };
                     proposal = coalition.sign_variants(&proposal, [block]).remove(0);
                 }
                 Some(Message::Consensus(ConsensusMessage::Proposal(proposal)))

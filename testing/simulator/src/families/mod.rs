@@ -4,11 +4,11 @@ mod archive;
 mod attacker;
 mod chaos;
 mod handover;
-mod impaired;
 mod restarts;
 mod snapshots;
 mod storage;
 mod timing;
+mod wrong_clocks;
 
 pub(crate) use self::chaos::draw_validator;
 use clap::ValueEnum;
@@ -43,10 +43,10 @@ pub enum Family {
     ProposerPause,
     /// The same proposer is paused in the middle of its burst.
     BurstCut,
-    /// One validator's clock is 10 s behind, and k - 1 others are cut off.
-    SlowClock,
-    /// k validators are cut off, and the clock of another one is 0.5 s behind.
-    ClockLag,
+    /// k validators are cut off, and the clocks of k others are an hour behind.
+    SlowClocks,
+    /// k validators are cut off, and the clocks of k others are an hour ahead.
+    FastClocks,
     /// Up to 10,000 rounds pass without a finalization, with restarts.
     Stall,
     /// Any validators' fsyncs or links take up to 2 s.
@@ -94,8 +94,8 @@ impl Scenario {
             Family::ProposerPause => {
                 attacker::add_strikes(scenario, rng, ProposerStrike::AfterBurst);
             }
-            Family::SlowClock => impaired::add_slow_clock(scenario),
-            Family::ClockLag => impaired::add_clock_lag(scenario),
+            Family::SlowClocks => wrong_clocks::add_offset(scenario, -3_600_000),
+            Family::FastClocks => wrong_clocks::add_offset(scenario, 3_600_000),
             Family::Stall => timing::add_stall(scenario, rng),
             Family::SlowSteps => timing::add_slow_steps(scenario, rng),
             Family::ClockSteps => timing::add_clock_steps(scenario, rng),

@@ -72,8 +72,8 @@ pub(super) fn add_slow_steps(scenario: &mut Scenario, rng: &mut impl Rng) {
 
 /// Clocks step by 20 s to a year, in either direction, under load or while the network is idle.
 ///
-/// In one run of three, validators restart with the wrong time, which can then enter the ledger.
-/// In the others ledger time must stay right.
+/// In one run of three, validators restart with the wrong time, which can then enter the ledger,
+/// and the operator resets it. In the others ledger time must stay right.
 pub(super) fn add_clock_steps(scenario: &mut Scenario, rng: &mut impl Rng) {
     let (end_us, has_restarts) = (scenario.duration_us, rng.random_ratio(1, 3));
     scenario.bundle_interval_us = if rng.random() { 40_000 } else { end_us / 2 };
@@ -95,5 +95,8 @@ pub(super) fn add_clock_steps(scenario: &mut Scenario, rng: &mut impl Rng) {
     scenario.faults.extend(corrections.map(|fault| (end_us, fault)));
     if has_restarts && rng.random() {
         add_restart(scenario, rng, end_us);
+    }
+    if has_restarts {
+        scenario.faults.push((rng.random_range(START_US..end_us), Fault::ResetLedgerTime));
     }
 }

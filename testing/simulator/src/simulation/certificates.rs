@@ -1,13 +1,13 @@
 //! Checks the time and the spacing of certified headers, and how soon each validator has them.
 
 use pelham_execution::Store;
-use pelham_types::MAX_CLOCK_SKEW_MS;
+use pelham_types::Header;
 
 use super::{Simulation, processes::START_UNIX_MS};
-use crate::Violation;
+use crate::{TimeSample, Violation};
 
-/// Covers the margin of an adoption, a small clock step and the rounding of timestamps.
-const MAX_LEDGER_TIME_ERROR_MS: u64 = 3 * MAX_CLOCK_SKEW_MS;
+/// Covers three idle rounds, and a run of Byzantine proposers that omit all clock readings.
+const MAX_LEDGER_TIME_LAG_MS: i64 = 15_000;
 
 impl Simulation {
     /// Call this before the workload sees the newly certified heights of an honest `store`.
@@ -21,13 +21,24 @@ impl Simulation {
         let lowest_height = processes.map(|process| process.store.get_certified_height()).min();
         let lag = self.observed_height.saturating_sub(lowest_height.unwrap_or(height));
         self.certificates.highest_lag = self.certificates.highest_lag.max(lag);
-        if self.scenario.is_ledger_time_checked
-            && let Ok(Some(proof)) = store.get_header_proof(height)
-            && let error_ms = proof.header.time_ms.abs_diff(START_UNIX_MS + self.now_us / 1000)
-            && error_ms > MAX_LEDGER_TIME_ERROR_MS
-        {
-            return Err(Violation::WrongLedgerTime(height, error_ms));
+        match store.get_header_proof(height) {
+            Ok(Some(proof)) if proof.header.time_ms > 0 => self.check_ledger_time(&proof.header),
+            _ => Ok(()),
         }
-        Ok(())
+    }
+
+    fn check_ledger_time(&mut self, header: &Header) -> Result<(), Violation> {
+        let (scenario, true_ms) = (&self.scenario, START_UNIX_MS + self.now_us / 1000);
+        let lag_ms = true_ms.wrapping_sub(header.time_ms).cast_signed();
+        let is_valid = match lag_ms {
+            _ if scenario.is_ledger_time_checked => (0..=MAX_LEDGER_TIME_LAG_MS).contains(&lag_ms),
+            ..0 => scenario.get_wrong_clocks().len() > scenario.bounds.silenced_count,
+            _ => true,
+        };
+        let (certified_at_us, entry_count) = (self.now_us, header.entry_count);
+        self.time_samples.push(TimeSample { certified_at_us, lag_ms, entry_count });
+        is_valid
+            .then_some(())
+            .ok_or(Violation::WrongLedgerTime(header.height, lag_ms.unsigned_abs()))
     }
 }

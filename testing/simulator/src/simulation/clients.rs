@@ -42,12 +42,7 @@ impl Simulation {
     /// Offers each due bundle to a random gateway.
     pub(super) fn submit_bundles(&mut self) {
         let gateways: Vec<_> = match self.scenario.is_within_threat_model {
-            true => self
-                .honest
-                .subtract(&self.scenario.impaired)
-                .iter()
-                .filter(|index| !self.silenced.contains(index))
-                .collect(),
+            true => self.honest.iter().filter(|index| !self.silenced.contains(index)).collect(),
             false => self.scenario.bounds.iter_members().collect(),
         };
         let mut used_gateways = Vec::new();

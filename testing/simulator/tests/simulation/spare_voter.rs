@@ -8,8 +8,8 @@ use crate::{SECOND_US, run_scenario};
 
 #[test]
 fn nothing_is_notarized_or_certified_with_one_honest_validator_short_of_a_quorum() {
-    use Strategy::{BadShares, Censor, Flood, GatewayFlood, Lie, Postdate, Split, Withhold};
-    for strategy in [BadShares, Censor, Flood, GatewayFlood, Lie, Postdate, Split, Withhold] {
+    use Strategy::{BadShares, Censor, FalseClocks, Flood, GatewayFlood, Lie, Split, Withhold};
+    for strategy in [BadShares, Censor, Flood, GatewayFlood, Lie, FalseClocks, Split, Withhold] {
         // The outage starts before `bad-shares` sends its first invalid share, in round 20 or later.
         let (start_us, end_us) = (SECOND_US / 5, 3 * SECOND_US);
         let scenario = Scenario::new(0, 6, end_us).unwrap();

@@ -1,16 +1,12 @@
-//! Stalls, slow steps, wrong clocks and impaired voters.
+//! Stalls, slow steps and impaired voters.
 
 use pelham_adversary::Strategy;
-use pelham_simulator::{
-    BundleTiming, Family, Fault, Impairment, Report, Scenario, Silencing, Simulation, Violation,
-};
+use pelham_simulator::{BundleTiming, Family, Fault, Impairment, Report, Scenario, Silencing};
 use pelham_types::{MAX_STEP_US, MemberSet, ValidatorIndex};
 
 use crate::{SECOND_US, run_scenario};
 
 type BuildImpairment = fn(u64) -> Impairment;
-
-const THREE_HOURS_MS: i64 = 3 * 3_600_000;
 
 /// Returns a scenario in which `targets` have `build_impairment(delay_us)` from 1 s to `end_us`.
 fn create_slow_scenario(
@@ -26,7 +22,7 @@ fn create_slow_scenario(
     Scenario { faults, ..Scenario::new(0, 6, end_us).unwrap() }
 }
 
-fn find_highest_latency_us(report: &Report, submitted_us: std::ops::Range<u64>) -> u64 {
+pub fn find_highest_latency_us(report: &Report, submitted_us: std::ops::Range<u64>) -> u64 {
     let bundles =
         report.bundles.iter().filter(|bundle| submitted_us.contains(&bundle.submitted_at_us));
     bundles.map(BundleTiming::get_latency_us).max().unwrap()
@@ -119,82 +115,15 @@ fn rounds_wait_for_executors_that_are_too_slow_for_empty_blocks() {
     assert!(find_highest_latency_us(&report, 0..u64::MAX) < 20 * SECOND_US);
 }
 
-/// Returns a scenario in which the first `count` clocks are wrong from `start_us` on.
-fn create_clock_scenario(count: u16, offset_ms: i64, start_us: u64) -> Scenario {
-    Scenario {
-        faults: (0..count)
-            .map(|index| (start_us, Fault::SkewClock(ValidatorIndex(index), offset_ms)))
-            .collect(),
-        is_ledger_time_checked: true,
-        ..Scenario::new(0, 6, 10 * SECOND_US).unwrap()
-    }
-}
-
-#[test]
-fn idle_network_continues_after_clocks_step_back() {
-    let scenario = create_clock_scenario(3, -THREE_HOURS_MS, 2_900_000);
-    let report = run_scenario(Scenario { bundle_interval_us: 4 * SECOND_US, ..scenario });
-    assert!(find_highest_latency_us(&report, 0..u64::MAX) < SECOND_US);
-}
-
-#[test]
-fn ledger_time_ignores_a_forward_step_of_any_number_of_clocks() {
-    for count in [4, 6] {
-        run_scenario(create_clock_scenario(count, THREE_HOURS_MS, SECOND_US));
-    }
-}
-
-/// Returns a scenario in which `count` of 6 validators start while all clocks are ahead. The
-/// simulator has no clock record, so each start is like one after a reboot.
-fn create_reboot_scenario(seed: u64, count: usize) -> Scenario {
-    let mut scenario = Scenario { seed, ..create_clock_scenario(6, THREE_HOURS_MS, SECOND_US) };
-    let restarted = ValidatorIndex::iter_first(count).collect();
-    scenario
-        .faults
-        .extend([Fault::Kill(restarted), Fault::Start(restarted)].map(|x| (2 * SECOND_US, x)));
-    scenario
-}
-
-#[test]
-fn reboots_during_a_clock_step_do_not_move_ledger_time_while_f_plus_k_plus_one_keep_running() {
-    (0..8).for_each(|seed| _ = run_scenario(create_reboot_scenario(seed, 3)));
-}
-
-/// See `journal/reboots-during-clock-step.md`.
-#[test]
-#[should_panic(expected = "WrongLedgerTime")]
-fn known_issue_reboots_of_a_quorum_with_clocks_ahead_move_ledger_time() {
-    Simulation::new(create_reboot_scenario(0, 4)).run().unwrap();
-}
-
-#[test]
-fn settlement_continues_after_a_wrong_time_has_entered_the_ledger() {
-    let mut scenario = create_clock_scenario(6, THREE_HOURS_MS, 0);
-    let (everyone, half) = (scenario.get_members(), ValidatorIndex::iter_first(3).collect());
-    scenario.faults.extend([(1, Fault::Kill(everyone)), (1, Fault::Start(everyone))]);
-    scenario
-        .faults
-        .extend((0..6).map(|index| (2 * SECOND_US, Fault::SkewClock(ValidatorIndex(index), 0))));
-    for (at_us, targets) in [(4 * SECOND_US, half), (7 * SECOND_US, everyone)] {
-        scenario.faults.extend([(at_us, Fault::Kill(targets)), (at_us, Fault::Start(targets))]);
-    }
-    let result = Simulation::new(scenario.clone()).run();
-    assert!(matches!(result, Err(Violation::WrongLedgerTime(..))));
-    let report = run_scenario(Scenario { is_ledger_time_checked: false, ..scenario });
-    assert!(find_highest_latency_us(&report, 0..u64::MAX) < 4 * SECOND_US);
-}
-
 #[test]
 fn impaired_voter_and_second_block_do_not_stop_finalization() {
-    for family in [Family::SlowClock, Family::Partial] {
-        let scenario = Scenario::new(0, 24, 4 * SECOND_US).unwrap().with_faults(family);
-        let report = run_scenario(Scenario { strategy: Some(Strategy::SecondBlock), ..scenario });
-        let Report { finalized_round_count, certified_height, .. } = report;
-        assert!(
-            2 * finalized_round_count > certified_height,
-            "{family:?}: {finalized_round_count} of {certified_height}"
-        );
-    }
+    let scenario = Scenario::new(0, 24, 4 * SECOND_US).unwrap().with_faults(Family::Partial);
+    let report = run_scenario(Scenario { strategy: Some(Strategy::SecondBlock), ..scenario });
+    let Report { finalized_round_count, certified_height, .. } = report;
+    assert!(
+        2 * finalized_round_count > certified_height,
+        "{finalized_round_count} of {certified_height}"
+    );
 }
 
 /// No honest peer counts as responsive, and every validator must fetch withheld batches.

@@ -1,0 +1,166 @@
+//! The clock reading that a validator puts into its batches.
+//!
+//! The ledger's rule tolerates f + k wrong clocks. This module covers a step of all clocks: the time
+//! advances with the monotonic clock, and a large step of the wall clock is held back.
+
+use pelham_types::{ClockReading, Height, LedgerTime};
+
+use crate::Now;
+
+/// A step up to this size is followed at once.
+const MAX_IMMEDIATE_STEP_MS: u64 = 2000;
+/// The most by which a correct wall clock is ahead of the time of an idle ledger.
+const MAX_LEDGER_LAG_MS: u64 = 5000;
+/// A larger step is followed once it has lasted this long, because the earlier time may be the wrong one.
+pub const STEP_HOLD_TIMEOUT_US: u64 = 15 * 60 * 1_000_000;
+
+/// A wall clock, checked against the monotonic clock.
+#[derive(Default)]
+pub(crate) struct GuardedClock {
+    /// The latest time that was followed. `None` before the first.
+    accepted: Option<Now>,
+    /// The size of the step that is held back, and the monotonic time at which it began.
+    held_step: Option<(i64, u64)>,
+    /// The latest [`LedgerTime::reset_height`]. `None` before the first call of `read_time`.
+    reset_height: Option<Height>,
+    offset_ms: i64,
+}
+
+impl GuardedClock {
+    /// Continues from `time`, which an earlier process has accepted. It has no effect after the
+    /// first call of [`Self::read_time`].
+    pub fn inherit_time(&mut self, time: Now) {
+        self.accepted.get_or_insert(time);
+    }
+
+    /// Returns the latest time at which no step was held back.
+    pub fn get_accepted_time(&self) -> Option<Now> {
+        self.accepted
+    }
+
+    /// Returns the wall clock's lead over the guarded time, or 0 if no step is held back.
+    pub fn get_held_step_ms(&self) -> i64 {
+        self.held_step.map_or(0, |(step_ms, _)| step_ms)
+    }
+
+    /// Returns the wall clock's lead over ledger time at the last reading, or 0 without a ledger time.
+    pub fn get_offset_ms(&self) -> i64 {
+        self.offset_ms
+    }
+
+    /// Returns the guarded time at `now`. `ledger` is the time of the last executed block.
+    pub fn read_time(&mut self, now: Now, ledger: LedgerTime) -> ClockReading {
+        let LedgerTime { time_ms: ledger_ms, reset_height } = ledger;
+        self.offset_ms =
+            if ledger_ms > 0 { now.unix_ms.wrapping_sub(ledger_ms).cast_signed() } else { 0 };
+        let accepted = self.accepted.unwrap_or(now);
+        let elapsed_ms = now.monotonic_us.saturating_sub(accepted.monotonic_us) / 1000;
+        let guarded_ms = accepted.unix_ms.saturating_add(elapsed_ms);
+        let is_small = now.unix_ms.abs_diff(guarded_ms) <= MAX_IMMEDIATE_STEP_MS;
+        // Ledger time is a lower bound of a correct clock, so it proves that the guarded time is slow.
+        let is_confirmed = guarded_ms < ledger_ms
+            && (guarded_ms..=ledger_ms.saturating_add(MAX_LEDGER_LAG_MS)).contains(&now.unix_ms);
+        let is_reset = self.reset_height.replace(reset_height).is_some_and(|x| x != reset_height);
+        if is_small || is_confirmed || is_reset || self.has_step_timed_out(now, guarded_ms) {
+            (self.accepted, self.held_step) = (Some(now), None);
+            return ClockReading { unix_ms: now.unix_ms, reset_height };
+        }
+        ClockReading { unix_ms: guarded_ms, reset_height }
+    }
+
+    /// Records the step from `guarded_ms` to `now`. A step of another size restarts the timeout.
+    fn has_step_timed_out(&mut self, now: Now, guarded_ms: u64) -> bool {
+        let step_ms = now.unix_ms.wrapping_sub(guarded_ms).cast_signed();
+        self.held_step.take_if(|(held_ms, _)| held_ms.abs_diff(step_ms) > MAX_IMMEDIATE_STEP_MS);
+        let (_, started_at_us) = *self.held_step.get_or_insert_with(|| {
+            tracing::warn!(
+                step_ms,
+                "the wall clock has stepped; this validator's batches ignore the step for 15 minutes"
+            );
+            (step_ms, now.monotonic_us)
+        });
+        now.monotonic_us >= started_at_us + STEP_HOLD_TIMEOUT_US
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START_MS: u64 = 1_800_000_000_000;
+    const YEAR_MS: i64 = 365 * 86_400_000;
+    const TIMEOUT_MS: u64 = STEP_HOLD_TIMEOUT_US / 1000;
+    const LEDGER: LedgerTime = LedgerTime { time_ms: START_MS - 2000, reset_height: 7 };
+
+    /// Reads `clock` at `elapsed_ms` with a wall clock that is wrong by `offset_ms`. Returns the
+    /// error of the result.
+    fn read_error_ms(
+        clock: &mut GuardedClock,
+        elapsed_ms: u64,
+        offset_ms: i64,
+        ledger: LedgerTime,
+    ) -> i64 {
+        let true_ms = START_MS + elapsed_ms;
+        let unix_ms = true_ms.saturating_add_signed(offset_ms);
+        let reading = clock.read_time(Now { monotonic_us: 1000 * elapsed_ms, unix_ms }, ledger);
+        assert_eq!(reading.reset_height, ledger.reset_height);
+        reading.unix_ms.wrapping_sub(true_ms).cast_signed()
+    }
+
+    fn start_clock(offset_ms: i64) -> GuardedClock {
+        let mut clock = GuardedClock::default();
+        assert_eq!(read_error_ms(&mut clock, 0, offset_ms, LEDGER), offset_ms);
+        clock
+    }
+
+    #[test]
+    fn only_a_small_step_is_followed_at_once() {
+        for (step_ms, expected_ms) in [(2000, 2000), (-2000, -2000), (2001, 0), (-2001, 0)] {
+            let mut clock = start_clock(0);
+            assert_eq!(read_error_ms(&mut clock, 10, step_ms, LEDGER), expected_ms);
+            assert_eq!(clock.get_held_step_ms(), step_ms - expected_ms);
+        }
+    }
+
+    #[test]
+    fn large_step_is_followed_after_it_has_lasted_for_the_timeout() {
+        for step_ms in [YEAR_MS, -YEAR_MS] {
+            let mut clock = start_clock(0);
+            // The correction at 2 ms restarts the timeout.
+            for (elapsed_ms, offset_ms) in [(1, step_ms), (2, 0), (3, step_ms)] {
+                assert_eq!(read_error_ms(&mut clock, elapsed_ms, offset_ms, LEDGER), 0);
+            }
+            assert_eq!(read_error_ms(&mut clock, TIMEOUT_MS + 2, step_ms, LEDGER), 0);
+            assert_eq!(read_error_ms(&mut clock, TIMEOUT_MS + 3, step_ms, LEDGER), step_ms);
+        }
+    }
+
+    #[test]
+    fn slow_clock_follows_a_step_only_to_ledger_time() {
+        for (offset_ms, expected_ms) in [(0, 0), (YEAR_MS, -60_000), (-YEAR_MS, -60_000)] {
+            assert_eq!(read_error_ms(&mut start_clock(-60_000), 1, offset_ms, LEDGER), expected_ms);
+        }
+    }
+
+    #[test]
+    fn time_of_a_halted_ledger_confirms_no_step_back() {
+        assert_eq!(read_error_ms(&mut start_clock(0), 60_000, -60_000, LEDGER), 0);
+    }
+
+    #[test]
+    fn reset_releases_the_held_step() {
+        let mut clock = start_clock(YEAR_MS);
+        let ahead = LedgerTime { time_ms: START_MS + YEAR_MS as u64, ..LEDGER };
+        assert_eq!(read_error_ms(&mut clock, 1, 0, ahead), YEAR_MS);
+        assert_eq!(read_error_ms(&mut clock, 2, 0, LedgerTime { reset_height: 9, ..ahead }), 0);
+    }
+
+    #[test]
+    fn step_since_the_inherited_time_is_held_back() {
+        let (mut clock, inherited) =
+            (GuardedClock::default(), Now { monotonic_us: 0, unix_ms: START_MS });
+        clock.inherit_time(inherited);
+        assert_eq!(read_error_ms(&mut clock, 1000, YEAR_MS, LEDGER), 0);
+        assert_eq!(clock.get_accepted_time(), Some(inherited));
+    }
+}
