@@ -12,7 +12,7 @@ from verify_receipt import (
     verify_receipt,
 )
 
-from ledger_model import OPERATION_CURRENCY, OPERATOR, Instruction, LedgerModel, TransferKey
+from ledger_model import NO_CURRENCY, OPERATOR, Instruction, LedgerModel, TransferKey
 from record import CURRENCY_EXPONENTS, BalanceRead, ConnectorAnswer, Entry, Record, Submission
 from submitter import OPENING_BALANCE_MAJOR_UNITS
 
@@ -21,6 +21,7 @@ Check = Callable[[Record], Iterator[str]]
 LATENCY_LIMIT_S = 2.0
 # A client polls for the newest header at most 1 s before a read, and validators lag by a few steps.
 FRESHNESS_LIMIT_S = 2.0
+RECEIPT_FORMAT_VERSION = 3
 # One pairing check takes about a second in Python.
 VERIFIED_RECEIPT_COUNT = 3
 
@@ -40,6 +41,11 @@ def check_header_chain(record: Record) -> Iterator[str]:
 def check_receipts(record: Record) -> Iterator[str]:
     """Promise 1: every receipt proves an entry of that chain, and a sample verifies offline."""
     for receipt in record.receipts:
+        debtor, item = receipt["entry"]["debtor"], receipt["entry"]["instruction"]
+        if (debtor, item["id"]) not in record.pre_upgrade_keys:
+            kind = {"close": {"reason": "resolved"}} if item["creditor"] == OPERATOR else "transfer"
+            if (receipt["format_version"], item.get("kind")) != (RECEIPT_FORMAT_VERSION, kind):
+                yield f"the format_version or the kind is wrong: {receipt}"
         header = receipt["proof"]["header"]
         leaf, path = encode_entry(receipt["entry"]), receipt["merkle_path"]
         root = compute_outcomes_root(leaf, receipt["position"], header["entry_count"], path)
@@ -120,8 +126,20 @@ def check_uetr_refusals(record: Record) -> Iterator[str]:
         if key is None or key not in incoming_keys or UUID(key[1]).hex[12] != "4":
             yield f"{refusal} names no UETR of an incoming transfer"
         elif entries[key].instruction not in collect_placeholders(record):
-            answers = [item for item in record.connector_answers if item.pid == refusal.pid]
-            yield from find_stale_reads(record, [*answers, refusal], delay_s=0)
+            yield from find_stale_refusal(record, refusal)
+
+
+def check_ambiguous_ids(record: Record) -> Iterator[str]:
+    """Without `transfer_id=true`, a registered member resolves exactly its settled ids."""
+    if not record.genesis.get("id_element"):
+        yield from (f"{item} is of an unregistered member" for item in record.ambiguity_refusals)
+        return
+    for outcome in set(record.unqualified_outcomes) - {"settled"}:
+        yield f"a resolution without transfer_id=true got {outcome}"
+    entries = record.index_entries()
+    for refusal in record.ambiguity_refusals:
+        if refusal.absent_key and entries[refusal.absent_key].outcome == "settled":
+            yield from find_stale_refusal(record, refusal)
 
 
 def check_balances(record: Record) -> Iterator[str]:
@@ -166,7 +184,7 @@ def check_uniqueness(record: Record) -> Iterator[str]:
 
 
 def check_authenticity(record: Record) -> Iterator[str]:
-    """Every entry but a marker was submitted, or is an account's one opening balance."""
+    """Every entry was submitted, or is an account's one opening balance."""
     instructions = {submission.instruction for submission in record.submissions}
     opening_balances = {
         (OPERATOR, member, currency, OPENING_BALANCE_MAJOR_UNITS * 10**exponent)
@@ -179,7 +197,7 @@ def check_authenticity(record: Record) -> Iterator[str]:
         funding = (item.debtor, item.creditor, item.currency, item.amount)
         if entry.height <= record.opening_height and funding in opening_balances:
             opening_balances.remove(funding)
-        elif (item.debtor, item.currency) == (OPERATOR, OPERATION_CURRENCY):
+        elif (item.debtor, item.currency) == (OPERATOR, NO_CURRENCY):
             operation_count += 1
         elif item not in instructions:
             yield f"no client submitted {entry}"
@@ -302,6 +320,11 @@ def find_stale_reads(
             yield f"{read} follows an answer of height {known_height}"
 
 
+def find_stale_refusal(record: Record, refusal: ConnectorAnswer) -> Iterator[str]:
+    answers = [item for item in record.connector_answers if item.pid == refusal.pid]
+    return find_stale_reads(record, [*answers, refusal], delay_s=0)
+
+
 def collect_placeholders(record: Record) -> set[Instruction]:
     return {item.instruction for item in record.submissions if item.is_expired}
 
@@ -365,6 +388,7 @@ SAFETY_CHECKS: list[Check] = [
     check_agreement,
     check_lookups,
     check_uetr_refusals,
+    check_ambiguous_ids,
     check_balances,
     check_monotonic_reads,
     check_ledger_time,

@@ -7,7 +7,7 @@ from uuid import NAMESPACE_URL, uuid4, uuid5
 
 import cluster_checks as checks
 from cluster_checks import Check
-from ledger_model import OPERATOR
+from ledger_model import NO_CURRENCY, OPERATOR
 from record import Block, ConnectorAnswer, Entry, Record, Submission
 
 
@@ -42,6 +42,11 @@ def mutate_ledger(record: Record) -> Iterator[tuple[Check, str, Record]]:
     item = replace(entry.instruction, id=derived_id, creditor=OPERATOR, amount=0, payload_length=0)
     forged = replace(entry, instruction=item, outcome="unknown_creditor")
     yield checks.check_authenticity, "forged record", replace_last_entry(record, entry, forged)
+    forged = replace(entry, instruction=item, outcome="recorded", related_id=entry.instruction.id)
+    yield checks.check_authenticity, "forged key", replace_last_entry(record, entry, forged)
+    marker = replace(forged, related_id=None)
+    marked = replace(replace_last_entry(record, entry, marker), pre_upgrade_keys=set())
+    yield checks.check_authenticity, "marker on a new network", marked
     lost_operation = replace(record, operation_count=record.operation_count + 1)
     yield checks.check_authenticity, "lost operation", lost_operation
     for outcome in {"settled", "insufficient_funds"} - {entry.outcome}:
@@ -59,6 +64,9 @@ def mutate_answers(record: Record) -> Iterator[tuple[Check, str, Record]]:
     receipt = copy.deepcopy(record.receipts[0])
     receipt["entry"]["instruction"]["amount_minor_units"] = "0"
     yield checks.check_receipts, "wrong amount", replace(record, receipts=[receipt])
+    receipt = record.receipts[-1] | {"format_version": 2}
+    new_network = replace(record, receipts=[receipt], pre_upgrade_keys=set())
+    yield checks.check_receipts, "earlier format", new_network
 
     payments = (item for item in record.submissions if not item.is_expired)
     settled = next(item for item in payments if item.outcome == "settled")
@@ -142,13 +150,22 @@ def mutate_refusals(record: Record) -> Iterator[tuple[Check, str, Record]]:
     refusal = ConnectorAnswer(1, 2.0, 3.0, is_read=True, absent_key=outgoing.key)
     refused = replace(record, connector_answers=[receipt], uetr_refusals=[refusal])
     yield checks.check_uetr_refusals, "no incoming transfer", refused
-    placeholder = replace(entry, instruction=replace(outgoing, creditor=0, amount=0))
+    close = replace(outgoing, creditor=OPERATOR, currency=NO_CURRENCY, amount=0)
+    placeholder = replace(entry, instruction=close)
     resolution = Submission(placeholder.instruction, True, 2.0, 4.0, "expired", placeholder)
     resolved = replace(replace_last_entry(refused, placeholder), submissions=[resolution])
     yield checks.check_uetr_refusals, "only the retry's placeholder", resolved
     instructions = [outgoing, replace(outgoing, debtor=1, creditor=0)]
     entries = [replace(entry, instruction=item) for item in instructions]
     yield checks.check_uetr_refusals, "own transfer", replace_last_entry(refused, *entries)
+
+    registered = replace(refused, genesis=record.genesis | {"id_element": "UETR"})
+    closed = replace(registered, unqualified_outcomes=["expired"])
+    yield checks.check_ambiguous_ids, "closed ambiguous id", closed
+    ambiguous = replace(replace_last_entry(registered, *entries), ambiguity_refusals=[refusal])
+    yield checks.check_ambiguous_ids, "refused settled id", ambiguous
+    unregistered = replace(record, genesis={}, ambiguity_refusals=[refusal])
+    yield checks.check_ambiguous_ids, "refusal without a registration", unregistered
 
 
 def list_mutations(record: Record) -> list[tuple[Check, str, Record]]:

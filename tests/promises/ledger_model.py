@@ -5,8 +5,8 @@ from collections.abc import Collection
 from dataclasses import dataclass
 
 OPERATOR = 65535
-# The currency of an entry that changes the configuration.
-OPERATION_CURRENCY = "XXX"
+# The currency of an operation, a key, a marker and a close.
+NO_CURRENCY = "XXX"
 MAX_BALANCE = 2**63 - 1
 
 TransferKey = tuple[int, str]
@@ -64,7 +64,7 @@ class LedgerModel:
         is_operator = instruction.debtor == OPERATOR
         if is_expired:
             return "expired"
-        if is_operator and instruction.currency == OPERATION_CURRENCY:
+        if instruction.currency == NO_CURRENCY:
             return "applied"
         if instruction.creditor >= self.member_count:
             return "unknown_creditor"

@@ -37,11 +37,6 @@ class MessageRecord:
 Check = Callable[[MessageRecord], Iterator[str]]
 
 
-def list_member_transfers(reads: Record, member: int) -> list[Entry]:
-    """Omits records and changes of the configuration, whose amount is 0."""
-    return [entry for entry in reads.list_member_entries(member) if entry.instruction.amount]
-
-
 def check_final_answers(record: MessageRecord) -> Iterator[str]:
     """No final answer ever changes, in any interface."""
     for answers in record.group_answers().values():
@@ -88,9 +83,9 @@ def check_rejections(record: MessageRecord) -> Iterator[str]:
 
 
 def check_streams(record: MessageRecord) -> Iterator[str]:
-    """A stream has each of its member's transfers exactly once and in order."""
+    """A stream has each of its member's transfers and closes exactly once and in order."""
     for stream in record.reads.streams:
-        if stream.entries != list_member_transfers(record.reads, stream.member):
+        if stream.entries != record.reads.list_member_entries(stream.member):
             yield f"{stream.name} of member {stream.member} differs from the ledger"
 
 
@@ -100,7 +95,7 @@ def check_payloads(record: MessageRecord) -> Iterator[str]:
     entries = record.reads.index_entries()
     for read in record.reads.payload_reads:
         instruction = entries[read.key].instruction
-        if instruction.debtor != OPERATOR:
+        if OPERATOR not in (instruction.debtor, instruction.creditor):
             messages = map(payments[instruction.amount].encode_message, CREATION_TIMES)
             if read.payload_hash not in {blake3(message).hexdigest() for message in messages}:
                 yield f"{read} is no message of {instruction}"

@@ -11,7 +11,7 @@ from contextlib import ExitStack
 from cluster_run import raise_task_errors, read_latest_height, wait_for_stream
 from delay_proxy import Address, run_delay_proxies
 from ledger_model import OPERATOR
-from message_checks import MessageRecord, list_member_transfers
+from message_checks import MessageRecord
 from message_sender import MessageSender
 from messages import PENDING, Answer, get_bic
 from processes import CLIENT_TIMEOUT_S, Cluster, Connector, wait_until
@@ -114,10 +114,11 @@ class MessageRun:
     def add_member(self) -> None:
         member = len(self.cluster.indexes)
         directory = self.cluster.get_member_directory(member)
-        options = ("--directory", directory, "--name", "New Bank", "--bic", get_bic(member))
-        self.cluster.run_command("member", "keygen", *options).check_returncode()
+        identity = ("--directory", directory, "--name", "New Bank", "--bic", get_bic(member))
+        self.cluster.run_command("member", "keygen", *identity).check_returncode()
         (directory / "genesis.json").write_text(json.dumps(self.reader.record.genesis))
-        self.run_change(OPERATOR, "member", "add", "--member", directory / "account.json")
+        options = ("--member", directory / "account.json", "--id-element", "UETR")
+        self.run_change(OPERATOR, "member", "add", *options)
         self.fund_member(member, "EUR")
         self.start_member(member)
         self.wait_for_answer(lambda item: item.payment.creditor == member, "the new member is paid")
@@ -160,4 +161,4 @@ class MessageRun:
             record.blocks = list(pool.map(self.reader.fetch_block, range(1, height + 1)))
         for stream in record.streams:
             raise_task_errors(self.tasks)
-            wait_for_stream(stream, len(list_member_transfers(record, stream.member)))
+            wait_for_stream(stream, len(record.list_member_entries(stream.member)))

@@ -54,7 +54,8 @@ class Payment:
             f"<GrpHdr><MsgId>QUERY</MsgId><CreDtTm>{CREATION_TIMES[0]}</CreDtTm></GrpHdr>"
             f"<TxInf><OrgnlGrpInf><OrgnlMsgId>{self.reference}</OrgnlMsgId>"
             f"<OrgnlMsgNmId>{message_type}</OrgnlMsgNmId></OrgnlGrpInf>"
-            f"<OrgnlUETR>{self.uetr}</OrgnlUETR>{encode_agent('InstdAgt', self.creditor)}</TxInf>"
+            + (f"<OrgnlInstrId>{self.reference}</OrgnlInstrId>" if self.original else "")
+            + f"<OrgnlUETR>{self.uetr}</OrgnlUETR>{encode_agent('InstdAgt', self.creditor)}</TxInf>"
         )
         return encode_document("pacs.028.001.04", "FIToFIPmtStsReq", content)
 

@@ -23,13 +23,18 @@ class Entry:
     outcome: str
     height: int
     position: int
+    # The payment of a key or slot, or the used id of a duplicate.
+    related_id: str | None = None
 
     @property
     def cursor(self) -> tuple[int, int]:
         return (self.height, self.position)
 
     @property
-    def has_marker_values(self) -> bool:
+    def is_upgrade_record(self) -> bool:
+        """Whether this is a migration's marker, or a marker or record of a release before 0.7.0."""
+        if self.outcome == "recorded":
+            return self.related_id is None
         item = self.instruction
         is_record = (item.creditor, item.amount, item.payload_length) == (OPERATOR, 0, 0)
         is_rejected = self.outcome in ("unknown_creditor", "expired")
@@ -47,7 +52,7 @@ class Block:
 class Submission:
     """One attempt. `entry` is None if the outcome is unknown, and the original for a conflict.
 
-    `is_expired` marks the placeholder that resolves an ID.
+    `is_expired` marks the close that resolves an ID.
     """
 
     instruction: Instruction
@@ -168,6 +173,10 @@ class Record:
     connector_answers: list[ConnectorAnswer] = field(default_factory=list)
     # Resolutions that were refused because the id is the UETR of an incoming payment.
     uetr_refusals: list[ConnectorAnswer] = field(default_factory=list)
+    # Resolutions that were refused because the id may be another reference of a message.
+    ambiguity_refusals: list[ConnectorAnswer] = field(default_factory=list)
+    # The outcomes of resolutions without `transfer_id=true`.
+    unqualified_outcomes: list[str] = field(default_factory=list)
     block_reads: list[BlockRead] = field(default_factory=list)
     payload_reads: list[PayloadRead] = field(default_factory=list)
     streams: list[Stream] = field(default_factory=list)
@@ -187,19 +196,22 @@ class Record:
         return {entry.instruction.key: entry for entry in self.list_entries()}
 
     def list_transfer_entries(self) -> list[Entry]:
-        """Omits the marker that starts each bundle, and the records of an upgrade."""
+        """Omits the records of an upgrade. A new network has none."""
         keys = {submission.instruction.key for submission in self.submissions}
+        is_upgraded = bool(self.pre_upgrade_keys)
         return [
             entry
             for entry in self.list_entries()
-            if entry.instruction.key in keys or not entry.has_marker_values
+            if entry.instruction.key in keys or not (is_upgraded and entry.is_upgrade_record)
         ]
 
     def list_member_entries(self, member: int) -> list[Entry]:
+        """Returns the payments and closes of `member`, without keys and operations."""
         return [
             entry
             for entry in self.list_transfer_entries()
             if member in (entry.instruction.debtor, entry.instruction.creditor)
+            and entry.outcome not in ("recorded", "applied")
         ]
 
 
@@ -227,7 +239,8 @@ def parse_entry(value: JsonObject) -> Entry:
         payload_length=value["payload_length"],
         payload_hash=value["payload_hash"],
     )
-    return Entry(instruction, value["outcome"], value["height"], value["position"])
+    cursor = (value["height"], value["position"])
+    return Entry(instruction, value["outcome"], *cursor, value.get("related_id"))
 
 
 def parse_balances(members: list[JsonObject]) -> dict[Account, int]:

@@ -14,7 +14,7 @@ from functools import partial
 
 from blake3 import blake3
 
-from ledger_model import MAX_BALANCE, OPERATOR, Instruction
+from ledger_model import MAX_BALANCE, NO_CURRENCY, OPERATOR, Instruction
 from processes import (
     CLIENT_TIMEOUT_S,
     FAKETIME_LIBRARY,
@@ -115,9 +115,9 @@ class Workload:
         return list({transfer.id: transfer for transfer in transfers}.values())
 
     def choose_placeholder(self, transfer: Transfer) -> Transfer:
-        """Returns the entry that resolving creates for the id of `transfer`, or of an older one."""
+        """Returns the close that resolving creates for the id of `transfer`, or of an older one."""
         original = self.random.choice([transfer, self.random.choice(self.history[transfer.debtor])])
-        return Transfer(original.debtor, original.id, original.debtor, "EUR", 0, b"")
+        return Transfer(original.debtor, original.id, OPERATOR, NO_CURRENCY, 0, b"")
 
     def create_funding(self) -> Transfer:
         """Returns a funding or defunding. The last member's JPY balance nears the maximum."""
@@ -202,9 +202,12 @@ class Submitter:
         connector, started_s = self.connectors[placeholder.debtor], time.monotonic()
         path, pid = f"/v1/transfers/{placeholder.id}/resolve", connector.process.pid
         status, body = connector.send_request(path, {})
-        if status == 409 and b"is a UETR of" in body:
-            key = placeholder.to_instruction().key
-            self.record.uetr_refusals.append(
+        if status == 200:
+            self.record.unqualified_outcomes.append(json.loads(body)["outcome"])
+        elif status == 409 and json.loads(body).get("error") == "ambiguous_id":
+            key, record = placeholder.to_instruction().key, self.record
+            refusals = record.uetr_refusals if b"a UETR of" in body else record.ambiguity_refusals
+            refusals.append(
                 ConnectorAnswer(pid, started_s, time.monotonic(), is_read=True, absent_key=key)
             )
             status, body = connector.send_request(f"{path}?transfer_id=true", {})
