@@ -61,6 +61,7 @@ pub struct Session {
     pub output: Output,
     pub options: ClientOptions,
     pub csv: CsvConfig,
+    pub unique_transaction_id: bool,
     /// Why no certified configuration could be read. `configuration` is then that of the genesis,
     /// on which nothing is sent or refused.
     outage: Option<ReadError>,
@@ -75,6 +76,7 @@ struct ClientFiles {
     key_file: PathBuf,
     options: ClientOptions,
     csv: CsvConfig,
+    unique_transaction_id: bool,
 }
 
 impl ReadArguments {
@@ -136,7 +138,8 @@ impl ClientArguments {
     }
 
     fn load_files(&self) -> anyhow::Result<ClientFiles> {
-        let ClientConfig { genesis_file, key_file, csv, .. } = ClientConfig::load(&self.config)?;
+        let ClientConfig { genesis_file, key_file, csv, unique_transaction_id, .. } =
+            ClientConfig::load(&self.config)?;
         let (network, keys) = (load_network(&genesis_file)?, load_secret(&key_file)?);
         let path = key_file.clone();
         let key_loader = Some(KeyLoader::new(move || load_secret(&path).ok()));
@@ -144,7 +147,7 @@ impl ClientArguments {
         if let Some(timeout) = self.timeout.map(Duration::from_secs) {
             (options.receipt_timeout, options.read_timeout) = (timeout, timeout);
         }
-        Ok(ClientFiles { network, keys, key_file, options, csv })
+        Ok(ClientFiles { network, keys, key_file, options, csv, unique_transaction_id })
     }
 
     async fn open_session_through(
@@ -184,6 +187,7 @@ impl ClientArguments {
             output: self.output,
             options: files.options,
             csv: files.csv,
+            unique_transaction_id: files.unique_transaction_id,
             outage: None,
             start_delay: Duration::ZERO,
         }
@@ -293,7 +297,8 @@ impl Session {
     /// Returns a settler whose submissions end after `timeout`, or once the validators refuse the key.
     /// It handles no signal, so a command that sends anything needs [`Self::create_settler`].
     pub fn build_settler(&self, timeout: Duration) -> Settler {
-        let settler = Settler::new(self.client.clone(), timeout);
+        let settler = Settler::new(self.client.clone(), timeout)
+            .with_unique_transaction_id(self.unique_transaction_id);
         tokio::spawn(cancel_on_refusal(self.client.clone(), settler.clone()));
         settler
     }

@@ -21,6 +21,9 @@ pub struct ClientConfig {
     pub genesis_file: PathBuf,
     /// The member's client key, or the operator's key.
     pub key_file: PathBuf,
+    /// Whether the member never reuses a `TxId`. If it does, a copy with another `UETR` pays again.
+    #[serde(default = "get_default_uniqueness", skip_serializing_if = "bool::clone")]
+    pub unique_transaction_id: bool,
     /// How `pelham submit` reads CSV files.
     #[serde(default, skip_serializing_if = "CsvConfig::is_default")]
     pub csv: CsvConfig,
@@ -60,7 +63,13 @@ impl ClientConfig {
     pub fn new(genesis_file: impl Into<PathBuf>, key_file: impl Into<PathBuf>) -> Self {
         let (genesis_file, key_file) = (genesis_file.into(), key_file.into());
         let csv = CsvConfig::default();
-        Self { format_version: version::FORMAT_VERSION, genesis_file, key_file, csv }
+        Self {
+            format_version: version::FORMAT_VERSION,
+            genesis_file,
+            key_file,
+            unique_transaction_id: get_default_uniqueness(),
+            csv,
+        }
     }
 
     /// Reads the file at `path` and resolves its relative paths.
@@ -95,4 +104,8 @@ impl ClientConfig {
         })?;
         Ok(ClientCredentials { network, member, key })
     }
+}
+
+fn get_default_uniqueness() -> bool {
+    true
 }

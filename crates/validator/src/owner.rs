@@ -9,8 +9,9 @@ use crate::ValidatorError;
 
 const FILE_NAME: &str = "owner";
 /// Raise it with any change to the directory that the last release could misread. A release reads
-/// it before the store, whose files it would take for damaged. Releases 0.2.0 and 0.3.0 wrote 1.
-const FORMAT_VERSION: u32 = 2;
+/// it before the store, whose files it would take for damaged. Releases 0.2.0 and 0.3.0 wrote 1,
+/// and 0.4.0 to 0.6.0 wrote 2.
+const FORMAT_VERSION: u32 = 3;
 
 /// The validator to which a data directory belongs.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -38,7 +39,9 @@ impl Owner {
             Ok(owner.map(|owner| (owner, version)))
         };
         match read_version(FORMAT_VERSION) {
-            Err(StorageError::UnsupportedVersion { found: 1, .. }) => read_version(1),
+            Err(StorageError::UnsupportedVersion { found: found @ 1..FORMAT_VERSION, .. }) => {
+                read_version(found)
+            }
             Err(StorageError::Damaged { .. }) => Ok(None),
             result => result,
         }

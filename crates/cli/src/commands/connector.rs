@@ -6,7 +6,7 @@ use anyhow::ensure;
 use pelham_client::{Client, ReadError};
 use pelham_config::LogFormat;
 use pelham_connector::http::{DEFAULT_MAX_PENDING_TRANSFERS, Server, ServerOptions, TlsFiles};
-use pelham_payments::MAX_CONFIGURATION_AGE;
+use pelham_payments::{MAX_CONFIGURATION_AGE, Settler};
 use pelham_runtime::{raise_descriptor_limit, start_logging_with_queue};
 use pelham_types::AccountId;
 use serde::Serialize;
@@ -69,10 +69,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         outcome_timeout: session.options.receipt_timeout,
         read_timeout: session.options.read_timeout,
         logs_requests: true,
+        unique_transaction_id: session.unique_transaction_id,
     };
     let server = Server::bind(session.client.clone(), &options)?;
     let (url, token_file) = (server.get_url(), &options.token_file);
     session.output.print_value(&Listening { member: session.member, url, token_file })?;
+    tokio::spawn(warn_of_missing_elements(session.build_settler(options.read_timeout)));
     let mut is_refused = false;
     let stop = async {
         tokio::select! {
@@ -84,6 +86,22 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     server.serve_until(stop).await;
     ensure!(!is_refused, "the key file has no current key: {}", ReadError::KeyRefused);
     Ok(Exit::Success)
+}
+
+/// Logs each message type without a registered element, once the ledger answers.
+async fn warn_of_missing_elements(settler: Settler) {
+    let elements = loop {
+        match settler.fetch_elements().await {
+            Ok(elements) => break elements,
+            Err(_) => tokio::time::sleep(MAX_CONFIGURATION_AGE).await,
+        }
+    };
+    for (type_name, _) in elements.iter().filter(|item| item.1.is_none()) {
+        tracing::warn!(
+            "no id element is registered for {type_name}, so each such message gets CH21; run \
+             `pelham register UETR|TxId|EndToEndId --message-type {type_name}`"
+        );
+    }
 }
 
 /// Keeps the client's poll recent and its connections open, so that no payment waits for them.

@@ -75,8 +75,14 @@ impl ProposalFile {
     }
 
     fn decode(content: &[u8], network: &Network) -> anyhow::Result<Self> {
-        let Encoding { network_id, proposal, certified_configuration, .. } =
+        let Encoding { format_version, network_id, mut proposal, certified_configuration } =
             serde_json::from_slice(content)?;
+        if format_version < FORMAT_VERSION {
+            crate::output::print_note(
+                "note: a release before 0.7.0 wrote this proposal, so each operator must approve it again",
+            );
+            proposal.approvals.clear();
+        }
         ensure!(network_id == network.id, "it is for network {network_id}, not {}", network.id);
         let certified: CertifiedConfiguration =
             wire::decode_versioned(CONFIGURATION_VERSION, &certified_configuration)?;

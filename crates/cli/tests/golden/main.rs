@@ -5,7 +5,11 @@
 #[allow(dead_code, reason = "this program uses a part of the module")]
 #[path = "../connector/process.rs"]
 mod connector_process;
+mod migration;
 mod network_restart;
+mod old_programs;
+mod old_returns;
+mod registration;
 mod release_0_1;
 mod release_0_2;
 mod release_0_3;
@@ -76,6 +80,6 @@ fn assert_offline_checks(release: Release) {
     assert_eq!(proposals.len(), 14);
     for path in proposals.into_iter().map(|entry| entry.unwrap().path()) {
         let show = format!("approve {} --show --config operator-3/client.toml", path.display());
-        run_command(&show).expect_exit(0);
+        run_command(&show).expect_error(0, "each operator must approve it again");
     }
 }

@@ -17,6 +17,7 @@ const BALANCES: [&str; 6] = ["8623.00", "11338.50", "33.50", "5.00", "0.00", "0.
 #[test]
 fn released_network_resumes_with_its_payloads_and_ids() {
     let mut golden = GoldenCluster::create();
+    golden.interrupt_upgrades();
     golden.test.start_validators(0..6);
     let test = &golden.test;
     golden.assert_released_transfers();

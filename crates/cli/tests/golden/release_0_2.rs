@@ -1,15 +1,13 @@
 //! Today's program on the files of release 0.2.0.
 
-use std::fs;
-
 use pelham_golden::RELEASE_0_2;
-use pelham_types::{AccountId, derive_transfer_id};
 
 use crate::{assert_offline_checks, finish_ceremony, support::golden::GoldenCluster};
 
 #[test]
 fn released_network_resumes_in_its_second_epoch_with_its_archive() {
     let mut golden = GoldenCluster::from_release(RELEASE_0_2);
+    golden.interrupt_upgrades();
     golden.test.start_validators(0..6);
     let test = &golden.test;
     golden.assert_transfers(("supervised", 1, 2, 20, 0));
@@ -17,7 +15,7 @@ fn released_network_resumes_in_its_second_epoch_with_its_archive() {
     // Validator 3 has this height from its backfill.
     golden.assert_payload("first", 0, 1, 3);
 
-    test.run_as(0, "submit cluster/inputs/pacs008-aliases.xml").expect_exit(0);
+    golden.assert_already_settled("pacs008-aliases");
     test.run_as(0, "submit cluster/inputs/camt056.xml").expect_exit(0);
     test.run_as(1, "submit cluster/inputs/pacs004.xml").expect_exit(0);
     test.run_as(1, "submit cluster/inputs/pacs004-without-id.xml").expect_exit(0);
@@ -33,24 +31,6 @@ fn released_network_resumes_in_its_second_epoch_with_its_archive() {
         let arguments = format!("audit --config cluster/members/{index}/validator.toml");
         golden.test.run_command(&arguments).expect_exit(0);
     }
-}
-
-#[test]
-fn copy_without_its_uetr_is_settled_although_its_transaction_id_was_closed_later() {
-    let mut golden = GoldenCluster::from_release(RELEASE_0_2);
-    golden.test.start_validators(0..6);
-    let test = &golden.test;
-    test.run_as(0, "register UETR").expect_exit(0);
-    // The library reads no aliases, like `resolve` in that release.
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = test.cluster.create_client(AccountId(0)).unwrap();
-        assert!(client.expire_id(derive_transfer_id("TX-3")).await.is_ok());
-    });
-    let message = fs::read_to_string(test.get_path("cluster/inputs/pacs008-aliases.xml")).unwrap();
-    let copy = message.replace("<UETR>3f6c1b52-9d0e-4a77-8c35-51e2a4b7d908</UETR>", "");
-    assert_ne!(copy, message);
-    fs::write(test.get_path("copy.xml"), copy).unwrap();
-    test.run_as(0, "submit copy.xml").expect_exit(0);
 }
 
 #[test]

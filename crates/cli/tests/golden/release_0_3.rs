@@ -14,6 +14,7 @@ fn released_network_resumes_with_its_records_and_its_archive() {
 /// Starts the network of `release`, which is 0.3.0 or later, and asserts that no repeat pays.
 pub fn assert_network_resumes(release: Release) {
     let mut golden = GoldenCluster::from_release(release);
+    golden.interrupt_upgrades();
     golden.test.start_validators(0..6);
     let test = &golden.test;
     golden.assert_transfers(("supervised", 1, 2, 20, 0));

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The registrations of the ledgers since 0.3.0, as a member and the arguments of `pelham register`.
-const REGISTRATIONS: [(u16, &str); 6] = [
+pub const REGISTRATIONS: [(u16, &str); 6] = [
     (0, "UETR"),
     (2, "TxId"),
     (3, "EndToEndId"),
@@ -25,13 +25,60 @@ const REGISTRATIONS: [(u16, &str); 6] = [
     (5, "TxId --message-type pacs.009"),
 ];
 
-/// Extracts the ledger of `release`, and deletes the retired key of member 4.
+const DUPLICATE: &str = "RJCT AM05 ORIGINAL-ACSC LOCATION";
+const MISSING_ELEMENT: &str = "RJCT CH21 ORIGINAL-ACSC LOCATION";
+/// The messages that releases before 0.3.0 paid under another element than the registered one.
+const UNREGISTERED_ANSWERS: [(&str, &str); 5] = [
+    ("without-uetr.xml", MISSING_ELEMENT),
+    ("only-end-to-end.xml", MISSING_ELEMENT),
+    ("tx-and-uetr.xml", DUPLICATE),
+    ("end-to-end-and-tx.xml", DUPLICATE),
+    ("end-to-end-and-uetr.xml", DUPLICATE),
+];
+/// The returns whose `RtrId` and `MsgId` can no longer be read.
+const LOST_KEY_ANSWERS: [(&str, &str); 2] =
+    [("lost-key-return.xml", DUPLICATE), ("lost-key-return-without-id.xml", DUPLICATE)];
+
+/// Extracts the ledger of `release`, and moves the retired key of member 4 to `client.backup`.
 pub fn extract_payments(release: Release) -> GoldenCluster {
     let golden = GoldenCluster::from_extractor(|path| release.extract_payments_into(path));
     let key_file = golden.test.get_path("cluster/members/4/client.key");
     let keys: ClientKeys = load_secret(&key_file).unwrap();
+    save_secret(&key_file.with_extension("backup"), &keys).unwrap();
     save_secret(&key_file, &ClientKeys::from(keys.get_current().clone())).unwrap();
     golden
+}
+
+/// Like [`extract_payments`], and starts the validators.
+pub fn start_payments(release: Release) -> GoldenCluster {
+    let mut golden = extract_payments(release);
+    golden.test.start_validators(0..6);
+    golden
+}
+
+/// Returns the location in the release's answer to the message `name`.
+pub fn get_released_location(test: &TestCluster, name: &str) -> String {
+    let summary =
+        summarize_report(&read_text(test, &format!("cluster/answers/{name}.pacs002.xml")));
+    summary.rsplit(' ').next().unwrap().to_owned()
+}
+
+/// Submits the message `name` with `replacements` as `altered.xml`, and summarizes its report.
+pub fn submit_altered_request(
+    test: &TestCluster,
+    member: u16,
+    name: &str,
+    replacements: &[(&str, &str)],
+) -> String {
+    let mut message = read_text(test, &format!("cluster/requests/{name}.xml"));
+    for (old_text, new_text) in replacements {
+        assert!(message.contains(old_text), "{name} lacks {old_text}");
+        message = message.replace(old_text, new_text);
+    }
+    fs::write(test.get_path("altered.xml"), message).unwrap();
+    let result = test.run_as(member, "submit altered.xml");
+    assert!(matches!(result.exit_code, Some(0 | 1)), "{result:#?}");
+    summarize_report(&read_text(test, "altered.pacs002.xml"))
 }
 
 pub fn register_elements(test: &TestCluster) {
@@ -40,7 +87,7 @@ pub fn register_elements(test: &TestCluster) {
     }
 }
 
-pub fn read_text(test: &TestCluster, name: &str) -> String {
+fn read_text(test: &TestCluster, name: &str) -> String {
     fs::read_to_string(test.get_path(name)).unwrap()
 }
 
@@ -59,8 +106,12 @@ pub fn assert_released_balances(test: &TestCluster) {
 pub fn summarize_report(xml: &str) -> String {
     let document = roxmltree::Document::parse(xml).unwrap();
     let names = ["TxSts", "Cd", "Prtry", "ClrSysRef"];
-    let elements = document.descendants().filter(|node| names.contains(&node.tag_name().name()));
-    Vec::from_iter(elements.filter_map(|node| node.text())).join(" ")
+    let is_selected = |node: &roxmltree::Node| {
+        // The `AddtlInf` beside an `ORIGINAL-*` code is that payment's location.
+        let is_original = || node.parent().unwrap().descendants().any(|x| x.has_tag_name("Prtry"));
+        names.contains(&node.tag_name().name()) || (node.has_tag_name("AddtlInf") && is_original())
+    };
+    Vec::from_iter(document.descendants().filter(is_selected).filter_map(|x| x.text())).join(" ")
 }
 
 /// Returns the id, the outcome and the location of each row in the outcomes file `csv`.
@@ -110,7 +161,7 @@ fn repeat_request(test: &TestCluster, member: u16, file_name: &str) -> Option<[S
 /// Sends every request again, and asserts that no balance changes. Each answer must be the released
 /// one, except for `changed_answers`: file names with the new answer, in which `LOCATION` stands for
 /// the released location.
-pub fn assert_repeats_pay_nothing(test: &TestCluster, changed_answers: &[(&str, &str)]) {
+fn assert_repeats_pay_nothing(test: &TestCluster, changed_answers: &[(&str, &str)]) {
     let requests = read_text(test, "cluster/requests.txt");
     let repeat_requests_of = |member: u16| {
         let prefix = format!("{member} ");
@@ -132,44 +183,50 @@ pub fn assert_repeats_pay_nothing(test: &TestCluster, changed_answers: &[(&str, 
     assert!(mismatches.is_empty(), "{mismatches:#?}");
 }
 
-fn check_release(release: Release, needs_registration: bool, changed_answers: &[(&str, &str)]) {
+fn check_release(release: Release, needs_registration: bool) {
     let mut golden = extract_payments(release);
+    golden.interrupt_upgrades();
     let test = &mut golden.test;
+    // The second kill follows the first blocks of the new rules.
     test.start_validators(0..6);
+    test.kill_validators(0..6);
+    test.start_validators(0..6);
+    let mut changed_answers = LOST_KEY_ANSWERS.to_vec();
     if needs_registration {
         register_elements(test);
+        changed_answers.extend(UNREGISTERED_ANSWERS);
     }
-    assert_repeats_pay_nothing(test, changed_answers);
+    assert_repeats_pay_nothing(test, &changed_answers);
     test.kill_validators(0..6);
     test.run_command("audit --config cluster/members/0/validator.toml").expect_exit(0);
 }
 
 #[test]
 fn no_request_of_release_0_1_pays_again() {
-    check_release(RELEASE_0_1, true, &[]);
+    check_release(RELEASE_0_1, true);
 }
 
 #[test]
 fn no_request_of_release_0_2_pays_again() {
-    check_release(RELEASE_0_2, true, &[]);
+    check_release(RELEASE_0_2, true);
 }
 
 #[test]
 fn no_request_of_release_0_3_pays_again() {
-    check_release(RELEASE_0_3, false, &[]);
+    check_release(RELEASE_0_3, false);
 }
 
 #[test]
 fn no_request_of_release_0_4_pays_again() {
-    check_release(RELEASE_0_4, false, &[]);
+    check_release(RELEASE_0_4, false);
 }
 
 #[test]
 fn no_request_of_release_0_5_pays_again() {
-    check_release(RELEASE_0_5, false, &[]);
+    check_release(RELEASE_0_5, false);
 }
 
 #[test]
 fn no_request_of_release_0_6_pays_again() {
-    check_release(RELEASE_0_6, false, &[]);
+    check_release(RELEASE_0_6, false);
 }

@@ -1,51 +1,16 @@
-//! A data directory is not changed by an earlier release, or by another network's validator.
+//! A data directory is not changed by another network's validator, or after a later release.
 
 #![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::fs;
 
 use pelham_golden::{RELEASE_0_1, RELEASE_0_2};
 use pelham_types::ValidatorIndex;
 
-use crate::support::{TIMEOUT, TestCluster, copy_directory, golden::GoldenCluster, wait_until};
-
-fn read_files(directory: &Path) -> BTreeMap<String, Vec<u8>> {
-    let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
-    entries.map(|x| (x.file_name().into_string().unwrap(), fs::read(x.path()).unwrap())).collect()
-}
-
-#[track_caller]
-fn assert_unchanged(directory: &Path, expected: &BTreeMap<String, Vec<u8>>, context: &str) {
-    let actual = read_files(directory);
-    let names = actual.keys().chain(expected.keys());
-    let changed = Vec::from_iter(names.filter(|name| actual.get(*name) != expected.get(*name)));
-    assert!(changed.is_empty(), "{context} has changed {changed:?}");
-}
-
-fn read_owner_version(test: &TestCluster, index: u16) -> Option<u32> {
-    let path = test.cluster.get_data_directory(ValidatorIndex(index)).join("owner");
-    Some(u32::from_le_bytes(fs::read(path).ok()?[4..8].try_into().unwrap()))
-}
-
-/// Kills each validator as soon as it has replaced `owner`.
-fn interrupt_upgrades(test: &mut TestCluster) {
-    for index in 0..6 {
-        test.spawn_validator(index, &[]);
-        wait_until("`owner` has a version above 1", || {
-            read_owner_version(test, index).filter(|version| *version > 1)
-        });
-        test.kill_validators([index]);
-    }
-}
-
-#[test]
-fn upgrade_raises_the_version_that_earlier_releases_check() {
-    let mut golden = GoldenCluster::from_release(RELEASE_0_2);
-    assert_eq!(read_owner_version(&golden.test, 3), Some(1));
-    interrupt_upgrades(&mut golden.test);
-    golden.test.start_validators(0..6);
-    golden.assert_payload("first", 0, 1, 3);
-}
+use crate::support::{
+    TIMEOUT, TestCluster, copy_directory,
+    golden::{GoldenCluster, assert_unchanged, read_files},
+};
 
 #[test]
 fn validator_in_a_later_epoch_writes_nothing_into_another_networks_directory() {

@@ -1,14 +1,14 @@
 //! A copy of the network that an earlier release wrote.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path};
 
 use pelham_cluster::Cluster;
 use pelham_config::{ValidatorConfig, load_genesis, save_genesis};
 use pelham_golden::{RELEASE_0_1, Release};
-use pelham_types::Genesis;
+use pelham_types::{Genesis, ValidatorIndex};
 use serde_json::Value;
 
-use super::TestCluster;
+use super::{TestCluster, wait_until};
 
 /// The reference, debtor, creditor, amount and exit code of a certified transfer.
 pub type ReleasedTransfer = (&'static str, u16, u16, u32, i32);
@@ -24,6 +24,19 @@ pub fn start_upgraded_cluster() -> TestCluster {
     let genesis = Genesis { excludes_old_releases: false, ..load_genesis(&path).unwrap() };
     save_genesis(&path, &genesis).unwrap();
     cluster
+}
+
+pub fn read_files(directory: &Path) -> BTreeMap<String, Vec<u8>> {
+    let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
+    entries.map(|x| (x.file_name().into_string().unwrap(), fs::read(x.path()).unwrap())).collect()
+}
+
+#[track_caller]
+pub fn assert_unchanged(directory: &Path, expected: &BTreeMap<String, Vec<u8>>, context: &str) {
+    let actual = read_files(directory);
+    let names = actual.keys().chain(expected.keys());
+    let changed = Vec::from_iter(names.filter(|name| actual.get(*name) != expected.get(*name)));
+    assert!(changed.is_empty(), "{context} has changed {changed:?}");
 }
 
 /// A copy of the released network in `cluster/`, on free ports.
@@ -73,6 +86,17 @@ impl GoldenCluster {
         Self { test, _port_owner: port_owner }
     }
 
+    /// Kills each validator as soon as its first start has replaced the file `owner`.
+    pub fn interrupt_upgrades(&mut self) {
+        for index in 0..6 {
+            let path = self.test.cluster.get_data_directory(ValidatorIndex(index)).join("owner");
+            let released = fs::read(&path).ok();
+            self.test.spawn_validator(index, &[]);
+            wait_until("`owner` is replaced", || (fs::read(&path).ok() != released).then_some(()));
+            self.test.kill_validators([index]);
+        }
+    }
+
     pub fn assert_balances(&self, expected: [&str; 6]) {
         for (member, amount) in (0..).zip(expected) {
             let output = self.test.run_as(member, "balance").expect_exit(0).stdout;
@@ -113,10 +137,20 @@ impl GoldenCluster {
             assert_eq!(retry["outcome"], receipt["entry"]["outcome"]);
             self.assert_payload(reference, debtor, creditor, creditor);
         }
-        test.run_as(
-            0,
-            "submit cluster/inputs/payments.csv cluster/inputs/pacs008.xml --intact-ids",
-        )
-        .expect_exit(0);
+        test.run_as(0, "submit cluster/inputs/payments.csv --intact-ids").expect_exit(0);
+        self.assert_already_settled("pacs008");
+    }
+
+    /// Asserts that both transactions of member 0's message `name` get ACSC or, if their release had no
+    /// registration, `ORIGINAL-ACSC`.
+    pub fn assert_already_settled(&self, name: &str) {
+        let result = self.test.run_as(0, &format!("submit cluster/inputs/{name}.xml"));
+        assert!(result.stdout.contains(": 0 settled"), "{result:#?}");
+        let report = self.test.get_path(&format!("cluster/inputs/{name}.pacs002.xml"));
+        let report = fs::read_to_string(report).unwrap();
+        let is_registered =
+            self.test.run_as(0, "register --json").expect_json(0)["pacs.008"].is_string();
+        let expected = if is_registered { "<TxSts>ACSC<" } else { ">ORIGINAL-ACSC<" };
+        assert_eq!(report.matches(expected).count(), 2, "{report}");
     }
 }

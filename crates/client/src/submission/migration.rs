@@ -12,12 +12,14 @@ use std::{
     time::Duration,
 };
 
-use pelham_types::{OPERATOR, record_ids::derive_migration_marker_id};
+use pelham_types::{
+    OPERATOR,
+    record_ids::{KEYS_MIGRATION_NAME, derive_migration_marker_id},
+};
 use tokio::time::sleep;
 
 use crate::{SubmitError, Transfer, endpoint::Endpoint, read::Reader};
 
-const MIGRATION_NAME: &str = "keys";
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct MigrationCheck {
@@ -43,7 +45,7 @@ impl MigrationCheck {
     /// Reads the marker, for as long as the validators give no answer. `min_height` is that of the
     /// client's newest result, which may be the marker.
     pub async fn check_marker(&self, min_height: u64) -> Result<(), SubmitError> {
-        let id = derive_migration_marker_id(MIGRATION_NAME);
+        let id = derive_migration_marker_id(KEYS_MIGRATION_NAME);
         loop {
             match self.reader.has_entry(id, min_height).await {
                 Ok(true) => break,

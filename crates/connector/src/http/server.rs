@@ -95,6 +95,8 @@ pub struct ServerOptions {
     pub read_timeout: Duration,
     /// Whether each request gets a log line.
     pub logs_requests: bool,
+    /// See [`Settler::with_unique_transaction_id`].
+    pub unique_transaction_id: bool,
 }
 
 /// PEM files.
@@ -154,7 +156,8 @@ impl Server {
         let (listener, bound_address) =
             bind_listener(address).map_err(|cause| ServerError::Listen { address, cause })?;
         let url = format!("{}://{bound_address}", if tls.is_some() { "https" } else { "http" });
-        let settler = Settler::new(client.clone(), options.outcome_timeout);
+        let settler = Settler::new(client.clone(), options.outcome_timeout)
+            .with_unique_transaction_id(options.unique_transaction_id);
         let admission = Admission::new(options.max_pending_transfers, settler.clone());
         let (shutdown, read_timeout) = (CancellationToken::new(), options.read_timeout);
         let metrics = Arc::new(Metrics::new());

@@ -1,8 +1,8 @@
 //! Derives from an old entry's payload what a new entry states in its fingerprint and its hashes.
 
 use pelham_client::{CertifiedEntry, PayloadResult};
-use pelham_iso20022::{Message, Transaction};
-use pelham_types::{Entry, ReferenceHashes};
+use pelham_iso20022::{Message, Payment, Transaction};
+use pelham_types::{Entry, Outcome, ReferenceHashes};
 
 use super::MIN_MESSAGE_BYTES;
 use crate::{Ledger, Unavailable};
@@ -37,6 +37,26 @@ pub(crate) async fn compare_transaction(
         Content::KeyLost => Comparison::KeyLost,
         _ => Comparison::Different,
     })
+}
+
+/// Returns the entry of `transaction`, which describes `payment`, if an earlier release has paid it
+/// under its first reference. That may be an `EndToEndId`, which is no key.
+pub(crate) async fn find_paid_message(
+    ledger: &impl Ledger,
+    transaction: &Transaction,
+    payment: Option<Payment>,
+) -> Result<Option<CertifiedEntry>, Unavailable> {
+    let id = transaction.references.derive_unchecked_id().filter(|_| ledger.has_legacy_entries());
+    if let Some((id, payment)) = id.zip(payment)
+        && let Some(certified) = ledger.find_entry(ledger.get_member(), id, 0).await?
+        && let Entry { instruction, outcome: Outcome::Settled, .. } = certified.get_entry()
+        && instruction.kind.is_legacy()
+        && payment.has_values(instruction)
+        && compare_transaction(ledger, &certified, transaction).await? != Comparison::Different
+    {
+        return Ok(Some(certified));
+    }
+    Ok(None)
 }
 
 pub(super) async fn fetch_content(

@@ -6,6 +6,7 @@
 //! before that. A repeated or concurrent pass is harmless. The markers' ids are stored formats.
 
 use std::{
+    collections::HashMap,
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
@@ -17,7 +18,8 @@ use pelham_client::{
 use pelham_iso20022::derive_custom_id;
 use pelham_types::{
     BATCH_WINDOW_ROUNDS, CREDIT_TRANSFER_TYPES, CloseReason, Entry, Height, IdElement, OPERATOR,
-    Outcome, TransferId, record_ids::derive_migration_marker_id,
+    Outcome, TransferId,
+    record_ids::{KEYS_MIGRATION_NAME, derive_migration_marker_id},
 };
 use tokio::{sync::Mutex, time::Instant};
 
@@ -101,7 +103,7 @@ impl Pass {
 
     fn derive_marker_id(self) -> TransferId {
         derive_migration_marker_id(&match self {
-            Self::Keys => "keys".to_owned(),
+            Self::Keys => KEYS_MIGRATION_NAME.to_owned(),
             Self::EndToEndIds(index) => format!("EndToEndId/{}", CREDIT_TRANSFER_TYPES[index]),
         })
     }
@@ -214,7 +216,7 @@ impl Pass {
         entries: &[CertifiedEntry],
     ) -> Result<Vec<Cursor>, Unavailable> {
         let reads = Vec::from_iter(entries.iter().map(|entry| self.list_ids(submission, entry)));
-        let (mut closes, mut unreadable_locations) = (std::collections::HashMap::new(), Vec::new());
+        let (mut closes, mut unreadable_locations) = (HashMap::new(), Vec::new());
         for (entry, ids) in entries.iter().zip(try_join_all(reads).await?) {
             unreadable_locations.extend(ids.is_none().then(|| entry.get_cursor()));
             // A reused reference leads to its first payment.

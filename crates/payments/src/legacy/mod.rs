@@ -19,7 +19,7 @@ mod returns;
 use pelham_types::TransferId;
 
 pub(crate) use self::{
-    comparison::{Comparison, compare_transaction},
+    comparison::{Comparison, compare_transaction, find_paid_message},
     elements::{LegacyElements, find_element},
     migration::{Migrations, wait_for_end_to_end_ids, wait_for_migration},
     returns::{OldReturn, find_return},

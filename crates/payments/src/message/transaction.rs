@@ -157,9 +157,11 @@ impl PreparedTransaction {
             let payment = follow_links(ledger, entry).await?;
             if payment.get_outcome() == Outcome::Settled {
                 refusal.original = describe_original(&payment);
-                break;
+                return Ok(refusal);
             }
         }
+        let paid = legacy::find_paid_message(ledger, &self.transaction, self.payment).await?;
+        refusal.original = paid.as_ref().and_then(describe_original);
         Ok(refusal)
     }
 

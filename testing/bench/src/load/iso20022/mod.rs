@@ -60,6 +60,7 @@ impl Connector {
             outcome_timeout: EXPIRY,
             read_timeout: READ_TIMEOUT,
             logs_requests: false,
+            unique_transaction_id: true,
         };
         let (server, mut task) = (Server::bind(client.clone(), &options)?, JoinSet::new());
         let http =
