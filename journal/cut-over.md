@@ -41,3 +41,8 @@ a payment under its `UETR`, and would otherwise miss that payment's old returns.
 ## Evidence
 
 Each release paid every form of request once, into a ledger of 0.4 to 1.5 MB. `crates/cli/tests/golden` upgrades each with two kills, sends everything again, and compares every answer and balance.
+
+Six validators and a debug client on one busy 32-core machine migrated 20,000 messages of 0.2.0 in 5.4 s, in one run. Afterwards 10,000 copies with new `UETR` values got AM05.
+A payment that ran out of time during the migration first blamed the quorum; it now names `pelham migrate`.
+
+A wrong guess: the gate was expected to pass with the keys alone. A message that 0.2.0 had paid by `EndToEndId` got a bare CH21, which invites a copy with a new `UETR`. A refusal now also looks under the old id.

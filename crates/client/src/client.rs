@@ -1,6 +1,6 @@
 //! The client's public interface.
 
-use std::{slice, sync::Arc, time::Duration};
+use std::{slice, sync::Arc, sync::atomic::Ordering, time::Duration};
 
 use pelham_crypto::signature::PublicKey;
 use pelham_types::{
@@ -185,7 +185,7 @@ impl Client {
                  operators replace that key or clear the supervisor",
             );
         }
-        if self.endpoint.has_withheld_transfer() {
+        if self.endpoint.is_migration_pending.load(Ordering::Relaxed) {
             return Some(
                 "a release before 0.4.0 created this network; run `pelham migrate` once, and submit \
                  the transfer again",
@@ -195,6 +195,11 @@ impl Client {
             "a validator reports that an id has an earlier outcome, whose receipt is in an \
              unavailable archive",
         )
+    }
+
+    /// States whether the caller's payments wait for a migration, for [`Self::explain_unknown_outcome`].
+    pub fn set_migration_pending(&self, is_pending: bool) {
+        self.endpoint.is_migration_pending.store(is_pending, Ordering::Relaxed);
     }
 
     /// Returns the counters of bundles and of their extra copies.

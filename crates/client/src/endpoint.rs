@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     io,
+    sync::atomic::AtomicBool,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
@@ -55,7 +56,8 @@ pub(crate) struct Endpoint {
     proved_height: AtomicU64,
     refusals: watch::Sender<Refusals>,
     archive_refused_at: watch::Sender<Option<tokio::time::Instant>>,
-    transfer_withheld_at: watch::Sender<Option<tokio::time::Instant>>,
+    /// Whether payments were last found to wait for the member's migration.
+    pub is_migration_pending: AtomicBool,
 }
 
 impl Endpoint {
@@ -90,7 +92,7 @@ impl Endpoint {
             proved_height: AtomicU64::new(0),
             refusals: watch::Sender::default(),
             archive_refused_at: watch::Sender::default(),
-            transfer_withheld_at: watch::Sender::default(),
+            is_migration_pending: AtomicBool::new(false),
         })
     }
 
@@ -101,17 +103,6 @@ impl Endpoint {
     /// Returns whether `credentials` are not the ones in use any more.
     pub fn is_replaced(&self, credentials: &Arc<Credentials>) -> bool {
         !Arc::ptr_eq(credentials, &self.credentials.borrow())
-    }
-
-    pub fn record_withheld_transfer(&self) {
-        self.transfer_withheld_at.send_replace(Some(tokio::time::Instant::now()));
-    }
-
-    /// Returns whether a transfer was withheld before a migration within the last `receipt_timeout`.
-    pub fn has_withheld_transfer(&self) -> bool {
-        self.transfer_withheld_at
-            .borrow()
-            .is_some_and(|x| x.elapsed() <= self.options.receipt_timeout)
     }
 
     pub fn record_archive_refusal(&self) {

@@ -50,12 +50,13 @@ impl MigrationCheck {
             match self.reader.has_entry(id, min_height).await {
                 Ok(true) => break,
                 Ok(false) => {
-                    self.endpoint.record_withheld_transfer();
+                    self.endpoint.is_migration_pending.store(true, Ordering::Relaxed);
                     return Err(SubmitError::NotMigrated);
                 }
                 Err(_) => sleep(RETRY_DELAY).await,
             }
         }
+        self.endpoint.is_migration_pending.store(false, Ordering::Relaxed);
         self.is_migrated.store(true, Ordering::Relaxed);
         Ok(())
     }

@@ -149,11 +149,13 @@ impl Pass {
         }
         wait_for_cut_over(submission).await?;
         if may_have_unregistered_messages(submission) && !has_entry(submission, id).await? {
+            submission.get_client().set_migration_pending(true);
             if !self.is_redundant(submission).await? {
                 self.scan_entries(submission, progress).await?;
             }
             commit_instruction(submission, Transfer::new_marker(id, [0; 16])).await?;
         }
+        submission.get_client().set_migration_pending(false);
         state.has_marker.store(true, Ordering::Release);
         Ok(())
     }
