@@ -39,6 +39,21 @@ fn altered_copy_of_an_old_return_pays_nothing() {
 }
 
 #[test]
+fn copy_that_selects_its_original_through_the_migration_pays_nothing() {
+    let golden = start_payments(RELEASE_0_2);
+    let (test, name) = (&golden.test, "first-partial-return");
+    test.run_as(0, "register TxId").expect_exit(0);
+    test.run_as(0, "migrate").expect_exit(0);
+    // The original was paid under this `UETR`, so the id of its `TxId` has no slots.
+    let without_uetr = ("<OrgnlUETR>00000000-0000-4000-8000-000000000001</OrgnlUETR>", "");
+    let expected = format!("RJCT AM05 ORIGINAL-ACSC {}", get_released_location(test, name));
+    assert_eq!(submit_altered_request(test, 1, name, &[without_uetr]), expected);
+    assert_released_balances(test);
+    let status = submit_altered_request(test, 1, name, &[without_uetr, ("RETURN-1", "RETURN-4")]);
+    assert!(status.starts_with("ACSC"), "{status}");
+}
+
+#[test]
 fn new_returns_get_only_what_the_old_ones_have_left() {
     let golden = start_payments(RELEASE_0_6);
     let send_return = |member, name, return_id: &str, amounts| {
