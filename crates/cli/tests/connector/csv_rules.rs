@@ -55,6 +55,7 @@ fn a_copy_whose_id_has_another_letter_case_pays_only_after_a_rejection() {
     };
     assert_eq!(submit_row("inv-1,1,5,EUR", "--intact-ids"), "settled");
     assert_eq!(submit_row("INV-1,1,5,EUR", ""), "conflict");
+    assert!(read_file(&cluster, "a.outcomes.csv").contains("ignoring letter case, settled at"));
     assert_eq!(submit_row("Inv-1,1,6,EUR", "--intact-ids"), "settled");
     assert_eq!(submit_row("inv-1,1,5,EUR", "--intact-ids"), "settled");
 

@@ -8,6 +8,7 @@ use std::{
 use futures_util::{StreamExt, stream};
 use pelham_client::{PendingTransfer, TransferResult};
 use pelham_iso20022::format_time;
+use pelham_types::Outcome;
 
 use super::{PaymentFile, row::CheckedRow};
 use crate::{
@@ -135,11 +136,30 @@ async fn wait_for_results(
     results
 }
 
+/// Explains a conflict with a settlement that has the values of `row`, and another transfer id.
+fn describe_copy(row: &CheckedRow, result: &TransferResult) -> Option<String> {
+    let TransferResult::Conflict(entry) = result else { return None };
+    let original = &entry.get_entry().instruction;
+    let is_copy = original.id != row.payment.id
+        && entry.get_outcome() == Outcome::Settled
+        && row.to_transfer().matches_values(original);
+    is_copy.then(|| {
+        format!(
+            "a payment with these values and this reference, ignoring letter case, settled at {} \
+             with the transfer id {}; under a new id the row would pay again",
+            format_time(entry.get_header().time_ms),
+            original.id
+        )
+    })
+}
+
 impl<W: Write, F: FnMut()> OutcomeWriter<W, F> {
     fn write_outcome(&mut self, row: &CheckedRow, result: &TransferResult) -> io::Result<()> {
         let is_already_settled = is_already_settled(result);
         let CheckedRow { line, reference, payment, .. } = row;
-        let detail = explain_result(result, is_already_settled).unwrap_or_default();
+        let detail = describe_copy(row, result)
+            .or_else(|| explain_result(result, is_already_settled))
+            .unwrap_or_default();
         let [height, position, time] = match result {
             TransferResult::Certified(entry) => {
                 let (cursor, time_ms) = (entry.get_cursor(), entry.get_header().time_ms);
