@@ -38,7 +38,7 @@ which is the first guard id of 0.6.0: a hash of the id in lower case, the credit
 ## Columns
 
 Each further column is declared as ignored or as part of the payload, and no text is examined. An exemption for empty columns would make acceptance depend on today's values, so only unnamed ones have it.
-The payload is a JSON object with sorted lower-case names. The file's own order, or its raw row, would turn a reordered copy into a conflict.
+The payload is a JSON object with sorted lower-case names. The file's own order, or its raw row, would turn a reordered copy into a conflict. Decomposed accents did that too, until the values were normalized to NFC.
 
 ## Truncation
 
@@ -64,4 +64,5 @@ three have an undeclared column, and one a `payload` at the end of the file with
 | `k2_unlisted_id_spellings`, `respelled_copy_in_one_command`, `respelled_copy_during_outage` | the grammar | their originals (`1-2`, `0042`) need `--intact-ids`. The copies are refused without it, and `INV-1` after `iNv-1` gets `conflict` by the key |
 | `listed_id_spellings_pay_again`, `respelled_transaction_id_pays_again` | the grammar | the rows are refused without a look-up |
 | `future_dates_are_paid` | declared columns | its `note` column stops each file. With that declared, all are paid, because nothing reads a title or a note |
+| `l63b_serial_of_reused_transaction_id_pays_twice` | the grammar | `46388` is refused. Its set-up now needs `unique_transaction_id = false` |
 | `total_and_comment_rows_are_paid` | none | refused, also with `--intact-ids` |

@@ -93,8 +93,11 @@ impl Column {
 
 /// Returns `label` trimmed, in lower case and in Unicode NFC. Payloads contain the result.
 pub(super) fn normalize_name(label: &str) -> String {
-    let name = label.trim().to_lowercase();
-    normalize_reference(&name).unwrap_or(name)
+    convert_to_nfc(&label.trim().to_lowercase())
+}
+
+pub(super) fn convert_to_nfc(text: &str) -> String {
+    normalize_reference(text).unwrap_or_else(|| text.into())
 }
 
 fn is_standard(name: &str) -> bool {

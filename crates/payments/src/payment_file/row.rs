@@ -10,7 +10,12 @@ use pelham_types::{
     input::{Notation, parse_deadline, parse_member, parse_transfer_id},
 };
 
-use super::{CheckOptions, columns::ColumnUsage, id::derive_key, table::Row};
+use super::{
+    CheckOptions,
+    columns::{ColumnUsage, convert_to_nfc},
+    id::derive_key,
+    table::Row,
+};
 use crate::settlement::build_transfer;
 
 /// A row that passed its checks.
@@ -57,7 +62,7 @@ fn build_payload(row: Row) -> Result<String, String> {
     }
     let values = (columns.iter())
         .filter(|column| column.usage == ColumnUsage::Payload || column.name == "payload")
-        .map(|column| Ok((&column.name, row.get_value(&column.name)?)))
+        .map(|column| Ok((&column.name, convert_to_nfc(row.get_value(&column.name)?))))
         .collect::<Result<BTreeMap<_, _>, String>>()?;
     serde_json::to_string(&values).map_err(|error| error.to_string())
 }

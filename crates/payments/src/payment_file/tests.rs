@@ -318,7 +318,7 @@ fn the_payload_has_the_declared_columns_in_a_fixed_format() {
     let expected = "{\"empf\u{e4}nger\":\"\",\"name\":\"Zo\u{eb} \\\"Z\\\"\\nLtd\"}";
     for (names, values, expected) in [
         ("Name,Empf\u{e4}nger", "\"Zo\u{eb} \"\"Z\"\"\nLtd\",", expected),
-        ("EMPFA\u{308}NGER,note, name", ",x,\" Zo\u{eb} \"\"Z\"\"\r\nLtd\"", expected),
+        ("EMPFA\u{308}NGER,note, name", ",x,\" Zoe\u{308} \"\"Z\"\"\r\nLtd\"", expected),
         ("payload,name", "rent,007", r#"{"name":"007","payload":"rent"}"#),
         ("payload,note", "rent,007", "rent"),
     ] {
