@@ -77,7 +77,7 @@ fn a_settled_payment_in_an_added_currency_is_never_rejected_in_an_outage() {
         "resolve --message a.xml",
         "submit b.csv",
         "submit b.csv --check",
-        "transfer --to 1 --amount 5 --currency CHF --id B",
+        "transfer --to 1 --amount 5 --currency CHF --id B-1",
     ] {
         test.run_as(0, &format!("{arguments} --timeout 1")).expect_exit(3);
     }
@@ -85,7 +85,7 @@ fn a_settled_payment_in_an_added_currency_is_never_rejected_in_an_outage() {
 
     let [expiring, connector] =
         ["--timeout 1", "--timeout 60"].map(|x| TestConnector::start(&test, 0, x));
-    let transfer = json!({"id": "B", "creditor": 1, "amount": "5", "currency": "CHF"});
+    let transfer = json!({"id": "B-1", "creditor": 1, "amount": "5", "currency": "CHF"});
     let report = expiring.post_body("/v1/iso20022", &message).expect_text(200);
     assert!(report.contains(">PDNG<"), "{report}");
     assert_eq!(
