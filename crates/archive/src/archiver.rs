@@ -13,7 +13,7 @@ use pelham_storage::{
 };
 
 use crate::{
-    ArchivedFileSystem,
+    ArchivedFileSystem, MountCheck,
     backend::{create_damage_error, read_new_object},
     catalog::Damage,
     concurrency::map_concurrently,
@@ -86,6 +86,7 @@ pub struct Archiver {
     max_upload_count: u32,
     /// By series name, the generations that the catalog does not have yet.
     new_generations: BTreeMap<String, u64>,
+    mount_check: Option<MountCheck>,
 }
 
 impl Archiver {
@@ -96,12 +97,18 @@ impl Archiver {
             target_bytes: max_hot_bytes / 4 * 3,
             max_upload_count: 1,
             new_generations: BTreeMap::new(),
+            mount_check: None,
         }
     }
 
     /// Moves up to `max_upload_count` segments of a series at once, each on its own thread.
     pub fn with_concurrent_uploads(self, max_upload_count: u32) -> Self {
         Self { max_upload_count, ..self }
+    }
+
+    /// Makes the first move, and each check before it, pass `mount_check`.
+    pub fn with_mount_check(self, mount_check: Option<MountCheck>) -> Self {
+        Self { mount_check, ..self }
     }
 
     /// Fails unless the archive answers, and is the one that holds this directory's segments. So
@@ -114,6 +121,8 @@ impl Archiver {
                 return Ok(());
             }
             reader.check_archive()?;
+        } else if let Some(mount_check) = &self.mount_check {
+            mount_check.check_mount()?;
         }
         backend.create_object(&probe_key, Bytes::from_static(b"Pelham archive\n"))?;
         Ok(read_new_object(backend, &probe_key)?.map(drop)?)

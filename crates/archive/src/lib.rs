@@ -30,6 +30,7 @@ mod directory;
 mod environment;
 mod file_system;
 mod generations;
+mod mount_check;
 mod object;
 mod object_timeout;
 mod pinned_file;
@@ -46,6 +47,7 @@ pub use archiver::{Archiver, choose_segment_bytes, measure_hot_bytes, reserve_sp
 pub use backend::ArchiveBackend;
 pub use chunk_importer::ChunkImporter;
 pub use file_system::ArchivedFileSystem;
+pub use mount_check::MountCheck;
 pub use object::ArchiveOwner;
 pub use read_limiter::MAX_CONCURRENT_READS;
 pub use remote::{InvalidArchive, RemoteBackend};

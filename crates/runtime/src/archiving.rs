@@ -13,8 +13,8 @@ use std::{
 
 use parking_lot::Mutex;
 use pelham_archive::{
-    ArchiveBackend, ArchiveOwner, ArchivedFileSystem, Archiver, ChunkImporter, RemoteBackend,
-    measure_hot_bytes, reserve_space,
+    ArchiveBackend, ArchiveOwner, ArchivedFileSystem, Archiver, ChunkImporter, MountCheck,
+    RemoteBackend, measure_hot_bytes, reserve_space,
 };
 use pelham_config::ValidatorConfig;
 use pelham_execution::{Store, StoreError, read_sealed_counts};
@@ -130,14 +130,19 @@ pub(crate) struct ArchiveLoop {
 impl ArchiveLoop {
     pub fn new(
         config: &ValidatorConfig,
+        network: &Network,
         file_system: Arc<ArchivedFileSystem>,
         report: Arc<Mutex<StorageReport>>,
     ) -> Self {
         let max_hot_bytes = config.get_max_hot_bytes().unwrap_or(0);
         report.lock().max_hot_bytes = max_hot_bytes;
-        let archiver = config.archive_url.as_ref().map(|_| {
+        let archiver = config.archive_url.as_ref().map(|url| {
+            // A development network keeps all of its files on one machine.
+            let mount_check = MountCheck::new(url, &config.data_directory)
+                .filter(|_| !network.genesis.is_development);
             Archiver::new(file_system.clone(), max_hot_bytes)
                 .with_concurrent_uploads(MAX_UPLOAD_COUNT)
+                .with_mount_check(mount_check)
         });
         if archiver.is_none() && file_system.get_archived_bytes() > 0 {
             let reason = "segments have moved to an archive, but archive_url is not set";

@@ -2,14 +2,14 @@
 
 use std::{
     fs,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{PermissionsExt, symlink},
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use pelham_archive::{
-    ArchiveBackend, ArchiveOwner, ArchivedFileSystem, Archiver, RemoteBackend, Scanner,
+    ArchiveBackend, ArchiveOwner, ArchivedFileSystem, Archiver, MountCheck, RemoteBackend, Scanner,
     s3_server::{S3Server, SECRET_KEY, ServerFault},
 };
 use pelham_execution::{
@@ -25,6 +25,31 @@ use crate::{CHAIN, OWN_INDEX, Process, SEGMENT_BYTES, assert_damaged, assert_una
 fn list_objects(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { list_objects(&path) } else { vec![path] }).collect()
+}
+
+/// The archive's path is a symbolic link, which stands in for a mount by pointing to a tmpfs.
+#[test]
+fn first_segments_move_only_to_a_mounted_or_confirmed_directory() {
+    for is_mounted in [true, false] {
+        let data_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let (mount, path) =
+            (tempfile::tempdir_in("/dev/shm").unwrap(), data_directory.path().join("archive"));
+        fs::create_dir(&path).unwrap();
+        let url = format!("file://{}", path.display());
+        let backend = Arc::new(RemoteBackend::open(&url, []).unwrap());
+        let mut process = Process::open(&MemoryFileSystem::new(1), backend).unwrap();
+        process.archiver =
+            process.archiver.with_mount_check(MountCheck::new(&url, data_directory.path()));
+        process.execute_to(200).unwrap();
+        assert_unavailable(process.move_segments());
+        assert!(list_objects(&path).is_empty());
+        match is_mounted {
+            true => fs::remove_dir(&path).and_then(|()| symlink(mount.path(), &path)).unwrap(),
+            false => fs::write(path.join("local-archive"), "").unwrap(),
+        }
+        process.move_segments().unwrap();
+        assert!(!process.has_local_file("log.00000000.segment"));
+    }
 }
 
 fn check_backend(backend: Arc<RemoteBackend>, directory: &Path) {
