@@ -182,12 +182,6 @@ impl StoreFiles {
             return Ok(SavedState::new(&self.network, self.own_index));
         };
         let state = SavedState::decode(&self.network, self.own_index, &bytes)?;
-        // The upgrade reads every height, and no pass can run before it.
-        if let (false, Some(name)) =
-            (state.has_accumulator, self.damage.list_unrestored_files().first())
-        {
-            return Err(StorageError::damaged(name, "release 0.1.0 wrote this history").into());
-        }
         if copy.as_ref() != Some(&bytes) {
             write_copy(file_system, &bytes)?;
         }

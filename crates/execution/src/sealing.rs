@@ -32,18 +32,20 @@ pub(crate) struct SealingPoint {
     certified_height: Height,
     pub totals: Option<Totals>,
     pub replay_position: LogPosition,
+    pub has_accumulator: bool,
 }
 
 impl From<&SavedState> for SealingPoint {
     fn from(state: &SavedState) -> Self {
-        let SavedState { certified_height, replay_position, totals, .. } = *state;
+        let SavedState { certified_height, replay_position, totals, has_accumulator, .. } = *state;
         // The ID chain's file is about to be written from its start, so no history is sealed.
-        let certified_height = if state.has_accumulator { certified_height } else { 0 };
+        let certified_height = if has_accumulator { certified_height } else { 0 };
         Self {
             executed_height: state.get_executed_height(),
             certified_height,
             totals,
             replay_position,
+            has_accumulator,
         }
     }
 }

@@ -9,6 +9,13 @@ use crate::{Store, checkpoint::SavedState, error::Result, history::ID_CHAIN_NAME
 const PROGRESS_INTERVAL_HEIGHTS: u64 = 1 << 14;
 
 impl Store {
+    /// Returns whether the executor must get no block until a pass has restored the known damage,
+    /// because the next block first reads every height of release 0.1.0.
+    pub fn is_upgrade_blocked(&self) -> bool {
+        let checkpoint = *self.durable_checkpoint.lock();
+        !checkpoint.has_accumulator && checkpoint.executed_height > 0 && self.needs_restoration()
+    }
+
     /// Reads the whole history once, to compute the accumulator of `state` and to write the ID
     /// chain's file. Only the next checkpoint makes either durable, so a crash repeats the work.
     pub(crate) fn rebuild_accumulator(&self, state: &mut SavedState) -> Result<()> {

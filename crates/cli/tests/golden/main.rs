@@ -5,6 +5,7 @@
 #[allow(dead_code, reason = "this program uses a part of the module")]
 #[path = "../connector/process.rs"]
 mod connector_process;
+mod damaged_upgrade;
 mod migration;
 mod network_restart;
 mod old_programs;

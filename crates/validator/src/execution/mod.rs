@@ -137,6 +137,7 @@ impl ExecutionQueue {
         while !self.is_executor_full()
             && self.dispatched_height < max_height
             && let Some(block) = self.blocks.front().cloned()
+            && !self.store.is_upgrade_blocked()
             && let Some(batches) =
                 self.store.pending.get_batches(&block.batches).into_iter().collect()
         {
@@ -174,6 +175,7 @@ impl ExecutionQueue {
         if !self.blocks.is_empty()
             || tip.round > self.executed_height + MAX_PREPARED_DEPTH
             || self.prepared.contains(&tip)
+            || self.store.is_upgrade_blocked()
         {
             return;
         }
