@@ -64,7 +64,7 @@ fn metrics_and_status_count_transfers_and_name_no_proposer() {
     let mut transfer_count = 6.0 * 4.0; // the opening balances
     wait_until("validator 0 records a latency", || {
         test.run_as(0, "transfer --to 1 --amount 1 --currency EUR").expect_exit(0);
-        transfer_count += 2.0; // the transfer and its marker
+        transfer_count += 1.0;
         let (_, document) = test.fetch_page(0, "/metrics")?;
         (parse_metrics(&document)["pelham_receipt_latency_seconds_count"] >= 1.0).then_some(())
     });
