@@ -135,8 +135,11 @@ fn block_that_the_executor_does_not_finish_in_ten_seconds_is_reported_to_the_pee
     for peer in ValidatorIndex::iter_range(1..6) {
         scenario.receive_message(peer, Message::Consensus(ConsensusMessage::Finalize(block)));
     }
-    assert!(!scenario.poll_for_ms(9000).contains(&Message::Stalled));
-    assert!(scenario.poll_for_ms(2000).contains(&Message::Stalled));
+    let reported_at_s = (1..=11).find(|_| {
+        scenario.log_jobs.drain(..).for_each(|job| job.run().unwrap());
+        scenario.poll_for_ms(1000).contains(&Message::Stalled)
+    });
+    assert_eq!(reported_at_s, Some(11));
     assert!(scenario.validator.get_status().stall.is_some_and(|stall| !stall.is_hung));
 }
 

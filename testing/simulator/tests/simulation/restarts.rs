@@ -56,6 +56,7 @@ fn build_undetectable_restore(seed: u64, restart_delay_us: u64) -> Scenario {
         (500_000, Fault::Partition(restored, scenario.get_members(), true)),
         (800_000, Fault::Snapshot(index)),
         (restore_at_us, Fault::RestoreUndetectably(index)),
+        (restore_at_us, Fault::DropPackets(index)),
         (restore_at_us, Fault::Partition(none, none, true)),
         (restore_at_us, Fault::Start(restored)),
         (restore_at_us + restart_delay_us, Fault::Kill(restored)),
