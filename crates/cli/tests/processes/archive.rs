@@ -10,7 +10,7 @@ use pelham_client::{
     CertifiedEntry, Client, Lookup, PayloadResult, ReadOptions, Transfer, TransferResult,
 };
 use pelham_config::ValidatorConfig;
-use pelham_types::{AccountId, CurrencyCode, ValidatorIndex};
+use pelham_types::{AccountId, CurrencyCode, Kind, ValidatorIndex};
 use rand::Rng;
 use serde_json::Value;
 
@@ -288,22 +288,29 @@ fn outage_stops_no_message_of_a_member_whose_registration_is_archived() {
 }
 
 #[test]
-fn known_issue_outage_stops_the_references_at_the_return_of_an_archived_payment() {
+fn a_statement_shows_the_return_of_an_archived_payment_during_an_outage() {
     let (mut cluster, early) = ArchivedCluster::start(1);
     cluster.wait_for_moved_segments("store.history.records");
     *cluster.server.fault.lock() = Some(ServerFault::Disconnect);
     // A restart empties the caches.
     cluster.test.kill_validators(0..6);
     cluster.test.start_validators(0..6);
-    let [_, ordinary, returned] =
-        ["A".into(), "B".into(), format!("pacs.004/0/{}/1", early[0].0.id)].map(|id: String| {
-            let transfer = format!("transfer --id {id} --to 0 --amount 0.01 --currency EUR --json");
-            let height = cluster.test.run_as(1, &transfer).expect_json(0)["height"].take();
-            format!("statement --from-height {height} --to-height {height} --min-height {height}")
-        });
-    cluster.test.run_as(0, &format!("{ordinary} --timeout 60")).expect_exit(0);
-    cluster.test.run_as(0, &format!("{returned} --timeout 60 --no-references")).expect_exit(0);
-    cluster.test.run_as(0, &format!("{returned} --timeout 3")).expect_exit(3);
+    let original_id = early[0].0.id;
+    let transfer = Transfer::new(AccountId(0), CurrencyCode(*b"EUR"), 1);
+    let transfers =
+        [transfer.clone().with_reference("A"), transfer.with_kind(Kind::Return { original_id })];
+    // The statement's opening block must follow the outage too.
+    let [_, height] = transfers.map(|transfer| {
+        let submit = async {
+            cluster.test.cluster.create_client(AccountId(1)).unwrap().transfer(transfer).await
+        };
+        let result = tokio::runtime::Runtime::new().unwrap().block_on(submit).unwrap();
+        let TransferResult::Certified(entry) = result else { panic!("{result:?}") };
+        entry.get_cursor().height
+    });
+    let range = format!("--from-height {height} --to-height {height} --min-height {height}");
+    let statement = cluster.test.run_as(0, &format!("statement {range} --timeout 60"));
+    assert!(statement.expect_exit(0).stdout.contains(&format!(",{original_id}\n")));
 }
 
 #[test]

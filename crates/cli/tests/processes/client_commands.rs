@@ -31,11 +31,7 @@ fn transfer_settles_and_every_read_agrees() {
         let balance = test.run_as(1, &format!("balance {read}")).expect_json(0);
         assert_eq!(balance["balances"]["EUR"], "1000125.50");
         let block = test.run_as(2, &format!("block {height} {read}")).expect_json(0);
-        // The bundle's marker precedes the transfer.
-        let marker =
-            ["debtor", "creditor", "amount"].map(|name| block["transfers"][0][name].clone());
-        assert_eq!(marker, [serde_json::Value::from(0), 65535.into(), "0.00".into()]);
-        assert_eq!(block["transfers"].as_array().unwrap()[1..], *std::slice::from_ref(&transfer));
+        assert_eq!(block["transfers"].as_array().unwrap(), std::slice::from_ref(&transfer));
     }
     let before = format!("balance --all --json --height {}", height.as_u64().unwrap() - 1);
     assert_eq!(
@@ -130,7 +126,7 @@ fn watch_resumes_where_it_stopped() {
     let height = &transfers[0]["height"];
     let (first, resume_option) = watch(format!("--from {height} --count 1 --payload-directory in"));
     assert_eq!(first, transfers[..1]);
-    assert_eq!(fs::read(test.get_path(&format!("in/{height}-1"))).unwrap(), b"invoice 7");
+    assert_eq!(fs::read(test.get_path(&format!("in/{height}-0"))).unwrap(), b"invoice 7");
     assert_eq!(watch(format!("{resume_option} --count 2")).0, transfers[2..]);
     assert_eq!(watch(format!("{resume_option} --count 1 --incoming")).0, transfers[3..]);
 }
