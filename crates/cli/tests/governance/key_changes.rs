@@ -165,10 +165,11 @@ fn submit_ends_before_its_timeout_after_a_revocation() {
     assert_submit_ends_after_revocation(&TestCluster::start(), "");
 }
 
-/// `--check` reads the registered element only for two or more inputs.
+/// `--check` reads the registered element only for two or more inputs, and if the known configuration
+/// has none.
 #[test]
 fn submit_check_ends_before_its_timeout_after_a_revocation() {
-    let test = TestCluster::start();
+    let test = TestCluster::start_with_element(None);
     fs::write(test.get_path("rows.csv"), "id,creditor,amount,currency\nROW-1,1,5,EUR\n").unwrap();
     assert_submit_ends_after_revocation(&test, "rows.csv --check");
 }
