@@ -108,7 +108,10 @@ impl OriginalPayment {
         }
         let detail = "the transaction has no OrgnlUETR, OrgnlTxId, OrgnlEndToEndId or clearing \
                       system reference of the form HEIGHT-POSITION";
-        let is_identified = self.location.is_some() || self.references.iter_ids().next().is_some();
+        let has_return_id = self.references.instruction_id.is_some()
+            && self.get_type_name().is_some_and(|name| name == MessageType::Return.get_name());
+        let is_identified =
+            has_return_id || self.location.is_some() || self.references.iter_ids().next().is_some();
         if is_identified { Ok(self) } else { Err(reject_malformed(detail)) }
     }
 

@@ -245,6 +245,7 @@ fn a_status_request_finds_the_return_of_a_payment_without_a_uetr() {
             (build_query("EXAMPLE-0004 InstrId=RETURN-1 EndToEndId=ORDER-1 TxId=RETURN-1"), "ACSC"),
             (build_query("NOTPROVIDED InstrId=RETURN-1 TxId=TX-1"), "ACSC"),
             (build_query("NOTPROVIDED TxId=RETURN-1"), "ACSC"),
+            (build_query("NOTPROVIDED InstrId=RETURN-1"), "ACSC"),
             (build_query(&by_location), "ACSC"),
             (build_query("NOTPROVIDED TxId=TX-1"), "PDNG"),
             (build_query("EXAMPLE-0004 EndToEndId=ORDER-1 TxId=RETURN-2"), "PDNG"),

@@ -7,7 +7,8 @@ mod report;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
+use pelham_client::ReadError;
 use pelham_payments::{
     OutcomeCounts, Settler, Submission,
     message::{count_statuses, render_report},
@@ -85,8 +86,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     if arguments.check {
         let settler = session.build_settler(session.options.read_timeout);
         if !input::check_unique_ids(&settler, &inputs).await.context("nothing was sent")? {
-            let error =
-                anyhow!("cannot read the member's registered element; run the command again");
+            let remedy = match session.client.wait_until_refused().now_or_never() {
+                Some(()) => format!("nothing more is sent: {}", ReadError::KeyRefused),
+                None => "run the command again".into(),
+            };
+            let error = anyhow!("cannot read the member's registered element; {remedy}");
             return Err(Exit::Unknown.wrap_error(error));
         }
         let files = inputs.iter().map(FileReport::from_checked).collect::<anyhow::Result<_>>()?;
