@@ -34,7 +34,6 @@ mod damage;
 mod error;
 mod executed_block;
 mod executor;
-mod first_block;
 #[cfg(feature = "testing")]
 pub mod generated_store;
 mod history;

@@ -45,11 +45,6 @@ impl Store {
     pub fn get_balances(&self, height: Option<Height>) -> Result<Option<CertifiedBalances>> {
         let height = height.unwrap_or_else(|| self.get_certified_height());
         self.read_if_certified(height, || {
-            if height == 1
-                && let Some(balances) = self.read_first_balances()
-            {
-                return Ok(balances);
-            }
             let cached = self.get_cached_block(height);
             let (balances, state_digest) = match cached
                 .and_then(|block| Some((block.balances.clone()?, block.state_digest)))

@@ -278,8 +278,6 @@ impl ArchiveLoop {
         if is_check_due {
             archiver.check_archive()?;
         }
-        // The next step tries again, and segments must move even if this fails.
-        _ = store.save_first_balances();
         let has_moved = match is_space_low {
             true if archiver.free_store_space(store)? => true,
             true => {

@@ -314,13 +314,6 @@ fn a_statement_shows_the_return_of_an_archived_payment_during_an_outage() {
 }
 
 #[test]
-fn the_first_balances_are_copied_although_no_segment_is_due() {
-    let (cluster, _) = ArchivedCluster::start(1 << 40);
-    let directory = cluster.test.cluster.get_data_directory(ValidatorIndex(0));
-    wait_until("the copy exists", || directory.join("store.first_balances").exists().then_some(()));
-}
-
-#[test]
 fn invalid_archive_url_is_a_configuration_error() {
     let test = TestCluster::create();
     configure_archive(&test, 0, "archive", 1 << 30);
