@@ -13,4 +13,5 @@ The report also took the current committee's quorum, but counts only the genesis
 
 A second attempt took a new key with its own addresses for a successor, and a second tester moved a validator and rotated its keys. Now only a vacancy counts.
 
-**Open.** These commands for development know only the genesis's validators and quorum: `known_issue_cluster_status_ignores_a_committee_change`.
+**The final fix.** The commands take the committee from the newest verified proof in the local key files, and a directory belongs to it if its key is listed. That replaces all of the guesses above.
+A client's read of the configuration was rejected: it needs a running cluster and a current operator key. Other validators count as ready if a ready local one sees them vote.

@@ -68,9 +68,8 @@ impl Cluster {
     /// Sends SIGTERM to the running validators, kills those that exceed the timeout, removes all
     /// sequence mirrors, and returns the number of validators that were running.
     pub fn stop_validators(&self) -> Result<usize, ClusterError> {
-        let indexes = self.get_network().bounds.iter_members();
         let mut pidfds = Vec::new();
-        for index in indexes {
+        for index in self.iter_configured_indexes() {
             pidfds.extend(self.open_pidfd(index)?);
         }
         let running_count = pidfds.len();
@@ -92,7 +91,7 @@ impl Cluster {
     /// A copied directory shares them with its original, whose running validators keep theirs.
     pub fn remove_mirrors(&self) {
         let network = self.get_network();
-        for index in network.bounds.iter_members().filter(|x| !self.has_foreign_status(*x)) {
+        for index in self.iter_configured_indexes().filter(|x| !self.has_foreign_status(*x)) {
             // A validator that never started has no mirror.
             fs::remove_file(get_mirror_path(network.id, index)).ok();
             fs::remove_file(get_clock_record_path(network.id, index)).ok();

@@ -11,6 +11,7 @@
 
 mod addresses;
 mod child;
+mod committee;
 mod detached;
 mod directory;
 mod error;

@@ -27,6 +27,22 @@ pub struct ValidatorStatus {
     pub certified_height: Height,
     /// The number of peers whose link is up.
     pub connected_peer_count: usize,
+    /// The validators of the epoch, as this one sees them.
+    #[serde(default, skip_serializing)]
+    peers: Vec<PeerStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+struct PeerStatus {
+    index: ValidatorIndex,
+    state: Option<String>,
+}
+
+impl ValidatorStatus {
+    /// Returns whether this validator receives the current votes of validator `index`.
+    pub fn is_peer_voting(&self, index: ValidatorIndex) -> bool {
+        self.peers.iter().any(|it| it.index == index && it.state.as_deref() == Some("voting"))
+    }
 }
 
 /// A `/status` document and its sender.

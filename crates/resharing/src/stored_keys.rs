@@ -113,7 +113,7 @@ impl StoredKeys {
     }
 
     /// Returns the unverified proof of `epoch_number`, unless it is absent or malformed.
-    pub(crate) fn decode_proof(&self) -> Option<CommitteeProof> {
+    pub fn decode_proof(&self) -> Option<CommitteeProof> {
         wire::decode_versioned(PROOF_VERSION, &self.epoch_proof).ok()
     }
 

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use pelham_cluster::{Cluster, ClusterError, ClusterOptions, ValidatorStatus};
-use pelham_types::{OPERATOR, ValidatorIndex};
+use pelham_types::ValidatorIndex;
 use serde::Serialize;
 
 use crate::{
@@ -64,6 +64,15 @@ struct ClusterReport {
     quorum: usize,
     ready_count: usize,
     validators: Vec<ValidatorReport>,
+    external_validators: Vec<ExternalValidatorReport>,
+}
+
+/// A validator of the committee that runs from another directory.
+#[derive(Serialize)]
+struct ExternalValidatorReport {
+    index: ValidatorIndex,
+    /// `None` while no local validator is ready to observe it.
+    is_voting: Option<bool>,
 }
 
 #[derive(Serialize)]
@@ -96,7 +105,7 @@ pub async fn run(Arguments { action, output }: Arguments) -> anyhow::Result<Exit
     };
     let report = ClusterReport::collect_statuses(&cluster)?;
     output.print_value(&report)?;
-    Ok(Exit::from_success(report.ready_count >= report.quorum))
+    Ok(report.get_exit())
 }
 
 /// Returns the command that runs a validator of this program.
@@ -131,46 +140,55 @@ fn open_or_create(
 }
 
 async fn start_validators(cluster: &Cluster) -> anyhow::Result<()> {
-    let indexes = cluster.get_network().bounds.iter_members();
+    let list_indexes = || cluster.list_local_indexes(&cluster.load_validator_set());
+    let mut indexes = list_indexes();
     let _spinner = start_spinner(format!("starting {} validators", indexes.len()));
-    for index in indexes.clone().filter(|index| cluster.find_pid(*index).is_none()) {
-        cluster.start_detached(index, build_validator_command()?)?;
+    for index in indexes.iter().filter(|index| cluster.find_pid(**index).is_none()) {
+        cluster.start_detached(*index, build_validator_command()?)?;
     }
     let hint = "the cluster did not start, and `pelham cluster stop` ends its other validators";
-    let mut indexes = Vec::from_iter(indexes);
-    while let Err(error) = cluster.wait_until_ready(indexes.clone(), START_TIMEOUT) {
-        match error {
-            ClusterError::Exited { index, .. } if is_index_vacant(cluster, index).await => {
-                indexes.retain(|other| *other != index);
-            }
-            error => return Err(error).context(hint),
+    while let Err(error) = cluster.wait_until_ready(indexes, START_TIMEOUT) {
+        // A validator exits once it learns of a handover that has replaced or removed it.
+        indexes = list_indexes();
+        if !matches!(error, ClusterError::Exited { index, .. } if !indexes.contains(&index)) {
+            return Err(error).context(hint);
         }
     }
     cluster.complete_funding(OPENING_BALANCE).await.context(hint)?;
     Ok(())
 }
 
-/// Returns whether the certified committee has no validator at `index`.
-async fn is_index_vacant(cluster: &Cluster, index: ValidatorIndex) -> bool {
-    let Ok(client) = cluster.create_client(OPERATOR) else { return false };
-    client.fetch_configuration(Default::default()).await.is_ok_and(|certified| {
-        certified.configuration.committee.epoch.validator_set.get_validator(index).is_none()
-    })
-}
-
 impl ClusterReport {
     fn collect_statuses(cluster: &Cluster) -> Result<Self, ClusterError> {
-        let bounds = cluster.get_network().bounds;
+        let validator_set = cluster.load_validator_set();
+        let local_indexes = cluster.list_local_indexes(&validator_set);
         let mut validators = Vec::new();
-        for index in bounds.iter_members() {
+        for &index in &local_indexes {
             let (pid, status) = (cluster.find_pid(index), cluster.fetch_status(index));
             let status_url = cluster.get_status_url(index)?;
             validators.push(ValidatorReport { index, pid, status_url, status });
         }
         let statuses = validators.iter().filter_map(|validator| validator.status.as_ref());
-        let ready_count = statuses.filter(|status| status.is_ready).count();
-        let genesis_file = cluster.get_genesis_file();
-        Ok(Self { genesis_file, quorum: bounds.quorum, ready_count, validators })
+        let ready_statuses = Vec::from_iter(statuses.filter(|status| status.is_ready));
+        let observe_validator = |index| ExternalValidatorReport {
+            index,
+            is_voting: ready_statuses.iter().map(|status| status.is_peer_voting(index)).max(),
+        };
+        let indexes = validator_set.iter_validators().map(|(index, _)| index);
+        let external_validators =
+            Vec::from_iter(indexes.filter(|it| !local_indexes.contains(it)).map(observe_validator));
+        let ready_count = ready_statuses.len()
+            + external_validators.iter().filter(|it| it.is_voting == Some(true)).count();
+        let (genesis_file, quorum) = (cluster.get_genesis_file(), validator_set.quorum.into());
+        Ok(Self { genesis_file, quorum, ready_count, validators, external_validators })
+    }
+
+    fn get_exit(&self) -> Exit {
+        let unobserved = self.external_validators.iter().filter(|it| it.is_voting.is_none());
+        match unobserved.count() >= self.quorum {
+            true => Exit::Unknown,
+            false => Exit::from_success(self.ready_count >= self.quorum),
+        }
     }
 }
 
@@ -189,8 +207,12 @@ impl fmt::Display for ClusterReport {
                 None => writeln!(formatter, "stopped")?,
             }
         }
+        for ExternalValidatorReport { index, is_voting } in &self.external_validators {
+            let state = is_voting.map_or("unknown", |it| if it { "voting" } else { "not voting" });
+            writeln!(formatter, "{index:>5} external  {state}")?;
+        }
         let Self { ready_count, quorum, .. } = self;
-        let total_count = self.validators.len();
+        let total_count = self.validators.len() + self.external_validators.len();
         write!(
             formatter,
             "{ready_count} of {total_count} validators are ready; the quorum is {quorum}"

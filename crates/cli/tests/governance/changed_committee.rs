@@ -1,13 +1,16 @@
 //! Commands and the status after validators were added or removed.
 
-use std::time::{Duration, Instant};
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
-use pelham_types::FaultBounds;
-use serde_json::Value;
+use pelham_types::{FaultBounds, ValidatorIndex};
+use serde_json::{Value, json};
 
 use crate::{
     OPERATOR,
-    support::{TestCluster, wait_until},
+    support::{TIMEOUT, TestCluster, wait_until},
 };
 
 fn fetch_status(test: &TestCluster, index: u16) -> Value {
@@ -49,20 +52,55 @@ fn cluster_start_reports_the_failure_of_a_validator_with_rotated_keys() {
     test.apply_change("committee change --replace card.json");
     test.wait_for_epoch(0..6, 1);
     test.kill_validators([2]);
-    std::fs::remove_file(test.get_path("cluster/members/2/validator.key")).unwrap();
+    fs::remove_file(test.get_path("cluster/members/2/validator.key")).unwrap();
     test.run_command("cluster start --directory cluster").expect_error(1, "validator 2 has exited");
 }
 
-/// See `journal/cluster-start-after-removal.md`.
 #[test]
-#[should_panic(expected = "the quorum is that of the genesis")]
-fn known_issue_cluster_status_ignores_a_committee_change() {
-    let test = TestCluster::start();
+fn cluster_status_has_the_quorum_of_a_reduced_committee_also_while_it_is_stopped() {
+    let mut test = TestCluster::start();
     test.apply_change("committee change --remove 5 --byzantine-count 0");
     test.wait_for_epoch(0..5, 1);
-    let output = test.run_command("cluster status --directory cluster --json").stdout;
-    let report: Value = serde_json::from_str(&output).unwrap();
-    assert_eq!(report["quorum"], 3, "the quorum is that of the genesis");
+    test.kill_validators([3, 4]);
+    let arguments = "cluster status --directory cluster --json";
+    let report = wait_until("three validators are a quorum", || {
+        Some(test.run_command(arguments)).filter(|result| result.exit_code == Some(0))
+    });
+    assert_eq!(report.expect_json(0)["ready_count"], 3);
+    test.kill_validators(0..3);
+    let report = test.run_command(arguments).expect_json(1);
+    assert_eq!((&report["quorum"], report["validators"].as_array().unwrap().len()), (&3.into(), 5));
+}
+
+#[test]
+fn cluster_commands_count_the_validators_that_run_from_other_directories() {
+    let mut test = TestCluster::start();
+    let config_files = [5, 6].map(|it| test.cluster.get_validator_config_file(ValidatorIndex(it)));
+    let replaced_config = fs::read(&config_files[0]).unwrap();
+    let ((replacement, replaced), (addition, _)) =
+        (test.start_candidate(5), test.start_candidate(6));
+    test.apply_change(&format!("committee change --replace {replacement} --add {addition}"));
+    test.wait_for_epoch(0..7, 1);
+    replaced.unwrap().wait_for_exit(TIMEOUT).unwrap();
+    // `start_candidate` has put the new validators into the cluster's directory.
+    fs::write(&config_files[0], replaced_config).unwrap();
+    fs::remove_file(&config_files[1]).unwrap();
+    test.run_command("cluster start --directory cluster").expect_exit(0);
+
+    test.kill_validators([3, 4]);
+    let arguments = "cluster status --directory cluster --json";
+    let wait_for_exit_code = |test: &TestCluster, exit_code| {
+        let result = wait_until("the status has the expected exit code", || {
+            Some(test.run_command(arguments)).filter(|result| result.exit_code == Some(exit_code))
+        });
+        result.expect_json(exit_code)
+    };
+    let report = wait_for_exit_code(&test, 0);
+    assert_eq!((&report["ready_count"], &report["quorum"]), (&5.into(), &5.into()));
+    let expected = json!([{"index": 5, "is_voting": true}, {"index": 6, "is_voting": true}]);
+    assert_eq!(report["external_validators"], expected);
+    test.kill_validators([6]);
+    wait_for_exit_code(&test, 1);
 }
 
 /// See `journal/added-validator-lacks-versions.md`.
