@@ -8,7 +8,7 @@
 
 **Fix.** An account keeps every identifier that it had. An applied entry is therefore not this rename if the account lacks a given identifier.
 
-**Open.** The committee change, a rename to an identifier that the member has or had, and the ID of a rejected change. The ledger keeps no earlier committees, no former display names,
-and not which release submitted an entry, so `conflict` would be a guess. The script still fails for its committee change.
+**The final fix,** which supersedes that one and the earlier entry. The ledger keeps no earlier committees and no former display names, so no search can recognize every old command.
+The search is deleted, and one rule remains: an ID whose entry is another operation is a `conflict`. A rename of a release before 0.4.0 and a committee change of 0.2.0 did submit other operations.
 
-**Tests.** `reused_id_is_a_conflict_for_a_rename_to_an_identifier_that_the_member_never_had`, and two `known_issue_reused_id_*`. **Cost.** None.
+**Cost.** Repeating one of those two gets `conflict`, and changes nothing. **Test.** `the_id_of_another_action_is_a_conflict_on_an_upgraded_network`.

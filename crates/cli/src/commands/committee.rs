@@ -127,12 +127,7 @@ async fn change_committee(arguments: &ChangeArguments) -> anyhow::Result<Exit> {
     let plan_id = arguments.derive_plan_id(&session)?;
     let was_planned = find_entry(&session, plan_id).await?.is_some();
     if let Some(entry) = operator.find_earlier_entry(&session).await? {
-        // Release 0.2.0 gave its plans random ids.
-        let is_possible = was_planned || !session.network.genesis.excludes_old_releases;
-        let has_same_plan = match is_possible && !arguments.is_refuted(&session, &entry).await? {
-            true => was_planned.then_some(true),
-            false => Some(false),
-        };
+        let has_same_plan = was_planned && !arguments.is_refuted(&session, &entry).await?;
         return report_earlier_activation(&session, operator, &entry, has_same_plan).await;
     }
     // Another plan may have replaced that of an attempt whose resharing failed.
@@ -144,12 +139,11 @@ async fn change_committee(arguments: &ChangeArguments) -> anyhow::Result<Exit> {
 }
 
 /// Reports a conflict unless `has_same_plan` and `entry` has ended an epoch or was rejected.
-/// Fails for such an entry if `has_same_plan` is `None`, which means unknown.
 async fn report_earlier_activation(
     session: &Session,
     operator: &OperatorArguments,
     entry: &CertifiedEntry,
-    has_same_plan: Option<bool>,
+    has_same_plan: bool,
 ) -> anyhow::Result<Exit> {
     let min_height = entry.get_header().height;
     let epoch = fetch_committee(session, min_height).await?.committee.epoch.clone();
@@ -160,14 +154,7 @@ async fn report_earlier_activation(
     };
     let description = boundary_index
         .map_or("start the next epoch".into(), |index| format!("start epoch {}", index + 1));
-    ensure!(
-        has_same_plan.is_some() || !is_activation,
-        "--id has the outcome {} at height {min_height} ({description}), but it is unknown whether that \
-         action was this change by release 0.2.0; nothing was submitted; check `pelham committee show`",
-        entry.get_outcome().get_name()
-    );
-    let is_repeat = has_same_plan == Some(true) && is_activation;
-    operator.report_earlier_entry(session, entry, description, is_repeat)
+    operator.report_earlier_entry(session, entry, description, has_same_plan && is_activation)
 }
 
 fn get_validator(session: &Session, index: ValidatorIndex) -> anyhow::Result<&ValidatorInfo> {
@@ -257,7 +244,7 @@ async fn activate_plan(
     let mut session = arguments.operator.client.open_operator_session().await?;
     arguments.operator.check_options(&session)?;
     if let Some(entry) = arguments.operator.find_earlier_entry(&session).await? {
-        let has_same_plan = Some(own_plan.is_none());
+        let has_same_plan = own_plan.is_none();
         return report_earlier_activation(&session, &arguments.operator, &entry, has_same_plan)
             .await;
     }

@@ -2,14 +2,12 @@
 
 use std::{num::NonZeroU32, path::PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use pelham_ceremony::{AccountCard, Report};
 use pelham_crypto::signature::PublicKey;
-use pelham_types::{
-    AccountId, AccountStatus, IdElement, Instruction, MemberIdentity, OPERATOR, Operation, Outcome,
-};
+use pelham_types::{AccountId, AccountStatus, IdElement, MemberIdentity, Operation};
 
-use crate::{exit::Exit, output::Output, proposal::OperatorArguments, session::Session};
+use crate::{exit::Exit, output::Output, proposal::OperatorArguments};
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -90,7 +88,7 @@ pub struct Target {
     operator: OperatorArguments,
 }
 
-#[derive(Clone, clap::Args)]
+#[derive(clap::Args)]
 #[group(required = true)]
 pub struct NameArguments {
     /// The bank's display name.
@@ -132,7 +130,11 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
             };
             target.set_status(status).await
         }
-        Action::Rename { target, names } => target.rename_member(names).await,
+        Action::Rename { target, names: NameArguments { name, bic, clearing_id } } => {
+            target
+                .change_account(|member| Operation::ChangeNames { member, name, bic, clearing_id })
+                .await
+        }
         Action::Limit { target, transfers_per_second, .. } => {
             let max_transfers_per_second = transfers_per_second.map(NonZeroU32::get);
             target
@@ -151,92 +153,7 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
     }
 }
 
-impl NameArguments {
-    /// Returns whether `bic` or `clearing_id` is neither a current nor a former one of `member`.
-    fn has_new_identifier(&self, session: &Session, member: AccountId) -> bool {
-        session.get_configuration().members.get(usize::from(member)).is_some_and(|account| {
-            self.bic.as_ref().is_some_and(|bic| account.iter_bics().all(|it| it != bic))
-                || (self.clearing_id.as_ref())
-                    .is_some_and(|id| account.iter_clearing_ids().all(|it| it != id))
-        })
-    }
-
-    /// Returns the `RenameMember` with these names whose digest `instruction` has. Releases before
-    /// 0.4.0 filled each omitted name with the account's value of that time.
-    fn find_released_rename(
-        &self,
-        session: &Session,
-        member: AccountId,
-        instruction: &Instruction,
-    ) -> Option<Operation> {
-        let account = session.get_configuration().members.get(usize::from(member))?;
-        let genesis_name = session
-            .network
-            .genesis_configuration
-            .members
-            .get(usize::from(member))
-            .map(|it| &it.name);
-        let names = match &self.name {
-            Some(name) => vec![name],
-            None => genesis_name.into_iter().chain([&account.name]).collect(),
-        };
-        let list_values =
-            |given: &Option<String>, current: &Option<String>, former: &[String]| match given {
-                Some(_) => vec![given.clone()],
-                None => former.iter().cloned().map(Some).chain([current.clone(), None]).collect(),
-            };
-        for name in names {
-            for bic in list_values(&self.bic, &account.bic, &account.former_bics) {
-                for clearing_id in list_values(
-                    &self.clearing_id,
-                    &account.clearing_id,
-                    &account.former_clearing_ids,
-                ) {
-                    let identity =
-                        MemberIdentity { name: name.clone(), bic: bic.clone(), clearing_id };
-                    let operation = Operation::RenameMember { member, identity };
-                    if operation.matches_instruction(instruction) {
-                        return Some(operation);
-                    }
-                }
-            }
-        }
-        None
-    }
-}
-
 impl Target {
-    async fn rename_member(&self, names: NameArguments) -> anyhow::Result<Exit> {
-        let session = self.operator.client.open_operator_session().await?;
-        let member = session.find_member(&self.member)?;
-        let NameArguments { name, bic, clearing_id } = names.clone();
-        let operation = Operation::ChangeNames { member, name, bic, clearing_id };
-        if let Some(entry) = self.operator.find_earlier_entry(&session).await?
-            && let instruction = entry.get_entry().instruction
-            && instruction.creditor == OPERATOR
-            && !operation.matches_instruction(&instruction)
-        {
-            if let Some(released) = names.find_released_rename(&session, member, &instruction) {
-                return self.operator.run_operation(&session, released).await;
-            }
-            // The ledger keeps former identifiers, but no former display names.
-            let height = entry.get_header().height;
-            let is_refuted = entry.get_outcome() == Outcome::Applied
-                && names.has_new_identifier(&session, member);
-            ensure!(
-                names.name.is_some()
-                    || is_refuted
-                    || session.network.genesis.excludes_old_releases
-                    || session.get_configuration().height <= height,
-                "--id has the outcome {} at height {height}, but the configuration has changed since, so it is \
-                 unknown whether that action was this rename by an earlier release; nothing was submitted; add \
-                 --name with the member's name at that height, or check `pelham configuration`",
-                entry.get_outcome().get_name()
-            );
-        }
-        self.operator.run_operation(&session, operation).await
-    }
-
     async fn set_status(&self, status: AccountStatus) -> anyhow::Result<Exit> {
         self.change_account(|member| Operation::SetStatus { member, status }).await
     }

@@ -1,13 +1,10 @@
 //! A network of release 0.1.0 goes through each kind of change.
 
-use crate::{
-    OPERATOR,
-    support::{
-        golden::{GoldenCluster, start_upgraded_cluster},
-        wait_until,
-    },
+use crate::support::{
+    golden::{GoldenCluster, start_upgraded_cluster},
+    wait_until,
 };
-use pelham_types::{AccountId, Action, Operation, ProposedAction, ValidatorIndex};
+use pelham_types::ValidatorIndex;
 
 #[test]
 fn released_network_goes_through_each_change_and_keeps_its_history() {
@@ -69,81 +66,25 @@ fn released_network_goes_through_each_change_and_keeps_its_history() {
 }
 
 #[test]
-fn repeated_change_of_an_earlier_release_is_no_conflict() {
-    let test = start_upgraded_cluster();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let client =
-        runtime.block_on(async { test.cluster.create_client(AccountId(OPERATOR)) }).unwrap();
-    let submit_released_rename = |reference: &str, name: &str, bic: Option<&str>| {
-        let account = &test.cluster.get_network().genesis_configuration.members[2];
-        let identity = account.merge_names(&Some(name.into()), &bic.map(Into::into), &None);
-        runtime.block_on(client.submit_action(&ProposedAction {
-            reference: reference.into(),
-            expires_at_ms: client.get_time_ms() + 600_000,
-            action: Action::Change(Operation::RenameMember { member: AccountId(2), identity }),
-            approvals: Vec::new(),
-        }))
-    };
-    _ = submit_released_rename("name", "Alpine", None);
-    _ = submit_released_rename("bic", "Alpine", Some("ALPICHZZ"));
-    let name_change = "member rename --member 2 --name Alpine --id name";
-    let bic_change = "member rename --member 2 --bic ALPICHZZ --id bic";
-    let heights = [name_change, bic_change].map(|it| test.apply_change(it)["height"].clone());
-    test.apply_change("member rename --member 2 --name Later --bic LATECHZZ --clearing-id 7000");
-    assert_eq!(test.apply_change(name_change)["height"], heights[0]);
-    assert_eq!(test.apply_change(&format!("{bic_change} --name Alpine"))["height"], heights[1]);
-    wait_until("the session has the later name", || {
-        test.run_as(OPERATOR, bic_change).stderr.contains("unknown whether").then_some(())
-    });
-    let other = "member rename --member 2 --name Other --id name";
-    assert_eq!(test.run_json("cluster/operator", other, 1)["outcome"], "conflict");
-
-    // As in release 0.2.0, the plan has a random id.
-    test.run_as(OPERATOR, "committee change --proposal plan.json").expect_exit(0);
-    test.apply_change("approve plan.json");
-    test.apply_change("committee activate --id epoch");
-    test.run_as(OPERATOR, "committee change --id epoch").expect_error(2, "unknown whether");
-    for other in ["committee change --id name", "committee change --id epoch --remove 5"] {
-        assert_eq!(test.run_json("cluster/operator", other, 1)["outcome"], "conflict");
-    }
-}
-
-#[test]
-fn reused_id_is_a_conflict_for_a_rename_to_an_identifier_that_the_member_never_had() {
-    let test = start_upgraded_cluster();
-    test.apply_change("member suspend --member 5 --id suspension");
-    test.apply_change("member resume --member 5");
-    let rename = "member rename --member 2 --id suspension";
-    for identifier in ["--bic ALPICHZZ", "--clearing-id 7000"] {
-        let result = test.run_json("cluster/operator", &format!("{rename} {identifier}"), 1);
-        assert_eq!(result["outcome"], "conflict");
-    }
-}
-
-/// The ledger keeps no former display names, so the entry could be a rename of an earlier release.
-#[test]
-#[should_panic(expected = "unknown whether that action was this rename")]
-fn known_issue_reused_id_is_unknown_for_a_rename_to_an_identifier_of_the_member() {
+fn the_id_of_another_action_is_a_conflict_on_an_upgraded_network() {
     let test = start_upgraded_cluster();
     test.apply_change("member suspend --member 5 --id suspension");
     let rename = "member rename --member 2 --bic ALPICHZZ";
-    test.apply_change(rename);
-    let message = wait_until("the session has the later configuration", || {
-        let result = test.run_as(OPERATOR, &format!("{rename} --id suspension"));
-        result.stderr.contains("unknown whether").then_some(result.stderr)
-    });
-    panic!("{message}");
-}
-
-/// The ledger keeps no earlier committees, so the entry could be a change of release 0.2.0.
-#[test]
-#[should_panic(expected = "unknown whether that action was this change")]
-fn known_issue_reused_id_of_an_earlier_epoch_is_unknown_for_a_committee_change() {
-    let test = start_upgraded_cluster();
-    for epoch in 1..=2 {
-        test.apply_change(&format!("committee change --id epoch-{epoch}"));
-        test.wait_for_epoch(0..6, epoch);
+    let changes = [&format!("{rename} --id rename"), "committee change --id epoch-1"];
+    let heights = changes.map(|change| test.apply_change(change)["height"].clone());
+    test.wait_for_epoch(0..6, 1);
+    test.apply_change("member rename --member 2 --name Later --bic LATECHZZ");
+    test.apply_change("committee change --id epoch-2");
+    test.wait_for_epoch(0..6, 2);
+    for change in [
+        &format!("{rename} --id suspension"),
+        &format!("{rename} --id epoch-1"),
+        "member rename --member 2 --clearing-id 7000 --id rename",
+        "committee change --id suspension",
+        "committee change --remove 5 --id epoch-1",
+        "committee change --remove 5 --id epoch-2",
+    ] {
+        assert_eq!(test.run_json("cluster/operator", change, 1)["outcome"], "conflict", "{change}");
     }
-    let result = test.run_as(OPERATOR, "committee change --remove 5 --id epoch-1");
-    assert!(!result.stderr.contains("unknown whether"), "{}", result.stderr);
+    assert_eq!(changes.map(|change| test.apply_change(change)["height"].clone()), heights);
 }
