@@ -1,10 +1,8 @@
 //! `pelham key`: a member's or an operator's own key.
 
-use std::{fmt, fs::File, path::PathBuf, time::Duration};
+use std::{fmt, fs::File, path::PathBuf};
 
 use anyhow::Context;
-use futures_util::future::join_all;
-use pelham_client::{Client, ClientOptions, ReadOptions};
 use pelham_config::{ClientConfig, load_secret, save_secret};
 use pelham_crypto::signature::{PublicKey, SigningKey};
 use pelham_types::{ClientKeys, OPERATOR, Operation};
@@ -15,9 +13,6 @@ use crate::{
     proposal::OperatorArguments,
     session::{ClientArguments, Session},
 };
-
-/// The longest wait for a validator to execute a certified rotation.
-const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -73,7 +68,6 @@ async fn rotate_key(arguments: &OperatorArguments) -> anyhow::Result<Exit> {
         let mut keys = session.keys.clone();
         keys.rotate(new_key);
         save_secret(&file.path, &keys).map_err(|error| Exit::Unknown.wrap_error(error))?;
-        wait_for_validators(&session, keys).await?;
     }
     Ok(exit)
 }
@@ -87,22 +81,6 @@ fn build_rotation(session: &Session, old_key: PublicKey, new_key: &SigningKey) -
         },
         member => Operation::build_rotation(&session.network.id, member, new_key),
     }
-}
-
-/// A validator allows the new key and refuses the old one in the same step. One that is unreachable
-/// or behind is not awaited: execution ignores any bundle that it admits under the old key.
-async fn wait_for_validators(session: &Session, keys: ClientKeys) -> anyhow::Result<()> {
-    let options = ClientOptions { read_timeout: PROPAGATION_TIMEOUT, ..session.options.clone() };
-    let client = Client::new(session.network.clone(), session.member, keys, options)?;
-    // A new client knows only the validators of the genesis.
-    _ = client.fetch_configuration(ReadOptions::default()).await;
-    let validator_set = &session.get_configuration().committee.epoch.validator_set;
-    let gateways = session.network.genesis_bounds.iter_members();
-    let gateways = gateways.filter(|index| validator_set.get_validator(*index).is_some());
-    let read_header =
-        |index| client.get_header(None, ReadOptions { validator: Some(index), min_height: 0 });
-    join_all(gateways.map(read_header)).await;
-    Ok(())
 }
 
 impl KeyFile {

@@ -7,11 +7,13 @@ mod file;
 use std::{fmt, path::PathBuf};
 
 use anyhow::{anyhow, ensure};
-use pelham_client::{CertifiedEntry, Lookup, MarkerSet, ReadOptions, TransferResult};
+use pelham_client::{
+    CertifiedEntry, KEY_RETIREMENT_TIME, Lookup, MarkerSet, ReadOptions, TransferResult,
+};
 use pelham_config::get_parent_directory;
 use pelham_types::{
-    Action, Height, Instruction, OPERATOR, Operation, OperationContext, Outcome, ProposedAction,
-    Receipt, Role, TransferId, input::parse_transfer_id,
+    AccountStatus, Action, Height, Instruction, OPERATOR, Operation, OperationContext, Outcome,
+    ProposedAction, Receipt, Role, TransferId, input::parse_transfer_id,
 };
 use serde::Serialize;
 
@@ -22,7 +24,7 @@ pub use self::{
 use crate::{
     exit::Exit,
     files,
-    output::start_spinner,
+    output::{print_note, start_spinner},
     payment::Reporter,
     session::{ClientArguments, Session, convert_read_error},
     signals::wait_for_termination,
@@ -280,6 +282,9 @@ pub async fn submit_action(
     {
         report.member = certified.configuration.find_key(key).map(|(member, _)| member);
     }
+    if exit == Exit::Success && retires_encryption_key(operation) {
+        wait_for_key_leases().await;
+    }
     let printed = session.output.print_value(&report);
     printed.and(saved.transpose()).map_err(|error| Exit::Unknown.wrap_error(error))?;
     Ok(exit)
@@ -327,6 +332,27 @@ fn accept_encrypted_reference(proposed: &ProposedAction, result: TransferResult)
         TransferResult::Certified(entry)
     } else {
         TransferResult::Conflict(entry)
+    }
+}
+
+/// Returns whether `operation` can end the use of a key to which clients encrypt payloads.
+fn retires_encryption_key(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::RotateKey { .. }
+            | Operation::ReplaceKey { .. }
+            | Operation::SetSupervisor { .. }
+            | Operation::SetStatus { status: AccountStatus::Removed, .. }
+    )
+}
+
+/// Outlasts the lease of any client from which its gateways hide the change.
+async fn wait_for_key_leases() {
+    let _spinner = start_spinner("waiting until no client encrypts to the old key".into());
+    if tokio::time::timeout(KEY_RETIREMENT_TIME, wait_for_termination()).await.is_ok() {
+        print_note(format_args!(
+            "warning: clients may encrypt to the old key for up to {KEY_RETIREMENT_TIME:?}"
+        ));
     }
 }
 

@@ -190,3 +190,22 @@ fn a_rotation_with_an_unusable_output_path_leaves_the_key_file_unchanged() {
         assert!(fs::read(&key_file).unwrap() == expected_content, "{option} changed the key file");
     }
 }
+
+#[test]
+fn a_change_that_retires_an_encryption_key_outlasts_the_leases_of_the_clients() {
+    let test = TestCluster::start();
+    thread::scope(|scope| {
+        for (account, change) in [
+            (0, "key rotate"),
+            (crate::OPERATOR, "member revoke-key --member 1"),
+            (crate::OPERATOR, "supervisor set --member 2"),
+        ] {
+            let test = &test;
+            scope.spawn(move || {
+                let started_at = Instant::now();
+                test.run_as(account, change).expect_exit(0);
+                assert!(started_at.elapsed() >= pelham_client::KEY_RETIREMENT_TIME, "{change}");
+            });
+        }
+    });
+}

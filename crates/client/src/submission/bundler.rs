@@ -19,10 +19,10 @@ use tokio::{
 };
 
 use super::{
-    Caller, SharedState, get_reserved_bytes, ledger_clock::SubmissionClock,
-    pending_bundle::PendingBundle,
+    Caller, SharedState, get_reserved_bytes, key_refresh::wait_for_lease,
+    ledger_clock::SubmissionClock, pending_bundle::PendingBundle,
 };
-use crate::{Transfer, endpoint::Endpoint, routing::BundleId};
+use crate::{Transfer, endpoint::Endpoint, read::Reader, routing::BundleId};
 
 /// A transfer joins a bundle that expires earlier by at most this fraction of its remaining lifetime.
 /// Otherwise each distinct deadline would cost every validator a signature check.
@@ -30,6 +30,7 @@ const LIFETIME_LOSS_DIVISOR: u64 = 64;
 
 pub(super) async fn run_bundler(
     endpoint: Arc<Endpoint>,
+    reader: Arc<Reader>,
     shared: Arc<SharedState>,
     submission_clock: Arc<SubmissionClock>,
     mut transfers: mpsc::UnboundedReceiver<(Transfer, Caller)>,
@@ -53,7 +54,8 @@ pub(super) async fn run_bundler(
         let interval = Duration::from_millis(shared.bundle_interval_ms.load(Ordering::Relaxed));
         next_bundle_at = Instant::now() + interval;
         let others = (0..transfers.len()).map_while(|_| transfers.try_recv().ok());
-        let items = Vec::from_iter(iter::once(first).chain(others));
+        let mut items = Vec::from_iter(iter::once(first).chain(others));
+        wait_for_lease(&reader, &shared, &mut items).await;
         let now_ms = clock.borrow().get_time_ms();
         for items in split_into_bundles(items, max_transfers, now_ms) {
             let Ok(slot) = bundles.clone().reserve_owned().await else { return };

@@ -1,29 +1,32 @@
 //! Decides whether the time and the keys are known well enough to sign bundles.
 //!
 //! Gateways push each change of the configuration, but Byzantine ones can omit that, so that a
-//! revoked key gets the payloads. The client therefore also demands a proof of the configuration.
+//! revoked key gets the payloads. So the keys are leased from a poll of the validators, and the
+//! command that revokes one outlasts every lease. See `journal/key-lease.md`.
 
 use std::{sync::Arc, time::Duration};
 
 use futures_util::future::join;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, sleep_until, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 
 use super::{
-    SharedState,
+    Caller, SharedState, get_reserved_bytes,
     ledger_clock::{LedgerClock, agrees_with_local_clock},
 };
-use crate::read::Reader;
+use crate::{Transfer, read::Reader};
 
-const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
-/// Nothing is signed once the last proof is older.
-const MAX_PROOF_AGE: Duration = Duration::from_secs(60);
+/// A payload is encrypted only after a poll that started at most this long before its submission.
+const KEY_LEASE: Duration = Duration::from_secs(5);
+/// No client encrypts to a key a payload that is submitted this long after the key's certified
+/// revocation. It exceeds the lease by the time in which the validators get that certificate.
+pub const KEY_RETIREMENT_TIME: Duration = KEY_LEASE.saturating_add(Duration::from_secs(1));
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Sets `shared.is_ready` once the time is established, and the configuration is proved as of its
-/// header and lists the client's key. It stays set while polls succeed. Never returns.
+/// header and lists the client's key. Then renews the lease ahead of its end, for ever.
 pub(super) async fn run_key_refresh(reader: Arc<Reader>, shared: Arc<SharedState>) {
     let mut clock = shared.ledger_clock.subscribe();
     drop(clock.wait_for(LedgerClock::is_established).await);
@@ -33,14 +36,28 @@ pub(super) async fn run_key_refresh(reader: Arc<Reader>, shared: Arc<SharedState
         }
     };
     join(prove_keys, read_validator_time(&reader, &shared)).await;
+    shared.is_ready.send_replace(true);
     loop {
-        shared.is_ready.send_replace(true);
-        let proved_at = Instant::now();
+        renew_lease(&reader).await;
         // The jitter keeps clients that started together from polling together.
-        sleep_until(proved_at + REFRESH_INTERVAL.mul_f64(rand::random_range(0.75..1.0))).await;
-        if timeout_at(proved_at + MAX_PROOF_AGE, poll_configuration(&reader)).await.is_err() {
-            shared.is_ready.send_replace(false);
-            poll_configuration(&reader).await;
+        sleep(KEY_LEASE.mul_f64(rand::random_range(0.2..0.25))).await;
+    }
+}
+
+/// Waits until the lease covers each of `items` that has content. Drops those whose deadlines pass
+/// meanwhile, so that their callers get `Unknown`.
+pub(super) async fn wait_for_lease(
+    reader: &Reader,
+    shared: &SharedState,
+    items: &mut Vec<(Transfer, Caller)>,
+) {
+    while items.iter().any(|(transfer, _)| transfer.has_content())
+        && let Some(deadline) = items.iter().map(|(_, caller)| caller.deadline).min()
+        && timeout_at(deadline, renew_lease(reader)).await.is_err()
+    {
+        let now = Instant::now();
+        for (transfer, _) in items.extract_if(.., |(_, caller)| caller.deadline <= now) {
+            shared.free_bytes.add_permits(get_reserved_bytes(transfer.payload.len()));
         }
     }
 }
@@ -62,8 +79,8 @@ async fn read_validator_time(reader: &Reader, shared: &SharedState) {
     }
 }
 
-async fn poll_configuration(reader: &Reader) {
-    while reader.poll_ahead(REFRESH_INTERVAL / 4).await.is_err() {
+async fn renew_lease(reader: &Reader) {
+    while reader.poll_ahead(KEY_LEASE).await.is_err() {
         sleep(RETRY_DELAY).await;
     }
 }

@@ -33,6 +33,7 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
+pub use self::key_refresh::KEY_RETIREMENT_TIME;
 pub(crate) use self::ledger_clock::agrees_with_local_clock;
 use self::{
     comparison::{Comparator, Comparison},
@@ -160,6 +161,7 @@ impl Submitter {
             Arc::new(SubmissionClock::new(Arc::clone(reader), shared.ledger_clock.clone()));
         let bundler = bundler::run_bundler(
             endpoint.clone(),
+            Arc::clone(reader),
             shared.clone(),
             Arc::clone(&submission_clock),
             transfer_receiver,

@@ -9,8 +9,8 @@ use std::{
 };
 
 use pelham_client::{
-    CertifiedEntry, Client, Lookup, PayloadResult, ReadError, ReadOptions, StreamOptions, Transfer,
-    TransferContent, TransferResult,
+    CertifiedEntry, Client, ClientOptions, KEY_RETIREMENT_TIME, Lookup, PayloadResult, ReadError,
+    ReadOptions, StreamOptions, Transfer, TransferContent, TransferResult,
 };
 use pelham_crypto::{
     envelope::hash_envelopes,
@@ -26,7 +26,7 @@ use tokio::time::sleep;
 
 use crate::{
     client_submission::advance_ledger_time,
-    fixture::{Fixture, wait_until},
+    fixture::{Fixture, HONEST_VALIDATOR, wait_until},
 };
 
 const DEBTOR: AccountId = AccountId(2);
@@ -146,28 +146,27 @@ fn create_isolated_client(fixture: &Fixture) -> Client {
     genesis.members.iter_mut().for_each(|member| member.service_address.clone_from(&address));
     let (network, key) =
         (Network::new(genesis).unwrap(), fixture.chain.lock().keys.client_keys[0].clone());
-    Client::new(Arc::new(network), AccountId(0), key, Default::default()).unwrap()
+    let options = ClientOptions { receipt_timeout: Duration::from_secs(3), ..Default::default() };
+    Client::new(Arc::new(network), AccountId(0), key, options).unwrap()
 }
 
-/// One gateway could replay the same header and configuration for ever.
+/// One gateway could replay an old header and configuration.
 #[tokio::test]
-async fn a_client_signs_nothing_after_a_minute_without_a_poll_of_the_configuration() {
+async fn a_client_encrypts_no_payload_without_a_poll_of_the_configuration() {
     let fixture = Fixture::start().await;
     advance_ledger_time(&fixture, 0);
-    let [isolated, connected] = [create_isolated_client(&fixture), fixture.create_client(DEBTOR)];
-    for client in [&isolated, &connected] {
-        client.wait_until_connected().await;
-    }
-    tokio::time::pause();
-    tokio::time::advance(Duration::from_secs(61)).await;
-    tokio::time::resume();
-    sleep(Duration::from_millis(100)).await;
-    let build_transfer = || Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD);
-    let _pending = isolated.submit(build_transfer()).await.unwrap();
-    fixture.start_certifying();
-    certify_transfer(&connected, build_transfer()).await;
-    sleep(Duration::from_secs(3)).await;
-    assert!(list_bundles(&fixture).iter().all(|item| item.bundle.debtor == DEBTOR));
+    let client = create_isolated_client(&fixture);
+    let is_sent = |id| {
+        let bundles = fixture.sink.bundles.lock();
+        bundles.iter().flat_map(|it| &it.bundle.instructions).any(|it| it.id == id)
+    };
+    client.wait_until_connected().await;
+    let transfer = Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD);
+    assert!(matches!(client.transfer(transfer.clone()).await, Ok(TransferResult::Unknown)));
+    let control = Transfer::new(CREDITOR, EUR, 1);
+    let _pending = client.submit(control.clone()).await.unwrap();
+    wait_until(|| is_sent(control.id)).await;
+    assert!(!is_sent(transfer.id));
 }
 
 /// Certifies a transfer whose envelope has `header`, a wrong commitment and no encryption.
@@ -207,22 +206,36 @@ async fn known_issue_a_dishonest_debtors_transfer_has_an_unreadable_payload() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a gateway has ciphertext for the revoked key")]
-async fn known_issue_a_client_encrypts_to_a_key_until_it_learns_of_its_revocation() {
+async fn a_retired_key_gets_no_payload_although_no_gateway_announces_its_revocation() {
     let fixture = Fixture::start().await;
     advance_ledger_time(&fixture, 0);
-    let debtor = create_isolated_client(&fixture);
+    *fixture.mutates_majority.lock() = true;
+    // The one validator whose messages cannot be altered is silent.
+    let silent_host = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut genesis = fixture.network.genesis.clone();
+    genesis.members[usize::from(HONEST_VALIDATOR)].service_address =
+        silent_host.local_addr().unwrap().to_string();
+    let (network, key) =
+        (Network::new(genesis).unwrap(), fixture.chain.lock().keys.client_keys[0].clone());
+    let debtor = Client::new(network.into(), AccountId(0), key, Default::default()).unwrap();
     debtor.wait_until_connected().await;
+    debtor.fetch_recent_configuration(Duration::ZERO).await.unwrap();
     fixture.set_mutation(|message| {
         if matches!(message, ServerMessage::Configuration(_)) {
             *message = ServerMessage::BundleRequest;
         }
     });
-    apply_operation(&fixture, Operation::ReplaceKey { member: CREDITOR, key: None });
+    let key = Some(SigningKey::from_bytes(&[7; 32]).get_public_key());
+    apply_operation(&fixture, Operation::ReplaceKey { member: CREDITOR, key });
+    let revoked_height = fixture.chain.lock().get_height();
+    sleep(KEY_RETIREMENT_TIME).await;
     let _pending = debtor.submit(Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD)).await;
+    // A client that ignored the lease would send its bundle meanwhile.
+    sleep(Duration::from_secs(1)).await;
+    fixture.set_mutation(|_| {});
     wait_until(|| !fixture.sink.bundles.lock().is_empty()).await;
     let recipients = fixture.sink.bundles.lock()[0].bundle.recipients.unwrap();
-    assert!(recipients.configuration_height > 0, "a gateway has ciphertext for the revoked key");
+    assert_eq!(recipients.configuration_height, revoked_height);
 }
 
 #[tokio::test]
@@ -309,7 +322,7 @@ async fn pay_through_withholding_gateway(key: Option<PublicKey>) -> (Arc<Fixture
             *message = ServerMessage::BundleRequest;
         }
     });
-    let debtor = create_isolated_client(&fixture);
+    let debtor = fixture.create_client(AccountId(0));
     let transfer = Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD);
     let result = debtor.transfer(transfer).await.unwrap();
     // The fixture certifies every bundle that the gateway receives.
@@ -322,8 +335,7 @@ async fn pay_through_withholding_gateway(key: Option<PublicKey>) -> (Arc<Fixture
 #[tokio::test]
 async fn a_gateway_that_withholds_a_revocation_gets_no_payload_for_the_revoked_key() {
     let (_, result) = pay_through_withholding_gateway(None).await;
-    // One gateway cannot prove that the id is unused.
-    assert!(matches!(result, TransferResult::Unknown), "{result:?}");
+    assert!(matches!(result, TransferResult::NoCreditorKey), "{result:?}");
 
     let key = SigningKey::from_bytes(&[7; 32]).get_public_key();
     let (fixture, result) = pay_through_withholding_gateway(Some(key)).await;

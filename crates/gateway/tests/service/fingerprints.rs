@@ -59,13 +59,15 @@ async fn a_conflict_reads_no_payload() {
 
 /// Certifies the payment with the payload `first` as release 0.6.0 sent it.
 async fn certify_legacy_payment(fixture: &Arc<Fixture>) {
+    // The lease of the keys needs a certified header.
+    fixture.chain.lock().block_version = BlockVersion::V3;
+    fixture.certify_block(Vec::new());
     let options = ClientOptions { receipt_timeout: TIMEOUT, ..Default::default() };
     let client = fixture.create_client_with(DEBTOR, options);
     let pending = client.submit(build_payment("first")).await.unwrap();
     wait_until(|| !fixture.sink.bundles.lock().is_empty()).await;
     let sent = fixture.take_queued_bundles().remove(0);
     let legacy = TestBundle { bundle: convert_to_legacy(fixture, sent.bundle), ..sent };
-    fixture.chain.lock().block_version = BlockVersion::V3;
     fixture.certify_block(vec![legacy]);
     fixture.chain.lock().block_version = BlockVersion::V4;
     fixture.start_certifying();

@@ -30,7 +30,7 @@ use tokio::time::{sleep, timeout};
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 /// The validator whose responses a test may alter. It is also member 0's own.
 pub const DISHONEST_VALIDATOR: ValidatorIndex = ValidatorIndex(0);
-const HONEST_VALIDATOR: ValidatorIndex = ValidatorIndex(1);
+pub const HONEST_VALIDATOR: ValidatorIndex = ValidatorIndex(1);
 
 type Mutation = Box<dyn Fn(&mut ServerMessage) + Send + Sync>;
 
