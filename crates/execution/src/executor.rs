@@ -147,6 +147,9 @@ impl Executor {
             ExecutionTask::Prepare { block, batches } => {
                 let header = self.prepare_block(&block, &batches)?;
                 self.store.prepared_height.fetch_max(header.height, Ordering::AcqRel);
+                if self.has_ended_epoch(self.branch.get_ledger(&self.state.ledger)) {
+                    self.store.prepared_boundary_height.fetch_max(header.height, Ordering::AcqRel);
+                }
                 Ok(Some(ExecutionResult::Prepared(header)))
             }
             ExecutionTask::Block { block, batches, replay_position } => {

@@ -160,7 +160,9 @@ impl Gateway {
             }
             ClientRequest::AccountEntries { from, .. } => self.read_account_page(member, from)?,
             ClientRequest::SignedHeader => {
-                self.execute_read(member, ClientRequest::Header { height: None, min_height: 0 })?
+                // Other validators may have certified the handover, which an older header would hide.
+                let min_height = self.store.get_boundary_height();
+                self.execute_read(member, ClientRequest::Header { height: None, min_height })?
             }
             ClientRequest::Clock => {
                 let time_ms = match *self.validator_time.lock() {

@@ -33,24 +33,20 @@ pub fn run_restart_step(test: &TestCluster, index: u16, options: &str) -> Comman
 #[test]
 fn clients_and_empty_disks_start_after_all_validator_keys_are_rotated() {
     let mut test = TestCluster::start();
-    for (epoch, indexes) in (1..).zip([[0, 1], [2, 3], [4, 5]]) {
-        let mut change = String::from("committee change --byzantine-count 0 --silenced-count 2");
-        for index in indexes {
-            let config = format!("--config cluster/members/{index}/validator.toml");
-            test.run_command(&format!("validator rotate-keys {config} --card {index}.json"))
-                .expect_exit(0);
-            change += &format!(" --replace {index}.json");
-        }
-        test.apply_change(&change);
-        test.wait_for_epoch(0..6, epoch);
+    for index in 0..6 {
+        let config = format!("--config cluster/members/{index}/validator.toml");
+        test.run_command(&format!("validator rotate-keys {config} --card {index}.json"))
+            .expect_exit(0);
+        test.apply_change(&format!("committee change --replace {index}.json"));
+        test.wait_for_epoch(0..6, index + 1);
     }
     assert_eq!(test.pay_one_euro(0, 1), "settled");
 
     test.kill_validators([0]);
     fs::remove_dir_all(test.cluster.get_data_directory(ValidatorIndex(0))).unwrap();
     test.spawn_validator(0, &[]);
-    test.wait_for_epoch([0], 3);
-    assert_eq!(test.run_json("cluster/operator", "committee show", 0)["epoch"], 3);
+    test.wait_for_epoch([0], 6);
+    assert_eq!(test.run_json("cluster/operator", "committee show", 0)["epoch"], 6);
 
     // Without a certified configuration, the genesis must not be shown as current.
     test.kill_validators(0..6);

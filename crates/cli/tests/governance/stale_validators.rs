@@ -10,7 +10,7 @@ use pelham_client::{Client, ReadOptions};
 use pelham_cluster::{ChildProcess, Signal};
 use pelham_tls::{Identity, stream::Listener};
 use pelham_types::{
-    AccountId, CertifiedConfiguration, Network, TransferId, ValidatorKeys,
+    AccountId, CertifiedConfiguration, FaultBounds, Network, TransferId, ValidatorKeys,
     client_protocol::{ClientRequest, MAX_MESSAGE_BYTES, ServerMessage},
     wire,
 };
@@ -132,6 +132,39 @@ fn stale_validators_cannot_deny_an_own_id_to_a_client_with_a_recent_poll() {
     test.signal_validators(Signal::STOP);
     let lookup = async { timeout(Duration::from_secs(3), second.has_entry(id)).await };
     assert!(!matches!(runtime.block_on(lookup), Ok(Ok(_))));
+}
+
+/// With n = 3, the replaced validator and one that is cut off after the handover are a quorum.
+#[test]
+fn a_replaced_validator_of_a_tight_committee_cannot_deny_a_settled_id() {
+    let runtime = Runtime::new().unwrap();
+    let mut test = TestCluster::start_with_bounds(FaultBounds::from_validator_count(3).unwrap());
+    let _context = runtime.enter();
+    let [observer, client] = [(); 2].map(|()| test.cluster.create_client(AccountId(0)).unwrap());
+    let fetch_configuration =
+        || runtime.block_on(observer.fetch_configuration(ReadOptions::default())).unwrap();
+    let keys = [0, 1].map(|index| {
+        let path = test.get_path(&format!("cluster/members/{index}/validator.key"));
+        (index, pelham_config::load_secret::<ValidatorKeys>(&path).unwrap())
+    });
+    let before = fetch_configuration();
+    let (card, replaced) = test.start_candidate(0);
+    runtime.block_on(client.fetch_recent_configuration(Duration::ZERO)).unwrap();
+    test.apply_change(&format!("committee change --replace {card}"));
+    test.wait_for_epoch(0..3, 1);
+    drop(replaced);
+    let after = fetch_configuration();
+    test.kill_validators([1]);
+    let id = TransferId::from_u128(u128::MAX / 7);
+    test.run_as(0, &format!("transfer --to 2 --amount 1 --currency EUR --id {id}")).expect_exit(0);
+    for (keys, certified) in keys.into_iter().zip([before, after]) {
+        runtime.spawn(serve_old_state(Network::clone(test.cluster.get_network()), keys, certified));
+    }
+    test.signal_validators(Signal::STOP);
+    let answer =
+        runtime.block_on(async { timeout(Duration::from_secs(5), client.has_entry(id)).await });
+    assert!(!matches!(answer, Ok(Ok(_))), "{answer:?}");
+    test.signal_validators(Signal::CONT);
 }
 
 #[test]

@@ -150,9 +150,19 @@ impl Reader {
 
     /// Returns [`count_poll_claims`] for the known committee.
     fn get_poll_claim_count(&self) -> usize {
+        count_poll_claims(self.endpoint.network.bounds, self.count_vacancies())
+    }
+
+    /// Returns whether the known committee is *tight*: stale validators can be as many as a poll's
+    /// claims. Only a strict poll then reveals a handover, because a signer of the handover is among them.
+    fn is_committee_tight(&self) -> bool {
+        self.get_poll_claim_count()
+            <= count_stale_validators(self.endpoint.network.bounds, self.count_vacancies())
+    }
+
+    fn count_vacancies(&self) -> usize {
         let indexes = self.endpoint.validator_order.iter();
-        let vacant = indexes.filter(|&&index| self.endpoint.find_validator_key(index).is_none());
-        count_poll_claims(self.endpoint.network.bounds, vacant.count())
+        indexes.filter(|&&index| self.endpoint.find_validator_key(index).is_none()).count()
     }
 
     /// Returns the height below which a read would go back in time.
@@ -170,12 +180,18 @@ pub(crate) fn count_required_claims(bounds: FaultBounds) -> usize {
     bounds.get_unimpaired_quorum().max(bounds.validator_count - bounds.quorum + 1)
 }
 
-/// Returns the number of claims that show the newest height and committee. Besides the f + k faulty
-/// validators, the k that one change replaces may keep running and never learn of it. Each vacant
-/// index lowers the permitted f + k. The q validators of a running ledger always suffice.
+/// Returns the most validators that can be unaware of a handover, or deny it. Besides the f + k faulty
+/// ones, the k that it replaces may keep running. Each vacant index lowers the permitted f + k.
+fn count_stale_validators(bounds: FaultBounds, vacant_count: usize) -> usize {
+    (bounds.get_fault_count() + bounds.silenced_count).saturating_sub(vacant_count)
+}
+
+/// Returns the number of claims that show the newest height and committee. The q validators of a
+/// running ledger always suffice.
 fn count_poll_claims(bounds: FaultBounds, vacant_count: usize) -> usize {
-    let count = bounds.quorum.min(bounds.get_unimpaired_quorum() + bounds.silenced_count);
-    count.saturating_sub(vacant_count).max(count_required_claims(bounds))
+    (count_stale_validators(bounds, vacant_count) + 1)
+        .min(bounds.quorum)
+        .max(count_required_claims(bounds))
 }
 
 fn check_height(height: Height) -> Result<(), ReadError> {
@@ -187,21 +203,27 @@ fn check_height(height: Height) -> Result<(), ReadError> {
 mod tests {
     use super::*;
 
-    fn check_poll_claims(bounds: FaultBounds) {
-        let (count, fault_count) = (count_poll_claims(bounds, 0), bounds.get_fault_count());
-        assert!(count <= bounds.quorum, "{bounds:?}");
-        assert!(count > fault_count + bounds.silenced_count, "stale validators can end a poll");
-    }
-
     #[test]
     fn a_quorum_ends_a_poll_and_the_stale_validators_do_not() {
-        (4..=256).flat_map(FaultBounds::from_validator_count).for_each(check_poll_claims);
+        for bounds in (4..=256).flat_map(FaultBounds::from_validator_count) {
+            let count = count_poll_claims(bounds, 0);
+            assert!(count <= bounds.quorum, "{bounds:?}");
+            assert!(count > bounds.get_fault_count() + bounds.silenced_count, "{bounds:?}");
+        }
     }
 
-    /// With q <= f + 2k, the stale validators are as many as those of a running ledger.
     #[test]
-    #[should_panic(expected = "stale validators can end a poll")]
-    fn known_issue_replaced_validators_can_end_a_poll_of_a_tight_committee() {
-        check_poll_claims(FaultBounds::from_validator_count(3).unwrap());
+    fn a_poll_that_stale_validators_can_end_has_an_honest_signer_of_the_handover() {
+        let triples =
+            (3..40).flat_map(|n| (0..n).flat_map(move |f| (1..n).map(move |k| (n, f, k))));
+        for bounds in triples.flat_map(|(n, f, k)| FaultBounds::new(n, f, k)) {
+            let non_signer_count = bounds.validator_count - bounds.quorum + bounds.byzantine_count;
+            for vacant_count in 0..bounds.get_fault_count() {
+                let count = count_poll_claims(bounds, vacant_count);
+                let stale_count = count_stale_validators(bounds, vacant_count);
+                assert!(count <= bounds.quorum, "{bounds:?}");
+                assert!(count > stale_count.min(non_signer_count), "{bounds:?}, {vacant_count}");
+            }
+        }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! No certificate can show that a header is the newest, and neither can its time, which wrong
 //! clocks can move. So a poll raises the known height to the highest of f + 2k + 1 claims, and
-//! is repeated if that height reveals another committee.
+//! is repeated if that height reveals another committee. See `journal/tight-committee-reads.md` for
+//! a committee whose quorum is smaller.
 
 use std::{
     sync::{Arc, Weak, atomic::Ordering},
@@ -79,7 +80,7 @@ impl Reader {
     /// Like [`Self::poll_validators`]. From half of `max_age` on it polls in the background, so that
     /// frequent callers never wait.
     pub async fn poll_ahead(&self, max_age: Duration) -> Result<(), ReadError> {
-        let now = Instant::now();
+        let (max_age, now) = (self.limit_poll_age(max_age), Instant::now());
         if !self.poller.is_recent(max_age, now) {
             let poll = Box::pin(self.poll_validators(max_age, self.get_deadline()));
             return self.endpoint.run_until_refused(poll).await;
@@ -99,6 +100,7 @@ impl Reader {
         max_age: Duration,
         deadline: Instant,
     ) -> Result<(), ReadError> {
+        let max_age = self.limit_poll_age(max_age);
         let (called_at, cause) =
             (Instant::now(), "too few validators reported their newest header");
         if self.poller.is_recent(max_age, called_at) {
@@ -133,6 +135,11 @@ impl Reader {
             }
         }
         Ok(())
+    }
+
+    /// Under a tight committee, each caller needs a new strict poll.
+    fn limit_poll_age(&self, max_age: Duration) -> Duration {
+        if self.is_committee_tight() { Duration::ZERO } else { max_age }
     }
 
     pub(super) fn list_validator_keys(&self) -> Vec<Option<PublicKey>> {

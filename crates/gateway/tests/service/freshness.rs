@@ -9,13 +9,18 @@ use std::{
 };
 
 use pelham_client::{Client, ClientOptions, Lookup, ReadOptions, StreamOptions};
+use pelham_execution::ExecutionTask;
 use pelham_types::{
-    AccountId, Height, Network, TransferId, ValidatorIndex,
+    AccountId, Activation, Epoch, Height, Network, Operation, TransferId, ValidatorIndex,
+    ValidatorSetChange,
     client_protocol::{ClientRequest, Refusal, ServerMessage},
 };
 use tokio::time::timeout;
 
-use crate::fixture::{Fixture, TIMEOUT, wait_until};
+use crate::{
+    encryption::apply_operation,
+    fixture::{Fixture, TIMEOUT, wait_until},
+};
 
 const ANY: ReadOptions = ReadOptions { validator: None, min_height: 0 };
 
@@ -206,4 +211,57 @@ async fn a_stream_returns_payloads_in_order_across_replicas_refusals_and_cancell
     }
     let get_entries = |height| fixture.chain.lock().get_block(height).entries.clone();
     assert_eq!(entries, Vec::from_iter((1..=20).flat_map(get_entries)));
+}
+
+/// Plans new shares for the same validators, and returns an activation that keeps the old ones.
+fn plan_activation(fixture: &Fixture) -> Operation {
+    let change = ValidatorSetChange {
+        epoch_number: 1,
+        validators: Vec::new(),
+        byzantine_count: 1,
+        silenced_count: 1,
+    };
+    apply_operation(fixture, Operation::PlanCommittee(change));
+    let committee = fixture.validator.lock().store.get_configuration().committee.clone();
+    let (plan, share_keys) = (committee.plan.unwrap(), committee.epoch.share_keys.clone());
+    let (network, chain) = (&fixture.network, fixture.chain.lock());
+    let signers = || chain.keys.validator_keys.iter();
+    let message = Epoch::get_seed_message(&network.id, 1, &plan.validator_set);
+    let shares = Vec::from_iter(signers().map(|keys| (keys.index, keys.share.sign(&message))));
+    let election_seed = network.committee.combine_shares(&message, &shares).unwrap();
+    let message = plan.get_confirmation_message(&network.id, &share_keys);
+    let confirmations = signers().map(|keys| (keys.index, keys.identity.sign(&message))).collect();
+    Operation::ActivateCommittee(Activation {
+        epoch_number: 1,
+        share_keys,
+        election_seed,
+        confirmations,
+    })
+}
+
+/// The new committee may be settling while this validator is cut off.
+#[tokio::test]
+async fn a_validator_that_has_signed_a_handover_claims_no_older_header() {
+    for is_executed in [false, true] {
+        let fixture = Fixture::start().await;
+        let activation = plan_activation(&fixture);
+        let bundle = fixture.chain.lock().sign_operation(activation);
+        if is_executed {
+            fixture.store_batch(vec![bundle]);
+        } else {
+            let (mut chain, mut validator) = (fixture.chain.lock(), fixture.validator.lock());
+            chain.add_block(vec![vec![bundle]]);
+            let task = validator.log_block(chain.get_block(2), true).unwrap();
+            let ExecutionTask::Block { block, batches, .. } = task else { panic!("no block task") };
+            validator.run_task(ExecutionTask::Prepare { block, batches }).unwrap();
+        }
+        let mut client = fixture.connect_raw(AccountId(2)).await;
+        let response = client.exchange_request(ClientRequest::SignedHeader).await;
+        let expected = Refusal::HeightNotReached { certified_height: 1 };
+        assert!(matches!(&response, ServerMessage::Refused(it) if *it == expected), "{response:?}");
+
+        fixture.validator.lock().catch_up(&fixture.chain.lock(), true).unwrap();
+        let response = client.exchange_request(ClientRequest::SignedHeader).await;
+        assert!(matches!(response, ServerMessage::Header(proof) if proof.header.height == 2));
+    }
 }

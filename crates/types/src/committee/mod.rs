@@ -145,6 +145,11 @@ impl Epoch {
         self.boundaries.len() as u32
     }
 
+    /// Returns the height of the previous epoch's last block, or 0 in epoch 0.
+    pub fn get_boundary_height(&self) -> Height {
+        self.boundaries.last().map_or(0, |block| block.round)
+    }
+
     /// Returns the message that `election_seed` signs in an epoch after the first. The signature is
     /// unique, so no dealer can influence it, and it covers the ring keys, so none can be ground.
     pub fn get_seed_message(
@@ -264,6 +269,17 @@ impl CommitteeState {
         let (kept_count, quorum) = (kept.count(), validator_set.quorum);
         let error = CommitteeError::TooFewKeptValidators { kept_count, quorum };
         (kept_count >= quorum.into()).then_some(()).ok_or(error)
+    }
+
+    /// Fails if the plan replaces more validators than the k of the genesis. They may keep running,
+    /// and clients count their answers by the genesis.
+    pub fn check_replacement_count(&self) -> Result<(), CommitteeError> {
+        let Some(Plan { validator_set, .. }) = self.plan.as_deref() else { return Ok(()) };
+        let count =
+            validator_set.count_replacements(&self.epoch.validator_set, self.genesis_bounds);
+        let silenced_count = self.genesis_bounds.silenced_count as u16;
+        let error = CommitteeError::TooManyReplacements { count, silenced_count };
+        (count <= silenced_count.into()).then_some(()).ok_or(error)
     }
 
     /// Returns the state in which the planned epoch starts after the block `boundary`.

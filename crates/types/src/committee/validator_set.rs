@@ -243,20 +243,25 @@ impl ValidatorSet {
     /// Checks that every payload keeps enough honest, reachable holders. The holders are the
     /// validators at the indexes of the genesis.
     fn check_holders(&self, previous: &Self, original: FaultBounds) -> Result<(), CommitteeError> {
-        let holders =
-            || original.iter_members().filter(|index| self.get_validator(*index).is_some());
-        let vacant_count = original.validator_count - holders().count();
+        let vacant_count =
+            original.iter_members().filter(|index| self.get_validator(*index).is_none()).count();
         let fault_count = usize::from(self.byzantine_count) + usize::from(self.silenced_count);
         let max_count = original.byzantine_count + original.silenced_count;
         if vacant_count + fault_count > max_count {
             return Err(CommitteeError::TooFewHolders { vacant_count, fault_count, max_count });
         }
-        let changed = self.list_changed_indexes(previous);
-        let count = holders().filter(|index| changed.contains(*index)).count();
+        let count = self.count_replacements(previous, original);
         if count > self.silenced_count.into() {
             let silenced_count = self.silenced_count;
             return Err(CommitteeError::TooManyReplacements { count, silenced_count });
         }
         Ok(())
+    }
+
+    /// Returns the number of indexes of the genesis whose validator is not that of `previous`.
+    pub(super) fn count_replacements(&self, previous: &Self, original: FaultBounds) -> usize {
+        let changed = self.list_changed_indexes(previous);
+        let holders = original.iter_members().filter(|index| self.get_validator(*index).is_some());
+        holders.filter(|index| changed.contains(*index)).count()
     }
 }

@@ -177,8 +177,15 @@ impl Configuration {
                 if context.block_version >= BlockVersion::V3 {
                     next.committee.check_kept_quorum()?;
                 }
+                if context.block_version >= BlockVersion::V4 {
+                    next.committee.check_replacement_count()?;
+                }
             }
             Operation::ActivateCommittee(activation) => {
+                // The plan may be from an earlier version.
+                if context.block_version >= BlockVersion::V4 {
+                    self.committee.check_replacement_count()?;
+                }
                 let boundary = BlockId { round: context.height, digest: context.block_digest };
                 next.committee =
                     self.committee.activate_plan(&context.network_id, activation, boundary)?;

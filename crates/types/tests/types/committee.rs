@@ -84,23 +84,43 @@ fn plan_keeps_a_quorum_of_validators_that_have_the_ledger() {
         (5..8, BlockVersion::V3, false),
         (6..9, BlockVersion::V2, true),
     ] {
-        let validators =
-            indexes.clone().map(|index| (ValidatorIndex(index), Some(generate_validator().into())));
-        let plan = Operation::PlanCommittee(ValidatorSetChange {
-            epoch_number: 1,
-            validators: validators.collect(),
-            byzantine_count: 1,
-            silenced_count: 1,
-        });
-        let context = OperationContext {
-            network_id: Digest::ZERO,
-            height: 1,
-            block_digest: Digest::ZERO,
-            block_version,
-            debtor: OPERATOR,
-            has_balance: &|_| false,
-        };
-        let result = Configuration::from_genesis(&genesis).apply_operation(&plan, &context);
+        let result = apply_plan(&genesis, indexes.clone(), (1, 1), block_version);
         assert_eq!(result.is_ok(), is_accepted, "{indexes:?} in {block_version:?}");
     }
+}
+
+#[test]
+fn plan_replaces_at_most_the_k_of_the_genesis() {
+    let bounds = FaultBounds::new(13, 3, 1).unwrap();
+    let genesis = DevelopmentNetwork::generate(bounds, &mut rand::rng()).genesis;
+    assert!(apply_plan(&genesis, 0..1, (2, 2), BlockVersion::V4).is_ok());
+    assert!(apply_plan(&genesis, 0..2, (2, 2), BlockVersion::V3).is_ok());
+    let error = apply_plan(&genesis, 0..2, (2, 2), BlockVersion::V4).unwrap_err();
+    assert!(error.to_string().contains("at most k = 1"), "{error}");
+}
+
+/// Plans new validators at `indexes`.
+fn apply_plan(
+    genesis: &Genesis,
+    indexes: std::ops::Range<u16>,
+    (byzantine_count, silenced_count): (u16, u16),
+    block_version: BlockVersion,
+) -> Result<Configuration, OperationError> {
+    let validators =
+        indexes.map(|index| (ValidatorIndex(index), Some(generate_validator().into())));
+    let plan = Operation::PlanCommittee(ValidatorSetChange {
+        epoch_number: 1,
+        validators: validators.collect(),
+        byzantine_count,
+        silenced_count,
+    });
+    let context = OperationContext {
+        network_id: Digest::ZERO,
+        height: 1,
+        block_digest: Digest::ZERO,
+        block_version,
+        debtor: OPERATOR,
+        has_balance: &|_| false,
+    };
+    Configuration::from_genesis(genesis).apply_operation(&plan, &context)
 }
