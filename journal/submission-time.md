@@ -16,6 +16,9 @@ But an expired payment uses up its id, so a time that is too late does lasting h
 Only the last was built. The certified time is a lower bound, and the submission time matters only if it is past the deadline. So the client reads the (f + 1)th lowest of 2f + k + 1 clocks only for a deadline between that bound and the
 latest plausible time. One reading serves for 30 s. The read needs as many validators as a certificate, so it delays nothing that could have settled, and other bundles do not wait for it.
 
+**Wrong guess.** A certified time is no lower bound after a reset of ledger time. A connector that was paused during one kept its header from a year ahead, and its next payment expired ten minutes before its deadline, for good.
+Past the local clock, only a reading that is under 1 s old now counts.
+
 **Limit.** If the local clock and the first validator's are both slow by under 30 s, nothing raises the doubt, and only ledger time expires the payment.
 
 **Test.** `a_deadline_has_passed_only_by_the_clocks_of_a_quorum` has a fast and a slow local clock, and a fast and a slow validator.

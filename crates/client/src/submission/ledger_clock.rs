@@ -7,7 +7,8 @@
 //! A halted ledger's time jumps to the validators' clocks when it resumes, so those count too.
 //!
 //! The submission time is the *earliest* possible time. Only a certified header or a quorum's clocks
-//! can raise it, and the local clock merely tells when to read those.
+//! can raise it. The operators may have reset ledger time since either arrived, so only a new reading of
+//! those clocks raises it past the local clock.
 
 use std::{sync::Arc, time::Duration};
 
@@ -23,6 +24,8 @@ use crate::{endpoint::get_unix_time_ms, read::Reader};
 const MAX_SKEW_MS: u64 = 30_000;
 /// The time for which a reading of a quorum's clocks overrules the local clock.
 const MAX_QUORUM_TIME_AGE: Duration = Duration::from_secs(30);
+/// The time for which such a reading can expire a bundle whose deadline the local clock has not passed.
+const MAX_UNCONFIRMED_TIME_AGE: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
@@ -92,14 +95,22 @@ impl LedgerClock {
     /// Returns the latest of the local clock, the validators' clocks and the ledger's time, which is
     /// presumed to advance also while no block is certified.
     pub fn get_time_ms(&self) -> u64 {
-        get_unix_time_ms()
-            .max(self.get_earliest_time_ms())
-            .max(extrapolate_time(self.validator_time))
+        get_unix_time_ms().max(self.get_proved_time_ms()).max(extrapolate_time(self.validator_time))
+    }
+
+    /// Returns a time that some honest validator's clock has passed, unless a reset has followed.
+    fn get_proved_time_ms(&self) -> u64 {
+        extrapolate_time(self.header_time).max(self.quorum_time.map_or(0, extrapolate_time))
+    }
+
+    fn find_quorum_time_ms(&self, max_age: Duration) -> Option<u64> {
+        self.quorum_time.filter(|(_, read_at)| read_at.elapsed() < max_age).map(extrapolate_time)
     }
 
     /// Returns a time that some honest validator's clock has passed.
     pub fn get_earliest_time_ms(&self) -> u64 {
-        extrapolate_time(self.header_time).max(self.quorum_time.map_or(0, extrapolate_time))
+        let confirmed_ms = self.get_proved_time_ms().min(get_unix_time_ms());
+        confirmed_ms.max(self.find_quorum_time_ms(MAX_UNCONFIRMED_TIME_AGE).unwrap_or(0))
     }
 
     /// Returns the submission time of a bundle with `expires_at_ms`, or `None` if only a quorum's
@@ -107,7 +118,7 @@ impl LedgerClock {
     pub fn find_submission_time_ms(&self, expires_at_ms: u64) -> Option<u64> {
         let earliest_ms = self.get_earliest_time_ms();
         let is_known = !(earliest_ms..self.get_time_ms()).contains(&expires_at_ms)
-            || self.quorum_time.is_some_and(|(_, read_at)| read_at.elapsed() < MAX_QUORUM_TIME_AGE);
+            || self.find_quorum_time_ms(MAX_QUORUM_TIME_AGE).is_some_and(|ms| ms <= expires_at_ms);
         // The time 0 has passed, also in a ledger whose own time is still 0.
         (is_known || expires_at_ms == 0).then_some(earliest_ms.max(1))
     }
@@ -195,13 +206,25 @@ mod tests {
     }
 
     #[test]
+    fn time_from_before_a_missed_reset_expires_nothing() {
+        let (now_ms, mut clock) = (get_unix_time_ms(), LedgerClock::new(3));
+        let (deadline_ms, wrong_ms) = (now_ms + HOUR_MS, now_ms + 2 * HOUR_MS);
+        clock.record_header(ValidatorIndex(0), 5, wrong_ms);
+        assert_eq!(clock.find_submission_time_ms(deadline_ms), None);
+        clock.quorum_time = Some((wrong_ms, Instant::now() - MAX_UNCONFIRMED_TIME_AGE));
+        assert_eq!(clock.find_submission_time_ms(deadline_ms), None);
+        clock.quorum_time = Some((now_ms, Instant::now()));
+        assert!(clock.find_submission_time_ms(deadline_ms).unwrap() < deadline_ms);
+    }
+
+    #[test]
     fn a_higher_header_with_an_earlier_time_voids_earlier_readings() {
         let (now_ms, mut clock) = (get_unix_time_ms(), LedgerClock::new(3));
         clock.record_header(ValidatorIndex(0), 5, now_ms + HOUR_MS);
         clock.record_validator_time(now_ms + HOUR_MS);
         clock.quorum_time = Some(clock.validator_time);
         clock.record_header(ValidatorIndex(1), 4, now_ms);
-        assert!(clock.get_earliest_time_ms() >= now_ms + HOUR_MS, "a lower header counted");
+        assert!(clock.get_time_ms() >= now_ms + HOUR_MS, "a lower header counted");
         clock.record_header(ValidatorIndex(1), 6, now_ms);
         assert!(clock.get_time_ms() < now_ms + HOUR_MS / 2);
     }
