@@ -42,8 +42,15 @@ It costs a second small read for an old receipt. The index ends with a byte that
 ### Replays without the index
 
 I first thought that the ID chain could still stand in for the index: a group is new if its id is the chain's next. That is wrong in exactly the case that the design creates on purpose.
-A payment is skipped for its key, and its close then takes the *same* id, so the chain's next id names the payment. The replay of a backfill already fell back to the real index on a wrong header, and now uses that for these blocks.
-The audit looks a key up unless it is among the next entries, so only rejected and skipped payments cost a read. `execution/tests/execution/groups.rs` runs all three implementations on colliding ids.
+A payment is skipped for its key, and its close then takes the *same* id, so the chain's next id names the payment. I then relied on the replay's fallback to the real index after a wrong header. That was wrong too:
+if a payment is skipped for its key and then repeated without it, either copy gives the same header. A backfill marked the wrong copy as executed, and its audit failed for good.
+So the replay and the audit share one rule. They look a key up unless it is among the next entries, so only rejected and skipped payments cost a read. `execution/tests/execution/groups.rs` runs all three implementations on colliding ids.
+
+### Finding a key's look-up
+
+The executor looks up all ids of a block in advance. It first found a claim's result by searching forward for an equal id, which was linear while only the claimed id was searched for.
+With keys, a member can make the search fall behind by naming later payments' ids as keys. One block of 115,000 such instructions took 22.6 s, against 0.66 s with distinct ids (one run each, on a busy machine).
+A claim now carries its instruction's index, and the two blocks take 0.06 and 0.09 s.
 
 ### Smaller choices
 

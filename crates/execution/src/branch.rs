@@ -5,11 +5,9 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use pelham_ledger::{Execution, Ledger, TransferIndex};
+use pelham_ledger::{Execution, IdClaim, Ledger, TransferIndex};
 use pelham_storage::{IdIndex, IdLookup, StagedEntries, StorageError};
-use pelham_types::{
-    AccountId, BatchId, BlockId, FullBlock, HashedBatch, Header, Height, Instruction, TransferId,
-};
+use pelham_types::{BatchId, BlockId, FullBlock, HashedBatch, Header, Height};
 
 use crate::{error::Result, executed_block::iter_batches, recent_batches::RecentBatches};
 
@@ -38,7 +36,7 @@ struct BranchIndex<'a> {
     committed: &'a mut IdIndex,
     ancestors: Vec<&'a StagedEntries>,
     new_ids: StagedEntries,
-    /// The look-ups of the instructions that execution has not reached.
+    /// The look-up of each instruction of the executed batches.
     lookups: &'a [IdLookup],
 }
 
@@ -99,29 +97,16 @@ impl Branch {
 impl TransferIndex for BranchIndex<'_> {
     type Error = StorageError;
 
-    fn insert_if_absent(
-        &mut self,
-        debtor: AccountId,
-        id: TransferId,
-        keys: &[Instruction],
-        sequence: u64,
-    ) -> pelham_storage::Result<bool> {
-        let lookups = find_lookup(self.lookups, debtor, id);
-        self.lookups = &lookups[1..];
-        self.lookups.get(PREFETCH_DISTANCE).inspect(|later| self.committed.prefetch_lookup(later));
-        for key in keys {
-            let lookup = &find_lookup(self.lookups, debtor, key.id)[0];
+    fn insert_if_absent(&mut self, claim: IdClaim) -> pelham_storage::Result<bool> {
+        let lookups = &self.lookups[claim.instruction_index..];
+        assert_eq!(lookups[0].get_id(), (claim.debtor.0, claim.id.as_u128()), "wrong look-up");
+        lookups.get(PREFETCH_DISTANCE).inspect(|later| self.committed.prefetch_lookup(later));
+        for lookup in &lookups[1..=claim.keys.len()] {
             if !self.committed.is_absent(&self.new_ids, &self.ancestors, lookup)? {
                 return Ok(false);
             }
         }
-        self.committed.stage_if_absent(&mut self.new_ids, &self.ancestors, &lookups[0], sequence)
+        let (new_ids, ancestors) = (&mut self.new_ids, &self.ancestors);
+        self.committed.stage_if_absent(new_ids, ancestors, &lookups[0], claim.sequence)
     }
-}
-
-/// Returns `lookups` from the first one of (`debtor`, `id`) on. Execution may skip instructions, and
-/// any look-up of the same ID is as good as an instruction's own.
-fn find_lookup(lookups: &[IdLookup], debtor: AccountId, id: TransferId) -> &[IdLookup] {
-    let index = lookups.iter().position(|lookup| lookup.get_id() == (debtor.0, id.as_u128()));
-    &lookups[index.expect("each instruction has a look-up")..]
 }

@@ -1,15 +1,15 @@
 //! Executes old blocks again, from the genesis.
 //!
 //! That rarely needs the ID index. The ID chain lists the IDs in ledger order, each once, so an
-//! instruction is new only if its ID is the next of that list. The chain misleads where its file is
-//! damaged, and where a used key has skipped a group whose ID is the next entry's, such as its close.
-//! The header then differs, so the index decides instead, and the file is corrected.
+//! instruction is new only if its ID is the next of that list, and only a key that does not follow it
+//! there needs a look-up. The chain misleads where its file is damaged. The header then differs, so
+//! the index decides instead, and the file is corrected.
 
-use std::{borrow::Cow, iter::Peekable, vec};
+use std::{borrow::Cow, vec};
 
-use pelham_ledger::{Execution, ExecutionError, IdChain, Ledger, TransferIndex};
+use pelham_ledger::{Execution, ExecutionError, IdChain, IdClaim, Ledger, TransferIndex};
 use pelham_storage::{IdIndexReader, IoContext, Result, StorageError};
-use pelham_types::{AccountId, Instruction, TransferId};
+use pelham_types::MAX_GROUP_KEYS;
 
 use crate::{
     BackfillBlock, INDEX_NAME, Store,
@@ -21,7 +21,9 @@ use crate::{
 /// The number of links that one read of the ID chain's file returns.
 const READ_LINK_COUNT: u64 = 64;
 
-type IdBuffer = Peekable<vec::IntoIter<(AccountId, TransferId)>>;
+/// A debtor and its transfer ID, as the ID index takes them.
+pub type IndexId = (u16, u128);
+type IdBuffer = vec::IntoIter<IndexId>;
 
 pub struct Replayer {
     recent_batches: RecentBatches,
@@ -39,8 +41,7 @@ struct IndexedIds<'a>(&'a IdIndexReader);
 
 impl Replayer {
     pub fn new() -> Self {
-        let next_ids = Vec::new().into_iter().peekable();
-        Self { recent_batches: RecentBatches::default(), next_ids }
+        Self { recent_batches: RecentBatches::default(), next_ids: IdBuffer::default() }
     }
 
     /// Applies `block` to `ledger`. Also returns whether each of its batches was skipped.
@@ -63,7 +64,7 @@ impl Replayer {
                 return Err(error.into());
             }
             _ => {
-                (*ledger, self.next_ids) = (parent, Self::new().next_ids);
+                (*ledger, self.next_ids) = (parent, IdBuffer::default());
                 let index = &mut IndexedIds(&store.index);
                 ledger.execute_block(block, iter_batches(&batches), index)?
             }
@@ -81,44 +82,49 @@ impl Replayer {
 impl TransferIndex for ListedIds<'_> {
     type Error = StorageError;
 
-    fn insert_if_absent(
-        &mut self,
-        debtor: AccountId,
-        id: TransferId,
-        _keys: &[Instruction],
-        sequence: u64,
-    ) -> Result<bool> {
-        let id_count = self.store.get_executed_entry_count();
-        if self.next_ids.peek().is_none() && sequence < id_count {
+    fn insert_if_absent(&mut self, claim: IdClaim) -> Result<bool> {
+        let (sequence, id_count) = (claim.sequence, self.store.get_executed_entry_count());
+        let buffered_count = self.next_ids.len();
+        if buffered_count <= MAX_GROUP_KEYS && sequence + (buffered_count as u64) < id_count {
             let link_index = sequence / IdChain::LINK_ID_COUNT;
             let end_sequence = (link_index + READ_LINK_COUNT) * IdChain::LINK_ID_COUNT;
             let start = link_index * IdChain::LINK_BYTES as u64;
             let end = IdChain::count_bytes(end_sequence.min(id_count));
             let links = self.store.history.read_id_chain(start..end)?;
             let ids = IdChain::iter_ids(&links).skip((sequence % IdChain::LINK_ID_COUNT) as usize);
-            *self.next_ids = Vec::from_iter(ids).into_iter().peekable();
+            let ids = ids.map(|(debtor, id)| (debtor.0, id.as_u128()));
+            *self.next_ids = Vec::from_iter(ids).into_iter();
         }
-        Ok(self.next_ids.next_if_eq(&(debtor, id)).is_some())
+        let (next_ids, index) = (self.next_ids.as_slice(), &self.store.index);
+        let is_new = next_ids.first() == Some(&(claim.debtor.0, claim.id.as_u128()))
+            && !has_used_key(claim, next_ids, |(debtor, id)| index.get(debtor, id))?;
+        Ok(is_new && self.next_ids.next().is_some())
     }
 }
 
 impl TransferIndex for IndexedIds<'_> {
     type Error = StorageError;
 
-    fn insert_if_absent(
-        &mut self,
-        debtor: AccountId,
-        id: TransferId,
-        keys: &[Instruction],
-        sequence: u64,
-    ) -> Result<bool> {
-        for key in keys {
-            if self.0.get(debtor.0, key.id.as_u128())?.is_some_and(|found| found < sequence) {
-                return Ok(false);
-            }
-        }
-        Ok(self.0.get(debtor.0, id.as_u128())? == Some(sequence))
+    fn insert_if_absent(&mut self, claim: IdClaim) -> Result<bool> {
+        Ok(self.0.get(claim.debtor.0, claim.id.as_u128())? == Some(claim.sequence)
+            && !has_used_key(claim, &[], |(debtor, id)| self.0.get(debtor, id))?)
     }
+}
+
+/// Returns whether a key of `claim` has an earlier entry. `next_ids` are those of the entries from the
+/// claim's sequence number on. A key among them has no earlier entry, and needs no `find_sequence`.
+pub fn has_used_key(
+    claim: IdClaim,
+    next_ids: &[IndexId],
+    find_sequence: impl Fn(IndexId) -> Result<Option<u64>>,
+) -> Result<bool> {
+    let next_ids = &next_ids[..next_ids.len().min(1 + MAX_GROUP_KEYS)];
+    for key in claim.keys.iter().map(|key| (claim.debtor.0, key.id.as_u128())) {
+        if !next_ids.contains(&key) && find_sequence(key)?.is_some_and(|x| x < claim.sequence) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Durably writes the ID chain's bytes of `execution`, after which the state is `ledger`, unless the

@@ -28,6 +28,6 @@ mod rules;
 pub use accumulator::StateAccumulator;
 pub use balances::Balances;
 pub use id_chain::IdChain;
-pub use index::{MemoryIndex, TransferIndex};
+pub use index::{IdClaim, MemoryIndex, TransferIndex};
 pub use ledger::{Execution, ExecutionError, Ledger, UpgradeRequired};
 pub use rules::RuleState;

@@ -6,26 +6,29 @@
 
 use std::collections::HashMap;
 
-use pelham_ledger::TransferIndex;
+use pelham_ledger::{IdClaim, TransferIndex};
 use pelham_storage::{IdIndexReader, StorageError};
-use pelham_types::{AccountId, Instruction, MAX_GROUP_KEYS, TransferId};
+use pelham_types::TransferId;
 
-use crate::checkpoint::INDEX_NAME;
+use crate::{
+    checkpoint::INDEX_NAME,
+    replay::{IndexId, has_used_key},
+};
 
 /// One new ID in this many is looked up too, which exercises the index's filters and ranges.
 const SAMPLE_INTERVAL: usize = 512;
 
 /// The sequence numbers of the IDs above the checkpoint, which the stored index lacks.
-pub type LaterIds = HashMap<(u16, u128), u64>;
+pub type LaterIds = HashMap<IndexId, u64>;
 
 /// The ID set during the replay of one block.
 pub struct ClaimedIndex<'a> {
     stored: &'a IdIndexReader,
     later: &'a LaterIds,
-    new_ids: &'a [(u16, u128)],
+    new_ids: &'a [IndexId],
     first_sequence: u64,
     /// Each repeat, with the number of entries before it.
-    repeats: Vec<((u16, u128), u64)>,
+    repeats: Vec<(IndexId, u64)>,
 }
 
 impl<'a> ClaimedIndex<'a> {
@@ -34,7 +37,7 @@ impl<'a> ClaimedIndex<'a> {
     pub fn new(
         stored: &'a IdIndexReader,
         later: &'a LaterIds,
-        new_ids: &'a [(u16, u128)],
+        new_ids: &'a [IndexId],
         first_sequence: u64,
     ) -> Self {
         Self { stored, later, new_ids, first_sequence, repeats: Vec::new() }
@@ -61,27 +64,15 @@ impl<'a> ClaimedIndex<'a> {
 impl TransferIndex for ClaimedIndex<'_> {
     type Error = StorageError;
 
-    fn insert_if_absent(
-        &mut self,
-        debtor: AccountId,
-        id: TransferId,
-        keys: &[Instruction],
-        sequence: u64,
-    ) -> Result<bool, StorageError> {
-        let id = (debtor.0, id.as_u128());
-        let next_ids = self.new_ids.iter().skip((sequence - self.first_sequence) as usize);
-        let mut next_ids = next_ids.take(1 + MAX_GROUP_KEYS);
-        // A key that gets one of the next entries has no earlier one.
-        for key in keys.iter().map(|key| (debtor.0, key.id.as_u128())) {
-            if !next_ids.clone().any(|next| *next == key)
-                && let Some(found) =
-                    self.stored.get(key.0, key.1)?.or(self.later.get(&key).copied())
-                && found < sequence
-            {
-                return Ok(false);
-            }
+    fn insert_if_absent(&mut self, claim: IdClaim) -> Result<bool, StorageError> {
+        let (id, sequence) = ((claim.debtor.0, claim.id.as_u128()), claim.sequence);
+        let next_ids = self.new_ids.get((sequence - self.first_sequence) as usize..).unwrap_or(&[]);
+        let find_sequence =
+            |key: IndexId| Ok(self.stored.get(key.0, key.1)?.or(self.later.get(&key).copied()));
+        if has_used_key(claim, next_ids, find_sequence)? {
+            return Ok(false);
         }
-        let is_new = next_ids.next() == Some(&id);
+        let is_new = next_ids.first() == Some(&id);
         if !is_new {
             self.repeats.push((id, sequence));
         }

@@ -68,3 +68,26 @@ fn every_replay_agrees_on_the_groups_that_a_used_key_skips() {
         assert_eq!(balances, chain.get_block(height).balances);
     }
 }
+
+#[test]
+fn backfill_gives_the_entry_to_the_copy_of_a_payment_without_a_used_key() {
+    let mut chain = TestChain::new(6, 1);
+    let funding = Instruction::new(TransferId::nil(), AccountId(0), EUR, 100, &[]);
+    chain.add_block(vec![vec![chain.sign_bundle(OPERATOR, vec![funding], Vec::new())]]);
+    let [first, second] =
+        [1, 2].map(|id| Instruction::new(TransferId::from_u128(id), AccountId(1), EUR, 1, &[]));
+    // Both copies of `second` would have the same entry, so the header does not tell them apart.
+    let instructions = vec![first, second, Instruction::new_key(first.id, second.id), second];
+    chain.add_block(vec![vec![chain.sign_bundle(AccountId(0), instructions, Vec::new())]]);
+
+    let (network, config) = (&chain.network, StoreConfig::default());
+    let [source_disk, copy_disk] = [0, 1].map(MemoryFileSystem::new);
+    let mut source =
+        TestValidator::open(source_disk, network.clone(), ValidatorIndex(0), config).unwrap();
+    source.catch_up(&chain, true).unwrap();
+    source.write_checkpoint().unwrap();
+    copy_store_by_snapshot(&chain, &source.store, copy_disk.clone(), ValidatorIndex(1), config)
+        .unwrap();
+    let report = audit_directory(copy_disk, network.clone(), ValidatorIndex(1)).unwrap();
+    assert_eq!(report.entry_count, 3);
+}

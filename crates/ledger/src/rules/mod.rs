@@ -17,7 +17,7 @@ use pelham_types::{
 };
 
 pub use self::time::LedgerClock;
-use crate::{Balances, TransferIndex};
+use crate::{Balances, IdClaim, TransferIndex};
 
 /// The state that only rule versions from 4 have. Headers commit to all of it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -105,7 +105,8 @@ impl<Index: TransferIndex> BlockContext<'_, Index> {
         keys: &[Instruction],
     ) -> Result<bool, Index::Error> {
         let sequence = self.first_sequence + self.results.entries.len() as u64;
-        self.index.insert_if_absent(debtor, instruction.id, keys, sequence)
+        let (id, instruction_index) = (instruction.id, self.results.outcomes.len());
+        self.index.insert_if_absent(IdClaim { debtor, id, keys, instruction_index, sequence })
     }
 
     fn has_stale_keys(&self, bundle: &Bundle, instruction: &Instruction) -> bool {
