@@ -69,6 +69,12 @@ impl Transfer {
         let is_matching = match certified.fingerprint {
             _ if role == Role::Close => Some(entry.get_outcome() != Outcome::Duplicate),
             _ if !self.matches_values(&certified) => Some(false),
+            // Only an ISO 20022 transaction has these hashes, and comparing them needs no key.
+            Some(_)
+                if certified.reference_hashes.is_empty() != self.reference_hashes.is_empty() =>
+            {
+                Some(false)
+            }
             Some(_) if has_other_length && self.content_digest.is_none() => Some(false),
             Some(fingerprint) => {
                 keys.verify_fingerprint(fingerprint, self.id, self.get_content(hash_payload))
