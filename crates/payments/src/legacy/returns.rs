@@ -12,10 +12,11 @@ use crate::{Ledger, Unavailable, links::follow_links};
 
 /// An old return that stops a new one.
 pub(crate) enum OldReturn {
-    /// It has the same `RtrId` or, if either has none, the same `MsgId`.
+    /// The new one is its copy.
     Same(CertifiedEntry),
-    /// It has the same values, and no readable `RtrId` tells the two apart.
-    Ambiguous(CertifiedEntry),
+    /// It has the same `RtrId` or, if either has none, the same `MsgId`. Or it has the same values, and
+    /// no readable `RtrId` tells the two apart. Only a close keeps that answer after a key loss.
+    Conflicting(CertifiedEntry),
 }
 
 /// How an old return relates to a transaction, the most conclusive first.
@@ -45,8 +46,8 @@ pub(crate) async fn find_return(
     let closest = (related.into_iter())
         .min_by_key(|(relation, entry)| (*relation, entry.get_outcome() != Outcome::Settled));
     Ok(closest.map(|(relation, entry)| match relation {
-        Relation::Copy | Relation::SameName => OldReturn::Same(entry),
-        Relation::Ambiguous => OldReturn::Ambiguous(entry),
+        Relation::Copy => OldReturn::Same(entry),
+        Relation::SameName | Relation::Ambiguous => OldReturn::Conflicting(entry),
     }))
 }
 

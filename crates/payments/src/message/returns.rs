@@ -33,7 +33,7 @@ impl PreparedTransaction {
                     let id = entry.get_entry().instruction.id;
                     return self.report_result(ledger, id, TransferResult::Conflict(entry)).await;
                 }
-                Some(OldReturn::Ambiguous(entry))
+                Some(OldReturn::Conflicting(entry))
                     if self.validity.is_ok() || self.is_resolution =>
                 {
                     Some(CloseReason::Duplicate { related_id: entry.get_entry().instruction.id })
