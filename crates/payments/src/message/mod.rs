@@ -11,7 +11,7 @@ mod status_query;
 mod transaction;
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -20,7 +20,7 @@ use futures_util::{StreamExt, future::join_all, stream};
 use pelham_client::Transfer;
 use pelham_iso20022::{
     IdElement, Reason, Rejection, Request,
-    pacs002::{Status, StatusReport, TransactionStatus},
+    pacs002::{Original, Status, StatusReport, TransactionStatus},
     scan_identity,
 };
 use pelham_types::{AccountId, Configuration, TransferId};
@@ -168,23 +168,32 @@ impl PreparedMessage {
             Some(name) => (ledger.fetch_element(ledger.get_member(), name).await, usize::MAX),
             None => (Ok(None), MAX_CONCURRENT_RETURNS),
         };
-        let mut used_ids = HashSet::new();
-        let pending = Vec::from_iter(self.transactions.iter().map(|item| {
+        let (mut first_indexes, mut repeats) = (HashMap::new(), Vec::new());
+        let pending = Vec::from_iter(self.transactions.iter().enumerate().map(|(index, item)| {
             let id = element.ok().and_then(|element| item.derive_id(element));
-            let is_repeated =
-                id.is_some_and(|id| !item.transaction.is_advice() && !used_ids.insert(id));
+            let first_index = (id.filter(|_| !item.transaction.is_advice()))
+                .map_or(index, |id| *first_indexes.entry(id).or_insert(index));
+            repeats.extend((first_index < index).then_some((index, first_index)));
             async move {
                 match element {
                     Err(Unavailable) => item.build_status(None, Status::Pending),
-                    Ok(_) if is_repeated => {
-                        let rejection = item.validity.clone().err().unwrap_or_else(reject_repeat);
-                        item.build_status(id, Status::Rejected(rejection))
+                    Ok(_) if first_index < index => {
+                        item.build_status(id, Status::Rejected(reject_repeat()))
                     }
                     Ok(element) => item.settle_once(ledger, element).await,
                 }
             }
         }));
-        self.build_report(stream::iter(pending).buffered(max_concurrent_count).collect().await)
+        let mut statuses: Vec<_> =
+            stream::iter(pending).buffered(max_concurrent_count).collect().await;
+        // The settled payment under a repeated id may be the repeat itself, from an earlier message.
+        for (index, first_index) in repeats {
+            statuses[index].original = match statuses[first_index].status {
+                Status::Settled { location, .. } => Some(Original { location, reason: None }),
+                _ => statuses[first_index].original,
+            };
+        }
+        self.build_report(statuses)
     }
 
     /// A refused message is rejected as a whole only if none of it has, or may have, an outcome.
