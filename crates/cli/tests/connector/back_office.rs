@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use crate::{
     UETR,
-    exceptions::PACS004,
+    examples::PACS004,
     files::{HEADER, read_file, select_columns, write_files},
     list_texts,
     messages::post_message,

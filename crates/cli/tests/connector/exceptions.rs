@@ -7,32 +7,17 @@ use serde_json::{Value, json};
 
 use crate::{
     PACS008, UETR,
+    examples::{
+        CAMT029, CAMT056, PACS004, PACS028, build_message, build_return, format_agent,
+        replace_element,
+    },
     files::{read_file, select_columns, write_files},
     list_texts,
     lost_keys::replace_lost_key,
-    messages::{build_message, post_message, summarize_report},
+    messages::{post_message, summarize_report},
     process::TestConnector,
     support::TestCluster,
 };
-
-pub const PACS004: &str = include_str!("../../../../examples/messages/pacs004.xml");
-pub const PACS028: &str = include_str!("../../../../examples/messages/pacs028.xml");
-pub const CAMT056: &str = include_str!("../../../../examples/messages/camt056.xml");
-pub const CAMT029: &str = include_str!("../../../../examples/messages/camt029.xml");
-
-/// Replaces the first element called `name`.
-pub fn replace_element(message: &str, name: &str, replacement: &str) -> String {
-    let (before, remainder) = message.split_once(&format!("<{name}")).unwrap();
-    format!("{before}{replacement}{}", remainder.split_once(&format!("</{name}>")).unwrap().1)
-}
-
-pub fn format_agent(role: &str, bic: &str) -> String {
-    format!("<{role}><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></{role}>")
-}
-
-pub fn build_return(id: &str, amount: &str) -> String {
-    PACS004.replace("RETURN-1", id).replace("EXAMPLE-0004", id).replace("120.00", amount)
-}
 
 #[track_caller]
 pub fn assert_statuses<const N: usize>(connector: &TestConnector, cases: [(String, &str); N]) {
@@ -47,96 +32,6 @@ fn read_euro_balance(cluster: &TestCluster, connector: &TestConnector) -> Value 
     let last = cluster.run_as(4, "transfer --to 5 --amount 1 --currency USD --json").expect_json(0);
     let path = format!("/v1/balances?member=0&min_height={}", last["height"]);
     connector.get_path(&path).expect_json(200)["balances"]["EUR"].take()
-}
-
-#[test]
-fn a_return_settles_only_against_its_original() {
-    let cluster = TestCluster::start();
-    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
-    assert_statuses(&creditor, [(PACS004.into(), "RJCT AG09")]);
-    let location = list_texts(&post_message(&debtor, PACS008), "ClrSysRef").remove(0);
-    let overdraft = build_message(1, "UETR").replace("125.50", "2000000");
-    let by_location = |message: &str| {
-        let element = format!("<OrgnlClrSysRef>{location}</OrgnlClrSysRef>");
-        replace_element(&replace_element(message, "OrgnlEndToEndId", ""), "OrgnlUETR", &element)
-    };
-    let reversed = replace_element(PACS004, "InstgAgt", "").replace("BKAAZZ00", "BKABZZ00");
-    assert_statuses(
-        &debtor,
-        [
-            (overdraft, "RJCT AM04"),
-            (PACS004.into(), "RJCT AG01"),
-            (by_location(&reversed), "RJCT AG01"),
-        ],
-    );
-
-    let add_to_header = |element| PACS004.replace("<NbOfTxs>", &format!("{element}<NbOfTxs>"));
-    let add_element = |element| PACS004.replace("<InstgAgt>", &format!("{element}<InstgAgt>"));
-    let of_overdraft = PACS004
-        .replace("3f6c1b52", "00000001")
-        .replace("-4471", "-1")
-        .replace("EXAMPLE-0008", "M-1");
-    let chain = [("IntrmyAgt1", "BKACZZ00"), ("CdtrAgt", "BKAAZZ00")]
-        .map(|(role, bic)| format_agent(role, bic));
-    assert_statuses(
-        &creditor,
-        [
-            (build_return("R-1", "125.51"), "RJCT AM09"),
-            (PACS004.replace("125.50", "125.00"), "RJCT AM09"),
-            (PACS004.replace("EUR\">120", "USD\">120"), "RJCT AM09"),
-            (add_element("<RtrdInstdAmt Ccy='EUR'>125.50</RtrdInstdAmt>"), "RJCT AM09"),
-            (PACS004.replace("ORDER-4471", "ORDER-9"), "RJCT AG09"),
-            (PACS004.replace(">pacs.008", ">pacs.009"), "RJCT AG09"),
-            (PACS004.replace(">pacs.008", ">pacs.003"), "RJCT FF01"),
-            (PACS004.replace("BKAAZZ00", "BKACZZ00"), "RJCT AG09"),
-            (by_location(&PACS004.replace("BKAAZZ00", "BKACZZ00")), "RJCT AGNT"),
-            (
-                replace_element(
-                    PACS004,
-                    "InstdAgt",
-                    &format!("<RtrChain>{}</RtrChain>", chain.concat()),
-                ),
-                "RJCT AG09",
-            ),
-            (replace_element(PACS004, "InstdAgt", ""), "RJCT FF01"),
-            (of_overdraft.replace("125.50", "2000000"), "RJCT AG09"),
-            (PACS004.replace("CLRG", "COVE"), "RJCT AG03"),
-            (add_to_header("<Authstn><Cd>FDET</Cd></Authstn>"), "RJCT AG03"),
-            (add_to_header("<GrpRtr>true</GrpRtr>"), "RJCT FF01"),
-            (add_to_header("<TtlRtrdIntrBkSttlmAmt Ccy='EUR'>1</TtlRtrdIntrBkSttlmAmt>"), "AM10"),
-            (add_element("<IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt>"), "RJCT DT01"),
-            (
-                add_element(
-                    "<IntrBkSttlmDt>2020-01-01</IntrBkSttlmDt><SttlmTmReq><RjctTm>12:00:00</RjctTm></SttlmTmReq>",
-                ),
-                "RJCT TM01",
-            ),
-            (add_element("<RtrdIntrBkSttlmAmt Ccy='EUR'>1</RtrdIntrBkSttlmAmt>"), "FF01"),
-        ],
-    );
-    assert_eq!(read_euro_balance(&cluster, &debtor), "999874.50");
-
-    let original_debtor =
-        format!("<OrgnlTxRef>{}</OrgnlTxRef>", format_agent("DbtrAgt", "BKAAZZ00"));
-    assert_statuses(
-        &creditor,
-        [
-            (PACS004.into(), "ACSC"),
-            (PACS004.into(), "ACSC"),
-            (PACS004.replace("11:05", "12:00").replace("EXAMPLE-0004", "M-2"), "ACSC"),
-            (by_location(PACS004), "RJCT AM05 ORIGINAL-ACSC"),
-            (PACS004.replace("120.00", "1"), "RJCT AM05 ORIGINAL-ACSC"),
-            (replace_element(&build_return("R-2", "2"), "RtrId", ""), "RJCT AM05 ORIGINAL-ACSC"),
-            (build_return("R-2", "2"), "ACSC"),
-            (by_location(&build_return("R-3", "3.51")), "RJCT AM09"),
-            (by_location(&build_return("R-3", "3")), "RJCT AM09"),
-            (by_location(&build_return("R-4", "3")), "ACSC"),
-            (replace_element(&build_return("R-5", "0.50"), "InstdAgt", &original_debtor), "ACSC"),
-            (build_return("R-6", "0.01"), "RJCT AM09"),
-            (PACS004.into(), "ACSC"),
-        ],
-    );
-    assert_eq!(read_euro_balance(&cluster, &debtor), "1000000.00");
 }
 
 #[test]
@@ -164,23 +59,6 @@ fn returns_that_race_through_two_connectors_settle_once_and_within_the_original(
     statuses.sort();
     assert_eq!(statuses[..], [&["ACSC"; 3][..], &["RJCT AM09"; 5]].concat());
     assert_eq!(read_euro_balance(&cluster, &connectors[0]), "999994.50");
-}
-
-#[test]
-fn a_return_without_funds_leaves_the_whole_amount_returnable() {
-    let cluster = TestCluster::start();
-    let creditor = TestConnector::start(&cluster, 1, "");
-    cluster.run_as(0, "transfer --id INV-1 --to 1 --amount 125.50 --currency EUR").expect_exit(0);
-    cluster.run_as(1, "transfer --to 2 --amount 1000100 --currency EUR").expect_exit(0);
-    let [first, second] = ["R-1", "R-2"].map(|id| {
-        replace_element(&build_return(id, "125.50"), "OrgnlUETR", "<OrgnlTxId>INV-1</OrgnlTxId>")
-            .replace("EXAMPLE-0008", "NOTPROVIDED")
-            .replace("ORDER-4471", "NOTPROVIDED")
-    });
-    assert_statuses(&creditor, [(first.clone(), "RJCT AM04")]);
-    cluster.run_as(2, "transfer --to 1 --amount 1000 --currency EUR").expect_exit(0);
-    assert_statuses(&creditor, [(second, "ACSC"), (first, "RJCT AM04")]);
-    assert_eq!(read_euro_balance(&cluster, &creditor), "1000000.00");
 }
 
 #[test]

@@ -7,9 +7,8 @@ use serde_json::json;
 
 use crate::{
     PACS008, PACS009, PAYMENTS, UETR,
-    exceptions::{build_return, replace_element},
+    examples::{build_message, build_return, replace_element},
     list_texts,
-    messages::build_message,
     support::TestCluster,
 };
 

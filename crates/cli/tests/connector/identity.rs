@@ -7,42 +7,14 @@ use pelham_types::OPERATOR;
 use serde_json::json;
 
 use crate::{
-    exceptions::{
-        CAMT029, CAMT056, PACS004, PACS028, assert_statuses, format_agent, replace_element,
-    },
-    files::{HEADER, read_file, write_files},
+    examples::{CAMT056, PACS004, PACS028, build_message, name_original},
+    exceptions::assert_statuses,
+    files::{read_file, write_files},
     list_texts,
-    messages::{assert_payment_count, build_message, post_message, summarize_report},
+    messages::{assert_payment_count, post_message, summarize_report},
     process::TestConnector,
     support::TestCluster,
 };
-
-/// Replaces what `template` states about the original with the space-separated `NAME=TEXT` items.
-pub fn name_original(template: &str, items: &str) -> String {
-    let format_item = |item: &str| match item.split_once('=').unwrap() {
-        (name @ ("pacs.008" | "pacs.004"), id) => format!(
-            "<OrgnlGrpInf><OrgnlMsgId>{id}</OrgnlMsgId><OrgnlMsgNmId>{name}</OrgnlMsgNmId></OrgnlGrpInf>"
-        ),
-        ("Amount", text) => {
-            format!("<OrgnlTxRef><IntrBkSttlmAmt Ccy='EUR'>{text}</IntrBkSttlmAmt></OrgnlTxRef>")
-        }
-        ("InstdAgt", bic) => format_agent("InstdAgt", bic),
-        ("ClrSysRef", text) => format!("<ClrSysRef>{text}</ClrSysRef>"),
-        (name, text) => format!("<Orgnl{name}>{text}</Orgnl{name}>"),
-    };
-    let names = ["OrgnlGrpInf", "OrgnlEndToEndId", "OrgnlIntrBkSttlmAmt"].into_iter();
-    let message = (names.filter(|name| template.contains(name)))
-        .fold(template.to_owned(), |message, name| replace_element(&message, name, ""));
-    replace_element(&message, "OrgnlUETR", &String::from_iter(items.split(' ').map(format_item)))
-}
-
-/// Converts a pacs.008 with one transaction.
-pub fn convert_to_pacs009(message: &str) -> String {
-    let message = message.replace("pacs.008", "pacs.009").replace("FIToFICstmrCdtTrf", "FICdtTrf");
-    let parties = format_agent("Dbtr", "BKAAZZ00") + &format_agent("Cdtr", "BKABZZ00");
-    let range = message.find("<ChrgBr>").unwrap()..message.find("</CdtTrfTxInf>").unwrap();
-    message.replace(&message[range], &parties)
-}
 
 #[test]
 fn a_transaction_takes_one_block_and_one_entry_for_each_unique_reference() {
@@ -84,17 +56,6 @@ fn a_registered_element_is_permanent_and_gives_the_transfer_id() {
         ],
     );
     cluster.run_as(0, "lookup TX-1").expect_exit(0);
-    assert_payment_count(&cluster, 1);
-}
-
-#[test]
-fn a_transaction_id_without_a_uetr_pays_once_even_if_it_is_not_the_registered_element() {
-    let cluster = TestCluster::start_with_element(Some(IdElement::EndToEndId));
-    let amended = build_message(2, "TxId").replace("TX-2", "TX-1").replace("125.50", "126");
-    assert_statuses(
-        &TestConnector::start(&cluster, 0, ""),
-        [(build_message(1, "TxId"), "ACSC"), (amended, "RJCT AM05 ORIGINAL-ACSC")],
-    );
     assert_payment_count(&cluster, 1);
 }
 
@@ -157,78 +118,6 @@ fn resolving_a_reference_never_contradicts_its_message() {
 }
 
 #[test]
-fn every_stated_reference_must_be_that_of_the_original() {
-    let cluster = TestCluster::start();
-    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
-    write_files(&cluster, &[("a.csv", &format!("{HEADER}1001,1,10,EUR\n1002,1,10,EUR\n"))]);
-    cluster.run_as(0, "submit a.csv --intact-ids").expect_exit(0);
-    let build_query = |items| name_original(PACS028, items);
-    assert_statuses(
-        &debtor,
-        [
-            (build_query("EndToEndId=1001"), "PDNG"),
-            (build_query("pacs.008=M-1 EndToEndId=1001"), "PDNG"),
-            (build_query("pacs.008=M-1 TxId=1001"), "PDNG"),
-            (build_query("EndToEndId=1001 TxId=TX-9"), "PDNG"),
-            (build_query("pacs.008=NOTPROVIDED TxId=1001"), "ACSC"),
-            (build_message(1, "TxId UETR").replace("ORDER-1", "1001"), "ACSC"),
-        ],
-    );
-    let build_return = |items: &str| {
-        name_original(PACS004, items)
-            .replace("120.00", "10")
-            .replace("RETURN-1", &items[items.len() - 6..])
-    };
-    for items in ["EndToEndId=1001", "pacs.008=M-1 EndToEndId=1001"] {
-        let report = post_message(&creditor, &build_return(items));
-        assert_eq!(summarize_report(&report), "RJCT CH21", "{items}");
-        assert!(report.contains("OrgnlUETR"), "{report}");
-    }
-    let uetr = list_texts(&build_message(1, "UETR"), "UETR").remove(0);
-    assert_statuses(
-        &creditor,
-        [
-            (build_return(&format!("pacs.008=M-2 UETR={uetr}")), "RJCT AG09"),
-            (build_return(&format!("TxId=1001 UETR={uetr}")), "RJCT AG09"),
-            (build_return(&format!("pacs.008=M-1 TxId=TX-1 UETR={uetr}")), "ACSC"),
-            (build_return("TxId=1001"), "ACSC"),
-            (build_return("TxId=1002 Amount=10"), "ACSC"),
-        ],
-    );
-}
-
-#[test]
-fn each_mix_of_absent_right_and_wrong_parts_matches_only_by_the_location_or_a_key() {
-    let cluster = TestCluster::start();
-    let connector = TestConnector::start(&cluster, 0, "");
-    let [own, other] = [1, 2].map(|index| {
-        let message = build_message(index, "TxId UETR").replace("125.50", &index.to_string());
-        let location = list_texts(&post_message(&connector, &message), "ClrSysRef").remove(0);
-        let uetr = list_texts(&message, "UETR").remove(0);
-        format!("pacs.008=M-{index} EndToEndId=ORDER-{index} TxId=TX-{index} UETR={uetr} ClrSysRef={location} Amount={index}")
-    });
-    let parts = Vec::from_iter(own.split(' ').zip(other.split(' ')));
-    // Digit `i` of `mix` selects no value for part `i`, the first payment's, or the second's.
-    for mix in 1..3usize.pow(parts.len() as u32) {
-        let digits =
-            Vec::from_iter((0..parts.len() as u32).map(|index| mix / 3usize.pow(index) % 3));
-        let items = parts
-            .iter()
-            .zip(&digits)
-            .filter_map(|(part, digit)| [None, Some(part.0), Some(part.1)][*digit]);
-        let items = Vec::from_iter(items).join(" ");
-        let expected = match digits[..] {
-            [_, 0, 0, 0, 0, _] => "FF01",
-            [_, _, 0, 0, 0, _] => "PDNG",
-            _ if digits.contains(&1) && digits.contains(&2) => "PDNG",
-            _ => "ACSC",
-        };
-        let report = post_message(&connector, &name_original(PACS028, &items));
-        assert_eq!(summarize_report(&report), expected, "{items}");
-    }
-}
-
-#[test]
 fn a_status_request_finds_the_return_of_a_payment_without_a_uetr() {
     let cluster = TestCluster::start_with_element(Some(IdElement::TransactionId));
     let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
@@ -250,35 +139,6 @@ fn a_status_request_finds_the_return_of_a_payment_without_a_uetr() {
             (build_query("NOTPROVIDED TxId=TX-1"), "PDNG"),
             (build_query("EXAMPLE-0004 EndToEndId=ORDER-1 TxId=RETURN-2"), "PDNG"),
             (build_query("EXAMPLE-0004 EndToEndId=ORDER-2 TxId=RETURN-1"), "PDNG"),
-        ],
-    );
-}
-
-#[test]
-fn only_the_other_party_of_a_matched_payment_gets_a_notice() {
-    let cluster = TestCluster::start();
-    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
-    let misaddressed = CAMT056.replace("BKABZZ00", "BKACZZ00");
-    assert_statuses(
-        &debtor,
-        [
-            (CAMT056.into(), "AG09"),
-            (crate::PACS008.into(), "ACSC"),
-            (misaddressed.replace("125.50", "99"), "AGNT"),
-            (misaddressed.replace("ORDER-4471", "ORDER-1"), "AG09"),
-            (replace_element(&misaddressed, "OrgnlUETR", ""), "CH21"),
-            (replace_element(&misaddressed, "TxInf", ""), "FF01"),
-            (CAMT056.replace("125.50", "99"), "AM09"),
-        ],
-    );
-    let add_part = |part| CAMT029.replace("<CxlDtls>", &format!("{part}<CxlDtls>"));
-    assert_statuses(
-        &creditor,
-        [
-            (CAMT029.replace("BKAAZZ00", "BKACZZ00"), "AG09"),
-            (replace_element(CAMT029, "CxlDtls", "").replace("BKAAZZ00", "BKACZZ00"), "FF01"),
-            (add_part("<ModDtls><OrgnlTxId>OTHER</OrgnlTxId></ModDtls>"), "FF01"),
-            (add_part("<CxlDtls><OrgnlGrpInfAndSts/></CxlDtls>"), "FF01"),
         ],
     );
 }

@@ -2,15 +2,14 @@
 
 use std::fs;
 
-use pelham_types::IdElement;
 use pelham_types::OPERATOR;
 
 use crate::{
-    PACS008, UETR,
-    exceptions::{CAMT056, PACS004, PACS028, assert_statuses, build_return},
-    identity::name_original,
+    PACS008,
+    examples::{CAMT056, build_message, build_return, combine_messages},
+    exceptions::assert_statuses,
     list_texts,
-    messages::{assert_payment_count, build_message, combine_messages, post_message},
+    messages::{assert_payment_count, post_message},
     process::TestConnector,
     support::TestCluster,
 };
@@ -77,34 +76,4 @@ fn a_large_message_gets_its_outcomes_after_a_rotation() {
     for copy in [message.replace("09:15", "10:30"), message] {
         assert_eq!(list_texts(&post_message(&connector, &copy), "ClrSysRef"), locations);
     }
-}
-
-#[test]
-fn a_return_with_both_references_finds_the_payment_whose_id_is_its_transaction_id() {
-    let cluster = TestCluster::start_with_element(Some(IdElement::TransactionId));
-    let payments = (0..3).map(|x| build_message(x, "TxId UETR").replace("TX-1", "00001001"));
-    assert_statuses(
-        &TestConnector::start(&cluster, 0, ""),
-        [(combine_messages(payments), "ACSC ACSC ACSC")],
-    );
-    let format_items =
-        |index: u32| format!("EndToEndId=ORDER-1 TxId=00001001 UETR={index:08}{}", &UETR[8..]);
-    let query =
-        format!("pacs.004=EXAMPLE-0004 InstrId=RETURN-1 {} InstdAgt=BKAAZZ00", format_items(1));
-    assert_statuses(
-        &replace_lost_key(&cluster, 1),
-        [
-            (name_original(PACS004, &format_items(0)), "RJCT AG09"),
-            (name_original(PACS004, &format_items(2)), "RJCT AG09"),
-            (
-                name_original(PACS004, &format!("TxId=TX-2 UETR=00000002{}", &UETR[8..]))
-                    .replace("RETURN-1", "RETURN-2"),
-                "ACSC",
-            ),
-            (name_original(PACS004, &format_items(1)), "ACSC"),
-            (name_original(PACS004, &format_items(1)), "ACSC"),
-            (name_original(PACS028, &query), "ACSC"),
-            (name_original(PACS028, &query.replace("ORDER-1", "ORDER-2")), "PDNG"),
-        ],
-    );
 }

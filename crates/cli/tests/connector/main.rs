@@ -3,9 +3,10 @@
 #![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
 
 mod back_office;
-mod copies;
 mod csv_rules;
 mod event_stream;
+#[path = "../../../payments/tests/payments/examples.rs"]
+mod examples;
 mod exceptions;
 mod files;
 mod finality;
@@ -28,11 +29,10 @@ mod statements;
 #[path = "../support/mod.rs"]
 mod support;
 
-const PACS008: &str = include_str!("../../../../examples/messages/pacs008.xml");
+use examples::{PACS008, UETR};
+
 const PACS009: &str = include_str!("../../../../examples/messages/pacs009.xml");
 const PAYMENTS: &str = include_str!("../../../../examples/messages/payments.csv");
-/// The UETR of [`PACS008`].
-const UETR: &str = "3f6c1b52-9d0e-4a77-8c35-51e2a4b7d908";
 
 /// Returns the texts of the elements whose path ends with the slash-separated `path`.
 fn list_texts(xml: &str, path: &str) -> Vec<String> {

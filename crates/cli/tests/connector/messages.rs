@@ -11,37 +11,13 @@ use pelham_types::IdElement;
 use serde_json::json;
 
 use crate::{
-    PACS008, UETR,
+    UETR,
+    examples::{build_message, combine_messages},
     files::{HEADER, read_file, select_columns, write_files},
     list_texts,
     process::TestConnector,
     support::{TestCluster, wait_until},
 };
-
-/// Returns a payment of 125.50 EUR in which all references follow from `index`. The
-/// space-separated `names` select those beside `EndToEndId`.
-pub fn build_message(index: u32, names: &str) -> String {
-    let format_reference = |name| match name {
-        "TxId" => format!("<TxId>TX-{index}</TxId>"),
-        "UETR" => format!("<UETR>{index:08}{}</UETR>", &UETR[8..]),
-        _ => format!("<UETR>{index:08}-0000{}</UETR>", &UETR[13..]),
-    };
-    let references: String = names.split_whitespace().map(format_reference).collect();
-    let text = PACS008.replace(&format!("<UETR>{UETR}</UETR>"), &references);
-    text.replace("EXAMPLE-0008", &format!("M-{index}")).replace("-4471", &format!("-{index}"))
-}
-
-/// Returns the first of `messages`, pacs.008 or pacs.004, with the one transaction of each.
-pub fn combine_messages(messages: impl IntoIterator<Item = String>) -> String {
-    let messages = Vec::from_iter(messages);
-    let get_transaction = |message: &String| {
-        let (_, body) = message.split_once("</GrpHdr>").unwrap();
-        body[..body.find("</FIToFI").or(body.find("</PmtRtr>")).unwrap()].to_owned()
-    };
-    let transactions = String::from_iter(messages.iter().map(get_transaction));
-    let first = messages[0].replace("Txs>1<", &format!("Txs>{}<", messages.len()));
-    first.replace(&get_transaction(&first), &transactions)
-}
 
 pub fn summarize_report(report: &str) -> String {
     ["TxSts", "Rsn/Cd", "Rsn/Prtry"].map(|path| list_texts(report, path)).concat().join(" ")
@@ -174,41 +150,6 @@ fn two_copies_in_one_command_pay_once() {
     }
     let report = cluster.run_as(0, "submit a.xml b.xml --json").expect_json(1);
     assert_eq!([&report["settled_count"], &report["rejected_count"]], [1, 1], "{report}");
-    assert_payment_count(&cluster, 1);
-}
-
-#[test]
-fn a_regenerated_message_gets_the_outcome_of_the_original() {
-    let cluster = TestCluster::start();
-    let connector = TestConnector::start(&cluster, 0, "");
-    let add_header = |content: &str| {
-        format!(
-            "<Envelope><AppHdr>{content}</AppHdr>{}</Envelope>",
-            PACS008.split_once("?>").unwrap().1
-        )
-    };
-    let (cover, copy) = (PACS008.replace("CLRG", "COVE"), add_header("<CpyDplct>DUPL</CpyDplct>"));
-    let overdraft = build_message(1, "UETR").replace("125.50", "2000000");
-    for (message, expected) in [
-        (cover.clone(), "RJCT AG03"),
-        (copy.clone(), "RJCT AG03"),
-        (PACS008.into(), "ACSC"),
-        (PACS008.replace("09:15", "10:30").replace('\n', "\r\n"), "ACSC"),
-        (add_header("<PssblDplct>true</PssblDplct>"), "ACSC"),
-        (copy, "ACSC"),
-        (cover, "RJCT AG03"),
-        (add_header("<MsgDefIdr>camt.056.001.08</MsgDefIdr>"), "FF01"),
-        (PACS008.replace("Harbor", "Other"), "RJCT AM05 ORIGINAL-ACSC"),
-        (PACS008.replace("BKABZZ00", "NONEZZ00"), "RJCT AM05 ORIGINAL-ACSC"),
-        (overdraft.clone(), "RJCT AM04"),
-        (overdraft.replace("09:15", "10:30"), "RJCT AM04"),
-        (overdraft.replace("2000000", "20"), "RJCT AM05 ORIGINAL-RJCT-AM04"),
-    ] {
-        for report in [submit_message(&cluster, &message), post_message(&connector, &message)] {
-            assert_eq!(summarize_report(&report), expected, "{message}");
-            assert_ne!(list_texts(&report, "OrgnlMsgId"), ["NOTPROVIDED"]);
-        }
-    }
     assert_payment_count(&cluster, 1);
 }
 

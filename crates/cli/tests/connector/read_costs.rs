@@ -8,18 +8,16 @@ use pelham_payments::{
     Settler,
     message::{PreparedMessage, render_report},
 };
-use pelham_types::AccountId;
+use pelham_types::{AccountId, CurrencyCode};
 
 use crate::{
-    copies::EUR,
     csv_rules::submit_rows,
-    exceptions::PACS004,
-    identity::name_original,
+    examples::{PACS004, build_message, combine_messages, name_original},
     list_texts,
-    messages::{build_message, combine_messages},
     support::{TIMEOUT, TestCluster},
 };
 
+const EUR: CurrencyCode = CurrencyCode(*b"EUR");
 const TRANSACTION_COUNT: u32 = 500;
 
 /// Settles `message`. Returns its locations, and the cost of the reads for each transaction.

@@ -9,12 +9,11 @@ use pelham_types::OPERATOR;
 
 use crate::{
     PACS008, UETR,
-    exceptions::{CAMT056, PACS004, assert_statuses, build_return, replace_element},
+    examples::{CAMT056, PACS004, add_element, build_message},
+    exceptions::assert_statuses,
     files::{read_file, write_files},
     list_texts,
-    messages::{
-        assert_payment_count, build_message, combine_messages, post_message, summarize_report,
-    },
+    messages::{assert_payment_count, post_message, summarize_report},
     process::TestConnector,
     support::{OPENING_BALANCE, TestCluster, wait_until},
 };
@@ -23,41 +22,12 @@ pub fn resolve_message(connector: &TestConnector, message: &str) -> String {
     summarize_report(&connector.post_body("/v1/iso20022/resolve", message).text)
 }
 
-fn add_element(message: &str, element: &str) -> String {
-    message.replace("<ChrgBr>", &format!("{element}<ChrgBr>"))
-}
-
 /// Returns the elements that make `start` the start of a transaction.
 fn format_start(start: SystemTime) -> String {
     let start_ms = start.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_millis() as u64;
     let time = pelham_iso20022::format_time(start_ms);
     let (date, time) = time.split_once('T').unwrap();
     format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt><SttlmTmReq><FrTm>{time}</FrTm></SttlmTmReq>")
-}
-
-#[test]
-fn a_repeated_id_is_refused_whatever_the_clock_and_the_configuration_say_of_its_first_use() {
-    let cluster = TestCluster::start();
-    let connector = TestConnector::start(&cluster, 0, "");
-    let combine_with_repeat = |index: u32, edit: &dyn Fn(&str) -> String| {
-        let second =
-            build_message(index + 10, "TxId UETR").replace(&format!("TX-1{index}"), "TX-0");
-        let first =
-            edit(&build_message(index, "TxId UETR").replace(&format!("TX-{index}"), "TX-0"));
-        combine_messages([first, second])
-    };
-    let add = |element: &'static str| move |message: &str| add_element(message, element);
-    let deadline = "<AddtlDtTm><XpryDtTm>2020-01-01T00:00:00Z</XpryDtTm></AddtlDtTm>";
-    let advice = "<PmtTpInf><LclInstrm><Prtry>ADV</Prtry></LclInstrm></PmtTpInf>";
-    assert_statuses(
-        &connector,
-        [
-            (combine_with_repeat(1, &add(deadline)), "RJCT RJCT TM01 AM05"),
-            (combine_with_repeat(2, &|text| text.replace("EUR", "CHF")), "RJCT RJCT AM03 AM05"),
-            (combine_with_repeat(3, &add(advice)), "RJCT ACSC AG03"),
-        ],
-    );
-    assert_payment_count(&cluster, 1);
 }
 
 #[test]
@@ -90,49 +60,6 @@ fn a_resolved_transaction_never_pays_once_it_has_become_valid() {
         assert_eq!(status, "RJCT AB03", "{message}");
     }
     assert_payment_count(&cluster, 1);
-}
-
-#[test]
-fn resolving_an_invalid_transaction_never_contradicts_a_corrected_copy() {
-    let cluster = TestCluster::start();
-    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
-    assert_eq!(resolve_message(&debtor, &build_message(1, "")), "RJCT CH21");
-    assert_statuses(&debtor, [(build_message(1, "UETR"), "ACSC"), (PACS008.into(), "ACSC")]);
-
-    let misaddress = |index| build_message(index, "TxId UETR").replace("BKABZZ00", "NONEZZ00");
-    let pay = |id| {
-        cluster.run_as(0, &format!("transfer --id {id} --to 1 --amount 125.50 --currency EUR"))
-    };
-    pay("TX-2").expect_exit(0);
-    assert_eq!(resolve_message(&debtor, &misaddress(2)), "RJCT AM05 ORIGINAL-ACSC");
-    assert_eq!(resolve_message(&debtor, &misaddress(3)), "RJCT AB03");
-    // A close takes no key.
-    assert_statuses(&debtor, [(build_message(4, "TxId UETR").replace("TX-4", "TX-3"), "ACSC")]);
-    pay("TX-3").expect_exit(1);
-
-    let corrected = build_return("R-1", "10");
-    assert_statuses(&creditor, [(corrected.clone(), "ACSC")]);
-    for message in [
-        corrected.replace("BKAAZZ00", "NONEZZ00"),
-        replace_element(&corrected, "OrgnlUETR", ""),
-        corrected.replace("EXAMPLE-0008", "OTHER"),
-    ] {
-        assert_eq!(resolve_message(&creditor, &message), "RJCT AM05 ORIGINAL-ACSC");
-    }
-    assert_eq!(resolve_message(&creditor, &corrected), "ACSC");
-}
-
-#[test]
-fn a_return_that_is_resolved_before_its_original_never_pays() {
-    let cluster = TestCluster::start();
-    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
-    let resolved = build_return("R-1", "10");
-    assert_eq!(resolve_message(&creditor, &resolved), "RJCT AB03");
-    assert_statuses(&creditor, [(build_return("R-2", "20"), "RJCT AG09")]);
-    assert_statuses(&debtor, [(PACS008.into(), "ACSC")]);
-    assert_statuses(&creditor, [(resolved, "RJCT AB03"), (build_return("R-2", "20"), "ACSC")]);
-    let balances = creditor.get_path("/v1/balances?member=0").expect_json(200);
-    assert_eq!(balances["balances"]["EUR"], "999894.50");
 }
 
 #[test]

@@ -6,11 +6,12 @@ use serde_json::Value;
 
 use crate::{
     PACS008, UETR,
-    exceptions::{PACS004, assert_statuses, build_return},
+    examples::{PACS004, build_message, build_return, combine_messages},
+    exceptions::assert_statuses,
     files::write_files,
     list_texts,
     lost_keys::replace_lost_key,
-    messages::{build_message, combine_messages, post_message},
+    messages::post_message,
     process::TestConnector,
     support::TestCluster,
 };

@@ -23,6 +23,7 @@ use std::{
     io::{self, Read},
 };
 
+use pelham_client::Transfer;
 pub use pelham_types::input::DecimalMark;
 use pelham_types::{AccountId, Configuration, TransferId};
 
@@ -144,6 +145,11 @@ impl PaymentFile {
     /// Returns each payment's transfer id and line.
     pub fn iter_ids(&self) -> impl Iterator<Item = io::Result<(TransferId, u64)>> {
         self.rows.iter_records().map(|row| row.map(|row| (row.payment.id, row.line)))
+    }
+
+    /// Returns the transfers that [`Self::settle_rows`] submits.
+    pub fn iter_transfers(&self) -> impl Iterator<Item = io::Result<Transfer>> {
+        self.rows.iter_records().map(|row| Ok(row?.to_transfer()))
     }
 
     /// Returns the names of the columns that have no effect on the payments.

@@ -1,0 +1,13 @@
+//! The rules of payment identity, on a ledger in memory.
+
+#![allow(clippy::unwrap_used, reason = "test helpers")]
+
+mod answers;
+mod examples;
+mod fixture;
+mod ids;
+mod memory;
+mod model;
+mod requests;
+mod returns;
+mod selection;

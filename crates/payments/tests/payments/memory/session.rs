@@ -1,0 +1,208 @@
+//! One request's access to the network, with the faults that [`Ledger`] permits.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use pelham_client::{CertifiedEntry, Cursor, Step, Transfer, TransferContent, TransferResult};
+use pelham_payments::{Ledger, Unavailable};
+use pelham_types::{AccountId, Configuration, Header, Height, IdElement, TransferId};
+use rand::{Rng, seq::IndexedRandom};
+use tokio::time::sleep;
+
+use super::{BLOCK_INTERVAL, Chain, MemoryNetwork, PlantedBug, StoredEntry};
+
+/// The most by which a read trails the certified height, unless it has seen a later one.
+pub const MAX_READ_LAG: Duration = Duration::from_millis(40);
+/// The latest execution of a bundle's copy after its submission.
+pub const MAX_COPY_DELAY: Duration = Duration::from_secs(3);
+/// The longest time that a timely request or bundle takes.
+const MAX_LATENCY: Duration = Duration::from_millis(30);
+const FAILURE_PROBABILITY: f64 = 0.02;
+const LATE_COPY_PROBABILITY: f64 = 0.2;
+
+/// Each session is a new process, so that it has seen no earlier result.
+pub struct Session {
+    network: MemoryNetwork,
+    member: AccountId,
+    request_index: usize,
+    planted_bug: Option<PlantedBug>,
+    /// The highest height that a read or a result has shown.
+    known_height: AtomicU64,
+}
+
+impl Session {
+    pub fn new(network: &MemoryNetwork, member: AccountId, request_index: usize) -> Self {
+        let chain = network.lock_chain();
+        let (planted_bug, known_height) = (chain.options.planted_bug, chain.cut_over_height.into());
+        Self { network: network.clone(), member, request_index, planted_bug, known_height }
+    }
+
+    /// Waits for one round trip, which may fail.
+    async fn wait_for_response(&self) -> Result<(), Unavailable> {
+        let (latency, has_failed) = {
+            let chain = &mut *self.network.lock_chain();
+            let has_failed = chain.has_faults && chain.rng.random_bool(FAILURE_PROBABILITY);
+            (chain.rng.random_range(Duration::ZERO..MAX_LATENCY), has_failed)
+        };
+        sleep(latency).await;
+        if has_failed { Err(Unavailable) } else { Ok(()) }
+    }
+
+    /// Returns the entry that `select_entry` finds, as of some height from `min_height` on.
+    async fn read_entry(
+        &self,
+        min_height: Height,
+        select_entry: impl FnOnce(&Chain) -> Option<&StoredEntry>,
+    ) -> Result<Option<CertifiedEntry>, Unavailable> {
+        self.wait_for_response().await?;
+        let chain = &mut *self.network.lock_chain();
+        let max_lag = if chain.has_faults { MAX_READ_LAG } else { Duration::ZERO };
+        let lag = chain.rng.random_range(Duration::ZERO..=max_lag);
+        let height = self.raise_known_height(chain.get_past_height(lag).max(min_height));
+        let entry = select_entry(chain).map(|stored| stored.certified.clone());
+        Ok(entry.filter(|entry| entry.get_header().height <= height))
+    }
+
+    fn raise_known_height(&self, height: Height) -> Height {
+        self.known_height.fetch_max(height, Ordering::Relaxed).max(height)
+    }
+
+    /// Like a gateway: returns the entry under any one used id of the group of `transfer`, or else sends
+    /// copies of that group and returns `None`.
+    fn send_group(&self, transfer: &Transfer) -> Option<CertifiedEntry> {
+        let chain = &mut *self.network.lock_chain();
+        let group = transfer.build_group(&chain.derive_fingerprint_keys(self.member));
+        group[0].check_group(&group[1..]).unwrap();
+        let entries = group.iter().filter_map(|item| chain.find_entry(self.member, item.id));
+        let entries = Vec::from_iter(entries.map(|stored| stored.certified.clone()));
+        if let Some(entry) = entries.choose(&mut chain.rng) {
+            self.raise_known_height(entry.get_header().height);
+            return Some(entry.clone());
+        }
+        let bundle = chain.sign_group(self.member, group, (self.request_index, transfer.clone()));
+        for _ in 0..chain.rng.random_range(1..=2) {
+            let is_late = chain.has_faults && chain.rng.random_bool(LATE_COPY_PROBABILITY);
+            let max_delay = if is_late { MAX_COPY_DELAY } else { MAX_LATENCY };
+            let delay = chain.rng.random_range(Duration::ZERO..max_delay);
+            self.network.schedule_bundle(bundle.clone(), delay);
+        }
+        None
+    }
+
+    fn handle_entry(&self, transfer: &Transfer, entry: CertifiedEntry) -> Step {
+        let keys = self.network.lock_chain().derive_fingerprint_keys(self.member);
+        let handle_entry = |transfer: &Transfer, entry| transfer.handle_entry(entry, &keys);
+        match self.planted_bug {
+            Some(bug) => bug.alter_comparison(transfer, entry, handle_entry),
+            None => handle_entry(transfer, entry),
+        }
+    }
+
+    async fn finish_step(&self, transfer: &Transfer, step: Step) -> TransferResult {
+        match step {
+            Step::Finish(result) => result,
+            Step::ReadPayload(entry) => match self.read_content(&entry).await {
+                Ok(content) => transfer.handle_payload(entry, &content.payload),
+                Err(Unavailable) => TransferResult::Unknown,
+            },
+            Step::Resubmit(_) => panic!("the entry is not that of the id {}", transfer.id),
+        }
+    }
+}
+
+impl Ledger for Session {
+    fn get_member(&self) -> AccountId {
+        self.member
+    }
+
+    fn get_configuration(&self) -> Arc<Configuration> {
+        self.network.lock_chain().get_configuration()
+    }
+
+    fn has_unique_transaction_id(&self) -> bool {
+        self.network.lock_chain().options.has_unique_transaction_id
+    }
+
+    fn has_legacy_entries(&self) -> bool {
+        self.network.lock_chain().options.has_legacy_entries
+            && self.planted_bug != Some(PlantedBug::NoLegacyReturns)
+    }
+
+    async fn fetch_element(
+        &self,
+        debtor: AccountId,
+        type_name: &str,
+    ) -> Result<Option<IdElement>, Unavailable> {
+        let configuration = self.get_configuration();
+        Ok(configuration.get_account(debtor).and_then(|x| x.id_elements.get_element(type_name)))
+    }
+
+    async fn submit_transfer(&self, mut transfer: Transfer) -> TransferResult {
+        transfer.nonce = Some(self.network.lock_chain().rng.random());
+        if let Some(bug) = self.planted_bug {
+            transfer = bug.alter_submission(transfer);
+        }
+        let mut key_result = None;
+        while self.wait_for_response().await.is_ok() {
+            let Some(entry) = self.send_group(&transfer) else {
+                sleep(MAX_LATENCY + BLOCK_INTERVAL).await;
+                continue;
+            };
+            let close = match self.handle_entry(&transfer, entry.clone()) {
+                Step::Resubmit(close) => close,
+                step => return key_result.unwrap_or(self.finish_step(&transfer, step).await),
+            };
+            let is_unused = self.network.lock_chain().find_entry(self.member, close.id).is_none();
+            match self.planted_bug {
+                Some(PlantedBug::NoDuplicateClose) if is_unused => {
+                    return TransferResult::Conflict(entry);
+                }
+                Some(PlantedBug::AnswerFromKey) => {
+                    key_result = Some(TransferResult::Conflict(entry))
+                }
+                _ => {}
+            }
+            transfer = *close;
+        }
+        TransferResult::Unknown
+    }
+
+    async fn compare_entry(&self, transfer: &Transfer, entry: CertifiedEntry) -> TransferResult {
+        self.finish_step(transfer, self.handle_entry(transfer, entry)).await
+    }
+
+    async fn find_entry(
+        &self,
+        debtor: AccountId,
+        id: TransferId,
+        min_height: Height,
+    ) -> Result<Option<CertifiedEntry>, Unavailable> {
+        self.read_entry(min_height, |chain| chain.find_entry(debtor, id)).await
+    }
+
+    async fn find_entry_at(&self, location: Cursor) -> Result<Option<CertifiedEntry>, Unavailable> {
+        let entry = self.read_entry(0, |chain| chain.find_entry_at(location)).await?;
+        Ok(entry.filter(|entry| entry.get_entry().has_party(self.member)))
+    }
+
+    async fn read_content(&self, entry: &CertifiedEntry) -> Result<TransferContent, Unavailable> {
+        self.wait_for_response().await?;
+        Ok(self.network.lock_chain().read_content(self.member, entry.get_cursor()))
+    }
+
+    async fn fetch_recent_header(&self) -> Result<Header, Unavailable> {
+        self.wait_for_response().await?;
+        let header = self.network.lock_chain().get_header();
+        self.raise_known_height(header.height);
+        Ok(header)
+    }
+
+    async fn wait_until_time(&self, time_ms: u64) -> Result<(), Unavailable> {
+        (self.network.lock_chain().get_header().time_ms >= time_ms).then_some(()).ok_or(Unavailable)
+    }
+}

@@ -1,0 +1,194 @@
+//! Checks each entry against the earlier ones, and records what has used up each id.
+
+use pelham_iso20022::Reason;
+use pelham_types::{CloseReason, Entry, Kind, Role, TransferId};
+
+use super::{
+    Checker, Holder, Property, Violation,
+    payment::{Payment, has_same_name},
+};
+use crate::{
+    memory::StoredEntry,
+    model::history::{Record, find_transaction},
+    requests::{Request, Return, Transaction},
+};
+
+impl<'a> Checker<'a> {
+    pub(super) fn add_entry(&mut self, stored: &'a StoredEntry) {
+        let Some(source) = &stored.source else { return };
+        let entry @ Entry { debtor, instruction, .. } = stored.get_entry();
+        let holder = match (entry.get_role(), instruction.kind) {
+            (Role::Payment, _) => Holder::Payment(self.add_payment(stored, source.request_index)),
+            (Role::Close, Kind::Close { reason }) => self.check_close(stored, reason),
+            (Role::Close, _) => Holder::Rejection(Reason::Expired),
+            (_, Kind::Legacy) => Holder::Rejection(Reason::ConflictingId),
+            _ => return,
+        };
+        let previous = self.holders.insert((*debtor, instruction.id), holder);
+        let location = stored.certified.get_cursor();
+        require!(self, NoRepeatedReference, previous.is_none(), "the id at {location:?} is a key");
+    }
+
+    fn add_payment(&mut self, stored: &'a StoredEntry, request_index: usize) -> Payment<'a> {
+        let Entry { debtor, instruction, .. } = *stored.get_entry();
+        let transaction = find_transaction(&self.history.records, stored).unwrap();
+        let original_id = match (transaction, instruction.kind) {
+            (_, Kind::Return { original_id }) => Some(original_id),
+            (Transaction::Return(item), _) => (self.payments.iter())
+                .find(|payment| payment.is_settled() && payment.has_references(&item.original))
+                .map(|payment| payment.get_entry().instruction.id),
+            _ => None,
+        };
+        let payment = Payment { stored, transaction, request_index, original_id };
+        let is_expected_id =
+            self.derive_id(debtor, transaction).is_none_or(|id| id == instruction.id);
+        let has_values = transaction.get_values() == (instruction.creditor, instruction.amount);
+        let is_valid = has_values && (is_expected_id || payment.is_legacy());
+        require!(
+            self,
+            AnswerFollowsEntry,
+            is_valid,
+            "request {request_index} has another id or value"
+        );
+        let is_submission =
+            matches!(self.history.records[request_index].request, Request::Submit(_));
+        require!(self, RejectedNeverSettles, is_submission, "the resolution {request_index} pays");
+        if payment.is_settled() && !payment.is_legacy() {
+            for key in self.list_keys(transaction).into_iter().filter(|key| *key != instruction.id)
+            {
+                let is_unused = self.holders.insert((debtor, key), Holder::Key(payment)).is_none();
+                require!(
+                    self,
+                    NoRepeatedReference,
+                    is_unused,
+                    "request {request_index} repeats {key}"
+                );
+            }
+            if let Transaction::Return(item) = transaction {
+                self.check_settled_return(payment, item);
+            }
+        }
+        self.payments.push(payment);
+        payment
+    }
+
+    fn check_settled_return(&mut self, payment: Payment, item: Return) {
+        let (index, original_id) = (payment.request_index, payment.original_id.unwrap());
+        let record = &self.history.records[index];
+        let Some(&Holder::Payment(original)) = self.holders.get(&(item.creditor, original_id))
+        else {
+            return require!(self, ReturnsWithinOriginal, false, "request {index} has no original");
+        };
+        let (original_creditor, original_amount) = original.transaction.get_values();
+        let is_returnable = original.is_settled()
+            && original_creditor == record.member
+            // Only its payload shows that an old entry is itself a return.
+            && (original.original_id.is_none() || original.is_legacy() && original.is_key_lost(record))
+            && original.may_be_named(&item.original, record);
+        require!(
+            self,
+            ReturnsWithinOriginal,
+            is_returnable,
+            "request {index} has a wrong original"
+        );
+        let mut total_amount = item.amount;
+        for (earlier_payment, earlier) in self.list_returns(item.creditor, original_id) {
+            if !earlier_payment.is_settled() {
+                continue;
+            }
+            total_amount += earlier.amount;
+            let may_be_copy = match earlier_payment.is_legacy() {
+                true if item.return_id.is_none() => true,
+                true if earlier_payment.is_key_lost(record) => {
+                    item.amount == earlier.amount
+                        && earlier.return_id.is_none_or(|x| Some(x) == item.return_id)
+                }
+                true => {
+                    has_same_name(item, earlier)
+                        || (earlier.return_id.is_none() && item.amount == earlier.amount)
+                }
+                false => {
+                    item.return_id.zip(earlier.return_id).is_none_or(|(own, other)| own == other)
+                }
+            };
+            let earlier_index = earlier_payment.request_index;
+            require!(
+                self,
+                NoRepeatedReference,
+                !may_be_copy,
+                "request {index} repeats {earlier_index}"
+            );
+        }
+        let is_within = total_amount <= original_amount;
+        require!(self, ReturnsWithinOriginal, is_within, "request {index} makes {total_amount}");
+    }
+
+    fn check_close(&mut self, stored: &StoredEntry, reason: CloseReason) -> Holder<'a> {
+        let (source, member) = (stored.source.as_ref().unwrap(), stored.get_entry().debtor);
+        let transaction = find_transaction(&self.history.records, stored);
+        let (reason, is_justified) = match (reason, transaction, source.transfer.kind) {
+            (CloseReason::Resolved, ..) => {
+                let request = &self.history.records[source.request_index].request;
+                (Reason::Expired, !matches!(request, Request::Submit(_)))
+            }
+            (
+                CloseReason::ExcessReturn,
+                Some(Transaction::Return(item)),
+                Kind::Return { original_id },
+            ) => (Reason::WrongAmount, self.is_excess(item, original_id)),
+            (CloseReason::ExcessReturn, ..) => (Reason::WrongAmount, false),
+            (CloseReason::Duplicate { related_id }, transaction, kind) => {
+                let is_justified = match (transaction, kind) {
+                    (Some(Transaction::Return(item)), Kind::Return { original_id }) => {
+                        let record = &self.history.records[source.request_index];
+                        self.may_repeat_return(item, original_id, record)
+                    }
+                    // The key of a CSV row shows that its id is in use, so the close is skipped.
+                    _ => {
+                        self.holders.contains_key(&(member, related_id))
+                            && transaction.is_none_or(|x| self.list_keys(x).contains(&related_id))
+                    }
+                };
+                (Reason::ConflictingId, is_justified)
+            }
+        };
+        let index = source.request_index;
+        require!(
+            self,
+            JustifiedRejection,
+            is_justified,
+            "request {index} closes its id: {reason:?}"
+        );
+        Holder::Rejection(reason)
+    }
+
+    fn is_excess(&self, item: Return, original_id: TransferId) -> bool {
+        let Some(Holder::Payment(original)) = self.holders.get(&(item.creditor, original_id))
+        else {
+            return false;
+        };
+        let (_, original_amount) = original.transaction.get_values();
+        let returns = self.list_returns(item.creditor, original_id);
+        let amounts =
+            returns.iter().filter(|(payment, _)| payment.is_settled()).map(|(payment, earlier)| {
+                let is_sole_return = earlier.return_id.is_none() && !payment.is_legacy();
+                if is_sole_return { original_amount } else { earlier.amount }
+            });
+        amounts.sum::<i64>() + item.amount > original_amount
+    }
+
+    /// Returns whether nothing that the sender of `record` can read tells `item` from an earlier return.
+    fn may_repeat_return(&self, item: Return, original_id: TransferId, record: &Record) -> bool {
+        let has_settled_return = self
+            .list_returns(item.creditor, original_id)
+            .iter()
+            .any(|(payment, _)| payment.is_settled());
+        let may_be_legacy_copy = |(payment, earlier): (Payment, Return)| {
+            let is_unnamed =
+                item.return_id.and(earlier.return_id).is_none() || payment.is_key_lost(record);
+            has_same_name(item, earlier) || (is_unnamed && item.amount == earlier.amount)
+        };
+        (item.return_id.is_none() && has_settled_return)
+            || self.list_legacy_returns(record.member).into_iter().any(may_be_legacy_copy)
+    }
+}

@@ -1,0 +1,117 @@
+//! Checks the answers against each other, and their sum against the balances.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pelham_iso20022::pacs002::TransactionStatus;
+use pelham_types::{AccountId, Entry, Kind, OPERATOR, Outcome};
+
+use super::{
+    Answer, Checker, Holder, Property, Violation,
+    answers::{classify_status, is_repeated_in_message},
+    payment::{has_same_name, is_copy},
+};
+use crate::{
+    memory::{MAX_READ_LAG, MEMBER_COUNT},
+    model::history::Record,
+    requests::{Query, Request, Transaction},
+};
+
+impl Checker<'_> {
+    pub(super) fn check_finality(&mut self) {
+        let mut answers = BTreeMap::<_, Vec<_>>::new();
+        for (index, record) in self.history.records.iter().enumerate() {
+            for (position, status) in record.statuses.iter().enumerate() {
+                let subject = match &record.request {
+                    Request::Query(query) if record.is_registered => Err(*query),
+                    // A registration changes the reference that selects.
+                    Request::Query(_) | Request::ResolveId { .. } => continue,
+                    request => Ok(request.get_transactions()[position]),
+                };
+                if !is_repeated_in_message(status)
+                    && !self.depends_on_lost_key(record, subject, status)
+                {
+                    answers
+                        .entry((record.member, subject))
+                        .or_default()
+                        .push((index, classify_status(status)));
+                }
+            }
+        }
+        for answers in answers.values() {
+            let finals =
+                answers.iter().filter(|x| matches!(x.1, Answer::Settled(_) | Answer::Rejected(..)));
+            let records = &self.history.records;
+            let Some(&(first_index, first)) = finals.min_by_key(|x| records[x.0].ended_at) else {
+                continue;
+            };
+            for &(index, answer) in answers {
+                let is_allowed = match answer {
+                    Answer::Refused => {
+                        records[index].started_at <= records[first_index].ended_at + MAX_READ_LAG
+                    }
+                    _ => answer == first || answer == Answer::Pending,
+                };
+                require!(
+                    self,
+                    FinalAnswer,
+                    is_allowed,
+                    "request {first_index} gets {first:?}, and {index} {answer:?}"
+                );
+            }
+        }
+    }
+
+    /// Returns whether a key loss may have changed the answer, in one of the two documented ways.
+    fn depends_on_lost_key(
+        &self,
+        record: &Record,
+        subject: Result<Transaction, Query>,
+        status: &TransactionStatus,
+    ) -> bool {
+        let holder = status.transfer_id.and_then(|id| self.holders.get(&(record.member, id)));
+        match (subject, holder) {
+            // Another payment with equal values gets this one's outcome, with a warning.
+            (Ok(transaction), Some(Holder::Payment(payment))) if status.is_content_unverified => {
+                !is_copy(payment.transaction, transaction)
+            }
+            // An old return can no longer be found by its name.
+            (Ok(Transaction::Return(item)), _) => (self.list_legacy_returns(record.member).iter())
+                .any(|(payment, earlier)| {
+                    payment.is_key_lost(record) && has_same_name(item, *earlier)
+                }),
+            _ => false,
+        }
+    }
+
+    pub(super) fn check_balances(&mut self) {
+        let mut expected = [0; MEMBER_COUNT];
+        let mut post_amount = |debtor: AccountId, (creditor, amount): (AccountId, i64)| {
+            for (account, change) in [(debtor, -amount), (creditor, amount)] {
+                expected.get_mut(usize::from(account)).into_iter().for_each(|x| *x += change);
+            }
+        };
+        let mut earlier_locations = BTreeSet::new();
+        for stored in self.chain.get_entries() {
+            let Entry { debtor, instruction, outcome } = *stored.get_entry();
+            if outcome == Outcome::Settled
+                && (debtor == OPERATOR || instruction.kind == Kind::Legacy)
+            {
+                post_amount(debtor, (instruction.creditor, instruction.amount));
+                earlier_locations.insert(stored.certified.get_cursor());
+            }
+        }
+        let mut reported_payments = BTreeSet::new();
+        for Record { member, request, statuses, .. } in &self.history.records {
+            for (transaction, status) in request.get_transactions().iter().zip(statuses) {
+                if let Answer::Settled(location) = classify_status(status)
+                    && !earlier_locations.contains(&location)
+                    && reported_payments.insert((location, transaction.get_values()))
+                {
+                    post_amount(*member, transaction.get_values());
+                }
+            }
+        }
+        let actual = self.chain.get_balances();
+        require!(self, BalancesFollowAnswers, actual == expected, "{actual:?} is not {expected:?}");
+    }
+}
