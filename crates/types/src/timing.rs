@@ -56,6 +56,8 @@ pub struct TimingPolicy {
     pub flush_interval_us: u64,
     /// How long a batch waits for others to share its verification and its fsync.
     pub batch_sync_delay_us: u64,
+    /// The same while no batch has bundles. Each fsync pads the log, so an idle round has one.
+    pub idle_sync_delay_us: u64,
     /// A validator that receives no message for this long may have been paused or cut off.
     pub silence_us: u64,
     /// How long a late validator's first frame of a round waits for a vote or header share to carry.
@@ -115,6 +117,7 @@ impl TimingPolicy {
             max_extension_us: 2 * MAX_STEP_US,
             flush_interval_us: 5 * step_us,
             batch_sync_delay_us: tick_us / 8,
+            idle_sync_delay_us: 3 * step_us,
             silence_us: 2 * step_us,
             rejoin_wait_us: step_us / 2,
             summary_delay_us: 3 * step_us / 5,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pelham_availability::{Availability, VerifiedBatches};
-use pelham_types::{Batch, Cryptography, Round};
+use pelham_types::{Batch, Cryptography, Round, TimingPolicy};
 use rand_chacha::ChaCha12Rng;
 
 use crate::{
@@ -20,8 +20,7 @@ const MAX_SYNC_ROUNDS: u64 = 4;
 /// The progress of received batches toward their sync.
 pub(crate) struct BatchPipeline {
     pub log: BatchLog,
-    /// How long a sync waits for the other batches of its round.
-    sync_delay_us: u64,
+    timing: TimingPolicy,
     /// When the waiting batches are verified and synced.
     due_us: Option<u64>,
     verification: Option<JobHandle<VerifiedBatches>>,
@@ -46,9 +45,9 @@ pub(crate) struct PipelineContext<'a> {
 }
 
 impl BatchPipeline {
-    pub fn new(log: BatchLog, sync_delay_us: u64) -> Self {
+    pub fn new(log: BatchLog, timing: TimingPolicy) -> Self {
         let (due_us, verification, is_sync_due, is_deferred) = Default::default();
-        Self { log, sync_delay_us, due_us, verification, is_sync_due, is_deferred, sync_round: 0 }
+        Self { log, timing, due_us, verification, is_sync_due, is_deferred, sync_round: 0 }
     }
 
     /// Returns whether the next poll is due at once.
@@ -118,7 +117,11 @@ impl BatchPipeline {
         if context.execution.is_waiting_for_sync(&self.log) {
             return context.now_us;
         }
-        self.due_us.unwrap_or(context.now_us + self.sync_delay_us)
+        let delay_us = match context.availability.has_unsettled_bundles() {
+            true => self.timing.batch_sync_delay_us,
+            false => self.timing.idle_sync_delay_us,
+        };
+        self.due_us.unwrap_or(u64::MAX).min(context.now_us + delay_us)
     }
 
     /// Returns whether the running sync is so slow that batches would expire if rounds went on.
