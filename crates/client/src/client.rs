@@ -235,7 +235,7 @@ impl Client {
     /// new certified one with the outcome `Expired`, after which no copy in flight can settle.
     ///
     /// [`Lookup::Absent`] is never final, not even after the expiry time: a block that was proposed
-    /// before an outage executes after it, at its old timestamp.
+    /// before an outage executes after it, at its old ledger time.
     pub async fn expire_transfer(&self, transfer: Transfer) -> Result<TransferResult, SubmitError> {
         self.transfer(Transfer { expires_at_ms: Some(0), ..transfer }).await
     }

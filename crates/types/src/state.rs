@@ -49,6 +49,8 @@ pub struct RuleCommitment {
     pub digest: Digest,
     /// The heights at which a reset has lowered ledger time, in ascending order.
     pub time_decrease_heights: Vec<Height>,
+    /// Whether a reset may still lower ledger time, to readings that were taken since that reset.
+    pub is_time_reset_pending: bool,
 }
 
 /// The entries in which an account, while it existed, was the debtor or the creditor.

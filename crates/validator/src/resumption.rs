@@ -2,51 +2,47 @@
 //!
 //! The batches from before a halt have old clock readings, so their payments would settle after their
 //! deadlines. This rule reads only the monotonic clock, and no vote depends on it.
+//!
+//! A validator that was absent may be the one whose return ends a halt, so its absence counts as one.
 
 use pelham_types::Round;
 
 /// A longer time between two rounds is a halt. An idle round lasts 1 s.
 const MIN_HALT_US: u64 = 3_000_000;
-/// A validator that skips more rounds was absent while the network ran.
-const MAX_ROUND_ADVANCE: u64 = 2;
-/// New readings are proposable in the third round. One more covers late validators.
+/// The halted round may be the first. New readings are proposable in the third after it.
 const DEFERRED_ROUNDS: u64 = 4;
 /// The least number of rounds between two deferrals, so that bundles settle even if all rounds are slow.
 const DEFERRAL_INTERVAL_ROUNDS: u64 = 3 * DEFERRED_ROUNDS;
 
-/// Detects the end of a halt.
+/// Counts the rounds that this validator has opened since its start or a halt. Skipped ones do not count.
+#[derive(Default)]
 pub(crate) struct Resumption {
+    /// The last opened round, or 0.
     round: Round,
-    /// When `round` began. `None` if that was before this process started.
-    entered_at_us: Option<u64>,
-    /// The first round after the latest halt.
-    resumed_round: Option<Round>,
+    opened_at_us: u64,
+    /// The number of opened rounds, `round` included.
+    opened_count: u64,
 }
 
 impl Resumption {
-    /// Starts in the logged `round`. The network may have been halted in it.
-    pub fn new(round: Round) -> Self {
-        Self { round, entered_at_us: None, resumed_round: Some(round) }
-    }
-
     /// Returns whether a proposal of `round` that is built at `now_us` omits all bundles.
     pub fn is_deferring(&self, now_us: u64, round: Round) -> bool {
-        self.find_resumed_round(now_us, round).is_some_and(|first| round < first + DEFERRED_ROUNDS)
+        self.count_earlier_rounds(now_us, round) < DEFERRED_ROUNDS
     }
 
-    /// Records that the validator is in `round` at `now_us`.
+    /// Records that the validator has opened `round` by `now_us`.
     pub fn record_round(&mut self, now_us: u64, round: Round) {
         if round != self.round {
-            let resumed_round = self.find_resumed_round(now_us, round);
-            *self = Self { round, entered_at_us: Some(now_us), resumed_round };
+            let opened_count = self.count_earlier_rounds(now_us, round) + 1;
+            *self = Self { round, opened_at_us: now_us, opened_count };
         }
     }
 
-    fn find_resumed_round(&self, now_us: u64, round: Round) -> Option<Round> {
-        let is_halt = self.entered_at_us.is_some_and(|at_us| now_us >= at_us + MIN_HALT_US)
-            && (self.round + 1..=self.round + MAX_ROUND_ADVANCE).contains(&round)
-            && self.resumed_round.is_none_or(|first| round >= first + DEFERRAL_INTERVAL_ROUNDS);
-        if is_halt { Some(round) } else { self.resumed_round }
+    /// Returns the number of rounds that were opened since the halt and before `round`.
+    fn count_earlier_rounds(&self, now_us: u64, round: Round) -> u64 {
+        let is_halt = now_us >= self.opened_at_us + MIN_HALT_US
+            && self.opened_count >= DEFERRAL_INTERVAL_ROUNDS;
+        if is_halt { 0 } else { self.opened_count - u64::from(round == self.round) }
     }
 }
 
@@ -54,16 +50,17 @@ impl Resumption {
 mod tests {
     use super::*;
 
-    /// Starts in round 1, enters each round after its delay, and returns the deferred rounds.
+    /// Opens each round after its delay, and returns the deferred rounds.
     fn list_deferred_rounds(rounds: impl Iterator<Item = (Round, u64)>) -> Vec<Round> {
-        let (mut resumption, mut now_us) = (Resumption::new(1), 0);
-        let enter_round = |(round, delay_us)| {
+        let (mut resumption, mut now_us) = (Resumption::default(), 0);
+        let open_round = |(round, delay_us)| {
             now_us += delay_us;
             let is_deferring = resumption.is_deferring(now_us, round);
             resumption.record_round(now_us, round);
+            assert_eq!(resumption.is_deferring(now_us, round), is_deferring, "a held proposal");
             is_deferring.then_some(round)
         };
-        rounds.filter_map(enter_round).collect()
+        rounds.filter_map(open_round).collect()
     }
 
     #[test]
@@ -74,9 +71,10 @@ mod tests {
     }
 
     #[test]
-    fn absence_from_a_running_network_defers_nothing() {
-        let rounds = [(50, 0), (51, 0), (100, 10 * MIN_HALT_US), (101, 0)];
-        assert_eq!(list_deferred_rounds(rounds.into_iter()), [0; 0]);
+    fn skipped_rounds_do_not_end_a_deferral() {
+        let rounds = (50..70).map(|round| (round, 0)).chain([(71, MIN_HALT_US)]);
+        let rounds = rounds.chain((100..110).map(|round| (round, 0)));
+        assert_eq!(list_deferred_rounds(rounds), [50, 51, 52, 53, 71, 100, 101, 102]);
     }
 
     #[test]

@@ -63,7 +63,12 @@ impl RuleState {
     pub(crate) fn compute_commitment(&self) -> RuleCommitment {
         let digest = hash_value("pelham/rule-state", self);
         let time_decrease_heights = self.clock.get_decrease_heights().to_vec();
-        RuleCommitment { rule_version: self.rule_version, digest, time_decrease_heights }
+        RuleCommitment {
+            rule_version: self.rule_version,
+            digest,
+            time_decrease_heights,
+            is_time_reset_pending: self.clock.is_reset_pending(),
+        }
     }
 }
 

@@ -11,6 +11,9 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_types::{Batch, FaultBounds, Height, Round, ValidatorIndex};
 
+/// A reset lowers ledger time only to a value with f + k + 1 readings this close, and only by more than this.
+const RESET_TOLERANCE_MS: u64 = 2000;
+
 /// The state from which ledger time follows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LedgerClock {
@@ -20,7 +23,7 @@ pub struct LedgerClock {
     first_round: Round,
     /// The height of the last reset, or 0. Readings that name another one are ignored.
     reset_height: Height,
-    /// Whether the next time that follows from readings may be lower than its parent's.
+    /// Whether that reset may still lower ledger time.
     is_reset_pending: bool,
     /// The heights whose time is lower than their parent's, in ascending order.
     decrease_heights: Vec<Height>,
@@ -30,6 +33,10 @@ impl LedgerClock {
     /// Returns the height of the last reset, or 0.
     pub fn get_reset_height(&self) -> Height {
         self.reset_height
+    }
+
+    pub(crate) fn is_reset_pending(&self) -> bool {
+        self.is_reset_pending
     }
 
     pub(crate) fn get_decrease_heights(&self) -> &[Height] {
@@ -45,14 +52,18 @@ impl LedgerClock {
         batches: impl Iterator<Item = &'a Batch>,
     ) -> u64 {
         batches.for_each(|batch| self.add_reading(batch));
-        // With fewer readings, Byzantine validators could choose the first time, and that after a reset.
+        // With fewer readings, Byzantine validators could choose the first time.
         if self.readings.len() < bounds.quorum {
             return parent_time_ms;
         }
         let mut times_ms = Vec::from_iter(self.readings.values().map(|(_, time_ms)| *time_ms));
         let index = times_ms.len() - bounds.get_unimpaired_quorum();
         let time_ms = *times_ms.select_nth_unstable(index).1;
-        if std::mem::take(&mut self.is_reset_pending) && time_ms < parent_time_ms {
+        self.is_reset_pending &= parent_time_ms.saturating_sub(time_ms) > RESET_TOLERANCE_MS;
+        // Among only q readings, `time_ms` may be a slow clock's. These include a correct one.
+        let near_times_ms = times_ms.iter().filter(|x| x.abs_diff(time_ms) <= RESET_TOLERANCE_MS);
+        if self.is_reset_pending && near_times_ms.count() >= bounds.get_unimpaired_quorum() {
+            self.is_reset_pending = false;
             self.decrease_heights.push(height);
             return time_ms;
         }
@@ -140,16 +151,28 @@ mod tests {
     #[test]
     fn reset_ignores_readings_in_flight_and_lowers_the_time_once() {
         let mut chain = Chain::default();
-        assert_eq!(chain.add_readings(&[900; 6]), 900);
+        assert_eq!(chain.add_readings(&[90_000; 6]), 90_000);
         chain.clock.reset_time(1);
         // These authors have not executed the reset, or have named it before it happened.
-        for (round, reset_height) in [(1, 0), (1, 1), (2, 0)] {
-            assert_eq!(chain.add_block(&build_batches(round, reset_height, &[950; 6])), 900);
+        for (round, reset_height) in [(1, 0), (0, 1), (2, 0)] {
+            assert_eq!(chain.add_block(&build_batches(round, reset_height, &[95_000; 6])), 90_000);
         }
-        assert_eq!(chain.add_readings(&[0, 0, 100]), 900, "three readings are no quorum");
-        assert_eq!(chain.add_readings(&[0, 101, 102, 103]), 101);
-        assert_eq!(chain.add_readings(&[50; 6]), 101);
-        assert_eq!(chain.clock.decrease_heights, [6]);
+        assert_eq!(chain.add_readings(&[10_000; 3]), 90_000, "three readings are no quorum");
+        assert_eq!(chain.add_readings(&[0, 0, 10_000, 10_000]), 90_000, "two may be wrong");
+        assert_eq!(chain.add_readings(&[0, 0, 10_001, 10_002, 10_003]), 10_001);
+        assert_eq!(chain.add_readings(&[50; 6]), 10_001);
+        assert_eq!(chain.clock.decrease_heights, [7]);
+    }
+
+    #[test]
+    fn reset_of_a_correct_time_ends_without_a_decrease() {
+        let mut chain = Chain::default();
+        chain.add_readings(&[10_000; 6]);
+        chain.clock.reset_time(1);
+        chain.add_block(&[]);
+        assert!(chain.clock.is_reset_pending());
+        assert_eq!(chain.add_readings(&[8001, 8001, 10_001, 10_001]), 10_000);
+        assert!(!chain.clock.is_reset_pending());
     }
 
     #[test]
@@ -166,7 +189,7 @@ mod tests {
         #[test]
         fn repeated_batches_change_nothing(
             steps in prop::collection::vec(
-                (0..4u64, 0..12u64, prop::collection::vec(0..50u64, 0..=6), 0..6u8),
+                (0..4u64, 0..12u64, prop::collection::vec(0..9000u64, 0..=6), 0..6u8),
                 1..12,
             ),
         ) {

@@ -104,6 +104,8 @@ pub enum StatementError {
         format_time(*.time_ms)
     )]
     LedgerTimeAhead { height: Height, time_ms: u64 },
+    #[error("a reset of ledger time is pending at height {height}; try again, or use heights")]
+    ResetPending { height: Height },
     #[error(
         "{currency} does not reconcile: the entries lead to {computed} minor units, but the \
          certified closing balance is {certified}; run `pelham audit` on a validator"

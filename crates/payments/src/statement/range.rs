@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use pelham_client::{Client, ReadError, ReadOptions};
-use pelham_types::{Header, Height};
+use pelham_types::{Header, Height, RuleCommitment};
 use tokio::time::{Instant, sleep};
 
 use super::StatementError;
 
 /// How long to wait for a block at or after the end time, so that the current time is a valid end.
 const END_TIMEOUT: Duration = Duration::from_secs(5);
-/// A reset lowers ledger time to clock readings that are at most this old, those of an idle ledger.
+/// A reset lowers ledger time to at most 2 s before a correct clock. The rest covers the local clock.
 const MAX_RESET_LAG_MS: u64 = 3000;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -56,13 +56,7 @@ pub(super) async fn resolve_range(
     {
         return Err(StatementError::ReversedTimes { start_ms, end_ms });
     }
-    let latest = fetch_latest_header(client, (start, end), read).await?;
-    let mut decrease_heights = Vec::new();
-    if iter_times_ms((start, end)).next().is_some() {
-        let options = ReadOptions { min_height: latest.height, ..read };
-        let rules = client.fetch_configuration(options).await?.state_proof.state.rules;
-        decrease_heights.extend(rules.into_iter().flat_map(|rules| rules.time_decrease_heights));
-    }
+    let (latest, decrease_heights) = wait_for_range(client, (start, end), read).await?;
     let read_time_ms = |height| read_time_ms(client, height, read);
     let find_height =
         |time_ms| find_height_before(time_ms, latest.height, &decrease_heights, read_time_ms);
@@ -82,40 +76,58 @@ pub(super) async fn resolve_range(
     Ok((opening, closing))
 }
 
-/// Returns a header at or after `end`, and after a start time. Before there is one, the range could
-/// still gain entries, and the opening balances could change.
-async fn fetch_latest_header(
+/// Returns a header at which `range` is final, and the heights at which ledger time has decreased, if
+/// `range` has a time. Before that, the range could still gain entries or change its opening balances.
+async fn wait_for_range(
     client: &Client,
-    (start, end): (Option<Bound>, Option<Bound>),
+    range: (Option<Bound>, Option<Bound>),
     mut read: ReadOptions,
-) -> Result<Header, StatementError> {
+) -> Result<(Header, Vec<Height>), StatementError> {
     let (deadline, mut is_last_read) = (Instant::now() + END_TIMEOUT, false);
     loop {
-        let header @ Header { height, time_ms, .. } = client.get_header(None, read).await?.header;
-        let error = match (start, end) {
-            (_, Some(Bound::Height(last))) if height < last => {
-                StatementError::EndNotReached { height, time_ms }
-            }
-            (_, Some(Bound::TimeMs(end_ms))) if time_ms < end_ms => {
-                StatementError::EndNotReached { height, time_ms }
-            }
-            (Some(Bound::TimeMs(start_ms)), _) if time_ms < start_ms => {
-                StatementError::StartNotReached { height, time_ms }
-            }
-            _ if iter_times_ms((start, end)).any(|bound_ms| may_recur(bound_ms, time_ms)) => {
-                StatementError::LedgerTimeAhead { height, time_ms }
-            }
-            _ => return Ok(header),
-        };
-        if is_last_read {
-            return Err(error);
+        let (mut header, mut rules) = (client.get_header(None, read).await?.header, None);
+        if iter_times_ms(range).next().is_some() && check_range(range, &header, None).is_ok() {
+            let options = ReadOptions { min_height: header.height, ..read };
+            let certified = client.fetch_configuration(options).await?;
+            (header, rules) = (certified.proof.header, certified.state_proof.state.rules);
+        }
+        match check_range(range, &header, rules.as_ref()) {
+            Ok(()) => return Ok((header, rules.map_or(Vec::new(), |x| x.time_decrease_heights))),
+            Err(error) if is_last_read => return Err(error),
+            Err(_) => {}
         }
         // A halted ledger disproves no range, so the last read waits for a new block or times out.
         is_last_read = Instant::now() >= deadline;
         if is_last_read {
-            read.min_height = height + 1;
+            read.min_height = header.height + 1;
         }
         sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Fails if a block after `header` may change the heights of `range`.
+fn check_range(
+    range: (Option<Bound>, Option<Bound>),
+    &Header { height, time_ms, .. }: &Header,
+    rules: Option<&RuleCommitment>,
+) -> Result<(), StatementError> {
+    match range {
+        (_, Some(Bound::Height(last))) if height < last => {
+            Err(StatementError::EndNotReached { height, time_ms })
+        }
+        (_, Some(Bound::TimeMs(end_ms))) if time_ms < end_ms => {
+            Err(StatementError::EndNotReached { height, time_ms })
+        }
+        (Some(Bound::TimeMs(start_ms)), _) if time_ms < start_ms => {
+            Err(StatementError::StartNotReached { height, time_ms })
+        }
+        _ if iter_times_ms(range).any(|bound_ms| may_recur(bound_ms, time_ms)) => {
+            Err(StatementError::LedgerTimeAhead { height, time_ms })
+        }
+        _ if rules.is_some_and(|rules| rules.is_time_reset_pending) => {
+            Err(StatementError::ResetPending { height })
+        }
+        _ => Ok(()),
     }
 }
 
@@ -198,6 +210,31 @@ mod tests {
             let height = find_height_before(time_ms, last_height, &[9, 14], read_time_ms).await;
             let expected = index.map_or(0, |index| index as Height + 1);
             assert_eq!(height.unwrap(), expected, "{time_ms} ms up to height {last_height}");
+        }
+    }
+
+    #[test]
+    fn no_time_bound_is_final_while_a_reset_is_pending() {
+        let digest = pelham_types::Digest::ZERO;
+        let header = Header {
+            height: 9,
+            previous_header: digest,
+            block_digest: digest,
+            time_ms: u64::MAX,
+            entry_count: 0,
+            outcomes_root: digest,
+            balances_root: digest,
+        };
+        for is_time_reset_pending in [false, true] {
+            let time_decrease_heights = Vec::new();
+            let rules = RuleCommitment {
+                rule_version: 4,
+                digest,
+                time_decrease_heights,
+                is_time_reset_pending,
+            };
+            let result = check_range((None, Some(Bound::TimeMs(1))), &header, Some(&rules));
+            assert_eq!(result.is_err(), is_time_reset_pending);
         }
     }
 

@@ -132,6 +132,15 @@ fn blocks_proposed_after_a_halt_have_no_entries_until_ledger_time_is_current() {
         scenario
             .faults
             .extend([2 * SECOND_US + 10_000 * seed, 12 * SECOND_US].into_iter().zip(faults));
+        if seed >= 4 {
+            // This validator is many rounds behind when the network halts.
+            scenario
+                .faults
+                .push((SECOND_US, Fault::Kill([ValidatorIndex(0)].into_iter().collect())));
+            scenario
+                .faults
+                .push((12 * SECOND_US, Fault::Start([ValidatorIndex(0)].into_iter().collect())));
+        }
         let report = run_scenario(scenario);
         let lags_ms = list_lags_ms(&report, |sample| sample.entry_count > 0);
         let late_count = lags_ms.iter().filter(|lag_ms| **lag_ms > 5000).count();
