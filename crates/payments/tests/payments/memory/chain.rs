@@ -15,7 +15,7 @@ use pelham_crypto::{
     ring::Tag,
     signature::{Signature, SigningKey},
 };
-use pelham_ledger::{Execution, Ledger, MemoryIndex, TransferIndex};
+use pelham_ledger::{Execution, IdClaim, Ledger, MemoryIndex, TransferIndex};
 use pelham_types::{
     AccountId, Authority, Batch, BatchName, BlockVersion, Bundle, ClockReading, Configuration,
     CurrencyCode, Digest, Entry, EntryRange, FaultBounds, FullBlock, Header, HeaderProof, Height,
@@ -120,14 +120,9 @@ struct PlantedIndex {
 impl TransferIndex for PlantedIndex {
     type Error = Infallible;
 
-    fn insert_if_absent(
-        &mut self,
-        debtor: AccountId,
-        id: TransferId,
-        keys: &[Instruction],
-        sequence: u64,
-    ) -> Result<bool, Infallible> {
-        self.ids.insert_if_absent(debtor, id, if self.ignores_keys { &[] } else { keys }, sequence)
+    fn insert_if_absent(&mut self, claim: IdClaim) -> Result<bool, Infallible> {
+        let keys = if self.ignores_keys { &[] } else { claim.keys };
+        self.ids.insert_if_absent(IdClaim { keys, ..claim })
     }
 }
 
