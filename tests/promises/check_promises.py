@@ -22,9 +22,11 @@ from typing import TypeVar
 import bench_checks
 import cluster_checks
 import cluster_mutations
+import identity_checks
+import identity_mutations
 import message_checks
 from bench_run import BenchRecord, BenchScenario, record_bench_run
-from cluster_run import record_cluster_run
+from cluster_run import record_cluster_run, record_identity_run
 from message_run import record_message_run
 from processes import FAKETIME_LIBRARY, Cluster
 from stall_monitor import report_stalls
@@ -33,7 +35,7 @@ RecordT = TypeVar("RecordT")
 Check = Callable[[RecordT], Iterator[str]]
 
 MAX_PRINTED_VIOLATIONS = 3
-PARTS = ["cluster", "messages", "bench"]
+PARTS = ["cluster", "identity", "messages", "bench"]
 # Each is (validator_count, has_archive).
 CLUSTER_SCENARIOS = [(6, False), (13, False), (7, True)]
 # The first scenario has no cut-off, so the short form needs no network namespace.
@@ -117,6 +119,21 @@ def check_cluster(
     return run_checks(record, checks, cluster_mutations.list_mutations)
 
 
+def check_identity(arguments: argparse.Namespace, directory: Path) -> bool:
+    print("competing requests on 6 validators, with cut-offs", flush=True)
+    directory /= "identity"
+    cluster = Cluster(arguments.program_directory / "pelham", directory, 6)
+    record = record_identity_run(cluster, arguments.seed, is_short=arguments.short)
+    (directory / "record.pickle").write_bytes(pickle.dumps(record))
+    print(f"  {cluster_checks.summarize_record(record.reads)}")
+    print(f"  {identity_checks.summarize_record(record)}")
+    results = [
+        run_checks(record.reads, cluster_checks.SAFETY_CHECKS, cluster_mutations.list_mutations),
+        run_checks(record, identity_checks.CHECKS, identity_mutations.list_mutations),
+    ]
+    return all(results)
+
+
 def check_messages(arguments: argparse.Namespace, directory: Path) -> bool:
     print("messages on 6 validators, with a round trip of 30 ms", flush=True)
     directory /= "messages"
@@ -177,6 +194,7 @@ def main() -> int:
     try:
         records = pool.map(partial(run_bench, arguments, directory), range(bench_count))
         results = [check_cluster(arguments, directory, *scenario) for scenario in scenarios]
+        results += [check_identity(arguments, directory)] if "identity" in parts else []
         results += [check_messages(arguments, directory)] if "messages" in parts else []
         results += [check_bench(arguments, record) for record in records]
     finally:

@@ -131,7 +131,7 @@ def check_uetr_refusals(record: Record) -> Iterator[str]:
 
 def check_ambiguous_ids(record: Record) -> Iterator[str]:
     """Without `transfer_id=true`, a registered member resolves exactly its settled ids."""
-    if not record.genesis.get("id_element"):
+    if not record.is_registered:
         yield from (f"{item} is of an unregistered member" for item in record.ambiguity_refusals)
         return
     for outcome in set(record.unqualified_outcomes) - {"settled"}:
@@ -199,7 +199,7 @@ def check_authenticity(record: Record) -> Iterator[str]:
             opening_balances.remove(funding)
         elif (item.debtor, item.currency) == (OPERATOR, NO_CURRENCY):
             operation_count += 1
-        elif item not in instructions:
+        elif item not in instructions and item.key not in record.contended_keys:
             yield f"no client submitted {entry}"
     if operation_count != record.operation_count:
         yield f"the ledger has {operation_count} operations, not {record.operation_count}"
@@ -212,6 +212,10 @@ def check_outcomes(record: Record) -> Iterator[str]:
     model = LedgerModel(record.member_count, CURRENCY_EXPONENTS)
     for entry in record.list_transfer_entries():
         is_expired = entry.instruction in placeholders
+        if entry.instruction.key in record.contended_keys:
+            if entry.instruction.creditor == OPERATOR:
+                continue
+            is_expired = entry.outcome == "expired"
         expected = model.execute_instruction(entry.instruction, is_expired=is_expired)
         if entry.outcome != expected:
             yield f"the model gives {expected} for {entry}"

@@ -159,12 +159,12 @@ def mutate_refusals(record: Record) -> Iterator[tuple[Check, str, Record]]:
     entries = [replace(entry, instruction=item) for item in instructions]
     yield checks.check_uetr_refusals, "own transfer", replace_last_entry(refused, *entries)
 
-    registered = replace(refused, genesis=record.genesis | {"id_element": "UETR"})
+    registered = replace(refused, is_registered=True)
     closed = replace(registered, unqualified_outcomes=["expired"])
     yield checks.check_ambiguous_ids, "closed ambiguous id", closed
     ambiguous = replace(replace_last_entry(registered, *entries), ambiguity_refusals=[refusal])
     yield checks.check_ambiguous_ids, "refused settled id", ambiguous
-    unregistered = replace(record, genesis={}, ambiguity_refusals=[refusal])
+    unregistered = replace(record, is_registered=False, ambiguity_refusals=[refusal])
     yield checks.check_ambiguous_ids, "refusal without a registration", unregistered
 
 

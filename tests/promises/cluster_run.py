@@ -14,14 +14,20 @@ from pathlib import Path
 from verify_receipt import JsonObject, compute_payload_hash
 
 from faults import FaultInjector
-from ledger_model import Instruction, TransferKey
-from processes import Cluster, Connector, wait_until
+from identity_checks import IdentityRecord
+from identity_load import IdentityLoad
+from ledger_model import OPERATOR, Instruction, TransferKey
+from link_faults import LinkFaultInjector
+from link_proxy import insert_proxy
+from processes import Cluster, Connector, raise_task_errors, wait_until
 from reader import Reader
 from record import PayloadRead, ReadOptions, Record, Stream
 from submitter import Submitter, Workload
 
 CONNECTOR_COUNT = 4
 READER_COUNT = 3
+# The streams, the readers, both loads and the statements.
+TASK_COUNT = CONNECTOR_COUNT + READER_COUNT + 3
 PRE_UPGRADE_BATCH_COUNT = 80
 
 
@@ -34,44 +40,98 @@ def record_cluster_run(
         cleanup.callback(cluster.stop_cluster)
         cluster.start_cluster()
         record = Record(json.loads((cluster.directory / "genesis.json").read_bytes()))
-        pool = cleanup.enter_context(ThreadPoolExecutor(2 * CONNECTOR_COUNT + READER_COUNT))
+        run = ClusterRun(cluster, record, cleanup, seed)
+        if first_program:
+            upgrade_cluster(run.submitter, run.workload, program)
+        record.is_registered = bool(record.genesis.get("id_element"))
+        run.start_load()
+        run.inject_faults(FaultInjector(run.reader, seed), is_short=is_short)
+        run.finish_record()
+    return record
+
+
+def record_identity_run(cluster: Cluster, seed: int, *, is_short: bool) -> IdentityRecord:
+    """Adds competing requests, a second connector for each member, and cut-offs."""
+    with ExitStack() as cleanup:
+        cleanup.callback(cluster.stop_cluster)
+        cluster.start_cluster("--unregistered")
+        record = Record(json.loads((cluster.directory / "genesis.json").read_bytes()))
+        if not is_short:
+            cluster.configure_archive()
+        links = cleanup.enter_context(insert_proxy(cluster, record.genesis, 0, has_mesh=True))
+        load = IdentityLoad(cluster, record)
+        run = ClusterRun(cluster, record, cleanup, seed)
+        injector = LinkFaultInjector(run.reader, seed, links)
+        load.connectors = injector.connectors = run.reader.connectors + run.start_connectors()
+        load.register_members(seed)
+        run.start_load()
+        cleanup.callback((stop_event := threading.Event()).set)
+        task = run.pool.submit(load.run_load, seed, stop_event)
+        read_statements = partial(run.reader.run_statement_reads, load.connectors, seed)
+        run.load_tasks += [task, run.pool.submit(read_statements, stop_event)]
+        run.inject_faults(injector, is_short=is_short)
+        stop_event.set()
+        task.result()
+        load.repeat_everything()
+        # The mutations of the cluster checks change the last entry, which must be a submission's.
+        injector.hold_fault()
+        run.finish_record()
+    keys = {submission.instruction.key for submission in record.submissions}
+    record.contended_keys = {key for key in record.index_entries() if key[0] != OPERATOR} - keys
+    return IdentityRecord(record, load.answers)
+
+
+class ClusterRun:
+    def __init__(self, cluster: Cluster, record: Record, cleanup: ExitStack, seed: int) -> None:
+        self.cluster = cluster
+        self.record = record
+        self.cleanup = cleanup
+        self.seed = seed
+        self.pool = cleanup.enter_context(ThreadPoolExecutor(TASK_COUNT))
+        self.reader = Reader(cluster, self.start_connectors(), record)
+        self.submitter = Submitter(cluster, self.reader.connectors, record)
+        self.workload = Workload(seed, CONNECTOR_COUNT)
+        self.load_stop_event, self.stream_stop_event = threading.Event(), threading.Event()
+        cleanup.callback(self.load_stop_event.set)
+        cleanup.callback(self.stream_stop_event.set)
+        self.load_tasks: list[Future[None]] = []
+        self.stream_tasks: list[Future[None]] = []
+        record.opening_height = read_latest_height(cluster)
+
+    def start_connectors(self) -> list[Connector]:
         connectors = []
         for member in range(CONNECTOR_COUNT):
-            connectors.append(Connector(cluster, member))
-            cleanup.callback(connectors[-1].kill_process)
-        load_stop_event, stream_stop_event = threading.Event(), threading.Event()
-        cleanup.callback(load_stop_event.set)
-        cleanup.callback(stream_stop_event.set)
+            connectors.append(Connector(self.cluster, member))
+            self.cleanup.callback(connectors[-1].kill_process)
+        return connectors
 
-        reader = Reader(cluster, connectors, record)
-        record.opening_height = read_latest_height(cluster)
-        submitter = Submitter(cluster, connectors, record)
-        workload = Workload(seed, CONNECTOR_COUNT)
-        if first_program:
-            upgrade_cluster(submitter, workload, program)
-        stream_tasks = start_streams(pool, reader, stream_stop_event)
-        load_tasks = [pool.submit(submitter.run_load, workload, load_stop_event)]
-        for index in range(READER_COUNT):
-            load_tasks.append(pool.submit(reader.run_reads, seed + index, load_stop_event))
-        injector = FaultInjector(reader, seed)
+    def start_load(self) -> None:
+        pool, stop_event = self.pool, self.load_stop_event
+        self.stream_tasks = start_streams(pool, self.reader, self.stream_stop_event)
+        self.load_tasks = [pool.submit(self.submitter.run_load, self.workload, stop_event)]
+        for seed in range(self.seed, self.seed + READER_COUNT):
+            self.load_tasks.append(pool.submit(self.reader.run_reads, seed, stop_event))
+
+    def inject_faults(self, injector: FaultInjector, *, is_short: bool) -> None:
         injector.hold_fault()
         for inject_fault in injector.list_faults(is_short=is_short):
             print(f"  {inject_fault.__name__}", flush=True)
             inject_fault()
-            cluster.wait_until_ready()
+            self.cluster.wait_until_ready()
             injector.wait_for_progress()
-            raise_task_errors(load_tasks + stream_tasks)
-        load_stop_event.set()
-        for task in load_tasks:
+            raise_task_errors(self.load_tasks + self.stream_tasks)
+
+    def finish_record(self) -> None:
+        self.load_stop_event.set()
+        for task in self.load_tasks:
             task.result()
-        read_final_state(reader)
-        openings = fetch_openings(reader)
-        raise_task_errors(stream_tasks)
-        audit_data_directories(cluster, record)
-        read_payloads_from_quorum(reader)
-    apply_openings(record, openings)
-    report_storage_coverage(cluster)
-    return record
+        read_final_state(self.reader)
+        openings = fetch_openings(self.reader)
+        raise_task_errors(self.stream_tasks)
+        audit_data_directories(self.cluster, self.record)
+        read_payloads_from_quorum(self.reader)
+        apply_openings(self.record, openings)
+        report_storage_coverage(self.cluster)
 
 
 def upgrade_cluster(submitter: Submitter, workload: Workload, program: Path) -> None:
@@ -120,12 +180,6 @@ def apply_openings(record: Record, openings: dict[TransferKey, JsonObject | None
         record.submissions[index] = replace(item, instruction=instruction)
     for index, read in enumerate(record.payload_reads):
         record.payload_reads[index] = replace(read, payload_hash=convert_hash(read))
-
-
-def raise_task_errors(tasks: list[Future[None]]) -> None:
-    for task in tasks:
-        if task.done():
-            task.result()
 
 
 def read_latest_height(cluster: Cluster) -> int:

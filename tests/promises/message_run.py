@@ -8,13 +8,13 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 
-from cluster_run import raise_task_errors, read_latest_height, wait_for_stream
-from delay_proxy import Address, run_delay_proxies
+from cluster_run import read_latest_height, wait_for_stream
 from ledger_model import OPERATOR
+from link_proxy import insert_proxy
 from message_checks import MessageRecord
 from message_sender import MessageSender
 from messages import PENDING, Answer, get_bic
-from processes import CLIENT_TIMEOUT_S, Cluster, Connector, wait_until
+from processes import CLIENT_TIMEOUT_S, Cluster, Connector, raise_task_errors, wait_until
 from reader import Reader
 from record import ADDED_CURRENCY, Record, Stream
 
@@ -29,10 +29,10 @@ def record_message_run(cluster: Cluster, seed: int, *, is_short: bool) -> Messag
     with ExitStack() as cleanup:
         cleanup.callback(cluster.stop_cluster)
         cluster.start_cluster()
-        cluster.stop_validators(cluster.indexes, signal.SIGTERM)
         record = Record(json.loads((cluster.directory / "genesis.json").read_bytes()))
-        cleanup.enter_context(run_delay_proxies(move_listeners(cluster, record), ONE_WAY_DELAY_S))
-        cluster.start_cluster()
+        cleanup.enter_context(
+            insert_proxy(cluster, record.genesis, ONE_WAY_DELAY_S, has_mesh=False)
+        )
         run = MessageRun(cluster, record, cleanup)
         for member in range(GENESIS_MEMBER_COUNT):
             run.start_member(member)
@@ -47,17 +47,6 @@ def record_message_run(cluster: Cluster, seed: int, *, is_short: bool) -> Messag
         load_task.result()
         run.read_final_state()
     return MessageRecord(record, run.sender.answers)
-
-
-def move_listeners(cluster: Cluster, record: Record) -> dict[Address, Address]:
-    """Makes validators listen on 127.0.0.2. Returns each one's published and new address."""
-    targets = {}
-    for index, member in enumerate(record.genesis["members"]):
-        host, port = member["service_address"].split(":")
-        with (cluster.get_member_directory(index) / "validator.toml").open("a") as config:
-            config.write(f'service_listen_address = "127.0.0.2:{port}"\n')
-        targets[host, int(port)] = ("127.0.0.2", int(port))
-    return targets
 
 
 def has_settled_added_currency(answer: Answer) -> bool:

@@ -10,9 +10,8 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from cluster_run import raise_task_errors
 from messages import CREATION_TIMES, PENDING, Answer, Payment, Status, parse_status
-from processes import WAIT_TIMEOUT_S, Cluster, Connector, wait_until
+from processes import WAIT_TIMEOUT_S, Cluster, Connector, raise_task_errors, wait_until
 
 PAYMENT_INTERVAL_S = 0.2
 MAX_PENDING_PAYMENTS = 12

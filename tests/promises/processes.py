@@ -10,6 +10,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Future
 from dataclasses import replace
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -36,6 +37,12 @@ def wait_until(condition: Callable[[], bool], description: str) -> None:
         if time.monotonic() > deadline_s:
             raise TimeoutError(f"waited {WAIT_TIMEOUT_S} s until {description}")
         time.sleep(0.05)
+
+
+def raise_task_errors(tasks: list[Future[None]]) -> None:
+    for task in tasks:
+        if task.done():
+            task.result()
 
 
 def build_clock_environment(offset: str | Path) -> dict[str, str]:
@@ -111,10 +118,10 @@ class Cluster:
         config = self.get_member_directory(member) / "client.toml"
         return self.run_command(*arguments, "--config", config, environment=environment)
 
-    def start_cluster(self) -> None:
+    def start_cluster(self, *options: str) -> None:
         """Starts all validators with `pelham cluster start`. None may be running."""
-        location = ("--directory", self.directory)
-        result = self.run_command("cluster", "start", *location, "--validators", len(self.indexes))
+        network = ("--directory", self.directory, "--validators", len(self.indexes))
+        result = self.run_command("cluster", "start", *network, *options)
         if result.returncode != 0:
             raise RuntimeError(f"cluster start failed: {result}")
         for status in json.loads(result.stdout)["validators"]:

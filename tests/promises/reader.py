@@ -38,6 +38,11 @@ UNAVAILABLE_STATUSES = (None, 429, 503, 504)
 UNKNOWN_EXIT_CODE = 3
 
 
+def list_statement_cursors(statement: JsonObject) -> list[tuple[int, int]]:
+    rows = [row for row in statement["rows"] if row["type"] in ("credit", "debit")]
+    return [(row["height"], row["position"]) for row in rows]
+
+
 class Reader:
     def __init__(self, cluster: Cluster, connectors: list[Connector], record: Record) -> None:
         self.cluster = cluster
@@ -103,10 +108,33 @@ class Reader:
     def read_statement(self, options: ReadOptions, member: int, heights: range) -> bool:
         bounds = ("--from-height", heights[0], "--to-height", heights[-1])
         if answer := self.read_json(options, member, "statement", "--no-references", *bounds):
-            rows = [row for row in answer["rows"] if row["type"] in ("credit", "debit")]
-            cursors = [(row["height"], row["position"]) for row in rows]
+            cursors = list_statement_cursors(answer)
             self.record.statements.append(Statement(options, member, heights, cursors))
         return answer is not None
+
+    def run_statement_reads(
+        self, connectors: list[Connector], seed: int, stop_event: threading.Event
+    ) -> None:
+        """Reads each page of a recent statement through any connector of its member."""
+        generator = random.Random(seed)
+        while not stop_event.wait(READ_INTERVAL_S):
+            entries = [item.entry for item in self.record.submissions[-100:] if item.entry]
+            height = max((entry.height for entry in entries), default=1)
+            heights = range(max(1, height - STATEMENT_HEIGHT_COUNT), height + 1)
+            member = generator.choice(connectors).member
+            own_connectors = [item for item in connectors if item.member == member]
+            path = f"/v1/statement?from_height={heights[0]}&to_height={height}&limit=50"
+            page: JsonObject = {"next_cursor": ""}
+            statement = Statement(ReadOptions(None, 0), member, heights, [])
+            while (cursor := page.get("next_cursor")) is not None:
+                page_path = f"{path}&cursor={cursor}" if cursor else path
+                status, body = self.fetch_body(generator.choice(own_connectors), page_path)
+                if status == 200:
+                    page = json.loads(body)
+                    statement.cursors.extend(list_statement_cursors(page))
+                elif stop_event.wait(READ_INTERVAL_S):
+                    return
+            self.record.statements.append(statement)
 
     def read_history(self, validator: int) -> None:
         """Reads receipts and a statement of the whole ledger, which a backfill may still lack."""
@@ -179,6 +207,7 @@ class Reader:
         return dict(receipt["payload_opening"])
 
     def record_payload(self, member: int, key: TransferKey, payload: bytes) -> None:
+        self.record.payloads[key] = payload
         self.record.payload_reads.append(PayloadRead(member, key, blake3(payload).hexdigest()))
 
     def record_stream_entry(self, stream: Stream, value: JsonObject) -> None:

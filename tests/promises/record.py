@@ -163,6 +163,12 @@ class Record:
     opening_height: int = 0
     finished_unix_ms: int = 0
     operation_count: int = 0
+    # How often each submitting member has rotated its key.
+    rotation_count: int = 0
+    # Whether the members have registered an element for their messages.
+    is_registered: bool = False
+    # The entries that `identity_checks.py` must explain, because no submission does.
+    contended_keys: set[TransferKey] = field(default_factory=set)
     # Transfers that an earlier release sent. Those of 0.1.0 are not encrypted.
     pre_upgrade_keys: set[TransferKey] = field(default_factory=set)
     blocks: list[Block] = field(default_factory=list)
@@ -179,6 +185,7 @@ class Record:
     unqualified_outcomes: list[str] = field(default_factory=list)
     block_reads: list[BlockRead] = field(default_factory=list)
     payload_reads: list[PayloadRead] = field(default_factory=list)
+    payloads: dict[TransferKey, bytes] = field(default_factory=dict)
     streams: list[Stream] = field(default_factory=list)
     statements: list[Statement] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
