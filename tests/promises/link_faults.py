@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 from faults import QUORUM_OUTAGE_DURATION_S, FaultInjector
 from link_proxy import REQUESTS, RESPONSES, Links
@@ -66,8 +67,13 @@ class LinkFaultInjector(FaultInjector):
 
     def rotate_keys(self) -> None:
         """Pending bundles get stale keys, and later repeats have other fingerprints."""
-        for connector in self.reader.connectors:
-            self.cluster.run_client_command(connector.member, "key", "rotate").check_returncode()
+        with ThreadPoolExecutor() as pool:
+            tasks = [
+                pool.submit(self.cluster.run_client_command, connector.member, "key", "rotate")
+                for connector in self.reader.connectors
+            ]
+        for task in tasks:
+            task.result().check_returncode()
         self.record.rotation_count += 1
 
     def withhold_responses(self) -> None:
