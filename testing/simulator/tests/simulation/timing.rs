@@ -117,13 +117,15 @@ fn rounds_wait_for_executors_that_are_too_slow_for_empty_blocks() {
 
 #[test]
 fn impaired_voter_and_second_block_do_not_stop_finalization() {
-    let scenario = Scenario::new(0, 24, 4 * SECOND_US).unwrap().with_faults(Family::Partial);
-    let report = run_scenario(Scenario { strategy: Some(Strategy::SecondBlock), ..scenario });
-    let Report { finalized_round_count, certified_height, .. } = report;
-    assert!(
-        2 * finalized_round_count > certified_height,
-        "{finalized_round_count} of {certified_height}"
-    );
+    for family in [Family::SlowClocks, Family::Partial] {
+        let scenario = Scenario::new(0, 24, 4 * SECOND_US).unwrap().with_faults(family);
+        let report = run_scenario(Scenario { strategy: Some(Strategy::SecondBlock), ..scenario });
+        let Report { finalized_round_count, certified_height, .. } = report;
+        assert!(
+            2 * finalized_round_count > certified_height,
+            "{family:?}: {finalized_round_count} of {certified_height}"
+        );
+    }
 }
 
 /// No honest peer counts as responsive, and every validator must fetch withheld batches.
