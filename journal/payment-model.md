@@ -60,7 +60,7 @@ So that wait is needed for safety, and the model assumes it.
 No client can decide these, so the checker names each one, and accepts no other change of an answer.
 
 - After a key loss, a different payment with the same id, references and values gets the earlier one's outcome, flagged as unverified. It had got AM05.
-- After a key loss, an old payment's references are not compared, and an old return is recognized only by its amount. Its copy gets AM05, or the answer of its `RtrId` if a new request has used that. It can itself be returned by its location.
+- After a key loss, an old payment's references are not compared, and an old return stops every further return of its payment. Its copy gets AM05, or the answer of its `RtrId` if a new request has used that. It can itself be returned by its location.
 - A status request from before its member's registration can select another entry afterwards: AB03 became AM05 with `ORIGINAL-RJCT-AB03` in 3 of 60,000 seeds.
 - A refusal uses no id, so it can be followed by any answer. That includes AM05 for a repeat within a message.
 

@@ -1,4 +1,4 @@
-//! `pelham migrate`: uses up the references of the member's messages of releases 0.1.0 and 0.2.0.
+//! `pelham migrate`: uses up the references of the member's messages of earlier releases.
 
 use std::fmt;
 
@@ -14,6 +14,10 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// Skip the history below this height, if it is lost for good. An altered copy of a message
+    /// there can then pay again
+    #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
+    from_height: Option<u64>,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -25,14 +29,17 @@ struct Report {
     unreadable_locations: Vec<String>,
 }
 
-pub async fn run(Arguments { client }: Arguments) -> anyhow::Result<Exit> {
+pub async fn run(Arguments { from_height, client }: Arguments) -> anyhow::Result<Exit> {
     let session = client.open_member_session().await?;
     let spinner = start_spinner("reading the payments of earlier releases".to_owned());
-    let result = session.create_settler()?.migrate_member().await;
+    let result = session.create_settler()?.migrate_member(from_height).await;
     drop(spinner);
     let Ok(locations) = result else {
         explain_unknown_outcomes(&session.client);
-        let error = anyhow!("no certified answer arrived; run the command again");
+        let error = anyhow!(
+            "no certified answer arrived; run the command again. It needs the archive; if the ledger \
+             has lost heights for good, pass --from-height"
+        );
         return Err(Exit::Unknown.wrap_error(error));
     };
     let unreadable_locations = locations.into_iter().map(format_ledger_reference).collect();
@@ -47,7 +54,8 @@ impl fmt::Display for Report {
             write!(
                 formatter,
                 ", except for those at the locations below, which no key decrypts. An altered copy of \
-                 such a message can pay again; restore the key, and run this command again:\n{}",
+                 such a message can pay again. Restore the key and run this command again, or \
+                 else submit each such credit transfer again, unchanged:\n{}",
                 self.unreadable_locations.join("\n")
             )?;
         }

@@ -9,8 +9,8 @@ use pelham_types::{AccountId, CurrencyCode};
 use crate::{
     connector_process::TestConnector,
     repeated_requests::{
-        assert_released_balances, get_released_location, start_payments, submit_altered_request,
-        summarize_report,
+        assert_released_balances, get_released_location, request_status, start_payments,
+        submit_altered_request, summarize_report,
     },
     support::TestCluster,
 };
@@ -95,4 +95,46 @@ fn migration_lists_unreadable_messages_and_covers_them_once_the_key_is_restored(
     assert_eq!(list_unreadable(), serde_json::json!([]));
     test.run_as(4, "transfer --to 1 --amount 1041 --currency EUR --id TX-41").expect_exit(1);
     assert_released_balances(test);
+}
+
+#[test]
+fn repeat_of_an_unreadable_message_uses_up_its_transaction_id() {
+    for (element, status) in [("UETR", "ACSC"), ("EndToEndId", "RJCT AM05 ORIGINAL-ACSC")] {
+        let golden = start_payments(RELEASE_0_2);
+        let test = &golden.test;
+        test.run_as(4, &format!("register {element}")).expect_exit(0);
+        let location = get_released_location(test, "lost-key");
+        let send_copy = |replacements| submit_altered_request(test, 4, "lost-key", replacements);
+        assert_eq!(send_copy(&[]), format!("{status} {location}"));
+        test.run_as(4, "transfer --to 1 --amount 1041 --currency EUR --id TX-41").expect_exit(1);
+        assert_eq!(send_copy(&[("8000-", "9000-")]), format!("RJCT AM05 ORIGINAL-ACSC {location}"));
+        assert_released_balances(test);
+    }
+}
+
+#[test]
+fn settled_message_names_its_own_entry_whatever_has_its_id() {
+    let golden = start_payments(RELEASE_0_2);
+    let test = &golden.test;
+    test.run_as(3, "resolve E2E-32 --transfer-id").expect_exit(1);
+    test.run_as(3, "register EndToEndId").expect_exit(0);
+    // The first payment with the `TxId` of `reused-tx.xml` is `uetr-and-tx.xml`.
+    test.run_as(0, "register TxId").expect_exit(0);
+    for (member, name) in [(3, "end-to-end-and-tx"), (0, "reused-tx")] {
+        let expected = format!("RJCT AM05 ORIGINAL-ACSC {}", get_released_location(test, name));
+        assert_eq!(submit_altered_request(test, member, name, &[]), expected);
+    }
+    assert_released_balances(test);
+}
+
+#[test]
+fn status_request_gets_the_outcome_of_a_migrated_message_and_not_of_its_duplicate() {
+    let golden = start_payments(RELEASE_0_2);
+    let test = &golden.test;
+    test.run_as(2, "register TxId").expect_exit(0);
+    let location = get_released_location(test, "tx-and-uetr");
+    let duplicate = format!("RJCT AM05 ORIGINAL-ACSC {location}");
+    assert_eq!(submit_altered_request(test, 2, "tx-and-uetr", &[("TX-22", "TX-29")]), duplicate);
+    assert_eq!(request_status(test, 2, "<OrgnlTxId>TX-22</OrgnlTxId>"), format!("ACSC {location}"));
+    assert_eq!(request_status(test, 2, "<OrgnlTxId>TX-29</OrgnlTxId>"), duplicate);
 }

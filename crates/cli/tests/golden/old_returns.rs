@@ -3,8 +3,8 @@
 use pelham_golden::{RELEASE_0_2, RELEASE_0_6};
 
 use crate::repeated_requests::{
-    assert_released_balances, get_released_location, register_elements, start_payments,
-    submit_altered_request,
+    assert_released_balances, get_released_location, register_elements, request_status,
+    start_payments, submit_altered_request,
 };
 
 #[test]
@@ -60,15 +60,39 @@ fn new_returns_get_only_what_the_old_ones_have_left() {
         let id = format!("<RtrId>{return_id}-");
         submit_altered_request(&golden.test, member, name, &[("<RtrId>", &id), amounts])
     };
-    // 200 of 1,000 EUR are returned. A lost key hides the return of 9 of 1,009 EUR, but not its amount.
-    for (member, name, old_amount, excess, remainder) in [
-        (1, "first-partial-return", "100.00", "800.01", "800.00"),
-        (4, "lost-key-return", "9.00", "1000.01", "1000.00"),
-    ] {
-        assert_eq!(send_return(member, name, "A", (old_amount, excess)), "RJCT AM09");
-        assert!(send_return(member, name, "B", (old_amount, remainder)).starts_with("ACSC"));
-        assert_eq!(send_return(member, name, "C", (old_amount, "0.01")), "RJCT AM09");
-    }
+    // 200 of 1,000 EUR are returned.
+    let name = "first-partial-return";
+    assert_eq!(send_return(1, name, "A", ("100.00", "800.01")), "RJCT AM09");
+    assert!(send_return(1, name, "B", ("100.00", "800.00")).starts_with("ACSC"));
+    assert_eq!(send_return(1, name, "C", ("100.00", "0.01")), "RJCT AM09");
+    // A lost key hides the `RtrId` of the old return, so any other may be its corrected copy.
+    let location = get_released_location(&golden.test, "lost-key-return");
+    let status = send_return(4, "lost-key-return", "A", ("9.00", "1000.00"));
+    assert_eq!(status, format!("RJCT AM05 ORIGINAL-ACSC {location}"));
     // The old return of this payment was resolved, and has returned nothing.
     assert!(send_return(1, "resolved-return", "D", (">7.00", ">1007.00")).starts_with("ACSC"));
+}
+
+#[test]
+fn copy_that_names_another_original_pays_nothing_after_the_migration() {
+    for release in [RELEASE_0_2, RELEASE_0_6] {
+        let golden = start_payments(release);
+        let (test, name) = (&golden.test, "return-after-rotation");
+        register_elements(test);
+        test.run_as(1, "migrate").expect_exit(0);
+        let location = get_released_location(test, name);
+        let other_original = [("E2E-12", "E2E-8"), ("TX-12", "TX-8"), ("0012<", "0008<")];
+        let status = submit_altered_request(test, 1, name, &other_original);
+        assert_eq!(status, format!("RJCT AM05 ORIGINAL-ACSC {location}"));
+        // Both returns with the id `RETURN-1` keep their answers too.
+        for name in [name, "first-partial-return", "reused-return-id"] {
+            let expected = format!("ACSC {}", get_released_location(test, name));
+            assert_eq!(submit_altered_request(test, 1, name, &[]), expected);
+        }
+        let query = "<OrgnlGrpInf><OrgnlMsgId>return-after-rotation</OrgnlMsgId>\
+            <OrgnlMsgNmId>pacs.004.001.10</OrgnlMsgNmId></OrgnlGrpInf><OrgnlInstrId>RETURN-12</OrgnlInstrId>\
+            <InstdAgt><FinInstnId><BICFI>GLDAZZ00</BICFI></FinInstnId></InstdAgt>";
+        assert_eq!(request_status(test, 1, query), format!("ACSC {location}"));
+        assert_released_balances(test);
+    }
 }

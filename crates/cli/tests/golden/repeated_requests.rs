@@ -75,6 +75,19 @@ pub fn submit_altered_request(
         assert!(message.contains(old_text), "{name} lacks {old_text}");
         message = message.replace(old_text, new_text);
     }
+    submit_message(test, member, &message)
+}
+
+/// Submits a pacs.028 whose transaction has `elements`, and summarizes its report.
+pub fn request_status(test: &TestCluster, member: u16, elements: &str) -> String {
+    let message = format!(
+        "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.028.001.04\"><FIToFIPmtStsReq>\
+         <GrpHdr><MsgId>STATUS-1</MsgId></GrpHdr><TxInf>{elements}</TxInf></FIToFIPmtStsReq></Document>"
+    );
+    submit_message(test, member, &message)
+}
+
+fn submit_message(test: &TestCluster, member: u16, message: &str) -> String {
     fs::write(test.get_path("altered.xml"), message).unwrap();
     let result = test.run_as(member, "submit altered.xml");
     assert!(matches!(result.exit_code, Some(0 | 1)), "{result:#?}");

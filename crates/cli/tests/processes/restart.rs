@@ -493,18 +493,17 @@ fn load_snapshots(mut test: TestCluster) -> TestCluster {
 #[test]
 fn network_restart_continues_from_a_snapshot_if_lost_history_is_accepted() {
     let test = start_upgraded_cluster();
+    // Member 0 migrates with its first payment, and member 3 not before the loss.
     test.run_as(2, "migrate").expect_exit(0);
-    test.run_as(3, "register UETR").expect_exit(0);
-    // After either command, or 1,024 transfers in one process, a member's payments no longer read block 1.
-    let rows = String::from_iter((0..1024).map(|index| format!("ROW-{index},1,1,EUR\n")));
-    fs::write(test.get_path("rows.csv"), format!("id,creditor,amount,currency\n{rows}")).unwrap();
-    test.run_as(0, "submit rows.csv").expect_exit(0);
     let test = restart_from_snapshot(test);
     test.run_as(0, "balance").expect_exit(0);
-    settle_transfer(&test, "after");
+    let height = settle_transfer(&test, "after")["height"].take();
+    let transfer = "transfer --to 1 --amount 1 --currency EUR --id after";
+    test.run_as(3, &format!("{transfer} --timeout 5")).expect_exit(3);
+    test.run_as(3, "migrate --timeout 5").expect_error(3, "--from-height");
+    test.run_as(3, &format!("migrate --from-height {height}")).expect_exit(0);
     for member in [2, 3] {
-        test.run_as(member, "transfer --to 1 --amount 1 --currency EUR --timeout 80")
-            .expect_exit(0);
+        test.run_as(member, &format!("{transfer} --timeout 80")).expect_exit(0);
     }
 }
 
@@ -524,7 +523,6 @@ fn payments_of_a_network_without_old_releases_settle_after_lost_history() {
 #[test]
 fn network_restart_continues_from_the_snapshot_of_one_surviving_disk() {
     let mut test = TestCluster::start();
-    // After 1,024 transfers in one process, the member's payments no longer read block 1.
     let rows = String::from_iter((0..1024).map(|index| format!("ROW-{index},1,1,EUR\n")));
     fs::write(test.get_path("rows.csv"), format!("id,creditor,amount,currency\n{rows}")).unwrap();
     test.run_as(0, "submit rows.csv").expect_exit(0);
@@ -555,13 +553,4 @@ fn network_restart_continues_from_the_snapshot_of_one_surviving_disk() {
     (2..6).chain(0..2).for_each(|index| _ = run_restart_step(&test, index, options).expect_exit(0));
     spawn_validators(&mut test, 0..6, &[]);
     settle_transfer(&load_snapshots(test), "after");
-}
-
-/// See `journal/restart-without-history-had-no-override.md`.
-#[test]
-#[should_panic(expected = "the new transfer has not settled")]
-fn known_issue_new_transfer_does_not_settle_after_lost_history() {
-    let transfer = "transfer --to 1 --amount 1 --currency EUR --id after --timeout 5";
-    let exit_code = restart_from_snapshot(start_upgraded_cluster()).run_as(0, transfer).exit_code;
-    assert_eq!(exit_code, Some(0), "the new transfer has not settled");
 }

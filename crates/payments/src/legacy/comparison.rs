@@ -1,8 +1,8 @@
 //! Derives from an old entry's payload what a new entry states in its fingerprint and its hashes.
 
-use pelham_client::{CertifiedEntry, PayloadResult};
-use pelham_iso20022::{Message, Payment, Transaction};
-use pelham_types::{Entry, Outcome, ReferenceHashes};
+use pelham_client::{CertifiedEntry, PayloadResult, Transfer, TransferContent, TransferResult};
+use pelham_iso20022::{IdElement, Message, Payment, Transaction, derive_fallback_id};
+use pelham_types::{CloseReason, Entry, Outcome, ReferenceHashes, TransferId};
 
 use super::MIN_MESSAGE_BYTES;
 use crate::{Ledger, Unavailable};
@@ -39,24 +39,70 @@ pub(crate) async fn compare_transaction(
     })
 }
 
-/// Returns the entry of `transaction`, which describes `payment`, if an earlier release has paid it
-/// under its first reference. That may be an `EndToEndId`, which is no key.
+/// Returns the entry of the credit transfer `transaction`, which describes `payment`, if an earlier release
+/// has paid it under another id than today's `id`: that of its first reference, or its fallback id.
 pub(crate) async fn find_paid_message(
     ledger: &impl Ledger,
     transaction: &Transaction,
     payment: Option<Payment>,
-) -> Result<Option<CertifiedEntry>, Unavailable> {
-    let id = transaction.references.derive_unchecked_id().filter(|_| ledger.has_legacy_entries());
-    if let Some((id, payment)) = id.zip(payment)
-        && let Some(certified) = ledger.find_entry(ledger.get_member(), id, 0).await?
-        && let Entry { instruction, outcome: Outcome::Settled, .. } = certified.get_entry()
-        && instruction.kind.is_legacy()
-        && payment.has_values(instruction)
-        && compare_transaction(ledger, &certified, transaction).await? != Comparison::Different
-    {
-        return Ok(Some(certified));
+    id: Option<TransferId>,
+) -> Result<Option<(CertifiedEntry, Comparison)>, Unavailable> {
+    if !ledger.has_legacy_entries() || transaction.is_return() {
+        return Ok(None);
+    }
+    let references = &transaction.references;
+    let first_id = references.derive_unchecked_id().filter(|first_id| Some(*first_id) != id);
+    let end_to_end_id = id.filter(|_| references.derive_id(IdElement::EndToEndId) == id);
+    for old_id in first_id.into_iter().chain(end_to_end_id.map(derive_fallback_id)) {
+        if let Some(certified) = ledger.find_entry(ledger.get_member(), old_id, 0).await?
+            && let Entry { instruction, outcome: Outcome::Settled, .. } = certified.get_entry()
+            && instruction.kind.is_legacy()
+            // Release 0.1.0 accepted references that today's checks refuse.
+            && payment.is_none_or(|payment| payment.has_values(instruction))
+        {
+            let comparison = compare_transaction(ledger, &certified, transaction).await?;
+            match comparison {
+                Comparison::Equal => {}
+                Comparison::KeyLost if payment.is_some() => {
+                    close_unreadable_keys(ledger, &certified, transaction).await?;
+                }
+                _ => continue,
+            }
+            return Ok(Some((certified, comparison)));
+        }
     }
     Ok(None)
+}
+
+/// Closes the keys of `transaction`, if `certified` has settled it under its `UETR`. The key of that
+/// entry's payload is lost, so the migration could not.
+pub(crate) async fn close_unreadable_keys(
+    ledger: &impl Ledger,
+    certified: &CertifiedEntry,
+    transaction: &Transaction,
+) -> Result<(), Unavailable> {
+    let (Entry { instruction, outcome, .. }, references) =
+        (certified.get_entry(), &transaction.references);
+    if instruction.kind.is_legacy()
+        && *outcome == Outcome::Settled
+        && references.derive_id(IdElement::Uetr) == Some(instruction.id)
+    {
+        for key in references.list_keys(instruction.id, ledger.has_unique_transaction_id()) {
+            let reason = CloseReason::Duplicate { related_id: instruction.id };
+            let result = ledger.submit_transfer(Transfer::new_close(key, reason)).await;
+            if matches!(result, TransferResult::Unknown) {
+                return Err(Unavailable);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether `entry` may be an old message, whose references are only in the undecryptable `content`.
+pub(crate) fn is_unreadable_message(entry: &Entry, content: &TransferContent) -> bool {
+    entry.instruction.kind.is_legacy()
+        && entry.instruction.payload_length >= MIN_MESSAGE_BYTES
+        && content.payload == PayloadResult::MissingKey
 }
 
 pub(super) async fn fetch_content(

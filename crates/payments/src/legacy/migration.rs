@@ -1,12 +1,15 @@
-//! Closes the ids that the messages of releases 0.1.0 and 0.2.0 would have today.
+//! Closes the ids that the messages of earlier releases would have today.
 //!
-//! Those releases had no registration. They paid a transaction under its first reference, and left its
+//! Releases 0.1.0 and 0.2.0 had no registration. They paid a transaction under its first reference, and left its
 //! other ids unused, so a copy could pay again. A *pass* reads the member's payloads of that time, closes
 //! each unused id as a duplicate of the settled entry, and then writes a marker. No payment is sent
 //! before that. A repeated or concurrent pass is harmless. The markers' ids are stored formats.
+//!
+//! No release before 0.7.0 used the id of a `RtrId`. That pass reads the member's whole old history, so
+//! nothing waits for it, and it has no marker.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
@@ -15,7 +18,7 @@ use futures_util::future::try_join_all;
 use pelham_client::{
     CertifiedEntry, Cursor, PayloadResult, ReadError, StreamOptions, Transfer, TransferResult,
 };
-use pelham_iso20022::derive_custom_id;
+use pelham_iso20022::{derive_custom_id, derive_return_id};
 use pelham_types::{
     BATCH_WINDOW_ROUNDS, CREDIT_TRANSFER_TYPES, CloseReason, Entry, Height, IdElement, OPERATOR,
     Outcome, TransferId,
@@ -42,11 +45,13 @@ enum Pass {
     Keys,
     /// Those of each `EndToEndId` in the type with this index in [`CREDIT_TRANSFER_TYPES`].
     EndToEndIds(usize),
+    /// Those of each `RtrId`.
+    Returns,
 }
 
 /// The state of each pass in this process.
 #[derive(Default)]
-pub(crate) struct Migrations([PassState; 1 + CREDIT_TRANSFER_TYPES.len()]);
+pub(crate) struct Migrations([PassState; 2 + CREDIT_TRANSFER_TYPES.len()]);
 
 #[derive(Default)]
 struct PassState {
@@ -59,6 +64,8 @@ struct PassState {
 struct Progress {
     /// The first entry that has not been migrated.
     cursor: Cursor,
+    /// Whether `cursor` has skipped lost heights, which may hold the records of [`find_last_height`].
+    has_gap: bool,
     /// The entries that may be messages, and whose keys are lost.
     unreadable_locations: Vec<Cursor>,
 }
@@ -78,34 +85,55 @@ pub(crate) async fn wait_for_end_to_end_ids(
 }
 
 impl Settler {
-    /// Runs each pass that the member's registration needs, even one that has a marker, for as long as
-    /// it makes progress. Returns the locations of the entries that no key decrypts.
-    pub async fn migrate_member(&self) -> Result<Vec<Cursor>, Unavailable> {
-        let submission = self.begin_submission();
-        if !may_have_unregistered_messages(&submission) {
-            return Ok(Vec::new());
+    /// Runs each pass that the network and the member's registration need, even one that has a marker,
+    /// for as long as it makes progress. `from_height` skips the history below it, for a ledger that has
+    /// lost a part. Returns the locations of the entries that no key decrypts.
+    pub async fn migrate_member(
+        &self,
+        from_height: Option<Height>,
+    ) -> Result<BTreeSet<Cursor>, Unavailable> {
+        let (submission, mut unreadable_locations) = (self.begin_submission(), BTreeSet::new());
+        let mut run_pass = async |pass: Pass| {
+            let mut progress = pass.get_state(&submission).progress.lock().await;
+            if let Some(height) = from_height {
+                (progress.cursor, progress.has_gap) = (Cursor { height, position: 0 }, true);
+            }
+            while let Some(()) = pass.run_attempt(&self.begin_submission(), &mut progress).await? {}
+            unreadable_locations.extend(progress.unreadable_locations.iter().copied());
+            Ok(())
+        };
+        if may_have_unregistered_messages(&submission) {
+            run_pass(Pass::Keys).await?;
+            let elements = fetch_own_elements(&self.begin_submission()).await?;
+            for (index, (_, element)) in elements.iter().enumerate() {
+                if element == Some(IdElement::EndToEndId) {
+                    run_pass(Pass::EndToEndIds(index)).await?;
+                }
+            }
         }
-        let elements = fetch_own_elements(&submission).await?.iter().enumerate();
-        let indexes = elements.filter(|(_, item)| item.1 == Some(IdElement::EndToEndId));
-        let end_to_end_passes = indexes.map(|(index, _)| Pass::EndToEndIds(index));
-        for pass in Vec::from_iter([Pass::Keys].into_iter().chain(end_to_end_passes)) {
-            while let Some(()) = pass.run_attempt(&self.begin_submission()).await? {}
+        if submission.has_legacy_entries() {
+            run_pass(Pass::Returns).await?;
         }
-        Ok(Pass::Keys.get_state(&submission).progress.lock().await.unreadable_locations.clone())
+        Ok(unreadable_locations)
     }
 }
 
 impl Pass {
     fn get_state(self, submission: &Submission) -> &PassState {
-        let index = if let Self::EndToEndIds(index) = self { 1 + index } else { 0 };
+        let index = match self {
+            Self::Keys => 0,
+            Self::Returns => 1,
+            Self::EndToEndIds(index) => 2 + index,
+        };
         &submission.get_registry().migrations.0[index]
     }
 
-    fn derive_marker_id(self) -> TransferId {
-        derive_migration_marker_id(&match self {
+    fn derive_marker_id(self) -> Option<TransferId> {
+        Some(derive_migration_marker_id(&match self {
             Self::Keys => KEYS_MIGRATION_NAME.to_owned(),
             Self::EndToEndIds(index) => format!("EndToEndId/{}", CREDIT_TRANSFER_TYPES[index]),
-        })
+            Self::Returns => return None,
+        }))
     }
 
     async fn wait_for_marker(self, submission: &Submission) -> Result<(), Unavailable> {
@@ -124,12 +152,15 @@ impl Pass {
     }
 
     /// Continues the pass until the deadline. Returns `Some` if it is unfinished, but has made progress.
-    async fn run_attempt(self, submission: &Submission) -> Result<Option<()>, Unavailable> {
-        let mut progress = self.get_state(submission).progress.lock().await;
+    async fn run_attempt(
+        self,
+        submission: &Submission,
+        progress: &mut Progress,
+    ) -> Result<Option<()>, Unavailable> {
         let start_cursor = progress.cursor;
         let attempt = async {
-            self.ensure_marker(submission, &mut progress).await?;
-            self.scan_entries(submission, &mut progress).await
+            self.ensure_marker(submission, progress).await?;
+            self.scan_entries(submission, progress).await
         };
         match attempt.await {
             Ok(()) => Ok(None),
@@ -144,9 +175,9 @@ impl Pass {
         progress: &mut Progress,
     ) -> Result<(), Unavailable> {
         let (state, id) = (self.get_state(submission), self.derive_marker_id());
-        if state.has_marker.load(Ordering::Acquire) {
+        let Some(id) = id.filter(|_| !state.has_marker.load(Ordering::Acquire)) else {
             return Ok(());
-        }
+        };
         wait_for_cut_over(submission).await?;
         if may_have_unregistered_messages(submission) && !has_entry(submission, id).await? {
             submission.get_client().set_migration_pending(true);
@@ -173,7 +204,11 @@ impl Pass {
         submission: &Submission,
         progress: &mut Progress,
     ) -> Result<(), Unavailable> {
-        let last_height = find_last_height(submission).await?;
+        let is_return_pass = matches!(self, Self::Returns);
+        let last_height = match is_return_pass || progress.has_gap {
+            true => wait_for_cut_over(submission).await?,
+            false => find_last_height(submission).await?,
+        };
         let (from, member) = (progress.cursor, submission.get_member());
         let options = StreamOptions { from, include_outgoing: true, ..StreamOptions::default() };
         let mut stream = submission.get_client().stream_transfers(options);
@@ -183,6 +218,8 @@ impl Pass {
                 && instruction.kind.is_legacy()
                 && instruction.payload_length >= MIN_MESSAGE_BYTES
                 && certified.get_header().height <= last_height
+                // The id of an old return follows from a text.
+                && !(is_return_pass && instruction.id.get_version() != Some(uuid::Version::Sha1))
         };
         while progress.cursor.height <= last_height {
             let (started_at, mut entries) = (Instant::now(), Vec::new());
@@ -254,6 +291,10 @@ impl Pass {
             }
             Self::EndToEndIds(index) => {
                 (&CREDIT_TRANSFER_TYPES[index..=index], &[IdElement::EndToEndId][..])
+            }
+            Self::Returns => {
+                let return_id = stored.return_id.filter(|_| stored.original_id.is_some());
+                return Ok(Some(Vec::from_iter(return_id.as_deref().map(derive_return_id))));
             }
         };
         let (references, message_type) = (stored.to_references(), stored.message_type);

@@ -9,7 +9,7 @@
 //! | `comparison` | compares a transaction with an old entry's payload |
 //! | `returns` | finds a return under the slot id that it had |
 //! | `elements` | reads old registrations |
-//! | `migration` | closes the ids of messages that were paid without a registration |
+//! | `migration` | closes the ids of messages that were paid without a registration, and of returns |
 
 mod comparison;
 mod elements;
@@ -19,7 +19,10 @@ mod returns;
 use pelham_types::TransferId;
 
 pub(crate) use self::{
-    comparison::{Comparison, compare_transaction, find_paid_message},
+    comparison::{
+        Comparison, close_unreadable_keys, compare_transaction, find_paid_message,
+        is_unreadable_message,
+    },
     elements::{LegacyElements, find_element},
     migration::{Migrations, wait_for_end_to_end_ids, wait_for_migration},
     returns::{OldReturn, find_return},

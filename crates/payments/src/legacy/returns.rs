@@ -14,8 +14,8 @@ use crate::{Ledger, Unavailable, links::follow_links};
 pub(crate) enum OldReturn {
     /// The new one is its copy.
     Same(CertifiedEntry),
-    /// It has the same `RtrId` or, if either has none, the same `MsgId`. Or it has the same values, and
-    /// no readable `RtrId` tells the two apart. Only a close keeps that answer after a key loss.
+    /// It has the same `RtrId` or, if either has none, the same `MsgId`. Or no readable `RtrId` tells
+    /// the two apart. Only a close keeps that answer after a key loss.
     Conflicting(CertifiedEntry),
 }
 
@@ -25,6 +25,8 @@ enum Relation {
     Copy,
     SameName,
     Ambiguous,
+    /// It has settled with other values, which a copy may have corrected, and its key is lost.
+    Unreadable,
 }
 
 /// Returns the old return that `transaction`, which describes `payment`, repeats or may repeat.
@@ -47,7 +49,7 @@ pub(crate) async fn find_return(
         .min_by_key(|(relation, entry)| (*relation, entry.get_outcome() != Outcome::Settled));
     Ok(closest.map(|(relation, entry)| match relation {
         Relation::Copy => OldReturn::Same(entry),
-        Relation::SameName | Relation::Ambiguous => OldReturn::Conflicting(entry),
+        _ => OldReturn::Conflicting(entry),
     }))
 }
 
@@ -106,11 +108,13 @@ async fn classify_return(
     payment: Option<&Payment>,
 ) -> Result<Option<Relation>, Unavailable> {
     let has_values = payment.is_some_and(|x| x.has_values(&entry.get_entry().instruction));
-    let is_paid = has_values && entry.get_outcome() == Outcome::Settled;
+    let is_settled = entry.get_outcome() == Outcome::Settled;
+    let is_paid = has_values && is_settled;
     let stored = match fetch_content(ledger, entry).await? {
         Content::Transaction(stored) if stored.is_return() => stored,
         // A rejection is final too, and a later attempt may have replaced it.
-        Content::KeyLost => return Ok(has_values.then_some(Relation::Ambiguous)),
+        Content::KeyLost if has_values => return Ok(Some(Relation::Ambiguous)),
+        Content::KeyLost => return Ok(is_settled.then_some(Relation::Unreadable)),
         _ => return Ok(is_paid.then_some(Relation::Ambiguous)),
     };
     let return_ids = transaction.get_return_id().zip(stored.get_return_id());

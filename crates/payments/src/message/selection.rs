@@ -4,14 +4,14 @@
 
 use std::time::Duration;
 
-use pelham_client::{CertifiedEntry, PayloadResult};
+use pelham_client::CertifiedEntry;
 use pelham_iso20022::{
     CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Reason, Rejection, camt053::Booking,
     format_ledger_reference,
 };
 use pelham_types::{AccountId, Role, TransferId};
 
-use crate::{Ledger, Unavailable, booking::build_booking, links::follow_links};
+use crate::{Ledger, Unavailable, booking::build_booking, legacy, links::follow_links};
 
 /// The bank may know a payment from a validator that is this far ahead of those that answered.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -117,8 +117,7 @@ impl Search<'_> {
         }
         let content = ledger.read_content(certified).await?;
         let booking = build_booking(certified, Some(&content));
-        // A legacy entry has its references only in its payload.
-        if !(entry.instruction.kind.is_legacy() && content.payload == PayloadResult::MissingKey)
+        if !legacy::is_unreadable_message(entry, &content)
             && let Err(rejection) = self.original.check_references(&booking)
         {
             return Ok(Err(rejection));

@@ -10,7 +10,8 @@ use pelham_types::{AccountId, Configuration, Outcome, Role};
 
 use super::selection::{Search, Selection};
 use crate::{
-    Ledger, Unavailable, booking::build_booking, links::follow_links, settlement::build_status,
+    Ledger, Unavailable, booking::build_booking, legacy, links::follow_links,
+    settlement::build_status,
 };
 
 /// A query, and the members between which its payment is searched.
@@ -65,20 +66,51 @@ impl PreparedQuery {
             Ok(entry) => entry,
             Err(rejection) => return Ok(Err(rejection)),
         };
-        let booking = match entry.get_entry().get_role() {
-            Role::Close => Ok(build_booking(&entry, None)),
-            _ if is_about_return => self.check_return(ledger, &entry).await?,
-            _ => search.check_payment(ledger, &entry).await?,
-        };
         let id = entry.get_entry().instruction.id;
+        let mut booking = self.check_entry(ledger, &search, &entry).await?;
         let result = match entry.get_outcome() {
-            Outcome::Duplicate => TransferResult::Conflict(follow_links(ledger, entry).await?),
+            Outcome::Duplicate => {
+                let payment = follow_links(ledger, entry).await?;
+                // The migration closes today's id of an old message as a duplicate of that message.
+                let is_old = payment.get_entry().instruction.kind.is_legacy()
+                    && payment.get_entry().get_role() == Role::Payment;
+                if is_old
+                    && legacy::is_unreadable_message(
+                        payment.get_entry(),
+                        &ledger.read_content(&payment).await?,
+                    )
+                {
+                    let detail =
+                        "the key of a payment that may match is lost; send the message again";
+                    return Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)));
+                }
+                if is_old && let Ok(migrated) = self.check_entry(ledger, &search, &payment).await? {
+                    booking = Ok(migrated);
+                    TransferResult::Certified(payment)
+                } else {
+                    TransferResult::Conflict(payment)
+                }
+            }
             _ => TransferResult::Certified(entry),
         };
         Ok(booking.map(|booking| TransactionStatus {
             inquiry: Some(self.build_inquiry(booking.references, None)),
             ..build_status(original.references.clone(), id, &result)
         }))
+    }
+
+    /// Checks that `entry` is a close, or has every stated value.
+    async fn check_entry(
+        &self,
+        ledger: &impl Ledger,
+        search: &Search<'_>,
+        entry: &CertifiedEntry,
+    ) -> Selection<Booking> {
+        match entry.get_entry().get_role() {
+            Role::Close => Ok(Ok(build_booking(entry, None))),
+            _ if self.query.is_about_return() => self.check_return(ledger, entry).await,
+            _ => search.check_payment(ledger, entry).await,
+        }
     }
 
     /// Returns the entry at the stated location, or else that of the stated `RtrId`.

@@ -150,6 +150,10 @@ impl PreparedTransaction {
         if is_advice || self.transaction.is_return() {
             return Ok(refusal);
         }
+        let paid = legacy::find_paid_message(ledger, &self.transaction, self.payment, id).await?;
+        if let Some((payment, _)) = paid {
+            return Ok(TransactionStatus { original: describe_original(&payment), ..refusal });
+        }
         let references = &self.transaction.references;
         for key in references.list_keys(id.unwrap_or_default(), ledger.has_unique_transaction_id())
         {
@@ -157,11 +161,9 @@ impl PreparedTransaction {
             let payment = follow_links(ledger, entry).await?;
             if payment.get_outcome() == Outcome::Settled {
                 refusal.original = describe_original(&payment);
-                return Ok(refusal);
+                break;
             }
         }
-        let paid = legacy::find_paid_message(ledger, &self.transaction, self.payment).await?;
-        refusal.original = paid.as_ref().and_then(describe_original);
         Ok(refusal)
     }
 
@@ -205,6 +207,22 @@ impl PreparedTransaction {
         };
         let mut status = build_status(self.transaction.references.clone(), id, &result);
         status.is_content_unverified |= comparison == Comparison::KeyLost;
+        match (&status.status, &result) {
+            // The entry of `id` says nothing about a payment that an earlier release made under another.
+            (Status::Rejected(_), _) => {
+                let search =
+                    legacy::find_paid_message(ledger, &self.transaction, self.payment, Some(id));
+                if let Some((payment, comparison)) = Box::pin(search).await? {
+                    status =
+                        build_status(status.references, id, &TransferResult::Conflict(payment));
+                    status.is_content_unverified = comparison == Comparison::KeyLost;
+                }
+            }
+            (_, TransferResult::Certified(entry)) if status.is_content_unverified => {
+                Box::pin(legacy::close_unreadable_keys(ledger, entry, &self.transaction)).await?;
+            }
+            _ => {}
+        }
         Ok(status)
     }
 

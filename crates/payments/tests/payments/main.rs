@@ -8,6 +8,7 @@ mod fixture;
 mod ids;
 mod memory;
 mod model;
+mod old_messages;
 mod requests;
 mod returns;
 mod selection;

@@ -186,18 +186,27 @@ fn an_old_return_answers_its_copy_and_counts_towards_the_original() {
 }
 
 #[test]
-fn an_old_return_without_a_readable_return_id_stops_each_return_of_its_amount() {
-    for is_key_lost in [false, true] {
-        let return_id = is_key_lost.then_some(1);
-        let fixture = upgrade_after_return(Return { return_id, ..build_named_return(1, 30) });
-        if is_key_lost {
-            fixture.access_chain(|chain| chain.replace_lost_key(CREDITOR));
-        }
+fn an_old_return_without_a_return_id_stops_each_return_of_its_amount() {
+    upgrade_after_return(build_unnamed_return(1, 30)).assert_answers(
+        CREDITOR,
+        [
+            (build_submission(build_named_return(2, 30)), CONFLICT),
+            (build_submission(build_named_return(3, 31)), "ACSC"),
+        ],
+    );
+}
+
+#[test]
+fn an_unreadable_old_return_stops_each_return_of_its_payment() {
+    for amount in [30, 31, 100] {
+        let fixture = upgrade_after_return(build_named_return(1, 30));
+        fixture.access_chain(|chain| chain.replace_lost_key(CREDITOR));
         fixture.assert_answers(
             CREDITOR,
             [
-                (build_submission(build_named_return(2, 30)), CONFLICT),
-                (build_submission(build_named_return(3, 31)), "ACSC"),
+                (build_submission(build_named_return(1, amount)), CONFLICT),
+                (build_submission(build_named_return(1, 30)), CONFLICT),
+                (build_submission(build_named_return(2, amount)), CONFLICT),
             ],
         );
     }

@@ -155,8 +155,28 @@ impl Checker<'_> {
             let is_message = !matches!(transaction, Transaction::Row(_));
             Answer::Rejected(Reason::ConflictingId, is_message.then(|| payment.get_location()))
         };
+        // An earlier release may have paid the message under another id.
+        let old_payment = status.original.and_then(|x| self.find_payment_at(x.location));
+        let is_old_copy = old_payment.is_some_and(|payment| {
+            let is_match = match status.is_content_unverified {
+                true => {
+                    payment.is_key_lost(record)
+                        && payment.transaction.get_values() == transaction.get_values()
+                }
+                false => is_copy(payment.transaction, transaction),
+            };
+            matches!(transaction, Transaction::Credit(credit)
+                if credit.uetr.or(credit.transaction_id).map(Reference::derive_id)
+                    == Some(payment.get_entry().instruction.id))
+                && payment.is_legacy()
+                && payment.is_settled()
+                && payment.get_entry().instruction.id != id
+                && is_match
+                && answer == build_conflict(payment)
+        });
         is_own_id
             && match holder {
+                _ if is_old_copy => true,
                 Holder::Rejection(reason) => {
                     matches!(answer, Answer::Rejected(x, _) if x == reason)
                 }
@@ -219,6 +239,19 @@ impl Checker<'_> {
             }
             (_, Some(Holder::Payment(payment))) => {
                 let is_true = answer == payment.get_answer() && is_named(payment, false);
+                require!(self, AnswerFollowsEntry, is_true, "the query {index} gets {answer:?}");
+            }
+            // Today's id of an old message is closed as a duplicate of that message.
+            (Answer::Settled(location), Some(Holder::Rejection(Reason::ConflictingId))) => {
+                let is_true = self.find_payment_at(location).is_some_and(|payment| {
+                    let is_named = match (query, payment.transaction) {
+                        (Query::Return { return_id, creditor }, Transaction::Return(item)) => {
+                            (item.return_id, item.creditor) == (Some(return_id), creditor)
+                        }
+                        _ => is_named(&payment, true),
+                    };
+                    payment.is_legacy() && answer == payment.get_answer() && is_named
+                });
                 require!(self, AnswerFollowsEntry, is_true, "the query {index} gets {answer:?}");
             }
             (Answer::Rejected(reason, _), Some(&Holder::Rejection(expected)))

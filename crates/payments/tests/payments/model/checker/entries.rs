@@ -99,10 +99,6 @@ impl<'a> Checker<'a> {
             total_amount += earlier.amount;
             let may_be_copy = match earlier_payment.is_legacy() {
                 true if item.return_id.is_none() => true,
-                true if earlier_payment.is_key_lost(record) => {
-                    item.amount == earlier.amount
-                        && earlier.return_id.is_none_or(|x| Some(x) == item.return_id)
-                }
                 true => {
                     has_same_name(item, earlier)
                         || (earlier.return_id.is_none() && item.amount == earlier.amount)
@@ -186,7 +182,9 @@ impl<'a> Checker<'a> {
         let may_be_legacy_copy = |(payment, earlier): (Payment, Return)| {
             let is_unnamed =
                 item.return_id.and(earlier.return_id).is_none() || payment.is_key_lost(record);
-            has_same_name(item, earlier) || (is_unnamed && item.amount == earlier.amount)
+            has_same_name(item, earlier)
+                || (is_unnamed && item.amount == earlier.amount)
+                || (payment.is_settled() && payment.is_key_lost(record))
         };
         (item.return_id.is_none() && has_settled_return)
             || self.list_legacy_returns(record.member).into_iter().any(may_be_legacy_copy)

@@ -68,7 +68,12 @@ impl Checker<'_> {
         subject: Result<Transaction, Query>,
         status: &TransactionStatus,
     ) -> bool {
-        let holder = status.transfer_id.and_then(|id| self.holders.get(&(record.member, id)));
+        let holder = match status.original.and_then(|x| self.find_payment_at(x.location)) {
+            Some(payment) => Some(Holder::Payment(payment)),
+            None => {
+                status.transfer_id.and_then(|id| self.holders.get(&(record.member, id))).copied()
+            }
+        };
         match (subject, holder) {
             // Another payment with equal values gets this one's outcome, with a warning.
             (Ok(transaction), Some(Holder::Payment(payment))) if status.is_content_unverified => {
