@@ -10,10 +10,10 @@ from dataclasses import dataclass, replace
 from functools import cached_property
 
 from identity_requests import (
+    ABSENT,
     CODES,
     CURRENCY,
     ID_ELEMENTS,
-    PENDING,
     RETURN,
     TRANSFER,
     UNKNOWN_MEMBER,
@@ -144,7 +144,7 @@ def compute_reply(record: IdentityRecord, answer: Answer, entry: Entry) -> Reply
 def compute_status(record: IdentityRecord, request: Request) -> Reply:
     """Returns the reply to a status request, or to the look-up of a transfer."""
     if not (entry := record.entries.get(record.get_key(request))):
-        return PENDING
+        return ABSENT
     if entry.outcome == "recorded":
         entry = record.follow_links(entry)
     if request.message_type == TRANSFER:
@@ -155,7 +155,7 @@ def compute_status(record: IdentityRecord, request: Request) -> Reply:
         values = [(item.message_type, item.creditor, item.amount) for item in (request, owner)]
         stated = {item for item in request.references.items() if item[1]}
         if values[0] != values[1] or not stated <= owner.references.items():
-            return PENDING
+            return ABSENT
     return describe_entry(entry)
 
 
@@ -187,7 +187,7 @@ def check_answers(record: IdentityRecord) -> Iterator[str]:
     """Every final answer but a refusal is that of the entry under the request's id."""
     for key, answers in record.attempts.items():
         for answer in answers:
-            if is_refusal(answer) or (answer.reply.code, answer.phase) == ("PDNG", "load"):
+            if is_refusal(answer) or answer.reply.code == "PDNG":
                 continue
             entry = record.entries.get(key)
             expected = entry and compute_reply(record, answer, entry)
@@ -210,9 +210,7 @@ def check_refusals(record: IdentityRecord) -> Iterator[str]:
                 reasons.add("TM01")
             if answer.reply.code not in reasons:
                 yield f"{answer} has none of the reasons {reasons}"
-            if key in record.entries and (
-                answer.phase == "final" or has_seen_entry(answer, answers)
-            ):
+            if key in record.entries and must_see_entry(answer, answers):
                 yield f"{answer} ignores {record.entries[key]}"
             holders = [record.entries.get((key[0], value)) for value in request.list_keys()]
             payments = [record.follow_links(holder) for holder in holders if holder]
@@ -222,19 +220,22 @@ def check_refusals(record: IdentityRecord) -> Iterator[str]:
                 yield f"{answer} names none of {originals}"
 
 
-def has_seen_entry(refusal: Answer, answers: list[Answer]) -> bool:
-    """Returns whether the connector of `refusal` had answered from the id's entry before."""
-    return refusal.pid is not None and any(
-        (item.pid == refusal.pid and item.finished_ms < refusal.started_ms)
+def must_see_entry(answer: Answer, attempts: list[Answer]) -> bool:
+    """Returns whether the ledger was final, or the connector had answered from the id's entry."""
+    return answer.phase == "final" or any(
+        (answer.pid is not None and item.pid == answer.pid and item.finished_ms < answer.started_ms)
         and not (is_refusal(item) or item.reply.code == "PDNG")
-        for item in answers
+        for item in attempts
     )
 
 
 def check_statuses(record: IdentityRecord) -> Iterator[str]:
-    """A status is that of the payment with all stated values. It is pending only without one."""
+    """A status is that of the payment with all stated values. No known one is reported absent."""
     for answer in record.answers:
-        if answer.action != "query" or (answer.reply.code, answer.phase) == ("PDNG", "load"):
+        if answer.action != "query" or answer.reply.code == "PDNG":
+            continue
+        attempts = record.attempts.get(record.get_key(answer.request), [])
+        if answer.reply.code == ABSENT.code and not must_see_entry(answer, attempts):
             continue
         if not is_expected(answer, expected := compute_status(record, answer.request)):
             yield f"{answer} differs from {expected}"

@@ -32,10 +32,10 @@ from identity_requests import (
     encode_element,
     encode_message,
     encode_status_request,
+    parse_lookup,
     parse_outcomes,
     parse_report,
     parse_result,
-    parse_transfer,
 )
 from processes import CLIENT_TIMEOUT_S, Cluster, Connector, raise_task_errors, wait_until
 from reader import UNAVAILABLE_STATUSES
@@ -219,13 +219,13 @@ class IdentityLoad:
         return [answer for task in tasks for answer in task.result()]
 
     def repeat_everything(self) -> None:
-        """Sends each batch once more, and then asks for its status."""
+        """Pays each batch that was only resolved or never sent. Then repeats and queries all."""
         with ThreadPoolExecutor(2 * MAX_PENDING_FAMILIES) as pool:
             list(pool.map(lambda batch: self.repeat_batch(batch, "pay", 0, "pay"), self.batches))
             self.phase = "final"
             for action in ("pay", "query"):
                 tasks = [
-                    pool.submit(self.send_batch, batch, action, 0)
+                    pool.submit(self.repeat_batch, batch, action, 0, action)
                     for batch in self.batches
                     if action == "pay" or can_query(batch[0])
                 ]
@@ -305,7 +305,7 @@ def fetch_answer(
     connector: Connector, path: str, body: dict[str, object] | bytes | None, *refusals: int
 ) -> bytes | None:
     status, response = connector.send_request(path, body)
-    if status in UNAVAILABLE_STATUSES or (body is None and status == 404):
+    if status in UNAVAILABLE_STATUSES:
         return None
     if status not in (200, *refusals):
         raise ValueError(f"{path} with {body!r} got status {status} with {response!r}")
@@ -327,8 +327,8 @@ def post_transfers(connector: Connector, batch: Batch, action: str) -> list[Repl
     for request in batch:
         path = f"/v1/transfers/{request.id_reference}"
         if action == "query":
-            body = fetch_answer(connector, path, None)
-            replies.append(parse_transfer(json.loads(body)) if body else PENDING)
+            body = fetch_answer(connector, path, None, 404)
+            replies.append(parse_lookup(json.loads(body)) if body else PENDING)
         else:
             body = fetch_answer(connector, f"{path}/resolve?transfer_id=true", {}, 409)
             replies.append(parse_result(json.loads(body)) if body else PENDING)

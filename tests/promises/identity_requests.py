@@ -150,6 +150,8 @@ class Reply:
 
 
 PENDING = Reply("PDNG")
+# The answer to a query that has read the ledger, and found no match. PENDING is a timeout.
+ABSENT = Reply("absent")
 
 
 @dataclass(frozen=True)
@@ -205,7 +207,10 @@ def parse_report(report: bytes) -> list[Reply]:
         for reason in item.iterfind("{*}StsRsnInf"):
             if text := reason.findtext("{*}Rsn/{*}Prtry"):
                 original = Reply(text[-4:], parse_cursor(reason.findtext("{*}AddtlInf")))
-        is_new = code == "ACSC" and "already settled" not in "".join(item.itertext())
+        detail = "".join(element.text or "" for element in item.iterfind(".//{*}AddtlInf"))
+        if code == "PDNG" and detail and "the ledger cannot be read" not in detail:
+            code = ABSENT.code
+        is_new = code == "ACSC" and "already settled" not in detail
         cursor = parse_cursor(item.findtext("{*}ClrSysRef"))
         replies.append(
             Reply(code, cursor, original, transfer_id and derive_id(transfer_id), is_new)
@@ -215,6 +220,10 @@ def parse_report(report: bytes) -> list[Reply]:
 
 def parse_transfer(transfer: JsonObject) -> Reply:
     return Reply(CODES[transfer["outcome"]], (transfer["height"], transfer["position"]))
+
+
+def parse_lookup(response: JsonObject) -> Reply:
+    return ABSENT if "error" in response else parse_transfer(response)
 
 
 def parse_result(result: JsonObject) -> Reply:
