@@ -222,8 +222,12 @@ impl Client {
     }
 
     /// Connects to gateways ahead of the first transfer, and waits until one of them is ready.
+    /// Then makes the poll for which the first payload would wait.
     pub async fn wait_until_connected(&self) {
         self.submitter.wait_until_connected().await;
+        let lease = crate::submission::get_key_lease(&self.endpoint.network.genesis);
+        // After a failure, the submission polls again.
+        self.reader.poll_ahead(lease).await.ok();
     }
 
     /// Submits `transfer` and waits for its result.

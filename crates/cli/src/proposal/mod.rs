@@ -8,7 +8,7 @@ use std::{fmt, path::PathBuf};
 
 use anyhow::{anyhow, ensure};
 use pelham_client::{
-    CertifiedEntry, KEY_RETIREMENT_TIME, Lookup, MarkerSet, ReadOptions, TransferResult,
+    CertifiedEntry, Lookup, MarkerSet, ReadOptions, TransferResult, get_key_retirement_time,
 };
 use pelham_config::get_parent_directory;
 use pelham_types::{
@@ -283,7 +283,7 @@ pub async fn submit_action(
         report.member = certified.configuration.find_key(key).map(|(member, _)| member);
     }
     if exit == Exit::Success && retires_encryption_key(operation) {
-        wait_for_key_leases().await;
+        wait_for_key_leases(session).await;
     }
     let printed = session.output.print_value(&report);
     printed.and(saved.transpose()).map_err(|error| Exit::Unknown.wrap_error(error))?;
@@ -347,11 +347,12 @@ fn retires_encryption_key(operation: &Operation) -> bool {
 }
 
 /// Outlasts the lease of any client from which its gateways hide the change.
-async fn wait_for_key_leases() {
+async fn wait_for_key_leases(session: &Session) {
+    let retirement_time = get_key_retirement_time(&session.network.genesis);
     let _spinner = start_spinner("waiting until no client encrypts to the old key".into());
-    if tokio::time::timeout(KEY_RETIREMENT_TIME, wait_for_termination()).await.is_ok() {
+    if tokio::time::timeout(retirement_time, wait_for_termination()).await.is_ok() {
         print_note(format_args!(
-            "warning: clients may encrypt to the old key for up to {KEY_RETIREMENT_TIME:?}"
+            "warning: clients may encrypt to the old key for up to {retirement_time:?}"
         ));
     }
 }

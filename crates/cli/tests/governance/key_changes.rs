@@ -204,7 +204,11 @@ fn a_change_that_retires_an_encryption_key_outlasts_the_leases_of_the_clients() 
             scope.spawn(move || {
                 let started_at = Instant::now();
                 test.run_as(account, change).expect_exit(0);
-                assert!(started_at.elapsed() >= pelham_client::KEY_RETIREMENT_TIME, "{change}");
+                let genesis = &test.cluster.get_network().genesis;
+                assert!(
+                    started_at.elapsed() >= pelham_client::get_key_retirement_time(genesis),
+                    "{change}"
+                );
             });
         }
     });

@@ -12,7 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use pelham_tls::PublicKey;
-use pelham_types::{Digest, Height, client_protocol::ClientRequest};
+use pelham_types::{Digest, Genesis, Height, client_protocol::ClientRequest};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout_at},
@@ -70,6 +70,10 @@ impl Poller {
 }
 
 impl Reader {
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.endpoint.network.genesis
+    }
+
     /// Starts from the heights, the poll and the configuration that `other` has verified.
     pub fn inherit_state(&self, other: &Self) {
         self.endpoint.inherit_configuration(&other.endpoint);

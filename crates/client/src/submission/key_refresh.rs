@@ -7,6 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::future::join;
+use pelham_types::Genesis;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout_at},
@@ -18,12 +19,24 @@ use super::{
 };
 use crate::{Transfer, read::Reader};
 
-/// A payload is encrypted only after a poll that started at most this long before its submission.
-const KEY_LEASE: Duration = Duration::from_secs(5);
-/// No client encrypts to a key a payload that is submitted this long after the key's certified
-/// revocation. It exceeds the lease by the time in which the validators get that certificate.
-pub const KEY_RETIREMENT_TIME: Duration = KEY_LEASE.saturating_add(Duration::from_secs(1));
+const MIN_KEY_LEASE: Duration = Duration::from_secs(5);
+/// A poll's cost and duration grow with the committee, and so does the lease.
+const KEY_LEASE_PER_VALIDATOR: Duration = Duration::from_millis(500);
+/// The time in which the validators get a revocation's certificate.
+const CERTIFICATE_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Returns how long before a payload's submission the last poll may have started. It follows the
+/// genesis, so that all clients and commands agree on it.
+pub(crate) fn get_key_lease(genesis: &Genesis) -> Duration {
+    MIN_KEY_LEASE.max(KEY_LEASE_PER_VALIDATOR * genesis.members.len() as u32)
+}
+
+/// Returns the time after a key's certified revocation from which no client encrypts a newly
+/// submitted payload to it.
+pub fn get_key_retirement_time(genesis: &Genesis) -> Duration {
+    get_key_lease(genesis) + CERTIFICATE_DELAY
+}
 
 /// Sets `shared.is_ready` once the time is established, and the configuration is proved as of its
 /// header and lists the client's key. Then renews the lease ahead of its end, for ever.
@@ -40,7 +53,7 @@ pub(super) async fn run_key_refresh(reader: Arc<Reader>, shared: Arc<SharedState
     loop {
         renew_lease(&reader).await;
         // The jitter keeps clients that started together from polling together.
-        sleep(KEY_LEASE.mul_f64(rand::random_range(0.2..0.25))).await;
+        sleep(get_key_lease(reader.get_genesis()).mul_f64(rand::random_range(0.2..0.25))).await;
     }
 }
 
@@ -80,7 +93,7 @@ async fn read_validator_time(reader: &Reader, shared: &SharedState) {
 }
 
 async fn renew_lease(reader: &Reader) {
-    while reader.poll_ahead(KEY_LEASE).await.is_err() {
+    while reader.poll_ahead(get_key_lease(reader.get_genesis())).await.is_err() {
         sleep(RETRY_DELAY).await;
     }
 }

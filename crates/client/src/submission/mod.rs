@@ -33,7 +33,8 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-pub use self::key_refresh::KEY_RETIREMENT_TIME;
+pub(crate) use self::key_refresh::get_key_lease;
+pub use self::key_refresh::get_key_retirement_time;
 pub(crate) use self::ledger_clock::agrees_with_local_clock;
 use self::{
     comparison::{Comparator, Comparison},

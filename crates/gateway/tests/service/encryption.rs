@@ -9,8 +9,8 @@ use std::{
 };
 
 use pelham_client::{
-    CertifiedEntry, Client, ClientOptions, KEY_RETIREMENT_TIME, Lookup, PayloadResult, ReadError,
-    ReadOptions, StreamOptions, Transfer, TransferContent, TransferResult,
+    CertifiedEntry, Client, ClientOptions, Lookup, PayloadResult, ReadError, ReadOptions,
+    StreamOptions, Transfer, TransferContent, TransferResult, get_key_retirement_time,
 };
 use pelham_crypto::{
     envelope::hash_envelopes,
@@ -228,7 +228,7 @@ async fn a_retired_key_gets_no_payload_although_no_gateway_announces_its_revocat
     let key = Some(SigningKey::from_bytes(&[7; 32]).get_public_key());
     apply_operation(&fixture, Operation::ReplaceKey { member: CREDITOR, key });
     let revoked_height = fixture.chain.lock().get_height();
-    sleep(KEY_RETIREMENT_TIME).await;
+    sleep(get_key_retirement_time(&debtor.get_network().genesis)).await;
     let _pending = debtor.submit(Transfer::new(CREDITOR, EUR, 1).with_payload(PAYLOAD)).await;
     // A client that ignored the lease would send its bundle meanwhile.
     sleep(Duration::from_secs(1)).await;
