@@ -88,18 +88,17 @@ fn no_command_leaves_the_supervisor_without_a_key() {
 }
 
 #[test]
-fn receipt_and_proposal_have_the_format_version_of_their_operation() {
+fn the_receipt_and_the_proposal_of_an_operation_have_format_3() {
     let test = TestCluster::start();
-    for (name, change, version) in [
-        ("rename", "member rename --member 2 --name Renamed", 2),
-        ("currency", "currency add CHF", 1),
-    ] {
+    for (name, change) in
+        [("rename", "member rename --member 2 --name Renamed"), ("currency", "currency add CHF")]
+    {
         test.run_as(OPERATOR, &format!("{change} --proposal {name}.json")).expect_exit(0);
         test.apply_change(&format!("approve {name}.json --receipt {name}-receipt.json"));
         for file_name in [format!("{name}.json"), format!("{name}-receipt.json")] {
             let file: Value =
                 serde_json::from_slice(&fs::read(test.get_path(&file_name)).unwrap()).unwrap();
-            assert_eq!(file["format_version"], version, "{file_name}");
+            assert_eq!(file["format_version"], 3, "{file_name}");
         }
         test.run_command(&format!("verify {name}-receipt.json --genesis cluster/genesis.json"))
             .expect_exit(0);
