@@ -6,14 +6,14 @@ Extends `cut-over.md`. Supersedes its rule for unreadable returns, and the open 
 
 A model that had written none of the code paid through the connectors of the released programs, upgraded with two kills, and sent each request again three times: twice in random order, and once after a key loss.
 The requests came in families of up to 9 whose references overlap: both message types under each registration, JSON transfers, resolutions, returns and rejections for lack of funds.
-Each run had 600 to 1,100 requests, on 0.1.0, 0.2.0, 0.6.0, a new network, and one ledger that passed through all six releases. The golden ledgers have no overlapping references, and had shown none of the bugs below.
+Each run had 600 to 1,100 requests, on each release, on a new network, and on one ledger that passed through all six releases. The golden ledgers have no overlapping references, and had shown none of the bugs below.
 
 These runs found no wrong payment:
 
 | run | result |
 | --- | --- |
 | 25 unusual ids (decomposed Unicode, padding, UUID forms, placeholders) through CSV, `transfer`, `fund` and `TxId`, on 0.1.0, 0.2.0, 0.3.0 and 0.6.0 | none of 276 settled requests paid again |
-| a kill with 20,000 rows, 1,000 messages, returns and an open proposal in flight; the upgrade without the archive; then concurrent repeats, regenerated copies and migrations | exact balances |
+| a kill with 20,000 rows, 1,000 transactions, returns and an open proposal in flight; the upgrade without the archive; then concurrent repeats, regenerated copies and migrations | exact balances |
 | 40 CSV files, each cut at its last 16 characters and saved in 4 dialects, on a new and an upgraded network | 211 of 800 accepted; exact balances |
 
 ## Bugs
@@ -36,7 +36,7 @@ Earlier releases paid such a copy too. So it is an upgrade step that nothing wai
 
 **Lost heights.** No client can tell them from an outage, so skipping them after a timeout could pay twice. The bank states the height.
 
-**Copies that an old release answered from another payment's entry** by `MsgId` and `EndToEndId` left nothing that a migration could read. They pay if they are sent again, 3 to 7 in a run with 0.2.0, and resolving them is an upgrade step.
+**Copies that an old release answered from another payment's entry** by `MsgId` and `EndToEndId` left nothing that a migration could read. They pay if they are sent again, 7 of the 960 requests of 0.2.0, and resolving them is an upgrade step.
 
 ## Wrong guesses
 
