@@ -31,6 +31,11 @@ impl MountCheck {
         })
     }
 
+    /// Returns the directory that `archive_url` names.
+    pub fn get_archive_directory(&self) -> &Path {
+        &self.archive_directory
+    }
+
     /// Fails unless the archive is on a file system of its own, or the operator has confirmed it.
     pub(crate) fn check_mount(&self) -> Result<(), ArchiveFailure> {
         let confirmation_path = self.archive_directory.join(CONFIRMATION_NAME);

@@ -16,6 +16,12 @@ pub enum RuntimeError {
     Config(#[from] ConfigError),
     #[error(transparent)]
     InvalidArchive(#[from] pelham_archive::InvalidArchive),
+    #[error(
+        "{setting} {} is on tmpfs or ramfs, so it is not durable: a reboot erases votes and \
+         payments; put it on a disk",
+        path.display()
+    )]
+    VolatileStorage { setting: &'static str, path: std::path::PathBuf },
     #[error(transparent)]
     Network(#[from] NetworkError),
     #[error(transparent)]

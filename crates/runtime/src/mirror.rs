@@ -111,8 +111,7 @@ fn check_private_tmpfs(directory: &Path) -> io::Result<()> {
     if !metadata.is_dir() || metadata.uid() != geteuid().as_raw() || metadata.mode() & 0o022 != 0 {
         return Err(io::Error::other("its directory is not private to this user"));
     }
-    const TMPFS_MAGIC: i128 = 0x0102_1994;
-    if i128::from(rustix::fs::statfs(directory)?.f_type) != TMPFS_MAGIC {
+    if !crate::volatile_storage::is_in_memory(directory) {
         return Err(io::Error::other("its directory is not on a tmpfs"));
     }
     Ok(())

@@ -48,7 +48,11 @@ pub fn run(action: Action) -> anyhow::Result<Exit> {
     // The validator has logged its error, in the configured format.
     let exit = match run_validator(ValidatorConfig::load(&config)?, options, Hooks::default()) {
         Ok(()) => Exit::Success,
-        Err(RuntimeError::Config(_) | RuntimeError::InvalidArchive(_)) => Exit::Usage,
+        Err(
+            RuntimeError::Config(_)
+            | RuntimeError::InvalidArchive(_)
+            | RuntimeError::VolatileStorage { .. },
+        ) => Exit::Usage,
         Err(error) if error.is_unsupported_version() => Exit::Usage,
         Err(_) => Exit::Rejected,
     };

@@ -3,6 +3,7 @@
 use std::{fs, os::unix::fs::PermissionsExt};
 
 use pelham_cluster::Signal;
+use pelham_config::{ValidatorConfig, load_genesis, save_genesis};
 use pelham_types::ValidatorIndex;
 
 use crate::support::{TIMEOUT, TestCluster, copy_directory};
@@ -132,6 +133,31 @@ fn second_process_on_one_data_directory_is_refused() {
     let test = TestCluster::start();
     test.run_command(RUN_VALIDATOR_0).expect_error(1, "in use by another process");
     test.run_as(0, "balance --validator 0").expect_exit(0);
+}
+
+#[test]
+fn data_directory_or_archive_on_tmpfs_is_refused() {
+    let (test, tmpfs) = (TestCluster::create(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let config_file = test.cluster.get_validator_config_file(ValidatorIndex(0));
+    let config = ValidatorConfig::load(&config_file).unwrap();
+    let mut genesis = load_genesis(&config.genesis_file).unwrap();
+    genesis.is_development = false;
+    save_genesis(&config.genesis_file, &genesis).unwrap();
+    let directory = tmpfs.path().join("absent");
+    let archive_url = Some(format!("file://{}", directory.display()));
+    let mut cases = vec![(
+        "data_directory",
+        ValidatorConfig { data_directory: directory.clone(), ..config.clone() },
+    )];
+    // The temporary directory may be a tmpfs too.
+    let data_directory = env!("CARGO_TARGET_TMPDIR").into();
+    cases.push(("archive_url", ValidatorConfig { archive_url, data_directory, ..config }));
+    for (setting, config) in cases {
+        config.save(&config_file).unwrap();
+        let expected = format!("{setting} {} is on tmpfs", directory.display());
+        test.run_command(RUN_VALIDATOR_0).expect_error(2, &expected);
+        assert!(!directory.exists());
+    }
 }
 
 #[test]

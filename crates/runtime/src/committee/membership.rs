@@ -22,6 +22,7 @@ use crate::{
     listen_address::{choose_listen_address, choose_source_ip},
     mirror::open_mirror,
     timing::load_timing,
+    volatile_storage::check_durability,
 };
 
 /// What a validator process has before it knows its epoch.
@@ -55,6 +56,7 @@ impl LocalMember {
         if let Err(error) = remove_abandoned_secrets(&key_file) {
             tracing::error!(%error, "a temporary copy of the key file may remain beside it");
         }
+        check_durability(&config, &network.genesis)?;
         let file_system = open_directory(&config.data_directory)?;
         check_directory_owner(&*file_system, &network, keys.index)?;
         let mirror = open_mirror(network.id, keys.index, &config.data_directory);
