@@ -19,7 +19,10 @@ pub enum ConfigError {
          most; upgrade it"
     )]
     UnsupportedVersion { path: PathBuf, version: u32, max_version: u32 },
-    #[error("{path} has mode {mode:04o}, so other users can access it; run `chmod 600 {path}`")]
+    #[error(
+        "{path} has mode {mode:04o}, so other users can access it; run `chmod 600 {path}`, or give \
+         it mode 0440, the owner root and a group of this process"
+    )]
     ExposedSecret { path: PathBuf, mode: u32 },
     #[error("the genesis file {path} is invalid: {cause}")]
     InvalidGenesis { path: PathBuf, cause: GenesisError },

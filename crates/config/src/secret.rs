@@ -3,10 +3,11 @@
 use std::{
     fs::{self, DirEntry, File},
     io::{self, Read},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::MetadataExt,
     path::Path,
 };
 
+use rustix::process::{Gid, getegid, getgroups};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
@@ -102,15 +103,44 @@ pub fn load_secret<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     Ok(key_file.secret)
 }
 
-/// Reads a file, and refuses it if its mode gives any access to the group or to others.
+/// Returns whether only the owner has access, or root has granted a read-only file to a group of
+/// this process, as Kubernetes does with `fsGroup`. Any other owner needs no group to read its file.
+fn is_private(mode: u32, owner_id: u32, is_process_group: bool) -> bool {
+    mode & 0o077 == 0 || (mode == 0o440 && owner_id == 0 && is_process_group)
+}
+
+/// Reads a file, and refuses it if the group or others have access. The exception is a file of mode
+/// 0440 that belongs to root and to a group of this process.
 pub fn read_private_file(path: &Path) -> Result<Zeroizing<Vec<u8>>, ConfigError> {
     let to_error = |cause| ConfigError::Read { path: path.into(), cause };
     let mut file = File::open(path).map_err(to_error)?;
-    let mode = file.metadata().map_err(to_error)?.permissions().mode() & 0o7777;
-    if mode & 0o077 != 0 {
+    let metadata = file.metadata().map_err(to_error)?;
+    let (mode, group) = (metadata.mode() & 0o7777, Gid::from_raw(metadata.gid()));
+    let is_process_group = group == getegid() || getgroups().is_ok_and(|ids| ids.contains(&group));
+    if !is_private(mode, metadata.uid(), is_process_group) {
         return Err(ConfigError::ExposedSecret { path: path.into(), mode });
     }
     let mut content = Zeroizing::new(Vec::new());
     file.read_to_end(&mut content).map_err(to_error)?;
     Ok(content)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn group_may_read_only_what_root_has_granted_to_the_process() {
+        for (mode, owner_id, is_process_group, expected) in [
+            (0o600, 1000, false, true),
+            (0o440, 0, true, true),
+            (0o440, 0, false, false),
+            (0o440, 1000, true, false),
+            (0o444, 0, true, false),
+            (0o460, 0, true, false),
+        ] {
+            let actual = is_private(mode, owner_id, is_process_group);
+            assert_eq!(actual, expected, "{mode:o} {owner_id} {is_process_group}");
+        }
+    }
 }

@@ -55,6 +55,18 @@ fn key_file_is_private_and_never_quoted() {
 }
 
 #[test]
+#[ignore = "needs root"]
+fn key_file_that_root_grants_to_the_group_of_the_process_is_read() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("client.key");
+    save_secret(&path, &SigningKey::from_bytes(&[0xab; 32])).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o440)).unwrap();
+    load_secret::<SigningKey>(&path).unwrap();
+    std::os::unix::fs::chown(&path, None, Some(54_321)).unwrap();
+    assert!(matches!(load_secret::<SigningKey>(&path), Err(ConfigError::ExposedSecret { .. })));
+}
+
+#[test]
 fn key_determines_the_member() {
     let directory = tempfile::tempdir().unwrap();
     let bounds = FaultBounds::from_validator_count(6).unwrap();
