@@ -1,6 +1,6 @@
 //! The interface to an object store. It cannot delete or replace an object.
 
-use std::{fmt::Debug, ops::Range};
+use std::{error::Error, fmt::Debug, ops::Range};
 
 use bytes::Bytes;
 use pelham_storage::ArchiveFailure;
@@ -39,6 +39,14 @@ pub trait ArchiveBackend: Debug + Send + Sync {
 
     /// Blocks for as long as [`Self::read_ranges`] refuses all reads after a failure.
     fn wait_for_retry(&self) {}
+}
+
+/// Returns the message of `error`, followed by each cause that it omits.
+pub(crate) fn describe_error(error: &dyn Error) -> String {
+    let causes = std::iter::successors(error.source(), |&cause| cause.source());
+    causes.map(ToString::to_string).fold(error.to_string(), |message, cause| {
+        if message.contains(&cause) { message } else { format!("{message}: {cause}") }
+    })
 }
 
 pub(crate) fn create_damage_error(key: &str, reason: &str) -> ArchiveFailure {

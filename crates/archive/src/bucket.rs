@@ -4,27 +4,49 @@
 //! `If-None-Match`. A write needs neither: its key has a random generation, it is sent only if the
 //! key is absent, and the object is read back.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering},
-};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use object_store::{
-    ClientOptions, Error, ObjectStore, PutMode, Result, RetryConfig,
+    Certificate, ClientOptions, Error, ObjectStore, PutMode, Result, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum},
     path::Path,
 };
+use parking_lot::Mutex;
+
+use crate::backend::describe_error;
 
 /// Whether a write has a checksum, and whether it is conditional, in order of preference.
 const WRITE_MODES: [(bool, bool); 4] = [(true, true), (true, false), (false, true), (false, false)];
+/// A write tries another mode first only after this many writes in a row have needed it. A provider
+/// also answers 400 to an expired token, or to an upload that has stalled.
+const ADOPTION_WRITE_COUNT: usize = 3;
+
+/// Indexes in [`WRITE_MODES`].
+#[derive(Debug, Default)]
+struct ModeSelector {
+    /// The mode that a write tries first.
+    first_index: usize,
+    /// The mode of the last `accepted_count` writes.
+    accepted_index: usize,
+    accepted_count: usize,
+}
+
+impl ModeSelector {
+    fn record_accepted_write(&mut self, index: usize) {
+        let previous_count = if index == self.accepted_index { self.accepted_count } else { 0 };
+        (self.accepted_index, self.accepted_count) = (index, previous_count + 1);
+        if self.accepted_count >= ADOPTION_WRITE_COUNT {
+            self.first_index = index;
+        }
+    }
+}
 
 #[derive(Debug)]
 pub struct Bucket {
     pub store: Arc<AmazonS3>,
     checksum_store: AmazonS3,
-    /// The index in [`WRITE_MODES`] of the last accepted write.
-    mode_index: AtomicUsize,
+    mode_selector: Mutex<ModeSelector>,
 }
 
 impl Bucket {
@@ -34,13 +56,10 @@ impl Bucket {
         environment: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Self, Box<dyn std::error::Error>> {
         let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
-        // `RemoteBackend` gives each request its own timeout.
-        let options = ClientOptions::new().with_timeout_disabled();
+        let environment = Vec::from_iter(environment);
+        let options = build_client_options(&environment)?;
         let mut builder = AmazonS3Builder::new().with_retry(retry).with_client_options(options);
         for (name, value) in environment.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
-            if name.starts_with("AWS_ENDPOINT") && value.starts_with("http://") {
-                builder = builder.with_allow_http(true);
-            }
             if let Ok(key) = name.to_ascii_lowercase().parse() {
                 builder = builder.with_config(key, value);
             }
@@ -57,25 +76,25 @@ impl Bucket {
         Ok(Self {
             store: Arc::new(builder.clone().build()?),
             checksum_store: builder.with_checksum_algorithm(Checksum::SHA256).build()?,
-            mode_index: AtomicUsize::new(0),
+            mode_selector: Mutex::default(),
         })
     }
 
     /// Stores `content` at `path`, which was absent. An error has every mode's refusal.
     pub async fn create_object(&self, path: Path, content: Bytes) -> Result<()> {
         let modes = WRITE_MODES.into_iter().enumerate().cycle();
-        let modes = modes.skip(self.mode_index.load(Ordering::Relaxed)).take(WRITE_MODES.len());
+        let modes = modes.skip(self.mode_selector.lock().first_index).take(WRITE_MODES.len());
         let mut causes = Vec::new();
         for (index, (has_checksum, is_conditional)) in modes {
             let store = if has_checksum { &self.checksum_store } else { &self.store };
             let mode = if is_conditional { PutMode::Create } else { PutMode::Overwrite };
             match store.put_opts(&path, content.clone().into(), mode.into()).await {
                 Ok(_) | Err(Error::AlreadyExists { .. }) => {
-                    self.mode_index.store(index, Ordering::Relaxed);
+                    self.mode_selector.lock().record_accepted_write(index);
                     return Ok(());
                 }
                 Err(error) => {
-                    causes.push(error.to_string());
+                    causes.push(describe_error(&error));
                     if !is_unsupported(&error) {
                         break;
                     }
@@ -84,6 +103,29 @@ impl Bucket {
         }
         Err(Error::Generic { store: "S3", source: causes.join("; ").into() })
     }
+}
+
+/// Trusts no certificate for an `http://` endpoint, and only those of a bundle if one is named. So
+/// neither needs the system's CA store. A later variable of `environment` overrides an earlier one.
+fn build_client_options(environment: &[(String, String)]) -> Result<ClientOptions, String> {
+    let find_variable = |names: &[&str]| {
+        names.iter().find_map(|name| environment.iter().rfind(|(key, _)| key == name))
+    };
+    // `RemoteBackend` gives each request its own timeout.
+    let options = ClientOptions::new().with_timeout_disabled();
+    let endpoint = find_variable(&["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"]);
+    if endpoint.is_some_and(|(_, url)| url.starts_with("http://")) {
+        return Ok(options.with_allow_http(true).with_no_system_certificates(true));
+    }
+    let Some((name, path)) = find_variable(&["AWS_CA_BUNDLE", "SSL_CERT_FILE"]) else {
+        return Ok(options);
+    };
+    let pem = std::fs::read(path).map_err(|error| format!("cannot read {name} {path}: {error}"))?;
+    let certificates = Certificate::from_pem_bundle(&pem).ok().filter(|list| !list.is_empty());
+    let certificates =
+        certificates.ok_or(format!("{name} {path} is no bundle of PEM certificates"))?;
+    let options = options.with_no_system_certificates(find_variable(&["SSL_CERT_DIR"]).is_none());
+    Ok(certificates.into_iter().fold(options, ClientOptions::with_root_certificate))
 }
 
 /// `object_store` exposes the status code only in its message.

@@ -18,7 +18,7 @@ use url::Url;
 
 use crate::{
     ArchiveBackend, MAX_CONCURRENT_READS,
-    backend::{ArchiveResult, ObjectRange, create_damage_error},
+    backend::{ArchiveResult, ObjectRange, create_damage_error, describe_error},
     bucket::Bucket,
     directory,
     environment::read_environment,
@@ -59,7 +59,7 @@ impl RemoteBackend {
         url: &str,
         environment: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Self, InvalidArchive> {
-        Self::open_url(url, environment).map_err(|cause| InvalidArchive(cause.to_string()))
+        Self::open_url(url, environment).map_err(|cause| InvalidArchive(describe_error(&*cause)))
     }
 
     /// Calls [`Self::open`] with the process's environment, or else with `environment_file`.
@@ -135,8 +135,10 @@ impl RemoteBackend {
         let task = runtime.spawn(async move { sender.send(request.await).is_ok() });
         match receiver.recv_timeout(timeout).inspect_err(|_| task.abort()) {
             Ok(Ok(value)) => Ok(value),
-            Ok(Err(Error::NotFound { .. })) => Err(create_damage_error(key, "it does not exist")),
-            Ok(Err(error)) => Err(ArchiveFailure::Unavailable(error.to_string())),
+            Ok(Err(error)) if is_absent_object(&error) => {
+                Err(create_damage_error(key, "it does not exist"))
+            }
+            Ok(Err(error)) => Err(ArchiveFailure::Unavailable(describe_error(&error))),
             Err(_) => Err(ArchiveFailure::TimedOut(format!(
                 "no answer for {key} within {} s",
                 timeout.as_secs()
@@ -145,15 +147,37 @@ impl RemoteBackend {
     }
 }
 
+/// An absent bucket is a wrong setting or an outage, and no evidence about the object.
+fn is_absent_object(error: &Error) -> bool {
+    matches!(error, Error::NotFound { .. }) && !error.to_string().contains("NoSuchBucket")
+}
+
+/// The answer to a HEAD request has no body, so a GET request fetches the reason for a refusal.
+async fn check_object(store: Arc<dyn ObjectStore>, path: Path) -> Result<(), Error> {
+    match store.head(&path).await {
+        Err(Error::PermissionDenied { .. } | Error::Unauthenticated { .. }) => {
+            store.get(&path).await.map(drop)
+        }
+        result => result.map(drop),
+    }
+}
+
 async fn read_range(
     store: Arc<dyn ObjectStore>,
     path: Path,
     range: Range<u64>,
 ) -> Result<Bytes, Error> {
-    match store.get_range(&path, range.clone()).await {
+    let error = match store.get_range(&path, range.clone()).await {
+        Ok(bytes) => return Ok(bytes),
+        Err(error) => error,
+    };
+    match store.head(&path).await {
         // A truncated object is damage, not an outage.
-        Err(_) if store.head(&path).await?.size <= range.start => Ok(Bytes::new()),
-        result => result,
+        Ok(metadata) if metadata.size <= range.start => Ok(Bytes::new()),
+        Err(absence @ Error::NotFound { .. }) if !matches!(error, Error::NotFound { .. }) => {
+            Err(absence)
+        }
+        _ => Err(error),
     }
 }
 
@@ -183,13 +207,9 @@ impl ArchiveBackend for RemoteBackend {
     }
 
     fn has_object(&self, key: &str) -> ArchiveResult<bool> {
-        match self.run_request(
-            key,
-            BASE_TIMEOUT,
-            |store, path| async move { store.head(&path).await },
-        ) {
+        match self.run_request(key, BASE_TIMEOUT, check_object) {
             Err(ArchiveFailure::Damaged { .. }) => Ok(false),
-            result => result.map(|_| true),
+            result => result.map(|()| true),
         }
     }
 
@@ -243,7 +263,7 @@ impl ArchiveBackend for RemoteBackend {
                 Err(error @ Error::NotFound { .. }) => Err(error),
                 Err(error) => match store.get(&control_path).await {
                     Err(Error::NotFound { .. }) => {
-                        Ok(Err(ArchiveFailure::Unavailable(error.to_string())))
+                        Ok(Err(ArchiveFailure::Unavailable(describe_error(&error))))
                     }
                     _ => Err(error),
                 },

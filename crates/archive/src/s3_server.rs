@@ -9,7 +9,9 @@ use std::{
     time::Duration,
 };
 
-use hyper::{Method, Request, Response, body::Incoming, server::conn::http1, service::service_fn};
+use hyper::{
+    HeaderMap, Method, Request, Response, body::Incoming, server::conn::http1, service::service_fn,
+};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use s3s::{
@@ -32,6 +34,8 @@ pub enum ServerFault {
     Disconnect,
     /// Never answers.
     Hang,
+    /// Answers that the bucket does not exist.
+    AbsentBucket,
     /// Refuses every write.
     FullBucket,
     /// Delays every write by this time.
@@ -60,6 +64,8 @@ pub enum ServerFault {
 pub struct S3Server {
     /// The fault that applies to new requests.
     pub fault: Arc<Mutex<Option<ServerFault>>>,
+    /// The headers of each write request, in order of arrival.
+    pub write_headers: Arc<Mutex<Vec<HeaderMap>>>,
     endpoint: String,
     stalled_listings: Arc<RwLock<()>>,
     _runtime: Runtime,
@@ -70,6 +76,7 @@ pub struct S3Server {
 struct Handler {
     service: S3Service,
     root: PathBuf,
+    write_headers: Arc<Mutex<Vec<HeaderMap>>>,
     /// Each stalled listing holds a read lock.
     stalled_listings: Arc<RwLock<()>>,
     fault: Arc<Mutex<Option<ServerFault>>>,
@@ -86,9 +93,11 @@ impl S3Server {
             service: builder.build(),
             root: directory.path().into(),
             fault: Arc::default(),
+            write_headers: Arc::default(),
             stalled_listings: Arc::default(),
         };
         let stalled_listings = handler.stalled_listings.clone();
+        let write_headers = handler.write_headers.clone();
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
         let (endpoint, fault) =
             (format!("http://{}", listener.local_addr().unwrap()), handler.fault.clone());
@@ -100,7 +109,7 @@ impl S3Server {
                 tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
             }
         });
-        Self { fault, endpoint, stalled_listings, _runtime: runtime, directory }
+        Self { fault, write_headers, endpoint, stalled_listings, _runtime: runtime, directory }
     }
 
     /// Returns whether a client is waiting because of [`ServerFault::StalledListing`].
@@ -141,9 +150,11 @@ impl Handler {
         assert!(is_write || request.method().is_safe(), "{request:?} changes the archive");
         let is_download = request.method() == Method::GET;
         let headers = request.headers().clone();
+        self.write_headers.lock().extend(is_write.then(|| headers.clone()));
         let has_header = |name| headers.contains_key(name);
         match fault {
             Some(ServerFault::Disconnect) => return Err(HttpError::new("injected".into())),
+            Some(ServerFault::AbsentBucket) => return refuse_request(404, "NoSuchBucket"),
             Some(ServerFault::Hang) => std::future::pending().await,
             Some(ServerFault::StalledDownload)
                 if is_download && request.uri().path().contains(".part") =>

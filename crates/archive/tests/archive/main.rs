@@ -12,6 +12,7 @@ mod late_archive;
 mod moving;
 mod remote;
 mod restoring;
+mod s3_settings;
 mod unreported_damage;
 
 use std::{
