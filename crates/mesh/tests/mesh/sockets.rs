@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use std::{
+    collections::HashMap,
     io,
     net::{Ipv4Addr, SocketAddr, UdpSocket},
     sync::{Arc, Mutex, mpsc},
@@ -322,4 +323,35 @@ fn repeatedly_paused_node_reads_only_recent_packets_and_gets_the_others_again() 
     assert_eq!(list_messages_after_pause(1, 2), [1, 2], "a single pause loses nothing");
     assert_eq!(list_messages_after_pause(3, 4), [4]);
     poll_until(&mut nodes, |nodes| nodes[1].messages.contains(&(0, vec![3])));
+}
+
+#[test]
+fn link_recovers_when_a_peer_behind_a_nat_gets_a_new_inner_address() {
+    let peers = create_peers(2);
+    let nat = UdpSocket::bind(&peers[1].address).unwrap();
+    nat.set_nonblocking(true).unwrap();
+    let (mut flows, mut buffer) = (HashMap::new(), vec![0; 1 << 16]);
+    let mut nodes = start_nodes(&peers, 1);
+    for message in [b"first", b"later"] {
+        let inner_address = find_free_address();
+        let listen_address = inner_address.to_string();
+        nodes.truncate(1);
+        nodes.push(start_node(MeshConfig { listen_address, ..create_config(1, &peers) }));
+        // The second message of each direction is published once the link has recovered.
+        for message in [&message[..], &message[1..]] {
+            publish_message(&mut nodes[0], 1, message);
+            publish_message(&mut nodes[1], 0, message);
+            poll_until(&mut nodes, |nodes| {
+                // Each flow keeps the inner address of its first packet.
+                while let Ok((length, source)) = nat.recv_from(&mut buffer) {
+                    let destination = *flows.entry(source).or_insert(inner_address);
+                    nat.send_to(&buffer[..length], destination).unwrap();
+                }
+                let status =
+                    nodes[0].mesh.endpoint.get_link_status(nodes[0].mesh.read_clock_us(), 1);
+                !status.is_dormant
+                    && nodes.iter().all(|node| node.messages.iter().any(|(_, it)| it == message))
+            });
+        }
+    }
 }
