@@ -38,6 +38,11 @@ groups:
         for: 1m
         annotations:
           summary: More than 1% of this validator's receipts take over 2 s.
+      - alert: PelhamSlowFsync
+        expr: histogram_quantile(0.99, rate(pelham_fsync_latency_seconds_bucket[5m])) > 0.1
+        for: 5m
+        annotations:
+          summary: More than 1% of the log's fsyncs take over 100 ms. Check the disk.
       - alert: PelhamChunksUnrepaired
         expr: pelham_lost_batches > 0
         for: 1h

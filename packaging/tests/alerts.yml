@@ -215,3 +215,16 @@ tests:
           - exp_labels: {}
             exp_annotations:
               summary: Ledger time and the clock of Prometheus differ by over 10 s.
+  - interval: 1m
+    input_series:
+      - {series: 'pelham_fsync_latency_seconds_bucket{le="0.1"}', values: 0+100x10 1090+90x10}
+      - {series: 'pelham_fsync_latency_seconds_bucket{le="0.25"}', values: 0+100x21}
+      - {series: 'pelham_fsync_latency_seconds_bucket{le="+Inf"}', values: 0+100x21}
+    alert_rule_test:
+      - {alertname: PelhamSlowFsync, eval_time: 10m}
+      - alertname: PelhamSlowFsync
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {}
+            exp_annotations:
+              summary: More than 1% of the log's fsyncs take over 100 ms. Check the disk.

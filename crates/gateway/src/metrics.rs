@@ -31,10 +31,10 @@ pub struct GatewayMetrics {
     pub latency: LatencyHistogram,
 }
 
-/// A histogram with one sample for each bundle.
+/// A histogram of durations. The gateway records one for each bundle.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LatencyHistogram {
-    /// The number of samples up to each of [`Self::BOUNDS_MS`], cumulatively.
+    /// The number of samples up to each bound, cumulatively.
     pub bucket_counts: [u64; BUCKET_COUNT],
     /// The number of samples.
     pub sample_count: u64,
@@ -45,13 +45,18 @@ pub struct LatencyHistogram {
 }
 
 impl LatencyHistogram {
-    /// The buckets' upper bounds.
+    /// The upper bounds of the gateway's buckets.
     pub const BOUNDS_MS: [u64; BUCKET_COUNT] =
         [100, 200, 300, 400, 600, 800, 1000, 1500, 2000, 5000];
 
     pub(crate) fn record_sample(&mut self, latency: Duration) {
+        self.record_with_bounds(latency, Self::BOUNDS_MS);
+    }
+
+    /// Records `latency`. All samples of one histogram need the same `bounds_ms`.
+    pub fn record_with_bounds(&mut self, latency: Duration, bounds_ms: [u64; BUCKET_COUNT]) {
         let latency_ms = latency.as_secs_f64() * 1000.0;
-        for (count, bound_ms) in self.bucket_counts.iter_mut().zip(Self::BOUNDS_MS) {
+        for (count, bound_ms) in self.bucket_counts.iter_mut().zip(bounds_ms) {
             *count += u64::from(latency_ms <= bound_ms as f64);
         }
         let factor = if self.sample_count == 0 { 1.0 } else { SMOOTHING_FACTOR };

@@ -84,6 +84,8 @@ fn metrics_and_status_count_transfers_and_name_no_proposer() {
         metrics[r#"pelham_receipt_latency_seconds_bucket{le="+Inf"}"#],
         metrics["pelham_receipt_latency_seconds_count"]
     );
+    assert!(metrics["pelham_fsync_latency_seconds_count"] >= 1.0);
+    assert!(metrics["pelham_fsync_latency_seconds_sum"] > 0.0);
     let alerts = include_str!("../../../../packaging/alerts.yml");
     let words = alerts.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
     for name in words.filter(|word| word.starts_with("pelham_")) {

@@ -10,6 +10,7 @@ use pelham_gateway::LatencyHistogram;
 use super::{
     peers::PeerState,
     report::{PHASE_NAMES, PeerReport, Report, STARTING, Settlement},
+    shared::FSYNC_BOUNDS_MS,
 };
 
 /// A metric's name without the prefix `pelham_`, its help text and its value.
@@ -243,7 +244,12 @@ impl Encoder {
             self.write_header(name, help, "gauge")?;
             self.write_sample(name, &[], value_ms as f64 / 1000.0)?;
         }
-        self.write_latency(&report.gateway.latency)?;
+        let help = "The time from accepting a bundle to its certificate";
+        let metric = ("receipt_latency_seconds", help, &report.gateway.latency);
+        self.write_histogram(metric, &LatencyHistogram::BOUNDS_MS)?;
+        let help = "The time of one write and fsync of the batch log";
+        let metric = ("fsync_latency_seconds", help, &report.fsync_latency);
+        self.write_histogram(metric, &FSYNC_BOUNDS_MS)?;
         if report.phase == STARTING { Ok(()) } else { self.write_peers(report) }
     }
 
@@ -274,17 +280,19 @@ impl Encoder {
         Ok(())
     }
 
-    fn write_latency(&mut self, latency: &LatencyHistogram) -> fmt::Result {
-        let help = "The time from accepting a bundle to its certificate";
-        self.write_header("receipt_latency_seconds", help, "histogram")?;
-        let bounds =
-            LatencyHistogram::BOUNDS_MS.map(|bound_ms| format!("{:?}", bound_ms as f64 / 1000.0));
-        let buckets = bounds.into_iter().zip(latency.bucket_counts);
-        for (bound, count) in buckets.chain([("+Inf".into(), latency.sample_count)]) {
-            self.write_sample("receipt_latency_seconds_bucket", &[("le", &bound)], count)?;
+    fn write_histogram(
+        &mut self,
+        (name, help, histogram): Metric<&LatencyHistogram>,
+        bounds_ms: &[u64],
+    ) -> fmt::Result {
+        self.write_header(name, help, "histogram")?;
+        let bounds = bounds_ms.iter().map(|bound_ms| format!("{:?}", *bound_ms as f64 / 1000.0));
+        let buckets = bounds.zip(histogram.bucket_counts);
+        for (bound, count) in buckets.chain([("+Inf".into(), histogram.sample_count)]) {
+            self.write_sample(&format!("{name}_bucket"), &[("le", &bound)], count)?;
         }
-        self.write_sample("receipt_latency_seconds_sum", &[], latency.sum_ms / 1000.0)?;
-        self.write_sample("receipt_latency_seconds_count", &[], latency.sample_count)
+        self.write_sample(&format!("{name}_sum"), &[], histogram.sum_ms / 1000.0)?;
+        self.write_sample(&format!("{name}_count"), &[], histogram.sample_count)
     }
 
     fn write_header(&mut self, name: &str, help: &str, kind: &str) -> fmt::Result {

@@ -73,6 +73,7 @@ pub(super) struct Report {
     pub missing_height_count: u64,
     pub disk_loss_margin: usize,
     pub written_bytes: u64,
+    pub fsync_latency: pelham_gateway::LatencyHistogram,
     #[serde(flatten)]
     pub storage: StorageReport,
     pub malformed_frame_count: u64,
@@ -158,6 +159,7 @@ impl SharedStatus {
             missing_height_count: self.count_missing_heights(),
             disk_loss_margin: durability.disk_loss_margin,
             written_bytes: self.file_system.get_written_bytes(),
+            fsync_latency: *self.fsync_latency.lock(),
             storage: self.storage.lock().clone().merge_findings(self.count_lost_segments()),
             malformed_frame_count: self.malformed_messages.get_count(),
             connected_peer_count: status.links.len(),

@@ -36,6 +36,11 @@ enum Work {
 }
 
 impl LogJob {
+    /// Returns whether the work is one write and one fsync of the batch log.
+    pub fn is_sync(&self) -> bool {
+        matches!(self.0, Work::SyncBatches(_))
+    }
+
     /// Does the work. An error must stop the validator.
     pub fn run(self) -> Result<(), StorageError> {
         match self.0 {
