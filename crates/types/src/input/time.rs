@@ -1,6 +1,6 @@
 //! Deadlines as users and their systems write them.
 
-use jiff::Timestamp;
+use jiff::{civil::date, fmt::temporal::Pieces};
 
 /// A text that is not one instant.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -11,13 +11,26 @@ pub struct DeadlineError(String);
 ///
 /// A date alone, or a time without an offset, is refused, because it names several instants.
 pub fn parse_deadline(text: &str) -> Result<u64, DeadlineError> {
-    let time: Timestamp = text.parse().map_err(|_| DeadlineError(text.into()))?;
-    Ok(time.as_millisecond().max(0).cast_unsigned())
+    // A `jiff::Timestamp` ends before 9999-12-31, which systems write for "never".
+    let compute_time_ms = |pieces: Pieces| {
+        let local_time = pieces.date().to_datetime(pieces.time()?);
+        let local_ms = local_time.duration_since(date(1970, 1, 1).into()).as_millis();
+        Some(local_ms - i128::from(pieces.to_numeric_offset()?.seconds()) * 1000)
+    };
+    let time_ms = Pieces::parse(text).ok().and_then(compute_time_ms);
+    time_ms.map(|ms| u64::try_from(ms).unwrap_or(0)).ok_or_else(|| DeadlineError(text.into()))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_year_is_valid() {
+        assert_eq!(parse_deadline("9999-12-31T23:59:59.9999999Z"), Ok(253_402_300_799_999));
+        assert_eq!(parse_deadline("9999-12-31T23:00:00-01:00"), Ok(253_402_300_800_000));
+        assert_eq!(parse_deadline("0001-01-01T00:00:00Z"), Ok(0));
+    }
 
     #[test]
     fn only_an_unambiguous_instant_is_a_deadline() {
